@@ -1,9 +1,15 @@
-# A piece that goes to a spare host ignores racks (open)
+# A piece that went to a spare host ignored racks
 
-**Found by.** Reading the code, during the fix of [the same mistake in the log](spare-in-the-same-rack.md). It has not been shown.
+**Found by.** Reading the code, during the fix of [the same mistake in the log](spare-in-the-same-rack.md).
 
-**Cause.** The source chooses the spare, and does not know the racks. So two copies of a piece may share one.
+**How it showed.** In simulation, with one keeper dead, every piece had two of its three copies in one rack.
 
-**Tried.** Nothing.
+**Cause.** The source chooses the spare, and did not know the racks.
 
-**Test.** None yet.
+**Fix.** The layout names each host's rack. Each copy goes to the best host of a rack that has fewest of those signed for or
+chosen, unless that host is doubted, behind or already tried and another is not.
+
+**Cost.** A source waits for a somewhat slower host in another rack. Two copies still share a rack while all of another
+is away or late. A source built with 8c0f843's library ignores the racks.
+
+**Test.** `PieceSender.ASpareIsInTheRackOfTheKeeperThatItStandsInFor`.

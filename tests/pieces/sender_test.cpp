@@ -186,6 +186,27 @@ TEST_F(PieceSender, ASpareStandsInForOneOfTwoSilentKeepers) {
   EXPECT_EQ(rest.duplicates(), 0U);
 }
 
+TEST_F(PieceSender, ASpareIsInTheRackOfTheKeeperThatItStandsInFor) {
+  Layout layout = logs.roster().layouts.at(kStream);
+  layout.racks = {0, 1, 2, 0, 0, 0, 1, 2};
+  sender.set_layout(layout);
+  world.kill("log-2");
+  play(12);
+  EXPECT_EQ(play(60).receipts, (Counts{{"log-0", 60}, {"log-1", 60}, {"log-7", 60}}));
+
+  world.set_paused("log-1", true);
+  play(60);
+  const Played both = play(60);
+  EXPECT_EQ(both.receipts, (Counts{{"log-0", 60}, {"log-6", 60}, {"log-7", 60}}));
+  EXPECT_EQ(both.late(), 0);
+
+  // With two racks away, the third has them all.
+  world.kill("log-6");
+  world.kill("log-7");
+  play(12);
+  EXPECT_EQ(play(60).receipts.size(), kCopies);
+}
+
 TEST_F(PieceSender, ARelayThatAnswersButPassesNothingOnCostsOneWait) {
   for (const Address& host : logs.roster().logs) world.cut("log-0", host);
   const Played onset = play(12);

@@ -35,8 +35,10 @@ struct Layout {
   uint64_t least_piece_bytes = 4096;
   /// With more batches than this waiting, a source has a backlog, and sends only `kQuorum` copies.
   uint64_t backlog_batches = 64;
+  /// For each of `hosts`, a number that those of one rack share. May be empty.
+  std::vector<uint64_t> racks;
   bool operator==(const Layout&) const = default;
-  MSGPACK_DEFINE(shares, stripes, hosts, least_piece_bytes, backlog_batches)
+  MSGPACK_DEFINE(shares, stripes, hosts, least_piece_bytes, backlog_batches, racks)
 };
 
 }  // namespace halvard::pieces

@@ -72,6 +72,10 @@ uint64_t machine_of(const Roster& roster, const Address& node) {
   return group_of(roster.machines, node);
 }
 
+uint64_t rack_of(const Roster& roster, const Address& node) {
+  return group_of(roster.racks, node);
+}
+
 size_t copies_wanted(const Roster& roster) {
   if (roster.machines.empty()) return kCopies;
   return std::min(kCopies, std::set(roster.machines.begin(), roster.machines.end()).size());

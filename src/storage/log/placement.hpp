@@ -30,6 +30,7 @@ bool is_retired(const Roster& roster, const Address& node);
 
 /// A number that only those log nodes share that count as one copy.
 uint64_t machine_of(const Roster& roster, const Address& node);
+uint64_t rack_of(const Roster& roster, const Address& node);
 
 /// How many copies of the same data the machines have room for, up to `kCopies`.
 size_t copies_wanted(const Roster& roster);

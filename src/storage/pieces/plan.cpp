@@ -27,7 +27,9 @@ void add_once(std::vector<T>& list, const T& item) {
 Address add_host(Layout& layout, const log::Roster& roster, const Address& node) {
   const auto machine = [&](const Address& one) { return log::machine_of(roster, one); };
   const auto known = std::ranges::find(layout.hosts, machine(node), machine);
-  return known != layout.hosts.end() ? *known : layout.hosts.emplace_back(node);
+  if (known != layout.hosts.end()) return *known;
+  layout.racks.push_back(log::rack_of(roster, node));
+  return layout.hosts.emplace_back(node);
 }
 
 }  // namespace

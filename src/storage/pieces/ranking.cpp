@@ -34,6 +34,10 @@ bool has_answered(const Attempts& attempts, const Address& host) {
 void Ranking::set_layout(const Layout& layout) {
   stripes_.clear();
   keepers_.clear();
+  racks_.clear();
+  for (size_t host = 0; host < std::min(layout.hosts.size(), layout.racks.size()); ++host) {
+    racks_[layout.hosts[host]] = layout.racks[host];
+  }
   for (const Stripe& stripe : layout.stripes) {
     keepers_.insert(stripe.keepers.begin(), stripe.keepers.end());
     std::vector<Host>& hosts = stripes_.emplace_back();
@@ -45,6 +49,15 @@ void Ranking::set_layout(const Layout& layout) {
         hosts.push_back({host, hosts.size(), false});
     }
   }
+}
+
+size_t Ranking::sharing_a_rack(const Address& host, const std::vector<Address>& others) const {
+  const auto own = racks_.find(host);
+  if (own == racks_.end()) return 0;
+  return static_cast<size_t>(std::ranges::count_if(others, [&](const Address& other) {
+    const auto rack = racks_.find(other);
+    return rack != racks_.end() && rack->second == own->second;
+  }));
 }
 
 bool Ranking::is_behind(const Address& host) const {
@@ -88,18 +101,25 @@ std::vector<Address> Ranking::route(uint32_t stripe, const Attempts& attempts,
   };
   if (!attempts.empty()) std::ranges::stable_sort(hosts, {}, tries);
 
-  const size_t copies = kCopies - std::min(receipts(attempts), kQuorum);
-  if (hosts.size() > copies) {
-    const auto last = hosts.begin() + static_cast<ptrdiff_t>(copies - 1);
-    const auto keeper = std::find_if(last, hosts.end(), [&](const Host* host) {
-      return host->keeper && tries(host) == std::tuple(0U, false, false);
-    });
-    if (keeper != hosts.end()) *last = *keeper;
-    hosts.resize(copies);
+  std::vector<Address> holders;
+  for (const auto& [host, attempt] : attempts) {
+    if (attempt.signature != 0) holders.push_back(host);
   }
+  const size_t copies = kCopies - std::min(receipts(attempts), kQuorum);
   std::vector<Address> route;
-  route.reserve(hosts.size());
-  for (const Host* host : hosts) route.push_back(host->address);
+  while (route.size() < copies && !hosts.empty()) {
+    const Host* const best = hosts.front();
+    const auto cost = [&](const Host* host) {
+      const bool last_to_keeper =
+          route.size() + 1 == copies && host->keeper && tries(host) == std::tuple(0U, false, false);
+      const bool less_fit = tries(host) > tries(best) || (host->doubted && !best->doubted);
+      return std::tuple(less_fit && !last_to_keeper, sharing_a_rack(host->address, holders),
+                        !last_to_keeper);
+    };
+    const auto next = std::ranges::min_element(hosts, {}, cost);
+    route.push_back(holders.emplace_back((*next)->address));
+    hosts.erase(next);
+  }
   return route;
 }
 

@@ -37,7 +37,8 @@ class Ranking {
 
   /// Where a piece goes next, the relay first. The receipts that it needs are asked of the best
   /// hosts. The last copy is not waited for, so it goes to a keeper, however slow, unless that is
-  /// behind: the node and the archiver beside it would have to fetch the piece otherwise.
+  /// behind: the node and the archiver beside it would have to fetch the piece otherwise. Before
+  /// all that, each copy goes to a rack that has fewest, unless its hosts are behind or doubted.
   std::vector<Address> route(uint32_t stripe, const Attempts& attempts,
                              const std::function<bool(const Address&)>& reachable);
 
@@ -61,12 +62,14 @@ class Ranking {
     return std::max(delays_.delay(host), delays_.owing_for(host));
   }
   Duration step() const;
+  size_t sharing_a_rack(const Address& host, const std::vector<Address>& others) const;
   void sort(std::vector<Host>& hosts) const;
 
   const PeerDelays& delays_;
   const Patience& usual_;
   std::vector<std::vector<Host>> stripes_;
   std::set<Address> keepers_;
+  std::map<Address, uint64_t> racks_;
   std::set<Address> doubted_;
 };
 
