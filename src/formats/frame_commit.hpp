@@ -217,9 +217,11 @@ struct Commit {
   uint64_t leap = 0;
   /// The commits up to this one have every `SensorChange` that matters. 8c0f843 recorded none.
   bool sensors_known = false;
+  /// That of the commit before, if it differs. Every copy of that commit may be lost.
+  std::optional<uint64_t> earlier_leap;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
                  backfilled, finished, retired, window_at, abandoned, late_catalogued, write_off,
-                 sensors, opens_span, leap, sensors_known)
+                 sensors, opens_span, leap, sensors_known, earlier_leap)
 };
 
 struct CommitBody {

@@ -2,7 +2,6 @@
 // to.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -540,12 +539,17 @@ uint64_t place_found(uint64_t seq, uint64_t lost_after, uint64_t last_lost) {
   const auto number_of = [](uint64_t place) { return place + place / 10 * 1'000'000; };
   const log::Ranges lost{{Offset{lost_after}, Offset{last_lost}}};
   FrameNumbers numbers;
-  numbers.note({55, number_of(55)});
+  const auto note = [&](uint64_t place) {
+    Commit commit{.leap = number_of(place) - place};
+    if (place % 10 == 0) commit.earlier_leap = number_of(place - 1) - (place - 1);
+    numbers.note(Offset{place - 1}, commit);
+  };
+  note(55);
   FrameNumbers::Finding found;
   while (std::holds_alternative<Offset>(found = numbers.find(number_of(seq), lost))) {
     const uint64_t read = std::get<Offset>(found).value + 1;
     if (read > lost_after && read <= last_lost) throw std::logic_error("it read a lost commit");
-    numbers.note({read, number_of(read)});
+    note(read);
   }
   return std::get<Numbered>(found).seq;
 }
@@ -557,10 +561,12 @@ TEST(FrameNumbers, FindEveryNumberBesideLostCommits) {
   }
 }
 
-TEST(FrameNumbers, OpenBugFindTheLastLostCommitThoughALeapFollowsIt) {
-  ASSERT_EQ(place_found(28, 25, 28), 28);
-  const uint64_t place = place_found(29, 25, 29);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(place, 29), "Which is: 25");
+TEST(FrameNumbers, FindTheLastLostCommitThoughALeapFollowsIt) {
+  EXPECT_EQ(place_found(28, 25, 28), 28);
+  EXPECT_EQ(place_found(29, 25, 29), 29);
+  EXPECT_EQ(place_found(39, 25, 39), 39);
+  // One that has missed a frame still runs into the loss.
+  EXPECT_EQ(place_found(28, 25, 29), 28);
 }
 
 TEST_F(LiveStateTest, ASharedViewIsPaintedOnceAndANewViewerGetsItAtOnce) {

@@ -23,6 +23,7 @@ void Appender::append(Commit commit, const CommitBody& body) {
   const Offset at = frame_state_.next;
   if (commit.frame) commit.frame->seq = at.value + 1;
   commit.leap = leap_;
+  if (frame_state_.leap != leap_) commit.earlier_leap = frame_state_.leap;
   if (frame_state_.settings.revision.version == 0) commit.sensors_known = true;
   frame_state_.apply(commit);
   const SummaryHead head{at, frame_state_.published, encode(commit)};

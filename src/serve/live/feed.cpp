@@ -80,7 +80,7 @@ void Feed::on_commit(Offset at, const Bytes& encoded) {
   if (at.value < newest_) return;
   const std::optional<Commit> commit = decode<Commit>(encoded);
   Summary summary = summarise(at, commit);
-  if (commit) numbers_.note({summary.seq, summary.number});
+  if (commit) numbers_.note(at, *commit);
   if (std::exchange(newest_, summary.seq) != at.value) {
     held_after_ = at.value;
     recent_.clear();
@@ -194,8 +194,7 @@ void Feed::Cursor::look_for_start() {
                       [this, on_gap, go_on](const log::Delivery& entry) {
                         const std::optional<Commit> commit = decode<Commit>(entry.head);
                         if (!commit) return on_gap({});
-                        const uint64_t seq = entry.offset.value + 1;
-                        feed_.numbers_.note({seq, seq + commit->leap});
+                        feed_.numbers_.note(entry.offset, *commit);
                         go_on();
                       });
 }

@@ -4,10 +4,14 @@
 
 namespace halvard::gateway {
 
-void FrameNumbers::note(Numbered commit) {
-  Stretch& stretch =
-      stretches_.try_emplace(commit.number - commit.seq, commit.seq, commit.seq).first->second;
-  stretch = {std::min(stretch.first, commit.seq), std::max(stretch.last, commit.seq)};
+void FrameNumbers::note(Offset at, const Commit& commit) {
+  note(at.value + 1, commit.leap);
+  if (commit.earlier_leap) note(at.value, *commit.earlier_leap);
+}
+
+void FrameNumbers::note(uint64_t seq, uint64_t leap) {
+  Stretch& stretch = stretches_.try_emplace(leap, seq, seq).first->second;
+  stretch = {std::min(stretch.first, seq), std::max(stretch.last, seq)};
 }
 
 Numbered FrameNumbers::newest() const {

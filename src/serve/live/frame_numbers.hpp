@@ -3,6 +3,7 @@
 #include <map>
 #include <variant>
 
+#include "formats/frame_commit.hpp"
 #include "storage/log/ranges.hpp"
 
 namespace halvard::gateway {
@@ -29,7 +30,7 @@ class FrameNumbers {
   /// Where a viewer goes on, or else the commit that must be noted before that can be told.
   using Finding = std::variant<Numbered, Foreign, Offset>;
 
-  void note(Numbered commit);
+  void note(Offset at, const Commit& commit);
   Numbered newest() const;
   /// `number` is at most the newest. The commits in `lost` cannot be read.
   Finding find(uint64_t number, const log::Ranges& lost) const;
@@ -39,6 +40,8 @@ class FrameNumbers {
     uint64_t first = 0;
     uint64_t last = 0;
   };
+
+  void note(uint64_t seq, uint64_t leap);
 
   /// By leap, the places that are known to have it.
   std::map<uint64_t, Stretch> stretches_{{0, {}}};
