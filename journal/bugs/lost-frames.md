@@ -19,7 +19,7 @@ while it is full, and save checkpoints themselves.
 **Weighed and dropped.** Waiting for the root's next checkpoint would hold sources back for as long as no root runs. Writing
 the frames off would publish their windows a second time, and take back totals that viewers have seen.
 
-**What is left.** A full log that gets no checkpoint for 3 s still releases the frames, to two archives.
+**What it left.** A full log that got no checkpoint for 3 s [still released the frames](full-log-releases-frames.md).
 
 **Cost.** Up to about 50 more frames of each instrument stay in the log. While it is full, the frames' archivers each hold the runs'
 totals, and save them twice a second.

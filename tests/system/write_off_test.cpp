@@ -1,7 +1,6 @@
 // Every copy of something is lost, and the instrument carries on.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "pipeline/root/write_off.hpp"
@@ -213,11 +212,44 @@ TEST_F(EveryCopyLost, OfFramesThatAFullLogGaveUpIsMadeUpForByACheckpoint) {
   EXPECT_TRUE(frames_outlast_roots_and_archives(store::Space::kReserve));
 }
 
-TEST_F(EveryCopyLost, OpenBugFramesOutlastAFullLogWithNoCheckpoint) {
+TEST_F(EveryCopyLost, OfFramesLeavesAFullLogThoseThatNoCheckpointCovers) {
   spoil_the_archivers_checkpoints();
-  const bool a_root_leads = frames_outlast_roots_and_archives(store::Space::kReserve);
-  ASSERT_GT(spoilt_checkpoints, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_root_leads), "a_root_leads");
+  EXPECT_TRUE(frames_outlast_roots_and_archives(store::Space::kReserve));
+  EXPECT_GT(spoilt_checkpoints, 0);
+}
+
+TEST_F(EveryCopyLost, IsGuardedAgainstByAFullLogThatSaysWhyAndGoesOnWithTheNextCheckpoint) {
+  const Address archiver = cluster.processes().at("archiver").front();
+  const auto complains = [&] {
+    return std::ranges::any_of(world.find<Role>(archiver)->report().problems,
+                               [](const std::string& problem) {
+                                 return problem.find("no checkpoint reaches") != std::string::npos;
+                               });
+  };
+  spoil_the_archivers_checkpoints();
+  world.run_for(7s);
+  kill("root");
+  cluster.logs().disk(0).space = store::Space::kReserve;
+  EXPECT_TRUE(world.run_until(complains, 10s));
+  for (const Address& one : cluster.processes().at("archiver")) world.tamper(one, {});
+  EXPECT_TRUE(world.run_until([&] { return !complains(); }, 3s));
+}
+
+TEST_F(EveryCopyLost, OfALeadersFramesLeavesTheirLastNumberInTheNextLeadersFirst) {
+  kill("root");
+  world.heal();
+  world.run_for(2s);
+  const auto client = log::make_client(operator_env, cluster.logs().roster());
+  uint64_t leap = 0;
+  size_t leaders = 0;
+  const auto reader = client->read(
+      {cluster.instrument().frame_stream(), Offset{}}, [&](const log::Delivery& entry) {
+        const Commit commit = decode<Commit>(entry.head).value();
+        EXPECT_EQ(commit.earlier_leap.value_or(commit.leap), std::exchange(leap, commit.leap));
+        leaders += commit.earlier_leap ? 1 : 0;
+      });
+  world.run_for(1s);
+  EXPECT_GE(leaders, 2);
 }
 
 }  // namespace

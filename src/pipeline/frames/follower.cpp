@@ -5,56 +5,37 @@
 namespace halvard {
 namespace {
 
-constexpr uint32_t kCheckpointFormat = 1;
 /// The log nodes may not have answered in time at the start. A replay from the very first commit
 /// could take hours, so it looks for a checkpoint again after this many.
 constexpr uint64_t kLookAgainAfter = 512;
 
-struct Checkpoint {
-  uint32_t format = kCheckpointFormat;
-  FrameState frame_state;
-  std::map<RunId, Counts> totals;
-  MSGPACK_DEFINE(format, frame_state, totals)
-};
-
 }  // namespace
-
-std::string checkpoint_name(const Instrument& instrument) {
-  return instrument.name + "/book";
-}
 
 Follower::Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
                    Events events, bool with_bins)
-    : env_(env),
-      log_(log),
-      blobs_(blobs),
+    : log_(log),
+      checkpoints_(env, blobs, instrument),
       instrument_(instrument),
       events_(std::move(events)),
       with_bins_(with_bins) {
-  restore(Offset::max().value);
+  restore();
 }
 
-void Follower::restore(uint64_t at_most) {
-  restoring_ =
-      blobs_.get(checkpoint_name(instrument_), at_most, [this](std::optional<blobs::Blob> blob) {
-        if (!blob || blob->version == 0) return follow();
-        found_checkpoint_ = true;
-        const bool following = reader_ || !reading_;
-        if (following && blob->version < frame_state_.next.value + kLookAgainAfter) return;
-        std::optional<Checkpoint> saved = decode<Checkpoint>(blob->data);
-        RunTotals totals;
-        const bool usable = saved && saved->format <= kCheckpointFormat &&
-                            std::ranges::all_of(saved->totals, [&](const auto& run) {
-                              return !with_bins_ || totals.add(run.first, run.second);
-                            });
-        if (!usable) return restore(blob->version - 1);
-        reader_.reset();
-        totals_ = std::move(totals);
-        frame_state_ = std::move(saved->frame_state);
-        hold_at_most(max_held_);
-        follow();
-        if (events_.on_restored) events_.on_restored();
-      });
+void Follower::restore() {
+  const auto wanted = [this](uint64_t version) {
+    found_checkpoint_ = true;
+    const bool following = reader_ || !reading_;
+    return !following || version >= frame_state_.next.value + kLookAgainAfter;
+  };
+  checkpoints_.load({with_bins_, wanted, [this](std::optional<Checkpoint> saved) {
+                       if (!saved) return follow();
+                       reader_.reset();
+                       totals_ = std::move(saved->totals);
+                       frame_state_ = std::move(saved->frame_state);
+                       hold_at_most(max_held_);
+                       follow();
+                       if (events_.on_restored) events_.on_restored();
+                     }});
 }
 
 void Follower::hold_at_most(size_t frames) {
@@ -93,21 +74,8 @@ void Follower::apply(const log::Delivery& entry) {
   }
   if (commit->retired) totals_.erase(commit->retired->plan.id);
   frame_state_.apply(*commit);
-  if (!found_checkpoint_ && frame_state_.next.value % kLookAgainAfter == 0)
-    restore(Offset::max().value);
+  if (!found_checkpoint_ && frame_state_.next.value % kLookAgainAfter == 0) restore();
   if (events_.on_applied) events_.on_applied(*commit, *body);
-}
-
-void Follower::checkpoint() {
-  if (saving_.waiting()) return;
-  auto data = std::make_shared<Bytes>();
-  saving_ = env_.offload(
-      [data, frame_state = frame_state_, totals = totals_] {
-        *data = encode(Checkpoint{.frame_state = frame_state, .totals = totals.to_counts()});
-      },
-      [this, data, version = frame_state_.next.value] {
-        saving_ = blobs_.put(checkpoint_name(instrument_), {version, *data}, [](bool /*saved*/) {});
-      });
 }
 
 }  // namespace halvard

@@ -3,16 +3,10 @@
 #include <functional>
 #include <memory>
 
-#include "model/instrument/instrument.hpp"
-#include "pipeline/frames/frame_state.hpp"
-#include "pipeline/frames/run_totals.hpp"
-#include "storage/blobs/client.hpp"
+#include "pipeline/frames/checkpoints.hpp"
 #include "storage/log/client.hpp"
 
 namespace halvard {
-
-/// Of the blob whose version N has the state that the frame stream's first N entries lead to.
-std::string checkpoint_name(const Instrument& instrument);
 
 /// Keeps an instrument's frame state and run totals: restores the newest checkpoint, and then
 /// applies every later commit of the frame stream, for ever.
@@ -37,7 +31,7 @@ class Follower {
   /// As for `OpenWindows`.
   void hold_at_most(size_t frames);
   /// Saves the present state in the background, unless a save is under way.
-  void checkpoint();
+  void checkpoint() { checkpoints_.save(frame_state_, totals_); }
 
   /// The stream's writer need not read its own entries back. It turns reading off, and applies each
   /// one as it commits.
@@ -46,12 +40,11 @@ class Follower {
   void apply(const log::Delivery& entry);
 
  private:
-  void restore(uint64_t at_most);
+  void restore();
   void follow();
 
-  Env& env_;
   log::Client& log_;
-  blobs::Client& blobs_;
+  Checkpoints checkpoints_;
   const Instrument& instrument_;
   Events events_;
   bool with_bins_;
@@ -61,8 +54,6 @@ class Follower {
   std::unique_ptr<log::Reader> reader_;
   bool reading_ = true;
   bool found_checkpoint_ = false;
-  Pending restoring_;
-  Pending saving_;
 };
 
 }  // namespace halvard

@@ -31,6 +31,8 @@ class Feed {
   virtual void set_secured(Offset /*end*/) {}
   /// Whether it is short of room, so that all that can be released should be.
   virtual bool full() = 0;
+  /// Why it keeps entries that have been released, if that does harm.
+  virtual std::string trouble() const { return {}; }
 };
 
 /// For a stream that has a chain in the log.

@@ -30,16 +30,20 @@ class FramesFeed final : public LogFeed {
         saving_ = checkpointing_();
       }
       lingering_ = env_.after(kLinger, [this] { saving_.reset(); });
-      if (env_.now() - moved_at_ > kPatience) return LogFeed::release(end);
     } else {
       moved_at_ = env_.now();
     }
     LogFeed::release(std::min(end, covered_));
   }
 
+  std::string trouble() const override {
+    if (!saving_ || env_.now() - moved_at_ < kAlarmAfter) return {};
+    return "The full log keeps its frames, since no checkpoint reaches the log nodes. If their "
+           "file systems are full, free some space there.";
+  }
+
  private:
-  /// If a full log gets no checkpoint for this long, the two archives must do.
-  static constexpr Duration kPatience = 3s;
+  static constexpr Duration kAlarmAfter = 5s;
   /// A log that is nearly full is full only now and then.
   static constexpr Duration kLinger = 5s;
   static constexpr Duration kAskingPace = 100ms;

@@ -178,6 +178,9 @@ void StreamKeeper::add_to(Report& report) const {
     problems.push_back(fmt::format("Archiving {} fails, and the log keeps it meanwhile: {}.", name,
                                    follower_.failure()));
   }
+  if (const std::string trouble = stream_.feed->trouble(); !trouble.empty()) {
+    problems.push_back(fmt::format("{}: {}", name, trouble));
+  }
   if (follower_.stalled()) {
     problems.push_back(
         fmt::format("The archive's disk has stalled. The log keeps {} meanwhile.", name));

@@ -1,0 +1,105 @@
+#include "pipeline/frames/checkpoints.hpp"
+
+#include <gtest/gtest.h>
+
+#include "compute/fold/bins.hpp"
+#include "ingest/rig.hpp"
+#include "log/log_nodes.hpp"
+#include "storage/blobs/messages.hpp"
+
+namespace halvard {
+namespace {
+
+/// The log nodes take no blob that is larger than one part, and the totals take several.
+class LargeCheckpoints : public testing::Test {
+ protected:
+  static constexpr size_t kPartBytes = 4096;
+  static constexpr RunId kRuns = 12;
+
+  LargeCheckpoints() {
+    world.tamper("root", [this](Message& message) {
+      if (message.type != blobs::Put::kType) return;
+      blobs::Put put = decode<blobs::Put>(message.body).value();
+      if (put.data.size() <= kPartBytes && !put.name.ends_with(refused)) return;
+      ++put.sum;
+      message.body = encode(put);
+    });
+  }
+
+  static RunTotals totals_of(uint64_t version) {
+    constexpr uint32_t kBins = 1000;
+    RunTotals totals;
+    for (RunId run = 1; run <= kRuns; ++run) {
+      bins::Writer writer;
+      for (uint32_t bin = 0; bin < kBins; ++bin) writer.add(bin, version + run);
+      const uint64_t events = kBins * (version + run);
+      EXPECT_TRUE(totals.add(run, {{.saved = events}, {{1, kBins, events, 0, writer.finish()}}}));
+    }
+    EXPECT_GT(encode(totals.to_counts()).size(), 2 * kPartBytes);
+    return totals;
+  }
+
+  void save(uint64_t version) {
+    FrameState frame_state;
+    frame_state.next = Offset{version};
+    checkpoints.save(frame_state, totals_of(version));
+    world.run_for(2s);
+  }
+
+  /// The version that is found, whose totals must be whole, or 0.
+  uint64_t load() {
+    std::optional<uint64_t> version;
+    checkpoints.load({.wanted = [](uint64_t /*version*/) { return true; },
+                      .done =
+                          [&version](std::optional<Checkpoint> found) {
+                            version = found ? found->frame_state.next.value : 0;
+                            if (!found) return;
+                            EXPECT_EQ(encode(found->totals.to_counts()),
+                                      encode(totals_of(*version).to_counts()));
+                          }});
+    EXPECT_TRUE(world.run_until([&] { return version.has_value(); }, 10s));
+    return version.value_or(0);
+  }
+
+  sim::World world{1};
+  sim::LogNodes logs{world};
+  Env& env = world.add_client("root");
+  const Instrument instrument = sim::ingest_instrument();
+  const std::unique_ptr<blobs::Client> blobs = blobs::make_client(env, logs.roster().logs);
+  Checkpoints checkpoints{env, *blobs, instrument, kPartBytes};
+  /// The end of the names of the blobs that are refused too.
+  std::string refused = "none";
+};
+
+TEST_F(LargeCheckpoints, AreSavedInPartsAndFoundWhole) {
+  for (uint64_t version = 1; version <= 2 * blobs::kKeptVersions; ++version) {
+    save(version);
+    EXPECT_EQ(load(), version);
+  }
+}
+
+TEST_F(LargeCheckpoints, ThatFailHalfWayLeaveTheLastWholeOneAndAreSeenThrough) {
+  save(1);
+  refused = "part-1";
+  for (uint64_t version = 2; version <= 2 * blobs::kKeptVersions; ++version) save(version);
+  EXPECT_EQ(load(), 1);
+  refused = "none";
+  world.run_for(2s);
+  EXPECT_EQ(load(), 2);
+}
+
+TEST_F(LargeCheckpoints, WithAWrongPartGiveWayToAnOlderOne) {
+  save(1);
+  save(2);
+  const std::string part = checkpoint_name(instrument) + "/part-1";
+  for (size_t node = 0; node < logs.size(); ++node) {
+    const std::optional<blobs::Blob> right = logs.blob_store(node).newest(part);
+    if (!right) continue;
+    ASSERT_TRUE(logs.blob_store(node).put(
+        part, {right->version, Bytes::copy_of(std::string(kPartBytes, 1))}));
+  }
+  EXPECT_EQ(load(), 1);
+}
+
+}  // namespace
+}  // namespace halvard
