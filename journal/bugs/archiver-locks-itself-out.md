@@ -11,4 +11,5 @@ before the lock is given up. Freeing the room held back for deletions had made t
 
 **Cost.** None.
 
-**Test.** None of its own, as the simulation has no threads. `tests/cluster/test_hosts.py` fails when it happens.
+**Test.** `AnArchivesDirectory.LivesUntilItsLockIsGivenUp` pins that order. The simulation has no threads, so only
+`tests/cluster/test_hosts.py` can meet the race itself.

@@ -14,4 +14,5 @@ says what the run waits for.
 
 **Cost.** One more field in `DeleteReply`. A backfill that takes over 30 s makes the command end with nothing deleted.
 
-**Test.** `test_a_deletion_waits_for_the_backfills_of_a_run_that_is_finishing`.
+**Test.** `test_a_deletion_waits_for_the_backfills_of_a_run_that_is_finishing`, and for the option
+`test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go`.

@@ -7,6 +7,8 @@ answers. Such a command then gets 503, though its id is new. One with a ticket, 
 
 **Cause.** Without the old answers, the new ingest cannot tell the command from a repeat.
 
-**Tried.** Nothing beyond the copy. Acting on it regardless could carry a command out twice.
+**Why no fix is whole.** All that is left within reach is the timing stream's last entry, so that would have to tell a million ids from all
+others. A filter of them takes about a megabyte in each entry, and still takes some new ids for old. Their range would serve only ids that
+rise. Keeping their entries in the log would keep all timing since. Acting regardless could carry a command out twice. So the 503 stays.
 
 **Test.** `test_a_command_without_a_ticket_needs_neither_old_answers_nor_an_archive`, which is expected to fail. It passes with the copy.

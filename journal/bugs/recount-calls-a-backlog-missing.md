@@ -17,5 +17,5 @@ then wait for ever for a lost entry.
 **Cost** On several hosts, a stream whose end is really lost is reported after 30 s, not 3.
 
 **Test** `RecountTest.WaitsForAnArchiveThatIsBehindForAsLongAsItGoesOn` and
-`WaitsForAFinishedRunsLastEntriesForAsLongAsOthersCome`. The 30 s on several hosts have no
-test.
+`WaitsForAFinishedRunsLastEntriesForAsLongAsOthersCome`. For several hosts,
+`OnSeveralHostsWaitsForAnArchiveThatStandsStillForSeconds`.

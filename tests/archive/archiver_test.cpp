@@ -1,5 +1,6 @@
 #include "archive/site.hpp"
 #include "base/error.hpp"
+#include "storage/archive/directory.hpp"
 #include "storage/archive/marks.hpp"
 
 namespace halvard::archive {
@@ -217,6 +218,24 @@ TEST(ArchiverStorm, LosesNothingWhateverStrikes) {
       EXPECT_FALSE(site.has_events(archiver, 0, 30 * 7)) << archiver;
     }
   }
+}
+
+// An archiver opens its directory again as soon as `life` has gone, while another thread may still
+// be closing the rest.
+TEST(AnArchivesDirectory, LivesUntilItsLockIsGivenUp) {
+  struct LockingDisk : sim::MemoryFileSystem {
+    std::shared_ptr<void> lock(const Path& /*directory*/) override {
+      return {nullptr, [this](void* /*nothing*/) { alive_at_unlock = !life.expired(); }};
+    }
+    std::weak_ptr<void> life;
+    bool alive_at_unlock = false;
+  };
+  const auto disk = std::make_shared<LockingDisk>();
+  std::shared_ptr<Directory> directory = open_directory(disk, "archive", {}, "archiver-0", {});
+  disk->life = directory->life;
+  directory.reset();
+  EXPECT_TRUE(disk->alive_at_unlock);
+  EXPECT_TRUE(disk->life.expired());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "archive/site.hpp"
 #include "formats/source_record.hpp"
+#include "ops/cli/failure_patience.hpp"
 #include "serve/recount/late.hpp"
 #include "storage/archive/deleter.hpp"
 
@@ -186,6 +187,18 @@ TEST_F(DeletionTest, RunsWithinOneChunkAreDeletedFromADiskThatSomethingElseKeeps
     EXPECT_FALSE(has_events(0, (run - 1) * 7, 7));
   }
   EXPECT_TRUE(recounts(1));
+}
+
+TEST(ALongDeletion, WaitsAnewForEachArchiverThatBeginsToFail) {
+  cli::FailurePatience patience(20s);
+  const Instant start;
+  EXPECT_FALSE(patience.has_run_out("archiver-0", true, start));
+  EXPECT_FALSE(patience.has_run_out("archiver-0", false, start + 1s));
+  EXPECT_FALSE(patience.has_run_out("archiver-1", true, start + 15s));
+  EXPECT_FALSE(patience.has_run_out("archiver-0", true, start + 30s));
+  EXPECT_TRUE(patience.has_run_out("archiver-1", true, start + 35s));
+  EXPECT_FALSE(patience.has_run_out("archiver-0", true, start + 49s));
+  EXPECT_TRUE(patience.has_run_out("archiver-0", true, start + 50s));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 """Sources that are ahead have taken all the room that a late one needs."""
 
+import itertools
 import signal
 import time
 
@@ -73,4 +74,54 @@ def test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog(
         assert cluster.bins("monitor", "run:1")[0].sum() == pulses * 4000
     wait_for(saved_all, "both backlogs")
     for source in (bank, monitor, timing):
+        source.close()
+
+
+def test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go(
+    start_cluster,
+):
+    cluster = start_cluster("small", edit=SMALL_DISKS)
+    first, pulses = 6_000_000, 700
+    draw = np.random.default_rng(1)
+    events = draw.integers(1, 8193, 50_000, np.uint32), draw.integers(0, 16e6, 50_000, np.int32)
+    timing, bank = (
+        halvard.Source("small", name, cluster.client_file, program=PROGRAM, timeout=PATIENCE)
+        for name in ("timing", "bank1")
+    )
+    next_pulse = itertools.count(first - 6)
+
+    def play(count, *events):
+        for pulse in itertools.islice(next_pulse, count):
+            timing.send_pulse(pulse, charge_uah=1)
+            if events:
+                bank.send_events(pulse, *events, last=True)
+        timing.flush(PATIENCE)
+
+    def command(kind, **fields):
+        cluster.api("commands", {"command": kind, **fields})
+
+    play(6, [1], [1000])
+    command("start_run", at=first)
+    command("set_histogram", name="late", backfill=True, at=first + pulses - 10)
+    command("stop_run", at=first + pulses)
+    play(pulses + 6, *events)
+    wait_for(lambda: "archive is full" in cluster.run("status", check=False).stdout, "full disks")
+
+    deletion = cluster.spawn(
+        "archive", "delete", "small", "--run", 1, "--yes", "--abandon-backfills"
+    )
+
+    def has_ended():
+        for kind in ("start_run", "stop_run"):
+            command(kind)
+            play(12)
+        time.sleep(1)
+        return not deletion.running()
+
+    wait_for(has_ended, "the deletion")
+    assert deletion.wait() == 0
+    assert cluster.bins("image", "run:1")[0].sum() == pulses * 50_000
+    # It has only the pulses from its own start on.
+    assert cluster.bins("late", "run:1")[0].sum() == 10 * 50_000
+    for source in (bank, timing):
         source.close()

@@ -11,8 +11,10 @@ from harness.program import PROGRAM
 from test_saved_stays_saved import (
     check,
     entries_trimmed,
+    events_in,
     lose_timing,
     quick,
+    recounted,
     trimmed,
     write_timing_off,
 )
@@ -94,6 +96,29 @@ def test_a_written_off_run_whose_record_is_lost_is_not_listed_as_kept(start_clus
 
     listed = cluster.run("run", "list", "small").stdout
     assert "kept" not in listed and "No archive has the records" in listed
+
+
+def test_a_run_whose_record_is_lost_is_deleted_and_its_neighbours_are_not(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    ledgers = {}
+    for run in (1, 2, 3):
+        ledgers[run] = cluster.generate(0.5, rate="1M")
+        cluster.audited_run(run)
+    cluster.generate(8, run=False, rate="2M")
+    wait_for(lambda: entries_trimmed(cluster, "_runs") > 1, "the log to trim")
+    cluster.stop()
+    for stream in cluster.data.glob("archiver-*/streams/small/_runs"):
+        shutil.rmtree(stream)
+    cluster.start()
+    wait_for(
+        lambda: "No archive has the records" in cluster.run("run", "list", "small").stdout,
+        "the loss",
+    )
+
+    cluster.run("archive", "delete", "small", "--run", 2, "--yes")
+    assert "deleted" in cluster.run("recount", "small", "--run", 2, check=False).stderr
+    for run in (1, 3):
+        assert recounted(cluster, run) == events_in(ledgers[run])
 
 
 def test_a_deletion_waits_for_the_backfills_of_a_run_that_is_finishing(start_cluster):

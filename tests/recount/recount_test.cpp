@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "compute/fold/bins.hpp"
 #include "recount/story.hpp"
+#include "serve/recount/remote_archives.hpp"
 #include "storage/archive/marks.hpp"
 #include "storage/archive/stream_files.hpp"
 #include "storage/log/chain.hpp"
@@ -88,10 +89,11 @@ class RecountTest : public testing::Test {
   }
 
   /// Each look at the right bank's archive calls `grow` first, so no stall lets it fall behind.
-  History history_that_grows(std::function<void()> grow) const {
+  History history_that_grows(std::function<void()> grow,
+                             std::shared_ptr<RemoteArchives> remote = {}) const {
     const auto watched = std::make_shared<WatchedDisk>(
         disk, archive::stream_directory("archive", "story/right"), std::move(grow));
-    return {instrument, {.archives = {{"archive", watched}}}};
+    return {instrument, {.archives = {{"archive", watched}}, .remote = std::move(remote)}};
   }
 
   Verdict recount(RunId id) {
@@ -183,6 +185,21 @@ TEST_F(RecountTest, WaitsForAnArchiveThatIsBehindForAsLongAsItGoesOn) {
   // It stands still at every other look.
   int looks = 0;
   History files = history_that_grows([&] { archive(std::min(10, 1 + looks++ / 2) / 10.0); });
+  const Offset last = story.streams["story/right"].back().offset;
+  const auto start = std::chrono::steady_clock::now();
+  EXPECT_EQ(files.read("story/right", last, last + 1).size(), 1);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 4s);
+}
+
+TEST_F(RecountTest, OnSeveralHostsWaitsForAnArchiveThatStandsStillForSeconds) {
+  story.run(10);
+  archive(0.5);
+  int looks = 0;
+  History files = history_that_grows(
+      [&] {
+        if (++looks == 20) archive(1);
+      },
+      std::make_shared<RemoteArchives>(shell::Network(), std::vector<Address>(), instrument));
   const Offset last = story.streams["story/right"].back().offset;
   const auto start = std::chrono::steady_clock::now();
   EXPECT_EQ(files.read("story/right", last, last + 1).size(), 1);

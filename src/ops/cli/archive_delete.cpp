@@ -3,10 +3,12 @@
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 
 #include "base/error.hpp"
 #include "ops/cli/confirm.hpp"
+#include "ops/cli/failure_patience.hpp"
 #include "ops/cli/known_runs.hpp"
 #include "ops/cli/note_order.hpp"
 #include "ops/cli/user_name.hpp"
@@ -45,11 +47,14 @@ class DeleteCommand {
     if (!plan.end || (!audited() && *plan.end > runs_.frame_state().published)) {
       throw Error("{} has no finished run {}. Stop it first", instrument_.name, run);
     }
-    const bool exported = runs_.catalogue().find(run).notes.contains(catalogue::kExportNote);
+    const std::optional<catalogue::Record> record = runs_.catalogue().find_unless_lost(run);
+    has_record_ = record.has_value();
+    const bool exported = record && record->notes.contains(catalogue::kExportNote);
     if (!options_.yes && (!exported || ::isatty(STDIN_FILENO) != 0)) {
-      confirm(fmt::format("Delete the raw events of run {} of {}, which {} been exported?", run,
-                          instrument_.name, exported ? "has" : "has never"),
-              "deleted");
+      confirm(
+          fmt::format("Delete the raw events of run {} of {}, which {} been exported?", run,
+                      instrument_.name, exported ? "has" : (record ? "has never" : "may not have")),
+          "deleted");
     }
     const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
     see_through(plan, begin);
@@ -104,8 +109,11 @@ class DeleteCommand {
     const FrameState& state = runs_.frame_state();
     const auto audited = [&] { return !state.runs.contains(plan.id); };
     const auto stage = [&] {
-      return std::tuple(std::min(state.complete_before(), *plan.end), state.backfills.size(),
-                        state.runs.size());
+      // Later runs may go on being started and stopped, however stuck this one is.
+      const auto is_ahead = [&](RunId run) { return run <= plan.id; };
+      return std::tuple(std::min(state.complete_before(), *plan.end),
+                        std::ranges::count_if(state.backfills, is_ahead, &Backfill::run),
+                        std::ranges::count_if(state.runs | std::views::keys, is_ahead));
     };
     Stretches gone;
     auto last = stage();
@@ -116,7 +124,8 @@ class DeleteCommand {
       const auto backfill = std::ranges::find(state.backfills, plan.id, &Backfill::run);
       const std::optional<Backfill> due =
           backfill == state.backfills.end() ? std::nullopt : std::optional(*backfill);
-      const bool may_go = due ? stuck && options_.abandon_backfills : stuck || !counted;
+      const bool may_go =
+          due ? options_.abandon_backfills && (stuck || !gone.empty()) : stuck || !counted;
       // A restart replays the last pulses.
       const Stretches spare =
           spare_within({begin, *plan.end}, archive::replayed_pulses(instrument_));
@@ -137,6 +146,11 @@ class DeleteCommand {
   }
 
   std::string advice(const std::optional<Backfill>& due) {
+    if ((!due || options_.abandon_backfills) && an_archive_is_full()) {
+      return "An archive is full, and the log gives no events up while others wait for room "
+             "there. Delete other runs too, and the events outside runs, or raise "
+             "`archive_limit_gb`";
+    }
     if (!due) return "`halvard status` says what it waits for";
     return fmt::format("The backfill of '{}' still needs its events. {}", due->histogram.name,
                        an_archive_is_full()
@@ -248,21 +262,22 @@ class DeleteCommand {
     }
 
     std::set<Address> done;
-    for (const Instant start = env_.now(); !working.empty(); env_.run_for(kProgressPoll)) {
+    for (FailurePatience patience(kFailurePatience); !working.empty();
+         env_.run_for(kProgressPoll)) {
       for (const auto& [archiver, reply] : ask(std::exchange(working, {}), deletions)) {
         const uint64_t earlier = std::exchange(before[archiver], reply).freed_bytes;
         freed_mb_ +=
             static_cast<double>(reply.freed_bytes - std::min(reply.freed_bytes, earlier)) / 1e6;
         if (reply.done) {
           done.insert(archiver);
-        } else if (reply.failure.empty() || env_.now() - start < kFailurePatience) {
+        } else if (!patience.has_run_out(archiver, !reply.failure.empty(), env_.now())) {
           working.push_back(archiver);
         } else {
           fmt::print(stderr, "{} cannot do it yet: {}\n", archiver, reply.failure);
         }
       }
     }
-    if (!done.empty() && !options_.outside_runs) {
+    if (!done.empty() && has_record_) {
       options_.note(cluster_, catalogue::kDeletedNote, {{"by", user_name()}}, nullptr);
     }
     require_a_keeper_of_each(done, "has done it", "give the order again");
@@ -291,6 +306,8 @@ class DeleteCommand {
   KnownRuns runs_;
   /// Whether the history of orders has been told.
   bool in_history_ = false;
+  /// Whether it is of a run that the catalogue can take a note on.
+  bool has_record_ = false;
   double freed_mb_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "formats/source_record.hpp"
+#include "serve/recount/run_records.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kLandmarkPatience = 10s;
 KnownRuns::KnownRuns(shell::RealEnv& env, const cluster::Cluster& cluster,
                      const Instrument& instrument)
     : env_(env),
+      cluster_(cluster),
       instrument_(instrument),
       log_(log::make_client(env, cluster.facility.roster())),
       blobs_(blobs::make_client(env, cluster.facility.addresses("log"))),
@@ -31,9 +33,34 @@ KnownRuns::KnownRuns(shell::RealEnv& env, const cluster::Cluster& cluster,
 RunPlan KnownRuns::plan_of(RunId run) {
   // A run leaves the frame state only once the catalogue has it.
   if (frame_state().runs.contains(run)) return frame_state().runs.at(run).plan;
-  const std::optional<RunSummary> summary = catalogue_.find(run).summary;
-  if (!summary) throw Error("{} has no finished run {}", instrument_.name, run);
-  return summary->plan;
+  const std::optional<catalogue::Record> record = catalogue_.find_unless_lost(run);
+  if (!record) return plan_in_frames(run);
+  if (!record->summary) throw Error("{} has no finished run {}", instrument_.name, run);
+  return record->summary->plan;
+}
+
+RunPlan KnownRuns::plan_in_frames(RunId run) {
+  const std::optional<Offset> at =
+      recount::marked_totals(recount::directories_of(cluster_, instrument_), instrument_.name, run);
+  std::optional<Commit> commit;
+  bool answered = false;
+  if (at) {
+    const auto reader =
+        log_->read({.stream = instrument_.frame_stream(),
+                    .from = *at,
+                    .on_gone = [&answered](const std::string& /*sentence*/) { answered = true; }},
+                   [&](const log::Delivery& entry) {
+                     if (!std::exchange(answered, true)) commit = decode<Commit>(entry.head);
+                   });
+    env_.run_until([&] { return answered; }, kFramesPatience);
+  }
+  if (!commit || !commit->finished || commit->finished->plan.id != run) {
+    throw Error(
+        "no archive has the record of run {} of {}, and none gives its last frame, so its pulses "
+        "are not known",
+        run, instrument_.name);
+  }
+  return commit->finished->plan;
 }
 
 RunId KnownRuns::newest() {

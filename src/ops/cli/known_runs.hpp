@@ -25,7 +25,11 @@ class KnownRuns {
   std::optional<log::Landmark> landmark_of(Pulse end);
 
  private:
+  /// For a run whose record is lost.
+  RunPlan plan_in_frames(RunId run);
+
   shell::RealEnv& env_;
+  const cluster::Cluster& cluster_;
   const Instrument& instrument_;
   std::unique_ptr<log::Client> log_;
   std::unique_ptr<blobs::Client> blobs_;
