@@ -90,6 +90,26 @@ TEST_F(ArchiverTest, AFullDiskHoldsTheLogBack) {
   ride_out({.full = true}, "The archive is full");
 }
 
+TEST_F(ArchiverTest, FramesAreStillArchivedOnADiskThatTheLogHasFilledWithEvents) {
+  struct SharedDisk : sim::MemoryFileSystem {
+    uint64_t free_bytes(const Path& /*directory*/) override { return uint64_t{1} << 30; }
+  };
+  for (size_t index = 0; index < disks.size(); ++index) {
+    restart_with(index, std::make_shared<SharedDisk>());
+  }
+  story.run(10);
+  commit();
+  world.run_for(20s);
+  EXPECT_THAT(problems(), Contains(HasSubstr("The archive is full")));
+  EXPECT_EQ(bank_entries_in_log(), 10 * 7);
+  for (const auto& [segment, entries] : logs.disk(0).contents.entries) {
+    if (segment.stream == instrument.frame_stream()) {
+      EXPECT_EQ(entries.size(), 1);
+    }
+  }
+  EXPECT_FALSE(disks[0]->find(".finished").empty());
+}
+
 TEST_F(ArchiverTest, AFailingSyncHoldsTheLogBack) {
   ride_out({.fail_sync = true}, "Archiving story/left fails");
 }

@@ -1,12 +1,14 @@
 """The archiver, the recount and the log's disk, with real processes."""
 
 import json
+import re
 import shutil
 import signal
 
 import halvard
 import pytest
 from harness import wait_for
+from test_saved_stays_saved import quick
 
 LOG_LIMIT_GB = 0.064
 
@@ -111,6 +113,35 @@ def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(star
     assert_exact(cluster, 2, generator.ledger())
     assert "were deleted by" in refusal(cluster, "recount", "small", "--run", 1)
     assert (cluster.bins("image", "run:1")[0] == totals).all()
+
+
+def test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=LOG_LIMIT_GB, archive_limit_gb=0.06)
+    delete = ("archive", "delete", "small", "--run", 1, "--yes")
+
+    def fill_the_logs(full):
+        for fault in cluster.data.glob("log-*/injected-fault"):
+            fault.write_text(f"0 {int(full)} 0")
+
+    generator = cluster.start_generator(600, rate="3M")
+    wait_for(lambda: "The archive is full" in problems(cluster, "archiver"), "the alarm")
+    assert "Stop it first" in refusal(cluster, *delete)
+    fill_the_logs(True)
+    wait_for(lambda: "timing cannot save" in cluster.run("status").stdout, "timing to stop")
+    before = size_of(cluster.data / "archiver-0")
+    said = refusal(cluster, *delete)
+    assert "only its first events are deleted" in said
+    assert float(re.search(r"freed ([\d.]+) MB", said)[1]) * 1e6 > before / 4
+
+    fill_the_logs(False)
+    stop = ("run", "stop", "small", "--no-wait")
+    wait_for(lambda: cluster.run(*stop, check=False).returncode == 0, "the stop")
+    wait_for(lambda: cluster.run(*delete, check=False).returncode == 0, "the deletion")
+    run = cluster.audited_run(1)
+    pulses = range(run["first_pulse"], run["last_pulse"] + 1)
+    wait_for(lambda: generator.ledger()[-1]["pulse"] >= pulses[-1], "the ledger")
+    saved = sum(one["events"] for one in generator.ledger() if one["pulse"] in pulses)
+    assert run["audit"] == "equal" and run["exposure"]["events"] == saved
 
 
 def test_raising_the_limit_of_a_full_log_lets_events_in_again(start_cluster):

@@ -45,6 +45,7 @@ class DeleteCommand {
     env_.run_until(audited, kAuditPatience);
     const RunPlan plan = runs_.plan_of(run);
     if (!plan.end || (!audited() && *plan.end > runs_.frame_state().published)) {
+      if (an_archive_is_full() && !log_takes_orders()) return make_room_to_stop(plan);
       throw Error("{} has no finished run {}. Stop it first", instrument_.name, run);
     }
     const std::optional<catalogue::Record> record = runs_.catalogue().find_unless_lost(run);
@@ -121,9 +122,7 @@ class DeleteCommand {
       if (std::exchange(last, stage()) != stage()) moved = env_.now();
       const bool stuck = env_.now() - moved > kBacklogPatience;
       const bool counted = state.complete_before() >= *plan.end;
-      const auto backfill = std::ranges::find(state.backfills, plan.id, &Backfill::run);
-      const std::optional<Backfill> due =
-          backfill == state.backfills.end() ? std::nullopt : std::optional(*backfill);
+      const std::optional<Backfill> due = backfill_of(plan.id);
       const bool may_go =
           due ? options_.abandon_backfills && (stuck || !gone.empty()) : stuck || !counted;
       // A restart replays the last pulses.
@@ -138,6 +137,42 @@ class DeleteCommand {
                     advice(due));
       }
     }
+  }
+
+  /// A stop needs room in the log, which only deleting the run's own events may give.
+  void make_room_to_stop(const RunPlan& plan) {
+    const std::string plight =
+        fmt::format("run {} of {} has not ended, and cannot while the disks are full", plan.id,
+                    instrument_.name);
+    if (const std::optional<Backfill> due = backfill_of(plan.id);
+        due && !options_.abandon_backfills) {
+      throw Error("{}, so nothing was deleted. {}", plight, advice(due));
+    }
+    const Stretches spare = spare_within(
+        {options_.lead_in ? lead_in_begin(plan) : plan.begin, plan.end.value_or(Pulse::max())},
+        archive::replayed_pulses(instrument_));
+    if (spare.empty()) throw Error("{}. It has no events that can go, so free other room", plight);
+    if (!options_.yes) {
+      confirm(fmt::format("Since {}: delete the raw events that it has counted so far?", plight),
+              "deleted");
+    }
+    carry_out(orders_for(plan, spare));
+    throw Error(
+        "{}, so only its first events are deleted, which freed {:.1f} MB. Stop it if you have "
+        "not yet, and give the order again",
+        plight, freed_mb_);
+  }
+
+  bool log_takes_orders() {
+    return send_and_wait(env_, cluster_.facility.addresses("ingest", instrument_.name),
+                         {.wants_ticket = true})
+        .error.empty();
+  }
+
+  std::optional<Backfill> backfill_of(RunId run) const {
+    const std::vector<Backfill>& all = runs_.frame_state().backfills;
+    const auto found = std::ranges::find(all, run, &Backfill::run);
+    return found == all.end() ? std::nullopt : std::optional(*found);
   }
 
   bool an_archive_is_full() {

@@ -21,8 +21,9 @@ constexpr size_t kTurns = 10;
 constexpr size_t kMaxTicksKept = 600;
 /// More than a log node's reserve, so that on a shared disk the archive stops first.
 constexpr uint64_t kLeftToOthersBytes = uint64_t{2} << 30;
-/// What has no events may take this much of that.
-constexpr uint64_t kReserveBytes = uint64_t{512} << 20;
+/// What has no events may take this much of that. It reaches below where a log node on the same
+/// disk stops taking events, or those would use it up, and the log could trim nothing.
+constexpr uint64_t kReserveBytes = uint64_t{1536} << 20;
 /// What a deletion writes besides a chunk: tables, marks and the list.
 constexpr uint64_t kDeletionExtraBytes = uint64_t{1} << 20;
 constexpr Duration kTrialInterval = 10s;
