@@ -62,6 +62,19 @@ TEST_F(IdleArchive, CatchesUpAtOnceWhenEventsCome) {
   EXPECT_EQ(archived(), bank.size());
 }
 
+TEST_F(IdleArchive, IsNotOneWhoseEventsWaitForRoom) {
+  faults[0].full = true;
+  world.run_for(2s);
+  bank.push_back(watermark(bank.size()));
+  bank.back().body = Bytes(std::vector<uint8_t>(100'000));
+  commit();
+  world.run_for(70s);
+  ASSERT_EQ(archived(), 0);
+  faults[0].full = false;
+  world.run_for(3s);
+  EXPECT_EQ(archived(), bank.size());
+}
+
 TEST_F(IdleArchive, CatchesUpAtOnceForAnOrder) {
   become_idle();
   EXPECT_TRUE(give({kNoRun, Pulse{1}, Pulse{2}, "ada"}).done);

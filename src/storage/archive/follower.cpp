@@ -50,6 +50,8 @@ void Follower::write() {
   if (writing_.waiting()) return;
   // As many as there is room for, so that deleted events pass a full archive.
   starved_ = !stream_.admit(waiting_);
+  // No more events come while these wait, but it must notice room at once.
+  if (starved_) stream_.context.idleness.end();
   const auto end =
       starved_ ? std::ranges::find_if(waiting_, [](const auto& one) { return !one.body.empty(); })
                : waiting_.end();
