@@ -22,7 +22,7 @@ are right behind it.
 source that is only paused. Refusing it when timing stands would break programs that play a bank before its timing.
 
 **Cost.** A true leap without `jump` waits up to 10 s, and its windows with it. If the source says nothing until all the
-leap's time has passed, nothing can tell it from a true one. Nor is a leap of up to 8 pulses doubted.
+leap's time has passed, nothing can tell it from a true one. Leaps of up to 8 pulses have [a fix of their own](wrong-watermark-is-believed.md).
 
 **Test.** `Admission.AWatermarkThatItsSourceGoesBackOnIsRefused` and `AWrongWatermarkIsNotBorneOutBySilence`, in
 `tests/ingest/admission_test.cpp`, and one in `tests/e2e/test_doubtful_sources.py`.

@@ -18,8 +18,15 @@ pulse that has events and give no cursor, the life is not live for what it skipp
 recent changes, by a model, showed a program that did resume, and gave its cursor after 1.7 s. It got a gap, and
 saved events of an open pulse left its histograms. That was worse, and was undone.
 
-**Open.** A life without cursors that closes no events in its first second is still believed. Only the program knows
-whether it resumes, and those written for 8c0f843 do not say.
+**What has no fix.** A life without cursors that closes no events in its first second is still believed. Take two lives that each
+begin with the same watermark, and go on closing empty pulses until the run has finished. One resumed from its cursor and found
+its input empty, and 8c0f843 promised it the whole charge. The other lost its input. They have sent the same bytes, and the final totals
+must differ. Only the program can say which it is, by a cursor or a declared loss.
 
-**Test.** `Liveness.ALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped` and the three after it, in
+Holding the watermark until then would hang a quiet program that flushes. Noting whether the program read its cursor was weighed too: C++ and
+`halvard send` hand over the whole standing, and in Python a line that logs it would change the counts.
+
+Once such a life does prove to have no cursor, ingest now names the pulses in an omission, so the wrong charge is no longer silent.
+
+**Test.** `Liveness.ALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped` and the four after it, in
 `tests/ingest/liveness_test.cpp`. One is expected to fail.

@@ -1,13 +1,25 @@
-# A wrong watermark is believed if it is short, or its source is silent long enough (open)
+# A wrong watermark was believed if it was short (open if its source is silent long enough)
 
 **Found by.** It is what the fix of [a longer leap](near_wrong_watermark.md) left.
 
-**How it shows.** A bank closes 6 pulses by mistake, and its events of the first of them are refused. The same goes for 60 pulses,
+**How it showed.** A bank closed 6 pulses by mistake, and its events of the first of them were refused. The same goes for 60 pulses,
 if it sends nothing more until timing has passed them.
 
-**Cause.** Ingest does not doubt a leap of up to 8 pulses. It holds a longer one only until its time has come, and after that nothing
-tells it from a true watermark of pulses without events.
+**Cause.** Leaps were held only against timing. Ingest sees that a window at a time, and a source may lag it, so 8 pulses were allowed.
 
-**Tried.** Nothing beyond that fix, whose file has the designs that were weighed.
+**Fix.** A short leap is held against the source's own pace. If it closes 2 pulses more than the time since the source's last step explains,
+it waits for the source's next pulse, for two periods. It is refused if that brings events of the pulses that it closed.
 
-**Test.** `test_a_wrong_watermark_that_is_short_or_outwaited_shuts_no_events_out`, which is expected to fail. It passes with a true watermark.
+**Cost.** A program that plays empty pulses faster than time, and waits for each watermark's outcome, waits 40 ms for each leap of 2 to 8
+pulses at 60 Hz. A source in real time waits only after a hitch.
+
+**What has no fix.** Take a bank that closes some pulses, and then sends nothing while their time passes. In one history they were empty. Their windows
+must then be complete within 250 ms, and the run's totals final. In the other the watermark was wrong, and their events come an hour later. Ingest sees
+the same until then, so it must close the windows in both, and a complete frame cannot gain events. The same goes for a watermark that is one
+pulse too high, which is what every empty pulse sends: to wait for the next pulse would delay them all.
+
+Saving such events as `late` unasked was weighed. They would be confirmed and yet be in no window, and a program that sends closed pulses again
+would have them exported twice. So they are refused, which the source is told and the run tallies. A source that sends with `late` keeps them.
+
+**Test.** `Admission.AShortWrongWatermarkIsRefusedHoweverFarItsSourceLagsTiming` and the one after it, and
+`test_a_short_wrong_watermark_shuts_no_events_out`. `test_a_wrong_watermark_that_is_outwaited_shuts_no_events_out` is expected to fail.

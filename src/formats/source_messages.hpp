@@ -95,7 +95,9 @@ struct Parcel {
   Batch batch;
   /// The longest time of flight among some of its events, which ingest may not get to see.
   std::optional<int32_t> sampled_flight_ns;
-  MSGPACK_DEFINE(sequence, settled, batch, sampled_flight_ns)
+  /// Answers a `closing` tick: no reading waits behind it.
+  bool placed = false;
+  MSGPACK_DEFINE(sequence, settled, batch, sampled_flight_ns, placed)
 };
 
 /// Is answered at once with a `Pong`, and with `LogReached` after a round trip to the log.

@@ -4,7 +4,6 @@ import contextlib
 import time
 
 import halvard
-import pytest
 from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from harness.stepped import FACILITY, Stepped
@@ -32,22 +31,33 @@ def test_a_wrong_watermark_before_a_silence_shuts_no_events_out(stepped):
     assert wait_for(fates_within_its_time, "a try without a stall") == ["refused", "saved"]
 
 
-@pytest.mark.parametrize(
-    "leap",
-    [
-        pytest.param(6, marks=open_bug("wrong-watermark-is-believed", race=True)),
-        pytest.param(60, marks=open_bug("wrong-watermark-is-believed")),
-    ],
-)
-def test_a_wrong_watermark_that_is_short_or_outwaited_shuts_no_events_out(stepped, leap):
+def test_a_short_wrong_watermark_shuts_no_events_out(stepped):
+    stepped.bank.close()
+    outcomes = []
+    bank = stepped.source("a", on_outcome=outcomes.append)
+
+    def saves_the_events():
+        pulse = stepped.pulse
+        bank.send_events(pulse, [1], [500_000], last=True)
+        bank.close_through(pulse + 6)
+        bank.send_events(pulse + 1, [1], [500_000], last=True)
+        stepped.play(12, bank=False)
+        bank.flush(PATIENCE)
+        return [one.fate for one in outcomes[-3:]] == ["saved", "refused", "saved"]
+
+    # If the machine stalls between two batches, the watermark is outwaited.
+    wait_for(saves_the_events, "a try without a stall")
+
+
+@open_bug("wrong-watermark-is-believed")
+def test_a_wrong_watermark_that_is_outwaited_shuts_no_events_out(stepped):
     stepped.bank.close()
     outcomes = []
     bank = stepped.source("a", on_outcome=outcomes.append)
     first = stepped.pulse
-    bank.close_through(first + leap - 1)
-    if leap > 8:
-        stepped.play(leap, bank=False)
-        bank.flush(PATIENCE)
+    bank.close_through(first + 59)
+    stepped.play(60, bank=False)
+    bank.flush(PATIENCE)
     bank.send_events(first, [1], [500_000], last=True)
     bank.flush(PATIENCE)
     _, events = outcomes

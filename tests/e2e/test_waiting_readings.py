@@ -19,8 +19,9 @@ def play_in_real_time(stepped, pulses):
         stepped.play(1)
 
 
-@open_bug("waiting-readings-are-lost", race=True)
-@pytest.mark.parametrize("end", ["killed", "closed"])
+@pytest.mark.parametrize(
+    "end", [pytest.param("killed", marks=open_bug("waiting-readings-are-lost")), "closed"]
+)
 def test_a_reading_that_waits_for_silent_timing_outlasts_its_source(stepped, end):
     cluster = stepped.cluster
     outcomes = []
@@ -42,7 +43,6 @@ def test_a_reading_that_waits_for_silent_timing_outlasts_its_source(stepped, end
     expect(saved == [4], f"the reading in a frame, but it is {outcome}")
 
 
-@open_bug("paused-send-stamps-late", race=True)
 def test_a_reading_that_is_given_to_a_paused_send_keeps_its_pulse(stepped):
     with stepped.source("sample", timeout=PATIENCE) as sample:
         play_in_real_time(stepped, 60)
@@ -57,4 +57,4 @@ def test_a_reading_that_is_given_to_a_paused_send_keeps_its_pulse(stepped):
     stepped.play(12)
     (reading,) = wait_for(lambda: readings_in(stepped.cluster), "the reading")
     late = reading["pulse"] - given_in
-    expect(late < 30, f"a stamp within 0.5 s, but it is {late} pulses late")
+    assert late < 30

@@ -193,6 +193,33 @@ TEST_F(Admission, AWrongWatermarkInABacklogIsRefusedThoughTimingHasPassedIt) {
   }
 }
 
+TEST_F(Admission, AShortWrongWatermarkIsRefusedHoweverFarItsSourceLagsTiming) {
+  uint64_t pulse = 1000;
+  uint64_t present = 1006;
+  for (const uint64_t leap : {2, 3, 4, 6, 8}) {
+    const size_t before = left.outcomes.size();
+    for (int step = 0; step < 12; ++step, ++pulse, ++present) {
+      left.core->send(tagged_batch(pulse, 1, 1, pulse + 1));
+      if (step == 3) left.core->send({.closed = {pulse + 1 + leap}});
+      rig.play(timing, present, present + 1);
+    }
+    rig.play(timing, present, present + 6);
+    present += 6;
+    ASSERT_EQ(left.outcomes.size(), before + 13);
+    for (const Outcome& outcome : std::span(left.outcomes).subspan(before)) {
+      EXPECT_EQ(outcome.fate, outcome.events == 0 ? Outcome::kRefused : Outcome::kSaved) << leap;
+    }
+  }
+}
+
+TEST_F(Admission, AQuietSourceThatClosesEachWindowInTimeDoesNotWait) {
+  for (uint64_t pulse = 1006; pulse < 1066; pulse += 6) {
+    rig.play(timing, pulse, pulse + 6);
+    const uint64_t number = left.core->send({.closed = {pulse}});
+    EXPECT_TRUE(rig.world.run_until([&] { return left.outcomes.size() == number; }, 15ms));
+  }
+}
+
 TEST_F(Admission, ABatchsOwnEventsDoNotBelieItsWatermark) {
   rig.play(timing, 1006, 1100);
   EXPECT_EQ(rig.send(left, tagged_batch(1010, 1, 1, 1050)).reason, "");

@@ -97,6 +97,19 @@ TEST_F(Liveness, OpenBugALifeThatProvesLateToHaveNoCursorIsNotLiveForWhatItSkipp
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(not_live(), ranges({{1, 30}})), "not_live()");
 }
 
+TEST_F(Liveness, ALifeThatProvesLateToHaveNoCursorIsReportedUnlessItDeclaredItsLoss) {
+  const Batch cursor{.cursor = Bytes::copy_of("here")};
+  live({whole(0), cursor});
+  live({{.closed = {30}}, whole(30), whole(31), cursor});
+  live({{.closed = {60}, .lost = ranges({{32, 60}})}, whole(60), cursor});
+  live({{.closed = {90}}, cursor, whole(90)});
+  rig.world.run_for(500ms);
+  Omissions all;
+  for (const Seen& seen : rig.stream("left")) all.add(seen.record.gaps.omissions);
+  EXPECT_EQ(all.count, 1);
+  EXPECT_THAT(all.latest, HasSubstr("live for pulses 1 to 29"));
+}
+
 TEST_F(Liveness, ALifeThatResumesLosesNothingHoweverLateItsFirstCursorComes) {
   live({whole(0), begun(1), {.cursor = Bytes::copy_of("here")}});
   Batch next = whole(30);

@@ -40,9 +40,10 @@ Life::Life(Env& env, const Instrument& instrument, SourceOptions options) {
 }
 
 IngestRig::IngestRig(uint64_t seed, uint32_t ingest_count,
-                     const std::function<void(Instrument&)>& adjust)
+                     const std::function<void(Instrument&)>& adjust,
+                     const Surroundings& surroundings)
     : world(seed),
-      logs(world),
+      logs(world, 3, surroundings.archivers),
       instrument([&] {
         Instrument made = ingest_instrument(ingest_count);
         if (adjust) adjust(made);
@@ -54,6 +55,7 @@ IngestRig::IngestRig(uint64_t seed, uint32_t ingest_count,
       commands_(make_command_client(observer_, ingests)),
       streams_(instrument.sources.size()) {
   for (const Address& address : ingests) {
+    if (surroundings.ingest_host != nullptr) world.place(address, *surroundings.ingest_host);
     world.add(address, [this](Env& env) -> std::shared_ptr<void> {
       return std::shared_ptr<Role>(make_ingest(env, instrument, logs.roster()));
     });

@@ -38,11 +38,19 @@ struct Seen {
   Instant at;
 };
 
+struct Surroundings {
+  /// The test adds their processes.
+  std::vector<Address> archivers;
+  /// The ingests' clocks are right on it, and otherwise wrong. It outlives the rig.
+  Host* ingest_host = nullptr;
+};
+
 /// Log nodes, ingests, and a reader of every source's stream.
 class IngestRig {
  public:
   explicit IngestRig(uint64_t seed, uint32_t ingests = 2,
-                     const std::function<void(Instrument&)>& adjust = {});
+                     const std::function<void(Instrument&)>& adjust = {},
+                     const Surroundings& surroundings = {});
 
   /// Starts a source in a process of its own, and waits until it has joined or failed.
   Life& connect(const std::string& name, SourceOptions options = {.follow_timing = false});

@@ -12,7 +12,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-using namespace std::string_literals;
+using std::string_literals::operator""s;
 
 std::vector<Batch> read_all(const std::string& text) {
   std::istringstream input(text);
@@ -53,7 +53,18 @@ TEST(Pipe, ReadsAFileAsAWindowsEditorSavesIt) {
   EXPECT_EQ(batches[0].readings.at(0).value, 2);
 }
 
+TEST(Pipe, SaysWhenABatchWasGiven) {
+  std::istringstream input("{\"monotonic_ns\": 5}\n{}");
+  BatchReader reader(input);
+  const Instant began = std::chrono::steady_clock::now();
+  ASSERT_TRUE(reader.next());
+  EXPECT_EQ(reader.given_at(), Instant(Duration(5)));
+  ASSERT_TRUE(reader.next());
+  EXPECT_GE(reader.given_at(), began);
+}
+
 TEST(Pipe, NamesWhatIsWrong) {
+  EXPECT_THAT(error_of(R"({"monotonic_ns": 1800000000000000000})"), HasSubstr("in the future"));
   EXPECT_THAT(error_of("{}\n{\"closd\": 1}"), HasSubstr("batch 2: 'closd' is not a known key"));
   EXPECT_THAT(error_of(R"({"closed": -1})"), HasSubstr("whole number"));
   EXPECT_THAT(error_of(R"({"closed": 1.5})"), HasSubstr("whole number"));

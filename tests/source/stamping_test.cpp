@@ -16,13 +16,15 @@ constexpr uint64_t kFirst = 960'000;
 /// A timing system in real time, and a thermometer whose every value is the pulse under way.
 class Thermometer {
  public:
-  explicit Thermometer(double pulse_hz = 60, uint32_t window_pulses = 6, uint64_t seed = 1)
+  explicit Thermometer(double pulse_hz = 60, uint32_t window_pulses = 6, uint64_t seed = 1,
+                       Host* ingest_host = nullptr)
       : rig(seed, 2,
             [&](Instrument& instrument) {
               instrument.pulse_hz = pulse_hz;
               instrument.window_pulses = window_pulses;
               instrument.barrier_pulses = 10 * window_pulses;
-            }),
+            },
+            {.ingest_host = ingest_host}),
         period_(static_cast<int64_t>(1e9 / pulse_hz)),
         timing_(&rig.connect("timing")),
         began_(rig.world.now()) {
@@ -34,7 +36,8 @@ class Thermometer {
     spooled_ = spooled;
     if (std::exchange(started_, true)) return rig.world.restart("thermometer");
     rig.world.add("thermometer", [this](Env& env) -> std::shared_ptr<void> {
-      SourceOptions options{.name = "sensors", .ingests = rig.ingests};
+      SourceOptions options{
+          .name = "sensors", .ingests = rig.ingests, .has_backlog = [this] { return has_input; }};
       SourceEvents events{
           .on_outcome = [](const Outcome& outcome) { EXPECT_EQ(outcome.reason, ""); },
           .on_failed = [this](const std::string& reason) { failure = reason; }};
@@ -68,6 +71,11 @@ class Thermometer {
     }
   }
 
+  void give(const Reading& reading, Duration age) {
+    core().send_aged({.readings = {reading}}, age);
+    ++taken_;
+  }
+
   /// Waits until so much of a window has passed.
   void wait_for_phase(double part) {
     const Duration window = period_ * rig.instrument.window_pulses;
@@ -75,8 +83,8 @@ class Thermometer {
     rig.world.run_for((wanted + window - (rig.world.now() - began_) % window) % window);
   }
 
-  /// Requires every reading to be saved, within `error` pulses, and every window to be closed.
-  void expect_stamps_within(double error) {
+  /// Requires every reading to be saved, within `error` pulses.
+  void expect_saved_within(double error) {
     rig.world.run_for(4s + rig.instrument.window_period());
     size_t saved = 0;
     for (const Seen& seen : rig.stream("sensors")) {
@@ -86,6 +94,11 @@ class Thermometer {
       }
     }
     EXPECT_EQ(saved, taken_);
+  }
+
+  /// Also requires every window to be closed.
+  void expect_stamps_within(double error) {
+    expect_saved_within(error);
     EXPECT_GE(rig.stream("sensors").back().record.closed, rig.windows().back().begin);
   }
 
@@ -115,6 +128,7 @@ class Thermometer {
   IngestRig rig;
   bool timing_runs = true;
   bool tells_time = true;
+  bool has_input = false;
   Duration clock_error{};
   /// How long after its end the timing system tells of a pulse, given how many came before it.
   std::function<Duration(int64_t)> delay = [](int64_t /*index*/) { return Duration{}; };
@@ -361,6 +375,7 @@ TEST_P(AStormOfReadings, KeepsTheirPulsesThroughOutagesKillsAndABreakInTiming) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AStormOfReadings, testing::Range<uint64_t>(0, 24));
+INSTANTIATE_TEST_SUITE_P(OnceFailed, AStormOfReadings, testing::Values(438));
 
 TEST(Stamps, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
   Thermometer beam;
@@ -523,6 +538,112 @@ TEST(Stamps, AreGivenBeforeAnOperatorClosesTheirSourceWhileTimingStands) {
     EXPECT_EQ(beam.saved(), 90);
     EXPECT_THAT(beam.failure, HasSubstr("ordered this source closed"));
   }
+}
+
+TEST(Stamps, AreGivenBeforeTheirSourceIsClosedHoweverSoonAfterTimingFellSilent) {
+  for (const int readings : {2, 10, 40}) {
+    Thermometer beam;
+    beam.start();
+    beam.read(10, 103ms);
+    beam.timing_runs = false;
+    beam.read(readings, 103ms);
+    ASSERT_GT(beam.unsaved(), 0);
+    ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error, "");
+    beam.rig.world.run_for(1s);
+    EXPECT_EQ(beam.unsaved(), 0);
+    EXPECT_THAT(beam.failure, HasSubstr("ordered this source closed"));
+  }
+}
+
+TEST(Stamps, AreTrueIfTimingReturnsWhileTheirSourceIsBeingClosed) {
+  Thermometer beam;
+  World& world = beam.rig.world;
+  beam.start();
+  beam.read(10, 103ms);
+  world.cut("timing-0", "*");
+  beam.read(10, 103ms);
+  ASSERT_GE(beam.unsaved(), 8);
+  const Instant ordered_at = world.now();
+  world.after(1s, [&] { world.heal(); });
+  ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error, "");
+  EXPECT_LT(world.now() - ordered_at, 5s);
+  beam.expect_saved_within(1);
+}
+
+TEST(Stamps, DoNotHoldUpTheCloseOfAPausedSource) {
+  Thermometer beam;
+  beam.start();
+  beam.read(10, 103ms);
+  beam.timing_runs = false;
+  beam.rig.world.set_paused("thermometer", true);
+  beam.rig.world.run_for(1s);
+  const Instant ordered_at = beam.rig.world.now();
+  ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error, "");
+  EXPECT_LT(beam.rig.world.now() - ordered_at, 2s);
+}
+
+TEST(Stamps, OfARelayAreThoseOfWhenItWasGivenThem) {
+  for (const bool spooled : {false, true}) {
+    Thermometer beam;
+    beam.start(spooled);
+    beam.read(10, 103ms);
+    beam.has_input = true;
+    const Reading reading{.name = "temperature", .value = static_cast<double>(beam.now())};
+    beam.rig.world.run_for(2s);
+    beam.give(reading, 2s);
+    beam.has_input = false;
+    beam.expect_stamps_within(1);
+  }
+}
+
+/// A new life has heard no ticks, and a new ingest does not know how old its first one is.
+class StampsOfANewLifeAtNewIngests : public testing::Test {
+ protected:
+  StampsOfANewLifeAtNewIngests() {
+    beam.start(true);
+    beam.read(20, 103ms);
+  }
+
+  void kill_ingests() {
+    for (const Address& ingest : beam.rig.ingests) world.kill(ingest);
+  }
+
+  void restart_all() {
+    world.run_for(200ms);
+    world.kill("thermometer");
+    beam.start(true);
+    for (const Address& ingest : beam.rig.ingests) world.restart(ingest);
+  }
+
+  Host host;
+  Thermometer beam{60, 6, 1, &host};
+  World& world = beam.rig.world;
+};
+
+TEST_F(StampsOfANewLifeAtNewIngests, WaitForTimingThatIsCutOff) {
+  kill_ingests();
+  beam.read(30, 103ms);
+  world.cut("timing-0", "*");
+  restart_all();
+  world.run_for(10s);
+  EXPECT_GE(beam.unsaved(), 29);
+  world.heal();
+  world.run_for(10s);
+  beam.expect_stamps_within(2);
+}
+
+TEST_F(StampsOfANewLifeAtNewIngests, HoldThoughTimingSignedOffLongBefore) {
+  world.cut("thermometer", "*");
+  world.cut("*", "thermometer");
+  beam.read(50, 103ms);
+  beam.idle_timing();
+  world.run_for(4s);
+  ASSERT_GE(beam.unsaved(), 50);
+  kill_ingests();
+  restart_all();
+  world.heal();
+  world.run_for(10s);
+  beam.expect_stamps_within(2);
 }
 
 TEST(Stamps, FromBeforeAJoinKeepTheTimeAtWhichTheyWereTaken) {

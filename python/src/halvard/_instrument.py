@@ -72,6 +72,8 @@ class Instrument(Viewer):
         reply = self._command("start_run", deadline, **fields)
         if absent := reply.get("absent"):
             log.warning("run %d starts without %s", reply["run"], ", ".join(absent))
+        if unsure := reply.get("perhaps_absent"):
+            log.warning("run %d may start without %s", reply["run"], ", ".join(unsure))
         return int(reply["run"])
 
     def stop_run(

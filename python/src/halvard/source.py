@@ -303,7 +303,8 @@ class Source:
             "pulse": _whole("pulse", pulse or 0),
             "time_ns": _whole("time_ns", time_ns or 0),
         }
-        return self._send({"readings": [reading]} | self._ending(None, cursor))
+        batch = {"readings": [reading], "monotonic_ns": time.monotonic_ns()}
+        return self._send(batch | self._ending(None, cursor))
 
     def close_through(self, pulse: int, jump: bool = False, *, cursor: str | None = None) -> int:
         """Says that nothing more comes for `pulse` or any before it."""

@@ -123,6 +123,11 @@ void start(Call& call, const RunOptions& options) {
                "These sources are absent, and the run has nothing of them until they connect: {}\n",
                fmt::join(absent, ", "));
   }
+  if (const auto unsure = reply.value("perhaps_absent", std::vector<std::string>());
+      !unsure.empty()) {
+    fmt::print(stderr, "An ingest does not answer, so these sources may be absent: {}\n",
+               fmt::join(unsure, ", "));
+  }
   if (!options.wait) return;
   static_cast<void>(std::fflush(stdout));
   await_finish(call, reply["run"], options.timeout_seconds);

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <ext/stdio_filebuf.h>
 #include <future>
@@ -69,22 +70,45 @@ class Repeater {
   std::jthread thread_;
 };
 
+/// Whether standard input has batches that the source has not been given.
+class Unrelayed {
+ public:
+  enum State : uint8_t { kAwaitingInput, kRelaying, kEnded };
+
+  void set(State state) { state_ = state; }
+  /// What has left the pipe by the first look is being relayed at the second, or has been.
+  bool any() const {
+    pollfd input{STDIN_FILENO, POLLIN};
+    const bool unread = poll(&input, 1, 0) != 0 && (input.revents & POLLIN) != 0;
+    const State state = state_;
+    return state == kRelaying || (unread && state != kEnded);
+  }
+
+ private:
+  std::atomic<State> state_ = kAwaitingInput;
+};
+
 /// Standard input, which ends early if the source fails while it has nothing to read.
 class InputWhileAlive final : public __gnu_cxx::stdio_filebuf<char> {
  public:
-  explicit InputWhileAlive(const Source& source)
-      : stdio_filebuf(dup(STDIN_FILENO), std::ios::in, kInputBytes), source_(source) {}
+  InputWhileAlive(const Source& source, Unrelayed& unrelayed)
+      : stdio_filebuf(dup(STDIN_FILENO), std::ios::in, kInputBytes),
+        source_(source),
+        unrelayed_(unrelayed) {}
 
  private:
   int_type underflow() override {
     pollfd input{STDIN_FILENO, POLLIN};
-    while (gptr() == egptr() && poll(&input, 1, kLookInterval / 1ms) == 0) {
+    if (gptr() == egptr()) unrelayed_.set(Unrelayed::kAwaitingInput);
+    while (gptr() == egptr() && poll(&input, 1, kLookInterval / 1ms) <= 0) {
       if (source_.failed()) return traits_type::eof();
     }
+    unrelayed_.set(Unrelayed::kRelaying);
     return stdio_filebuf::underflow();
   }
 
   const Source& source_;
+  Unrelayed& unrelayed_;
 };
 
 /// Whether the program at the other end of both pipes has gone, and has left nothing to read.
@@ -109,6 +133,7 @@ void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
   std::optional<Repeater> watch(std::in_place, [] {
     if (is_orphan()) std::_Exit(1);
   });
+  Unrelayed unrelayed;
   Source source(cluster, arguments.instrument, arguments.source,
                 {.buffer_bytes = arguments.buffer_bytes,
                  .follow_timing = !arguments.own_watermarks,
@@ -121,7 +146,8 @@ void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
                      },
                  .after_outcomes = flush_lines,
                  .spool = arguments.spool,
-                 .spool_bytes = arguments.spool_bytes});
+                 .spool_bytes = arguments.spool_bytes,
+                 .has_input = [&unrelayed] { return unrelayed.any(); }});
   watch.reset();
   say(source::ready_line(source.standing()));
   std::optional<Repeater> status_writer;
@@ -134,15 +160,18 @@ void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
     });
   }
 
-  InputWhileAlive buffer(source);
+  InputWhileAlive buffer(source, unrelayed);
   std::istream input(&buffer);
   source::BatchReader reader(input, [&source] { std::ignore = source.flush({}); });
   std::optional<std::string> failure;
   try {
-    while (std::optional<Batch> batch = reader.next()) source.send(std::move(*batch));
+    while (std::optional<Batch> batch = reader.next()) {
+      source.send(std::move(*batch), reader.given_at());
+    }
   } catch (const Error& error) {
     failure = error.what();
   }
+  unrelayed.set(Unrelayed::kEnded);
   if (!flush_at_end(source, wait, !arguments.spool.empty())) {
     failure = fmt::format("gave up after {} s: {}", arguments.wait_seconds, source.trouble());
   }

@@ -146,7 +146,13 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
   }
   if (batch.sign_off && has_events_) batch.closed = std::max(batch.closed, state_.told_end());
   if (verdict.without_cursors) state_.liveness.stop_presuming();
-  state_.liveness.take(batch, {state_.closed, batch.closed});
+  if (const PulseRange skipped = state_.liveness.take(batch, {state_.closed, batch.closed});
+      !skipped.empty()) {
+    record.gaps.omissions.add(
+        {1, fmt::format("It counts as live for pulses {} to {}, which it skipped at a restart, but "
+                        "has since proved to have no cursor to resume from.",
+                        skipped.begin, skipped.end - 1)});
+  }
   for (const OpenEntry& entry : state_.open) {
     if (entry.saved.pulse >= batch.closed) break;
     if (entry.split.events() > 0) state_.liveness.lose({entry.saved.pulse, entry.saved.pulse + 1});

@@ -10,6 +10,7 @@
 #include "pipeline/ingest/log_echo.hpp"
 #include "pipeline/ingest/planning.hpp"
 #include "pipeline/ingest/stragglers.hpp"
+#include "pipeline/ingest/timing_feed.hpp"
 #include "storage/log/chain.hpp"
 #include "storage/log/roster_watch.hpp"
 
@@ -41,9 +42,9 @@ class Ingest final : public Role {
           std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_));
       log_->prepare_to_write(instrument_.stream_of(source));
     }
-    timing_reader_ = log_->read(
-        {.stream = instrument_.stream_of(kTimingSource), .from = Pulse::max(), .lazy = true},
-        [this](const log::Delivery& entry) { follow_timing(entry); });
+    timing_feed_.emplace(
+        env, *log_, instrument_.stream_of(kTimingSource),
+        [this](const log::Delivery& entry, bool after_skip) { follow_timing(entry, after_skip); });
     env.listen([this](std::unique_ptr<Link> link) { accept(std::move(link)); });
   }
 
@@ -194,7 +195,13 @@ class Ingest final : public Role {
         });
   }
 
-  void follow_timing(const log::Delivery& entry) {
+  void follow_timing(const log::Delivery& entry, bool after_skip) {
+    if (after_skip) {
+      timing_ = {};
+      for (auto& [id, peer] : peers_) {
+        if (peer.intake) peer.intake->on_timing_skipped();
+      }
+    }
     const std::optional<Record> record = decode<Record>(entry.head);
     if (!record) return;
     if (record->settings) sensors_.take(record->settings->revision);
@@ -219,7 +226,7 @@ class Ingest final : public Role {
   TimingView timing_;
   KnownSensors sensors_{env_, *log_, instrument_};
   Context context_;
-  std::unique_ptr<log::Reader> timing_reader_;
+  std::optional<TimingFeed> timing_feed_;
   std::map<uint64_t, Peer> peers_;
   uint64_t last_peer_ = 0;
   uint64_t commands_ = 0;

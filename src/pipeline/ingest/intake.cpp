@@ -1,5 +1,6 @@
 #include "pipeline/ingest/intake.hpp"
 
+#include <ranges>
 #include <utility>
 
 #include "pipeline/ingest/stragglers.hpp"
@@ -13,8 +14,15 @@ constexpr Duration kHoldPoll = 20ms;
 constexpr size_t kMaxTickBacklog = size_t{64} << 10;
 /// Timing is silent once a tick is overdue by this.
 constexpr Duration kTickSlack = 200ms;
+/// A source that is being closed takes silent timing to stand within this. The command's giver
+/// waits longer.
+constexpr Duration kPlacingTime = 6500ms;
 /// A pulse's time may be old, as in a backlog. One this far in the future means a wrong clock.
 constexpr Duration kClockTolerance = 60s;
+
+std::string went_back(const Batch& leap) {
+  return fmt::format("pulse {} is wild: this source went on with earlier pulses", leap.closed - 1);
+}
 
 }  // namespace
 
@@ -25,7 +33,8 @@ Intake::Intake(const Context& context, Link& link, Stream& stream, SourceIndex s
       stream_(stream),
       source_(source),
       open_(open),
-      fresh_writer_(!stream.held()) {
+      fresh_writer_(!stream.held()),
+      reached_at_(context.env.now()) {
   stream_.attach(*this);
   on_progress();
 }
@@ -117,6 +126,7 @@ void Intake::take(source::Parcel parcel) {
       arrivals_.size() + written_.size() >= source::kMaxFlightParcels) {
     return reject("too much was sent without waiting for acknowledgements");
   }
+  if (std::exchange(closing_, false)) stream_.set_grace(kPlacingTime);
   const size_t weight = weight_of(parcel.batch);
   unacknowledged_bytes_ += weight;
   arrivals_.push_back({std::move(parcel), context_.env.now(), weight, context_.timing.closed});
@@ -127,15 +137,16 @@ bool Intake::era_is_over() const {
   return source_ != kTimingSource && stream_.entry_composer()->state().era < context_.timing.era;
 }
 
-bool Intake::timing_is_silent() const {
-  return tick_.next != tick_.closed && context_.env.now() >= next_tick_due_;
+bool Intake::timing_is_silent(Duration slack) const {
+  return tick_.next != tick_.closed && context_.env.now() >= next_tick_due_ + slack;
 }
 
 bool Intake::on_closing() {
-  if (phase_ != Phase::kSending || !timing_is_silent()) return false;
+  if (phase_ != Phase::kSending || !timing_is_silent({})) return false;
   source::Tick tick = tick_;
   tick.closing = true;
   link_.send(tick);
+  closing_ = true;
   return true;
 }
 
@@ -143,7 +154,7 @@ bool Intake::on_closing() {
 bool Intake::in_last_call() {
   const Instant now = context_.env.now();
   if (last_call_ends_) return now < *last_call_ends_;
-  if (!timing_is_silent()) return false;
+  if (!timing_is_silent(kTickSlack)) return false;
   last_call_ends_ = now + kLastCall;
   last_call_ = context_.env.after(kLastCall, [this] { drain(); });
   link_.send(source::Tick{tick_.closed, tick_.closed, tick_.period_ns, 0, tick_.time_ns});
@@ -211,6 +222,7 @@ bool Intake::hold(Arrival& arrival) {
       lead = doubt(arrival, std::move(lead));
     }
     if (lead.cause.empty()) lead = await_backlog(arrival);
+    if (lead.cause.empty()) lead = await_next_pulse(arrival);
     if (lead.cause.empty()) lead = await_cursor(arrival);
     if (lead.refused) {
       arrival.verdict->refusal = lead.cause;
@@ -259,11 +271,28 @@ Lead Intake::await_backlog(const Arrival& arrival) const {
   if (std::ranges::any_of(arrivals_, [&](const Arrival& later) {
         return &later != &arrival && shuts_out(later.parcel.batch, batch, state);
       })) {
-    return {
-        fmt::format("pulse {} is wild: this source went on with earlier pulses", batch.closed - 1),
-        true};
+    return {went_back(batch), true};
   }
   if (context_.env.now() - arrival.at >= kHoldPoll) return {};
+  return {"A watermark is waiting for the batches behind it."};
+}
+
+/// Timing is too coarse to show a short leap wrong, and a source may lag it by more. Its own pace
+/// and its next batch can.
+Lead Intake::await_next_pulse(const Arrival& arrival) const {
+  const Instrument& instrument = context_.instrument;
+  const Batch& batch = arrival.parcel.batch;
+  const PulseRange leapt =
+      outruns_pace(instrument, stream_.entry_composer()->state(), batch, arrival.at - reached_at_);
+  if (!instrument.sources[source_].has_events() || leapt.empty()) return {};
+  for (const Arrival& next : arrivals_ | std::views::drop(1)) {
+    const Batch& later = next.parcel.batch;
+    if (later.has_events() && !later.late && leapt.contains(later.pulse)) {
+      return {went_back(batch), true};
+    }
+    if (bears_out(later, batch)) return {};
+  }
+  if (context_.env.now() - arrival.at >= next_pulse_span(instrument)) return {};
   return {"A watermark is waiting for the batches behind it."};
 }
 
@@ -315,6 +344,11 @@ void Intake::write(Arrival arrival) {
           info.pulse));
     }
   }
+  if (arrival.parcel.placed) stream_.set_grace({});
+  if (verdict.refusal.empty() &&
+      reach_of(arrival.parcel.batch) > stream_.entry_composer()->state().reach) {
+    reached_at_ = arrival.at;
+  }
   const uint64_t sequence = arrival.parcel.sequence;
   stream_.entry_composer()->take(std::move(arrival.parcel), std::move(*arrival.verdict));
   written_.push_back({stream_.entry_composer()->next(), sequence, arrival.at, arrival.weight});
@@ -345,6 +379,14 @@ void Intake::on_timing() {
   if (phase_ == Phase::kSending) send_tick();
 }
 
+void Intake::on_timing_skipped() {
+  if (phase_ != Phase::kSending ||
+      context_.instrument.sources[source_].kind != SourceKind::kSensors)
+    return;
+  on_dropped();
+  stream_.detach(*this);
+}
+
 bool Intake::read_history(Pulse closed) {
   if (history_ || closed == Pulse{} || !std::exchange(open_.wants_history, false)) {
     return history_ != nullptr;
@@ -353,15 +395,15 @@ bool Intake::read_history(Pulse closed) {
   if (closed <= state.closed) return false;
   history_ = std::make_unique<TimingHistory>(context_.log, context_.instrument, context_.timing,
                                              in_era(state.era, state.closed),
-                                             [this](std::vector<source::PulseTime> history) {
+                                             [this](TimingHistory::Found found) {
                                                history_.reset();
-                                               send_tick(std::move(history));
+                                               send_tick(std::move(found));
                                                drain();
                                              });
   return true;
 }
 
-void Intake::send_tick(std::vector<source::PulseTime> history) {
+void Intake::send_tick(TimingHistory::Found found) {
   const Instrument& instrument = context_.instrument;
   if (instrument.sources[source_].kind != SourceKind::kSensors || last_call_ends_ ||
       link_.backlog_bytes() > kMaxTickBacklog)
@@ -373,12 +415,17 @@ void Intake::send_tick(std::vector<source::PulseTime> history) {
   tick_ = {closed, closed + (timing.idle ? 0 : left),
            static_cast<int64_t>(1e9 / instrument.pulse_hz),
            (context_.env.now() - timing.moved_at).count(), timing.time_ns};
-  next_tick_due_ = timing.moved_at + instrument.window_period() + kTickSlack;
+  next_tick_due_ = timing.moved_at + instrument.window_period();
   source::Tick tick = tick_;
-  if (tick.time_ns == 0 && !history.empty() && history.back().pulse + 1 == closed) {
-    tick.time_ns = history.back().time_ns;
+  tick.history = std::move(found.pulses);
+  if (!tick.history.empty() && tick.history.back().pulse + 1 == closed) {
+    if (tick.time_ns == 0) tick.time_ns = tick.history.back().time_ns;
+    // This ingest may have heard of it long after, and no later tick will correct that.
+    if (timing.idle) {
+      const Duration age = timing.age_of(found.due_ns, context_.env.now(), context_.env.wall_ns());
+      tick.age_ns = std::max(tick.age_ns, age.count());
+    }
   }
-  tick.history = std::move(history);
   link_.send(tick);
 }
 

@@ -37,6 +37,8 @@ class Intake final : public Stream::Guest {
   void take(source::Parcel parcel);
   source::Pong pong() const;
   void on_timing();
+  /// A source of sensors is made to open again, and so can ask for the ticks that it has missed.
+  void on_timing_skipped();
   /// A source whose stripes have changed is made to open again, and so learns of them.
   void on_roster_change();
 
@@ -67,7 +69,7 @@ class Intake final : public Stream::Guest {
   /// Whether timing has been restarted since the stream's era began.
   bool era_is_over() const;
   /// As the source knows it. Its readings then wait.
-  bool timing_is_silent() const;
+  bool timing_is_silent(Duration slack) const;
   /// Whether the source may still add to an era that is over.
   bool in_last_call();
   void welcome();
@@ -79,13 +81,14 @@ class Intake final : public Stream::Guest {
   /// What becomes of `lead` if the first arrival closes pulses early.
   Lead doubt(const Arrival& arrival, Lead lead) const;
   Lead await_backlog(const Arrival& arrival) const;
+  Lead await_next_pulse(const Arrival& arrival) const;
   /// Holds the first arrival while the next may yet show whether its life resumes from a cursor.
   Lead await_cursor(Arrival& arrival);
   void write(Arrival arrival);
   void acknowledge();
   /// Returns whether the first tick has to wait for what the source has missed.
   bool read_history(Pulse closed);
-  void send_tick(std::vector<source::PulseTime> history = {});
+  void send_tick(TimingHistory::Found found = {});
   void reject(std::string reason);
   void leave();
 
@@ -97,6 +100,8 @@ class Intake final : public Stream::Guest {
   /// Whether the writer was made for this `Open`, and so is newer than any that the source has
   /// used.
   bool fresh_writer_;
+  /// When the last batch came that told about a further pulse.
+  Instant reached_at_;
   Phase phase_ = Phase::kOpening;
   Offset confirmed_by_;
   std::unique_ptr<WriterFinder::Errand> joining_;
@@ -114,6 +119,8 @@ class Intake final : public Stream::Guest {
   /// The last that was sent.
   source::Tick tick_;
   Instant next_tick_due_;
+  /// It has been told that it is about to be closed, and has sent nothing since.
+  bool closing_ = false;
   std::unique_ptr<TimingHistory> history_;
   std::optional<Instant> last_call_ends_;
   Pending last_call_;

@@ -14,8 +14,13 @@ constexpr Duration kWildWait = 200ms;
 constexpr Duration kAnnouncedJumpWait = 60s;
 /// How many pulses apart two sources may be from delays alone.
 constexpr uint64_t kUsualSkew = 64;
-/// A watermark that rises by no more, or is no further ahead of timing, is not doubted.
+/// A watermark that rises by no more, or is no further ahead of timing, is not held against timing.
 constexpr uint64_t kUsualStep = 8;
+
+Duration two_periods(const Instrument& instrument) {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(2 / instrument.pulse_hz));
+}
 
 }  // namespace
 
@@ -28,8 +33,7 @@ bool closes_early(const Instrument& instrument, const StreamState& state, const 
 }
 
 Duration doubt_span(const Instrument& instrument) {
-  const std::chrono::duration<double> two_periods(2 / instrument.pulse_hz);
-  return std::max<Duration>(1s, std::chrono::duration_cast<Duration>(two_periods));
+  return std::max<Duration>(1s, two_periods(instrument));
 }
 
 bool bears_out(const Batch& later, const Batch& leap) {
@@ -44,6 +48,20 @@ bool leaps(const StreamState& state, const Batch& batch) {
 bool shuts_out(const Batch& later, const Batch& leap, const StreamState& state) {
   const PulseRange leapt{state.reach, leap.closed - kUsualStep};
   return later.has_events() && !later.late && leapt.contains(later.pulse);
+}
+
+PulseRange outruns_pace(const Instrument& instrument, const StreamState& state, const Batch& batch,
+                        Duration time) {
+  const Pulse told = batch.has_events() ? std::max(state.reach, batch.pulse + 1) : state.reach;
+  const bool meant = batch.jump || batch.sign_off || !batch.lost.empty();
+  if (meant || leaps(state, batch) || batch.closed <= told + 1 + pulses_in(instrument, time)) {
+    return {};
+  }
+  return {told, batch.closed};
+}
+
+Duration next_pulse_span(const Instrument& instrument) {
+  return std::min<Duration>(1s, two_periods(instrument));
 }
 
 bool belies(const Batch& later, const Batch& leap, const StreamState& state) {

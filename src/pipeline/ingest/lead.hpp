@@ -43,6 +43,12 @@ bool bears_out(const Batch& later, const Batch& leap);
 bool leaps(const StreamState& state, const Batch& batch);
 /// Whether `later` has events of a pulse that `leap` leapt over.
 bool shuts_out(const Batch& later, const Batch& leap, const StreamState& state);
+/// The pulses that a short leap closes unseen, if it is further than the `time` since the source's
+/// last step allows. Otherwise none.
+PulseRange outruns_pace(const Instrument& instrument, const StreamState& state, const Batch& batch,
+                        Duration time);
+/// How long a source that is sending takes to tell of its next pulse.
+Duration next_pulse_span(const Instrument& instrument);
 /// Whether a source that sends `later` cannot have meant the watermark of `leap`.
 bool belies(const Batch& later, const Batch& leap, const StreamState& state);
 

@@ -32,20 +32,27 @@ void Liveness::begin(std::optional<Pulse> left_open_end) {
   presumed_.reset();
 }
 
-void Liveness::take(const Batch& batch, PulseRange closing) {
+PulseRange Liveness::take(const Batch& batch, PulseRange closing) {
   for (const PulseRange& lost : batch.lost) lose(lost);
-  follow_cursor(batch, closing);
+  const PulseRange skipped = follow_cursor(batch, closing);
   if (starting_) find_start(batch, closing);
+  return skipped;
 }
 
-void Liveness::follow_cursor(const Batch& batch, PulseRange closing) {
+PulseRange Liveness::follow_cursor(const Batch& batch, PulseRange closing) {
   if (batch.cursor) cursor_is_stale_ = batch.cursor->empty();
   if (batch.cursor && !cursor_is_stale_) {
     presumed_.reset();
     // A jump to where it stands says that it goes on from there.
     if (batch.jump && closing.begin == closing.end && !batch.has_events()) starting_ = false;
   }
-  if (shows_no_cursor(batch, closing)) stop_presuming();
+  if (!shows_no_cursor(batch, closing)) {
+    if (skips_without_cursor(batch, closing.begin) && lost_.empty()) presumed_->skipped = closing;
+    return {};
+  }
+  const PulseRange skipped = presumed_->skipped;
+  stop_presuming();
+  return skipped;
 }
 
 void Liveness::stop_presuming() {

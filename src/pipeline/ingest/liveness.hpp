@@ -18,8 +18,9 @@ class Liveness {
   /// A new life replaces one that did not sign off. The earlier lives told about nothing from
   /// `told_end` on.
   void restart(Pulse told_end, bool has_cursor);
-  /// `batch` is saved, and closes the pulses `closing`.
-  void take(const Batch& batch, PulseRange closing);
+  /// `batch` is saved, and closes the pulses `closing`. Returns the pulses that were closed as live
+  /// only because the life was taken to resume, if the batch shows that it does not.
+  PulseRange take(const Batch& batch, PulseRange closing);
   void lose(PulseRange pulses) { add_range(lost_, pulses); }
   /// Returns the pulses before `closed` that it was not live for, each once.
   PulseRanges take_closed(Pulse closed) { return take_before(lost_, closed); }
@@ -40,11 +41,13 @@ class Liveness {
     Pulse told_end;
     /// The lowest pulse of which it has sent events.
     std::optional<Pulse> first;
-    MSGPACK_DEFINE(told_end, first)
+    /// What its first watermark leapt over, with no loss declared.
+    PulseRange skipped;
+    MSGPACK_DEFINE(told_end, first, skipped)
   };
 
   void begin(std::optional<Pulse> left_open_end);
-  void follow_cursor(const Batch& batch, PulseRange closing);
+  PulseRange follow_cursor(const Batch& batch, PulseRange closing);
   void find_start(const Batch& batch, PulseRange closing);
 
   PulseRanges lost_;

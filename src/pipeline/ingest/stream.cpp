@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kComplaintMemory = 30s;
 /// More would make each command write megabytes.
 constexpr size_t kMaxCopiedAnswers = 65'536;
-/// How long a source that is being closed has for the readings that waited for timing.
-constexpr Duration kClosingGrace = 500ms;
+/// How long a source that is being closed has to show that it is alive.
+constexpr Duration kClosingGrace = 1s;
 
 }  // namespace
 
@@ -56,6 +56,7 @@ void Stream::attach(Guest& guest) {
 void Stream::detach(const Guest& guest) {
   if (guest_ != &guest) return;
   guest_ = nullptr;
+  set_grace({});
   // The source has gone elsewhere, and finishing this takeover would undo the one there.
   if (!entry_composer_) lose();
 }
@@ -186,6 +187,10 @@ void Stream::fetch_copy_of_answers() {
   });
 }
 
+void Stream::set_grace(Duration left) {
+  if (closing_.waiting()) closing_ = env_.after(left, [this] { obey_queued(); });
+}
+
 void Stream::obey_queued() {
   if (!entry_composer_ || closing_.waiting()) return;
   for (auto queued = queued_.begin(); queued != queued_.end();) {
@@ -231,6 +236,7 @@ void Stream::lose() {
   settings_reader_.reset();
   answers_reader_.reset();
   fetching_copy_.cancel();
+  closing_.cancel();
   damage_.clear();
   const auto queued = std::exchange(queued_, {});
   const auto obeyed = std::exchange(obeyed_, {});

@@ -70,6 +70,8 @@ class Stream {
   void attach(Guest& guest);
   Pending submit(WriterTask order, Done done);
   void detach(const Guest& guest);
+  /// If the guest is about to be closed, that happens after `left`.
+  void set_grace(Duration left);
 
   StreamCounts& counts() { return counts_; }
   FlightWatch& flights() { return flights_; }

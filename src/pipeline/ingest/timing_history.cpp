@@ -14,7 +14,7 @@ constexpr double kKeptPerPeriodOfError = 4096;
 
 TimingHistory::TimingHistory(log::Client& log, const Instrument& instrument,
                              const TimingView& timing, Pulse from,
-                             std::function<void(std::vector<source::PulseTime>)> on_done)
+                             std::function<void(Found)> on_done)
     : instrument_(instrument), timing_(timing), era_(era_of(from)), on_done_(std::move(on_done)) {
   const auto on_gone = [this](const std::string& /*sentence*/) {
     kept_.clear();
@@ -28,11 +28,17 @@ TimingHistory::TimingHistory(log::Client& log, const Instrument& instrument,
 void TimingHistory::take(const log::Delivery& entry) {
   const std::optional<Record> record = decode<Record>(entry.head);
   if (!record) return;
+  const int64_t before_ns = latest_.time_ns;
   for (const Window& window : record->windows) {
     for (const PulseInfo& info : window.pulses) {
       if (era_of(info.pulse) == era_ && info.time_ns > 0) note({{id_of(info.pulse)}, info.time_ns});
     }
   }
+  // Each pulse was due as long after the one before as their times say, but not after it came.
+  const int64_t step_ns = latest_.time_ns - before_ns;
+  const bool late = due_ns_ && step_ns >= 0 && step_ns < record->received_ns - *due_ns_;
+  due_ns_ = late ? *due_ns_ + step_ns : record->received_ns;
+  if (latest_.time_ns == 0) due_ns_.reset();
   if (record->closed >= in_era(timing_.era, timing_.closed)) finish();
 }
 
@@ -52,7 +58,7 @@ void TimingHistory::note(source::PulseTime pulse) {
 
 void TimingHistory::finish() {
   if (!kept_.empty() && latest_.pulse > kept_.back().pulse) kept_.push_back(latest_);
-  std::exchange(on_done_, {})(std::move(kept_));
+  std::exchange(on_done_, {})({std::move(kept_), due_ns_.value_or(0)});
 }
 
 }  // namespace halvard::ingest

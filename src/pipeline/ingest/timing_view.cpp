@@ -41,6 +41,7 @@ bool TimingView::follow(const Instrument& instrument, const Record& record, Inst
   era = era_of(record.closed);
   idle = record.idle;
   moved_at = now;
+  seen_moving = !first;
   return true;
 }
 
@@ -54,6 +55,11 @@ Instant TimingView::date(const Record& record, Instant now) {
   }
   least_offset_ = std::min(least_offset_, offset);
   return Instant(Duration(record.received_ns) + std::min(least_offset_, earlier_offset_));
+}
+
+Duration TimingView::age_of(int64_t received_ns, Instant now, int64_t wall_ns) const {
+  if (!seen_moving) return Duration(wall_ns - received_ns);
+  return now - Instant(Duration(received_ns) + std::min(least_offset_, earlier_offset_));
 }
 
 void TimingView::keep_pace(const Instrument& instrument, uint64_t step, Instant now) {

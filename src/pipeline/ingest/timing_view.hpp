@@ -25,6 +25,9 @@ class TimingView {
   /// Whether timing may have passed `pulse` by `moment`, and be yet to tell of it, as after an
   /// outage.
   bool may_hide(const Instrument& instrument, Pulse pulse, Instant moment, Instant now) const;
+  /// How long ago it was that the clock of timing's ingest showed `received_ns`. `wall_ns` is this
+  /// host's, which serves until timing has been seen moving.
+  Duration age_of(int64_t received_ns, Instant now, int64_t wall_ns) const;
 
   Pulse closed;
   Era era = 0;
@@ -32,6 +35,8 @@ class TimingView {
   std::optional<Instant> restarted_at;
   bool idle = true;
   Instant moved_at;
+  /// Until then, `moved_at` is only when this ingest started.
+  bool seen_moving = false;
   /// As in a `Tick`.
   int64_t time_ns = 0;
 

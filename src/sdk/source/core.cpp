@@ -49,7 +49,7 @@ class Core final : public SourceCore {
                                              [this](Pulse closed) { send_watermark(closed); },
                                              [this] { return waiting_.size(); },
                                              [this] { return ingest_selector_->least_stay(); },
-                                             options_.has_backlog});
+                                             options_.has_backlog, [this] { send_placed(); }});
   }
 
   bool has_room() const override {
@@ -96,6 +96,8 @@ class Core final : public SourceCore {
     Instant sent_at;
     /// Of its parcel, which is light if its events went as pieces.
     size_t sent_weight = 0;
+    /// As in a `Parcel`.
+    bool placed = false;
   };
 
   /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
@@ -142,6 +144,12 @@ class Core final : public SourceCore {
 
   void send_watermark(Pulse closed) {
     push(0, Batch{.closed = closed});
+    proceed();
+  }
+
+  void send_placed() {
+    push(0, {});
+    waiting_.back().placed = true;
     proceed();
   }
 
@@ -310,8 +318,9 @@ class Core final : public SourceCore {
            in_flight_bytes_ < flight_limit_.bytes()) {
       Waiting& next = waiting_[in_flight_];
       const uint64_t sequence = settled_ + in_flight_ + 1;
-      const std::optional<Parcel> parcel = parcel_for(sequence, next.batch);
+      std::optional<Parcel> parcel = parcel_for(sequence, next.batch);
       if (!parcel || (sender_ && sequence > offered_)) break;
+      parcel->placed = next.placed;
       ++in_flight_;
       next.sent_at = env_.now();
       next.sent_weight = weight_of(parcel->batch);

@@ -124,9 +124,15 @@ std::optional<Batch> BatchReader::read() {
     on_flush_();
   }
   static const std::vector<std::string_view> keys{
-      "pulse",  "events",   "pixels", "readings", "pulses",   "closed", "jump",
-      "cursor", "sign_off", "lost",   "left_out", "omission", "late",   "continued"};
+      "pulse",    "events", "pixels",   "readings", "pulses", "closed",    "jump",        "cursor",
+      "sign_off", "lost",   "left_out", "omission", "late",   "continued", "monotonic_ns"};
   const Fields fields(object, keys);
+  const Instant now = std::chrono::steady_clock::now();
+  given_at_ =
+      Instant(Duration(fields.get<int64_t>("monotonic_ns", now.time_since_epoch().count())));
+  if (given_at_ > now) {
+    throw Error("'monotonic_ns' is in the future: it must be by this machine's CLOCK_MONOTONIC");
+  }
   Batch batch;
   if (const auto events = fields.get<uint64_t>("events", 0); events > 0) {
     if (events > kMaxBatchEvents) throw Error("a batch holds at most {} events", kMaxBatchEvents);

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.hpp"
 #include "formats/batch.hpp"
 
 namespace halvard::source {
@@ -25,6 +26,8 @@ class BatchReader {
 
   /// Nothing at the end of the input. Throws `Error`, naming the batch and the cause.
   std::optional<Batch> next();
+  /// When the last batch was given: as its line says, or else when that was read.
+  Instant given_at() const { return given_at_; }
 
  private:
   std::optional<Batch> read();
@@ -32,6 +35,7 @@ class BatchReader {
   std::istream& input_;
   std::function<void()> on_flush_;
   uint64_t number_ = 0;
+  Instant given_at_;
   std::vector<char> line_;
   std::vector<uint32_t> pixels_;
   std::vector<int32_t> tofs_ns_;

@@ -70,7 +70,8 @@ struct Source::State {
                       .buffer_bytes = options.buffer_bytes,
                       .follow_timing = follows_timing(),
                       .outlasts_refusal = options.await_new_token,
-                      .outlasts_first_refusal = options.await_new_token && spools()};
+                      .outlasts_first_refusal = options.await_new_token && spools(),
+                      .has_backlog = [this] { return has_input(); }};
     SourceEvents events{[this](const Standing& given) { on_ready(given); },
                         [this](const Outcome& outcome) { on_outcome(outcome); },
                         [this](const std::string& reason) { fail(reason); }};
@@ -109,6 +110,13 @@ struct Source::State {
         env.post([this, reason = std::string(error.what())] { core->abandon(reason); });
       }
     }
+  }
+
+  /// It looks in the order in which batches move, so that none slips past.
+  bool has_input() {
+    if (options.has_input && options.has_input()) return true;
+    const Lock lock(mutex);
+    return awaiting_room > 0 || !sent.empty();
   }
 
   void hand_over() {
@@ -226,6 +234,8 @@ struct Source::State {
   std::deque<size_t> weights;
   /// Those that the thread does not have yet. It is woken once for all of them.
   std::vector<Given> sent;
+  /// How many calls wait to add to those.
+  size_t awaiting_room = 0;
   uint64_t settled = 0;
   /// Nothing that earlier lives spooled is left.
   bool backlog_settled = !spools();
@@ -272,9 +282,16 @@ uint64_t Source::send(Batch batch) {
   return try_send(batch, Duration::max());
 }
 
+uint64_t Source::send(Batch batch, Instant given_at) {
+  return offer(batch, Duration::max(), given_at);
+}
+
 uint64_t Source::try_send(Batch& batch, Duration limit) {
+  return offer(batch, limit, std::chrono::steady_clock::now());
+}
+
+uint64_t Source::offer(Batch& batch, Duration limit, Instant given_at) {
   State& state = *state_;
-  const Instant given_at = std::chrono::steady_clock::now();
   if (batch.cursor && state.spools()) {
     throw Error("{}: a source with a spool has no cursors: it resumes from the spool", state.label);
   }
@@ -284,6 +301,9 @@ uint64_t Source::try_send(Batch& batch, Duration limit) {
     return buffered_bytes == 0 || buffered_bytes < state.options.buffer_bytes ||
            (state.spool_drops && state.sent.empty());
   };
+  // A call that throws ends the wait too.
+  const auto leave = [](size_t* count) { --*count; };
+  const std::unique_ptr<size_t, decltype(leave)> waiting(&++state.awaiting_room, leave);
   if (!state.wait(lock, limit, has_room)) return 0;
   state.succeed_spool(batch);
   state.signing_off = state.signing_off || batch.sign_off;

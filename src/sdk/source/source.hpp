@@ -59,6 +59,9 @@ class Source {
     /// If its token is revoked, it keeps its batches and waits for its file to be replaced.
     /// Otherwise it fails.
     bool await_new_token = true;
+    /// For a relay of readings: whether some may have been given to it that it has not passed on.
+    /// The library closes no pulses meanwhile. It is called on the source's thread.
+    std::function<bool()> has_input;
   };
 
   /// Joins as the source `name` of `instrument`. `cluster_file` is a `client.toml`.
@@ -77,6 +80,8 @@ class Source {
 
   /// Waits while the buffer is full, and returns the batch's number.
   uint64_t send(Batch batch);
+  /// For a relay: the batch's readings are stamped as of `given_at`.
+  uint64_t send(Batch batch, Instant given_at);
   /// Waits for at most `limit`. Returns 0, and leaves `batch` as it is, if there is still no room.
   [[nodiscard]] uint64_t try_send(Batch& batch, Duration limit = {});
 
@@ -109,6 +114,8 @@ class Source {
 
  private:
   struct State;
+  uint64_t offer(Batch& batch, Duration limit, Instant given_at);
+
   std::unique_ptr<State> state_;
 };
 

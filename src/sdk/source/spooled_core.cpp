@@ -139,7 +139,9 @@ class Spooled final : public SpooledCore {
   };
 
   SourceOptions with_backlog(SourceOptions options) {
-    options.has_backlog = [this] { return dropped_ || !queue_.exhausted(); };
+    options.has_backlog = [this, callers = std::move(options.has_backlog)] {
+      return dropped_ || !queue_.exhausted() || (callers && callers());
+    };
     return options;
   }
 

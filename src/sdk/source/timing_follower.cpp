@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kStandstill = 2 * kLongestWait;
 /// So many slow answers in a row are the pace of the log, and no outage.
 constexpr size_t kUsualSlowAnswers = 3;
+/// How soon a watermark that waited for the caller's input is tried again.
+constexpr Duration kInputPoll = 5ms;
 
 bool lacks_pulse(const Reading& reading) {
   return reading.pulse == Pulse{};
@@ -34,6 +36,7 @@ void TimingFollower::hurry() {
 void TimingFollower::stop() {
   timer_.cancel();
   releasing_.cancel();
+  rechecking_.cancel();
   while (!held_.empty()) pass_first();
 }
 
@@ -45,7 +48,12 @@ void TimingFollower::on_welcome(const Standing& standing) {
 }
 
 void TimingFollower::on_tick(const Tick& tick) {
-  if (tick.closing) return hurry();
+  if (tick.closing) {
+    closing_ = true;
+    // The ingest waits only for a source that answers.
+    outlet_.send_watermark(closed_);
+    return advance();
+  }
   doubt_idleness();
   // An ingest that has just started has not read where timing stands.
   const bool unread = tick.closed == Pulse{} && closed_ > tick.next;
@@ -83,6 +91,7 @@ void TimingFollower::on_answer(Duration took) {
   answers_->last_at = now;
   confirmed_at_ = now - took;
   if (std::exchange(asked_at_, std::nullopt)) releasing_ = env_.after({}, [this] { release(); });
+  if (closing_ && timing_stands()) rechecking_ = env_.after({}, [this] { advance(); });
 }
 
 bool TimingFollower::cluster_answers() const {
@@ -123,8 +132,9 @@ void TimingFollower::release() {
   if (held_.empty()) return;
   const bool stands = out_of_time_ || timing_stands();
   if (stands && undated_) std::ignore = hear(undated_->first);
-  if (stands) clock_.trust();
-  hurried_ = hurried_ || held_.back().batch.sign_off || weight_ >= most_bytes_;
+  hurried_ = hurried_ || closing_ || held_.back().batch.sign_off || weight_ >= most_bytes_;
+  // Silence does not date a tick: its ingest may have read it long after it was written.
+  if (stands && (hurried_ || clock_.idle())) clock_.trust();
   while (!held_.empty()) {
     Batch& batch = held_.front().batch;
     if (std::ranges::any_of(batch.readings, lacks_pulse)) {
@@ -174,7 +184,12 @@ void TimingFollower::advance() {
   const bool ended = left <= Duration{};
   const Pulse wanted = ended ? tick.next : tick.closed;
   // Those that wait to hear that timing is still idle may be from before it stopped.
-  const bool unplaced = has_backlog() || (!held_.empty() && (!clock_.trusted() || clock_.idle()));
+  const bool backlog = has_backlog();
+  const bool unplaced = backlog || (!held_.empty() && (!clock_.trusted() || clock_.idle()));
+  if (backlog && (wanted > closed_ || closing_)) {
+    rechecking_ = env_.after(kInputPoll, [this] { recheck(); });
+  }
+  if (!backlog && held_.empty() && std::exchange(closing_, false)) outlet_.send_placed();
   if (wanted > closed_ && !unplaced && outlet_.unanswered() < kMaxFlightParcels) {
     closed_ = wanted;
     clock_.forget_before(closed_);
@@ -185,6 +200,11 @@ void TimingFollower::advance() {
   } else {
     nudge_after(end ? outlet_.patience() : kNudgeInterval);
   }
+}
+
+void TimingFollower::recheck() {
+  if (!has_backlog()) return advance();
+  rechecking_ = env_.after(kInputPoll, [this] { recheck(); });
 }
 
 /// A source that follows timing has nothing to send until a `Tick` comes, and so would never

@@ -31,6 +31,8 @@ class TimingFollower {
     std::function<Duration()> patience;
     /// Whether batches that were taken earlier are still to be given to `take`. It may be empty.
     std::function<bool()> has_backlog;
+    /// Answers a `closing` tick, once no reading waits.
+    std::function<void()> send_placed;
   };
 
   /// Outcomes are needed once `most_bytes` wait.
@@ -80,6 +82,8 @@ class TimingFollower {
   void note_time(Batch& batch, Instant taken_at) const;
   void pass_first();
   void advance();
+  /// Advances once the backlog is gone.
+  void recheck();
   void nudge_after(Duration delay);
 
   Env& env_;
@@ -90,6 +94,8 @@ class TimingFollower {
   size_t weight_ = 0;
   bool hurried_ = false;
   bool out_of_time_ = false;
+  /// The ingest waits for the readings before it closes the source.
+  bool closing_ = false;
   /// How long a tick is on its way at the least: about one round trip of this source's to be saved,
   /// and another to be read.
   Duration tick_delay_ = Duration::max();
@@ -109,6 +115,7 @@ class TimingFollower {
   Pulse stamped_;
   Pending timer_;
   Pending releasing_;
+  Pending rechecking_;
 };
 
 }  // namespace halvard::source

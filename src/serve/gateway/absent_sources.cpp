@@ -3,28 +3,30 @@
 namespace halvard::gateway {
 namespace {
 
-/// The answer to a command waits for this. A source soon leaves an ingest that is slower.
-constexpr Duration kIngestAnswerLimit = 500ms;
+/// The answer to a command waits for this.
+constexpr Duration kIngestAnswerLimit = 1s;
 
 }  // namespace
 
 std::shared_ptr<void> find_absent_sources(shell::RealEnv& env, const cluster::Cluster& cluster,
                                           const Instrument& instrument,
-                                          std::function<void(std::vector<std::string>)> done) {
+                                          std::function<void(AbsentSources)> done) {
   struct Search {
-    std::vector<std::string> absent;
+    AbsentSources absent;
     size_t unanswered = 0;
-    std::function<void(std::vector<std::string>)> done;
+    std::function<void(AbsentSources)> done;
     std::vector<std::shared_ptr<void>> surveys;
   };
   const auto search = std::make_shared<Search>(Search{.done = std::move(done)});
-  for (const SourceSpec& source : instrument.sources) search->absent.push_back(source.name);
+  for (const SourceSpec& source : instrument.sources) search->absent.names.push_back(source.name);
   // Once every source has been found, a slow ingest is not waited for.
   const auto take = [&state = *search](const cluster::Survey& survey) {
-    for (const Report& source : survey.processes.front().report.parts) {
-      if (source.state != "absent") std::erase(state.absent, source.name);
+    const cluster::Finding& ingest = survey.processes.front();
+    if (!ingest.answered && ingest.report.state != "dead") state.absent.certain = false;
+    for (const Report& source : ingest.report.parts) {
+      if (source.state != "absent") std::erase(state.absent.names, source.name);
     }
-    const bool known = --state.unanswered == 0 || state.absent.empty();
+    const bool known = --state.unanswered == 0 || state.absent.names.empty();
     if (known && state.done) std::exchange(state.done, nullptr)(state.absent);
   };
   for (const cluster::Process& ingest : cluster.facility.processes("ingest", instrument.name)) {

@@ -9,10 +9,18 @@
 
 namespace halvard::gateway {
 
-/// Asks the instrument's ingests, and gives the names of the sources that none has a link to.
+struct AbsentSources {
+  /// Of those that no ingest which answered has a link to.
+  std::vector<std::string> names;
+  /// False if they may be connected to an ingest that did not answer.
+  bool certain = true;
+};
+
+/// Asks the instrument's ingests.
 /// Dropping the result cancels it. All three references outlive it.
-[[nodiscard]] std::shared_ptr<void> find_absent_sources(
-    shell::RealEnv& env, const cluster::Cluster& cluster, const Instrument& instrument,
-    std::function<void(std::vector<std::string>)> done);
+[[nodiscard]] std::shared_ptr<void> find_absent_sources(shell::RealEnv& env,
+                                                        const cluster::Cluster& cluster,
+                                                        const Instrument& instrument,
+                                                        std::function<void(AbsentSources)> done);
 
 }  // namespace halvard::gateway

@@ -244,10 +244,12 @@ Work InstrumentRequests::command(const Request& request, const shell::Principal&
     if (order->command.kind != Command::Kind::kStartRun || !reply.error.empty()) {
       return respond(response_to(reply));
     }
-    finding = find_absent_sources(env_, cluster_, *instrument_,
-                                  [respond, reply](const std::vector<std::string>& absent) {
-                                    respond(response_to(reply, {{"absent", absent}}));
-                                  });
+    finding = find_absent_sources(
+        env_, cluster_, *instrument_, [respond, reply](const AbsentSources& absent) {
+          const std::vector<std::string> none;
+          respond(response_to(reply, {{"absent", absent.certain ? absent.names : none},
+                                      {"perhaps_absent", absent.certain ? none : absent.names}}));
+        });
   };
   auto send_new = [this, order, &next = steps->next, respond, answer] {
     if (order->refused) return respond(*order->refused);
