@@ -109,6 +109,21 @@ TEST(Readings, OfAnotherNameInKafkaLeaveNothingBehind) {
   }
 }
 
+TEST(Readings, AreRepeatedOnceAfterTheirUnitHasChanged) {
+  Rig rig;
+  rig.events(0, 9);
+  const auto repeat = [&](int pulse) {
+    rig.restart();
+    rig.put(kMotion, f144("SIM:T.RBV", at(0), 4));
+    return readings(rig.close(at(pulse)));
+  };
+  EXPECT_THAT(repeat(1), ElementsAre("0 4"));
+  EXPECT_THAT(repeat(3), IsEmpty());
+  rig.instrument().sources.back().sensors.at(0).unit = "K";
+  EXPECT_THAT(repeat(5), ElementsAre("0 4"));
+  EXPECT_THAT(repeat(7), IsEmpty());
+}
+
 TEST(Readings, FromAFastClockDoNotMakeTheCursorGrow) {
   Rig rig;
   std::vector<std::string> found;

@@ -59,6 +59,7 @@ class Rig {
       }
     }
   }
+  Instrument& instrument() { return instrument_; }
   Config& config() { return config_; }
   Assembler& assembler() { return *assembler_; }
 

@@ -181,3 +181,20 @@ def test_the_step_before_a_restart_of_timing_is_not_counted_again(cluster, kafka
     counted = sum(cluster.bins("image", f"run:{run}")[0] for run in runs)
     assert np.all(counted <= np.bincount(np.concatenate(beam.pulses[:end]), minlength=20_000)[IDS])
     assert counted.sum() > 0
+
+
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
+def test_a_bridge_that_is_far_ahead_goes_on_after_a_restart_of_timing(cluster, kafka, ending):
+    with Source("small", "timing", cluster.client_file, program=cluster.program) as timing:
+        timing.send_pulse(5000)
+    file = bridge_file(cluster, kafka, PATIENT, timing=True)
+    bridge, beam = start(cluster, file), Beam(kafka, timing=True)
+    kafka.send("motion", f144("temperature", time_of(10), 4))
+    beam.play(30)
+    wait_for_pulse(cluster, 5012)
+    bridge.stop(ending)
+    cluster.run("timing", "restart", "small")
+    start(cluster, file)
+    plan(kafka, "run", 40, 80)
+    beam.play(70)
+    beam.check(cluster, 1, 40, 80)

@@ -78,6 +78,8 @@ class Bridge {
       if (!reread(partition, places[partition].first())) return false;
     }
     if (!cursor_.step) {
+      // Once the sources have moved, nothing else tells that their readings were displaced.
+      settle();
       bridge_sources_.declare_unsent(cursor_.checkpoint.progress);
     } else if (!finish_step(*cursor_.step)) {
       return false;

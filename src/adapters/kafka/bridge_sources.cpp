@@ -107,6 +107,7 @@ void BridgeSources::deliver(Cursor& cursor, const Yield& yield, Delivery deliver
 
 void BridgeSources::deliver_remainder(const Step& step, const Yield& yield, bool is_repeated,
                                       Pulse next, const Tell& tell) {
+  bring_timing_to(next);
   for (const auto& [index, standing] : standings_) {
     const bool has_events = instrument_.sources[index].has_events();
     if (index == kTimingSource || (has_events && !is_repeated)) continue;
@@ -177,7 +178,13 @@ std::string BridgeSources::give_next_order(Cursor& cursor, Command command) {
   return reply.error;
 }
 
+/// Ingest holds any other source's leap until timing has made it. The first ID is no leap.
+void BridgeSources::bring_timing_to(Pulse pulse) {
+  if (pulse > std::max(declared(), Pulse{1})) send_timing({{.closed = pulse, .jump = true}});
+}
+
 void BridgeSources::declare_unsent(const Progress& progress) {
+  bring_timing_to(progress.next_pulse);
   for (const auto& [index, standing] : standings_) {
     const Pulse closed = standing.closed;
     const Pulse open = open_for(instrument_.sources[index].kind, progress.open);

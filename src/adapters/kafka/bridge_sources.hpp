@@ -58,6 +58,7 @@ class BridgeSources {
   void flush_all();
   /// Called each time that a wait has gone on for a while.
   void keep_waiting(const std::string& trouble);
+  void bring_timing_to(Pulse pulse);
   void send_timing(std::vector<Batch> batches);
   /// Returns why it is refused, if it is.
   std::string give_next_order(Cursor& cursor, Command command);

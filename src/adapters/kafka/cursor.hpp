@@ -153,11 +153,14 @@ struct Progress {
   std::vector<uint64_t> begun;
   /// Another program has been the sources since, so the readings in force may be its own.
   bool readings_displaced = false;
+  /// A hash of the sensors' units and sources, or 0 if they are not known.
+  uint64_t described = 0;
 
   /// No pulse so far takes more events, and when they were is forgotten.
   void close_all();
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
-                 open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced)
+                 open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced,
+                 described)
 };
 
 /// The state between two steps.

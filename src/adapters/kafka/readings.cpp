@@ -28,6 +28,15 @@ uint64_t hash_of(const std::string& text) {
   return checksum(Bytes::copy_of(text).span());
 }
 
+uint64_t hash_of_sensors(const Instrument& instrument) {
+  std::string all;
+  for (const SourceSpec& source : instrument.sources) {
+    for (const Sensor& sensor : source.sensors)
+      all += fmt::format("{} {} {}\n", source.name, sensor.name, sensor.unit);
+  }
+  return hash_of(all);
+}
+
 uint64_t tag_of(const std::string& kafka_names) {
   return (1 + (hash_of(kafka_names) % 0xffff)) << 8U;
 }
@@ -51,6 +60,10 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
   }
   std::map<std::string, std::string> kafka_names;
   for (const auto& [theirs, ours] : config.names) kafka_names[ours] += theirs + '\n';
+  // A new unit or source ends a reading in Halvard, and then its repeat is news.
+  const uint64_t described = hash_of_sensors(instrument);
+  const uint64_t was = std::exchange(progress.described, described);
+  const bool redescribed = was != 0 && was != described;
   const bool all_displaced = std::exchange(progress.readings_displaced, false);
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     for (const Sensor& sensor : instrument.sources[source].sensors) {
@@ -67,7 +80,7 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
       sensors_[sensor.name] = {
           source, hash, last,
           static_cast<uint8_t>(flags & kFaultBits & ~kRefusedBit & ~kDisplacedBit),
-          (flags & kRefusedBit) != 0};
+          (flags & kRefusedBit) != 0 || (redescribed && last.time_ns != 0)};
       if (all_displaced || (flags & kDisplacedBit) != 0) displaced_.insert(sensor.name);
     }
   }
