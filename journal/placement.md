@@ -5,7 +5,7 @@
 At c06fc0c an operator wrote eight lists and three counts, and the order of each list decided what ran
 where. Stripes add conditions that nobody could meet by hand: a stripe's nodes must be on the host of its
 first copy, and an instrument's stripes on different hosts. A changed number of log nodes restarted every
-process but etcd. The ports allowed 300 log nodes and 50 archivers, and the brief has 480 machines.
+process but etcd. The ports allowed 300 log nodes and 50 archivers, and the facility has 480 machines.
 
 Landed in 1794c36 and fd777e3. Options without figures were not built. Each fails on a case that is given with it.
 

@@ -6,7 +6,7 @@
 every 10 s.
 
 **Cause** A replay reads through a few windows that nobody wants, rather than start again. At a deleted one it
-waited until it was taken for stalled. The tester also saw from the code that a deletion which had only been
+waited until it was taken for stalled. The same test also showed from the code that a deletion which had only been
 read ahead was blamed for any stall of 10 s, so that the replay of a kept window was given up. A unit test
 showed that too.
 

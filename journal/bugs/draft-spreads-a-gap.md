@@ -1,7 +1,6 @@
 # The draft of an export spread one source's gap to others
 
-**Found by.** An independent test of the connectors, by a model. Only the find's name was kept, so it was
-reproduced from that.
+**Found by.** An independent test of the connectors, by a model. The case was rebuilt from a short description.
 
 **How it showed.** Of nine banks, one was live. Replayed on the export's draft, the run had no counts. The
 name was first read as a gap between tubes being spread evenly, but such a bank already gets a table with its

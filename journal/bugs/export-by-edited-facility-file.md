@@ -1,7 +1,7 @@
 # Exports and recounts used another description than the run's own
 
-**Found by.** Independent tests, by a model. Their scripts were lost, so the cases were rebuilt from their
-names. The second was `export-takes-other-clusters-geometry`.
+**Found by.** Independent tests, by a model. The cases were rebuilt from short
+descriptions. The second was `export-takes-other-clusters-geometry`.
 
 **How it showed.** An export took the banks' places from a facility file that had been edited since, or from
 the cluster at hand when `--archive` named another cluster's archive.

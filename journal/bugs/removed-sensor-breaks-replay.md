@@ -1,7 +1,6 @@
 # A sensor that was removed by a command broke replays
 
-**Found by.** An independent test of the connectors, by a model. Only the find's name was kept, so it was
-reproduced from that.
+**Found by.** An independent test of the connectors, by a model. The case was rebuilt from a short description.
 
 **How it showed.** The replay sent its readings, which were refused, and ended in mid-run. A sensor that was
 added by a command got none.

@@ -1,7 +1,6 @@
 # A replayed run began with the readings of the file before
 
-**Found by.** An independent test of the connectors, by a model. Only the find's name was kept, so it was
-reproduced from that.
+**Found by.** An independent test of the connectors, by a model. The case was rebuilt from a short description.
 
 **How it showed.** A sensor that a file had no early reading of kept the value from the last replay, in frames
 and in the export.

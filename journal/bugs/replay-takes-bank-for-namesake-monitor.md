@@ -1,7 +1,6 @@
 # A replay took a bank's events for those of a monitor of its name
 
-**Found by.** An independent test of the connectors, by a model. Only the find's name was kept, so it was
-reproduced from that.
+**Found by.** An independent test of the connectors, by a model. The case was rebuilt from a short description.
 
 **How it showed.** With a bank and a monitor both called `a`, the replay of an export had an empty image.
 

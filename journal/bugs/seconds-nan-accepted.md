@@ -1,7 +1,6 @@
 # `--seconds nan` was accepted
 
-**Found by.** An independent test of the connectors, by a model. Only the find's name was kept, so it was
-reproduced from that.
+**Found by.** An independent test of the connectors, by a model. The case was rebuilt from a short description.
 
 **How it showed.** `halvard run start` and `halvard chaos` took it.
 

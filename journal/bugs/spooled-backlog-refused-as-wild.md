@@ -1,6 +1,6 @@
 # After a long outage, a true backlog was refused as wild
 
-**Found by.** An independent test, by a model. Its script was lost, so the case was made again from its one sentence.
+**Found by.** An independent test, by a model. The case was rebuilt from a short description.
 
 **How it showed.** A source's IDs leap by over 10 s, as after a restart or a full spool during an outage. If it
 reached the cluster before timing's backlog did, its batches were refused.

@@ -1,6 +1,6 @@
 # `archive delete` hung while an archiver's disk was stalled
 
-**Found by.** An independent test, by a model. Its script was lost, so the case was rebuilt from its name. A
+**Found by.** An independent test, by a model. The case was rebuilt from a short description. A
 second such test showed it with a frozen file system, as `stalled-archive-hangs-delete`.
 
 **How it showed.** The command did not end while one archiver's disk did not answer.

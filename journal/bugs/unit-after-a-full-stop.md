@@ -8,7 +8,7 @@
 
 **Fix** Neither does now, and a tab parts words as a comma does.
 
-**On the way** The tester also noted that `# l2-cm` passed. That was [fixed later](unit-after-a-hyphen.md).
+**On the way** The same test also noted that `# l2-cm` passed. That was [fixed later](unit-after-a-hyphen.md).
 
 **Cost** Nothing.
 
