@@ -53,6 +53,29 @@ TEST(Moves, MoreArchiversJoinThoseThatRun) {
   EXPECT_THAT(hosts_of(replaced, "archiver"), ElementsAre("h5", "h9", "h3", "h4", "h8", "h7"));
 }
 
+TEST(Moves, ARemovedInstrumentsArchiveStaysUntilItsHostIsDrained) {
+  const std::string hosts = "hosts = 'h[1-7]'";
+  const Facility before = changed({}, hosts, instrument_named("one") + instrument_named("two"));
+  StreamKeepers had = before.roster().keepers;
+  std::erase_if(had, [](const auto& item) { return !item.first.starts_with("two/"); });
+  Facility after = changed(places_of(before), hosts, instrument_named("one") + instrument_named("new"));
+  after.former["two"] = had;
+  EXPECT_THAT(after.roster().keepers, testing::IsSupersetOf(had));
+
+  const std::string stripe = "two/a/stripe-00";
+  const std::string leaving = after.find(had.at(stripe)[0]).value_or(Process()).host;
+  Places places = places_of(after);
+  places[kDrained] = {leaving};
+  keep_places(after, places);
+  const log::Roster roster = after.roster();
+  EXPECT_EQ(roster.keepers.at(stripe)[0], had.at(stripe)[1]);
+  for (const auto& [stream, earlier] : had) {
+    std::set<std::string> on;
+    for (const Address& one : roster.keepers.at(stream)) on.insert(after.find(one).value_or(Process()).host);
+    EXPECT_THAT(on, testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(leaving))));
+  }
+}
+
 TEST(Moves, NoArchiverFollowsANewLogNode) {
   const Places before = places_of(by_role({}, "archivers = 5", "log = 'h[1-3]'"));
   for (const Facility& after : {by_role(before, "archivers = 5\nlogs = 5", "log = 'h[1-5]'"),

@@ -2,90 +2,10 @@
 
 import json
 import re
-import shutil
 import signal
 
 from harness import wait_for
-from harness.hosts import SMALL
 from harness.open_bugs import expect, open_bug
-from harness.program import halvard
-
-
-def test_a_host_with_a_removed_instruments_data_is_drained_once_that_is_copied(loopback_hosts):
-    hosts, cluster = loopback_hosts, loopback_hosts.cluster
-    hosts.describe_as_one_list([1, 2, 3, 9])
-    without = cluster.config.read_text()
-    with_guest = without + SMALL.replace('"small"', '"guest"')
-    cluster.config.write_text(with_guest)
-    hosts.start_all(1, 2, 3)
-    cluster.generate(1, name="guest", rate="500k")
-    cluster.run("recount", "guest", "--run", 1)
-    keeper = wait_for(
-        lambda: next(
-            (n for n in (1, 2, 3) if any(hosts.data(n).glob("*/streams/guest/**/*.entries"))), None
-        ),
-        "an archive of the guest",
-    )
-    logs = lambda: cluster.status("log", metrics=True)  # noqa: E731
-    wait_for(
-        lambda: not any(one["metrics"]["pieces_held_stripes"] for one in logs()),
-        "its pieces to leave the log",
-    )
-    cluster.config.write_text(without)
-    cluster.run("reload", "--all")
-    assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}{keeper}").stdout
-    staying = [cluster.data, *(hosts.data(n) for n in (1, 2, 3) if n != keeper)]
-    archives = [one for data in staying for one in data.glob("archiver-*")]
-    assert len({one.parent for one in archives}) == len(staying) == 3
-    for gone in staying:
-        left = [word for one in archives if one.parent != gone for word in ("--archive", one)]
-        halvard("recount", "guest", "--run", 1, *left)
-
-
-def test_a_removed_instruments_archive_is_repaired(cluster):
-    without = cluster.config.read_text()
-    guest = without[without.index("[[instrument]]") :].replace('"small"', '"guest"')
-    cluster.config.write_text(without + guest)
-    cluster.run("reload")
-    for _ in range(2):
-        cluster.generate(0.5, name="guest")
-    cluster.run("archive", "delete", "guest", "--run", 2, "--yes")
-    # What only the log has when the instrument leaves stays there.
-    others = [word for n in (1, 2) for word in ("--archive", cluster.data / f"archiver-{n}")]
-    export = ("export", "guest", "--run", 2, "--no-events", "--output", cluster.directory / "2.nxs")
-    wait_for(lambda: cluster.run(*export, *others, check=False).returncode == 0, "second copies")
-    cluster.stop()
-    cluster.config.write_text(without)
-    archive = cluster.data / "archiver-0"
-    shutil.rmtree(archive)
-    cluster.start().wait_for_health()
-    halvard("recount", "guest", "--run", 1, "--archive", archive)
-    assert (
-        "deleted"
-        in halvard("recount", "guest", "--run", 2, "--archive", archive, check=False).stderr
-    )
-
-    cluster.config.write_text(without + guest)
-    cluster.run("reload")
-    cluster.check_run(3, cluster.generate(0.5, name="guest"), name="guest")
-    cluster.wait_for_health()
-
-
-@open_bug("removed-instrument-loses-archive", race=True)
-def test_a_removed_instruments_last_run_is_archived_before_the_status_is_clean(cluster):
-    without = cluster.config.read_text()
-    guest = without[without.index("[[instrument]]") :].replace('"small"', '"guest"')
-    cluster.config.write_text(without + guest)
-    cluster.run("reload")
-    with cluster.paused(*cluster.status("archiver")):
-        cluster.generate(0.5, name="guest")
-        cluster.audited_run(1, name="guest")
-        cluster.kill_everything()
-    cluster.config.write_text(without)
-    cluster.start().wait_for_health()
-    mounts = [word for one in cluster.data.glob("archiver-*") for word in ("--archive", one)]
-    recount = halvard("recount", "guest", "--run", 1, *mounts, check=False)
-    expect(recount.returncode == 0, recount.stderr)
 
 
 def test_a_nodes_drain_and_its_undoing_follow_it_from_host_to_host(loopback_hosts):

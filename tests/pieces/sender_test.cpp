@@ -126,6 +126,15 @@ TEST_F(PieceSender, AKeeperWhosePiecesWereLostGetsItsCopiesAgain) {
   EXPECT_EQ(play(60).receipts["log-2"], 60U);
 }
 
+TEST_F(PieceSender, ABatchThatOutwaitsTheHostsOfItsPiecesGoesInline) {
+  play(1);
+  world.run_for(20s);
+  ASSERT_EQ(sender.progress(1), Sender::Progress::kStored);
+  world.kill("log-1");
+  world.run_for(5s);
+  EXPECT_EQ(sender.progress(1), Sender::Progress::kInline);
+}
+
 TEST_F(PieceSender, ADeadLinkToAHostBehindTheRelayCostsABacklogOneWait) {
   world.kill("log-1", true);
   world.restart("log-1");

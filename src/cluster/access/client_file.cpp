@@ -5,6 +5,7 @@
 #include "cluster/access/credentials.hpp"
 #include "cluster/access/descriptions.hpp"
 #include "cluster/access/facility_file.hpp"
+#include "cluster/access/former_instruments.hpp"
 #include "cluster/access/label.hpp"
 #include "cluster/placement/places.hpp"
 #include "model/instrument/strict_table.hpp"
@@ -83,6 +84,7 @@ void read_data_directory(const toml::table& table, Cluster& cluster) {
   const std::optional<Label> label = read_label(cluster.data);
   cluster.identity = label ? label->cluster : first_identity(cluster.credentials);
   cluster.descriptions = description_digests(table);
+  cluster.facility.former = read_former_instruments(cluster.data, cluster.facility);
 }
 
 }  // namespace

@@ -36,7 +36,8 @@ HostRecord record_of(const Cluster& cluster) {
           .places = places_of(cluster.facility),
           .changes = read_label(cluster.data).value_or(Label()).serial,
           .descriptions = cluster.descriptions,
-          .agreed = read_agreed_places(cluster)};
+          .agreed = read_agreed_places(cluster),
+.former = cluster.facility.former};
 }
 
 bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility) {

@@ -37,7 +37,8 @@ struct HostRecord {
   std::optional<AgreedPlaces> agreed;
   /// By index, for each of its members of etcd whose disk has data. Only in an answer.
   std::map<uint32_t, EtcdStarts> etcd_disks;
-  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed, etcd_disks)
+  FormerInstruments former;
+  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed, etcd_disks, former)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;

@@ -20,7 +20,8 @@ size_t count_hosts(const std::vector<Process>& processes) {
 class Planner {
  public:
   Planner(const Facility& facility, const log::Roster& roster)
-      : roster_(roster),
+      : facility_(facility),
+        roster_(roster),
         logs_(facility.processes("log")),
         archivers_(facility.processes("archiver")),
         spread_(count_hosts(archivers_) > 1),
@@ -51,7 +52,51 @@ class Planner {
     return archivers_at(seats_of(stripe.keepers));
   }
 
+  /// Those that it had, as far as they stay. No other stream has a say in the rest.
+  std::vector<Address> archivers_for_former(const std::string& stream,
+                                            const std::vector<Address>& had) const {
+    std::vector<const Process*> ranked;
+    for (const Address& address : had) {
+      const auto found = std::ranges::find(archivers_, address, &Process::address);
+      if (found != archivers_.end()) ranked.push_back(&*found);
+    }
+    if (first_keeps_all_) ranked.push_back(&archivers_.front());
+    for (const size_t log : seats_of(log::preferred_nodes(roster_, stream))) {
+      std::ranges::copy(beside_[log], std::back_inserter(ranked));
+    }
+    std::erase_if(ranked, [this](const Process* archiver) {
+      return log::is_retired(roster_, log_beside(*archiver).address());
+    });
+
+    std::vector<Address> chosen;
+    std::multiset<std::string> racks;
+    while (chosen.size() <= log::kArchiveCopies && !ranked.empty()) {
+      const Process& best = *std::ranges::min(ranked, {}, [&](const Process* archiver) {
+        return racks.count(facility_.rack_of(archiver->host));
+      });
+      chosen.push_back(best.address());
+      racks.insert(facility_.rack_of(best.host));
+      std::erase_if(ranked, [&](const Process* one) { return copy_at(*one) == copy_at(best); });
+    }
+    return chosen;
+  }
+
+  /// Its source may send no pieces. Its log nodes only remember how far it has been released.
+  pieces::Stripe former_stripe(const std::vector<Address>& keepers) const {
+    pieces::Stripe stripe;
+    for (const Process& archiver : archivers_) {
+      if (std::ranges::count(keepers, archiver.address()) > 0)
+        stripe.keepers.push_back(log_beside(archiver).address());
+    }
+    return stripe;
+  }
+
  private:
+  /// Archivers for which this is the same count as one copy.
+  std::string copy_at(const Process& archiver) const {
+    return spread_ ? archiver.host : archiver.name();
+  }
+
   /// The first two `seats` are neighbours.
   std::vector<Address> archivers_at(std::vector<size_t> seats) {
     if (first_keeps_all_) {
@@ -66,7 +111,7 @@ class Planner {
     std::set<std::string> taken;
     for (const Process* archiver : ranked) {
       if (chosen.size() > log::kArchiveCopies) continue;
-      if (taken.insert(spread_ ? archiver->host : archiver->name()).second) {
+      if (taken.insert(copy_at(*archiver)).second) {
         chosen.push_back(archiver->address());
       }
     }
@@ -88,6 +133,7 @@ class Planner {
     return own.empty() ? &archivers_[log % archivers_.size()] : own[turns_[log]++ % own.size()];
   }
 
+  const Facility& facility_;
   const log::Roster& roster_;
   std::vector<Process> logs_;
   std::vector<Process> archivers_;
@@ -130,6 +176,15 @@ void plan_archive(const Facility& facility, log::Roster& roster) {
         roster.keepers[pieces::stripe_stream(stream, stripe)] =
             planner.archivers_for(layout.stripes[stripe]);
       }
+    }
+  }
+  for (const auto& [name, streams] : facility.former) {
+    for (const auto& [stream, had] : streams) {
+      roster.keepers[stream] = planner.archivers_for_former(stream, had);
+      if (!pieces::is_stripe(stream)) continue;
+      auto& stripes = roster.layouts[std::string(pieces::listing_stream(stream))].stripes;
+      stripes.resize(std::max<size_t>(stripes.size(), pieces::stripe_of(stream) + 1));
+      stripes[pieces::stripe_of(stream)] = planner.former_stripe(roster.keepers[stream]);
     }
   }
 }

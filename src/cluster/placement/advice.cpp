@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "storage/log/placement.hpp"
+#include "storage/pieces/plan.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -59,6 +60,7 @@ std::vector<std::vector<Address>> log_copies(const Facility& facility) {
   const log::Roster roster = facility.roster();
   std::vector<std::vector<Address>> all;
   for (const auto& [stream, layout] : roster.layouts) {
+    if (!pieces::takes_pieces(roster, stream)) continue;
     for (const pieces::Stripe& stripe : layout.stripes) all.push_back(stripe.keepers);
   }
   for (const Instrument& instrument : facility.instruments) {

@@ -12,6 +12,7 @@
 #include "cluster/access/source_routes.hpp"
 #include "cluster/placement/places.hpp"
 #include "cluster/state/own_disk.hpp"
+#include "model/instrument/load.hpp"
 #include "ops/roles/disk_watch.hpp"
 #include "ops/roles/node_process.hpp"
 #include "ops/roles/retention.hpp"
@@ -93,28 +94,23 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
                            .instruments = facility.instruments,
                            .roster = cluster.roster(),
                            .limit_bytes = facility.archive_limit_bytes};
-  for (const Instrument& instrument : facility.instruments)
+  for (const auto& [name, keepers] : facility.former) {
+    try {
+      options.instruments.push_back(load_instrument(first_description(cluster.data, name)));
+    } catch (const Error& error) {
+      // `halvard up` reports it, and the other instruments must not suffer.
+      spdlog::error("{}", error.what());
+    }
+  }
+  for (const Instrument& instrument : options.instruments)
     archive_description(cluster.data, options.directory, instrument.name);
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   options.make_offline_service = recount::make_services;
   options.checkpoint_of = checkpoint_name;
   options.keep_checkpointing = keep_checkpointing;
-  const std::vector<Process> archivers = facility.processes("archiver");
-  if (std::ranges::any_of(archivers, [&](const Process& one) { return one.host != process.host; }))
-    options.machine = process.host;
-  const std::filesystem::path folder = descriptions_in(options.directory);
-  options.load_description = [folder](const std::string& name) -> std::optional<Bytes> {
-    try {
-      return encode(read_description_files(folder, name));
-    } catch (const Error&) {
-      return std::nullopt;
-    }
-  };
-  options.save_description = [folder](const std::string& name, const Bytes& encoded) {
-    if (const auto files = decode<DescriptionFiles>(encoded))
-      write_description_files(folder, name, *files);
-  };
-  options.make_deletions_listener = [](Env& own, log::Client& log, const Instrument& instrument) {
+  options.make_deletions_listener = [&facility](Env& own, log::Client& log, const Instrument& instrument) -> archive::DeletionsListener {
+    // Its catalogue and its ingests are told when it returns.
+    if (facility.former.contains(instrument.name)) return [](const auto& /*deletions*/) {};
     return [notes = std::make_shared<catalogue::DeletionNotes>(own, log, instrument),
             orders = std::make_shared<UnlistedOrders>(own, instrument)](
                const std::vector<archive::Deletion>& deletions) {

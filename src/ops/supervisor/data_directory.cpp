@@ -1,6 +1,7 @@
 #include "ops/supervisor/data_directory.hpp"
 
 #include <netdb.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <random>
@@ -11,6 +12,7 @@
 #include "cluster/access/credentials.hpp"
 #include "cluster/access/descriptions.hpp"
 #include "cluster/access/facility_file.hpp"
+#include "cluster/access/former_instruments.hpp"
 #include "cluster/access/label.hpp"
 #include "cluster/facility/archive_plan.hpp"
 #include "model/instrument/kept_tables.hpp"
@@ -152,6 +154,18 @@ void fetch_first_descriptions(const Cluster& cluster, const toml::table& facilit
   }
 }
 
+/// So that a new host's archiver never says that it is complete without them.
+void learn_all_former(const Cluster& cluster, uint64_t identity, const HostRecords& others) {
+  for (const auto& [host, record] : others) {
+    try {
+      if (record.cluster == identity) learn_former_instruments(cluster, host, record);
+    } catch (const Error& error) {
+      // The hosts go on comparing their records, and report it if it lasts.
+      spdlog::warn("{}", error.what());
+    }
+  }
+}
+
 /// The record that this start carries on from: the directory's own, or else the other hosts'.
 HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earlier,
                       uint64_t identity, const HostRecords& others) {
@@ -229,10 +243,14 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
       if (name.starts_with("sensor/")) cluster.filed_sensors[edit.instrument][name] = part;
     }
   }
+  std::ranges::move(
+      note_former_instruments(data, earlier ? &earlier->facility : nullptr, cluster.facility),
+      std::back_inserter(problems));
   if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.value_or(cluster).ports);
   const bool guessing = is_guessing(cluster);
   const HostRecord basis =
       find_basis(cluster, earlier, identity, guessing ? without_guesses(others()) : HostRecords());
+  if (guessing) learn_all_former(cluster, basis.cluster, without_guesses(others()));
   cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis));
   if (guessing && settles_guess(cluster, others())) end_guessing(cluster);
   return {std::move(cluster), problems, std::move(edits)};

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "cluster/access/descriptions.hpp"
+#include "cluster/access/former_instruments.hpp"
 #include "model/instrument/spelling.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
 
@@ -76,6 +77,17 @@ void fetch_first_description(Cluster cluster, const toml::table& instrument,
   } catch (const Error&) {
     // It is another instrument. The hosts then tell of their disagreement.
     forget_description(cluster.data, name);
+  }
+}
+
+void learn_former_instruments(Cluster cluster, const std::string& host, const HostRecord& record) {
+  cluster.file.clear();
+  cluster.host.clear();
+  cluster.facility.former = read_former_instruments(cluster.data, cluster.facility);
+  for (const auto& [name, keepers] : news_of_former(cluster.facility, record.former)) {
+    if (!keeps_description(cluster.data, name))
+      write_description_files(cluster.data, name, ask_for_files(cluster, name, {host}));
+    write_former_keepers(cluster.data, name, keepers);
   }
 }
 

@@ -4,14 +4,15 @@
 
 #include <algorithm>
 
+#include "cluster/access/former_instruments.hpp"
 #include "ops/supervisor/etcd_member.hpp"
 #include "ops/supervisor/guessing.hpp"
 
 namespace halvard::cluster {
 
 HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet meet,
-                             std::function<void(const HostRecord&)> adopt)
-    : env_(env), cluster_(cluster), meet_(std::move(meet)), adopt_(std::move(adopt)) {
+                             std::function<void(const HostRecord&)> adopt, Learn learn)
+    : env_(env), cluster_(cluster), meet_(std::move(meet)), adopt_(std::move(adopt)), learn_(std::move(learn)) {
   env_.answer(HostRecordRequest::kType, [this](const Message& message) {
     const auto request = decode<HostRecordRequest>(message.body).value_or(HostRecordRequest());
     if (!request.changed_host.empty()) {
@@ -56,6 +57,7 @@ void HostAgreement::hear(const HostRecords& records) {
       adopt_(record);
       own = record_of(cluster_);
     }
+    if (lacks_former(own, record)) learn_(host, record);
     if (!difference(own, record).empty()) differing_[host] = record;
     if (record.cluster == own.cluster) weigh_change(own, host, record);
   }
@@ -70,6 +72,10 @@ void HostAgreement::weigh_change(const HostRecord& own, const std::string& host,
     note_agreed_places(cluster_, std::nullopt);
 }
 
+bool HostAgreement::lacks_former(const HostRecord& own, const HostRecord& other) const {
+  return own.cluster == other.cluster && !news_of_former(cluster_.facility, other.former).empty();
+}
+
 std::string HostAgreement::difference(const HostRecord& own, const HostRecord& other) const {
   if (own.cluster != other.cluster) {
     return "another cluster's data directory, so their processes refuse each other. Start the "
@@ -82,6 +88,10 @@ std::string HostAgreement::difference(const HostRecord& own, const HostRecord& o
         "that is wrong, stop `halvard up`, delete instruments/{0}.toml in its data directory, and "
         "start it with the right facility file",
         name);
+  }
+  if (lacks_former(own, other)) {
+    return "the description of an instrument that has left the facility file. This one cannot fetch "
+           "or save it, and its `halvard up` prints why";
   }
   if (own.places == other.places) return {};
   return "other hosts for some processes. Give every host the same facility "

@@ -10,12 +10,14 @@ namespace halvard::cluster {
 class HostAgreement {
  public:
   using Meet = std::function<void(const HostRecord&)>;
+  using Learn = std::function<void(const std::string& host, const HostRecord&)>;
 
   /// `meet` is given the first record that comes from each host.
   /// `adopt` is given a record whose places are to replace this host's.
+  /// `learn` is given one that has news of former instruments.
   /// `cluster` outlives it, and may change.
   HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet meet,
-                std::function<void(const HostRecord&)> adopt);
+                std::function<void(const HostRecord&)> adopt, Learn learn);
 
   /// Asks a few hosts the first time, and until a change is agreed. Otherwise it asks a few that
   /// differ, and one more in turn.
@@ -27,6 +29,7 @@ class HostAgreement {
  private:
   /// What is wrong between this host and one with that record, or nothing.
   std::string difference(const HostRecord& own, const HostRecord& other) const;
+  bool lacks_former(const HostRecord& own, const HostRecord& other) const;
   void hear(const HostRecords& records);
   void weigh_change(const HostRecord& own, const std::string& host, const HostRecord& other);
 
@@ -34,6 +37,7 @@ class HostAgreement {
   const Cluster& cluster_;
   Meet meet_;
   std::function<void(const HostRecord&)> adopt_;
+  Learn learn_;
   std::set<std::string> met_;
   /// The hosts that are known to have the places `weighed_`.
   std::set<std::string> agreeing_;

@@ -13,8 +13,6 @@
 namespace halvard::cluster {
 namespace {
 
-namespace fs = std::filesystem;
-
 /// A log node that has been given a stream counts what it lacks of it within this time.
 /// Hosts usually take new places within a second or two.
 constexpr Duration kAdoptionLimit = 20s;
@@ -100,21 +98,6 @@ Places with_drained(const Facility& facility, const std::string& host, bool drai
     throw Error("without {} there would be too few hosts for three copies; add one first", host);
   }
   return places;
-}
-
-/// No archiver takes pieces of an instrument that has left the facility file.
-void refuse_stranded_pieces(const Survey& found, const std::string& host) {
-  for (const Finding& finding : found.processes) {
-    const auto stranded = finding.report.metrics.find("pieces_stranded_stripes");
-    if (finding.process.host != host || stranded == finding.report.metrics.end() ||
-        stranded->second == 0) {
-      continue;
-    }
-    throw Error(
-        "{} holds the last events of an instrument that is no longer in the facility file, and no "
-        "other host would get them. Put the instrument back until the drain has ended",
-        finding.report.name);
-  }
 }
 
 /// A host that cannot save its new places goes on with the old ones, and so stays needed.
@@ -210,12 +193,6 @@ void record_node_drain(shell::RealEnv& env, const Cluster& cluster, std::vector<
                 .nodes = std::move(nodes)});
 }
 
-bool has_archived_entries(const fs::path& folder) {
-  return std::ranges::any_of(
-      fs::recursive_directory_iterator(folder),
-      [](const fs::directory_entry& file) { return file.path().extension() == ".entries"; });
-}
-
 void part_etcd(shell::RealEnv& env, const Cluster& cluster) {
   for (uint32_t moved = 0; moved < cluster.facility.etcds; ++moved) {
     const Cluster now = load_cluster(cluster.file);
@@ -229,7 +206,6 @@ void part_etcd(shell::RealEnv& env, const Cluster& cluster) {
 void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& host,
                 bool draining) {
   with_drained(cluster.facility, host, draining);
-  if (draining) refuse_stranded_pieces(survey_disks(cluster), host);
   const auto members = std::ranges::count(cluster.facility.hosts.at("etcd"), host);
   if (draining && members > 1) part_etcd(env, cluster);
   const SupervisorOrder order{
@@ -262,7 +238,6 @@ void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::strin
           host);
     }
     if (env.now() - began > kAdoptionLimit) require_known_drain(now, host);
-    refuse_stranded_pieces(found, host);
     const std::string reason = why_needed(found, host);
     if (reason == said) refuse_excluded(found, host, reason.empty());
     if (reason.empty() && said.empty()) return;

@@ -37,7 +37,4 @@ void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& 
 void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::string& host,
                    const std::function<void(const std::string&)>& progress);
 
-/// Whether any stream in this folder of an archive has any.
-bool has_archived_entries(const std::filesystem::path& folder);
-
 }  // namespace halvard::cluster

@@ -36,6 +36,9 @@ uint32_t StartDigests::of(const Process& process) const {
     for (const auto& [name, recipe] : instruments_)
       text += process.role == "gateway" ? recipe : name;
   }
+  if (process.role == "archiver") {
+    for (const auto& [name, keepers] : cluster_.facility.former) text += " former " + name;
+  }
   if (process.role == "gateway") text += fmt::to_string(fmt::join(cluster_.gateway_urls(), " "));
   if (process.role == "log") text += std::to_string(cluster_.facility.log_limit_bytes);
   if (process.role == "archiver") text += std::to_string(cluster_.facility.archive_limit_bytes);

@@ -166,6 +166,7 @@ class Up {
                                                      cluster_.host, std::move(records));
     const Cluster before = std::exchange(cluster_, std::move(again.cluster));
     table_problems_ = std::move(again.table_problems);
+    if (before.facility.former != cluster_.facility.former) agreement_.announce_change();
     if (!guessed) return edits_.reload(cluster_, std::move(again.edits), at);
     edits_.start(cluster_, std::move(again.edits), false);
     if (before.identity != cluster_.identity)
@@ -202,6 +203,17 @@ class Up {
       return spdlog::error("{}", error.what());
     }
     replaced_in_.reset();
+    apply();
+  }
+
+  void learn(const std::string& host, const HostRecord& record) {
+    try {
+      learn_former_instruments(cluster_, host, record);
+      // Processes read the directory again when its `client.toml` is written.
+      cluster_ = adopt_places(cluster_, record_of(cluster_));
+    } catch (const std::runtime_error& error) {
+      return spdlog::error("{}", error.what());
+    }
     apply();
   }
 
@@ -361,7 +373,7 @@ class Up {
   shell::RealEnv env_{supervisor_address(cluster_.host), cluster_.network()};
   Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
   HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::meet, this),
-                           std::bind_front(&Up::adopt, this)};
+                           std::bind_front(&Up::adopt, this), std::bind_front(&Up::learn, this)};
   std::optional<Guessing> guessing_;
   /// The record that has left this host out, if one has.
   std::optional<HostRecord> replaced_in_;

@@ -6,7 +6,6 @@
 #include "runtime/new_links.hpp"
 #include "storage/archive/frames_feed.hpp"
 #include "storage/archive/repair.hpp"
-#include "storage/archive/retired.hpp"
 #include "storage/archive/served_store.hpp"
 #include "storage/archive/stripe_service.hpp"
 #include "storage/log/roster_watch.hpp"
@@ -57,24 +56,13 @@ StreamFiles::Limits numbered_from_now(const Env& env, StreamFiles::Limits limits
   return limits;
 }
 
-/// The streams that an archiver opens: the roster's, and those of retired instruments.
-std::map<std::string, std::vector<Address>> streams_to_open(const Options& options,
-                                                            const Address& own,
-                                                            std::set<std::string> retired) {
-  std::map<std::string, std::vector<Address>> keepers = options.roster.keepers;
-  retired.merge(find_retired_streams(options));
-  for (const std::string& stream : retired) keepers[stream] = {own};
-  return keepers;
-}
-
 class Archiver : public Role {
  public:
-  /// `retired` are streams to open even if they have no entries yet.
-  Archiver(Env& env, Options options, std::set<std::string> retired = {})
+  Archiver(Env& env, Options options)
       : env_(env),
         options_(std::move(options)),
         directory_(open_directory(options_.file_system, options_.directory,
-                                  streams_to_open(options_, env.address(), std::move(retired)),
+                                  options_.roster.keepers,
                                   env.address(), numbered_from_now(env, options_.chunk_limits))),
         served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this),
                                   catalogues_of(options_.instruments))),
@@ -87,7 +75,6 @@ class Archiver : public Role {
       offline_ = options_.make_offline_service(env, directory_, options_.instruments);
     set_room(directory_->files->free_bytes(directory_->path));
     for (const Instrument& instrument : options_.instruments) add_streams(instrument);
-    retired_.emplace(context_, options_);
     port_->on_other = std::bind_front(&Archiver::on_message, this);
     port_->is_filling = [this](const std::string& stream) {
       const auto keeper = keepers_.find(stream);
@@ -107,7 +94,6 @@ class Archiver : public Role {
   }
 
   std::weak_ptr<void> directory() const { return directory_->life; }
-  const std::set<std::string>& unopened() const { return retired_->unopened(); }
 
   Report report() const override {
     Report report{.name = env_.address()};
@@ -136,7 +122,6 @@ class Archiver : public Role {
           fmt::format("The archive's disk fails, so it counts as no copy: {}.", fault));
     }
     if (offline_) offline_->add_to(report);
-    retired_->add_to(report);
     for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
     if (!std::ranges::all_of(keepers_, [](const auto& one) { return one.second.confirmed(); })) {
       report.problems.emplace_back(
@@ -211,8 +196,7 @@ class Archiver : public Role {
 
   Offset shown_end(const std::string& stream) const {
     const auto keeper = keepers_.find(stream);
-    if (keeper != keepers_.end()) return keeper->second.check().shown_end();
-    return retired_ && retired_->has(stream) ? Offset::max() : Offset{};
+    return keeper == keepers_.end() ? Offset{} : keeper->second.check().shown_end();
   }
 
   /// As in `Holding`.
@@ -244,7 +228,6 @@ class Archiver : public Role {
       deleter->second.add(deletions);
       return deleter->second.progress();
     };
-    if (retired_->handle(message)) return true;
     return dispatch(
         message, [this](Holding holding) { hear(std::move(holding)); },
         [&](const KnownDeletions& known) { add(known.instrument, known.all); },
@@ -301,7 +284,6 @@ class Archiver : public Role {
     bytes_per_second_ += (static_cast<double>(written) / to_seconds(kTick) - bytes_per_second_) / 8;
     move_horizon(env_.now());
     context_.idleness.tick();
-    retired_->tick();
     if (!measuring_.waiting()) measure();
     for (const auto& [archiver, instrument] : std::exchange(owed_deletions_, {})) {
       if (!deletions_to_share(instrument)) continue;
@@ -389,7 +371,6 @@ class Archiver : public Role {
   Keepers keepers_;
   /// By instrument.
   std::map<std::string, Listener> listeners_;
-  std::optional<Retired> retired_;
   Repair repair_{env_, keepers_};
   Scrubber scrubber_{env_, directory_};
   /// The archivers that know other deletions, and of which instrument.
@@ -406,14 +387,11 @@ class Archiver : public Role {
   std::string trial_fault_;
 };
 
-/// Opens the directory afresh when hosts have come or gone, if that changes its streams, and when
-/// it is to copy more of a retired instrument's.
+/// Opens the directory afresh when hosts have come or gone, if that changes its streams.
 class ArchiverProcess final : public Role {
  public:
   ArchiverProcess(Env& env, Options options)
-      : env_(env), options_(std::move(options)), archiver_(std::in_place, env, options_) {
-    watch_retired();
-  }
+      : env_(env), options_(std::move(options)), archiver_(std::in_place, env, options_) {}
 
   Report report() const override {
     return archiver_ ? archiver_->report() : Report{.name = env_.address(), .state = "starting"};
@@ -421,17 +399,7 @@ class ArchiverProcess final : public Role {
 
  private:
   void follow_roster() {
-    if (archiver_ && !archiver_->fits(options_.roster)) reopen();
-  }
-
-  void watch_retired() {
-    watching_ = env_.after(kTick, [this] { watch_retired(); });
-    if (!archiver_ || archiver_->unopened().empty()) return;
-    retired_.insert(archiver_->unopened().begin(), archiver_->unopened().end());
-    reopen();
-  }
-
-  void reopen() {
+    if (!archiver_ || archiver_->fits(options_.roster)) return;
     const std::weak_ptr<void> directory = archiver_->directory();
     archiver_.reset();
     env_.listen([](std::unique_ptr<Link> /*link*/) {});
@@ -442,7 +410,7 @@ class ArchiverProcess final : public Role {
   void open_after(const std::weak_ptr<void>& directory) {
     opening_ = env_.after(kTick / kTurns, [this, directory] {
       if (!directory.expired()) return open_after(directory);
-      archiver_.emplace(env_, options_, retired_);
+      archiver_.emplace(env_, options_);
     });
   }
 
@@ -451,8 +419,6 @@ class ArchiverProcess final : public Role {
   std::optional<Archiver> archiver_;
   log::RosterWatch roster_watch_{env_, options_.roster, [this] { follow_roster(); }};
   Pending opening_;
-  std::set<std::string> retired_;
-  Pending watching_;
 };
 
 }  // namespace

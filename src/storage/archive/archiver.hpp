@@ -41,12 +41,6 @@ struct Options {
   /// outlive.
   std::function<std::shared_ptr<void>(Env&, log::Client&, blobs::Client&, const Instrument&)>
       keep_checkpointing;
-  /// Archivers of one machine count as one copy. If it is empty, this one counts for itself.
-  std::string machine;
-  /// The archive's description of an instrument, encoded, if it has one. They block, and may be
-  /// empty. Saving throws `Error`.
-  std::function<std::optional<Bytes>(const std::string& instrument)> load_description;
-  std::function<void(const std::string& instrument, const Bytes& description)> save_description;
 };
 
 /// The role that copies committed entries to the archive, lets the log trim those that two archives

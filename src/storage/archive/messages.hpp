@@ -44,40 +44,6 @@ struct KnownDeletions {
   MSGPACK_DEFINE(instrument, all)
 };
 
-/// Sent each second to every archiver, about an instrument that has left the facility file.
-struct RetiredHolding {
-  static constexpr MessageType kType = 0x0218;
-  Address from;
-  std::string instrument;
-  std::string machine;
-  /// By stream.
-  std::map<std::string, log::Ranges> held;
-  /// False if its disk fails or stalls, or its host is to leave.
-  bool counts = false;
-  bool has_room = false;
-  /// Its own host's file has the instrument, so it does not say what it holds.
-  bool filed = false;
-  /// How many it knows.
-  uint64_t deletions = 0;
-  MSGPACK_DEFINE(from, instrument, machine, held, counts, has_room, filed, deletions)
-};
-
-struct RetiredPapersRequest {
-  static constexpr MessageType kType = 0x0219;
-  Address from;
-  std::string instrument;
-  MSGPACK_DEFINE(from, instrument)
-};
-
-/// What a copy of such an instrument's entries needs beside it.
-struct RetiredPapers {
-  static constexpr MessageType kType = 0x021a;
-  std::string instrument;
-  std::optional<Bytes> description;
-  std::vector<Deletion> deletions;
-  MSGPACK_DEFINE(instrument, description, deletions)
-};
-
 /// An operator asks for the `Holding` of each of an instrument's streams.
 struct HoldingsRequest {
   static constexpr MessageType kType = 0x0216;

@@ -5,6 +5,7 @@
 #include "storage/archive/marks.hpp"
 
 namespace halvard::archive {
+namespace {
 
 void mark_finished_runs(const Directory& directory, const std::string& instrument,
                         std::span<const log::Entry> entries) {
@@ -15,6 +16,8 @@ void mark_finished_runs(const Directory& directory, const std::string& instrumen
               encode_rope(entry.offset));
   }
 }
+
+}  // namespace
 
 void remove_finish_marks(const Directory& directory, const std::string& instrument,
                          OffsetRange entries) {

@@ -51,11 +51,7 @@ struct Stream {
                 std::function<void(const std::string& failure)> done);
 };
 
-/// Saves the marks of the runs that finish in these entries of a frame stream. Blocks.
-void mark_finished_runs(const Directory& directory, const std::string& instrument,
-                        std::span<const log::Entry> entries);
-
-/// Removes those that name any of these entries. Blocks.
+/// Removes the marks of the runs that finish in these entries of a frame stream. Blocks.
 void remove_finish_marks(const Directory& directory, const std::string& instrument,
                          OffsetRange entries);
 

@@ -32,7 +32,7 @@ void StripeService::ask_about_leftovers() {
   asking_ = env_.after(pieces::kReviewInterval, [this] { ask_about_leftovers(); });
   const log::Roster& roster = fetcher_.roster();
   for (const auto& [stripe, feed] : feeds_) {
-    // It has none once its instrument has left the facility file.
+    // It has none if this host has forgotten its instrument.
     const std::vector<Address>& archivers = pieces::archivers_of(roster, stripe);
     if (archivers.empty() || std::ranges::count(archivers, env_.address()) != 0) continue;
     const pieces::Layout& layout = roster.layouts.find(pieces::listing_stream(stripe))->second;

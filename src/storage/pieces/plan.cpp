@@ -122,6 +122,11 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
   }
 }
 
+bool takes_pieces(const log::Roster& roster, std::string_view stream) {
+  const auto layout = roster.layouts.find(stream);
+  return layout != roster.layouts.end() && !layout->second.hosts.empty();
+}
+
 const std::vector<Address>& archivers_of(const log::Roster& roster, const std::string& stripe) {
   static const std::vector<Address> none;
   const auto found = roster.keepers.find(stripe);

@@ -66,7 +66,7 @@ std::vector<std::string> RestartCheck::stripes() const {
 
 void RestartCheck::forget_removed_streams() {
   std::erase_if(streams_,
-                [this](const auto& item) { return !roster_.layouts.contains(item.first); });
+                [this](const auto& item) { return !takes_pieces(roster_, item.first); });
 }
 
 void RestartCheck::add_to(Report& report) const {

@@ -21,6 +21,9 @@ constexpr size_t kLivePiecesPerStripe = 4;
 constexpr size_t kMaxQueuedBytes = size_t{16} << 20;
 /// The budget holds a whole batch's pieces, and so many more.
 constexpr size_t kSpareHedges = 8;
+/// While a batch waits, as for an instrument that has left the facility file, its hosts may be
+/// replaced one after another. That takes longer than this.
+constexpr Duration kDoubtedReceiptsLast = 10s;
 
 }  // namespace
 
@@ -248,6 +251,7 @@ void Sender::on_link_change(const Address& host) {
   ranking_.trust(host);
   for (auto& [sequence, cut] : cuts_) {
     for (Piece& piece : cut.pieces) {
+      cut.doubted = cut.doubted || (!up && has_answered(piece.attempts, host));
       if (piece.stored()) continue;
       const bool lost_relay = !up && piece.relayed_by(host);
       if (!up) piece.stop_awaiting(host);
@@ -262,6 +266,8 @@ void Sender::on_link_change(const Address& host) {
 Sender::Progress Sender::progress(uint64_t sequence) const {
   const auto cut = cuts_.find(sequence);
   if (cut == cuts_.end()) return Progress::kInline;
+  if (cut->second.doubted && env_.now() - cut->second.offered_at > kDoubtedReceiptsLast)
+    return Progress::kInline;
   const auto& pieces = cut->second.pieces;
   const auto waiting = std::ranges::find_if_not(pieces, &Piece::stored);
   if (waiting == pieces.end()) return Progress::kStored;

@@ -75,6 +75,8 @@ class Sender {
     size_t bytes = 0;
     Instant offered_at;
     size_t waiting = 0;
+    /// A host has gone away since it gave a receipt, perhaps with its disk.
+    bool doubted = false;
     std::deque<Piece> pieces;
   };
 

@@ -50,7 +50,7 @@ bool Server::handle(Callers::Id id, Link& link, const Message& message) {
 }
 
 bool Server::may_send(const Link& link, const std::string& stream) const {
-  return roster_.layouts.contains(stream) &&
+  return takes_pieces(roster_, stream) &&
          link.peer_may(Right::kSend, std::string_view(stream).substr(0, stream.find('/')));
 }
 

@@ -1,9 +1,6 @@
 #include "storage/pieces/trimmer.hpp"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-
-#include <set>
+#include <algorithm>
 
 #include "base/planted.hpp"
 #include "model/shares/stripe_names.hpp"
@@ -40,6 +37,9 @@ Releases Trimmer::known(const Releases& asked) const {
 void Trimmer::ask() {
   asking_ = env_.after(kReviewInterval, [this] { ask(); });
   remembered_.save();
+  std::erase_if(leftovers_, [this](const auto& item) {
+    return takes_pieces(roster_, listing_stream(item.first));
+  });
   std::map<std::string, Release> stripes = remembered_.all();
   for (const std::string& stripe : journal_.stripes()) stripes[stripe];
   for (const std::string& stripe : restart_.stripes()) stripes[stripe];
@@ -64,29 +64,40 @@ void Trimmer::take(const Address& archiver, const Releases& answer) {
     if (const auto progress = answer.progress.find(stripe); progress != answer.progress.end()) {
       restart_.hear_archiver(archiver, stripe, release.settled, progress->second);
       unbegun_.hear_archiver(stripe, release.settled.life, progress->second.records);
+      if (!takes_pieces(roster_, listing_stream(stripe)))
+        weigh_leftovers(stripe, release, progress->second.records);
     }
   }
 }
 
-void Trimmer::add_to(Report& report) const {
-  size_t held = 0;
-  size_t stranded = 0;
-  std::set<std::string> instruments;
-  for (const store::SegmentId& segment : store_.segments()) {
-    if (!is_stripe(segment.stream) || store_.held(segment).empty()) continue;
-    ++held;
-    if (!archivers_of(roster_, segment.stream).empty()) continue;
-    ++stranded;
-    instruments.insert(segment.stream.substr(0, segment.stream.find('/')));
+// A source that was cut short leaves pieces that no record lists. They stay, in case it returns.
+void Trimmer::weigh_leftovers(const std::string& stripe, const Release& release, Offset records) {
+  if (!log_) log_ = log::make_client(env_, roster_);
+  const auto [found, is_new] = leftovers_.try_emplace(stripe);
+  Leftovers& leftovers = found->second;
+  if (is_new) {
+    leftovers.survey = log_->survey(std::string(listing_stream(stripe)),
+                                    [&leftovers](Offset bound) { leftovers.records = bound; });
   }
+  if (records < leftovers.records) return;
+  leftovers.survey.reset();
+  leftovers.release.raise(release);
+  leftovers.known = true;
+}
+
+bool Trimmer::needs_to_hold(const std::string& stripe) const {
+  const auto found = leftovers_.find(stripe);
+  if (found == leftovers_.end() || !found->second.known)
+    return !archivers_of(roster_, stripe).empty();
+  return found->second.release.through < found->second.release.settled;
+}
+
+void Trimmer::add_to(Report& report) const {
+  const auto held = std::ranges::count_if(store_.segments(), [this](const auto& segment) {
+    return is_stripe(segment.stream) && !store_.held(segment).empty() &&
+           needs_to_hold(segment.stream);
+  });
   report.metrics["pieces_held_stripes"] = static_cast<double>(held);
-  report.metrics["pieces_stranded_stripes"] = static_cast<double>(stranded);
-  if (instruments.empty()) return;
-  report.problems.push_back(fmt::format(
-      "It holds the last events of {}, which has left the facility file. They may be in no "
-      "archive, and a lost copy is not made again. Put the instrument back, stop its sources, and "
-      "remove it a minute after the status is clean.",
-      fmt::join(instruments, " and ")));
 }
 
 }  // namespace halvard::pieces

@@ -23,8 +23,21 @@ class Trimmer {
   void add_to(Report& report) const;
 
  private:
+  /// Of a stripe whose instrument has left the facility file.
+  struct Leftovers {
+    std::shared_ptr<void> survey;
+    /// Is past every record of its source.
+    Offset records = Offset::max();
+    /// Whether an archiver has read those, and what such archivers have said.
+    bool known = false;
+    Release release;
+  };
+
   void ask();
   void take(const Address& archiver, const Releases& answer);
+  void weigh_leftovers(const std::string& stripe, const Release& release, Offset records);
+  /// Whether its pieces may be saved events that two archives lack.
+  bool needs_to_hold(const std::string& stripe) const;
 
   Env& env_;
   const log::Roster& roster_;
@@ -33,6 +46,9 @@ class Trimmer {
   RestartCheck& restart_;
   RememberedReleases remembered_;
   UnbegunLives unbegun_;
+  std::unique_ptr<log::Client> log_;
+  /// By stripe.
+  std::map<std::string, Leftovers> leftovers_;
   Links archivers_;
   Pending asking_;
 };
