@@ -13,17 +13,17 @@ and was elected, and all log nodes were excluded.
 whose two differ waits for the others, and joins them empty. If a second disk is swapped or empty too, there
 is no better majority, and it starts as before.
 
-A whole data directory from an undone history carries both numbers, and so still won. etcd now lists the last 256
-starts of its members under a key, and `halvard up` copies the list to each working member's disk. A member starts
-from its disk only if another's list continues its own or the reverse, or if the other two have no history in common either.
+A whole data directory from an undone history carries both numbers, and so still won. So each member lists its last 256
+starts. Before it runs, it takes over the lists of the other disks of its history, adds its start, and has their hosts save the result.
+It starts from its disk only if another's lists do not contradict its own, or if the other two have no history in common either.
+
+**First attempt** etcd itself kept one list under a key, and `halvard up` copied it to the disks. That missed starts which
+were shorter than about a second.
 
 **On the way** Letting the log's disks overrule etcd was thought through and not built: once the undone chains
 have dropped their early segments, true disks pass for old ones and object to nothing.
 
-**Cost** Three small files, a key, and two reads for each member every 2 s. A swapped or undone disk and one dead host
-leave etcd down until that host is back or replaced. Histories are told apart once their members have worked for about a second.
+**Cost** Five small files, and two more requests to the other members' hosts at each start. A swapped or undone disk and one dead host
+leave etcd down until that host is back or replaced.
 
-**Test** `test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start`.
-
-**Still open** Starts that are shorter than that second. `test_an_undone_etcd_host_loses_though_each_start_was_short` does not wait
-for the list, and is expected to fail. It is a race, and has so far been seen to pass.
+**Test** `test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start`, which no longer waits before it stops the cluster.

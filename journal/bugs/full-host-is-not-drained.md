@@ -1,11 +1,16 @@
-# A host whose file system is full cannot be drained (open)
+# A host whose file system is full could not be drained
 
 **Found by.** An independent test of the operator's procedures, by a model. There the drain [never ended](drain-never-ends-on-full-host.md).
 
-**How it shows.** `drain --host` fails after 20 s. It advises making room, or stopping the host and treating it as lost.
+**How it showed.** `drain --host` failed after 20 s. It advised making room, or stopping the host and treating it as lost.
 
 **Cause.** A host does not act on new places of the processes that it cannot save, since it would forget them at a restart.
 
-**Tried.** Only the advice was added.
+**First attempt.** Only the advice was added. It remains for a directory that is read-only or damaged.
 
-**Test.** `test_a_host_that_cannot_save_its_places_is_drained`, which is expected to fail. To need no mount, it puts a directory in the file's place.
+**Fix.** A data directory has 24 spare files whose space is allocated. If the places cannot be saved in the usual way, one is written over and renamed.
+Freeing a ballast would not do, since whatever fills the disk takes that space too.
+
+**Cost.** Up to 60 times the size of `client.toml`. A file system that never writes in place may need free space all the same.
+
+**Test.** `test_a_host_whose_file_system_is_full_is_drained`.

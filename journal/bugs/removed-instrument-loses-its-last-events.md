@@ -1,24 +1,30 @@
-# A removed instrument's last events lose their copies (open)
+# A removed instrument's last events lost their copies
 
-**Found by.** An independent test of changes to the archive and the hosts, by a model.
+**Found by.** An independent test of changes to the archive and the hosts, by a model. A second script,
+`drain-refused-after-removal`, shows the same bug.
 
 **How it showed.** An instrument left the facility file while its archive was behind. Its three log nodes then lost
 their hosts, one at a time, with a clean status between. Once it was put back, a finished run lacked events.
+A drain was refused for as long as the instrument stayed away, even if all had been archived.
 
-**Cause.** Only archivers make new copies of pieces, and they follow only the file's instruments. Only `drain --host`
-looked at the pieces that were left in the log.
+**Cause.** Only archivers make new copies of pieces, and they followed only the file's instruments.
 
-**Mended so far.** A log node with such pieces reports a problem, with the cure. So the status is no longer clean, and
-an operator who waits for that removes no further host.
+**First attempt.** A log node with such pieces reported a problem, so the status was no longer clean. That needed an
+operator to put the instrument back, and missed small batches, timing and commands.
 
-**Still open.** Nothing archives or copies those pieces until the instrument is put back. No fix was built. Archivers
-would need the layouts of streams that the file no longer has. A `reload` that waits for the archive would not cover a
-file that is changed while the hosts are stopped. Entries of its other streams, such as timing, stay in the log likewise,
-and are not reported. Neither are small batches of events, which are saved in their source's stream.
+**Fix.** An instrument that leaves the file loses only its processes. Each host keeps its description and the keepers
+that its streams had, and hosts give both to each other. Archivers go on with it as with any other instrument. This replaced
+[the separate repair](removed-instrument-loses-archive.md) of removed instruments' archives.
 
-**Cost.** A log node cannot tell whether the archives have pieces that they have not released yet. So an instrument that
-is removed within seconds of its last event must be put back once, even if all was archived or is to be discarded.
-Until then the status is not clean, and drains are refused.
+A source that is cut short leaves pieces that no record lists. Once an archiver has read all records, those hold no drain up.
+The source may still have receipts for them when the instrument returns. So a batch that has waited 10 s goes whole to the ingest if
+a host that gave a receipt has gone away since.
 
-**Test.** `test_the_status_is_not_clean_while_only_the_log_has_a_removed_instruments_events`.
-`test_a_removed_instruments_last_events_are_archived` is expected to fail.
+**Not built.** A `reload` that waits for the archive would not cover a file that is changed while the hosts are stopped.
+Keeping the instrument's processes running would clash with the ports of one that takes its place.
+
+**Cost.** A file `instruments/NAME.keepers` and a field in the hosts' records. Archivers keep following the idle streams.
+An instrument that a release removed has no known keepers, so its archive may move once. Discarding one now includes its description.
+
+**Test.** `tests/cluster/test_removed_instruments.py`, `ARemovedInstrumentsArchiveStaysUntilItsHostIsDrained` and
+`ABatchThatOutwaitsTheHostsOfItsPiecesGoesInline`.

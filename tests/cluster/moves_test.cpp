@@ -58,7 +58,8 @@ TEST(Moves, ARemovedInstrumentsArchiveStaysUntilItsHostIsDrained) {
   const Facility before = changed({}, hosts, instrument_named("one") + instrument_named("two"));
   StreamKeepers had = before.roster().keepers;
   std::erase_if(had, [](const auto& item) { return !item.first.starts_with("two/"); });
-  Facility after = changed(places_of(before), hosts, instrument_named("one") + instrument_named("new"));
+  Facility after =
+      changed(places_of(before), hosts, instrument_named("one") + instrument_named("new"));
   after.former["two"] = had;
   EXPECT_THAT(after.roster().keepers, testing::IsSupersetOf(had));
 
@@ -71,7 +72,8 @@ TEST(Moves, ARemovedInstrumentsArchiveStaysUntilItsHostIsDrained) {
   EXPECT_EQ(roster.keepers.at(stripe)[0], had.at(stripe)[1]);
   for (const auto& [stream, earlier] : had) {
     std::set<std::string> on;
-    for (const Address& one : roster.keepers.at(stream)) on.insert(after.find(one).value_or(Process()).host);
+    for (const Address& one : roster.keepers.at(stream))
+      on.insert(after.find(one).value_or(Process()).host);
     EXPECT_THAT(on, testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(leaving))));
   }
 }

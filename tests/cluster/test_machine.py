@@ -100,6 +100,27 @@ def test_disks_that_are_late_read_only_or_mounted_stop_nothing_else(private_moun
     wait_for(lambda: "starting without a new label" in text.read_text(), "a start on the full disk")
 
 
+def test_a_host_whose_file_system_is_full_is_drained(private_mounts, loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    sh = private_mounts(cluster)
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    hosts.data(2).mkdir()
+    sh("mount", "-t", "tmpfs", "-o", "size=8m", "none", hosts.data(2))
+    # These would be full from the start.
+    for name in ("log-1", "archiver-1", "etcd-0", "etcd-1", "etcd-2"):
+        (cluster.directory / name).mkdir()
+        sh("ln", "-s", cluster.directory / name, hosts.data(2))
+    hosts.start_all(1, 2, 3)
+    ledger = cluster.generate(0.5)
+    hosts.says("Nothing is wrong")
+    sh("sh", "-c", f"! cat /dev/zero > {hosts.data(2)}/filler")
+    assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}2").stdout
+    hosts.ups[2].stop()
+    hosts.describe_as_one_list([1, 3, 9])
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    cluster.check_run(1, ledger)
+
+
 def test_events_are_private_and_a_hang_up_under_nohup_ends_nothing(start_cluster):
     cluster = start_cluster(up=False)
     (cluster.data / "log-0").mkdir(mode=0o755, parents=True)

@@ -2,12 +2,10 @@
 
 import shutil
 import signal
-import time
 
 import psutil
 import pytest
 from harness import wait_for
-from harness.open_bugs import OpenBugError, expect, open_bug
 
 
 def etcd_hosts(hosts):
@@ -41,7 +39,7 @@ def test_a_new_etcd_member_waits_for_the_other_hosts_to_change_their_files(loopb
 
     # The old host runs on with its old file.
     cluster.run("reload", "--all", "--cluster", cluster.config)
-    wait_for(lambda: "hosts have it on" in etcd_log(hosts, 3, "etcd-2"), "the old member to yield")
+    wait_for(lambda: runs_nothing(hosts.ups[3]), "the old host to yield")
     assert cluster.process(name="etcd-2", state="running")["host"] == f"{hosts.stem}4"
     assert "joining" not in etcd_log(hosts, 3, "etcd-2")
     assert "etcd-2 (pid" not in hosts.ups[4].errors()
@@ -90,26 +88,31 @@ def test_a_replaced_host_that_starts_before_the_others_ends_its_processes(loopba
     assert "other hosts have replaced" in stray.errors()
 
 
-@open_bug("replaced-host-wakes", race=True)
-def test_a_replaced_host_that_wakes_ends_its_processes_or_is_named(loopback_hosts):
+@pytest.mark.parametrize("has_disks", [True, False])
+def test_a_replaced_host_that_wakes_ends_its_processes(loopback_hosts, has_disks):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
-    hosts.describe([1, 2, 3])
-    old = hosts.ups[3] = hosts.start(3, shutil.copy(cluster.config, cluster.directory / "old.toml"))
-    hosts.start_all(1, 2)
+
+    def describe(last):
+        hosts.describe([1, 2, last if has_disks else 9], fronts=[9, last])
+
+    describe(3)
+    hosts.start_all(1, 2, 3)
     hosts.says("Nothing is wrong")
-    # It heeds only its first answer from each of the others, and asks one every 2 s.
-    time.sleep(6)
+    # It hears from all the others as it starts.
+    hosts.ups[3].stop()
+    old = hosts.ups[3] = hosts.start(3, shutil.copy(cluster.config, cluster.directory / "old.toml"))
+    hosts.says("Nothing is wrong")
     children = psutil.Process(old.pid).children(recursive=True)
+    assert children
     with cluster.paused(*({"pid": one.pid} for one in (old, *children))):
-        hosts.describe([1, 2, 4])
+        describe(4)
         hosts.ups[4] = hosts.start(4)
         wait_for(lambda: hosts.ups[4].lines, "the new host")
         cluster.run("reload", "--all", "--cluster", cluster.config)
         hosts.says("Nothing is wrong")
-    time.sleep(8)
-    shown = cluster.run("status", check=False).stdout
-    assert hosts.places()["log-2"][0] == 4
-    expect(runs_nothing(old) or f"{hosts.stem}3" in shown, f"doubles run, and status is:\n{shown}")
+    wait_for(lambda: runs_nothing(old), "the old host's processes to end")
+    assert "other hosts have replaced" in old.errors()
+    hosts.says("Nothing is wrong")
 
 
 def test_a_repaired_host_is_put_back_with_the_directory_that_it_had(loopback_hosts):
@@ -168,11 +171,8 @@ def test_two_hosts_with_etcd_members_are_drained_at_once(loopback_hosts):
     assert not set(leaving) & set(etcd_hosts(hosts).values())
 
 
-def put_back_undone(cluster, *names, hasty):
-    """Restores a backup, makes a token, stops, and puts back these files of the undone history.
-
-    Unless `hasty`, each stop waits until etcd's members have listed their start.
-    """
+def put_back_undone(cluster, *names):
+    """Restores a backup, makes a token, stops, and puts back these files of the undone history."""
 
     def elect_again():
         leader = cluster.process("etcd", name="etcd-1")
@@ -180,26 +180,17 @@ def put_back_undone(cluster, *names, hasty):
         cluster.wait_for_death(leader)
         cluster.wait_for_health()
 
-    def stop():
-        def is_listed(member):
-            starts = member / "starts"
-            return starts.exists() and (member / "last-start").read_bytes() in starts.read_bytes()
-
-        if not hasty:
-            wait_for(lambda: all(map(is_listed, cluster.data.glob("etcd-?"))), "the starts' list")
-        cluster.stop()
-
-    stop()
+    cluster.stop()
     sockets = shutil.ignore_patterns("run")
     backup = shutil.copytree(cluster.data, cluster.directory / "backup", ignore=sockets)
     for _ in range(3):
         cluster.start()
         elect_again()
-        stop()
+        cluster.stop()
     undone = cluster.data.rename(cluster.directory / "undone")
     backup.rename(cluster.data)
     cluster.start().run("token", "create", "witness", "--watch", "*")
-    stop()
+    cluster.stop()
 
     shutil.rmtree(cluster.data / "etcd-0")
     for name in names:
@@ -209,27 +200,39 @@ def put_back_undone(cluster, *names, hasty):
 @pytest.mark.parametrize("with_its_host", [False, True])
 def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster, with_its_host):
     names = ["etcd-0", *["etcd-0.last-start"] * with_its_host]
-    put_back_undone(cluster, *names, hasty=not with_its_host)
+    put_back_undone(cluster, *names)
     cluster.start().wait_for_health()
     assert not cluster.status(state="excluded")
     assert "witness" in cluster.run("token", "list").stdout
 
 
-@open_bug("forked-etcd-disk-wins", race=True)
-def test_an_undone_etcd_host_loses_though_each_start_was_short(cluster):
-    put_back_undone(cluster, "etcd-0", "etcd-0.last-start", hasty=True)
-    cluster.up = cluster.spawn("up", cluster.config, "--data", cluster.data)
+def test_a_log_disk_is_checked_though_a_process_outlasts_the_kill(cluster):
+    cluster.generate(0.2)
+    cluster.stop()
+    sockets = shutil.ignore_patterns("run")
+    backup = shutil.copytree(cluster.data, cluster.directory / "backup", ignore=sockets)
+    cluster.start().generate(0.2)
+    cluster.stop()
+    undone = cluster.data.rename(cluster.directory / "undone")
+    backup.rename(cluster.data)
+    cluster.start().generate(0.2)
 
-    def is_decided():
-        shown = cluster.run("status", check=False).stdout
-        return "from another history" in shown or "Nothing is wrong" in shown
-
-    try:
-        wait_for(is_decided, "etcd to form, and the log nodes to check their disks")
-    except AssertionError as error:
-        raise OpenBugError(error) from error
-    expect(not cluster.status(state="excluded"), "the good log disks are used")
-    expect("witness" in cluster.run("token", "list").stdout, "the true history is kept")
+    # As one that waits for a slow disk does.
+    straggler = cluster.process("gateway")
+    cluster.up.stop(signal.SIGKILL)
+    for process in cluster.members():
+        process.suspend()
+    for process in cluster.members():
+        if process.pid != straggler["pid"]:
+            process.kill()
+    wait_for(lambda: len(cluster.members()) == 1, "the others to die")
+    for name in ("log-0", "run/disks/log-0"):
+        shutil.rmtree(cluster.data / name)
+        (undone / name).rename(cluster.data / name)
+    cluster.signal(straggler, signal.SIGCONT)
+    cluster.start()
+    wait_for(lambda: cluster.process(name="log-0")["state"] in ("running", "excluded"), "log-0")
+    assert "from another history" in cluster.run("status", check=False).stdout
 
 
 def test_processes_of_another_protocol_are_neither_adopted_nor_joined(cluster):

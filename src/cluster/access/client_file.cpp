@@ -7,9 +7,9 @@
 #include "cluster/access/facility_file.hpp"
 #include "cluster/access/former_instruments.hpp"
 #include "cluster/access/label.hpp"
+#include "cluster/access/spare_files.hpp"
 #include "cluster/placement/places.hpp"
 #include "model/instrument/strict_table.hpp"
-#include "platform/files.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -131,7 +131,7 @@ Cluster read_client_file(const toml::table& table, const std::filesystem::path& 
 void write_client_file(const Cluster& cluster, toml::table description) {
   description.insert_or_assign("client", client_table(cluster));
   write_places(cluster.facility, description);
-  shell::write_private_file(
+  write_despite_full_disk(
       cluster.file, "# Written by halvard. It holds a secret token.\n\n" + to_toml(description));
 }
 

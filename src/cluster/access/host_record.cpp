@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "cluster/access/label.hpp"
+#include "cluster/access/spare_files.hpp"
 #include "platform/files.hpp"
 
 namespace halvard::cluster {
@@ -26,7 +27,7 @@ std::optional<AgreedPlaces> read_agreed_places(const Cluster& cluster) {
 }  // namespace
 
 void note_agreed_places(const Cluster& cluster, const std::optional<AgreedPlaces>& agreed) {
-  if (agreed) return shell::write_private_file(agreed_places_file(cluster), encode(*agreed).text());
+  if (agreed) return write_despite_full_disk(agreed_places_file(cluster), encode(*agreed).text());
   std::error_code absent;
   std::filesystem::remove(agreed_places_file(cluster), absent);
 }
@@ -37,7 +38,8 @@ HostRecord record_of(const Cluster& cluster) {
           .changes = read_label(cluster.data).value_or(Label()).serial,
           .descriptions = cluster.descriptions,
           .agreed = read_agreed_places(cluster),
-.former = cluster.facility.former};
+          .former = cluster.facility.former,
+          .hosts = cluster.facility.host_names()};
 }
 
 bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility) {
@@ -94,13 +96,14 @@ std::shared_ptr<void> start_asking_hosts(shell::RealEnv& env, const std::vector<
   return asking;
 }
 
-HostRecords ask_hosts(Cluster cluster, const std::vector<std::string>& hosts, Duration limit) {
+HostRecords ask_hosts(Cluster cluster, const std::vector<std::string>& hosts, Duration limit,
+                      const HostRecordRequest& request) {
   cluster.file.clear();
   cluster.host.clear();
   shell::RealEnv env("host", cluster.network());
   std::optional<HostRecords> answers;
   const auto asking = start_asking_hosts(
-      env, hosts, limit, [&answers](HostRecords found) { answers = std::move(found); });
+      env, hosts, limit, [&answers](HostRecords found) { answers = std::move(found); }, request);
   env.run_until([&] { return answers.has_value(); });
   return std::move(answers).value_or(HostRecords());
 }

@@ -13,16 +13,27 @@
 
 namespace halvard::cluster {
 
+/// For each member of etcd by its index, the random numbers of its last starts, by their count.
+using EtcdPast = std::map<uint32_t, std::map<uint64_t, std::string>>;
+
+/// A member of etcd is about to run.
+struct EtcdStart {
+  uint64_t cluster = 0;
+  uint32_t member = 0;
+  /// With this start.
+  EtcdPast past;
+  MSGPACK_DEFINE(cluster, member, past)
+};
+
 /// To a host's `halvard up`.
 struct HostRecordRequest {
   static constexpr MessageType kType = 0x0605;
   /// If set, that host has new places, and is to be asked for them.
   std::string changed_host;
-  MSGPACK_DEFINE(changed_host)
+  /// For the disks of its own members.
+  std::optional<EtcdStart> etcd_start;
+  MSGPACK_DEFINE(changed_host, etcd_start)
 };
-
-/// The random numbers of the last starts of etcd's members, by their places in its history.
-using EtcdStarts = std::map<uint64_t, std::string>;
 
 struct HostRecord {
   static constexpr MessageType kType = 0x0606;
@@ -36,9 +47,11 @@ struct HostRecord {
   /// If a file has changed `places`, and too few hosts are known to have done the same.
   std::optional<AgreedPlaces> agreed;
   /// By index, for each of its members of etcd whose disk has data. Only in an answer.
-  std::map<uint32_t, EtcdStarts> etcd_disks;
+  std::map<uint32_t, EtcdPast> etcd_disks;
   FormerInstruments former;
-  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed, etcd_disks, former)
+  /// Those that its facility file names.
+  std::vector<std::string> hosts;
+  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed, etcd_disks, former, hosts)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;
@@ -71,7 +84,7 @@ std::optional<HostRecord> prevailing(const HostRecords& records, const Facility&
 
 /// The same, waiting for the answers. It goes through the network even to the cluster's own host.
 HostRecords ask_hosts(Cluster cluster, const std::vector<std::string>& hosts,
-                      Duration limit = kHostAnswerLimit);
+                      Duration limit = kHostAnswerLimit, const HostRecordRequest& request = {});
 
 /// The facility's other hosts, in random order.
 std::vector<std::string> other_hosts(const Cluster& cluster);

@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "base/bytes.hpp"
-#include "platform/files.hpp"
+#include "cluster/access/spare_files.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -29,7 +29,7 @@ std::optional<Label> read_label(const std::filesystem::path& directory) {
 }
 
 void write_label(const std::filesystem::path& directory, const Label& label) {
-  shell::write_private_file(directory / kLabelFile, label_line(label) + "\n");
+  write_despite_full_disk(directory / kLabelFile, label_line(label) + "\n");
 }
 
 }  // namespace halvard::cluster

@@ -45,13 +45,15 @@ using Places = std::map<std::string, std::vector<std::string>>;
 
 /// As `log::Roster::keepers`.
 using StreamKeepers = std::map<std::string, std::vector<Address>>;
-/// By name, each with the keepers that its streams had when it left the file, where those are known.
+/// By name, each with the keepers that its streams had when it left the file, where those are
+/// known.
 using FormerInstruments = std::map<std::string, StreamKeepers>;
 
 /// A checked facility file: the instruments, and what runs where.
 struct Facility {
   std::vector<Instrument> instruments;
-  /// Those that have left the file, as far as a host's data directory knows. They have no processes.
+  /// Those that have left the file, as far as a host's data directory knows. They have no
+  /// processes.
   FormerInstruments former;
   uint32_t etcds = 3;
   uint32_t logs = 3;

@@ -19,12 +19,12 @@ bool holds_own_data(const Cluster& cluster, const Address& address);
 
 /// Returns once the process may use its directory, which is then labelled and private. Until then
 /// it leaves the directory alone, and notes a `Hindrance`. A log node's must also continue the
-/// history in etcd, unless that very disk has been in use here since the host's processes last all
-/// stopped.
+/// history in etcd, unless that very disk has been in use here since `halvard up` last
+/// started.
 void await_own_disk(const Cluster& cluster, const Process& process);
 
-/// For a host where nothing runs: it may have been restored or cloned, so no disk is known any
-/// more.
+/// For each start of `halvard up`: the directory may have been restored or cloned since the last. A
+/// process that is left over, as one that is slow to die, does not show that it has not.
 void forget_disks_in_use(const std::filesystem::path& run_directory);
 
 }  // namespace halvard::cluster

@@ -108,7 +108,9 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
   options.make_offline_service = recount::make_services;
   options.checkpoint_of = checkpoint_name;
   options.keep_checkpointing = keep_checkpointing;
-  options.make_deletions_listener = [&facility](Env& own, log::Client& log, const Instrument& instrument) -> archive::DeletionsListener {
+  options.make_deletions_listener =
+      [&facility](Env& own, log::Client& log,
+                  const Instrument& instrument) -> archive::DeletionsListener {
     // Its catalogue and its ingests are told when it returns.
     if (facility.former.contains(instrument.name)) return [](const auto& /*deletions*/) {};
     return [notes = std::make_shared<catalogue::DeletionNotes>(own, log, instrument),

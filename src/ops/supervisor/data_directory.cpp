@@ -14,6 +14,7 @@
 #include "cluster/access/facility_file.hpp"
 #include "cluster/access/former_instruments.hpp"
 #include "cluster/access/label.hpp"
+#include "cluster/access/spare_files.hpp"
 #include "cluster/facility/archive_plan.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/strict_table.hpp"
@@ -185,6 +186,8 @@ Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord&
               {basis.cluster, cluster.host, basis.changes + (places == basis.places ? 0 : 1)});
   write_client_file(cluster, std::move(description));
   if (!basis.agreed) note_agreed_places(cluster, std::nullopt);
+  if (cluster.facility.first_port != 0)
+    stock_spare_files(cluster.data, fs::file_size(cluster.file));
   return load_cluster(cluster.file);
 }
 

@@ -11,8 +11,8 @@ namespace halvard::cluster {
 
 struct PreparedDirectory {
   Cluster cluster;
-  /// What is wrong with pixel tables that are in use all the same, or with the descriptions of former
-  /// instruments.
+  /// What is wrong with pixel tables that are in use all the same, or with the descriptions of
+  /// former instruments.
   std::vector<std::string> table_problems;
   /// How the file describes each instrument that the directory already kept.
   std::vector<Edit> edits;

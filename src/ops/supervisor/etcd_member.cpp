@@ -130,12 +130,34 @@ class Member {
     const auto marks = start_marks(cluster_, own_);
     const std::string number = std::to_string(env_.random());
     try {
-      if (!has_etcd_data(directory())) forget_starts(cluster_, own_);
+      if (!has_etcd_data(directory())) forget_past(cluster_, own_);
       fs::remove(marks.back());
       for (const fs::path& mark : marks) shell::write_private_file(mark, number);
     } catch (const std::runtime_error& error) {
       spdlog::warn("starting without a mark: {}", error.what());
     }
+    std::vector<EtcdPast> others;
+    for (const auto& [index, past] : other_disks(ask_other_members_hosts(kHostAnswerLimit)))
+      others.push_back(past);
+    const EtcdStart start{cluster_.identity, own_.index,
+                          with_start(saved_past(cluster_, own_), others, own_.index, number)};
+    save_start(cluster_, start);
+    ask_other_members_hosts(kProbeLimit, {.etcd_start = start});
+  }
+
+  /// By index, for the other members whose disks are known to have data.
+  std::map<uint32_t, EtcdPast> other_disks(HostRecords records) const {
+    records[own_.host] = {.cluster = cluster_.identity,
+                          .etcd_disks = etcd_disks_with_data(cluster_)};
+    std::map<uint32_t, EtcdPast> disks;
+    for (const Process& other : all_) {
+      const HostRecord& record = records[other.host];
+      if (other != own_ && record.cluster == cluster_.identity &&
+          record.etcd_disks.contains(other.index)) {
+        disks[other.index] = record.etcd_disks.at(other.index);
+      }
+    }
+    return disks;
   }
 
   fs::path directory() const { return cluster_.data_of(own_.address()); }
@@ -165,12 +187,13 @@ class Member {
     return result;
   }
 
-  HostRecords ask_other_members_hosts(Duration limit = kProbeLimit) const {
+  HostRecords ask_other_members_hosts(Duration limit = kProbeLimit,
+                                      const HostRecordRequest& request = {}) const {
     std::set<std::string> hosts;
     for (const Process& member : all_) hosts.insert(member.host);
     hosts.erase(own_.host);
     if (hosts.empty()) return {};
-    return without_guesses(ask_hosts(cluster_, {hosts.begin(), hosts.end()}, limit));
+    return without_guesses(ask_hosts(cluster_, {hosts.begin(), hosts.end()}, limit, request));
   }
 
   /// Where this member belongs, by the newest word of the other two's hosts. Its own host's word
@@ -262,25 +285,20 @@ class Member {
 
   /// Whether another member has the same history, or else the other two have none in common.
   bool may_be_of_majority(const std::vector<Process>& listening) const {
-    const EtcdStarts own = saved_starts(cluster_, own_);
+    const EtcdPast own = saved_past(cluster_, own_);
     if (own.empty()) return true;
-    HostRecords records = ask_other_members_hosts(kHostAnswerLimit);
-    records[own_.host] = {.cluster = cluster_.identity,
-                          .etcd_disks = etcd_disks_with_data(cluster_)};
+    const HostRecords records = ask_other_members_hosts(kHostAnswerLimit);
     bool heard_all = true;
-    std::vector<EtcdStarts> rivals;
     for (const Process& other : all_) {
-      if (other == own_) continue;
-      const auto record = records.find(other.host);
-      if (record == records.end()) {
-        // One that runs has passed this test, though its `halvard up` is away.
-        if (std::ranges::count(listening, other) > 0) return true;
-        heard_all = false;
-      } else if (record->second.cluster == cluster_.identity &&
-                 record->second.etcd_disks.contains(other.index)) {
-        rivals.push_back(record->second.etcd_disks.at(other.index));
-        if (are_one_history(own, rivals.back())) return true;
-      }
+      if (other.host == own_.host || records.contains(other.host)) continue;
+      // One that runs has passed this test, though its `halvard up` is away.
+      if (std::ranges::count(listening, other) > 0) return true;
+      heard_all = false;
+    }
+    std::vector<EtcdPast> rivals;
+    for (const auto& [index, past] : other_disks(records)) {
+      if (are_one_history(own, past)) return true;
+      rivals.push_back(past);
     }
     return heard_all && (rivals.size() < 2 || !are_one_history(rivals[0], rivals[1]));
   }
@@ -349,12 +367,12 @@ bool etcd_disks_are_empty(const Cluster& cluster) {
   });
 }
 
-std::map<uint32_t, EtcdStarts> etcd_disks_with_data(const Cluster& cluster) {
-  std::map<uint32_t, EtcdStarts> disks;
+std::map<uint32_t, EtcdPast> etcd_disks_with_data(const Cluster& cluster) {
+  std::map<uint32_t, EtcdPast> disks;
   for (const Process& member : cluster.facility.processes("etcd")) {
     if (member.host == cluster.host && holds_own_data(cluster, member.address()) &&
         has_etcd_data(cluster.data_of(member.address()))) {
-      disks[member.index] = saved_starts(cluster, member);
+      disks[member.index] = saved_past(cluster, member);
     }
   }
   return disks;

@@ -30,7 +30,7 @@ bool etcd_disks_are_empty(const Cluster& cluster);
 inline constexpr const char* kEmptyEtcdMetric = "etcd_disks_empty";
 
 /// For this host's `HostRecord`.
-std::map<uint32_t, EtcdStarts> etcd_disks_with_data(const Cluster& cluster);
+std::map<uint32_t, EtcdPast> etcd_disks_with_data(const Cluster& cluster);
 
 /// How many of this host's members have an empty disk, or another than they last ran with.
 size_t doubted_etcd_disks(const Cluster& cluster);

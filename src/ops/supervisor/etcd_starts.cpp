@@ -2,14 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
-
 #include <algorithm>
 #include <fstream>
-#include <ranges>
 
 #include "base/error.hpp"
-#include "platform/etcd_client.hpp"
+#include "cluster/state/own_disk.hpp"
 #include "platform/files.hpp"
 
 namespace halvard::cluster {
@@ -17,17 +14,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kStartsKey = "starts";
+/// Of each member.
 constexpr size_t kStartsListed = 256;
-constexpr Duration kStartsPause = 2s;
-constexpr Duration kStartsPauseWhileBehind = 200ms;
 
-fs::path starts_file(const Cluster& cluster, const Process& member) {
-  return cluster.data_of(member.address()) / "starts";
+/// There is one for each member that tells, so that no two processes write the same.
+fs::path starts_file(const Cluster& cluster, const Process& member, uint32_t teller) {
+  return cluster.data_of(member.address()) / fmt::format("starts-{}", teller);
 }
 
-bool lists(const EtcdStarts& starts, const std::string& start) {
-  return std::ranges::count(starts | std::views::values, start) > 0;
+void add_to(EtcdPast& past, const EtcdPast& more) {
+  for (const auto& [member, starts] : more) past[member].insert(starts.begin(), starts.end());
+}
+
+EtcdPast read_past(const fs::path& file) {
+  try {
+    return decode<EtcdPast>(Bytes::copy_of(shell::read_file(file))).value_or(EtcdPast());
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 }  // namespace
@@ -42,79 +46,56 @@ std::string last_start_of(const Cluster& cluster, const Process& member) {
   return line;
 }
 
-EtcdStarts saved_starts(const Cluster& cluster, const Process& member) {
-  try {
-    const Bytes stored = Bytes::copy_of(shell::read_file(starts_file(cluster, member)));
-    return decode<EtcdStarts>(stored).value_or(EtcdStarts());
-  } catch (const Error&) {
-    return {};
+EtcdPast saved_past(const Cluster& cluster, const Process& member) {
+  EtcdPast past;
+  for (uint32_t teller = 0; teller < cluster.facility.etcds; ++teller) {
+    add_to(past, read_past(starts_file(cluster, member, teller)));
+  }
+  return past;
+}
+
+void forget_past(const Cluster& cluster, const Process& member) {
+  for (uint32_t teller = 0; teller < cluster.facility.etcds; ++teller) {
+    fs::remove(starts_file(cluster, member, teller));
   }
 }
 
-void forget_starts(const Cluster& cluster, const Process& member) {
-  fs::remove(starts_file(cluster, member));
+bool are_one_history(const EtcdPast& one, const EtcdPast& other) {
+  return std::ranges::all_of(one, [&](const auto& item) {
+    const auto theirs = other.find(item.first);
+    return theirs == other.end() || std::ranges::all_of(item.second, [&](const auto& start) {
+             const auto same_place = theirs->second.find(start.first);
+             return same_place == theirs->second.end() || same_place->second == start.second;
+           });
+  });
 }
 
-bool are_one_history(const EtcdStarts& one, const EtcdStarts& other) {
-  if (one.empty() || other.empty()) return true;
-  const uint64_t last = std::min(one.rbegin()->first, other.rbegin()->first);
-  return one.contains(last) && other.contains(last) && one.at(last) == other.at(last);
-}
-
-EtcdStartKeeper::EtcdStartKeeper(shell::RealEnv& env, const Cluster& cluster)
-    : env_(env), cluster_(cluster) {
-  next();
-}
-
-void EtcdStartKeeper::next() {
-  if (due_.empty()) {
-    const Duration pause = std::exchange(behind_, false) ? kStartsPauseWhileBehind : kStartsPause;
-    step_ = env_.after(pause, [this] {
-      due_ = cluster_.facility.processes("etcd");
-      std::erase_if(due_, [this](const Process& member) { return member.host != cluster_.host; });
-      next();
-    });
-    return;
+EtcdPast with_start(EtcdPast own, const std::vector<EtcdPast>& others, uint32_t member,
+                    const std::string& number) {
+  for (const EtcdPast& other : others) {
+    if (are_one_history(own, other)) add_to(own, other);
   }
-  const Process member = due_.back();
-  due_.pop_back();
-  const std::string start = last_start_of(cluster_, member);
-  behind_ = behind_ || !lists(saved_starts(cluster_, member), start);
-  std::function<void(bool)> read_list = [this, member, start](bool works) {
-    if (!works || start.empty()) return next();
-    step_ = env_.meta().get(kStartsKey, [=, this](const std::optional<MetaValue>& stored) {
-      stored ? on_listed(member, start, *stored) : next();
-    });
-  };
-  auto guarded = Pending::guard(std::move(read_list));
-  step_ = std::move(guarded.first);
-  // Only a member that is part of the majority has its history.
-  env_.etcd().call(member.index, "kv/range", {{"key", "AQ=="}}, kStartsPause,
-                   [then = guarded.second](const nlohmann::json* reply,
-                                           const auto&... /*failure*/) { then(reply != nullptr); });
+  auto& starts = own[member];
+  starts.emplace(starts.empty() ? 0 : starts.rbegin()->first + 1, number);
+  for (auto& [index, listed] : own) {
+    while (listed.size() > kStartsListed) listed.erase(listed.begin());
+  }
+  return own;
 }
 
-void EtcdStartKeeper::on_listed(const Process& member, const std::string& start,
-                                const MetaValue& stored) {
-  EtcdStarts starts = decode<EtcdStarts>(stored.value).value_or(EtcdStarts());
-  if (!lists(starts, start)) {
-    starts.emplace(starts.empty() ? 0 : starts.rbegin()->first + 1, start);
-    if (starts.size() > kStartsListed) starts.erase(starts.begin());
-    step_ = env_.meta().swap(kStartsKey, stored.revision, encode(starts),
-                             [this](const SwapResult& /*result*/) { next(); });
-    return;
-  }
-  // The disk may have been exchanged meanwhile.
-  if (start != last_start_of(cluster_, member) || starts == saved_starts(cluster_, member))
-    return next();
-  const auto save = [file = starts_file(cluster_, member), list = encode(starts)] {
+void save_start(const Cluster& cluster, const EtcdStart& start) {
+  if (start.cluster != cluster.identity || start.member >= cluster.facility.etcds) return;
+  for (const Process& member : cluster.facility.processes("etcd")) {
     try {
-      shell::write_private_file(file, list.text());
-    } catch (const Error& error) {
-      spdlog::debug("{}", error.what());
+      if (member.host == cluster.host && holds_own_data(cluster, member.address()) &&
+          are_one_history(saved_past(cluster, member), start.past)) {
+        shell::write_private_file(starts_file(cluster, member, start.member),
+                                  encode(start.past).text());
+      }
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());
     }
-  };
-  step_ = env_.offload(save, [this] { next(); });
+  }
 }
 
 }  // namespace halvard::cluster

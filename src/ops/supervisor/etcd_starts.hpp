@@ -1,8 +1,8 @@
 #pragma once
 
 // etcd's own election takes the highest term, which may be that of a history that a restore has
-// undone. So etcd keeps a list of its members' starts, and each disk has a copy that can be
-// compared before any member runs.
+// undone. So before a member runs, it adds a random number to the list of its starts, and the disks
+// of its history get a copy. Those can be compared while no member runs.
 
 #include "cluster/access/host_record.hpp"
 
@@ -12,29 +12,19 @@ namespace halvard::cluster {
 std::string last_start_of(const Cluster& cluster, const Process& member);
 std::filesystem::path last_start_file(const Cluster& cluster, const Process& member);
 
-/// Empty if the disk has none yet.
-EtcdStarts saved_starts(const Cluster& cluster, const Process& member);
-void forget_starts(const Cluster& cluster, const Process& member);
+/// All that the member's disk knows. Empty if it has none yet.
+EtcdPast saved_past(const Cluster& cluster, const Process& member);
+void forget_past(const Cluster& cluster, const Process& member);
 
-/// Whether one history continues the other, as far as is known.
-bool are_one_history(const EtcdStarts& one, const EtcdStarts& other);
+/// Whether no start contradicts the other's.
+bool are_one_history(const EtcdPast& one, const EtcdPast& other);
 
-/// Adds the starts of this host's members to the list, and copies it to their disks.
-class EtcdStartKeeper {
- public:
-  /// `cluster` outlives it, and may change.
-  EtcdStartKeeper(shell::RealEnv& env, const Cluster& cluster);
+/// `own` with what those of `others` know that are of its history, and then this start.
+EtcdPast with_start(EtcdPast own, const std::vector<EtcdPast>& others, uint32_t member,
+                    const std::string& number);
 
- private:
-  void next();
-  void on_listed(const Process& member, const std::string& start, const MetaValue& stored);
-
-  shell::RealEnv& env_;
-  const Cluster& cluster_;
-  std::vector<Process> due_;
-  /// Whether a member of this round has a start that its disk does not list yet.
-  bool behind_ = true;
-  Pending step_;
-};
+/// Saves it on the disk of each of this host's members that is of the same history. It blocks, and
+/// only logs a failure.
+void save_start(const Cluster& cluster, const EtcdStart& start);
 
 }  // namespace halvard::cluster

@@ -17,8 +17,8 @@ void offer_first_descriptions(shell::RealEnv& env, const std::filesystem::path& 
 void fetch_first_description(Cluster cluster, const toml::table& instrument,
                              const HostRecords& records);
 
-/// Notes in the cluster's data directory what that host knows of former instruments, and fetches the
-/// descriptions that it lacks. Throws `Error`.
+/// Notes in the cluster's data directory what that host knows of former instruments, and fetches
+/// the descriptions that it lacks. Throws `Error`.
 void learn_former_instruments(Cluster cluster, const std::string& host, const HostRecord& record);
 
 }  // namespace halvard::cluster

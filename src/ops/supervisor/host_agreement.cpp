@@ -6,18 +6,26 @@
 
 #include "cluster/access/former_instruments.hpp"
 #include "ops/supervisor/etcd_member.hpp"
+#include "ops/supervisor/etcd_starts.hpp"
 #include "ops/supervisor/guessing.hpp"
 
 namespace halvard::cluster {
 
 HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet meet,
-                             std::function<void(const HostRecord&)> adopt, Learn learn)
-    : env_(env), cluster_(cluster), meet_(std::move(meet)), adopt_(std::move(adopt)), learn_(std::move(learn)) {
+                             std::function<void(const HostRecord&)> adopt, Meet learn)
+    : env_(env),
+      cluster_(cluster),
+      meet_(std::move(meet)),
+      adopt_(std::move(adopt)),
+      learn_(std::move(learn)) {
   env_.answer(HostRecordRequest::kType, [this](const Message& message) {
     const auto request = decode<HostRecordRequest>(message.body).value_or(HostRecordRequest());
     if (!request.changed_host.empty()) {
       asking_back_ = start_asking_hosts(env_, {request.changed_host}, kHostAnswerLimit,
                                         std::bind_front(&HostAgreement::hear, this));
+    }
+    if (request.etcd_start) {
+      saving_ = env_.offload(std::bind_front(save_start, cluster_, *request.etcd_start), [] {});
     }
     HostRecord own = record_of(cluster_);
     own.guessed = is_guessing(cluster_);
@@ -51,7 +59,7 @@ void HostAgreement::hear(const HostRecords& records) {
   if (is_guessing(cluster_)) return;
   HostRecord own = record_of(cluster_);
   for (const auto& [host, record] : without_guesses(records)) {
-    if (met_.insert(host).second) meet_(record);
+    meet_(host, record);
     const bool better = record.cluster == own.cluster && supersedes(record, own, cluster_.facility);
     if (better && places_fit(cluster_.facility, record.places)) {
       adopt_(record);
@@ -90,7 +98,8 @@ std::string HostAgreement::difference(const HostRecord& own, const HostRecord& o
         name);
   }
   if (lacks_former(own, other)) {
-    return "the description of an instrument that has left the facility file. This one cannot fetch "
+    return "the description of an instrument that has left the facility file. This one cannot "
+           "fetch "
            "or save it, and its `halvard up` prints why";
   }
   if (own.places == other.places) return {};

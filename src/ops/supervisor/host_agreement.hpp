@@ -9,15 +9,14 @@ namespace halvard::cluster {
 /// Keeps comparing a host's record with the others', for `halvard up`.
 class HostAgreement {
  public:
-  using Meet = std::function<void(const HostRecord&)>;
-  using Learn = std::function<void(const std::string& host, const HostRecord&)>;
+  using Meet = std::function<void(const std::string& host, const HostRecord&)>;
 
-  /// `meet` is given the first record that comes from each host.
+  /// `meet` is given each record that comes.
   /// `adopt` is given a record whose places are to replace this host's.
   /// `learn` is given one that has news of former instruments.
   /// `cluster` outlives it, and may change.
   HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet meet,
-                std::function<void(const HostRecord&)> adopt, Learn learn);
+                std::function<void(const HostRecord&)> adopt, Meet learn);
 
   /// Asks a few hosts the first time, and until a change is agreed. Otherwise it asks a few that
   /// differ, and one more in turn.
@@ -37,8 +36,7 @@ class HostAgreement {
   const Cluster& cluster_;
   Meet meet_;
   std::function<void(const HostRecord&)> adopt_;
-  Learn learn_;
-  std::set<std::string> met_;
+  Meet learn_;
   /// The hosts that are known to have the places `weighed_`.
   std::set<std::string> agreeing_;
   Places weighed_;
@@ -49,6 +47,7 @@ class HostAgreement {
   std::shared_ptr<void> asking_;
   std::shared_ptr<void> asking_back_;
   std::shared_ptr<void> announcing_;
+  Pending saving_;
 };
 
 }  // namespace halvard::cluster

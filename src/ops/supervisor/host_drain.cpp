@@ -106,7 +106,8 @@ void require_known_drain(const Cluster& cluster, const std::string& host) {
     if (std::ranges::count(record.places[kDrained], host) > 0) continue;
     throw Error(
         "{} is given no more work, but it has not taken the new places of the processes. Its "
-        "`halvard up` prints why: its data directory may be full or read-only. Mend that and drain "
+        "`halvard up` prints why: its data directory may be read-only or damaged. Mend that and "
+        "drain "
         "again, or stop it and take it out of the facility file, and the others copy its data from "
         "their own copies",
         host);

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "cluster/facility/gateway_order.hpp"
+
 namespace halvard::cluster {
 namespace {
 
@@ -39,7 +41,13 @@ uint32_t StartDigests::of(const Process& process) const {
   if (process.role == "archiver") {
     for (const auto& [name, keepers] : cluster_.facility.former) text += " former " + name;
   }
-  if (process.role == "gateway") text += fmt::to_string(fmt::join(cluster_.gateway_urls(), " "));
+  if (process.role == "gateway") {
+    // It follows the others' addresses by itself.
+    text += cluster_.gateway_urls().at(process.index);
+    for (const Instrument& instrument : cluster_.facility.instruments) {
+      text += is_own_gateway(cluster_.facility, instrument, process.index) ? " own" : " other";
+    }
+  }
   if (process.role == "log") text += std::to_string(cluster_.facility.log_limit_bytes);
   if (process.role == "archiver") text += std::to_string(cluster_.facility.archive_limit_bytes);
   return static_cast<uint32_t>(checksum(Bytes::copy_of(text).span()));

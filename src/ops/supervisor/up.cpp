@@ -18,13 +18,13 @@
 #include "ops/supervisor/data_directory.hpp"
 #include "ops/supervisor/edit_sender.hpp"
 #include "ops/supervisor/etcd_member.hpp"
-#include "ops/supervisor/etcd_starts.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
 #include "ops/supervisor/guessing.hpp"
 #include "ops/supervisor/host_agreement.hpp"
 #include "ops/supervisor/host_drain.hpp"
 #include "ops/supervisor/protocol.hpp"
 #include "ops/supervisor/spawn.hpp"
+#include "ops/supervisor/stray_watch.hpp"
 #include "ops/supervisor/supervisor.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
 #include "platform/etcd_upkeep.hpp"
@@ -79,18 +79,6 @@ void refuse_another_version(const Cluster& cluster) {
   require_own_protocol(env, cluster, hosts);
 }
 
-/// Whether another host's newer record has left this one out, though its own has it.
-bool has_replaced(const HostRecord& other, const Cluster& cluster) {
-  const auto has_this_host = [&](const HostRecord& record) {
-    return std::ranges::any_of(record.places, [&](const auto& role) {
-      return std::ranges::count(role.second, cluster.host) > 0;
-    });
-  };
-  const HostRecord own = record_of(cluster);
-  return has_this_host(own) && other.cluster == own.cluster && other.changes > own.changes &&
-         !has_this_host(other) && !places_fit(cluster.facility, other.places);
-}
-
 class Up {
  public:
   Up(UpOptions options, PreparedDirectory prepared, bool fresh,
@@ -109,11 +97,12 @@ class Up {
   }
 
   void run(bool fresh, bool first, bool may_be_stray) {
-    may_be_stray_ = may_be_stray;
     fresh_ = fresh;
     first_ = first;
     if (may_be_stray) {
-      for (const auto& [host, record] : ask_other_hosts(cluster_)) meet(record);
+      stray_watch_.note_return();
+      for (const auto& [host, record] : without_guesses(ask_other_hosts(cluster_)))
+        meet(host, record);
     }
     apply();
     await_ready();
@@ -150,7 +139,7 @@ class Up {
       read_file_again(std::nullopt, order.at);
       if (replaced_in_) cluster_ = apply_file_to(cluster_, *replaced_in_);
       replaced_in_.reset();
-      may_be_stray_ = false;
+      stray_watch_.note_reload();
       spdlog::info("read {} again", options_.facility_file.string());
     } else {
       if (guessing_ || replaced_in_) throw Error("it has yet to join the cluster");
@@ -185,11 +174,9 @@ class Up {
     apply();
   }
 
-  /// A host that was replaced while it was off would run doubles of its successor's processes. Its
-  /// file may be the one that adds it again, which a reload shows. The hosts that know may start
-  /// after it.
-  void meet(const HostRecord& record) {
-    if (!may_be_stray_ || replaced_in_ || !has_replaced(record, cluster_)) return;
+  void meet(const std::string& host, const HostRecord& record) {
+    if (replaced_in_ || !stray_watch_.is_replaced(cluster_, record_of(cluster_), host, record))
+      return;
     spdlog::warn("{}", kReplaced);
     replaced_in_ = record;
     apply();
@@ -375,18 +362,16 @@ class Up {
   HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::meet, this),
                            std::bind_front(&Up::adopt, this), std::bind_front(&Up::learn, this)};
   std::optional<Guessing> guessing_;
+  StrayWatch stray_watch_;
   /// The record that has left this host out, if one has.
   std::optional<HostRecord> replaced_in_;
   EditSender edits_{env_};
   std::vector<Process> own_;
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
-  EtcdStartKeeper etcd_starts_{env_, cluster_};
   /// Whether nothing was running before.
   bool fresh_ = true;
   /// Whether the data directory is new.
   bool first_ = true;
-  /// Whether it has been off, and still has the file that it had before.
-  bool may_be_stray_ = false;
   Instant started_ = env_.now();
   Instant next_progress_ = started_ + kProgressPause;
   std::shared_ptr<void> readiness_;
@@ -417,10 +402,10 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
   });
   if (fresh) {
     fs::remove_all(run / "programs");
-    forget_disks_in_use(run);
     note_protocol(run);
   }
   require_own_protocol(run);
+  forget_disks_in_use(run);
   const bool first = !fs::exists(options.data / kClientFile);
   const std::optional<Label> label = read_label(options.data);
   PreparedDirectory prepared =

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "cluster/access/cluster_file.hpp"
 #include "cluster/access/gateway_urls.hpp"
 #include "cluster/facility/gateway_order.hpp"
 #include "model/instrument/revision.hpp"
@@ -16,6 +17,8 @@
 
 namespace halvard::gateway {
 namespace {
+
+constexpr Duration kFollowingPause = 250ms;
 
 /// In the order of `Right`.
 constexpr std::array kRightNames{"watch", "steer", "send", "administer"};
@@ -40,12 +43,12 @@ Work give_revision(Env& /*env*/, LiveState& live, const Request& /*request*/,
 class Gateway final : public Role, Site {
  public:
   Gateway(shell::RealEnv& env, const cluster::Cluster& cluster, uint32_t index)
-      : cluster_(cluster),
+      : env_(env),
+        file_(cluster),
         access_(env.access()),
-        urls_(cluster.gateway_urls()),
         exposed_(cluster.exposed()),
         health_(env, cluster),
-        page_(page_directories(), urls_) {
+        page_(page_directories()) {
     for (const Instrument& instrument : cluster.facility.instruments) {
       const bool own = cluster::is_own_gateway(cluster.facility, instrument, index);
       services_.push_back(std::make_unique<InstrumentService>(
@@ -53,7 +56,9 @@ class Gateway final : public Role, Site {
     }
     const cluster::Process self = cluster.facility.processes("gateway").at(index);
     name_ = self.name();
-    server_ = make_server(env, cluster.web_route(self), exposed_, SiteCheck(urls_), *this);
+    server_ = make_server(env, cluster.web_route(self), exposed_, SiteCheck(cluster.gateway_urls()),
+                          *this);
+    follow_gateways();
   }
 
   Report report() const override {
@@ -68,6 +73,15 @@ class Gateway final : public Role, Site {
   }
 
  private:
+  /// So that it need not restart when another moves.
+  void follow_gateways() {
+    following_ = env_.after(kFollowingPause, [this] { follow_gateways(); });
+    const std::shared_ptr<const cluster::Cluster> now = file_.current();
+    if (std::exchange(cluster_, now) == now) return;
+    page_.set_gateways(now->gateway_urls());
+    server_->set_check(SiteCheck(now->gateway_urls()));
+  }
+
   /// On loopback, a caller without a token is nobody, who may watch.
   shell::Principal identify(const std::string& token) const {
     if (token.empty() && !exposed_) return {.grants = {{Right::kWatch, "*"}}};
@@ -225,7 +239,7 @@ class Gateway final : public Role, Site {
     const Instrument& instrument = service.instrument();
     const shell::Principal principal = identify(request.token);
     Json json;
-    json["gateways"] = cluster::gateway_urls_for(cluster_, instrument);
+    json["gateways"] = cluster::gateway_urls_for(*cluster_, instrument);
     Json& rights = json["rights"] = Json::array();
     for (size_t right = 0; right < kRightNames.size(); ++right) {
       if (principal.may(static_cast<Right>(right), instrument.name)) {
@@ -248,7 +262,7 @@ class Gateway final : public Role, Site {
 
   Work overview(const shell::Principal& principal, const Respond& respond) {
     const auto answer = std::make_shared<Json>(
-        Json{{"gateways", urls_},
+        Json{{"gateways", cluster_->gateway_urls()},
              {"user", principal.name.empty() ? Json() : Json(principal.name)},
              {"instruments", Json::array()}});
     const auto asking = std::make_shared<std::vector<Work>>();
@@ -286,15 +300,17 @@ class Gateway final : public Role, Site {
         });
   }
 
-  const cluster::Cluster& cluster_;
+  Env& env_;
+  cluster::ClusterFile file_;
+  std::shared_ptr<const cluster::Cluster> cluster_;
   shell::Access& access_;
   std::string name_;
-  std::vector<std::string> urls_;
   bool exposed_;
   Health health_;
   Page page_;
   std::vector<std::unique_ptr<InstrumentService>> services_;
   std::unique_ptr<Server> server_;
+  Pending following_;
 };
 
 }  // namespace

@@ -30,12 +30,11 @@ const char* content_type_of(std::string_view name) {
 
 }  // namespace
 
-Page::Page(std::vector<fs::path> directories, const std::vector<std::string>& gateway_urls)
-    : directories_(std::move(directories)),
-      policy_(
-          "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data: blob:; "
-          "worker-src 'self' blob:; frame-ancestors 'none'; base-uri 'none'; "
-          "connect-src 'self' data: blob:") {
+void Page::set_gateways(const std::vector<std::string>& gateway_urls) {
+  policy_ =
+      "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data: blob:; "
+      "worker-src 'self' blob:; frame-ancestors 'none'; base-uri 'none'; "
+      "connect-src 'self' data: blob:";
   for (const std::string& url : gateway_urls) {
     policy_ += fmt::format(" {} ws{}", url, url.substr(std::string_view("http").size()));
   }

@@ -13,8 +13,11 @@ namespace halvard::gateway {
 class Page {
  public:
   /// Serves the first of `directories` that has an `index.html`.
-  Page(std::vector<std::filesystem::path> directories,
-       const std::vector<std::string>& gateway_urls);
+  explicit Page(std::vector<std::filesystem::path> directories)
+      : directories_(std::move(directories)) {}
+
+  /// The page may connect only to these.
+  void set_gateways(const std::vector<std::string>& gateway_urls);
 
   /// Throws a `Refusal` if there is no such file.
   Response serve(const std::vector<std::string>& path);

@@ -34,6 +34,8 @@ class Listener final : public Server {
     accept();
   }
 
+  void set_check(SiteCheck check) override { check_ = std::move(check); }
+
  private:
   void accept() {
     auto [handle, ready] =

@@ -49,6 +49,8 @@ class Site {
 class Server {
  public:
   virtual ~Server() = default;
+  /// It holds for open connections too.
+  virtual void set_check(SiteCheck check) = 0;
 };
 
 /// With `secure` it speaks only HTTPS. Throws an `Error` if it cannot listen.

@@ -61,8 +61,7 @@ class Archiver : public Role {
   Archiver(Env& env, Options options)
       : env_(env),
         options_(std::move(options)),
-        directory_(open_directory(options_.file_system, options_.directory,
-                                  options_.roster.keepers,
+        directory_(open_directory(options_.file_system, options_.directory, options_.roster.keepers,
                                   env.address(), numbered_from_now(env, options_.chunk_limits))),
         served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this),
                                   catalogues_of(options_.instruments))),

@@ -35,8 +35,8 @@ uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share
 void plan_stripes(log::Roster& roster, const Instrument& instrument,
                   std::span<const std::optional<size_t>> beside, size_t turn);
 
-/// Whether a source may send pieces of this stream. That of an instrument which has left the facility
-/// file has a layout without hosts.
+/// Whether a source may send pieces of this stream. That of an instrument which has left the
+/// facility file has a layout without hosts.
 bool takes_pieces(const log::Roster& roster, std::string_view stream);
 
 /// Those that keep a stripe, and then the one that stands in for them.

@@ -65,8 +65,7 @@ std::vector<std::string> RestartCheck::stripes() const {
 }
 
 void RestartCheck::forget_removed_streams() {
-  std::erase_if(streams_,
-                [this](const auto& item) { return !takes_pieces(roster_, item.first); });
+  std::erase_if(streams_, [this](const auto& item) { return !takes_pieces(roster_, item.first); });
 }
 
 void RestartCheck::add_to(Report& report) const {

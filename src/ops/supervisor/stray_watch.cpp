@@ -1,0 +1,43 @@
+#include "ops/supervisor/stray_watch.hpp"
+
+#include <algorithm>
+
+namespace halvard::cluster {
+namespace {
+
+/// One may only have a stale file.
+constexpr size_t kWitnesses = 2;
+
+bool gives_a_place(const HostRecord& record, const std::string& host) {
+  return std::ranges::any_of(
+      record.places, [&](const auto& role) { return std::ranges::count(role.second, host) > 0; });
+}
+
+}  // namespace
+
+void StrayWatch::note_reload() {
+  returned_ = false;
+  if (!std::exchange(dropped_by_, {}).empty()) named_by_.clear();
+}
+
+bool StrayWatch::is_replaced(const Cluster& cluster, const HostRecord& own, const std::string& host,
+                             const HostRecord& other) {
+  if (other.cluster != own.cluster) return false;
+  const bool on_return = met_.insert(host).second && returned_;
+  if (gives_a_place(own, cluster.host)) {
+    // At work, it yields neither to a change that few have made, nor while its own is going round.
+    const bool outvoted = !other.agreed && !own.agreed;
+    return (on_return || outvoted) && other.changes > own.changes &&
+           !gives_a_place(other, cluster.host) && !places_fit(cluster.facility, other.places);
+  }
+  // The places of a table by role have only the hosts with disks.
+  if (std::ranges::count(other.hosts, cluster.host) > 0) {
+    named_by_.insert(host);
+    dropped_by_.erase(host);
+    return false;
+  }
+  if (on_return || named_by_.contains(host)) dropped_by_.insert(host);
+  return dropped_by_.size() >= std::min(kWitnesses, own.hosts.size() - 1);
+}
+
+}  // namespace halvard::cluster
