@@ -159,6 +159,28 @@ def test_a_start_with_a_stale_file_moves_no_other_hosts_disk(loopback_hosts, emp
     assert {name: on for name, (on, _) in hosts.places().items()} == before
 
 
+def test_a_half_added_host_that_is_taken_back_leaves_its_log_node_and_stripes(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    before = hosts.places()
+    hosts.describe_as_one_list([1, 2, 9, 4])
+    new = hosts.start(4)
+    wait_for(lambda: new.lines, "the new host")
+    cluster.run("reload")
+    assert hosts.places()["log-3"][0] == 4
+    new.stop()
+
+    hosts.describe_as_one_list([1, 2, 9])
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    hosts.says("Nothing is wrong")
+    for data in (hosts.data(1), hosts.data(2), cluster.data):
+        now = hosts.places("--cluster", data / "client.toml")
+        assert {name: now[name][0] for name in before} == {n: on for n, (on, _) in before.items()}
+        assert "log-3" in now
+
+
 def test_two_hosts_with_etcd_members_are_drained_at_once(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 3, 4, 9])

@@ -43,9 +43,11 @@ HostRecord record_of(const Cluster& cluster) {
 }
 
 bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility) {
-  // The places themselves break a tie, so that all hosts come to the same.
+  // The places themselves break a tie, so that all hosts come to the same. Fewer log nodes win it,
+  // since a host that has more adds those again, and no other change is lost.
   const auto rank = [&](const HostRecord& one) {
-    return std::tuple(places_fit(facility, one.places), one.changes, one.places);
+    const auto logs = one.places.contains("log") ? std::ssize(one.places.at("log")) : 0;
+    return std::tuple(places_fit(facility, one.places), one.changes, -logs, one.places);
   };
   return rank(record) > rank(other);
 }

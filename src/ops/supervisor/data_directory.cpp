@@ -176,9 +176,21 @@ HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earl
   return prevailing(others, cluster.facility).value_or(own);
 }
 
-/// Writes the host's label and its `client.toml`, which then says where each process is.
-Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord& basis) {
+/// A change that is taken back may have saved events meanwhile, whose records name its log nodes and
+/// have as many stripes. So those stay, as they do when a host leaves, and the other hosts follow.
+void keep_log_nodes(Facility& facility, uint32_t logs) {
+  if (facility.pool.empty() || facility.logs >= logs) return;
+  Places places = places_of(facility);
+  places["log"].resize(logs);
+  keep_places(facility, places);
+}
+
+/// Writes the host's label and its `client.toml`, which then says where each process is. The host
+/// has worked with so many `logs`.
+Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord& basis,
+                     uint32_t logs) {
   keep_places(cluster.facility, basis.places);
+  keep_log_nodes(cluster.facility, logs);
   const Places places = places_of(cluster.facility);
   if (basis.agreed) note_agreed_places(cluster, basis.agreed);
   // The label comes first, since processes read it again when the file changes.
@@ -191,7 +203,7 @@ Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord&
   return load_cluster(cluster.file);
 }
 
-/// What a file is applied to. A change that was this host's alone must leave no trace once it is
+/// What a file is applied to. A change that was this host's alone must move nothing once it is
 /// taken back, or the others would take it for theirs, and abandon the disks that it had moved.
 HostRecord basis_for_file(const Facility& facility, HostRecord record) {
   if (record.agreed && takes_back(facility, record.agreed->places, record.places)) {
@@ -254,7 +266,7 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   const HostRecord basis =
       find_basis(cluster, earlier, identity, guessing ? without_guesses(others()) : HostRecords());
   if (guessing) learn_all_former(cluster, basis.cluster, without_guesses(others()));
-  cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis));
+  cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis), earlier ? earlier->facility.logs : 0);
   if (guessing && settles_guess(cluster, others())) end_guessing(cluster);
   return {std::move(cluster), problems, std::move(edits)};
 }
@@ -264,7 +276,7 @@ Cluster apply_file_to(const Cluster& cluster, const HostRecord& record) {
 }
 
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {
-  return put_in_force(cluster, parse_toml_file(cluster.file), record);
+  return put_in_force(cluster, parse_toml_file(cluster.file), record, cluster.facility.logs);
 }
 
 }  // namespace halvard::cluster
