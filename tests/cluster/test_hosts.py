@@ -13,9 +13,7 @@ def processes(cluster):
 def assert_only_the_moved_restarted(before, after):
     moved = {name for name in before if after[name][0] != before[name][0]}
     restarted = {name for name in before if after[name][1] != before[name][1]}
-    # Each gateway knows the others' addresses.
-    gateways = {"gateway-0", "gateway-1"}
-    assert restarted == (moved | gateways if moved & gateways else moved)
+    assert restarted == moved
     return moved
 
 

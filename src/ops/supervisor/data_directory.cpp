@@ -176,8 +176,9 @@ HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earl
   return prevailing(others, cluster.facility).value_or(own);
 }
 
-/// A change that is taken back may have saved events meanwhile, whose records name its log nodes and
-/// have as many stripes. So those stay, as they do when a host leaves, and the other hosts follow.
+/// A change that is taken back may have saved events meanwhile, whose records name its log nodes
+/// and have as many stripes. So those stay, as they do when a host leaves, and the other hosts
+/// follow.
 void keep_log_nodes(Facility& facility, uint32_t logs) {
   if (facility.pool.empty() || facility.logs >= logs) return;
   Places places = places_of(facility);
@@ -266,7 +267,8 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   const HostRecord basis =
       find_basis(cluster, earlier, identity, guessing ? without_guesses(others()) : HostRecords());
   if (guessing) learn_all_former(cluster, basis.cluster, without_guesses(others()));
-  cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis), earlier ? earlier->facility.logs : 0);
+  cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis),
+                         earlier ? earlier->facility.logs : 0);
   if (guessing && settles_guess(cluster, others())) end_guessing(cluster);
   return {std::move(cluster), problems, std::move(edits)};
 }
