@@ -41,7 +41,10 @@ struct Open {
   uint64_t replaces = 0;
   /// It has readings to stamp that it may have taken while it got no ticks.
   bool wants_history = false;
-  MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces, wants_history)
+  /// It may be unable to go on from the standing, and would then leave the incumbent alone.
+  bool wants_preview = false;
+  MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces, wants_history,
+                 wants_preview)
 };
 
 struct Challenge {
@@ -50,7 +53,9 @@ struct Challenge {
   int64_t stamp = 0;
   /// The session that has the stream, if the ingest has looked.
   uint64_t incumbent = 0;
-  MSGPACK_DEFINE(stamp, incumbent)
+  /// For `Open::wants_preview`, if that session has joined: as far as it is committed.
+  std::optional<Standing> standing;
+  MSGPACK_DEFINE(stamp, incumbent, standing)
 };
 
 struct Refusal {

@@ -342,6 +342,56 @@ TEST_P(Spooling, ASpoolThatWasEmptyAtARestartIsGoodForTheNewIds) {
   EXPECT_EQ(saved.size(), 90);
 }
 
+class SpoolingBesideAStandby : public Spooling {
+ protected:
+  /// Starts the readout again and again, as a service manager does, at whichever ingest.
+  void expect_only_the_spool_refused(const std::string& cause) {
+    rig.world.kill("readout");
+    set_away(false);
+    Life& standby = rig.connect("left");
+    ASSERT_EQ(rig.send(standby, {.cursor = Bytes::copy_of("another way")}).reason, "");
+    for (const Address& unreachable : rig.ingests) {
+      rig.world.cut("readout", unreachable);
+      start();
+      ASSERT_TRUE(rig.world.run_until([&] { return !failure.empty(); }, 20s));
+      EXPECT_THAT(std::exchange(failure, ""), HasSubstr(cause));
+      ASSERT_EQ(rig.send(standby, {}).reason, "");
+      rig.world.kill("readout");
+      set_away(false);
+    }
+  }
+};
+
+TEST_P(SpoolingBesideAStandby, ASpoolThatWasPassedOverDoesNotEndIt) {
+  start();
+  play(60);
+  set_away(true);
+  play(60);
+  expect_only_the_spool_refused("has run without this spool");
+}
+
+TEST_P(SpoolingBesideAStandby, ASpoolOfAnEarlierEraDoesNotEndIt) {
+  start();
+  set_away(true);
+  play(60);
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  expect_only_the_spool_refused("timing was restarted");
+}
+
+TEST_P(SpoolingBesideAStandby, AGoodSpoolTakesOverFromABusyOne) {
+  Life& standby = rig.connect("left");
+  standby.core->send({});
+  start();
+  for (int packet = 0; packet < 60; ++packet) {
+    standby.core->send({});
+    play(1);
+  }
+  settle();
+  EXPECT_THAT(standby.failure.value_or(""), HasSubstr("another source has connected"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SpoolingBesideAStandby, testing::Range<uint64_t>(0, 3));
+
 TEST_P(Spooling, ASpoolThatHasNeverJoinedStaysOutOfTheNextEra) {
   start();
   set_away(true);

@@ -57,17 +57,33 @@ void Intake::confirm() {
   if (era_is_over()) entry_composer.follow_restart(context_.timing.era);
   const uint64_t incumbent = entry_composer.state().session.id;
   if (incumbent != open_.session && !open_.established) {
-    if (incumbent != 0 && incumbent != open_.replaces) {
-      link_.send(source::Challenge{context_.env.now().time_since_epoch().count(), incumbent});
-      leave();
-      return stream_.detach(*this);
-    }
+    if (incumbent != 0 && incumbent != open_.replaces) return challenge();
     entry_composer.begin_session(open_.session);
   } else if (!fresh_writer_) {
     entry_composer.probe();
   }
   confirmed_by_ = entry_composer.next();
   phase_ = Phase::kConfirming;
+}
+
+/// The incumbent may open again at once, so this does not stay the guest while it waits.
+void Intake::challenge() {
+  const EntryComposer& entry_composer = *stream_.entry_composer();
+  source::Challenge challenge{.incumbent = entry_composer.state().session.id};
+  if (open_.wants_preview && entry_composer.state().joined) {
+    challenge.standing = entry_composer.standing();
+  }
+  leave();
+  stream_.detach(*this);
+  auto send = [this, challenge]() mutable {
+    challenge.stamp = context_.env.now().time_since_epoch().count();
+    link_.send(challenge);
+  };
+  if (!challenge.standing || fresh_writer_) return send();
+  previewing_ = stream_.submit({source_, {.wants_ticket = true}},
+                               [this, send](const std::optional<CommandReply>& committed) mutable {
+                                 committed ? send() : link_.send(source::Dropped{});
+                               });
 }
 
 void Intake::admit() {

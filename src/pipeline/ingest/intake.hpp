@@ -65,6 +65,8 @@ class Intake final : public Stream::Guest {
   };
 
   void confirm();
+  /// Names the life that a new one would replace.
+  void challenge();
   void admit();
   /// Whether timing has been restarted since the stream's era began.
   bool era_is_over() const;
@@ -104,6 +106,7 @@ class Intake final : public Stream::Guest {
   Instant reached_at_;
   Phase phase_ = Phase::kOpening;
   Offset confirmed_by_;
+  Pending previewing_;
   std::unique_ptr<WriterFinder::Errand> joining_;
 
   std::deque<Arrival> arrivals_;

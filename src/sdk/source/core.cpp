@@ -166,7 +166,8 @@ class Core final : public SourceCore {
     const Duration patience =
         std::min(ingest_selector_->least_stay() + 2 * round_trip_, kLongestWait);
     ingest_selector_->send(Open{options_.name, session_, established_, stamp, patience.count(),
-                                replaces_, follower_ && follower_->has_waiting()});
+                                replaces_, follower_ && follower_->has_waiting(),
+                                events_.may_replace != nullptr});
   }
 
   void receive(const Message& message) {
@@ -176,14 +177,7 @@ class Core final : public SourceCore {
         [&](const Tick& tick) {
           if (follower_) follower_->on_tick(tick);
         },
-        [&](const Challenge& challenge) {
-          if (challenge.incumbent == 0) {
-            round_trip_ = env_.now() - opened_at_;
-          } else {
-            replaces_ = challenge.incumbent;
-          }
-          send_open(challenge.stamp);
-        },
+        [&](const Challenge& challenge) { challenged(challenge); },
         [&](const Welcome& welcome) { welcomed(welcome); },
         [&](const Dropped&) {
           attached_ = false;
@@ -191,6 +185,19 @@ class Core final : public SourceCore {
         },
         [&](const Rejected& rejected) { fail(rejected.reason, highest_sent_); });
     if (!understood) fail("the ingest sent a message that is not understood", highest_sent_);
+  }
+
+  void challenged(const Challenge& challenge) {
+    if (challenge.standing && events_.may_replace && !events_.may_replace(*challenge.standing)) {
+      if (!ended_) ingest_selector_->retry();
+      return;
+    }
+    if (challenge.incumbent == 0) {
+      round_trip_ = env_.now() - opened_at_;
+    } else {
+      replaces_ = challenge.incumbent;
+    }
+    send_open(challenge.stamp);
   }
 
   void welcomed(const Welcome& welcome) {

@@ -38,6 +38,9 @@ struct SourceEvents {
   std::function<void(const std::string& reason)> on_failed;
   /// A restart of timing has ended the life. The batches that it has not saved are refused next.
   std::function<void()> on_era_over;
+  /// Joining would end another life, which has this standing. With false it is asked again later,
+  /// unless the callback has abandoned the source.
+  std::function<bool(const Standing&)> may_replace;
 };
 
 /// One life of a source, with no I/O of its own. It keeps each batch until its fate is known, moves

@@ -41,11 +41,13 @@ class Spooled final : public SpooledCore {
         clock_offset_(Duration(env.wall_ns()) - env.now().time_since_epoch()),
         // Half of the buffer, so that a full spool drops batches before a full buffer stops them.
         queue_(env, disk_, {spool_.bytes, buffer_bytes_ / 2}, [this] { feed(); }),
-        core_(make_source_core(env, with_backlog(std::move(options)),
-                               {[this](const Standing& standing) { join(standing); },
-                                [this](const Outcome& outcome) { settle(outcome); },
-                                [this](const std::string& reason) { fail(reason); },
-                                [this] { gives_up_ = queue_.disk_bytes() == 0; }})) {
+        core_(make_source_core(
+            env, with_backlog(std::move(options)),
+            {[this](const Standing& standing) { join(standing); },
+             [this](const Outcome& outcome) { settle(outcome); },
+             [this](const std::string& reason) { fail(reason); },
+             [this] { gives_up_ = queue_.disk_bytes() == 0; },
+             [this](const Standing& standing) { return may_replace(standing); }})) {
     queue_.forget_through(identity_.drained);
     inherits_ = !disk_->at_opening().segments.empty() &&
                 (identity_.drained.life == 0 || identity_.drained.life + 1 != identity_.life);
@@ -147,8 +149,13 @@ class Spooled final : public SpooledCore {
 
   Duration wall_time() const { return env_.now().time_since_epoch() + clock_offset_; }
 
-  /// Why what earlier lives left must not be sent, given the spool that the cluster's cursor names.
-  std::optional<std::string_view> check_inherited(const Standing& standing, uint64_t named) const {
+  /// Why the spool cannot go on from the standing.
+  std::optional<std::string_view> check_spool(const Standing& standing) const {
+    const std::optional<SpoolCursor> cursor = read_spool_cursor(standing.cursor);
+    const uint64_t named = cursor ? cursor->spool : 0;
+    if (named == identity_.id && cursor->place.life >= identity_.life) {
+      return "its spool is an old copy";
+    }
     if (!inherits_) return std::nullopt;
     if (identity_.era && identity_.era != standing.era) return kOldEra;
     if (named == identity_.id) return std::nullopt;
@@ -172,13 +179,21 @@ class Spooled final : public SpooledCore {
     if (events_.on_failed) events_.on_failed(*ended_);
   }
 
+  /// A life that is going to be refused must not end one that works.
+  bool may_replace(const Standing& standing) {
+    if (const auto cause = check_spool(standing)) {
+      refuse_spool(*cause);
+      return false;
+    }
+    const std::optional<SpoolCursor> cursor = read_spool_cursor(standing.cursor);
+    if (identity_.era || !inherits_ || (cursor && cursor->spool == identity_.id)) return true;
+    return !standing.era_age_ns || is_from_after(wall_time() - Duration(*standing.era_age_ns));
+  }
+
   void join(const Standing& standing) {
     const std::optional<SpoolCursor> cursor = read_spool_cursor(standing.cursor);
     const uint64_t named = cursor ? cursor->spool : 0;
-    if (named == identity_.id && cursor->place.life >= identity_.life) {
-      return refuse_spool("its spool is an old copy");
-    }
-    if (const auto cause = check_inherited(standing, named)) return refuse_spool(*cause);
+    if (const auto cause = check_spool(standing)) return refuse_spool(*cause);
     if (named == identity_.id) queue_.forget_through(cursor->place);
     if (std::exchange(identity_.predecessor, named) != named) save_if_possible(*disk_, identity_);
     era_ = standing.era;
@@ -190,15 +205,20 @@ class Spooled final : public SpooledCore {
 
   /// Until a life has joined with them, only the time of the oldest record tells their era.
   /// Returns false if that is being read, or the spool is refused.
-  bool establish_era() {
-    if (identity_.era) return true;
+  bool is_from_after(std::optional<Duration> era_began) {
     const SpoolRecord* const oldest = queue_.next();
     if (oldest == nullptr && !queue_.exhausted()) return false;
     if (oldest != nullptr &&
-        Duration(oldest->taken_ns != 0 ? oldest->taken_ns : identity_.empty_ns) < era_began_) {
+        Duration(oldest->taken_ns != 0 ? oldest->taken_ns : identity_.empty_ns) < era_began) {
       refuse_spool(kOldEra);
       return false;
     }
+    return true;
+  }
+
+  bool establish_era() {
+    if (identity_.era) return true;
+    if (!is_from_after(era_began_)) return false;
     identity_.era = era_;
     save_if_possible(*disk_, identity_);
     return true;
