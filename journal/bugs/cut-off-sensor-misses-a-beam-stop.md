@@ -15,7 +15,7 @@ While readings wait, a tick without a time is dated from the next.
 **Found after it.** A simulated storm showed a new life misplacing readings over a break in timing's backlog, so the
 first ticks are added to the history, and a jump at a window's end taken for a wrong time. An independent test, by a model,
 showed one wrong time passing for a stop (`one-wrong-time-moves-readings`), and a stop's readings going to the pulse before
-it (`cut-sensor-puts-beam-off-readings-in-the-run`). All four are fixed. One storm in 600 still had a reading 3 pulses early.
+it (`cut-sensor-puts-beam-off-readings-in-the-run`). All four are fixed. One storm in 600 still failed, for [another cause](new-life-stamps-by-an-undated-tick.md).
 
 **Weighed.** A history in each ingest's memory needs no read, but an ingest that restarted would give wrong answers.
 

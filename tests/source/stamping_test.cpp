@@ -1,6 +1,7 @@
 // Which pulses the library gives to readings, against when they were really taken.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ingest/rig.hpp"
 #include "sdk/source/spooled_core.hpp"
@@ -689,6 +690,81 @@ TEST(Stamps, AreGivenAtOnceToASignOffThatIsOutOfTime) {
   beam.core().hurry();
   beam.rig.world.run_for(500ms);
   EXPECT_EQ(beam.saved(), 1);
+}
+
+/// Nothing that the source or the cluster knows in time tells these readings' pulses.
+class DoubtfulStamps : public testing::Test {
+ protected:
+  /// Requires all readings to be saved, and expects the last to be outside the window of `pulse`.
+  void expect_last_to_miss(uint64_t pulse) {
+    world.run_for(10s);
+    ASSERT_EQ(beam.unsaved(), 0);
+    Pulse stamp;
+    for (const Seen& seen : beam.rig.stream("sensors")) {
+      if (!seen.record.readings.empty()) stamp = seen.record.readings.back().pulse;
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stamp.value / 6, pulse / 6), "stamp");
+  }
+
+  /// Returns the pulse under way, which is in the middle of its window.
+  uint64_t read_one() {
+    beam.wait_for_phase(0.5);
+    const uint64_t pulse = beam.now();
+    beam.read(1, 1ms);
+    return pulse;
+  }
+
+  Thermometer beam;
+  World& world = beam.rig.world;
+};
+
+TEST_F(DoubtfulStamps, OpenBugHoldInAStopThatBeginsInTheMiddleOfAWindow) {
+  beam.start();
+  beam.read(20, 103ms);
+  beam.wait_for_phase(0.3);
+  beam.stop_timing(60, 0);
+  world.run_for(300ms);
+  expect_last_to_miss(read_one() + 1);
+}
+
+TEST_F(DoubtfulStamps, OpenBugHoldForAFlushWhileTimingIsCutOffForLong) {
+  beam.start();
+  beam.read(20, 103ms);
+  world.cut("timing-0", "*");
+  world.run_for(2s);
+  const uint64_t pulse = read_one();
+  beam.core().hurry();
+  world.run_for(8s);
+  world.heal();
+  expect_last_to_miss(pulse);
+}
+
+TEST_F(DoubtfulStamps, OpenBugHoldWhenTimingBeginsWhileItAloneIsCutOff) {
+  beam.start();
+  beam.idle_timing();
+  world.cut("timing-1", "*");
+  beam.timing_runs = true;
+  world.run_for(2s);
+  const uint64_t pulse = read_one();
+  world.run_for(1s);
+  world.heal();
+  expect_last_to_miss(pulse);
+}
+
+TEST_F(DoubtfulStamps, OpenBugHoldWhileTimingsBacklogBarelyShrinks) {
+  beam.delay = [](int64_t index) { return index < 300 ? Duration{} : 1s - (index - 300) * 10us; };
+  beam.start();
+  world.run_for(20s);
+  expect_last_to_miss(read_one());
+}
+
+TEST_F(DoubtfulStamps, OpenBugHoldFromBeforeAFirstJoin) {
+  world.cut("thermometer", "*");
+  beam.start(true);
+  const uint64_t pulse = read_one();
+  world.run_for(2s);
+  world.heal();
+  expect_last_to_miss(pulse);
 }
 
 TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {
