@@ -222,12 +222,29 @@ test("a bank that lost pulses says so, and is divided by what it was live for", 
 
 test("an open page follows a cluster that is restored from a copy, and says so", async (t) => {
   const restore = await cluster.backUp();
-  const page = await view(t, "sum=run");
+  const page = await view(t, `sum=run&${REGION}`);
+  const hasRegionCountAt = async (pulse: number) => {
+    const { content } = await download(panel(page, "Regions against time"), "CSV");
+    return new RegExp(`^[^,]*,${pulse},`, "m").test(content.toString());
+  };
   await playRun(5, 420, 480);
   await shows(coverageOf(page), "Run 5 · 6,300 counts");
+  await eventually(async () => assert(await hasRegionCountAt(420)));
   await restore();
   await shows(page.getByRole("log"), "restored from a copy");
-  await playRun(5, 420, 424);
+
+  sources = await KnownSources.join(cluster);
+  await order("start_run", { at: 420 });
+  await order("stop_run", { at: 424 });
+  sources.play(420, 424, (name) => name !== "north");
+  await shows(coverageOf(page), "pulses 420–423 · partial");
+  assert(!(await hasRegionCountAt(420)), "a partial window has the undone history's count");
+  sources.play(420, 424, (name) => name === "north");
+  await shows(page.getByLabel("Windows' state"), "missing timing");
+  await sources.signOff();
+  await settled(cluster, 5);
+  await shows(page.getByLabel("Windows' state"), "All complete");
+  await eventually(async () => assert(await hasRegionCountAt(420)));
   await shows(coverageOf(page), "Run 5 · 420 counts");
 });
 

@@ -75,7 +75,7 @@ function follow(session: Session, histogram: string, { shape, counts }: CountedR
 
 /** Counts each region for as long as its shape is among `regions`. */
 export function useRegionCounts(session: Session, regions: Region[]): CountedRegion[] {
-  const kept = useMemo(() => new Map<string, RegionCounts>(), [session]);
+  const kept = useMemo(() => new Map<string, RegionCounts>(), [session, session.restores.value]);
   const image = session.image.value;
   const keyOf = (region: Region) => JSON.stringify([region.index, region.shape]);
   const keys = regions.map(keyOf);
@@ -91,6 +91,6 @@ export function useRegionCounts(session: Session, regions: Region[]): CountedReg
     if (image === undefined) return undefined;
     const ends = counted.map((region) => follow(session, image, region));
     return () => ends.forEach((end) => end());
-  }, [session, image, keys.join()]);
+  }, [session, kept, image, keys.join()]);
   return counted;
 }

@@ -54,6 +54,8 @@ export class Session {
   readonly connection = signal<Connection>("connecting");
   readonly gateway = signal<string | null>(null);
   readonly hasSpare = signal(false);
+  /** How often the cluster was restored. Pulses and runs then recur. */
+  readonly restores = signal(0);
   private readonly described: Signal<Description>;
   /** The frame with the highest `seq` of any that belongs to a run. */
   readonly runFrame = signal<Frame | null>(null);
@@ -94,6 +96,7 @@ export class Session {
       },
       onRewound: () => {
         this.history.slots.length = 0;
+        this.restores.value++;
         notify(
           "warn",
           "The cluster was restored from a copy. Its newest frames and runs are gone.",
