@@ -21,7 +21,7 @@ Cluster::Plan Keeper::plan(sim::ChangingHosts& hosts) {
   };
 }
 
-Keeper::Keeper(Cluster& cluster, sim::ChangingHosts& hosts, Duration length,
+Keeper::Keeper(Cluster& cluster, sim::ChangingHosts& hosts, uint64_t seed, Duration length,
                std::map<std::string, uint64_t>& done, bool trace)
     : cluster_(cluster),
       world_(cluster.world()),
@@ -33,18 +33,19 @@ Keeper::Keeper(Cluster& cluster, sim::ChangingHosts& hosts, Duration length,
       weak_archiver_(cluster.processes().at("archiver")[world_.below(3)]),
       archive_backup_(std::make_shared<sim::MemoryFileSystem>()) {
   cluster.logs().check_disks();
+  std::mt19937_64 random(~seed);
   const auto schedule = [&](void (Keeper::*deed)(), uint64_t times) {
     for (; times > 0; --times) {
-      world_.after(world_.between({}, length), [this, deed] { (this->*deed)(); });
+      world_.after(Duration(random() % length.count()), [this, deed] { (this->*deed)(); });
     }
   };
   schedule(&Keeper::change_runs, 15);
   schedule(&Keeper::delete_run, 8);
-  schedule(&Keeper::drain, world_.below(5));
-  schedule(&Keeper::empty_etcd, world_.below(2));
-  schedule(&Keeper::back_up, world_.below(3));
-  schedule(&Keeper::swap_log_disk, world_.below(2));
-  schedule(&Keeper::swap_archive, world_.below(3));
+  schedule(&Keeper::drain, random() % 8);
+  schedule(&Keeper::empty_etcd, random() % 2);
+  schedule(&Keeper::back_up, seed % 3 * 3);
+  schedule(&Keeper::swap_log_disk, seed % 4 == 3 ? 0 : 1);
+  schedule(&Keeper::swap_archive, random() % 3);
 }
 
 void Keeper::did(const std::string& deed, const std::string& detail) {

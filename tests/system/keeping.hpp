@@ -13,8 +13,9 @@ class Keeper {
   /// For the cluster's roster, before any process starts.
   static Cluster::Plan plan(sim::ChangingHosts& hosts);
 
-  /// Schedules its deeds over `length`. `done` counts those that took place.
-  Keeper(Cluster& cluster, sim::ChangingHosts& hosts, Duration length,
+  /// Schedules its deeds over `length`, by the seed alone, so that changes to the protocols do not
+  /// shift them. `done` counts those that took place.
+  Keeper(Cluster& cluster, sim::ChangingHosts& hosts, uint64_t seed, Duration length,
          std::map<std::string, uint64_t>& done, bool trace);
 
   /// Once the cluster has finished. Its storage must come to be clean. Then, whichever archive is

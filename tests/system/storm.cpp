@@ -231,7 +231,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   std::optional<Keeper> keeper;
   if (keeping) {
     // Its restarts end with the storms.
-    keeper.emplace(cluster, hosts, spells * kStormLength - 1s, outcome.faults, trace);
+    keeper.emplace(cluster, hosts, seed, spells * kStormLength - 1s, outcome.faults, trace);
   }
   Storm storm(cluster, outcome, stretch, trace);
   if (keeping) storm.spare_log_disks();
