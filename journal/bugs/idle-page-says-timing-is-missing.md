@@ -8,7 +8,7 @@ partial: missing timing".
 **Cause** A provisional frame guesses the next window. The page dropped a guess only when a real window
 followed.
 
-**Fix** While the instrument is idle with no problem, the timeline leaves guesses out.
+**Fix** While the instrument is idle with no problem, the page leaves guesses out.
 
 **Cost** Nothing.
 

@@ -44,7 +44,7 @@ Keeper::Keeper(Cluster& cluster, sim::ChangingHosts& hosts, uint64_t seed, Durat
   schedule(&Keeper::drain, random() % 8);
   schedule(&Keeper::empty_etcd, random() % 2);
   schedule(&Keeper::back_up, seed % 3 * 3);
-  schedule(&Keeper::swap_log_disk, seed % 4 == 3 ? 0 : 1);
+  schedule(&Keeper::swap_log_disk, seed % 4);
   schedule(&Keeper::swap_archive, random() % 3);
 }
 

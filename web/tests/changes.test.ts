@@ -227,6 +227,7 @@ test("an open page follows a cluster that is restored from a copy, and says so",
     const { content } = await download(panel(page, "Regions against time"), "CSV");
     return new RegExp(`^[^,]*,${pulse},`, "m").test(content.toString());
   };
+  await shows(panel(page, "Regions against time"), "A: 1 pixel");
   await playRun(5, 420, 480);
   await shows(coverageOf(page), "Run 5 · 6,300 counts");
   await eventually(async () => assert(await hasRegionCountAt(420)));

@@ -62,12 +62,7 @@ export function Timeline({ session }: { session: Session }) {
   const size = useSize(canvas);
   // The marks stand still under the pointer, so that one can be read and clicked.
   const [held, setHeld] = useState<{ slots: Slot[]; x: number } | null>(null);
-  const state = session.state.value;
-  // Once timing has signed off, nothing is missing from the windows that were only guessed.
-  const idle = state?.live === false && state.problems.length === 0;
-  const live = session.slots
-    .slice(-Math.max(Math.floor(size.width / PITCH), 1))
-    .filter(({ provisional }) => !(idle && provisional));
+  const live = session.slots.slice(-Math.max(Math.floor(size.width / PITCH), 1));
   const shown = held?.slots ?? live;
   const start = size.width - shown.length * PITCH;
   const slotAt = (x: number) => shown[Math.floor((x - start) / PITCH)];

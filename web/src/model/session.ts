@@ -131,7 +131,13 @@ export class Session {
   /** The recent windows. A component that reads them is drawn again when they change. */
   get slots(): Slot[] {
     this.quick.follow();
-    return this.history.slots;
+    const { slots } = this.history;
+    const state = this.state.value;
+    // Once timing has signed off, nothing is missing from the windows that were only guessed.
+    const idle = state?.live === false && state.problems.length === 0;
+    return idle
+      ? slots.slice(0, slots.findLastIndex(({ provisional }) => !provisional) + 1)
+      : slots;
   }
 
   /** The same, for plots that go through many of them and are drawn less often. */
