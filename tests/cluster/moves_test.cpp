@@ -78,6 +78,32 @@ TEST(Moves, ARemovedInstrumentsArchiveStaysUntilItsHostIsDrained) {
   }
 }
 
+TEST(Moves, HostsThatReturnGetTheNumbersOfTheirDirectories) {
+  const Facility first = changed({}, "hosts = 'h[1-5]'");
+  for (const char* slip : {"'h[3-5]'", "['a', 'h[3-5]']", "['h[3-5]', 'x[1-2]']"}) {
+    const Facility without = changed(places_of(first), fmt::format("hosts = {}", slip));
+    const Facility back = changed(places_of(without), "hosts = 'h[1-5]'");
+    EXPECT_EQ(hosts_of(back, "log"), hosts_of(first, "log")) << slip;
+    EXPECT_EQ(hosts_of(back, "archiver"), hosts_of(first, "archiver")) << slip;
+    EXPECT_THAT(back.ring, testing::SizeIs(5));
+  }
+  const Facility replaced = changed(places_of(first), "hosts = 'h[2-6]'");
+  EXPECT_THAT(hosts_of(changed(places_of(replaced), "hosts = 'h[1-6]'"), "log"),
+              ElementsAre("h6", "h2", "h3", "h4", "h5", "h1"));
+}
+
+TEST(Moves, APairOfGatewaysPartsWhenThereIsAnotherHostOrRack) {
+  const Facility grown = changed(places_of(changed({}, "hosts = 'h1'")), "hosts = 'h[1-4]'");
+  const std::vector<std::string> two = hosts_of(grown, "gateway");
+  ASSERT_THAT(two, ElementsAre("h1", testing::Ne("h1")));
+  std::vector<std::string> rest = grown.pool;
+  std::erase_if(rest, [&](const std::string& host) { return std::ranges::count(two, host) > 0; });
+  const Facility racked = changed(
+      places_of(grown), fmt::format("hosts = 'h[1-4]'\nracks = {{ a = ['{}'], b = ['{}'] }}",
+                                    fmt::join(two, "', '"), fmt::join(rest, "', '")));
+  EXPECT_THAT(hosts_of(racked, "gateway"), ElementsAre("h1", testing::AnyOfArray(rest)));
+}
+
 TEST(Moves, NoArchiverFollowsANewLogNode) {
   const Places before = places_of(by_role({}, "archivers = 5", "log = 'h[1-3]'"));
   for (const Facility& after : {by_role(before, "archivers = 5\nlogs = 5", "log = 'h[1-5]'"),

@@ -26,6 +26,17 @@ def test_a_nodes_drain_and_its_undoing_follow_it_from_host_to_host(loopback_host
     assert state_after_a_move() == "running"
 
 
+def test_a_drain_does_not_wait_for_a_drained_host_that_is_off(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 4, 9])
+    hosts.start_all(1, 2, 3, 4)
+    ledger = cluster.generate(0.5)
+    for number in (1, 2):
+        assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}{number}").stdout
+        hosts.ups[number].stop()
+    cluster.check_run(1, ledger)
+
+
 def test_a_drain_ends_with_advice_if_a_log_disk_is_lost(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 3, 9])

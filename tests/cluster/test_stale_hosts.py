@@ -133,6 +133,33 @@ def test_a_repaired_host_is_put_back_with_the_directory_that_it_had(loopback_hos
     assert 4 in {on for on, _ in hosts.places().values()}
 
 
+def test_two_hosts_are_not_dropped_while_they_work_and_bring_their_data_back(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 4, 9])
+    hosts.start_all(1, 2, 3, 4)
+    ledger = cluster.generate(0.5, rate="1M")
+    hosts.says("Nothing is wrong")
+    before = {name: on for name, (on, _) in hosts.places().items() if "etcd" not in name}
+    # etcd keeps its majority.
+    members = set(etcd_hosts(hosts).values())
+    out = sorted((1, 2, 3, 4), key=lambda number: number in members)[:2]
+    hosts.describe_as_one_list({1, 2, 3, 4, 9} - set(out))
+    refused = cluster.run("reload", "--all", check=False)
+    assert "Drain them first" in refused.stderr
+    hosts.says("Nothing is wrong")
+
+    for number in out:
+        hosts.ups[number].stop()
+    cluster.run("reload", "--all")
+    hosts.describe_as_one_list([1, 2, 3, 4, 9])
+    hosts.ups |= {number: hosts.start(number) for number in out}
+    wait_for(lambda: all(hosts.ups[number].lines for number in out), "the hosts that return")
+    cluster.run("reload", "--all")
+    hosts.says("Nothing is wrong")
+    assert {name: on for name, (on, _) in hosts.places().items() if "etcd" not in name} == before
+    cluster.check_run(1, ledger)
+
+
 @pytest.mark.parametrize("emptied", [False, True])
 def test_a_start_with_a_stale_file_moves_no_other_hosts_disk(loopback_hosts, emptied):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster

@@ -30,9 +30,16 @@ class DiskPlacer {
     // A table by role has them all in its ring.
     for (size_t log = 0; log < logs_.size() && !before.contains(kRing); ++log) ring_.push_back(log);
     for (const Address& name : before[kRing]) ring_.push_back(log::number_of(name).value_or(0));
+    for (const std::string& note : before[kLeft]) {
+      const size_t space = note.find(' ');
+      const size_t log = log::number_of(note.substr(0, space)).value_or(UINT16_MAX);
+      if (log < logs_.size()) left_[log] = note.substr(space + 1);
+    }
   }
 
   Places place() && {
+    welcome_back();
+    note_leavers();
     give_each_host_a_log();
     find_successors();
     choose_ring();
@@ -51,10 +58,37 @@ class DiskPlacer {
     Places places{{"log", logs_}, {"archiver", archivers_}, {kDrained, drained_}};
     for (const size_t log : ring_)
       places[kRing].push_back(process_name("log", static_cast<uint32_t>(log)));
+    for (const auto& [log, host] : left_) {
+      places[kLeft].push_back(process_name("log", static_cast<uint32_t>(log)) + " " + host);
+    }
     return places;
   }
 
  private:
+  bool is_in_ring(size_t log) const { return std::ranges::count(ring_, log) > 0; }
+
+  /// A host that returns may have the last copies, so it gets the numbers that its directories
+  /// have, unless another host has come to work under them.
+  void welcome_back() {
+    for (const auto& [log, host] : left_) {
+      const std::string holder = logs_[log];
+      const bool idle = !is_in_ring(log) && std::ranges::any_of(ring_, [&](size_t own) {
+        return logs_[own] == holder;
+      });
+      if (!listed_.contains(host) || (listed_.contains(holder) && !idle)) continue;
+      logs_[log] = host;
+      if (log < archivers_.size() && archivers_[log] == holder) archivers_[log] = host;
+    }
+    std::erase_if(left_, [this](const auto& note) { return listed_.contains(note.second); });
+  }
+
+  void note_leavers() {
+    for (size_t log = 0; log < logs_.size(); ++log) {
+      if (logs_[log].empty() || listed_.contains(logs_[log])) continue;
+      if (is_in_ring(log) || !left_.contains(log)) left_[log] = logs_[log];
+    }
+  }
+
   void give_each_host_a_log() {
     const std::set<std::string> have(logs_.begin(), logs_.end());
     for (const std::string& host : working_) {
@@ -118,6 +152,8 @@ class DiskPlacer {
   std::vector<std::string> logs_;
   std::vector<std::string> archivers_;
   std::vector<size_t> ring_;
+  /// By log node, the host that had it before it left the file.
+  std::map<size_t, std::string> left_;
 };
 
 }  // namespace

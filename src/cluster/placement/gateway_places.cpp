@@ -52,6 +52,21 @@ void pair_gateways(std::span<Unit> gateways, std::span<const Unit> etcds, HostRi
   }
 }
 
+void part_gateways(std::span<Unit> gateways, HostRing ring, std::span<const HostRoom> hosts) {
+  for (size_t index = 0; index + 1 < gateways.size(); index += kOwnGateways) {
+    const size_t first = gateways[index].host.value_or(0);
+    const auto sharing = [&](size_t host) {
+      return std::pair(host == first, hosts[host].rack == hosts[first].rack);
+    };
+    const size_t best = std::ranges::min(ring, {}, [&](size_t host) {
+      return std::tuple(sharing(host), count_near(gateways, ring, host, 0, 0),
+                        host != along(ring, first, 1));
+    });
+    std::optional<size_t>& second = gateways[index + 1].host;
+    if (sharing(best) < sharing(second.value_or(0))) second = best;
+  }
+}
+
 std::optional<size_t> host_for_root(std::span<const Unit> gateways, HostRing ring,
                                     size_t instrument, size_t root, std::optional<size_t> before) {
   if (instrument >= gateways.size() || root > 1) return std::nullopt;

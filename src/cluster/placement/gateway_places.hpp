@@ -20,6 +20,9 @@ using HostRing = std::span<const size_t>;
 void pair_gateways(std::span<Unit> gateways, std::span<const Unit> etcds, HostRing ring,
                    std::span<const HostRoom> hosts);
 
+/// Moves the second of each pair that shares a host or a rack, if another is there. All have hosts.
+void part_gateways(std::span<Unit> gateways, HostRing ring, std::span<const HostRoom> hosts);
+
 /// The host that a root prefers, if any. One that was near there `before` stays, since archives
 /// move with it.
 std::optional<size_t> host_for_root(std::span<const Unit> gateways, HostRing ring,

@@ -81,6 +81,9 @@ class Placer {
         units_before("gateway", facility_.gateways,
                      kGatewayWeight * workers_ * kOwnGateways / facility_.gateways);
     pair_gateways(gateways, etcds, ring_, rooms_);
+    std::vector<HostRoom> trial = rooms_;
+    spread_units(gateways, trial, {.moves = false});
+    part_gateways(gateways, ring_, rooms_);
     place_shared("gateway", gateways);
     place_roots(gateways);
     place_nodes();

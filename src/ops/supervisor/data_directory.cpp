@@ -16,6 +16,7 @@
 #include "cluster/access/label.hpp"
 #include "cluster/access/spare_files.hpp"
 #include "cluster/facility/archive_plan.hpp"
+#include "cluster/placement/placement.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
@@ -134,6 +135,34 @@ void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
   }
 }
 
+/// Two hosts may have all copies of some data. If they are gone, or another host has made the
+/// change already, refusing saves nothing.
+void refuse_to_drop_working_hosts(const Cluster& earlier, const Cluster& cluster) {
+  std::set<std::string> dropped;
+  for (const char* role : {"log", "archiver"}) {
+    for (const Process& process : earlier.facility.processes(role)) dropped.insert(process.host);
+  }
+  for (const std::string& host : cluster.facility.host_names()) dropped.erase(host);
+  if (dropped.size() < log::kArchiveCopies) return;
+  std::vector<std::string> working;
+  for (auto& [host, record] : ask_hosts(earlier, {dropped.begin(), dropped.end()})) {
+    if (record.cluster == earlier.identity &&
+        std::ranges::count(record.places[kDrained], host) == 0)
+      working.push_back(host);
+  }
+  const auto has_dropped_them = [&](const auto& other) {
+    return std::ranges::find_first_of(other.second.hosts, working) == other.second.hosts.end();
+  };
+  if (working.size() < log::kArchiveCopies ||
+      std::ranges::any_of(without_guesses(ask_other_hosts(cluster)), has_dropped_them)) {
+    return;
+  }
+  throw Error(
+      "the facility file leaves out {}, which are at work, and may have the only copies of saved "
+      "events. Drain them first, or take them out one at a time, with a clean status between",
+      fmt::join(working, " and "));
+}
+
 /// Whether the cluster has recorded under this description. A host with an empty disk must ask.
 bool has_data(const Cluster& cluster, const toml::table& instrument) {
   if (const std::optional<bool> same = keeps_same_banks(instrument, cluster.data)) return *same;
@@ -237,7 +266,10 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   shell::make_private_directory(cluster.address_directory());
 
   if (is_guessing(cluster)) earlier.reset();
-  if (earlier) check_same_cluster(*earlier, cluster);
+  if (earlier) {
+    check_same_cluster(*earlier, cluster);
+    refuse_to_drop_working_hosts(*earlier, cluster);
+  }
   const uint64_t identity = guess_identity(cluster, earlier.has_value());
   if (!earlier || (!read_label(data) && !has_disks(cluster))) {
     forget_guessed_descriptions(cluster);

@@ -229,7 +229,12 @@ void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::strin
     if (std::ranges::count(now.facility.drained, host) == 0) {
       throw Error("{} is not drained any more, or the hosts have different facility files", host);
     }
-    const Survey found = survey_disks(now);
+    Survey found = survey_disks(now);
+    // Other drained hosts get no copies, and may be off.
+    std::erase_if(found.processes, [&](const Finding& finding) {
+      const std::string& on = finding.process.host;
+      return on != host && std::ranges::count(now.facility.drained, on) > 0;
+    });
     if (std::ranges::none_of(found.processes, [&](const Finding& finding) {
           return finding.process.host == host && finding.pid;
         })) {
