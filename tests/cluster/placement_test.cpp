@@ -269,12 +269,16 @@ TEST(Placement, FewArchivesMoveWhenHostsComeAndGo) {
   EXPECT_LT(moved_archives(few, on("'h[01-21]'", twelve(), places_of(few))), 2.5 / 21);
 }
 
-TEST(Placement, NoDiskLeavesAListedHostWhateverComesAndGoes) {
+TEST(Placement, NoUsedDiskLeavesAListedHostWhateverComesAndGoes) {
   const std::string instruments = described(0, 50, 2) + described(1, 25, 1);
   std::mt19937 random(1);
   Facility facility = on("'h[1-3]'", instruments);
+  // Those that have been in the ring since they came to their host. Others have been given nothing.
+  std::set<size_t> used;
   for (int step = 0; step < 150; ++step) {
     SCOPED_TRACE(step);
+    const log::Roster roster = facility.roster();
+    for (const size_t log : roster.ring) used.insert(log);
     Places before = places_of(facility);
     std::set<std::string> hosts(facility.pool.begin(), facility.pool.end());
     const std::string host = fmt::format("h{}", random() % 12);
@@ -287,10 +291,13 @@ TEST(Placement, NoDiskLeavesAListedHostWhateverComesAndGoes) {
     expect_sound(facility);
     for (const char* role : {"log", "archiver"}) {
       for (size_t number = 0; const std::string& was : before[role]) {
-        const std::string& is = facility.hosts.at(role).at(number++);
-        EXPECT_TRUE(is == was || !hosts.contains(was));
+        const std::string& is = facility.hosts.at(role).at(number);
+        EXPECT_TRUE(is == was || !hosts.contains(was) || !used.contains(number));
+        ++number;
       }
     }
+    std::erase_if(used,
+                  [&](size_t log) { return facility.hosts.at("log")[log] != before["log"][log]; });
   }
 }
 

@@ -43,6 +43,10 @@ class DiskPlacer {
     give_each_host_a_log();
     find_successors();
     choose_ring();
+    // With too few hosts, a successor gets data of its own.
+    std::erase_if(left_, [this](const auto& note) {
+      return is_in_ring(note.first) && is_second(note.first);
+    });
     archivers_.resize(std::max(archivers_.size(), logs_.size()));
     for (size_t index = 0; index < archivers_.size(); ++index) {
       if (!listed_.contains(archivers_[index])) archivers_[index] = logs_[index % logs_.size()];
@@ -67,15 +71,18 @@ class DiskPlacer {
  private:
   bool is_in_ring(size_t log) const { return std::ranges::count(ring_, log) > 0; }
 
+  /// Whether its host works with another log node.
+  bool is_second(size_t log) const {
+    return std::ranges::any_of(
+        ring_, [&](size_t other) { return other != log && logs_[other] == logs_[log]; });
+  }
+
   /// A host that returns may have the last copies, so it gets the numbers that its directories
   /// have, unless another host has come to work under them.
   void welcome_back() {
     for (const auto& [log, host] : left_) {
       const std::string holder = logs_[log];
-      const bool idle = !is_in_ring(log) && std::ranges::any_of(ring_, [&](size_t own) {
-        return logs_[own] == holder;
-      });
-      if (!listed_.contains(host) || (listed_.contains(holder) && !idle)) continue;
+      if (!listed_.contains(host) || (listed_.contains(holder) && !is_second(log))) continue;
       logs_[log] = host;
       if (log < archivers_.size() && archivers_[log] == holder) archivers_[log] = host;
     }
