@@ -27,6 +27,8 @@ def test_a_new_etcd_member_waits_for_the_other_hosts_to_change_their_files(loopb
     hosts.start_all(1, 2, 3)
     hosts.says("Nothing is wrong")
     before = hosts.places()
+    # One that is late for the founding joins too.
+    joins = etcd_log(hosts, 3, "etcd-2").count("joining")
     hosts.describe([1, 2, 4])
     hosts.ups[4] = hosts.start(4)
     wait_for(lambda: hosts.ups[4].lines, "the new host")
@@ -41,7 +43,7 @@ def test_a_new_etcd_member_waits_for_the_other_hosts_to_change_their_files(loopb
     cluster.run("reload", "--all", "--cluster", cluster.config)
     wait_for(lambda: runs_nothing(hosts.ups[3]), "the old host to yield")
     assert cluster.process(name="etcd-2", state="running")["host"] == f"{hosts.stem}4"
-    assert "joining" not in etcd_log(hosts, 3, "etcd-2")
+    assert etcd_log(hosts, 3, "etcd-2").count("joining") == joins
     assert "etcd-2 (pid" not in hosts.ups[4].errors()
 
 
