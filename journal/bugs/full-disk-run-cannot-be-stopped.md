@@ -11,9 +11,12 @@ was archived or trimmed any more, and the log's own reserve went too. A deletion
 **Fix.** The archive's reserve reaches down to 512 MiB. That only puts the end off, so a deletion no longer needs the stop. If an
 archive is full and the log takes no order, it takes the open run's counted events, and says to stop the run and repeat it.
 
+That was not enough on a busy machine, where the archivers had fallen behind and the log itself had filled the disk. Deleted events
+could not leave the log, since their entries' heads found no reserve in the archive. Those now need none.
+
 **Weighed and dropped.** Allowing that whenever an archive is full. A mistyped number would then cost the run under way.
 
 **Cost.** Frames and timing may take 1 GiB more of a full disk.
 
-**Tests.** `test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps` and
-`ArchiverTest.FramesAreStillArchivedOnADiskThatTheLogHasFilledWithEvents`.
+**Tests.** `test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps`,
+`ArchiverTest.FramesAreStillArchivedOnADiskThatTheLogHasFilledWithEvents` and `DeletedEventsLeaveALogThatHasTakenTheArchivesReserveToo`.

@@ -12,6 +12,18 @@ using testing::IsEmpty;
 
 class ArchiverTest : public testing::Test, public Site {
  protected:
+  /// Each archiver starts anew on a disk of which others leave so much.
+  void share_disks(uint64_t free) {
+    struct SharedDisk : sim::MemoryFileSystem {
+      explicit SharedDisk(uint64_t bytes) : left(bytes) {}
+      uint64_t free_bytes(const Path& /*directory*/) override { return left; }
+      uint64_t left;
+    };
+    for (size_t index = 0; index < disks.size(); ++index) {
+      restart_with(index, std::make_shared<SharedDisk>(free));
+    }
+  }
+
   /// While the fault lasts there is an alarm and nothing is trimmed. Afterwards nothing is missing.
   void ride_out(store::DiskFault trouble, const std::string& alarm) {
     story.run(5);
@@ -91,12 +103,7 @@ TEST_F(ArchiverTest, AFullDiskHoldsTheLogBack) {
 }
 
 TEST_F(ArchiverTest, FramesAreStillArchivedOnADiskThatTheLogHasFilledWithEvents) {
-  struct SharedDisk : sim::MemoryFileSystem {
-    uint64_t free_bytes(const Path& /*directory*/) override { return uint64_t{1} << 30; }
-  };
-  for (size_t index = 0; index < disks.size(); ++index) {
-    restart_with(index, std::make_shared<SharedDisk>());
-  }
+  share_disks(uint64_t{1} << 30);
   story.run(10);
   commit();
   world.run_for(20s);
@@ -108,6 +115,17 @@ TEST_F(ArchiverTest, FramesAreStillArchivedOnADiskThatTheLogHasFilledWithEvents)
     }
   }
   EXPECT_FALSE(disks[0]->find(".finished").empty());
+}
+
+TEST_F(ArchiverTest, DeletedEventsLeaveALogThatHasTakenTheArchivesReserveToo) {
+  share_disks(uint64_t{200} << 20);
+  story.run(10);
+  commit();
+  world.run_for(20s);
+  ASSERT_EQ(bank_entries_in_log(), 10 * 7);
+  EXPECT_TRUE(give({1, Pulse{}, story.streams[kBank][35].reach, "ada"}).done);
+  world.run_for(20s);
+  EXPECT_NEAR(bank_entries_in_log(), 35, 2);
 }
 
 TEST_F(ArchiverTest, AFailingSyncHoldsTheLogBack) {

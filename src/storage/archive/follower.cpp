@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "formats/log_slicing.hpp"
 
 namespace halvard::archive {
@@ -52,14 +54,9 @@ void Follower::write() {
   starved_ = !stream_.admit(waiting_);
   // No more events come while these wait, but it must notice room at once.
   if (starved_) stream_.context.idleness.end();
-  const auto end =
-      starved_ ? std::ranges::find_if(waiting_, [](const auto& one) { return !one.body.empty(); })
-               : waiting_.end();
-  std::vector<log::Entry> entries;
-  if (stream_.admit({waiting_.begin(), end})) {
-    entries.assign(std::move_iterator(waiting_.begin()), std::move_iterator(end));
-    waiting_.erase(waiting_.begin(), end);
-  }
+  const auto end = waiting_.begin() + (starved_ ? admitted_without_events() : std::ssize(waiting_));
+  std::vector<log::Entry> entries(std::move_iterator(waiting_.begin()), std::move_iterator{end});
+  waiting_.erase(waiting_.begin(), end);
   waiting_bytes_ = 0;
   for (const log::Entry& entry : waiting_) waiting_bytes_ += log::weight(entry);
   if (reader_) reader_->set_paused(waiting_bytes_ >= kMaxWaitingBytes);
@@ -74,6 +71,15 @@ void Follower::write() {
     if (secure && failure.empty()) failure_.clear();
     on_written(failure);
   });
+}
+
+ptrdiff_t Follower::admitted_without_events() {
+  const auto first = waiting_.begin();
+  const auto last =
+      std::ranges::find_if(waiting_, [](const auto& one) { return !one.body.empty(); });
+  const auto counts = std::views::iota(ptrdiff_t{1}, last - first + 1);
+  const auto fit = [&](ptrdiff_t count) { return stream_.admit({first, first + count}); };
+  return std::ranges::partition_point(counts, fit) - counts.begin();
 }
 
 void Follower::on_written(const std::string& failure) {

@@ -25,6 +25,8 @@ class Follower {
  private:
   void take(log::Entry entry);
   void write();
+  /// How many of the first that wait have no events, and fit.
+  ptrdiff_t admitted_without_events();
   void on_written(const std::string& failure);
 
   Stream& stream_;

@@ -50,10 +50,14 @@ void Stream::fetch(OffsetRange range, Pending& handle, log::OnFetched done) {
 bool Stream::admit(std::span<log::Entry> entries) const {
   size_t bytes = 0;
   size_t event_bytes = 0;
+  // What is left of deleted events needs no reserve. The log may have taken that, and gives their
+  // room back only once this is archived.
+  const std::vector<Deletion>& orders = deleter.deletions().all;
+  const Pulse deleted_end = has_events && !orders.empty() ? orders.back().end : Pulse{};
   for (log::Entry& entry : entries) {
     if (has_events && !deleter.checked() && deleter.deletions().covers(name, entry)) return false;
     if (has_events && !deleter.deletions().strip(name, entry)) event_bytes += entry.body.size();
-    bytes += log::weight(entry);
+    if (!entry.body.empty() || entry.reach >= deleted_end) bytes += log::weight(entry);
   }
   return event_bytes <= context.room_bytes && bytes <= context.reserve_bytes;
 }
