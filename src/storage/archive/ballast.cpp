@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <system_error>
 
+#include "storage/store/left_to_others.hpp"
+
 namespace halvard::archive {
 namespace {
 
@@ -25,8 +27,14 @@ void Ballast::grow(uint64_t bytes) {
   try {
     const uint64_t free = files_->free_bytes(directory_);
     const uint64_t held = file().size();
-    bytes = std::min(bytes, held + free - std::min(free, kLeftFreeBytes));
-    if (bytes > held) file().reserve(bytes);
+    const auto leaving = [&](uint64_t left) { return held + free - std::min(free, left); };
+    uint64_t most = leaving(store::kLeftToOthersBytes);
+    if (released_) {
+      const uint64_t left = std::max(released_->free_before, kLeftFreeBytes);
+      most = std::max(most, std::min(released_->bytes, leaving(left)));
+    }
+    if (std::min(bytes, most) > held) file().reserve(std::min(bytes, most));
+    if (released_ && bytes > 0 && most >= std::min(bytes, released_->bytes)) released_.reset();
   } catch (const std::system_error&) {
     // If the disk is not just full, `try_write` will say so.
     return;
@@ -34,7 +42,8 @@ void Ballast::grow(uint64_t bytes) {
 }
 
 void Ballast::release() {
-  file_.reset();
+  const std::unique_ptr<store::File> closing = std::move(file_);
+  if (closing && !released_) released_ = {closing->size(), files_->free_bytes(directory_)};
 }
 
 void Ballast::try_write() {

@@ -152,12 +152,20 @@ void Deleter::on_change() {
 void Deleter::start() {
   due_ = false;
   const auto job = std::make_shared<Job>(Job{directory_, grounds_, instrument_.name, deletions_});
-  for (const bool writes : {false, true}) {
+  using Pass = DeletionWalk::Pass;
+  for (const Pass pass : {Pass::kRemove, Pass::kRewrite, Pass::kLateEvents}) {
     for (auto& [stream, ground] : *grounds_) {
+      std::vector<Deletion> orders;
       for (const Deletion& order :
            restored_.contains(stream) ? deletions_.all : deletions_.pending) {
-        if (order.begin == order.end || !order.applies_to(stream)) continue;
-        job->walks.emplace_back(stream, DeletionWalk(ground, order, writes));
+        if (order.begin != order.end && order.applies_to(stream)) orders.push_back(order);
+      }
+      if (pass == Pass::kLateEvents) {
+        if (orders.empty() || !ground.has_late_events) continue;
+        orders = {std::ranges::min(orders, {}, &Deletion::begin)};
+      }
+      for (const Deletion& order : orders) {
+        job->walks.emplace_back(stream, DeletionWalk(ground, order, pass));
       }
     }
   }

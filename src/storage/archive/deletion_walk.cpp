@@ -10,19 +10,24 @@ DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
                                          const std::optional<log::Ranges>& elsewhere) {
   StreamFiles& files = *ground_->files;
   if (!cursor_) {
-    if (writes_) files.secure();
+    if (writes()) files.secure();
     const std::optional<Chunk> first = files.chunk_for(order_.begin);
     cursor_ = first && first->reach <= order_.begin ? first->offsets.begin : Offset{};
   }
   const std::optional<Extent> extent = files.extent_from(*cursor_);
-  if (!extent || closed_ >= order_.end) return Step::kOver;
+  if (!extent || (pass_ != Pass::kLateEvents && closed_ >= order_.end)) return Step::kOver;
+  if (pass_ == Pass::kLateEvents) {
+    if (may_have_late_events(*extent, all)) search(*extent, all);
+    cursor_ = extent->offsets.end;
+    return Step::kTaken;
+  }
   const bool hole = *cursor_ < extent->offsets.begin;
   const OffsetRange offsets = hole ? OffsetRange{*cursor_, extent->offsets.begin} : extent->offsets;
 
   // Only what follows can show that a hole is inside, so a chunk is judged by that too.
   const Pulse reach = files.reach_around({offsets.end, offsets.end}).second;
   const bool inside = closed_ >= order_.begin && reach <= order_.end && offsets.end < files.end();
-  if (hole && inside && writes_) {
+  if (hole && inside && writes()) {
     // What it has never seen may have late events, and so is left to repair.
     log::Ranges unseen;
     if (ground_->has_late_events) unseen = log::without({offsets}, ground_->removed);
@@ -31,7 +36,8 @@ DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
   } else if (!hole && inside && can_go(*extent, all)) {
     ground_->removed = log::in_either(ground_->removed, {offsets});
     files.remove(*extent);
-    if (writes_) mark({offsets}, reach);
+    ground_->searched.erase(offsets.begin);
+    if (writes()) mark({offsets}, reach);
   } else if (!hole) {
     visit_edge(*extent, all);
   }
@@ -65,7 +71,7 @@ void DeletionWalk::visit_edge(const Extent& extent, const Deletions& all) {
   for (const log::Entry& first : files.read(extent.offsets.begin, 1)) {
     closed_ = std::max(closed_, decode<Record>(first.head).value_or(Record()).closed);
   }
-  if (!writes_) return;
+  if (!writes()) return;
   const auto has_deleted_events = [&] {
     return !log::without({extent.offsets}, ground_->stripped).empty() &&
            std::ranges::any_of(files.read_all(extent.offsets), [&](const log::Entry& entry) {
@@ -78,6 +84,34 @@ void DeletionWalk::visit_edge(const Extent& extent, const Deletions& all) {
   ground_->stripped = log::in_either(ground_->stripped, {extent.offsets});
   // The last may still grow.
   if (due || extent.offsets.end < files.end()) ground_->edges.insert(extent.chunk.key());
+}
+
+bool DeletionWalk::may_have_late_events(const Extent& extent, const Deletions& all) const {
+  if (log::without({extent.offsets}, ground_->stripped).empty()) return false;
+  const auto found = ground_->searched.find(extent.offsets.begin);
+  if (found == ground_->searched.end()) return true;
+  const Searched& known = found->second;
+  return known.chunk_number != extent.chunk.number || known.offsets != extent.offsets ||
+         std::ranges::any_of(all.pending, [&](const Deletion& one) {
+           return one.begin < known.late.end && known.late.begin < one.end;
+         });
+}
+
+void DeletionWalk::search(const Extent& extent, const Deletions& all) {
+  Searched found{extent.chunk.number, extent.offsets};
+  bool due = extent.offsets != extent.chunk.offsets;
+  for (const log::Entry& entry : ground_->files->read_all(extent.offsets)) {
+    const Record record = decode<Record>(entry.head).value_or(Record());
+    if (record.gaps.late == 0 || entry.body.empty()) continue;
+    if (all.covers(ground_->stream, entry)) {
+      due = true;
+    } else {
+      found.late = {std::min(found.late.begin, record.pulse),
+                    std::max(found.late.end, record.pulse + 1)};
+    }
+  }
+  if (due) visit_edge(extent, all);
+  ground_->searched[extent.offsets.begin] = found;
 }
 
 }  // namespace halvard::archive

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "storage/archive/deletions.hpp"
@@ -11,9 +12,17 @@ namespace halvard::archive {
 ///
 /// Chunks well inside it go, and one entry stands for them. Those at its edges keep their entries
 /// without the events, so that a reader of the pulses before or after never meets a gap. So do
-/// those that have late events of pulses that are kept.
+/// those that have late events of pulses that are kept. Its own late events may be in any later
+/// chunk.
 class DeletionWalk {
  public:
+  /// Consecutive entries of one chunk, which have no late events but of those pulses.
+  struct Searched {
+    uint64_t chunk_number = 0;
+    OffsetRange offsets;
+    PulseRange late{Pulse::max(), {}};
+  };
+
   /// One stream, as all of its walks see it.
   struct Ground {
     std::string stream;
@@ -26,26 +35,39 @@ class DeletionWalk {
     std::set<Chunk::Key> edges;
     /// The entries that have none of the events of any deletion. It is emptied when those change.
     log::Ranges stripped;
+    /// By first offset, so that each deletion need not read all later chunks again.
+    std::map<Offset, Searched> searched;
   };
 
   enum class Step : uint8_t { kTaken, kOver, kWaitsForPartners };
 
-  /// Without `writes` it only removes, which works on a full disk. `ground` outlives it.
-  DeletionWalk(Ground& ground, Deletion order, bool writes)
-      : ground_(&ground), order_(std::move(order)), writes_(writes) {}
+  enum class Pass : uint8_t {
+    /// It only removes, which works on a full disk.
+    kRemove,
+    kRewrite,
+    /// It goes on to the stream's end, and takes out the late events of all deletions.
+    kLateEvents
+  };
+
+  /// `ground` outlives it.
+  DeletionWalk(Ground& ground, Deletion order, Pass pass)
+      : ground_(&ground), order_(std::move(order)), pass_(pass) {}
 
   const Ground& ground() const { return *ground_; }
   /// Deals with one chunk or hole. `elsewhere` is what others can give of the stream, if known.
   Step advance(const Deletions& all, const std::optional<log::Ranges>& elsewhere);
 
  private:
+  bool writes() const { return pass_ != Pass::kRemove; }
   void mark(const log::Ranges& holes, Pulse reach);
   bool can_go(const Extent& extent, const Deletions& all);
   void visit_edge(const Extent& extent, const Deletions& all);
+  bool may_have_late_events(const Extent& extent, const Deletions& all) const;
+  void search(const Extent& extent, const Deletions& all);
 
   Ground* ground_;
   Deletion order_;
-  bool writes_;
+  Pass pass_;
   std::optional<Offset> cursor_;
   /// No entry from the cursor on tells about a pulse before this, other than by late events.
   Pulse closed_;

@@ -14,6 +14,7 @@
 #include "storage/store/job_threads.hpp"
 #include "storage/store/journal_reader.hpp"
 #include "storage/store/journal_writer.hpp"
+#include "storage/store/left_to_others.hpp"
 
 namespace halvard::store {
 namespace {
@@ -22,8 +23,6 @@ constexpr uint64_t kMiB = uint64_t{1} << 20;
 constexpr uint64_t kMinLimitBytes = 2 * kMiB;
 constexpr uint64_t kMaxFileBytes = 64 * kMiB;
 constexpr uint64_t kMaxReserveBytes = 1024 * kMiB;
-/// This much of the disk is always left to others, such as etcd.
-constexpr uint64_t kLeftToOthersBytes = 256 * kMiB;
 /// A read waits this long at most for the writes to pause, so a busy disk serves them first.
 constexpr Duration kReadsGiveWayFor = 25ms;
 constexpr size_t kSurveyThreads = 8;

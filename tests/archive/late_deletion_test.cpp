@@ -1,0 +1,62 @@
+// Late events go with their own pulse, however much later they came.
+
+#include "archive/site.hpp"
+#include "formats/source_record.hpp"
+
+namespace halvard::archive {
+namespace {
+
+class LateDeletionTest : public testing::Test, public Site {
+ protected:
+  /// Of the first two runs. Both came in one chunk of the fourth, many chunks after their own.
+  static constexpr size_t kOfFirst = 702;
+  static constexpr size_t kOfSecond = 705;
+
+  void SetUp() override {
+    for (const size_t windows : {9, 9, 9, 300}) story.run(windows);
+    make_late(kOfFirst, 0);
+    make_late(kOfSecond, 12 * 7);
+    commit();
+    ASSERT_TRUE(trimmed());
+    ASSERT_TRUE(has_events(0, kOfFirst, 1) && has_events(1, kOfFirst, 1));
+  }
+
+ private:
+  void make_late(size_t entry, size_t of_entry) {
+    std::vector<log::Entry>& bank = story.streams[kBank];
+    Record record = decode<Record>(bank[entry].head).value();
+    record.pulse = decode<Record>(bank[of_entry].head).value().pulse;
+    record.gaps.late = std::exchange(record.events, 0);
+    record.gaps_at = record.closed;
+    ASSERT_GT(record.gaps.late, 0U);
+    bank[entry].head = encode(record);
+  }
+};
+
+TEST_F(LateDeletionTest, TheyGoWithTheirRunAndNoOthersDo) {
+  ASSERT_TRUE(give(order_to_delete(1)).done);
+  world.run_for(5s);
+  for (const size_t archiver : {0, 1}) {
+    EXPECT_FALSE(has_events(archiver, kOfFirst, 1));
+    EXPECT_TRUE(has_events(archiver, kOfFirst + 1, 1) && has_events(archiver, kOfSecond, 1));
+  }
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  world.run_for(5s);
+  EXPECT_FALSE(has_events(0, kOfSecond, 1) || has_events(1, kOfSecond, 1));
+  EXPECT_TRUE(calm());
+  EXPECT_TRUE(recounts(3));
+}
+
+TEST_F(LateDeletionTest, LaterChunksAreSearchedOnlyOnce) {
+  const auto bytes_read_to_delete = [this](RunId run) {
+    const Deletion order = order_to_delete(run);
+    const uint64_t before = disks[0]->bytes_read();
+    EXPECT_TRUE(give(order).done);
+    return disks[0]->bytes_read() - before;
+  };
+  const uint64_t first = bytes_read_to_delete(1);
+  EXPECT_LT(bytes_read_to_delete(3), first / 2);
+}
+
+}  // namespace
+}  // namespace halvard::archive
