@@ -11,7 +11,10 @@ pulses, and added. 8c0f843 took the greatest.
 Two producers' times leave the neighbours a period away. Telling producers by `source_name` was passed over, since a
 spare producer may use the same one.
 
-**Cost** Producers that differ by over a quarter of a period can still be misjudged for one pulse, beside a message that
-the earlier one missed. That is reported as `pulse_rate`.
+At first the pulse before was measured from its start. That doubled one pulse's charge after a message that the earlier
+producer missed, if the two differed by over a quarter of a period. It is now measured from last pu00 to last pu00, which
+a missed message can only lengthen.
 
-**Test** `Assembler.CountsAPulsesChargeOnceThoughTwoProducersTimesDiffer`.
+**Cost** The bridge's cursor gains a last field.
+
+**Tests** `Assembler.CountsAPulsesChargeOnceThoughTwoProducersTimesDiffer` and `CountsAPulsesChargeOnceBesideOneThatAProducerMissed`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "formats/batch.hpp"
 #include "kafka/rig.hpp"
 
@@ -110,6 +112,16 @@ TEST(Assembler, HoldsAFutureTimeUntilTheStreamContradictsItAndThenForGood) {
   EXPECT_EQ(rig.assembler().held_bytes(), 0);
 }
 
+TEST(Assembler, OpenBugItsOwnClockDoesNotDecideWhetherAFutureTimeCounts) {
+  const auto left_out = [](int64_t now_ns) {
+    Rig rig;
+    rig.event(kEventsA, at(90'000), at(0));
+    rig.event(kEventsB, at(1), at(1));
+    return rig.close({.now_ns = now_ns, .horizon_ns = at(1)}).omissions.size();
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(left_out(at(90'000)), left_out(at(1))), "left_out");
+}
+
 TEST(Assembler, AddsAHeldPartitionsEventsToTheirOwnPulsesWhileThoseAreOpen) {
   Rig rig;
   for (int pulse = 0; pulse < 300; ++pulse) rig.event(kEventsA, at(pulse * 1.01));
@@ -169,6 +181,25 @@ TEST(Assembler, CountsAPulsesChargeOnceThoughTwoProducersTimesDiffer) {
     ASSERT_EQ(yield.pulses.size(), 40);
     for (const NumberedPulse& pulse : yield.pulses) EXPECT_EQ(pulse.info.charge_uah, 0.25) << apart;
     EXPECT_THAT(incidents(yield), IsEmpty());
+  }
+}
+
+TEST(Assembler, CountsAPulsesChargeOnceBesideOneThatAProducerMissed) {
+  for (const double apart : {0.2, 0.26, 1.0 / 3, 0.45}) {
+    for (const int misses : {0, 1}) {
+      Rig rig(true);
+      for (int pulse = 0; pulse < 10; ++pulse) {
+        for (const int producer : {0, 1}) {
+          if (pulse == 4 && producer == misses) continue;
+          rig.put(kEventsA, pu00(at(pulse + (producer * apart)), 0.25));
+        }
+      }
+      std::vector<NumberedPulse> pulses = rig.close(at(4.5)).pulses;
+      rig.restart();
+      std::ranges::move(rig.close(kNowNs).pulses, std::back_inserter(pulses));
+      ASSERT_EQ(pulses.size(), 10);
+      for (const NumberedPulse& pulse : pulses) EXPECT_EQ(pulse.info.charge_uah, 0.25) << apart;
+    }
   }
 }
 

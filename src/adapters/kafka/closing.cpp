@@ -33,10 +33,13 @@ uint64_t events_in(const std::vector<Piece>& pieces) {
 /// The times and charges of the pu00s of one numbered pulse, without near repeats.
 using Charges = std::vector<std::pair<int64_t, double>>;
 
-/// Pulses that come too fast go on evenly into a neighbour, which begins `nearest_ns` from the
-/// first of these. Several producers' times for one pulse leave that a period away.
-bool are_several_pulses(const Charges& charges, int64_t nearest_ns, int64_t period_ns) {
+/// Pulses that come too fast go on evenly into a neighbour. If these are several producers' times
+/// for one pulse, the next begins a period after the first of them, and the one before had its last
+/// pu00 a period before the last of them, or earlier, whichever producers missed it.
+bool are_several_pulses(const Charges& charges, int64_t last_header_ns, int64_t to_next_ns,
+                        int64_t period_ns) {
   if (charges.size() < 2) return false;
+  const int64_t nearest_ns = std::min(charges.back().first - last_header_ns, to_next_ns);
   const int64_t span_ns = charges.back().first - charges.front().first;
   const int64_t even_ns = span_ns + (span_ns / (std::ssize(charges) - 1));
   return nearest_ns < (even_ns + period_ns) / 2;
@@ -163,7 +166,6 @@ bool Assembler::has_room(const Step& step, int64_t time_ns) const {
 
 /// Producers' times for one pulse may differ, so it takes all within half a period.
 void Assembler::number_pulse(const Step& step, int64_t time_ns) {
-  const int64_t since_last_ns = time_ns - progress_.last_pulse_ns;
   NumberedPulse pulse{.info = {.pulse = times_.number(time_ns), .time_ns = time_ns},
                       .declared = step.id == 0 || !config_.uses(&TopicUse::timing)};
   progress_.closed_ns = std::max(progress_.closed_ns, time_ns + (period_ns_ / 2));
@@ -185,8 +187,9 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
     }
     std::ranges::move(part.pieces, std::back_inserter(pulse.pieces));
   }
-  const bool merged = are_several_pulses(
-      charges, std::min(since_last_ns, first_time(parts_) - time_ns), period_ns_);
+  const bool merged = 
+      are_several_pulses(charges, progress_.last_header_ns, first_time(parts_) - time_ns, period_ns_);
+  if (!charges.empty()) progress_.last_header_ns = charges.back().first;
   for (double& sum = pulse.info.charge_uah; const auto& [header_ns, charge_uah] : charges) {
     sum = merged ? sum + charge_uah : std::max(sum, charge_uah);
   }

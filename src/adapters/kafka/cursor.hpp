@@ -155,12 +155,14 @@ struct Progress {
   bool readings_displaced = false;
   /// A hash of the sensors' units and sources, or 0 if they are not known.
   uint64_t described = 0;
+  /// The time of the last pu00 in a numbered pulse, or 0.
+  int64_t last_header_ns = 0;
 
   /// No pulse so far takes more events, and when they were is forgotten.
   void close_all();
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
                  open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced,
-                 described)
+                 described, last_header_ns)
 };
 
 /// The state between two steps.
