@@ -8,9 +8,10 @@ counts for 54 uAh, where 5400 were right.
 **Cause.** A state of 8c0f843 does not say what the run's earlier descriptions lacked, and that was read as nothing.
 
 **Fix.** With such a state and an edited description, the run is taken to have begun under the first description.
+That missed geometry which 8c0f843 removed and gave back. So after two edits or more, the run is taken to have lacked all geometry.
 
 **Cost.** The timing stream's state gains a last field. In that one run, such a backfill is refused even if the
-geometry came before the run. Geometry that the first description has, and that 8c0f843 removed and gave back, is
-still not known to have been missing.
+geometry came before the run.
 
-**Test.** `ANewTimingWriter.BackfillsNoPulsesThatAReleaseMayHaveTakenWithoutGeometry`.
+**Test.** `ANewTimingWriter.BackfillsNoPulsesThatAReleaseMayHaveTakenWithoutGeometry` and
+`BackfillsNoPulsesFromWhileAReleaseHadTakenABanksPlaceAway`.

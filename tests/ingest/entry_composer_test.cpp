@@ -63,6 +63,38 @@ TEST(ANewTimingWriter, BackfillsNoPulsesThatAReleaseMayHaveTakenWithoutGeometry)
   EXPECT_THAT(backfill_after(state), testing::HasSubstr("lack the geometry"));
 }
 
+TEST(ANewTimingWriter, BackfillsNoPulsesFromWhileAReleaseHadTakenABanksPlaceAway) {
+  const Instrument instrument = parse_instrument(R"([[instrument]]
+    name = "a"
+    pulse_hz = 60
+    moderator_distance = 8
+    bank = [{ name = "b", width = 2, height = 1, first_id = 1, distance = 1, two_theta = [4, 8] }])");
+  const EntryComposer::Outlet outlet{[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }};
+  EntryComposer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  Settings settings = instrument.settings;
+  const auto place = [&](uint64_t id, const std::string& keys) {
+    const Command edit{.kind = Kind::kSetDescription, .id = id, .parts = {{"place/b", {keys}}}};
+    ASSERT_EQ(change_settings(settings, edit), std::nullopt);
+    ASSERT_EQ(old.obey({.command = edit}).error, "");
+  };
+  place(1, "");
+  old.obey({.command = {.kind = Kind::kStartRun, .id = 2}});
+  Batch batch{.closed = Pulse{12}};
+  for (Pulse pulse; pulse < batch.closed; ++pulse) batch.pulses.push_back({pulse});
+  old.take({.sequence = 1, .batch = batch}, judge(instrument, kTimingSource, old.state(), batch));
+  place(3, "distance = 1\ntwo_theta = [4, 8]");
+
+  StreamState released = old.state();
+  released.timing->run_lacked = {};
+  released.timing->keeps_run_lacked = false;
+  EntryComposer heir(instrument, kTimingSource, released, old.next(), outlet);
+  heir.restore_settings(settings);
+  const Axis axis{.quantity = Quantity::kWavelength, .low = 1, .high = 6, .bins = 10};
+  Command command{.kind = Kind::kSetHistogram, .id = 4, .histogram = {.name = "w", .axis = axis}};
+  command.backfill = true;
+  EXPECT_THAT(heir.obey({.command = command}).error, testing::HasSubstr("lack the geometry"));
+}
+
 TEST(LostSettings, GiveWayToThoseOfTheLastFrameUnderNewNumbersUnlessTheyAreTheSame) {
   const Instrument instrument = sim::ingest_instrument();
   std::optional<Settings> stated;

@@ -18,6 +18,16 @@ void MissingGeometry::add(const Instrument& version) {
   }
 }
 
+void MissingGeometry::add_all(const Instrument& instrument) {
+  for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
+    flight_paths.insert(bank);
+    difcs.insert(bank);
+  }
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].kind == SourceKind::kMonitor) monitors.insert(source);
+  }
+}
+
 bool MissingGeometry::hinders(const Instrument& instrument, const HistogramSpec& spec) const {
   if (!spec.axis || spec.axis->quantity == Quantity::kTimeOfFlight) return false;
   if (const auto monitor = instrument.find_source(spec.monitor)) return monitors.contains(*monitor);

@@ -17,6 +17,8 @@ struct MissingGeometry {
   std::set<SourceIndex> monitors;
 
   void add(const Instrument& version);
+  /// For versions that are not known.
+  void add_all(const Instrument& instrument);
   /// Whether some of them cannot bin the events of this checked histogram.
   bool hinders(const Instrument& instrument, const HistogramSpec& spec) const;
   MSGPACK_DEFINE(flight_paths, difcs, monitors)

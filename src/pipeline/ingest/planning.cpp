@@ -204,8 +204,8 @@ std::optional<std::string> check_backfill(const Instrument& first, Settings sett
   }
   if (!lacked.hinders(first, command.histogram)) return std::nullopt;
   return fmt::format(
-      "'{}' cannot be backfilled, since earlier pulses of run {} lack the geometry that it needs; "
-      "add it without a backfill",
+      "'{}' cannot be backfilled, since earlier pulses of run {} may lack the geometry that it "
+      "needs; add it without a backfill",
       command.histogram.name, run->id);
 }
 

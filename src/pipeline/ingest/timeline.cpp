@@ -81,9 +81,10 @@ std::optional<HistogramId> binning_kept_by(const Command& command, const Setting
 Timeline::Timeline(const Instrument& instrument, TimingState& state)
     : instrument_(instrument), state_(state) {
   if (std::exchange(state_.keeps_run_lacked, true) || state_.revision == 0) return;
-  // Nothing tells when the description was edited, so the run may have begun under the first.
-  if (!state_.runs.empty() && state_.runs.front().begin < state_.forming.end)
-    state_.run_lacked.add(instrument_);
+  if (state_.runs.empty() || state_.runs.front().begin >= state_.forming.end) return;
+  // Nothing tells when the description was edited, so the run may have begun under the first. Nor
+  // are those between the first and the present known.
+  state_.revision == 1 ? state_.run_lacked.add(instrument_) : state_.run_lacked.add_all(instrument_);
 }
 
 bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
