@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "log/log_nodes.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/revision.hpp"
@@ -17,10 +19,11 @@ TEST(ASensorsHistory, EndsTheReadingsThatAReleaseLeftInForce) {
     pulse_hz = 60
     bank = [{ name = "bank", width = 4, height = 4, first_id = 1 }]
     sensor = [{ name = "unit", source = "one" }, { name = "back", source = "one" },
-              { name = "kept", source = "one" }, { name = "since", source = "one" }]
+              { name = "kept", source = "one" }, { name = "since", source = "one" },
+              { name = "stood", source = "one" }]
   )");
-  // By entry, which closes the pulses before its number.
-  const std::map<uint64_t, Parts> edits{{20, {{"sensor/since", {"source = 'one'\nunit = 'K'"}}}},
+  // By entry, which is saved at its number and closes the pulses before that. From 15 to 25 timing stands.
+  const std::map<uint64_t, Parts> edits{{22, {{"sensor/stood", {"source = 'one'\nunit = 'K'"}}}}, {20, {{"sensor/since", {"source = 'one'\nunit = 'K'"}}}},
                                         {50, {{"sensor/unit", {"source = 'one'\nunit = 'K'"}}}},
                                         {70, {{"sensor/back", {}}}},
                                         {71, {{"sensor/back", {"source = 'one'"}}}}};
@@ -34,7 +37,8 @@ TEST(ASensorsHistory, EndsTheReadingsThatAReleaseLeftInForce) {
   FrameState state{.published = {99}, .window_at = {99}};
   Ordered ordered;
   for (uint64_t entry = 0; entry < 100; ++entry) {
-    Record record{.closed = {entry}};
+    Record record{.closed = {entry > 15 && entry <= 25 ? 15 : entry}};
+    record.received_ns = static_cast<int64_t>(entry);
     if (edits.contains(entry)) revise(state.settings.revision, edits.at(entry), false);
     if (edits.contains(entry) || entry % 30 == 0) {
       record.settings = state.settings;
@@ -47,6 +51,16 @@ TEST(ASensorsHistory, EndsTheReadingsThatAReleaseLeftInForce) {
   state.readings.resize(one + 1);
   for (const char* name : {"unit", "back", "kept", "since"})
     state.readings[one][name] = {{30}, name};
+  state.readings[one]["stood"] = {{30}, "stood"};
+  open = false;
+  const auto sensors = client->write(instrument.stream_of(one),
+                                    {[&open](Offset, const auto&) { open = true; }, [](Offset) {}});
+  ASSERT_TRUE(world.run_until([&open] { return open; }, 5s));
+  for (const Reading& reading : state.readings[one] | std::views::values) {
+    Record record{.readings = {reading}};
+    record.received_ns = 21;
+    sensors->append({.reach = {31}, .head = encode(record)});
+  }
 
   std::optional<std::vector<SensorChange>> found;
   const SensorHistory history(*client, instrument, state, [&found](auto all) { found = all; });

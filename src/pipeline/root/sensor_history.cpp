@@ -1,6 +1,6 @@
 #include "pipeline/root/sensor_history.hpp"
 
-#include <ranges>
+#include <algorithm>
 
 #include "storage/log/record_reader.hpp"
 
@@ -13,11 +13,31 @@ SensorHistory::SensorHistory(log::Client& log, const Instrument& instrument,
       done_(std::move(done)),
       oldest_(frame_state.complete_before()),
       since_{frame_state.window_at + 1, frame_state.published, frame_state.settings.revision} {
-  for (const auto& readings : frame_state.readings) {
-    for (const Reading& reading : readings | std::views::values)
+  for (SourceIndex source = 0; source < frame_state.readings.size(); ++source) {
+    for (const auto& [name, reading] : frame_state.readings[source]) {
       oldest_ = std::min(oldest_, reading.pulse);
+      if (since_.revision.parts.contains("sensor/" + name)) suspects_.push_back({source, reading});
+    }
   }
-  look_at(frame_state.window_at);
+  date_suspects(0);
+}
+
+void SensorHistory::date_suspects(size_t index) {
+  if (index == suspects_.size()) {
+    std::erase_if(suspects_, [](const Suspect& one) { return one.saved_ns == 0; });
+    return look_at(since_.entry - 1);
+  }
+  Suspect& suspect = suspects_[index];
+  reader_ = read_records(
+      log_,
+      {.stream = instrument_.stream_of(suspect.source),
+       .from = suspect.reading.pulse,
+       .on_gone = [this, index](const std::string& /*sentence*/) { date_suspects(index + 1); }},
+      [this, index, &suspect](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
+        if (std::ranges::count(record.readings, suspect.reading) > 0)
+          suspect.saved_ns = record.received_ns;
+        if (suspect.saved_ns != 0 || record.closed > suspect.reading.pulse) date_suspects(index + 1);
+      });
 }
 
 void SensorHistory::read(Offset entry, std::function<void(Record)> take) {
@@ -32,9 +52,13 @@ void SensorHistory::read(Offset entry, std::function<void(Record)> take) {
 
 void SensorHistory::look_at(Offset entry) {
   read(entry, [this, entry](const Record& record) {
-    if (!record.ordered) return see({entry, record.closed});
-    read(record.ordered->settings_at, [this, entry, closed = record.closed](Record stated) {
-      see({entry, closed, std::move(stated.settings).value_or(Settings()).revision});
+    Sight sight{.entry = entry, .closed = record.closed, .received_ns = record.received_ns};
+    if (!record.ordered) return see(sight);
+    sight.has_plans = !record.ordered->planned.empty();
+    read(record.ordered->settings_at, [this, sight](Record stated) {
+      Sight whole = sight;
+      whole.revision = std::move(stated.settings).value_or(Settings()).revision;
+      see(std::move(whole));
     });
   });
 }
@@ -45,17 +69,36 @@ void SensorHistory::see(Sight sight) {
   } else {
     since_.entry = sight.entry;
     since_.closed = sight.closed;
+    since_.received_ns = sight.received_ns;
   }
   if (before_ && before_->entry + 1 == since_.entry) {
-    const std::vector<SensorChange> found =
-        sensor_changes(instrument_, before_->revision, since_.revision, since_.closed);
-    changes_.insert(changes_.begin(), found.begin(), found.end());
+    note_change(*before_);
     since_ = std::exchange(before_, {}).value();
   }
   const Offset low = before_ ? before_->entry + 1 : Offset{};
-  if (since_.revision.version == 0 || since_.closed <= oldest_ || low == since_.entry)
-    return finish();
+  const bool matters = since_.closed > oldest_ || std::ranges::any_of(suspects_, [this](const Suspect& one) {
+    return one.saved_ns < since_.received_ns;
+  });
+  if (since_.revision.version == 0 || !matters || low == since_.entry) return finish();
   look_at(low + (since_.entry - low) / 2);
+}
+
+// While timing stands, readings from before an order have its pulse or a later one.
+void SensorHistory::note_change(const Sight& before) {
+  std::vector<SensorChange> found =
+      sensor_changes(instrument_, before.revision, since_.revision, since_.closed);
+  const bool acted_at_once = !before.has_plans && before.closed == since_.closed;
+  for (const auto& [source, reading, saved_ns] : suspects_) {
+    const auto ends_it = [source, &name = reading.name](const SensorChange& change) {
+      return !change.begins && change.source == source && change.name == name;
+    };
+    if (acted_at_once && reading.pulse >= since_.closed && saved_ns < since_.received_ns &&
+        std::ranges::any_of(found, ends_it)) {
+      for (const bool begins : {false, true})
+        found.push_back({source, reading.name, reading.pulse + 1, begins});
+    }
+  }
+  changes_.insert(changes_.begin(), found.begin(), found.end());
 }
 
 void SensorHistory::finish() {

@@ -22,8 +22,20 @@ class SensorHistory {
     Offset entry;
     Pulse closed;
     Revision revision;
+    int64_t received_ns = 0;
+    /// A planned change was yet to come.
+    bool has_plans = false;
+  };
+  /// The last reading of a sensor that has been edited.
+  struct Suspect {
+    SourceIndex source = 0;
+    Reading reading;
+    int64_t saved_ns = 0;
   };
 
+  /// Learns when the suspects from `index` on were saved, and then begins the search.
+  void date_suspects(size_t index);
+  void note_change(const Sight& before);
   void look_at(Offset entry);
   void read(Offset entry, std::function<void(Record)> take);
   void see(Sight sight);
@@ -36,6 +48,7 @@ class SensorHistory {
   /// The change that is being looked for is after the one, and no later than the other.
   std::optional<Sight> before_;
   Sight since_;
+  std::vector<Suspect> suspects_;
   std::vector<SensorChange> changes_;
   std::unique_ptr<log::Reader> reader_;
 };
