@@ -12,6 +12,9 @@ and `delete --outside-runs` all ended with "no archive has the record of run 1".
 **Fix.** Such a run is given all the pulses between its neighbours. Leaving it out would have let
 `--outside-runs` delete its events.
 
-**Cost.** The events just before and after such a run cannot be deleted.
+That kept the events just before and after such a run from being deleted. So `--outside-runs` now takes the run's pulses
+from its last frame, as `--run` does.
+
+**Cost.** If every copy of that frame is lost too, nothing tells the run's events from those around it, and all are kept.
 
 **Test.** `test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion`, in `tests/e2e/test_restores.py`.

@@ -34,12 +34,18 @@ RunPlan KnownRuns::plan_of(RunId run) {
   // A run leaves the frame state only once the catalogue has it.
   if (frame_state().runs.contains(run)) return frame_state().runs.at(run).plan;
   const std::optional<catalogue::Record> record = catalogue_.find_unless_lost(run);
-  if (!record) return plan_in_frames(run);
+  if (!record) {
+    if (std::optional<RunPlan> plan = plan_in_frames(run)) return std::move(*plan);
+    throw Error(
+        "no archive has the record of run {} of {}, and none gives its last frame, so its pulses "
+        "are not known",
+        run, instrument_.name);
+  }
   if (!record->summary) throw Error("{} has no finished run {}", instrument_.name, run);
   return record->summary->plan;
 }
 
-RunPlan KnownRuns::plan_in_frames(RunId run) {
+std::optional<RunPlan> KnownRuns::plan_in_frames(RunId run) {
   const std::optional<Offset> at =
       recount::marked_totals(recount::directories_of(cluster_, instrument_), instrument_.name, run);
   std::optional<Commit> commit;
@@ -54,12 +60,7 @@ RunPlan KnownRuns::plan_in_frames(RunId run) {
                    });
     env_.run_until([&] { return answered; }, kFramesPatience);
   }
-  if (!commit || !commit->finished || commit->finished->plan.id != run) {
-    throw Error(
-        "no archive has the record of run {} of {}, and none gives its last frame, so its pulses "
-        "are not known",
-        run, instrument_.name);
-  }
+  if (!commit || !commit->finished || commit->finished->plan.id != run) return std::nullopt;
   return commit->finished->plan;
 }
 
@@ -68,18 +69,24 @@ RunId KnownRuns::newest() {
                   catalogue_.newest());
 }
 
-std::vector<RunPlan> KnownRuns::plans() {
+std::vector<RunPlan> KnownRuns::plans(bool search_frames) {
   std::vector<RunPlan> plans;
   // The lost ones at the end of `plans` wait for the next run's beginning.
   size_t bounded = 0;
   Pulse earliest;
   for (RunId run = 1, last = newest(); run <= last; ++run) {
-    if (!frame_state().runs.contains(run) && !catalogue_.find_unless_lost(run)) {
+    std::optional<RunPlan> plan;
+    if (frame_state().runs.contains(run) || catalogue_.find_unless_lost(run)) {
+      plan = plan_of(run);
+    } else if (search_frames) {
+      plan = plan_in_frames(run);
+    }
+    if (!plan) {
       plans.push_back({.id = run, .begin = earliest});
-    } else if (RunPlan plan = plan_of(run); plan.end != plan.begin) {
-      for (RunPlan& lost : std::span(plans).subspan(bounded)) lost.end = plan.begin;
-      earliest = plan.end.value_or(plan.begin);
-      plans.push_back(std::move(plan));
+    } else if (plan->end != plan->begin) {
+      for (RunPlan& lost : std::span(plans).subspan(bounded)) lost.end = plan->begin;
+      earliest = plan->end.value_or(plan->begin);
+      plans.push_back(std::move(*plan));
       bounded = plans.size();
     }
   }

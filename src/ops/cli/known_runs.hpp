@@ -16,8 +16,8 @@ class KnownRuns {
   const FrameState& frame_state() const { return follower_.frame_state(); }
   catalogue::Operator& catalogue() { return catalogue_; }
   /// The runs that have any pulses, or may get some, oldest first. One whose record is lost is
-  /// given all the pulses between its neighbours.
-  std::vector<RunPlan> plans();
+  /// given all the pulses between its neighbours, unless `search_frames` finds its last frame.
+  std::vector<RunPlan> plans(bool search_frames = false);
   /// Throws if the run is unknown.
   RunPlan plan_of(RunId run);
   RunId newest();
@@ -26,7 +26,7 @@ class KnownRuns {
 
  private:
   /// For a run whose record is lost.
-  RunPlan plan_in_frames(RunId run);
+  std::optional<RunPlan> plan_in_frames(RunId run);
 
   shell::RealEnv& env_;
   const cluster::Cluster& cluster_;
