@@ -1,6 +1,7 @@
 """What a readout's program needs: a spool, a buffer that it can ask about, and a new token."""
 
 import multiprocessing
+import shutil
 import signal
 import subprocess
 import sys
@@ -65,6 +66,21 @@ def test_a_revoked_token_is_replaced_without_losing_the_buffer(cluster):
         cluster.run("token", "create", "new", "--send", "small", "--output", f"{file}.new")
         Path(f"{file}.new").replace(file)
     assert (bank.saved_events, bank.lost_events) == (last + 1, 0)
+
+
+def test_a_running_source_outlasts_the_clusters_credentials(cluster):
+    file = cluster.directory / "daq.toml"
+    cluster.run("token", "create", "old", "--send", "small", "--output", file)
+    with connect(cluster, "bank1", file) as bank:
+        cluster.stop()
+        bank.send_events(0, [1], [1], last=True)
+        shutil.rmtree(cluster.data / "credentials")
+        cluster.start()
+        wait_for(lambda: "certificate" in bank.trouble(), "the new certificates to be refused")
+        cluster.run("token", "revoke", "old")
+        cluster.run("token", "create", "new", "--send", "small", "--output", f"{file}.new")
+        Path(f"{file}.new").replace(file)
+        wait_for(lambda: bank.saved_events == 1, "the batch to be saved")
 
 
 def test_a_spool_starts_without_the_cluster_and_declares_what_does_not_fit(cluster, tmp_path):

@@ -57,8 +57,8 @@ struct Network {
   /// Where a listener keeps its copy of the tokens, for starting without etcd. May be empty.
   std::filesystem::path token_cache;
   Identify identify = [](const Address&, const Address&) { return LinkIdentity(); };
-  /// If set, it gives the token for each new link, in place of the one in `credentials`.
-  std::function<std::string()> current_token;
+  /// If set, it gives those for each new link, in place of `credentials`.
+  std::function<Credentials()> current_credentials;
   /// If set, it gives another pointer whenever routes may have changed, and links then follow them.
   std::function<std::shared_ptr<const void>()> edition;
 };

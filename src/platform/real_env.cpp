@@ -212,13 +212,13 @@ std::unique_ptr<Link> RealEnv::dial(const Address& peer) {
     connection->fail(fmt::format("there is no way to reach {}", peer));
     return link;
   }
-  const Credentials& credentials = state_->network.credentials;
+  const auto& current = state_->network.current_credentials;
+  const Credentials credentials = current ? current() : state_->network.credentials;
+  state_->tls.follow(credentials);
   connection->admit_member(peer);
   state_->routes.add(connection, peer, route->host);
   const LinkIdentity identity = state_->network.identify(address(), peer);
-  const auto& current_token = state_->network.current_token;
-  const std::string token = current_token ? current_token() : credentials.token;
-  link->send(Hello{address(), peer, credentials.member() ? "" : token, identity.cluster,
+  link->send(Hello{address(), peer, credentials.member() ? "" : credentials.token, identity.cluster,
                    identity.description});
   connection->intercept = [&own = *connection](const Message& message) {
     return dispatch(message, [&own](const Refusal& refusal) {

@@ -51,6 +51,12 @@ ssl::context& TlsContexts::make_once(Context& context, int verify_mode, int leas
   return *context;
 }
 
+void TlsContexts::follow(const Credentials& credentials) {
+  if (credentials.authority == credentials_.authority) return;
+  credentials_ = credentials;
+  client_.reset();
+}
+
 ssl::context& TlsContexts::client() {
   // Debian's etcd goes no higher than TLS 1.2.
   return make_once(client_, SSL_VERIFY_PEER, TLS1_2_VERSION);

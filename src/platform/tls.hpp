@@ -27,6 +27,8 @@ class TlsContexts {
   TlsContexts(const TlsContexts&) = delete;
   TlsContexts& operator=(const TlsContexts&) = delete;
 
+  /// If they are of another authority, `client` is made again from them. Open sessions go on.
+  void follow(const Credentials& credentials);
   /// Trusts only the cluster's authority, and shows a member's certificate when asked.
   boost::asio::ssl::context& client();
   /// Takes a peer without a certificate too, which must then show a token.

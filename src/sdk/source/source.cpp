@@ -23,10 +23,10 @@ namespace {
 
 constexpr uint64_t kLeastSpoolBytes = uint64_t{1} << 20;
 
-shell::Network network_following_token(const cluster::Cluster& cluster) {
+shell::Network network_following_credentials(const cluster::Cluster& cluster) {
   shell::Network network = cluster.network();
-  network.current_token = [file = std::make_shared<cluster::ClusterFile>(cluster)] {
-    return file->current()->credentials.token;
+  network.current_credentials = [file = std::make_shared<cluster::ClusterFile>(cluster)] {
+    return file->current()->credentials;
   };
   return network;
 }
@@ -52,7 +52,7 @@ struct Source::State {
       : options(std::move(given)),
         label(fmt::format("{}/{}", instrument.name, name)),
         kind(kind_of(instrument, name)),
-        env("source", network_following_token(cluster)),
+        env("source", network_following_credentials(cluster)),
         core(make_core(instrument, name)),
         thread([this] { run(); }) {}
 
