@@ -14,8 +14,12 @@ a restart replays in a run. The slower source keeps every event.
 **Design that was dropped** Letting the slowest source use the log's reserve. Its backlog may be larger than that, and the reserve
 is what lets frames be saved.
 
-**Cost** Deletions have one more field. An older program would take such an order for all sources. A worker that
-restarts just before may be unable to rebuild its own totals. The audit is then `impossible`, as it once was in the test, with exact totals.
+**Cost** Deletions have one more field. An older program would take such an order for all sources.
+
+**What is open** A worker that restarts just before may be unable to rebuild its own totals. The audit is then `impossible`, as it once
+was in the test, with exact totals. The deletion spares two and a half barrier intervals, but does not know how old the saved snapshots are, and a
+worker saves none while it rebuilds. Deleting only up to every share's snapshot was weighed, and not built: one worker that stays down would then keep the disks full.
+The first test's case with kills is expected to fail when that happens.
 
 **Tests** `test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog`, and
 `DeletionTest.AnOrderForOneSourceLeavesTheOthersTheirEvents`.

@@ -10,6 +10,7 @@ import urllib.request
 import pytest
 from harness import halvard, wait_for
 from harness.hosts import SMALL
+from harness.open_bugs import expect, open_bug
 from harness.released import TABLES, unpack_release
 
 
@@ -71,6 +72,19 @@ def test_clusters_on_the_same_credentials_tell_their_disks_apart(start_cluster, 
     # A host's own label can be told from its disks'.
     (other.data / "identity").write_text("damaged")
     other.start().wait_for_health()
+
+
+@open_bug("shared-credentials-share-an-identity")
+def test_a_cluster_that_is_founded_again_has_a_new_identity(start_cluster, tmp_path):
+    shared = f'[cluster]\ncredentials = "{tmp_path}/credentials"\n{SMALL}'
+    (tmp_path / "facility.toml").write_text(shared)
+    halvard("init", tmp_path / "facility.toml")
+    cluster = start_cluster(text=shared)
+    cluster.stop()
+    old = (cluster.data / "identity").read_text().split()[1]
+    shutil.rmtree(cluster.data)
+    cluster.start()
+    expect((cluster.data / "identity").read_text().split()[1] != old, "it has the old identity")
 
 
 def test_a_log_disk_from_a_history_that_a_restore_undid_is_left_alone(cluster):

@@ -7,6 +7,7 @@ import time
 import halvard
 import numpy as np
 import pytest
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, PROGRAM, wait_for
 
 SMALL_DISKS = {
@@ -15,7 +16,14 @@ SMALL_DISKS = {
 }
 
 
-@pytest.mark.parametrize(("in_a_run", "killed"), [(True, True), (True, False), (False, True)])
+@pytest.mark.parametrize(
+    ("in_a_run", "killed"),
+    [
+        pytest.param(True, True, marks=open_bug("full-disks-behind-a-silent-source", race=True)),
+        (True, False),
+        (False, True),
+    ],
+)
 def test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog(
     start_cluster, monkeypatch, in_a_run, killed
 ):
@@ -75,6 +83,7 @@ def test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog(
     wait_for(saved_all, "both backlogs")
     for source in (bank, monitor, timing):
         source.close()
+    expect(not in_a_run or cluster.audited_run(1)["audit"] == "equal", "the audit is impossible")
 
 
 def test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go(

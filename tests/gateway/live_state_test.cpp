@@ -2,6 +2,7 @@
 // to.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -421,6 +422,22 @@ TEST_F(LiveStateTest, ARegionIsCountedWhileItsViewerIsBusy) {
   const Screen history(gateway, std::nullopt, kCornersHistory);
   world_.run_for(1s);
   EXPECT_EQ(history.pictures.at(0)["windows"].size(), 101);
+}
+
+TEST_F(LiveStateTest, OpenBugARegionHasTheWindowsOfALongOutage) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(1);
+  {
+    const Screen cut_off(gateway, std::nullopt, kCorner);
+    world_.run_for(1s);
+    ASSERT_FALSE(cut_off.pictures.empty());
+  }
+  publish(100);
+  world_.run_for(70s);
+  const Screen history(gateway, std::nullopt, kCornersHistory);
+  world_.run_for(1s);
+  const size_t listed = history.pictures.at(0)["windows"].size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, 101), "listed");
 }
 
 TEST_F(LiveStateTest, ARegionsWindowIsCorrectedAfterItHasLeftMemory) {
