@@ -7,7 +7,7 @@ its `client.toml` had been replaced. Its unsaved batches could only be lost, unl
 
 **Cause.** Each new link took its token from the file as it then was, but the authority from the file as it was at the start.
 
-**Fix.** Each new link takes all its credentials from the present file.
+**Fix.** Each new link takes all its credentials from the present file. So does the Kafka bridge's link for starting and stopping runs, which kept even the old token.
 
 **Cost.** None. That file already said which hosts to trust with the token.
 

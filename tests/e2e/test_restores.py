@@ -194,7 +194,7 @@ def test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion(start_cluster)
     wait_for(lambda: "of small/_runs are in no archive" in check().stdout, "the loss")
     cluster.run("archive", "write-off", "small", "--yes")
     deleted = cluster.run("archive", "delete", "small", "--outside-runs", "--yes").stdout
-    # Both copies take 6 bytes an event: 12 MB from before the first run, and 72 from after the last.
+    # Both copies take 6 bytes an event: 12 MB before the first run, and 72 after the last.
     assert float(deleted.split()[-2]) > 80
     for run, ledger in enumerate(ledgers, 1):
         events = sum(pulse["events"] for pulse in ledger)

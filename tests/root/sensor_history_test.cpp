@@ -22,8 +22,10 @@ TEST(ASensorsHistory, EndsTheReadingsThatAReleaseLeftInForce) {
               { name = "kept", source = "one" }, { name = "since", source = "one" },
               { name = "stood", source = "one" }]
   )");
-  // By entry, which is saved at its number and closes the pulses before that. From 15 to 25 timing stands.
-  const std::map<uint64_t, Parts> edits{{22, {{"sensor/stood", {"source = 'one'\nunit = 'K'"}}}}, {20, {{"sensor/since", {"source = 'one'\nunit = 'K'"}}}},
+  // By entry, which is saved at its number and closes the pulses before that. From 15 to 25 timing
+  // stands.
+  const std::map<uint64_t, Parts> edits{{22, {{"sensor/stood", {"source = 'one'\nunit = 'K'"}}}},
+                                        {20, {{"sensor/since", {"source = 'one'\nunit = 'K'"}}}},
                                         {50, {{"sensor/unit", {"source = 'one'\nunit = 'K'"}}}},
                                         {70, {{"sensor/back", {}}}},
                                         {71, {{"sensor/back", {"source = 'one'"}}}}};
@@ -53,8 +55,8 @@ TEST(ASensorsHistory, EndsTheReadingsThatAReleaseLeftInForce) {
     state.readings[one][name] = {{30}, name};
   state.readings[one]["stood"] = {{30}, "stood"};
   open = false;
-  const auto sensors = client->write(instrument.stream_of(one),
-                                    {[&open](Offset, const auto&) { open = true; }, [](Offset) {}});
+  const auto sensors = client->write(
+      instrument.stream_of(one), {[&open](Offset, const auto&) { open = true; }, [](Offset) {}});
   ASSERT_TRUE(world.run_until([&open] { return open; }, 5s));
   for (const Reading& reading : state.readings[one] | std::views::values) {
     Record record{.readings = {reading}};

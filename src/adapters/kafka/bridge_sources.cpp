@@ -7,6 +7,7 @@
 #include "adapters/kafka/batches.hpp"
 #include "adapters/kafka/decode.hpp"
 #include "base/error.hpp"
+#include "cluster/access/cluster_file.hpp"
 #include "model/instrument/joining.hpp"
 #include "pipeline/ingest/command_client.hpp"
 
@@ -35,7 +36,7 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
     : instrument_(instrument),
       notes_in_(first_played(instrument, config)),
       stop_(stop),
-      env_("bridge", cluster.network()),
+      env_("bridge", cluster::network_following_credentials(cluster)),
       commands_(make_command_client(env_, ingest_addresses(instrument))) {
   // Timing is first. Once it has joined, no earlier bridge can save another step.
   for (SourceIndex index = 0; index < instrument.sources.size(); ++index) {

@@ -187,8 +187,8 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
     }
     std::ranges::move(part.pieces, std::back_inserter(pulse.pieces));
   }
-  const bool merged = 
-      are_several_pulses(charges, progress_.last_header_ns, first_time(parts_) - time_ns, period_ns_);
+  const bool merged = are_several_pulses(charges, progress_.last_header_ns,
+                                         first_time(parts_) - time_ns, period_ns_);
   if (!charges.empty()) progress_.last_header_ns = charges.back().first;
   for (double& sum = pulse.info.charge_uah; const auto& [header_ns, charge_uah] : charges) {
     sum = merged ? sum + charge_uah : std::max(sum, charge_uah);

@@ -20,4 +20,12 @@ std::shared_ptr<const Cluster> ClusterFile::current() {
   return cluster_;
 }
 
+shell::Network network_following_credentials(const Cluster& cluster) {
+  shell::Network network = cluster.network();
+  network.current_credentials = [file = std::make_shared<ClusterFile>(cluster)] {
+    return file->current()->credentials;
+  };
+  return network;
+}
+
 }  // namespace halvard::cluster

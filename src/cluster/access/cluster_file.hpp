@@ -23,4 +23,7 @@ class ClusterFile {
   std::shared_ptr<const Cluster> cluster_;
 };
 
+/// Each new link takes its token and authority from the file as it is then.
+shell::Network network_following_credentials(const Cluster& cluster);
+
 }  // namespace halvard::cluster

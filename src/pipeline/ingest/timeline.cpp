@@ -84,7 +84,8 @@ Timeline::Timeline(const Instrument& instrument, TimingState& state)
   if (state_.runs.empty() || state_.runs.front().begin >= state_.forming.end) return;
   // Nothing tells when the description was edited, so the run may have begun under the first. Nor
   // are those between the first and the present known.
-  state_.revision == 1 ? state_.run_lacked.add(instrument_) : state_.run_lacked.add_all(instrument_);
+  state_.revision == 1 ? state_.run_lacked.add(instrument_)
+                       : state_.run_lacked.add_all(instrument_);
 }
 
 bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {

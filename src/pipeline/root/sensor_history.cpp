@@ -36,7 +36,8 @@ void SensorHistory::date_suspects(size_t index) {
       [this, index, &suspect](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
         if (std::ranges::count(record.readings, suspect.reading) > 0)
           suspect.saved_ns = record.received_ns;
-        if (suspect.saved_ns != 0 || record.closed > suspect.reading.pulse) date_suspects(index + 1);
+        if (suspect.saved_ns != 0 || record.closed > suspect.reading.pulse)
+          date_suspects(index + 1);
       });
 }
 
@@ -76,9 +77,10 @@ void SensorHistory::see(Sight sight) {
     since_ = std::exchange(before_, {}).value();
   }
   const Offset low = before_ ? before_->entry + 1 : Offset{};
-  const bool matters = since_.closed > oldest_ || std::ranges::any_of(suspects_, [this](const Suspect& one) {
-    return one.saved_ns < since_.received_ns;
-  });
+  const bool matters =
+      since_.closed > oldest_ || std::ranges::any_of(suspects_, [this](const Suspect& one) {
+        return one.saved_ns < since_.received_ns;
+      });
   if (since_.revision.version == 0 || !matters || low == since_.entry) return finish();
   look_at(low + (since_.entry - low) / 2);
 }

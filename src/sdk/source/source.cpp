@@ -23,14 +23,6 @@ namespace {
 
 constexpr uint64_t kLeastSpoolBytes = uint64_t{1} << 20;
 
-shell::Network network_following_credentials(const cluster::Cluster& cluster) {
-  shell::Network network = cluster.network();
-  network.current_credentials = [file = std::make_shared<cluster::ClusterFile>(cluster)] {
-    return file->current()->credentials;
-  };
-  return network;
-}
-
 source::SpoolOptions::Kind kind_of(const Instrument& instrument, const std::string& name) {
   const SourceSpec& spec = *std::ranges::find(instrument.sources, name, &SourceSpec::name);
   if (spec.has_events()) return source::SpoolOptions::kEvents;
@@ -52,7 +44,7 @@ struct Source::State {
       : options(std::move(given)),
         label(fmt::format("{}/{}", instrument.name, name)),
         kind(kind_of(instrument, name)),
-        env("source", network_following_credentials(cluster)),
+        env("source", cluster::network_following_credentials(cluster)),
         core(make_core(instrument, name)),
         thread([this] { run(); }) {}
 
