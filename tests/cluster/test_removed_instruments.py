@@ -105,11 +105,17 @@ def test_a_removed_instruments_data_leaves_a_drained_host_and_fills_an_empty_one
     keeper = next(n for n in (1, 2, 3) if any(hosts.data(n).glob("*/streams/guest/*/stripe-*/*")))
     assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}{keeper}").stdout
     emptied, other = (n for n in (1, 2, 3) if n != keeper)
+
+    def recount_without_each_host():
+        staying = [cluster.data, hosts.data(emptied), hosts.data(other)]
+        for pair in itertools.combinations(staying, 2):
+            archives = [one for data in pair for one in data.glob("archiver-*")]
+            halvard("recount", "guest", "--run", 1, *mounts(archives))
+
+    recount_without_each_host()
     hosts.says("Nothing is wrong")
     hosts.ups[emptied].stop()
     shutil.rmtree(hosts.data(emptied))
     hosts.ups[emptied] = hosts.start(emptied)
     hosts.says("Nothing is wrong")
-    for pair in itertools.combinations([cluster.data, hosts.data(emptied), hosts.data(other)], 2):
-        archives = [one for data in pair for one in data.glob("archiver-*")]
-        halvard("recount", "guest", "--run", 1, *mounts(archives))
+    recount_without_each_host()
