@@ -95,7 +95,7 @@ class ClientTest : public testing::Test {
   sim::World world{1};
   sim::LogNodes logs{world};
   Env& env = world.add_client("worker");
-  std::unique_ptr<Client> client = make_client(env, logs.roster().logs);
+  std::unique_ptr<Client> client = blobs::make_client(env, logs.roster());
   Duration took{};
 };
 
@@ -138,8 +138,8 @@ TEST(ManyNodes, AGetAsksThreeUnlessItHasToSearchFurther) {
   sim::World world{1};
   sim::LogNodes logs(world, 12);
   Env& env = world.add_client("worker");
-  const auto near = make_client(env, logs.roster().logs, Search::kNoFurther);
-  const auto far = make_client(env, logs.roster().logs);
+  const auto near = blobs::make_client(env, logs.roster(), Search::kNoFurther);
+  const auto far = blobs::make_client(env, logs.roster());
   const auto get = [&](Client& client) {
     uint64_t version = 0;
     const Pending asked = client.get("share", 99, [&](auto blob) { version = version_of(blob); });
@@ -154,6 +154,26 @@ TEST(ManyNodes, AGetAsksThreeUnlessItHasToSearchFurther) {
     logs.blob_store(node).blobs.clear();
   }
   EXPECT_EQ(found_near, 3);
+}
+
+TEST(SharedMachines, EachHoldOneOfABlobsTwoCopies) {
+  sim::World world{1};
+  sim::LogNodes logs(world, 5, {}, [](log::Roster& roster) { roster.machines = {0, 0, 0, 1, 2}; });
+  const auto client = blobs::make_client(world.add_client("root"), logs.roster());
+  const auto put = [&](const std::string& name) {
+    bool held = false;
+    const Pending asked = client->put(name, make_blob(1), [&](bool result) { held = result; });
+    EXPECT_TRUE(world.run_until([&] { return !asked.waiting(); }, 10s));
+    return held;
+  };
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    const std::string name(1, letter);
+    ASSERT_TRUE(put(name));
+    EXPECT_TRUE(logs.blob_store(3).blobs.contains(name) || logs.blob_store(4).blobs.contains(name));
+  }
+  world.kill("log-3");
+  world.kill("log-4");
+  EXPECT_FALSE(put("on one machine"));
 }
 
 TEST_F(ClientTest, ANodeRefusesADamagedPut) {

@@ -78,7 +78,7 @@ class CorrectionsTest : public testing::Test {
   sim::LogNodes logs_{world_};
   Env& env_ = world_.add_client("gateway-0");
   std::unique_ptr<log::Client> log_ = log::make_client(env_, logs_.roster());
-  std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, logs_.roster().logs);
+  std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, logs_.roster());
 };
 
 TEST_F(CorrectionsTest, AnOutageFromBeforeARestartIsReadThroughOnlyOnce) {

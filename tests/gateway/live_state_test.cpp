@@ -19,7 +19,7 @@ struct SimulatedGateway {
   SimulatedGateway(Env& process, const log::Roster& roster, size_t window_bytes, bool own = true)
       : env(process),
         log(log::make_client(env, roster)),
-        blobs(blobs::make_client(env, roster.logs)),
+        blobs(blobs::make_client(env, roster)),
         engine(env, *log, *blobs, toy(), {own, window_bytes},
                [this](EngineStatus status) { live.set_status(std::move(status)); }),
         live(env, *log, toy(), std::bind_front(&Queries::ask, &engine),

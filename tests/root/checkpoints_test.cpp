@@ -65,7 +65,7 @@ class LargeCheckpoints : public testing::Test {
   sim::LogNodes logs{world};
   Env& env = world.add_client("root");
   const Instrument instrument = sim::ingest_instrument();
-  const std::unique_ptr<blobs::Client> blobs = blobs::make_client(env, logs.roster().logs);
+  const std::unique_ptr<blobs::Client> blobs = blobs::make_client(env, logs.roster());
   Checkpoints checkpoints{env, *blobs, instrument, kPartBytes};
   /// The end of the names of the blobs that are refused too.
   std::string refused = "none";

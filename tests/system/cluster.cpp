@@ -46,7 +46,7 @@ void plan(log::Roster& roster, const Instrument& instrument) {
 struct Cluster::Viewer {
   Viewer(Env& env, Cluster& cluster)
       : log(log::make_client(env, cluster.logs_.roster())),
-        blobs(blobs::make_client(env, cluster.logs_.roster().logs)),
+        blobs(blobs::make_client(env, cluster.logs_.roster())),
         follower(env, *log, *blobs, cluster.instrument_,
                  {.on_commit =
                       [this, &cluster](const Commit& commit, const CommitBody& /*body*/) {

@@ -18,7 +18,7 @@ KnownRuns::KnownRuns(shell::RealEnv& env, const cluster::Cluster& cluster,
       cluster_(cluster),
       instrument_(instrument),
       log_(log::make_client(env, cluster.facility.roster())),
-      blobs_(blobs::make_client(env, cluster.facility.addresses("log"))),
+      blobs_(blobs::make_client(env, cluster.facility.roster())),
       follower_(env, *log_, *blobs_, instrument, {}),
       catalogue_(env, cluster.facility.roster(), instrument) {
   Offset end = Offset::max();

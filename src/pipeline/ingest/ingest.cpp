@@ -217,7 +217,7 @@ class Ingest final : public Role {
   log::Roster roster_;
   log::RosterWatch roster_watch_{env_, roster_, [this] { follow_roster(); }};
   std::unique_ptr<log::Client> log_;
-  std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, roster_.logs);
+  std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, roster_);
   LogEcho echo_{env_, roster_, instrument_.stream_of(kTimingSource)};
   EtcdEcho etcd_echo_{env_, log::chain_key(instrument_.stream_of(kTimingSource))};
   std::vector<std::unique_ptr<Stream>> streams_;

@@ -43,7 +43,7 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
     : context_(env, instrument, roster),
       bins_log_(log::make_client(env, roster)),
       index_(index),
-      blobs_(blobs::make_client(env, roster.logs)),
+      blobs_(blobs::make_client(env, roster)),
       follower_(env, *bins_log_, *blobs_, instrument,
                 {.on_applied = [this](const Commit& commit,
                                       const CommitBody& /*body*/) { on_saved(&commit); },

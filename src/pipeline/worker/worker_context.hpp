@@ -22,7 +22,7 @@ class WorkerContext {
   WorkerContext(Env& process, const Instrument& described, const log::Roster& roster)
       : env(process),
         instrument(described),
-        blobs(blobs::make_client(process, roster.logs, blobs::Search::kNoFurther)) {}
+        blobs(blobs::make_client(process, roster, blobs::Search::kNoFurther)) {}
 
   /// Folds under `settings`, or into the histogram `only` with their mask. Tables are kept for the
   /// last few combinations. Returns nothing, and logs an error, if a block is malformed.

@@ -17,7 +17,7 @@ struct EngineThread {
                bool own, std::function<void(EngineStatus)> on_status)
       : env(side),
         log(log::make_client(env, cluster.roster())),
-        blobs(blobs::make_client(env, cluster.facility.addresses("log"))),
+        blobs(blobs::make_client(env, cluster.roster())),
         queries(env, *log, *blobs, instrument,
                 {own, std::clamp(kWindowBytes / cluster.facility.instruments.size(),
                                  kLeastWindowBytes, kMostWindowBytes)},

@@ -360,7 +360,7 @@ class Archiver : public Role {
   std::unique_ptr<ServedStore> served_;
   std::unique_ptr<log::ArchivePort> port_;
   std::unique_ptr<log::Client> log_;
-  std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, options_.roster.logs);
+  std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, options_.roster);
   StripeService stripes_;
   std::unique_ptr<OfflineService> offline_;
   NewLinks new_links_;

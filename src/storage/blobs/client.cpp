@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <set>
 
 #include "storage/blobs/messages.hpp"
+#include "storage/log/placement.hpp"
 
 namespace halvard::blobs {
 namespace {
@@ -49,10 +51,12 @@ class WarmLinks {
 
 class Putting : public Operation {
  public:
-  Putting(Env& env, WarmLinks& warm, std::vector<Address> logs, const Put& put,
-          std::function<void(bool)> done)
+  /// `roster` outlives it.
+  Putting(Env& env, WarmLinks& warm, const log::Roster& roster, std::vector<Address> logs,
+          const Put& put, std::function<void(bool)> done)
       : env_(env),
         warm_(warm),
+        roster_(roster),
         logs_(std::move(logs)),
         packet_(Packet::of(put)),
         done_(std::move(done)) {
@@ -78,28 +82,26 @@ class Putting : public Operation {
 
   void settle(size_t node, bool held) {
     links_[node].reset();
-    if (held) {
-      ++copies_;
-    } else {
-      send_to_next();
-    }
-    if (copies_ == kCopies || ++settled_ == logs_.size()) finish();
+    if (!held || !machines_.insert(log::machine_of(roster_, logs_[node])).second) send_to_next();
+    if (machines_.size() == kCopies || ++settled_ == logs_.size()) finish();
   }
 
   void finish() {
     const auto done = std::move(done_);
-    const bool held = copies_ >= std::min(kCopies, logs_.size());
+    const bool held = machines_.size() >= std::min(kCopies, logs_.size());
     std::exchange(retire, {})();
     done(held);
   }
 
   Env& env_;
   WarmLinks& warm_;
+  const log::Roster& roster_;
   std::vector<Address> logs_;
   Packet packet_;
   std::function<void(bool)> done_;
   std::vector<std::unique_ptr<Link>> links_;
-  size_t copies_ = 0;
+  /// Those that hold it.
+  std::set<uint64_t> machines_;
   size_t settled_ = 0;
   Pending hedge_;
   Pending deadline_;
@@ -182,13 +184,14 @@ class Getting : public Operation {
 
 class LinkClient : public Client {
  public:
-  LinkClient(Env& env, std::vector<Address> logs, Search search)
-      : env_(env), logs_(std::move(logs)), search_(search) {}
+  LinkClient(Env& env, const log::Roster& roster, Search search)
+      : env_(env), roster_{.logs = roster.logs, .machines = roster.machines}, search_(search) {}
 
   Pending put(const std::string& name, Blob blob, std::function<void(bool)> done) override {
     auto [handle, guarded] = Pending::guard(std::move(done));
     const Put put{name, blob.version, blob.data, checksum(blob.data.span())};
-    adopt(std::make_unique<Putting>(env_, warm_, preferred_by(name), put, std::move(guarded)));
+    adopt(std::make_unique<Putting>(env_, warm_, roster_, preferred_by(name), put,
+                                    std::move(guarded)));
     return std::move(handle);
   }
 
@@ -211,14 +214,23 @@ class LinkClient : public Client {
     return std::move(handle);
   }
 
-  /// A name always prefers the same nodes, so that its old versions are overwritten.
+  /// A name always prefers the same nodes, so that its old versions are overwritten. One node of
+  /// each machine comes before any second.
   std::vector<Address> preferred_by(const std::string& name) const {
     const uint64_t seed = checksum(Bytes::copy_of(name).span());
-    std::vector<Address> logs = logs_;
+    std::vector<Address> logs = roster_.logs;
     std::ranges::sort(logs, {}, [seed](const Address& log) {
       return checksum(Bytes::copy_of(log).span(), seed);
     });
-    return logs;
+    std::set<uint64_t> machines;
+    std::vector<Address> first;
+    std::vector<Address> later;
+    for (Address& node : logs) {
+      (machines.insert(log::machine_of(roster_, node)).second ? first : later)
+          .push_back(std::move(node));
+    }
+    first.insert(first.end(), later.begin(), later.end());
+    return first;
   }
 
   void adopt(std::unique_ptr<Operation> operation) {
@@ -227,7 +239,7 @@ class LinkClient : public Client {
   }
 
   Env& env_;
-  std::vector<Address> logs_;
+  log::Roster roster_;
   Search search_;
   WarmLinks warm_{env_};
   std::list<std::unique_ptr<Operation>> operations_;
@@ -235,8 +247,8 @@ class LinkClient : public Client {
 
 }  // namespace
 
-std::unique_ptr<Client> make_client(Env& env, std::vector<Address> logs, Search search) {
-  return std::make_unique<LinkClient>(env, std::move(logs), search);
+std::unique_ptr<Client> make_client(Env& env, const log::Roster& roster, Search search) {
+  return std::make_unique<LinkClient>(env, roster, search);
 }
 
 }  // namespace halvard::blobs

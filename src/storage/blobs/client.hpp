@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/env.hpp"
+#include "storage/log/client.hpp"
 
 namespace halvard::blobs {
 
@@ -23,7 +24,7 @@ class Client {
  public:
   virtual ~Client() = default;
 
-  /// Reports, within a few seconds, whether two log nodes hold it.
+  /// Reports, within a few seconds, whether log nodes of two machines hold it.
   virtual Pending put(const std::string& name, Blob blob, std::function<void(bool)> done) = 0;
   /// Finds the highest intact version up to `at_most`, on the log nodes that answer promptly.
   virtual Pending get(const std::string& name, uint64_t at_most,
@@ -40,7 +41,7 @@ enum class Search {
   kNoFurther,
 };
 
-std::unique_ptr<Client> make_client(Env& env, std::vector<Address> logs,
+std::unique_ptr<Client> make_client(Env& env, const log::Roster& roster,
                                     Search search = Search::kEverywhere);
 
 }  // namespace halvard::blobs
