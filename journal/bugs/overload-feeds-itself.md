@@ -50,6 +50,11 @@ then has all unsaved bins folded again at once. With that queue every child look
 | No stand-ins at all, before the other two fixes | Seed 11 stayed 1.2 s behind, and seed 0 fell back. |
 | Readers of the frame stream as background readers, so that they keep to the node beside them | No gain in either seed. |
 | Pausing sources that are behind while 1 or 2.5 MB of bins are unsaved | Seed 0 stood still for seconds. Seed 1 stayed 5 s behind. |
+| In a backlog, 4 s more before a takeover, a standby that stays out of all of it, and no stand-ins | Neither seed was live. The leader still lost its stream, though no standby had taken over. |
+| A log node takes an entry as a sign that its writer lives, so as not to recover its stream | Seed 11 kept its leader, and stayed 2 s behind. Seed 0 lost it after 14 s in place of 7 to 10. |
+
+So the takeover is not the standby's doing: the leader is fenced first, and the standby then hears none. We take it that a log node recovers the stream as abandoned,
+since the leader's signs of life wait a second in its port. That port carries 1.7 to 4.8 MB/s of bins to the log, of the 7 that it has.
 
 Left to try: a credit for folding again, and no stand-ins while the parent's own port is full. Also, a node and an archiver each fetch
 a piece that their host lacks. And `backlog_main` still counts the bytes from the sources' host tenfold, which makes a piece that changes its relay

@@ -23,6 +23,8 @@ class HedgeBudget {
   void earn() { tokens_ += kShare; }
   /// Returns whether a duplicate may be made now, and if so counts it.
   [[nodiscard]] bool spend(Instant now);
+  /// A duplicate was done at once, so there is no overload for it to have added to.
+  void refund() { ++tokens_; }
   uint64_t spent() const { return spent_; }
 
  private:

@@ -148,6 +148,18 @@ TEST_F(PieceSender, ADeadLinkToAHostBehindTheRelayCostsABacklogOneWait) {
   EXPECT_EQ(offered_at.size(), 0U);
 }
 
+TEST_F(PieceSender, DuplicatesThatAreStoredAtOnceDoNotUseUpTheBudget) {
+  world.cut("log-0", "log-1");
+  played = {};
+  while (sender.has_room()) {
+    offered_at[++sequence] = world.now();
+    sender.offer(sequence, blocks, SIZE_MAX);
+  }
+  ASSERT_EQ(played.passed_to, (Counts{{"log-1", offered_at.size()}}));
+  world.run_for(4 * kHedged);
+  EXPECT_EQ(offered_at.size(), 0U);
+}
+
 TEST_F(PieceSender, PiecesLostWithTheirLinksGoAgainAsSoonAsAHostIsBack) {
   Layout three = logs.roster().layouts.at(kStream);
   three.hosts.resize(kCopies);

@@ -212,6 +212,8 @@ void Sender::take(const Address& host, const Receipt& receipt) {
     if (std::ranges::count(first, host) != 0 && has_answered(piece->attempts, first.front())) {
       piece->hedge->finish();
     }
+    // Otherwise the pieces that one link has lost would go again only as time earns duplicates.
+    if (piece->route != first && env_.now() - piece->sent_at < kLeastPatience) budget_.refund();
     piece->hedge.reset();
     // A relay whose own sending is slow still answers promptly.
     if (!piece->route.empty()) {
