@@ -18,7 +18,10 @@ pages, from their sources' streams. Python fetches those before it yields the fr
 **Weighed, and not built.** Refusing them at ingest would lose readings, since a stretch that timing skips may be of any length. A higher limit only moves it:
 an entry holds 240 MiB, and each reading is in it twice. A gateway that put them all in the frame would hold every later frame behind a read and a message of any size.
 
-**Cost.** A program that reads the API itself must ask for the pages when `unlisted_readings` is not 0. A root may hold up to the limit for each source.
+**Still open.** The frame itself, as the API, the WebSocket and `halvard watch --json` give it, still lists only some. Their users must ask for the pages when
+`unlisted_readings` is not 0. The page shows each sensor's last, which is listed. `test_a_complete_frame_itself_lists_any_number_of_readings` is expected to fail.
+
+**Cost.** A root may hold up to the limit for each source.
 
 **Test.** `tests/root/composer_readings_test.cpp`, `test_a_frame_lists_any_number_of_readings` in `tests/e2e/test_doubtful_sources.py`, and
 `test_the_readings_that_a_frame_cannot_list_come_in_pages_and_in_the_export` in `tests/e2e/test_gaps.py`.

@@ -86,16 +86,31 @@ def test_a_spool_that_has_never_joined_stays_out_of_the_next_era(stepped, tmp_pa
     assert counted == 0
 
 
-def test_a_frame_lists_any_number_of_readings(stepped):
+def send_too_many_readings(stepped):
     (source,) = (
         one for one in stepped.instrument.description["sources"] if one["kind"] == "sensors"
     )
-    first, windows = stepped.pulse, stepped.instrument.windows(timeout=PATIENCE)
     with stepped.source(source["name"], follow_timing=False) as sample:
         for batch in range(67):
             reading = {"name": "temperature", "value": batch, "pulse": stepped.pulse + batch // 11}
             sample._send({"readings": [reading] * 4000})
     stepped.play(12)
+
+
+@open_bug("unlisted-readings")
+def test_a_complete_frame_itself_lists_any_number_of_readings(stepped):
+    send_too_many_readings(stepped)
+    frame = wait_for(
+        lambda: next((f for f in stepped.cluster.frames() if f["readings"] and f["complete"]), None),
+        "the frame with the readings",
+    )
+    assert len(frame["readings"]) + frame["unlisted_readings"] == 264_000
+    expect(frame["unlisted_readings"] == 0, "all its readings")
+
+
+def test_a_frame_lists_any_number_of_readings(stepped):
+    first, windows = stepped.pulse, stepped.instrument.windows(timeout=PATIENCE)
+    send_too_many_readings(stepped)
     frame = next(one for one in windows if one.readings)
     assert (frame.first_pulse, frame.complete, frame.unlisted_readings) == (first, True, 0)
     assert [(one.pulse, one.value) for one in frame.readings] == [

@@ -1,9 +1,11 @@
 #include "pipeline/frames/run_totals.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
 
 #include "compute/fold/bins.hpp"
+#include "runtime/message.hpp"
 
 namespace halvard {
 namespace {
@@ -45,6 +47,18 @@ TEST(RunTotals, OfManyWaitingRunsTakeLittleMemoryAndStayExact) {
     totals.erase(run_id(run));
     EXPECT_FALSE(totals.contains(run_id(run)));
   }
+}
+
+TEST(RunTotals, OpenBugOfRunsThatWaitFitACheckpointHoweverManyTheyAre) {
+  bins::Writer writer;
+  for (uint32_t bin = 0; bin < kBins; ++bin) writer.add(bin, 100'000);
+  const uint64_t events = uint64_t{100'000} * kBins;
+  const Counts full{{.saved = events}, {{1, kBins, events, 0, writer.finish()}}};
+  RunTotals totals;
+  for (uint32_t run = 0; run < 2 * kRuns; ++run) ASSERT_TRUE(totals.add(run_id(run), full));
+  size_t bytes = 0;
+  for (const Bytes& part : encode_rope(totals.to_counts())) bytes += part.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes, kMaxMessageBytes), "kMaxMessageBytes");
 }
 
 }  // namespace

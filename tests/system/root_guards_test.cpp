@@ -127,10 +127,16 @@ class WithMoreIncompleteWindowsThanARootHolds : public testing::Test {
   }
 
   void expect_exact_after_healing() {
+    Pulse shown;
+    for (const auto& [at, frame] : cluster.arrivals()) shown = std::max(shown, frame.window.begin);
     world.heal();
     EXPECT_TRUE(cluster.await_frame_state(
-        [](const FrameState& frame_state) { return frame_state.open.size() < 3; }, 5s));
-    EXPECT_TRUE(cluster.finish(kLength));
+        [shown](const FrameState& frame_state) {
+          return frame_state.complete_before() >= shown && frame_state.open.size() < 3;
+        },
+        5s));
+    world.run_for(std::max<Duration>(cluster.started_at() + kLength - world.now(), {}));
+    EXPECT_TRUE(cluster.finish(5s));
     EXPECT_THAT(cluster.verdict(), IsEmpty());
   }
 
