@@ -14,12 +14,17 @@ after 60 ms. The gateway and the workers also copied it.
 **Fix.** Each of those waits grows with the table, and the copies are gone. It is now sent once. On a busy
 machine the call took 10 s, and five windows were late, by up to 0.51 s.
 
-**What is left.** This is only part of a fix. The table is one entry of 64 MiB in the timing stream, so pulses
-wait behind it, and the next window then waits for its node to fetch it. Mending that needs tables saved in
-pieces and fetched before their pulse, which is a change of format that was not tried.
+That was only part of a fix. The table was one entry of 64 MiB in the timing stream, so pulses waited behind it, and the
+next window then waited for its node to fetch it and pass it on.
 
-**Cost.** A gateway or an ingest that hangs while it has a large table is given up later.
+**Second fix.** Ingest saves a table in sections of 1 MiB, one every 30 ms, with pulses between them. Nodes read each as it is saved, and pass it to
+their workers. The change is recorded only after the last, and a short rest. A node or worker that missed some gets the table when its window comes, as before.
 
-**Test.** `test_frames_stay_on_time_while_the_largest_calibration_is_loaded` is expected to fail. For the rest,
+**Cost.** The largest table acts about 2.5 s later. A change for a pulse that is under a second away is saved at once, and may still make frames late.
+A node and each of its workers keep up to 64 MiB of tables that they may not need. Tables and timing records have one more field each; older ones read as one section.
+A gateway or an ingest that hangs while it has a large table is given up later.
+
+**Test.** `tests/system/large_table_test.cpp`, where a frame waited 1.16 s without the second fix. It replaces a timed test on real processes, which a busy machine
+could fail; `test_the_largest_calibration_is_loaded_in_mid_run_and_recounted` keeps that one's table. For the first fix,
 `Commands.WithATableThatTakesLongToCarryAreSentOnce`, and
 `test_python_sends_a_large_table_once_to_a_gateway_that_takes_a_while` in `tests/e2e/test_commands.py`.

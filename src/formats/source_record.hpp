@@ -1,7 +1,7 @@
 #pragma once
 
 // What ingest writes at the head of each entry of a source's stream. The body is event blocks,
-// or in the timing stream a `PixelTable`'s values.
+// or in the timing stream some of a `PixelTable`'s values.
 
 #include <cstdint>
 #include <map>
@@ -202,9 +202,11 @@ struct Record {
   pieces::Listing listing;
   /// In the timing stream, one past the entry of the newest `GivenOrder`. 8c0f843 wrote none.
   std::optional<Offset> orders_end;
+  /// In the timing stream, if the body is of a table. 8c0f843 wrote none.
+  std::optional<TableSection> section;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
-                 orders_end)
+                 orders_end, section)
 };
 
 }  // namespace halvard

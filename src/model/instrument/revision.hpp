@@ -69,6 +69,8 @@ class SentTables {
  public:
   /// Whether the parts have values that the peer lacks.
   bool has_news(const Parts& parts) const;
+  /// For the next settings, the peer has this table from elsewhere.
+  void assume(uint64_t hash) { hashes_.insert(hash); }
   /// Leaves out the values that the peer has.
   Settings to_send(Settings settings);
 

@@ -47,15 +47,30 @@ struct HistogramSpec {
   MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor)
 };
 
-/// Doubles for each pixel of a bank, by position. They are saved once, as the body of an entry of
+/// Doubles for each pixel of a bank, by position. They are saved once, as the bodies of entries of
 /// the timing stream, and whatever else is stored only names them.
 struct PixelTable {
   uint64_t hash = 0;
   Offset at;
   /// Empty until they are fetched.
   Bytes values;
+  /// The entries of its sections after the first, which is `at`.
+  std::vector<Offset> more;
+
+  Offset entry(size_t section) const { return section == 0 ? at : more[section - 1]; }
+  Offset last() const { return entry(more.size()); }
   bool operator==(const PixelTable& other) const { return hash == other.hash; }
-  MSGPACK_DEFINE(hash, at, values)
+  MSGPACK_DEFINE(hash, at, values, more)
+};
+
+/// Says which bytes of a table go with it.
+struct TableSection {
+  /// The first part that has the table.
+  std::string part;
+  uint64_t hash = 0;
+  uint64_t begin = 0;
+  uint64_t table_bytes = 0;
+  MSGPACK_DEFINE(part, hash, begin, table_bytes)
 };
 
 /// Keys of a description that change together, such as a bank's place. See `revision.hpp`.

@@ -65,7 +65,9 @@ Settings LostSettings::await_settings(Offset entry) const {
 Parts LostSettings::lost_tables(const Settings& settings) const {
   Parts parts = settings.revision.parts;
   std::erase_if(parts, [this](const auto& part) {
-    return !part.second.table || !log::contains(lost_, part.second.table->at);
+    // A table is read from its first section on, through whatever lies between them.
+    const std::optional<PixelTable>& table = part.second.table;
+    return !table || log::next_held(lost_, table->at) > table->last();
   });
   return parts;
 }

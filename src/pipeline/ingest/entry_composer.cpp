@@ -6,7 +6,6 @@
 #include "pipeline/ingest/command_client.hpp"
 #include "pipeline/ingest/era.hpp"
 #include "pipeline/ingest/planning.hpp"
-#include "pipeline/ingest/saved_description.hpp"
 #include "pipeline/ingest/saved_state.hpp"
 
 namespace halvard::ingest {
@@ -268,6 +267,15 @@ CommandReply EntryComposer::obey(const WriterTask& order) {
   return reply;
 }
 
+size_t EntryComposer::unsaved_table_bytes(const Command& command) const {
+  if (command.parts.empty() || command.wants_ticket || earlier_answer(command)) return 0;
+  return tables_.unsaved_bytes(command, timeline_->settings()->revision);
+}
+
+void EntryComposer::save_some_tables(const Command& command) {
+  tables_.save_some(command, timeline_->settings()->revision);
+}
+
 std::optional<CommandReply> EntryComposer::earlier_answer(const Command& command) const {
   const auto known = std::ranges::find(state_.answers, command.id,
                                        [](const Answer& answer) { return answer.reply.id; });
@@ -286,12 +294,8 @@ CommandReply EntryComposer::carry_out(const Command& command, Record& record) {
     return {.at = command.at.value_or(state_.closed), .run = command.run};
   }
   if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
-  const auto save = [this](Bytes values) {
-    write({}, {.body = std::move(values)});
-    return next_ - 1;
-  };
   Command saved =
-      command.parts.empty() ? command : save_tables(command, timeline_->settings()->revision, save);
+      command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
   if (command.at.value_or(state_.closed) == state_.closed) record.received_ns = outlet_.wall_ns();
   return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
               record);
@@ -329,11 +333,12 @@ void EntryComposer::forget_answers() {
   if (!error.empty()) error = "it was refused before";
 }
 
-void EntryComposer::write(Record record, log::Entry entry) {
+void EntryComposer::write(Record record, log::Entry entry, std::optional<TableSection> section) {
   record.closed = state_.closed;
   while (timeline_ && timeline_->advance(state_.era, state_.closed, next_, record)) {
     append(std::exchange(record, {}), {.wakes = true});
   }
+  record.section = std::move(section);
   append(std::move(record), std::move(entry));
 }
 

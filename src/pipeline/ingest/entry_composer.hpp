@@ -8,6 +8,7 @@
 #include "pipeline/ingest/admission.hpp"
 #include "pipeline/ingest/given_order.hpp"
 #include "pipeline/ingest/state.hpp"
+#include "pipeline/ingest/table_saver.hpp"
 #include "pipeline/ingest/timeline.hpp"
 #include "pipeline/ingest/writer_task.hpp"
 
@@ -59,6 +60,10 @@ class EntryComposer {
   /// False while the answer depends on what is still to be read back. The order must then wait.
   bool can_obey(const WriterTask& order) const;
   CommandReply obey(const WriterTask& order);
+  /// How much of its tables obeying it would write. These two need `can_obey`.
+  size_t unsaved_table_bytes(const Command& command) const;
+  /// Writes a section's worth of that ahead.
+  void save_some_tables(const Command& command);
 
  private:
   std::optional<CommandReply> earlier_answer(const Command& command) const;
@@ -72,7 +77,7 @@ class EntryComposer {
   /// Returns false if they only repeat what an earlier life saved.
   bool note_events(const Batch& batch, uint64_t events);
   void sign_off(std::string why);
-  void write(Record record, log::Entry entry);
+  void write(Record record, log::Entry entry, std::optional<TableSection> section = {});
   void complete_listing(pieces::Listing& listing, Pulse reach);
   void append(Record record, log::Entry entry);
 
@@ -87,6 +92,10 @@ class EntryComposer {
   std::optional<GivenOrder> given_;
   Outlet outlet_;
   std::optional<Timeline> timeline_;
+  TableSaver tables_{[this](TableSection section, Bytes bytes) {
+    write({}, {.wakes = true, .body = std::move(bytes)}, std::move(section));
+    return next_ - 1;
+  }};
 };
 
 }  // namespace halvard::ingest

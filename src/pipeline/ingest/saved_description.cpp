@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "storage/log/tail.hpp"
 
 namespace halvard {
@@ -17,6 +15,7 @@ struct TableFetch {
   std::function<void(Parts)> done;
   std::function<void(const std::string&)> on_gone;
   PixelTable table;
+  std::vector<Bytes> sections;
   std::unique_ptr<log::Reader> reader;
 
   void next() {
@@ -30,38 +29,22 @@ struct TableFetch {
   }
 
   void take(const log::Delivery& entry) {
-    if (entry.parts.size() != 1 || make_table(entry.parts.front()) != table) {
+    if (entry.offset < table.entry(sections.size())) return;
+    sections.push_back(Bytes::join(entry.parts));
+    if (sections.size() <= table.more.size()) return;
+    const Bytes values = Bytes::join(std::exchange(sections, {}));
+    if (make_table(values) != table) {
       const std::string cause =
           fmt::format("Entry {} of {} lacks a table of the description.", table.at, stream);
       reader.reset();
       return on_gone ? std::exchange(on_gone, {})(cause) : spdlog::error("{}", cause);
     }
-    known[table.hash] = entry.parts.front();
+    known[table.hash] = values;
     next();
   }
 };
 
 }  // namespace
-
-Command save_tables(Command command, const Revision& present,
-                    const std::function<Offset(Bytes)>& save) {
-  std::map<uint64_t, Offset> saved;
-  for (const Parts* parts : {&present.parts, &present.filed}) {
-    // A table that only the file still names may have been lost and written off.
-    if (parts == &present.filed && !command.from_file) continue;
-    for (const Part& part : *parts | std::views::values) {
-      if (part.table) saved[part.table->hash] = part.table->at;
-    }
-  }
-  for (Part& part : command.parts | std::views::values) {
-    if (!part.table) continue;
-    Bytes values = std::exchange(part.table->values, {});
-    const auto [place, is_new] = saved.try_emplace(part.table->hash);
-    if (is_new) place->second = save(std::move(values));
-    part.table->at = place->second;
-  }
-  return command;
-}
 
 std::shared_ptr<void> fetch_tables(log::Client& log, const std::string& timing_stream, Parts parts,
                                    std::function<void(Parts)> done,

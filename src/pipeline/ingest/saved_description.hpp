@@ -6,16 +6,11 @@
 #include <functional>
 #include <memory>
 
-#include "formats/commands.hpp"
+#include "formats/source_record.hpp"
 #include "model/instrument/revision.hpp"
 #include "storage/log/client.hpp"
 
 namespace halvard {
-
-/// Leaves the command's tables named but without values. `save` writes one and says where, and is
-/// not called for one that `present` has.
-Command save_tables(Command command, const Revision& present,
-                    const std::function<Offset(Bytes)>& save);
 
 // Dropping the result of these cancels them. `on_gone` is as in `log::ReadOptions`.
 

@@ -13,6 +13,10 @@ constexpr Duration kComplaintMemory = 30s;
 constexpr size_t kMaxCopiedAnswers = 65'536;
 /// How long a source that is being closed has to show that it is alive.
 constexpr Duration kClosingGrace = 1s;
+/// Large tables are saved at one section in this time, which is a third of their carrying time.
+constexpr Duration kSectionPace = 30ms;
+/// Nodes then get a pace for every so many sections, to catch up before the change acts.
+constexpr size_t kSectionsPerRest = 4;
 
 }  // namespace
 
@@ -191,11 +195,33 @@ void Stream::set_grace(Duration left) {
   if (closing_.waiting()) closing_ = env_.after(left, [this] { obey_queued(); });
 }
 
+bool Stream::paces_tables(Queued& queued) {
+  const Command& command = queued.order.command;
+  const size_t unsaved = entry_composer_->unsaved_table_bytes(command);
+  if (!queued.rests) {
+    if (unsaved <= TableSaver::kSectionBytes) return false;
+    queued.rests = unsaved / TableSaver::kSectionBytes / kSectionsPerRest + 1;
+  }
+  // It must not miss its pulse for this.
+  const auto second = static_cast<uint64_t>(instrument_.pulse_hz) + 1;
+  if (command.at && *command.at <= entry_composer_->state().closed + second) return false;
+  if (pacing_.waiting()) return true;
+  if (unsaved > 0) {
+    entry_composer_->save_some_tables(command);
+  } else if (*queued.rests > 0) {
+    --*queued.rests;
+  } else {
+    return false;
+  }
+  pacing_ = env_.after(kSectionPace, [this] { obey_queued(); });
+  return true;
+}
+
 void Stream::obey_queued() {
   if (!entry_composer_ || closing_.waiting()) return;
   for (auto queued = queued_.begin(); queued != queued_.end();) {
     const WriterTask& order = queued->order;
-    if (!entry_composer_->can_obey(order)) {
+    if (!entry_composer_->can_obey(order) || paces_tables(*queued)) {
       ++queued;
       continue;
     }

@@ -84,6 +84,8 @@ class Stream {
     Done done;
     /// Whether the guest has been told that this closes it.
     bool announced = false;
+    /// Once its tables are being saved ahead, how many paces it has yet to rest after the last.
+    std::optional<size_t> rests;
   };
   struct Obeyed {
     Offset end;
@@ -99,6 +101,8 @@ class Stream {
   void copy_answers();
   void fetch_copy_of_answers();
   std::string copy_name() const { return instrument_.name + "/answers"; }
+  /// Whether the order is to wait while its tables are saved and fetched. It takes the next step.
+  bool paces_tables(Queued& queued);
   void obey_queued();
   void advance(Offset end);
   void lose();
@@ -124,6 +128,7 @@ class Stream {
   std::list<Queued> queued_;
   /// They wait for it.
   Pending closing_;
+  Pending pacing_;
   std::deque<Obeyed> obeyed_;
   StreamCounts counts_;
   PulseOffset offset_;

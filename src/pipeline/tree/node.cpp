@@ -58,6 +58,10 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
         admit(std::move(link), first);
       }) {
   context_.part_bytes = part_bytes;
+  context_.coming_tables.set_on_section(
+      [this](const TableSection& section, const Bytes& bytes, bool whole) {
+        worker_group_.send_ahead(section, bytes, whole, context_.coming_tables.values());
+      });
 }
 
 void Node::admit(std::unique_ptr<Link> link, const Message& first) {

@@ -51,6 +51,20 @@ WorkerGroup::Ticket WorkerGroup::submit(Job job) {
   return {nullptr, [this, id](void* /*nothing*/) { withdraw(id); }};
 }
 
+void WorkerGroup::send_ahead(const TableSection& section, const Bytes& bytes, bool whole,
+                             const TableValues& kept) {
+  for (Member& member : members_ | std::views::values) {
+    member.follows_sections = (member.follows_sections || section.begin == 0) &&
+                              member.link->backlog_bytes() < kMaxUnreadBytes;
+    if (member.follows_sections) member.link->send(worker::ComingSection{section, bytes});
+    if (!whole) continue;
+    // A worker that has missed it may drop its older copy of it before the prefetch drops this one.
+    member.ahead.erase(section.hash);
+    if (member.follows_sections) member.ahead.insert(section.hash);
+    std::erase_if(member.ahead, [&kept](uint64_t hash) { return !kept.contains(hash); });
+  }
+}
+
 void WorkerGroup::unqueue(uint64_t id) {
   if (const auto job = jobs_.find(id); job != jobs_.end()) for_home_[job->second.home].erase(id);
   for_sibling_.erase(id);
@@ -143,6 +157,7 @@ void WorkerGroup::give(uint32_t index, uint64_t id, Job& job) {
   if (const auto* task = std::get_if<worker::Task>(&job.task)) {
     if (std::exchange(member.settings_version, job.settings->version) != job.settings->version ||
         member.tables.has_news(job.settings->revision.parts)) {
+      for (const uint64_t hash : member.ahead) member.tables.assume(hash);
       member.link->send(worker::UseSettings{member.tables.to_send(*job.settings)});
     }
     member.link->send(*task);

@@ -38,6 +38,9 @@ class WorkerGroup {
   void enlist(uint32_t index, std::unique_ptr<Link> link);
   /// `job.done` is called once, never from inside this call. The worker group outlives the ticket.
   [[nodiscard]] Ticket submit(Job job);
+  /// Passes a table on while it is prefetched. `kept` are the tables that the prefetch now has.
+  void send_ahead(const TableSection& section, const Bytes& bytes, bool whole,
+                  const TableValues& kept);
   bool empty() const { return members_.empty(); }
   /// Whether every worker has work, and none has been heard for long.
   bool is_silent() const;
@@ -56,6 +59,9 @@ class WorkerGroup {
     std::unique_ptr<Link> link;
     uint64_t settings_version = 0;
     SentTables tables;
+    /// The tables among its `ComingTables`, and whether it has all of the next one so far.
+    std::set<uint64_t> ahead;
+    bool follows_sections = false;
     std::set<uint64_t> folds;
     std::set<uint64_t> sums;
     /// When it last said anything, or was given work while it had none.

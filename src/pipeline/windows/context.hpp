@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "model/instrument/instrument.hpp"
+#include "pipeline/windows/table_prefetch.hpp"
 #include "storage/log/client.hpp"
 #include "storage/pieces/fetcher.hpp"
 
@@ -29,6 +30,7 @@ struct Context {
   size_t part_bytes = kWindowPartBytes;
   /// A few versions of the settings, so that a new reader seldom has to fetch them.
   std::map<uint64_t, std::shared_ptr<const Settings>> settings;
+  TablePrefetch coming_tables;
   /// It lives while any `Watermarks` does.
   std::weak_ptr<NewestWindow> newest_window;
 };

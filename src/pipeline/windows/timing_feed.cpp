@@ -65,6 +65,12 @@ void TimingFeed::take(Offset offset, const Record& record) {
   next_gone_ = false;
   const bool lacked_settings = !queue_.empty() && front() == nullptr;
   if (record.settings) remember(*record.settings);
+  if (record.section && record.section->begin == 0 &&
+      !lacking_for(context_.instrument, source_, {{record.section->part, {.table = PixelTable()}}})
+           .empty()) {
+    context_.coming_tables.fetch(*context_.log, context_.instrument.stream_of(kTimingSource),
+                                 offset);
+  }
   for (const Window& window : record.windows) {
     if (window.begin >= from_) {
       queue_.push_back({window, nullptr, offset, context_.env.now(), record.received_ns});
@@ -113,6 +119,7 @@ void TimingFeed::resolve_settings() {
 
 void TimingFeed::resolve_tables(Settings settings, const Parts& fetched) {
   TableValues values = last_tables_;
+  values.merge(context_.coming_tables.values());
   collect_values(fetched, values);
   for (const auto& [version, known] : context_.settings)
     collect_values(known->revision.parts, values);

@@ -21,6 +21,14 @@ struct UseSettings {
   MSGPACK_DEFINE(settings)
 };
 
+/// Some of a table that later settings may name without its values.
+struct ComingSection {
+  static constexpr MessageType kType = 0x051b;
+  TableSection section;
+  Bytes bytes;
+  MSGPACK_DEFINE(section, bytes)
+};
+
 /// One share's events in one window, or in one part of a large one.
 struct Task {
   static constexpr MessageType kType = 0x0513;

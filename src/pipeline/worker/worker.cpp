@@ -38,7 +38,11 @@ void Worker::receive(const Message& message) {
   bool valid = true;
   const bool understood = dispatch(
       message, [&](Task task) { valid = fold(std::move(task)); },
-      [&](UseSettings use) { settings_ = keep_values(settings_, std::move(use.settings)); },
+      [&](UseSettings use) {
+        settings_ = keep_values(settings_, std::move(use.settings));
+        fill_tables(settings_.revision.parts, coming_tables_.values());
+      },
+      [&](const ComingSection& coming) { coming_tables_.add(coming.section, coming.bytes); },
       [&](const SumTask& task) { valid = sum(task); },
       [&](CancelSum cancel) { sums_.erase(cancel.id); },
       [&](ReplayTask task) { valid = replay(std::move(task)); },

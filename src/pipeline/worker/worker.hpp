@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "model/instrument/coming_tables.hpp"
 #include "pipeline/worker/holdings.hpp"
 
 namespace halvard::worker {
@@ -30,6 +31,7 @@ class Worker : public Role {
   WorkerContext worker_context_;
   Holdings holdings_;
   Settings settings_;
+  ComingTables coming_tables_;
   std::map<uint64_t, Sum> sums_;
   uint64_t events_ = 0;
   uint64_t delta_bytes_ = 0;

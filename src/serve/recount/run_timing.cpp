@@ -82,12 +82,18 @@ class TimingLoader {
     }
     Parts& parts = record.settings->revision.parts;
     while (const std::optional<PixelTable> table = fill_tables(parts, tables_)) {
-      if (is_written_off(table->at)) return std::nullopt;
-      const Bytes values = history_.read(stream_, table->at, table->at + 1).front().body;
+      std::vector<Bytes> sections;
+      for (size_t section = 0; section <= table->more.size(); ++section) {
+        const Offset entry = table->entry(section);
+        if (is_written_off(entry)) return std::nullopt;
+        sections.push_back(
+            Bytes::copy_of(history_.read(stream_, entry, entry + 1).front().body.span()));
+      }
+      const Bytes values = Bytes::join(sections);
       if (make_table(values) != *table) {
         throw Error("entry {} of {} lacks a table of the description", table->at, stream_);
       }
-      tables_[table->hash] = Bytes::copy_of(values.span());
+      tables_[table->hash] = values;
     }
     return std::move(record.settings);
   }
