@@ -101,7 +101,9 @@ def send_too_many_readings(stepped):
 def test_a_complete_frame_itself_lists_any_number_of_readings(stepped):
     send_too_many_readings(stepped)
     frame = wait_for(
-        lambda: next((f for f in stepped.cluster.frames() if f["readings"] and f["complete"]), None),
+        lambda: next(
+            (f for f in stepped.cluster.frames() if f["readings"] and f["complete"]), None
+        ),
         "the frame with the readings",
     )
     assert len(frame["readings"]) + frame["unlisted_readings"] == 264_000
