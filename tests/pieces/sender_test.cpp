@@ -179,6 +179,19 @@ TEST_F(PieceSender, PiecesLostWithTheirLinksGoAgainAsSoonAsAHostIsBack) {
   EXPECT_EQ(offered_at.size(), 0U);
 }
 
+TEST_F(PieceSender, ReceiptsOfHostsThatTheLayoutNoLongerCountsAreNotUsed) {
+  sender.offer(++sequence, blocks);
+  ASSERT_TRUE(
+      world.run_until([&] { return sender.progress(sequence) == Sender::Progress::kStored; }, 1s));
+  Layout grown = logs.roster().layouts.at(kStream);
+  grown.hosts = {"log-0", "log-3", "log-4"};
+  grown.stripes = {{Share{0}, {"log-0", "log-3", "log-4"}}};
+  sender.set_layout(grown);
+  EXPECT_EQ(sender.progress(sequence), Sender::Progress::kInline);
+  sender.forget_through(sequence);
+  EXPECT_EQ(play(10).receipts, (Counts{{"log-0", 10}, {"log-3", 10}, {"log-4", 10}}));
+}
+
 TEST_F(PieceSender, ASlowKeeperIsNeverWaitedForAndStillGetsItsCopies) {
   world.set_slow("log-0", 25ms);
   play(30);

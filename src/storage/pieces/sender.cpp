@@ -67,6 +67,7 @@ Sender::Sender(Env& env, std::string stream, uint64_t life, Layout layout,
 void Sender::set_layout(Layout layout) {
   if (layout == layout_) return;
   layout_ = std::move(layout);
+  for (auto& [sequence, cut] : cuts_) cut.of_former_layout = true;
   ranking_.set_layout(layout_);
   for (const Address& host : layout_.hosts) links_.dial(host);
 }
@@ -271,6 +272,14 @@ Sender::Progress Sender::progress(uint64_t sequence) const {
   if (cut->second.doubted && env_.now() - cut->second.offered_at > kDoubtedReceiptsLast)
     return Progress::kInline;
   const auto& pieces = cut->second.pieces;
+  // Log nodes of one machine count once as soon as the cluster has other machines.
+  const auto has_former_host = [this](const Piece& piece) {
+    return std::ranges::any_of(piece.attempts, [this](const auto& attempt) {
+      return std::ranges::count(layout_.hosts, attempt.first) == 0;
+    });
+  };
+  if (cut->second.of_former_layout && std::ranges::any_of(pieces, has_former_host))
+    return Progress::kInline;
   const auto waiting = std::ranges::find_if_not(pieces, &Piece::stored);
   if (waiting == pieces.end()) return Progress::kStored;
   const auto answering = std::ranges::count_if(layout_.hosts, [&](const Address& host) {

@@ -40,7 +40,8 @@ class Sender {
   /// Sends the pieces of a batch, unless it is small or malformed. Sequence numbers rise.
   /// `waiting` is how many batches the source has yet to get saved.
   void offer(uint64_t sequence, const Bytes& blocks, size_t waiting = 1);
-  /// A batch is inline too while fewer than two hosts that answer could take one of its pieces.
+  /// A batch is inline too while fewer than two hosts that answer could take one of its pieces,
+  /// or if one went to a host that the layout no longer has.
   Progress progress(uint64_t sequence) const;
   /// Only for a batch that is stored.
   Manifest manifest(uint64_t sequence) const;
@@ -77,6 +78,7 @@ class Sender {
     size_t waiting = 0;
     /// A host has gone away since it gave a receipt, perhaps with its disk.
     bool doubted = false;
+    bool of_former_layout = false;
     std::deque<Piece> pieces;
   };
 
