@@ -14,4 +14,4 @@ dates that one by when the log got the pulses before it.
 **Failed attempt.** Dating every first tick so made stamps depend on the ingests' clocks, and seed 2, in which they are wrong, failed.
 They now matter only if timing has signed off, and the ingest has started since. Nothing else links the readings to the pulses then.
 
-**Test.** `StampsOfANewLifeAtNewIngests`, in `tests/source/stamping_test.cpp`, and that seed.
+**Test.** `StampsOfANewLifeAtNewIngests`, in `tests/source/stamping_test.cpp`. That seed now draws another storm.

@@ -10,6 +10,9 @@
 | Timing's backlog gains under 3% on the clock, or 0.3% where the clocks agree. Readings are early by its length. | It looks like timing whose clock or rate is off. |
 | A spool's readings from before its source joined go to its first open pulse, with their own time. | Their windows did not wait for the source, and are complete. |
 
+A spool's readings can also be off by the error of the ingests' clocks, if timing has signed off and both the source and its ingest have
+[restarted since](new-life-stamps-by-an-undated-tick.md). Nothing else then links them to the pulses.
+
 **What has no fix.** In the second and third, the cluster and the source see the same whether timing stands or is cut off. If it stands, it may do so for
 days, and a flush must end. In the fourth, only a clock that is known to agree with timing's could tell. In the fifth, a complete frame would have to change.
 A source that knows its pulses can give them, and is then right in all but the fifth.
@@ -17,4 +20,4 @@ A source that knows its pulses can give them, and is then right in all but the f
 **Weighed.** The first could be mended, by stamping no reading before its window's tick, and listing every pulse's time in that tick. Each reading's outcome would
 then wait for its window to end, and every frame for the sensors' round trip. It was not built.
 
-**Test.** The five of `DoubtfulStamps`, in `tests/source/stamping_test.cpp`, which are expected to fail.
+**Test.** Those of `DoubtfulStamps`, in `tests/source/stamping_test.cpp`, which are expected to fail.

@@ -10,8 +10,11 @@ if it sends nothing more until timing has passed them.
 **Fix.** A short leap is held against the source's own pace. If it closes 2 pulses more than the time since the source's last step explains,
 it waits for the source's next pulse, for two periods. It is refused if that brings events of the pulses that it closed.
 
+**Failed attempt.** At first a leap that the pace explained did not wait at all. An independent check of the tests, by a model, showed it believed after
+0.3 s of quiet, with its events right behind it. It now waits 20 ms, as a long one does.
+
 **Cost.** A program that plays empty pulses faster than time, and waits for each watermark's outcome, waits 40 ms for each leap of 2 to 8
-pulses at 60 Hz. A source in real time waits only after a hitch.
+pulses at 60 Hz. A source that closes several empty pulses at a time delays frames by 20 ms.
 
 **What has no fix.** Take a bank that closes some pulses, and then sends nothing while their time passes. In one history they were empty. Their windows
 must then be complete within 250 ms, and the run's totals final. In the other the watermark was wrong, and their events come an hour later. Ingest sees
@@ -21,5 +24,5 @@ pulse too high, which is what every empty pulse sends: to wait for the next puls
 Saving such events as `late` unasked was weighed. They would be confirmed and yet be in no window, and a program that sends closed pulses again
 would have them exported twice. So they are refused, which the source is told and the run tallies. A source that sends with `late` keeps them.
 
-**Test.** `Admission.AShortWrongWatermarkIsRefusedHoweverFarItsSourceLagsTiming` and the one after it, and
+**Test.** `Admission.AShortWrongWatermarkIsRefusedHoweverFarItsSourceLagsTiming` and the two after it, and
 `test_a_short_wrong_watermark_shuts_no_events_out`. `test_a_wrong_watermark_that_is_outwaited_shuts_no_events_out` is expected to fail.

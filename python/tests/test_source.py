@@ -98,12 +98,14 @@ def test_a_large_call_that_a_crash_cut_short_counts_once_when_it_is_made_again(c
 
 
 def test_an_idle_source_that_is_displaced_says_so(connect):
-    first = connect("bank1")
-    with connect("bank1"):
-        wait_for(lambda: "another source has connected" in first.trouble(), "the cause")
-        with pytest.raises(SourceError, match="another source has connected"):
-            first.flush()
-    first.close()
+    # The cause must never show before the source has ended, however soon it is looked for.
+    for _ in range(10):
+        first = connect("bank1")
+        with connect("bank1"), first._changed:
+            assert first._changed.wait_for(lambda one=first: "connected" in one.trouble(), 90)
+            with pytest.raises(SourceError, match="another source has connected"):
+                first.flush()
+        first.close()
 
 
 def test_a_callback_may_exit_and_may_send_into_a_full_buffer(connect):

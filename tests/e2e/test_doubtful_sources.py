@@ -32,21 +32,18 @@ def test_a_wrong_watermark_before_a_silence_shuts_no_events_out(stepped):
 
 
 def test_a_short_wrong_watermark_shuts_no_events_out(stepped):
+    cluster = stepped.cluster
     stepped.bank.close()
     outcomes = []
     bank = stepped.source("a", on_outcome=outcomes.append)
-
-    def saves_the_events():
-        pulse = stepped.pulse
-        bank.send_events(pulse, [1], [500_000], last=True)
-        bank.close_through(pulse + 6)
-        bank.send_events(pulse + 1, [1], [500_000], last=True)
-        stepped.play(12, bank=False)
-        bank.flush(PATIENCE)
-        return [one.fate for one in outcomes[-3:]] == ["saved", "refused", "saved"]
-
-    # If the machine stalls between two batches, the watermark is outwaited.
-    wait_for(saves_the_events, "a try without a stall")
+    time.sleep(0.3)
+    # So that both batches reach ingest together, however busy the machine is.
+    with cluster.paused(*cluster.status("ingest")):
+        bank.close_through(stepped.pulse + 5)
+        bank.send_events(stepped.pulse, [1], [500_000], last=True)
+        wait_for(lambda: bank._counted == 2 and bank.trouble(), "the batches to be overdue")
+    bank.flush(PATIENCE)
+    assert [one.fate for one in outcomes] == ["refused", "saved"]
 
 
 @open_bug("wrong-watermark-is-believed")

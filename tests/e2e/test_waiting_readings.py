@@ -57,4 +57,4 @@ def test_a_reading_that_is_given_to_a_paused_send_keeps_its_pulse(stepped):
     stepped.play(12)
     (reading,) = wait_for(lambda: readings_in(stepped.cluster), "the reading")
     late = reading["pulse"] - given_in
-    assert late < 30
+    assert abs(late) < 30

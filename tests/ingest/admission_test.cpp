@@ -212,11 +212,19 @@ TEST_F(Admission, AShortWrongWatermarkIsRefusedHoweverFarItsSourceLagsTiming) {
   }
 }
 
-TEST_F(Admission, AQuietSourceThatClosesEachWindowInTimeDoesNotWait) {
+TEST_F(Admission, AShortWrongWatermarkAfterAQuietSpellIsRefusedForTheEventsBehindIt) {
+  rig.play(timing, 1006, 1030);
+  const uint64_t wrong = left.core->send({.closed = {1006}});
+  rig.world.run_for(10ms);
+  EXPECT_EQ(rig.send(left, tagged_batch(1000, 1, 1, 1001)).reason, "");
+  EXPECT_THAT(left.outcomes.at(wrong - 1).reason, HasSubstr("wild"));
+}
+
+TEST_F(Admission, AQuietSourceThatClosesEachWindowInTimeDoesNotWaitForItsNextPulse) {
   for (uint64_t pulse = 1006; pulse < 1066; pulse += 6) {
     rig.play(timing, pulse, pulse + 6);
     const uint64_t number = left.core->send({.closed = {pulse}});
-    EXPECT_TRUE(rig.world.run_until([&] { return left.outcomes.size() == number; }, 15ms));
+    EXPECT_TRUE(rig.world.run_until([&] { return left.outcomes.size() == number; }, 30ms));
   }
 }
 

@@ -21,6 +21,12 @@ TEST(AnIngestThatMissedTiming, FindsItAgainThoughNoArchiveAnswers) {
   rig.world.cut("*", standby);
   rig.play(timing, 1060, 3060);
   rig.world.kill("archiver");
+  bool in_log = false;
+  const auto client = log::make_client(rig.world.add_client("reader"), rig.logs.roster());
+  const auto reader = client->read({rig.instrument.stream_of(kTimingSource), Offset{1500}},
+                                   [&](const log::Delivery& /*entry*/) { in_log = true; });
+  rig.world.run_for(1s);
+  ASSERT_FALSE(in_log) << "what the standby missed was not trimmed";
   rig.world.mend(standby, "*");
   rig.world.mend("*", standby);
   rig.world.kill(active);

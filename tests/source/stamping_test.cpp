@@ -376,7 +376,6 @@ TEST_P(AStormOfReadings, KeepsTheirPulsesThroughOutagesKillsAndABreakInTiming) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AStormOfReadings, testing::Range<uint64_t>(0, 24));
-INSTANTIATE_TEST_SUITE_P(OnceFailed, AStormOfReadings, testing::Values(438));
 
 TEST(Stamps, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
   Thermometer beam;
@@ -763,6 +762,23 @@ TEST_F(DoubtfulStamps, OpenBugHoldFromBeforeAFirstJoin) {
   beam.start(true);
   const uint64_t pulse = read_one();
   world.run_for(2s);
+  world.heal();
+  expect_last_to_miss(pulse);
+}
+
+TEST_F(DoubtfulStamps, OpenBugHoldAtNewIngestsWithWrongClocksOnceTimingHasSignedOff) {
+  beam.start(true);
+  beam.read(20, 103ms);
+  world.cut("thermometer", "*");
+  world.cut("*", "thermometer");
+  world.run_for(2s);
+  const uint64_t pulse = read_one();
+  world.run_for(2s);
+  beam.idle_timing();
+  world.run_for(4s);
+  world.kill("thermometer");
+  for (const Address& ingest : beam.rig.ingests) world.kill(ingest);
+  beam.start(true);
   world.heal();
   expect_last_to_miss(pulse);
 }

@@ -156,6 +156,8 @@ void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
       const SourceTotals totals = source.totals();
       const source::SourceStatus status{source.trouble(), totals.sent_batches,
                                         totals.buffered_bytes, totals.spooled_bytes};
+      // Only the last line tells of a failure, so that whoever hears of one knows it to be final.
+      if (source.failed()) return;
       if (status != std::exchange(said, status)) say(source::status_line(status));
     });
   }

@@ -298,8 +298,7 @@ Lead Intake::await_backlog(const Arrival& arrival) const {
 Lead Intake::await_next_pulse(const Arrival& arrival) const {
   const Instrument& instrument = context_.instrument;
   const Batch& batch = arrival.parcel.batch;
-  const PulseRange leapt =
-      outruns_pace(instrument, stream_.entry_composer()->state(), batch, arrival.at - reached_at_);
+  const PulseRange leapt = short_leap(stream_.entry_composer()->state(), batch);
   if (!instrument.sources[source_].has_events() || leapt.empty()) return {};
   for (const Arrival& next : arrivals_ | std::views::drop(1)) {
     const Batch& later = next.parcel.batch;
@@ -308,7 +307,8 @@ Lead Intake::await_next_pulse(const Arrival& arrival) const {
     }
     if (bears_out(later, batch)) return {};
   }
-  if (context_.env.now() - arrival.at >= next_pulse_span(instrument)) return {};
+  const Duration span = next_pulse_span(instrument, leapt, arrival.at - reached_at_);
+  if (context_.env.now() - arrival.at >= std::max(span, kHoldPoll)) return {};
   return {"A watermark is waiting for the batches behind it."};
 }
 

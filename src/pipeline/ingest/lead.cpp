@@ -50,17 +50,15 @@ bool shuts_out(const Batch& later, const Batch& leap, const StreamState& state) 
   return later.has_events() && !later.late && leapt.contains(later.pulse);
 }
 
-PulseRange outruns_pace(const Instrument& instrument, const StreamState& state, const Batch& batch,
-                        Duration time) {
+PulseRange short_leap(const StreamState& state, const Batch& batch) {
   const Pulse told = batch.has_events() ? std::max(state.reach, batch.pulse + 1) : state.reach;
   const bool meant = batch.jump || batch.sign_off || !batch.lost.empty();
-  if (meant || leaps(state, batch) || batch.closed <= told + 1 + pulses_in(instrument, time)) {
-    return {};
-  }
+  if (meant || leaps(state, batch) || batch.closed <= told + 1) return {};
   return {told, batch.closed};
 }
 
-Duration next_pulse_span(const Instrument& instrument) {
+Duration next_pulse_span(const Instrument& instrument, PulseRange leapt, Duration time) {
+  if (leapt.end <= leapt.begin + 1 + pulses_in(instrument, time)) return {};
   return std::min<Duration>(1s, two_periods(instrument));
 }
 

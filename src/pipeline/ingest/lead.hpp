@@ -43,12 +43,11 @@ bool bears_out(const Batch& later, const Batch& leap);
 bool leaps(const StreamState& state, const Batch& batch);
 /// Whether `later` has events of a pulse that `leap` leapt over.
 bool shuts_out(const Batch& later, const Batch& leap, const StreamState& state);
-/// The pulses that a short leap closes unseen, if it is further than the `time` since the source's
-/// last step allows. Otherwise none.
-PulseRange outruns_pace(const Instrument& instrument, const StreamState& state, const Batch& batch,
-                        Duration time);
-/// How long a source that is sending takes to tell of its next pulse.
-Duration next_pulse_span(const Instrument& instrument);
+/// The pulses that a short leap closes unseen. None if the batch makes no such leap.
+PulseRange short_leap(const StreamState& state, const Batch& batch);
+/// How long a source takes to tell of its next pulse, if a leap over `leapt` is further than the
+/// `time` since its last step explains. Otherwise 0.
+Duration next_pulse_span(const Instrument& instrument, PulseRange leapt, Duration time);
 /// Whether a source that sends `later` cannot have meant the watermark of `leap`.
 bool belies(const Batch& later, const Batch& leap, const StreamState& state);
 
