@@ -192,6 +192,19 @@ TEST_F(PieceSender, ReceiptsOfHostsThatTheLayoutNoLongerCountsAreNotUsed) {
   EXPECT_EQ(play(10).receipts, (Counts{{"log-0", 10}, {"log-3", 10}, {"log-4", 10}}));
 }
 
+TEST_F(PieceSender, ItsTroubleTellsAFullDiskFromSilence) {
+  Layout three = logs.roster().layouts.at(kStream);
+  three.hosts.resize(kCopies);
+  sender.set_layout(three);
+  logs.disk(1).space = store::Space::kFull;
+  world.set_paused("log-2", true);
+  sender.offer(++sequence, blocks);
+  ASSERT_TRUE(world.run_until([&] { return !sender.trouble().empty(); }, 5s));
+  EXPECT_EQ(sender.trouble(),
+            "Events are saved once two log nodes have them, and log-1 refused them, as for a full "
+            "disk, and log-2 did not answer.");
+}
+
 TEST_F(PieceSender, ASlowKeeperIsNeverWaitedForAndStillGetsItsCopies) {
   world.set_slow("log-0", 25ms);
   play(30);

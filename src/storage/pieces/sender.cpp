@@ -321,17 +321,26 @@ void Sender::forget_through(uint64_t sequence) {
 
 std::string Sender::trouble() const {
   std::set<Address> awaited;
+  std::set<Address> refusing;
   for (const auto& [sequence, cut] : cuts_) {
-    if (env_.now() - cut.offered_at < kReviewInterval || !awaited.empty()) break;
+    if (env_.now() - cut.offered_at < kReviewInterval || !awaited.empty() || !refusing.empty())
+      break;
     for (const Piece& piece : cut.pieces) {
       for (const auto& [host, attempt] : piece.attempts) {
-        if (!piece.stored() && attempt.signature == 0) awaited.insert(host);
+        if (!piece.stored() && attempt.signature == 0)
+          (attempt.refused ? refusing : awaited).insert(host);
       }
     }
   }
-  if (awaited.empty()) return {};
-  return fmt::format("Events are saved once two log nodes have them, and {} did not answer.",
-                     fmt::join(awaited, ", "));
+  std::vector<std::string> causes;
+  if (!refusing.empty()) {
+    causes.push_back(fmt::format("{} refused them, as for a full disk", fmt::join(refusing, ", ")));
+  }
+  if (!awaited.empty())
+    causes.push_back(fmt::format("{} did not answer", fmt::join(awaited, ", ")));
+  if (causes.empty()) return {};
+  return fmt::format("Events are saved once two log nodes have them, and {}.",
+                     fmt::join(causes, ", and "));
 }
 
 }  // namespace halvard::pieces
