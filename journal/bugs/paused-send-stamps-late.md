@@ -17,3 +17,4 @@ looks the same as one written as it ends. It is stamped when it is read.
 **Cost.** A watermark that meets such a batch is tried again 5 ms later. Python's `Source` needs a `halvard` that knows the key.
 
 **Test.** `test_a_reading_that_is_given_to_a_paused_send_keeps_its_pulse`, and `Stamps.OfARelayAreThoseOfWhenItWasGivenThem`.
+What is left is `test_a_line_without_a_time_that_is_given_to_a_paused_send_keeps_its_pulse`, which is expected to fail.

@@ -43,18 +43,31 @@ def test_a_reading_that_waits_for_silent_timing_outlasts_its_source(stepped, end
     expect(saved == [4], f"the reading in a frame, but it is {outcome}")
 
 
-def test_a_reading_that_is_given_to_a_paused_send_keeps_its_pulse(stepped):
+def lateness_of_a_reading_in_a_pause(stepped, give):
     with stepped.source("sample", timeout=PATIENCE) as sample:
         play_in_real_time(stepped, 60)
         sample._process.send_signal(signal.SIGSTOP)
         try:
             given_in = stepped.pulse
-            sample.send_reading("temperature", 4)
+            give(sample)
             play_in_real_time(stepped, 120)
         finally:
             sample._process.send_signal(signal.SIGCONT)
         play_in_real_time(stepped, 60)
     stepped.play(12)
     (reading,) = wait_for(lambda: readings_in(stepped.cluster), "the reading")
-    late = reading["pulse"] - given_in
+    return reading["pulse"] - given_in
+
+
+def test_a_reading_that_is_given_to_a_paused_send_keeps_its_pulse(stepped):
+    late = lateness_of_a_reading_in_a_pause(stepped, lambda it: it.send_reading("temperature", 4))
     assert abs(late) < 30
+
+
+@open_bug("paused-send-stamps-late")
+def test_a_line_without_a_time_that_is_given_to_a_paused_send_keeps_its_pulse(stepped):
+    def give(sample):
+        sample._send({"readings": [{"name": "temperature", "value": 4}]})
+
+    late = lateness_of_a_reading_in_a_pause(stepped, give)
+    expect(abs(late) < 30, f"its own pulse, but it is {late} late")
