@@ -20,7 +20,21 @@ socket, callers of a dead gateway would wait instead of being refused.
 gateway of this version.
 
 **What stays open** While no `halvard up` runs, nothing holds the ports. A browser, `curl` or a client of 8c0f843 then sends
-its token to whoever listens, and no change to the cluster can stop it.
+its token to whoever listens, and no change to the cluster can stop it: no program of Halvard's runs, a plain client sends its
+headers before it hears anything, and any user may bind a free port over 1023. That leaves these, none of which keeps the promises:
+
+| way | why not |
+| --- | --- |
+| A process that keeps the ports after `down` | `down` ends every process, and none outlasts a reboot. |
+| Ports under 1024, or a Unix socket | The first needs root, and browsers cannot use the second. |
+| HTTPS alone | Browsers need the authority installed, and released programs use `http://`. A client that is given an `http://` address still sends its token. |
+| Tokens that end with `halvard up` | Sources and scripts keep theirs through restarts. |
+| A page that asks for proof before it sends its token | A browser does not say which connection a request will use, and after a reload the page is the other user's. |
+
+These were weighed, and not built. `https://` with the cluster's authority is safe on the same port.
+
+**A lead that did not hold** Neither the commands nor Python use a proxy that the environment names.
+`test_no_client_goes_through_a_proxy_that_the_environment_names` shows it, and needed no fix.
 
 **Tests** `tests/e2e/test_loopback_ports.py`. Its `test_a_plain_http_client_gives_no_token_to_a_stopped_clusters_port` is
 expected to fail.

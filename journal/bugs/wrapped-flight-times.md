@@ -11,12 +11,18 @@ pulse. Silicon's peak at 3.135 angstrom was at 0.575, and `status` found nothing
 
 **Fix.** A source sends, with each batch, the longest time in one of its blocks. If the description has
 flights of a quarter more than a period, and a detector's times stay within one, its ingest reports a problem.
-The false peak itself stays: a wrapped time cannot be told from a short one without the choppers' band, which
-no description has.
+While that lasts, ingest also adds an omission to one batch of each window. So the run's record, the page and the export
+say that the times contradict the description, long after `status` has forgotten.
+
+**Why the false peak stays.** A neutron that flew for a period and 3.5 ms, stamped from the latest pulse, is the same event as
+one that flew for 3.5 ms. The bin rule must count the second at 3.5 ms, so it counts both there. Only the choppers' band tells them
+apart, and using it is unwrapping. Without `longest_flight_time_ms` such data contradicts nothing, and cannot even be reported.
+Refusing a detector that seems to wrap was weighed: it would lose the events of a right one whose description only overstates its flights.
 
 **Cost.** One block is unpacked for each batch. A description that overstates its flights gets the report too.
+The first 100 batches of a source's life are not marked.
 Sources built on an older library send no sample.
 
 **Test.** `LongFlights.ADetectorWhoseTimesStayWithinOnePeriodIsReported`, in
-`tests/ingest/admission_test.cpp`.
+`tests/ingest/admission_test.cpp`, and `test_a_run_says_that_its_times_of_flight_contradict_the_description`.
 The false peak is shown by `test_a_wrapped_time_of_flight_makes_no_false_peak`, which is expected to fail.

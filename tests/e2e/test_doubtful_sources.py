@@ -118,6 +118,22 @@ def test_a_frame_lists_any_number_of_readings(stepped):
     assert [one.value for one in next(windows).readings] == [66] * 4000
 
 
+def test_a_run_says_that_its_times_of_flight_contradict_the_description(start_cluster, request):
+    text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nlongest_flight_time_ms = 33")
+    stepped = Stepped(start_cluster(text=text))
+    request.addfinalizer(stepped.close)
+    for _ in range(110):
+        stepped.play(1)
+    (omission,) = stepped.count(12).omissions
+    assert (omission["source"], "lack whole periods" in omission["latest"]) == ("a", True)
+
+    for _ in range(12):
+        stepped.bank.send_events(stepped.pulse, [1], [25_000_000])
+        stepped.bank.flush(PATIENCE)
+    stepped.play(12)
+    assert not stepped.count(12).omissions
+
+
 @open_bug("wrapped-flight-times")
 def test_a_wrapped_time_of_flight_makes_no_false_peak(start_cluster, request):
     text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nlongest_flight_time_ms = 33")

@@ -110,6 +110,26 @@ def test_a_holder_steers_through_another_users_port_which_learns_no_token(cluste
     assert holder["token"].encode() not in heard.read_bytes()
 
 
+def test_no_client_goes_through_a_proxy_that_the_environment_names(cluster, monkeypatch):
+    with anothers_listener(0) as proxy:
+        address = f"http://127.0.0.1:{proxy.getsockname()[1]}"
+        named = {
+            "http_proxy": address,
+            "https_proxy": address,
+            "all_proxy": address,
+            "no_proxy": "",
+        }
+        for name, value in named.items():
+            for spelling in (name, name.upper()):
+                monkeypatch.setenv(spelling, value)
+                monkeypatch.setitem(cluster.env, spelling, value)
+        cluster.run("run", "start", "small")
+        assert halvard.connect("small", cluster.client_file, patience=PATIENCE).orders()
+        proxy.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            proxy.accept()
+
+
 def test_no_other_user_can_take_the_port_of_a_gateway_that_is_down(cluster):
     port, gateway = first_port(cluster), cluster.process("gateway", name="gateway-0")
     with cluster.paused({"pid": cluster.up.pid}):

@@ -80,7 +80,7 @@ def test_another_programs_readings_do_not_stay_in_force(cluster, kafka, ending):
     bridge, beam = start(cluster, file), Beam(kafka)
 
     def play():
-        before = cluster.api("state")["next_window"]["first_pulse"]
+        before = len(beam.pulses)
         beam.play(60)
 
         def later():
@@ -106,6 +106,7 @@ def test_another_programs_readings_do_not_stay_in_force(cluster, kafka, ending):
         other.send_reading("field", 1, pulse=len(beam.pulses) + 5)
     start(cluster, file)
     assert play() == {"temperature": 4}
+    assert ("temperature", 300) in readings(cluster)
 
 
 @pytest.mark.parametrize("topic", ["motion", "monitors"])

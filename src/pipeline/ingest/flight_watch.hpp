@@ -4,8 +4,10 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/time.hpp"
+#include "formats/batch.hpp"
 #include "model/instrument/instrument.hpp"
 
 namespace halvard::ingest {
@@ -26,22 +28,34 @@ class FlightWatch {
   }
 
   std::optional<std::string> problem(const Instrument& instrument, Instant now) const {
-    const double period_ms = 1e3 / instrument.pulse_hz;
-    const double stated_ms = to_seconds(instrument.longest_flight_time) * 1e3;
-    if (stated_ms < 1.25 * period_ms || samples_ < kLeastSamples ||
-        long_samples_ * kLeastSamples >= samples_ || now - seen_at_ > kMemory) {
-      return std::nullopt;
-    }
+    if (!seems_wrapped(instrument, now)) return std::nullopt;
     return fmt::format(
         "Its times of flight stay within one period, {:.4g} ms, though longest_flight_time_ms is "
         "{:g}. If it counts them from the latest pulse, slow neutrons are in wrong bins: it must "
         "count from the pulse that made each.",
-        period_ms, stated_ms);
+        1e3 / instrument.pulse_hz, to_seconds(instrument.longest_flight_time) * 1e3);
+  }
+
+  /// Has one batch of each window tell of it, so that the run's record and export do.
+  void annotate(const Instrument& instrument, Batch& batch, Instant now) {
+    if (!batch.omission.empty() || !seems_wrapped(instrument, now)) return;
+    const uint64_t window = batch.pulse.value / instrument.window_pulses;
+    if (std::exchange(annotated_window_, window) == window) return;
+    batch.omission =
+        "its times of flight seem to lack whole periods, though longest_flight_time_ms says that "
+        "flights are longer, so slow neutrons may be in wrong bins";
   }
 
  private:
   static constexpr Duration kMemory = 30s;
 
+  bool seems_wrapped(const Instrument& instrument, Instant now) const {
+    return to_seconds(instrument.longest_flight_time) * instrument.pulse_hz >= 1.25 &&
+           samples_ >= kLeastSamples && long_samples_ * kLeastSamples < samples_ &&
+           now - seen_at_ <= kMemory;
+  }
+
+  std::optional<uint64_t> annotated_window_;
   uint64_t samples_ = 0;
   uint64_t long_samples_ = 0;
   Instant seen_at_;

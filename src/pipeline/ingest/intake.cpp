@@ -341,8 +341,10 @@ void Intake::write(Arrival arrival) {
     counts.bytes += arrival.parcel.batch.blocks.size();
     // A monitor may stand so near the moderator that its flights are short.
     const std::optional<int32_t>& flight_ns = arrival.parcel.sampled_flight_ns;
-    if (flight_ns && context_.instrument.sources[source_].kind == SourceKind::kDetector)
+    if (flight_ns && context_.instrument.sources[source_].kind == SourceKind::kDetector) {
       stream_.flights().see(context_.instrument, *flight_ns, arrival.at);
+      stream_.flights().annotate(context_.instrument, arrival.parcel.batch, arrival.at);
+    }
   } else {
     ++counts.refused_batches;
     counts.refused_events += verdict.index.events;
