@@ -24,7 +24,8 @@ their workers. The change is recorded only after the last, and a short rest. A n
 A node and each of its workers keep up to 64 MiB of tables that they may not need. Tables and timing records have one more field each; older ones read as one section.
 A gateway or an ingest that hangs while it has a large table is given up later.
 
-**Test.** `tests/system/large_table_test.cpp`, where a frame waited 1.16 s without the second fix. It replaces a timed test on real processes, which a busy machine
-could fail; `test_the_largest_calibration_is_loaded_in_mid_run_and_recounted` keeps that one's table. For the first fix,
+**Test.** `tests/system/large_table_test.cpp`, where a frame waited 1.16 s without the second fix. It first replaced the timed test on real processes, but an independent check
+showed that it was less strict, since computing is free in the simulator. So `test_frames_stay_on_time_while_the_largest_calibration_is_loaded` stays, marked as a race,
+and `OpenBugMakesNoFrameLateThoughItsPulseComesSoon` shows what is open. For the first fix,
 `Commands.WithATableThatTakesLongToCarryAreSentOnce`, and
 `test_python_sends_a_large_table_once_to_a_gateway_that_takes_a_while` in `tests/e2e/test_commands.py`.

@@ -13,7 +13,8 @@ late events.
 have such events. It remembers which pulses each chunk has late events of. The run's tally of late events could not
 guide it, since pulses outside runs have none.
 
-**Cost.** An archiver's first deletion after its start reads all later chunks of the sources' own streams, but not their
+**Cost.** Late events that an earlier release's deletion left go only when a later deletion's search passes them.
+An archiver's first deletion after its start reads all later chunks of the sources' own streams, but not their
 stripes. It frees the run's own room before that. Later deletions read only chunks that are new or that concern them.
 
 **Test.** `LateDeletionTest.TheyGoWithTheirRunAndNoOthersDo` and `LaterChunksAreSearchedOnlyOnce`.

@@ -11,6 +11,7 @@ import halvard
 import numpy as np
 import pytest
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
 PIXELS = 2048 * 2048
@@ -113,6 +114,25 @@ def test_a_repeat_gets_its_first_answer_though_its_geometry_has_gone(cluster):
     with pytest.raises(halvard.RefusedError, match="needs the DIFC") as refusal:
         small._gateways.request(path, body=order | {"id": 8})
     assert refusal.value.status == 400
+
+
+@open_bug("calibration-stalls-frames", race=True)
+def test_frames_stay_on_time_while_the_largest_calibration_is_loaded(start_cluster):
+    side = 2896
+    cluster = start_cluster(text=FACILITY.replace("2048", str(side)))
+    cluster.start_generator(10 * PATIENCE, rate="50k", run=False, name="x")
+    watch = cluster.watch(name="x")
+    wait_for(watch.records, "a frame")
+    instrument = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+    ids = 4_000_000_000 + np.arange(side * side)
+    at = instrument.load_calibration(ids, np.full(ids.size, 5000.0))
+
+    def is_calibrated(frame):
+        return frame["complete"] and frame["first_pulse"] >= at
+
+    frame = wait_for(lambda: next(filter(is_calibrated, watch.records()), None), "its first window")
+    late = (frame["received_ns"] - frame["close_ns"]) / 1e9
+    expect(late < 0.25, f"it came after {late:.2f} s")
 
 
 def test_the_largest_calibration_is_loaded_in_mid_run_and_recounted(start_cluster):

@@ -122,7 +122,7 @@ def test_a_run_says_that_its_times_of_flight_contradict_the_description(start_cl
     text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nlongest_flight_time_ms = 33")
     stepped = Stepped(start_cluster(text=text))
     request.addfinalizer(stepped.close)
-    for _ in range(110):
+    for _ in range(250):
         stepped.play(1)
     (omission,) = stepped.count(12).omissions
     assert (omission["source"], "lack whole periods" in omission["latest"]) == ("a", True)

@@ -177,7 +177,7 @@ def test_a_refused_deletion_is_not_among_the_orders(cluster):
 def test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion(start_cluster):
     edit = {"pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30"}
     cluster = start_cluster("small", edit=edit | {"[[instrument]]": LOW_LOG + "[[instrument]]"})
-    cluster.generate(1, run=False, rate="2M")
+    cluster.generate(3, run=False, rate="2M")
     ledgers = [cluster.generate(0.3) for _ in range(3)]
     cluster.audited_run(3)
     cluster.generate(6, run=False, rate="2M")
@@ -194,8 +194,8 @@ def test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion(start_cluster)
     wait_for(lambda: "of small/_runs are in no archive" in check().stdout, "the loss")
     cluster.run("archive", "write-off", "small", "--yes")
     deleted = cluster.run("archive", "delete", "small", "--outside-runs", "--yes").stdout
-    # Both copies take 6 bytes an event: 12 MB before the first run, and 72 after the last.
-    assert float(deleted.split()[-2]) > 80
+    # Both copies take 6 bytes an event: 36 MB before the first run, and 72 after the last.
+    assert float(deleted.split()[-2]) > 85
     for run, ledger in enumerate(ledgers, 1):
         events = sum(pulse["events"] for pulse in ledger)
         assert f"recounted {events} " in cluster.run("recount", "small", "--run", run).stdout

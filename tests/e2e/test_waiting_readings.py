@@ -70,4 +70,5 @@ def test_a_line_without_a_time_that_is_given_to_a_paused_send_keeps_its_pulse(st
         sample._send({"readings": [{"name": "temperature", "value": 4}]})
 
     late = lateness_of_a_reading_in_a_pause(stepped, give)
-    expect(abs(late) < 30, f"its own pulse, but it is {late} late")
+    assert late > -30
+    expect(late < 30, f"its own pulse, but it is {late} late")

@@ -376,6 +376,7 @@ TEST_P(AStormOfReadings, KeepsTheirPulsesThroughOutagesKillsAndABreakInTiming) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AStormOfReadings, testing::Range<uint64_t>(0, 24));
+INSTANTIATE_TEST_SUITE_P(OnceFailed, AStormOfReadings, testing::Values(438));
 
 TEST(Stamps, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
   Thermometer beam;

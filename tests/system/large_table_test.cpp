@@ -1,6 +1,7 @@
 // A calibration that takes ports much longer than a frame may wait.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include <numeric>
@@ -67,6 +68,19 @@ class ALargeCalibration : public testing::Test {
     EXPECT_EQ(cluster.arrivals().back().second.window.revision, 1);
   }
 
+  Pulse soon() {
+    const Pulse shown = cluster.arrivals().back().second.window.end;
+    return std::next(cluster.script().pulses.lower_bound(shown), 50)->first;
+  }
+
+  double longest_wait_s() const {
+    Duration longest{};
+    for (const auto& [at, frame] : cluster.arrivals()) {
+      if (frame.complete) longest = std::max(longest, at - cluster.closed_at(frame.window));
+    }
+    return to_seconds(longest);
+  }
+
   Cluster cluster{seeds_with(true, 1).front(), size_t{60} * 7, add_large_bank};
   sim::World& world = cluster.world();
   size_t sections = 0;
@@ -75,16 +89,17 @@ class ALargeCalibration : public testing::Test {
 TEST_F(ALargeCalibration, MakesNoFrameLate) {
   load();
   expect_exact_and_in_force();
-  Duration longest{};
-  for (const auto& [at, frame] : cluster.arrivals()) {
-    if (frame.complete) longest = std::max(longest, at - cluster.closed_at(frame.window));
-  }
-  EXPECT_LT(to_seconds(longest), 0.25);
+  EXPECT_LT(longest_wait_s(), 0.25);
+}
+
+TEST_F(ALargeCalibration, OpenBugMakesNoFrameLateThoughItsPulseComesSoon) {
+  load(soon());
+  expect_exact_and_in_force();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_wait_s(), 0.25), "longest_wait_s");
 }
 
 TEST_F(ALargeCalibration, IsNotLateForAPulseThatComesSoon) {
-  const Pulse shown = cluster.arrivals().back().second.window.end;
-  const Pulse at = std::next(cluster.script().pulses.lower_bound(shown), 50)->first;
+  const Pulse at = soon();
   load(at);
   expect_exact_and_in_force();
   for (const auto& [time, frame] : cluster.arrivals()) {
