@@ -378,6 +378,24 @@ TEST_P(AStormOfReadings, KeepsTheirPulsesThroughOutagesKillsAndABreakInTiming) {
 INSTANTIATE_TEST_SUITE_P(Seeds, AStormOfReadings, testing::Range<uint64_t>(0, 24));
 INSTANTIATE_TEST_SUITE_P(OnceFailed, AStormOfReadings, testing::Values(438));
 
+TEST(ASensorSource, SendsNothingBehindItsSignOff) {
+  Thermometer beam;
+  beam.start();
+  beam.read(10, 103ms);
+  beam.set_log_paused(true);
+  beam.core().send({.sign_off = true});
+  beam.rig.world.run_for(400ms);
+  beam.set_log_paused(false);
+  beam.rig.world.run_for(3s);
+  ASSERT_NE(beam.rig.stream("sensors").back().record.signed_off, 0U);
+  for (const Address& ingest : beam.rig.ingests) {
+    for (const Report& part : beam.rig.world.find<Role>(ingest)->report().parts) {
+      if (part.name != "sensors") continue;
+      EXPECT_EQ(part.problems, std::vector<std::string>{});
+    }
+  }
+}
+
 TEST(Stamps, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
   Thermometer beam;
   beam.start();

@@ -142,12 +142,17 @@ class Core final : public SourceCore {
     }
   }
 
+  /// Ingest would refuse a batch of the library's own behind it, and tell the operator.
+  bool is_signing_off() const { return !waiting_.empty() && waiting_.back().batch.sign_off; }
+
   void send_watermark(Pulse closed) {
+    if (is_signing_off()) return;
     push(0, Batch{.closed = closed});
     proceed();
   }
 
   void send_placed() {
+    if (is_signing_off()) return;
     push(0, {});
     waiting_.back().placed = true;
     proceed();
