@@ -29,3 +29,6 @@ showed that it was less strict, since computing is free in the simulator. So `te
 and `OpenBugMakesNoFrameLateThoughItsPulseComesSoon` shows what is open. For the first fix,
 `Commands.WithATableThatTakesLongToCarryAreSentOnce`, and
 `test_python_sends_a_large_table_once_to_a_gateway_that_takes_a_while` in `tests/e2e/test_commands.py`.
+
+The loss of one section is tried by `ALargeCalibrationThatLosesASection`, which restores a copy, and on real processes by
+`test_a_calibration_that_has_lost_one_section_is_written_off`. Neither showed a fault.

@@ -56,6 +56,9 @@ then has all unsaved bins folded again at once. With that queue every child look
 So the takeover is not the standby's doing: the leader is fenced first, and the standby then hears none. We take it that a log node recovers the stream as abandoned,
 since the leader's signs of life wait a second in its port. That port carries 1.7 to 4.8 MB/s of bins to the log, of the 7 that it has.
 
+A trace confirmed that: in the eighth second a log node took the frame stream for abandoned. In a build that never recovers such a stream, the trace counted 159 windows
+after 14 s, and not 114. Neither run was followed to its end, so the fence is not shown to be the whole cause.
+
 Left to try: a credit for folding again, and no stand-ins while the parent's own port is full. Also, a node and an archiver each fetch
 a piece that their host lacks. And `backlog_main` still counts the bytes from the sources' host tenfold, which makes a piece that changes its relay
 dearer than it is.

@@ -23,8 +23,6 @@ something to add. Meanwhile it puts that source off and publishes the others, an
 **Cost.** The checkpoint has one more field, of about 20 kB for each further day. Correcting those windows needs their frames from the archive, and
 the source's fold starts again at each stretch. If both copies of the frames are lost, `status` says so, and the windows wait for a restored copy.
 
-**Still open.** Each run that waits costs its packed totals, in each root and gateway and in the checkpoint, and nothing now bounds how many do. A checkpoint of over 256 MiB
-cannot be saved. Those totals would have to be left in the frame stream too, and summed again when the run ends. That was not tried.
-`RunTotals.OpenBugOfRunsThatWaitFitACheckpointHoweverManyTheyAre` shows it.
+**What it left.** [Nothing bounds the runs that wait](waiting-runs-take-unbounded-memory.md), and [no write-off ends the loss of those frames](lost-frames-hold-a-silent-source.md).
 
 **Test.** `WithMoreIncompleteWindowsThanARootHolds` in `tests/system/root_guards_test.cpp`, with a limit of 20, and `tests/root/open_windows_test.cpp`.

@@ -395,6 +395,46 @@ def test_a_run_finishes_once_a_lost_calibration_is_written_off(start_cluster):
     cluster.check_run(3, cluster.generate(0.5))
 
 
+def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
+    edit = {
+        "[[instrument]]": "[cluster]\nlog_limit_gb = 0.06\n[[instrument]]",
+        "pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30",
+        "128\nheight = 64\nfirst_id = 10001": "1024\nheight = 512\nfirst_id = 10001",
+        "pixel_height = 0.006\n\n[[instrument.mon": "pixel_height = 0.001\n\n[[instrument.mon",
+    }
+    cluster = start_cluster("small", edit=edit)
+    small = halvard.connect("small", cluster.client_file)
+    pixels = range(10001, 10001 + 1024 * 512)
+    difc = [4000 + pixel % 99_991 / 997 for pixel in pixels]
+    small.load_calibration(pixels, difc)
+    (part,) = small.changes()["parts"]
+    loaded = cluster.api("ticket")["ticket"]
+    cluster.generate(8, run=False, rate="2M")
+    wait_for(lambda: entries_trimmed(cluster, "timing") > loaded, "the log to trim the table")
+
+    victims = [one for role in ("archiver", "worker", "node", "root") for one in cluster.status(role)]
+    with cluster.paused({"pid": cluster.up.pid}):
+        for victim in victims:
+            cluster.signal(victim, signal.SIGKILL)
+            cluster.wait_for_death(victim)
+        # Only the table's four sections make a file so large.
+        for path in cluster.data.glob("archiver-*/streams/small/timing/*.entries"):
+            if path.stat().st_size > 2**20:
+                with path.open("r+b") as chunk:
+                    chunk.seek(path.stat().st_size * 3 // 8)
+                    chunk.write(b"\xff" * 64)
+    wait_for(lambda: cluster.run("run", "start", "small", check=False).returncode == 0, "a run")
+    cluster.generate(0.5, run=False)
+    assert cluster.run("run", "stop", "small", "--timeout", 2, check=False).returncode != 0
+    wait_for(lambda: f"A write-off clears {part}" in check(cluster).stdout, "the loss")
+    order = ("archive", "write-off", "small", "--yes")
+    wait_for(lambda: cluster.run(*order, check=False).returncode == 0, "the write-off")
+    assert small.changes()["parts"] == {part: None}
+    assert {lost["source"] for lost in cluster.audited_run(1)["lost"]} == {"bank2"}
+    small.load_calibration(pixels, difc)
+    cluster.check_run(2, cluster.generate(0.5))
+
+
 @pytest.mark.parametrize("shown", [True, False])
 def test_the_instrument_carries_on_once_its_lost_settings_are_written_off(start_cluster, shown):
     cluster = quick(start_cluster, log_limit_gb=0.03)

@@ -101,5 +101,36 @@ TEST_F(LargeCheckpoints, WithAWrongPartGiveWayToAnOlderOne) {
   EXPECT_EQ(load(), 1);
 }
 
+TEST(ACheckpoint, HoldsMoreTotalsThanFitAMessageAndCrossesAGigabitPort) {
+  constexpr uint32_t kBins = 1U << 20;
+  bins::Writer writer;
+  for (uint32_t bin = 0; bin < kBins; ++bin) writer.add(bin, 100'000);
+  const uint64_t events = uint64_t{100'000} * kBins;
+  const Counts full{{.saved = events}, {{1, kBins, events, 0, writer.finish()}}};
+  const Bytes one_run = encode(full);
+  const auto runs = static_cast<RunId>(kMaxMessageBytes / one_run.size() + 2);
+  RunTotals totals;
+  for (RunId run = 1; run <= runs; ++run) ASSERT_TRUE(totals.add(run, full));
+
+  sim::World world{1};
+  sim::LogNodes logs{world};
+  Env& env = world.add_client("root");
+  world.set_bandwidth("root", 125e6);
+  const std::unique_ptr<blobs::Client> blobs = blobs::make_client(env, logs.roster());
+  Checkpoints checkpoints{env, *blobs, sim::ingest_instrument()};
+  FrameState frame_state;
+  frame_state.next = Offset{1};
+  checkpoints.save(frame_state, totals);
+  world.run_for(20s);
+
+  std::optional<Checkpoint> found;
+  checkpoints.load({.wanted = [](uint64_t /*version*/) { return true; },
+                    .done = [&](std::optional<Checkpoint> one) { found = std::move(one); }});
+  ASSERT_TRUE(world.run_until([&] { return found.has_value(); }, 20s));
+  const std::map<RunId, Counts> all = found.value().totals.to_counts();
+  EXPECT_EQ(all.size(), runs);
+  for (const auto& [run, counts] : all) EXPECT_TRUE(encode(counts) == one_run) << run;
+}
+
 }  // namespace
 }  // namespace halvard

@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint32_t kBins = 1U << 20;
 constexpr uint32_t kRuns = 100;
+constexpr size_t kAmpleBytes = size_t{256} << 20;
 
 RunId run_id(uint32_t number) {
   return RunId{number + 1};
@@ -49,7 +50,7 @@ TEST(RunTotals, OfManyWaitingRunsTakeLittleMemoryAndStayExact) {
   }
 }
 
-TEST(RunTotals, OpenBugOfRunsThatWaitFitACheckpointHoweverManyTheyAre) {
+TEST(RunTotals, OpenBugOfRunsThatWaitTakeBoundedMemoryHoweverManyTheyAre) {
   bins::Writer writer;
   for (uint32_t bin = 0; bin < kBins; ++bin) writer.add(bin, 100'000);
   const uint64_t events = uint64_t{100'000} * kBins;
@@ -58,7 +59,7 @@ TEST(RunTotals, OpenBugOfRunsThatWaitFitACheckpointHoweverManyTheyAre) {
   for (uint32_t run = 0; run < 2 * kRuns; ++run) ASSERT_TRUE(totals.add(run_id(run), full));
   size_t bytes = 0;
   for (const Bytes& part : encode_rope(totals.to_counts())) bytes += part.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes, kMaxMessageBytes), "kMaxMessageBytes");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes, kAmpleBytes), "kAmpleBytes");
 }
 
 }  // namespace

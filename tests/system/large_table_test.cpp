@@ -18,6 +18,9 @@ class ALargeCalibration : public testing::Test {
  protected:
   static constexpr size_t kPixels = 2048 * 2048;
 
+  explicit ALargeCalibration(size_t seconds = 7)
+      : cluster(seeds_with(true, 1).front(), 60 * seconds, add_large_bank) {}
+
   /// The bank gets no events, but its source's workers cannot fold without its table.
   static void add_large_bank(Instrument& instrument) {
     const Instrument other = parse_instrument(R"(
@@ -81,7 +84,7 @@ class ALargeCalibration : public testing::Test {
     return to_seconds(longest);
   }
 
-  Cluster cluster{seeds_with(true, 1).front(), size_t{60} * 7, add_large_bank};
+  Cluster cluster;
   sim::World& world = cluster.world();
   size_t sections = 0;
 };
@@ -106,6 +109,65 @@ TEST_F(ALargeCalibration, IsNotLateForAPulseThatComesSoon) {
     if (frame.events() == 0) continue;
     EXPECT_EQ(frame.window.revision, frame.window.begin < at ? 0 : 1);
   }
+}
+
+class ALargeCalibrationThatLosesASection : public ALargeCalibration {
+ protected:
+  ALargeCalibrationThatLosesASection() : ALargeCalibration(22) {}
+
+  /// Flips a bit in the middle of timing's largest file, which is nearly all table.
+  void damage(sim::MemoryFileSystem& disk) {
+    std::pair<uint64_t, store::Path> largest;
+    for (const store::Path& file : timing_files(disk))
+      largest = std::max(largest, {disk.open(file, Mode::kRead)->size(), file});
+    if (largest.first > 0) disk.flip_bit(largest.second, largest.first / 2);
+  }
+
+  void copy_timing_back(sim::MemoryFileSystem& backup, sim::MemoryFileSystem& disk) {
+    for (const store::Path& file : timing_files(backup)) {
+      const auto from = backup.open(file, Mode::kRead);
+      const auto to = disk.open(file, Mode::kWrite);
+      const Bytes all = from->read(0, from->size());
+      const std::shared_ptr<uint8_t> blocks = store::allocate_blocks(all.size());
+      std::ranges::copy(all.span(), blocks.get());
+      to->write(0, {blocks.get(), all.size()});
+      to->sync();
+      disk.sync_directory(file.parent_path());
+    }
+  }
+
+ private:
+  using Mode = store::FileSystem::Mode;
+
+  std::vector<store::Path> timing_files(const sim::MemoryFileSystem& disk) {
+    std::vector<store::Path> files = disk.find("");
+    std::erase_if(files, [this](const store::Path& file) {
+      return file.string().find(cluster.instrument().stream_of(kTimingSource)) == std::string::npos;
+    });
+    return files;
+  }
+};
+
+TEST_F(ALargeCalibrationThatLosesASection, CountsNothingWithTheRestUntilACopyIsRestored) {
+  load();
+  world.run_for(12s);
+  std::map<Address, std::shared_ptr<sim::MemoryFileSystem>> backups;
+  for (const auto& [archiver, disk] : cluster.archive_disks()) {
+    backups[archiver] = disk->after_power_cut(0);
+    damage(*disk);
+  }
+  for (const char* role : {"archiver", "ingest", "node", "worker", "root"}) restart(role);
+  world.run_for(6s);
+  const Frame newest = cluster.arrivals().back().second;
+  EXPECT_LT(world.now() - cluster.closed_at(newest.window), 1s);
+  EXPECT_THAT(newest.incomplete_sources, testing::ElementsAre(1));
+  EXPECT_EQ(newest.tallies.at(1).saved, 0);
+  for (const auto& [archiver, disk] : cluster.archive_disks()) {
+    world.kill(archiver);
+    copy_timing_back(*backups.at(archiver), *disk);
+  }
+  world.heal();
+  expect_exact_and_in_force();
 }
 
 class ALargeCalibrationOutlasts : public ALargeCalibration,

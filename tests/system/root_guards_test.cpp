@@ -2,10 +2,12 @@
 // windows.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "compute/fold/bins.hpp"
 #include "formats/tree_messages.hpp"
+#include "pipeline/root/write_off.hpp"
 #include "storage/log/messages.hpp"
 #include "system/cluster.hpp"
 
@@ -140,6 +142,29 @@ class WithMoreIncompleteWindowsThanARootHolds : public testing::Test {
     EXPECT_THAT(cluster.verdict(), IsEmpty());
   }
 
+  /// Returns the archivers' disks as they were.
+  std::map<Address, std::shared_ptr<sim::MemoryFileSystem>> lose_the_archived_frames() {
+    world.run_for(7s);
+    std::map<Address, std::shared_ptr<sim::MemoryFileSystem>> backups;
+    for (const auto& [archiver, disk] : cluster.archive_disks()) {
+      world.kill(archiver);
+      backups[archiver] = disk->after_power_cut(0);
+      for (const store::Path& file : disk->find("")) {
+        if (file.string().find(cluster.instrument().frame_stream()) == std::string::npos) continue;
+        disk->remove(file);
+        disk->sync_directory(file.parent_path());
+      }
+    }
+    for (const Address& archiver : cluster.processes().at("archiver")) world.restart(archiver);
+    return backups;
+  }
+
+  bool says_that_frames_are_gone() {
+    return std::ranges::any_of(cluster.tree_problems(), [](const std::string& problem) {
+      return problem.find("until the archive gives their frames") != std::string::npos;
+    });
+  }
+
   static constexpr auto kLength = 30s;
   Cluster cluster{seeds_with(true, 1).front(), 60 * kLength.count(), {}, kHeld};
   sim::World& world = cluster.world();
@@ -214,6 +239,35 @@ TEST_F(WithMoreIncompleteWindowsThanARootHolds, NewFramesComeWhileTheOldCannotBe
     world.run_for(500ms);
   }
   expect_exact_after_healing();
+}
+
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, TheyWaitForARestoredCopyIfTheirFramesAreLost) {
+  const auto backups = lose_the_archived_frames();
+  world.restart("source-left");
+  EXPECT_TRUE(world.run_until([this] { return says_that_frames_are_gone(); }, 5s));
+  expect_new_windows_for(2s);
+  EXPECT_GT(cluster.roots_metric("incomplete_windows"), 5 * kHeld);
+  for (const auto& [archiver, disk] : backups) cluster.replace_archive(archiver, disk);
+  expect_exact_after_healing();
+  EXPECT_FALSE(says_that_frames_are_gone());
+}
+
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, OpenBugAWriteOffEndsTheirWaitForLostFrames) {
+  lose_the_archived_frames();
+  world.restart("source-left");
+  ASSERT_TRUE(world.run_until([this] { return says_that_frames_are_gone(); }, 5s));
+  const auto& sources = cluster.instrument().sources;
+  const auto left = std::ranges::find(sources, "left", [](const auto& one) { return one.name; });
+  const WriteOff order{static_cast<SourceIndex>(left - sources.begin()),
+                       {{}, cluster.arrivals().back().second.window.end},
+                       "ada"};
+  const std::unique_ptr<Link> link = world.add_client("ada").dial(cluster.leader().value());
+  link->send(root::WriteOffRequest{{order}});
+  ASSERT_TRUE(cluster.await_frame_state(
+      [](const FrameState& frame_state) { return !frame_state.write_offs.empty(); }, 2s));
+  const bool passed = cluster.await_frame_state(
+      [&](const FrameState& frame_state) { return frame_state.has_passed(order); }, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(passed), "passed");
 }
 
 TEST_F(WithMoreIncompleteWindowsThanARootHolds, TheyAreCompleteOnceTheSourceIsClosed) {
