@@ -412,7 +412,9 @@ def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
     cluster.generate(8, run=False, rate="2M")
     wait_for(lambda: entries_trimmed(cluster, "timing") > loaded, "the log to trim the table")
 
-    victims = [one for role in ("archiver", "worker", "node", "root") for one in cluster.status(role)]
+    victims = [
+        one for role in ("archiver", "worker", "node", "root") for one in cluster.status(role)
+    ]
     with cluster.paused({"pid": cluster.up.pid}):
         for victim in victims:
             cluster.signal(victim, signal.SIGKILL)

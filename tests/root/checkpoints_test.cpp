@@ -116,6 +116,9 @@ TEST(ACheckpoint, HoldsMoreTotalsThanFitAMessageAndCrossesAGigabitPort) {
   sim::LogNodes logs{world};
   Env& env = world.add_client("root");
   world.set_bandwidth("root", 125e6);
+  // A simulated link takes a message of any size.
+  world.tamper("root",
+               [](const Message& message) { EXPECT_LT(message.body.size(), kMaxMessageBytes); });
   const std::unique_ptr<blobs::Client> blobs = blobs::make_client(env, logs.roster());
   Checkpoints checkpoints{env, *blobs, sim::ingest_instrument()};
   FrameState frame_state;
