@@ -1,13 +1,19 @@
 """What a run keeps through a write-off, and through a deletion before it has finished."""
 
+import contextlib
 import itertools
+import re
 import shutil
+import signal
 
 import h5py
 import halvard
+import numpy as np
 import psutil
 from harness import wait_for
-from harness.program import PROGRAM
+from harness.program import PATIENCE, PROGRAM
+from test_commands import FACILITY
+from test_restores import LOW_LOG
 from test_saved_stays_saved import (
     check,
     entries_trimmed,
@@ -35,6 +41,43 @@ def test_a_run_that_was_counted_under_a_lost_calibration_is_listed_as_lost(start
     listed = cluster.run("run", "list", "small").stdout.splitlines()[1:]
     assert ["LOST" in line for line in listed] == [False, True]
     assert "is not complete" in cluster.run("recount", "small", "--run", 1, check=False).stderr
+
+
+def test_a_run_under_a_table_that_has_lost_a_later_section_is_named(start_cluster):
+    side = 1024
+    text = FACILITY.replace("2048", str(side))
+    cluster = start_cluster(text=f"{LOW_LOG}{text}")
+    instrument = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+    difc = np.random.default_rng(1).uniform(3000, 4000, side * side)
+    generator = cluster.start_generator(3600, rate="500k", run=False, name="x")
+    wait_for(generator.ledger, "pulses")
+    instrument.load_calibration(4_000_000_000 + np.arange(difc.size), difc)
+    instrument.wait_for_run(instrument.start_run(seconds=0.5), timeout=PATIENCE)
+    mark = difc[difc.size // 2 :][:4].tobytes()
+
+    def holders(pattern):
+        found = []
+        for file in cluster.data.glob(pattern):
+            with contextlib.suppress(OSError):
+                if file.suffix != ".spare" and mark in file.read_bytes():
+                    found.append(file)
+        return found
+
+    archived = "archiver-*/streams/x/timing/*.entries"
+    wait_for(lambda: len(holders(archived)) == 2 and not holders("log-*/**/*"), "the log to trim")
+    generator.stop()
+    for file in holders(archived):
+        with file.open("r+b") as damaged:
+            damaged.seek(file.read_bytes().index(mark))
+            damaged.write(bytes(len(mark)))
+    for archiver in cluster.status("archiver"):
+        cluster.signal(archiver, signal.SIGKILL)
+
+    def harm():
+        said = cluster.run("archive", "check", "x", check=False).stdout
+        return re.search(r"x/timing is incomplete for (.*)\.", said)
+
+    assert wait_for(harm, "the loss")[1] == "run 1"
 
 
 def test_a_run_whose_timing_is_written_off_is_exported_without_events(start_cluster, tmp_path):

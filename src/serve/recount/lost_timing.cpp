@@ -4,6 +4,12 @@
 #include "serve/recount/entries.hpp"
 
 namespace halvard::recount {
+namespace {
+
+/// A table's sections are saved a few seconds before their order. This many entries take minutes.
+constexpr uint64_t kSavedAheadBy = 20'000;
+
+}  // namespace
 
 std::vector<WriteOff> orders_for_lost_timing(const History& history, store::OffsetRange hole,
                                              RunId known_run, const std::string& by) {
@@ -45,24 +51,27 @@ std::vector<WriteOff> orders_for_lost_timing(const History& history, store::Offs
 std::set<RunId> runs_without_settings(History& history, store::OffsetRange hole,
                                       const log::Ranges& lost) {
   const std::string stream = history.instrument().stream_of(kTimingSource);
+  const auto in_hole = [&hole](Offset entry) { return hole.begin <= entry && entry < hole.end; };
   const auto needs_hole = [&](Offset settings_at) {
     if (log::contains(lost, settings_at)) return true;
     const std::optional<log::Entry> entry = history.find(stream, settings_at);
     if (!entry) return true;
     const Settings settings = head_of<Record>(*entry, stream).settings.value_or(Settings());
     return std::ranges::any_of(settings.revision.parts, [&](const auto& part) {
-      return part.second.table && log::contains({hole}, part.second.table->at);
+      const std::optional<PixelTable>& table = part.second.table;
+      return table && (in_hole(table->at) || std::ranges::any_of(table->more, in_hole));
     });
   };
   std::set<RunId> runs;
   std::map<Offset, bool> needs;
-  // Once nothing in force or planned needs it, nothing later does.
-  const auto take = [&](Record& record, const log::Entry& /*entry*/) {
+  // Once nothing in force, planned or still being saved needs it, nothing later does.
+  const auto take = [&](Record& record, const log::Entry& entry) {
     for (const Window& window : record.windows) {
       const auto [known, is_new] = needs.try_emplace(window.settings_at);
       if (is_new) known->second = needs_hole(window.settings_at);
       if (known->second && window.run != kNoRun) runs.insert(window.run);
-      if (!known->second && record.ordered && record.ordered->planned.empty() &&
+      if (!known->second && entry.offset > hole.end + kSavedAheadBy && record.ordered &&
+          record.ordered->planned.empty() &&
           record.ordered->settings_version == window.settings_version) {
         return true;
       }
