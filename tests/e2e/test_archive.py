@@ -144,6 +144,15 @@ def test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps(
     assert run["audit"] == "equal" and run["exposure"]["events"] == saved
 
 
+def test_a_run_under_way_is_not_deleted_because_the_ingests_are_paused(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=LOG_LIMIT_GB, archive_limit_gb=0.06)
+    cluster.start_generator(600, rate="3M")
+    wait_for(lambda: "The archive is full" in problems(cluster, "archiver"), "the alarm")
+    with cluster.paused(*cluster.status("ingest")):
+        said = refusal(cluster, "archive", "delete", "small", "--run", 1, "--yes")
+    assert "Stop it first" in said
+
+
 def test_raising_the_limit_of_a_full_log_lets_events_in_again(start_cluster):
     cluster = limited(start_cluster, log_limit_gb=0.03)
 

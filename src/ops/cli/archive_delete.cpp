@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "cluster/state/survey.hpp"
 #include "ops/cli/confirm.hpp"
 #include "ops/cli/failure_patience.hpp"
 #include "ops/cli/known_runs.hpp"
@@ -45,7 +46,7 @@ class DeleteCommand {
     env_.run_until(audited, kAuditPatience);
     const RunPlan plan = runs_.plan_of(run);
     if (!plan.end || (!audited() && *plan.end > runs_.frame_state().published)) {
-      if (an_archive_is_full() && !log_takes_orders()) return make_room_to_stop(plan);
+      if (an_archive_is_full() && log_is_too_full_for_orders()) return make_room_to_stop(plan);
       throw Error("{} has no finished run {}. Stop it first", instrument_.name, run);
     }
     const std::optional<catalogue::Record> record = runs_.catalogue().find_unless_lost(run);
@@ -163,10 +164,26 @@ class DeleteCommand {
         plight, freed_mb_);
   }
 
-  bool log_takes_orders() {
-    return send_and_wait(env_, cluster_.facility.addresses("ingest", instrument_.name),
-                         {.wants_ticket = true})
-        .error.empty();
+  /// An order also fails while ingests or log nodes are away, which costs only time.
+  bool log_is_too_full_for_orders() {
+    return ingest_meets_a_full_log() &&
+           !send_and_wait(env_, cluster_.facility.addresses("ingest", instrument_.name),
+                          {.wants_ticket = true})
+                .error.empty() &&
+           ingest_meets_a_full_log();
+  }
+
+  bool ingest_meets_a_full_log() {
+    const auto ask_all = [this](std::vector<cluster::Process> processes) {
+      return cluster::survey(env_, cluster_, std::move(processes), kAuditPatience).processes;
+    };
+    const auto is_full = [](const cluster::Finding& node) {
+      const auto room = node.report.metrics.find("log_room_ratio");
+      return node.answered && room != node.report.metrics.end() && room->second <= 0;
+    };
+    return std::ranges::any_of(ask_all(cluster_.facility.processes("ingest", instrument_.name)),
+                               &cluster::Finding::answered) &&
+           std::ranges::count_if(ask_all(cluster_.facility.processes("log")), is_full) > 1;
   }
 
   std::optional<Backfill> backfill_of(RunId run) const {
