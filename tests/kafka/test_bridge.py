@@ -254,6 +254,22 @@ def test_an_outage_of_the_gateways_costs_the_publisher_no_window(cluster, kafka,
     assert server.refusals[-1] - server.refusals[0] >= 17
 
 
+def test_the_publisher_takes_up_a_replaced_token(cluster, kafka):
+    client, new = cluster.directory / "daq.toml", cluster.directory / "new.toml"
+    cluster.run("token", "create", "first", "--administer", "small", "--output", client)
+    more = '[publish]\ntopic = "results"\nhistograms = ["monitor"]'
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", True, more)
+    bridge = start(cluster, file, "--cluster", client)
+    wait_for(lambda: "Publishing" in bridge.errors(), "the publisher to start")
+    cluster.run("token", "revoke", "first")
+    wait_for(lambda: re.search("to publish: .*revoked", bridge.errors()), "a refusal")
+    cluster.run("token", "create", "second", "--administer", "small", "--output", new)
+    new.replace(client)
+    Beam(kafka, timing=True).play(42)
+    values = wait_for(lambda: len(found := kafka.read("results")) >= 3 and found, "three windows")
+    assert [read_da00(value)[2]["first_pulse"][0] for value in values[:3]] == [1, 6, 12]
+
+
 def test_a_wrong_file_is_refused_with_its_line(cluster, kafka):
     for change, cause in [
         ({"more": 'x = "temperatur"'}, "bridge.toml:14: small has no monitor or sensor"),

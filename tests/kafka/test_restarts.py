@@ -199,3 +199,43 @@ def test_a_bridge_that_is_far_ahead_goes_on_after_a_restart_of_timing(cluster, k
     plan(kafka, "run", 40, 80)
     beam.play(70)
     beam.check(cluster, 1, 40, 80)
+
+
+def test_a_step_from_before_a_restart_of_timing_leaves_no_other_readings_in_force(cluster, kafka):
+    def other(name):
+        return Source("small", name, cluster.client_file, program=cluster.program)
+
+    def newest():
+        return max(cluster.frames(), key=lambda one: (one["era"], one["last_pulse"]))
+
+    def play():
+        beam.play(60)
+        least = 5000 + len(beam.pulses) - 24
+
+        def later():
+            return [
+                one for one in cluster.frames() if one["complete"] and one["first_pulse"] > least
+            ]
+
+        return wait_for(later, "a complete frame")[-1]["in_force"]["temperature"]
+
+    with other("timing") as timing:
+        timing.send_pulse(5000)
+    file = bridge_file(cluster, kafka, PATIENT, timing=True)
+    bridge, beam = start(cluster, file), Beam(kafka, timing=True)
+    kafka.send("motion", f144("temperature", time_of(0), 4))
+    assert play() == 4
+    # A bridge that is left alone for a second lets go of its last step, so it may take some tries.
+    while "after the last bridge's step" not in bridge.errors():
+        assert len(beam.pulses) < 2400, "no bridge was killed with a step"
+        assert play() == 4
+        bridge.stop(signal.SIGKILL)
+        cluster.run("timing", "restart", "small")
+        with other("timing") as timing, other("sample") as sample:
+            sample.send_reading("temperature", 300, pulse=15)
+            sample.flush()
+            for pulse in range(1, 40):
+                timing.send_pulse(pulse)
+        wait_for(lambda: newest()["in_force"].get("temperature") == 300, "the other reading")
+        bridge = start(cluster, file)
+        assert play() == 4

@@ -187,6 +187,10 @@ class Bridge {
     const bool restarted =
         was_restarted(cursor_, bridge_sources_.era(), bridge_sources_.declared());
     Checkpoint after = assembler_.checkpoint();
+    // What follows levels the cursor and the sources, which hides that others have played them.
+    if (restarted || bridge_sources_.first_free() > after.progress.next_pulse) {
+      after.progress.readings_displaced = true;
+    }
     if (!repeated) {
       spdlog::warn("Sources are not live for the pulses that the last bridge left unsaved.");
     }

@@ -7,6 +7,7 @@
 #include "adapters/kafka/client.hpp"
 #include "adapters/kafka/data_array.hpp"
 #include "base/error.hpp"
+#include "cluster/access/cluster_file.hpp"
 #include "model/instrument/spelling.hpp"
 #include "sdk/client/api.hpp"
 
@@ -17,6 +18,35 @@ using nlohmann::json;
 
 constexpr Duration kPublishRetryWait = 1s;
 constexpr Duration kLastFlush = 5s;
+
+/// Each request has the gateways, token and authority that the cluster's file has by then.
+class Gateways {
+ public:
+  Gateways(const cluster::Cluster& cluster, std::string instrument)
+      : file_(cluster), instrument_(std::move(instrument)) {
+    follow_file();
+  }
+
+  std::string fetch(const std::string& path) {
+    follow_file();
+    return api_->fetch(path);
+  }
+
+  void move_on() { api_->move_on(); }
+
+ private:
+  void follow_file() {
+    auto current = file_.current();
+    if (current == followed_) return;
+    api_ = std::make_unique<client::Api>(client::access_to(*current, instrument_), instrument_);
+    followed_ = std::move(current);
+  }
+
+  cluster::ClusterFile file_;
+  std::string instrument_;
+  std::shared_ptr<const cluster::Cluster> followed_;
+  std::unique_ptr<client::Api> api_;
+};
 
 void check_histograms(const json& state, const Config& config) {
   std::vector<std::string_view> known;
@@ -36,9 +66,9 @@ void wait_after(const Error& error) {
 }
 
 /// Nothing while no gateway answers.
-std::optional<json> try_get(client::Api& api, const std::string& path) {
+std::optional<json> try_get(Gateways& api, const std::string& path) {
   try {
-    return api.get(path);
+    return json::parse(api.fetch(path));
   } catch (const Error& error) {
     wait_after(error);
     return std::nullopt;
@@ -46,7 +76,7 @@ std::optional<json> try_get(client::Api& api, const std::string& path) {
 }
 
 /// Waits through any outage. Nothing if it is told to stop first.
-std::optional<std::string> fetch_picture(client::Api& api, const std::string& path,
+std::optional<std::string> fetch_picture(Gateways& api, const std::string& path,
                                          const std::atomic<bool>& stop) {
   while (!stop) {
     try {
@@ -61,7 +91,7 @@ std::optional<std::string> fetch_picture(client::Api& api, const std::string& pa
   return std::nullopt;
 }
 
-std::vector<Bytes> messages_for(client::Api& api, const Instrument& instrument, const json& frame,
+std::vector<Bytes> messages_for(Gateways& api, const Instrument& instrument, const json& frame,
                                 const std::string& histogram, const std::atomic<bool>& stop) {
   const uint64_t first = frame.at("first_pulse");
   try {
@@ -110,9 +140,9 @@ class Publisher {
 
 void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument,
                    const Config& config, const std::atomic<bool>& stop) {
-  client::Api api(client::access_to(cluster, instrument.name), instrument.name);
+  Gateways api(cluster, instrument.name);
   // Polls go round all gateways, and pictures stay with the instrument's own.
-  client::Api pictures(client::access_to(cluster, instrument.name), instrument.name);
+  Gateways pictures(cluster, instrument.name);
   Publisher publisher(config);
   std::optional<json> state;
   std::optional<json> last;
