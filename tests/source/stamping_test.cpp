@@ -77,6 +77,26 @@ class Thermometer {
     ++taken_;
   }
 
+  /// Pauses the source for as long as `meanwhile` takes. It then gets what `queue` took.
+  void pause(const std::function<void()>& meanwhile) {
+    rig.world.set_paused("thermometer", true);
+    has_input = true;
+    meanwhile();
+    rig.world.set_paused("thermometer", false);
+    rig.world.run_for(1ms);
+    for (const auto& [reading, at] : std::exchange(queued_, {}))
+      give(reading, rig.world.now() - at);
+    has_input = false;
+  }
+
+  void queue(int times, Duration interval) {
+    for (; times > 0; --times) {
+      queued_.emplace_back(Reading{.name = "temperature", .value = static_cast<double>(now())},
+                           rig.world.now());
+      rig.world.run_for(interval);
+    }
+  }
+
   /// Waits until so much of a window has passed.
   void wait_for_phase(double part) {
     const Duration window = period_ * rig.instrument.window_pulses;
@@ -164,6 +184,7 @@ class Thermometer {
   bool started_ = false;
   bool spooled_ = false;
   size_t taken_ = 0;
+  std::vector<std::pair<Reading, Instant>> queued_;
 };
 
 TEST(Stamps, HoldThroughAPauseOfTheLog) {
@@ -615,6 +636,30 @@ TEST(Stamps, OfARelayAreThoseOfWhenItWasGivenThem) {
   }
 }
 
+class StampsOfAPausedRelay : public testing::TestWithParam<std::tuple<uint64_t, uint64_t, bool>> {};
+
+TEST_P(StampsOfAPausedRelay, HoldThoughTimingSignsOffAndReturns) {
+  const auto [periods, jump, spooled] = GetParam();
+  Thermometer beam;
+  beam.start(spooled);
+  beam.read(20, 103ms);
+  beam.pause([&] {
+    beam.queue(10, 103ms);
+    beam.stop_timing(periods, jump);
+    beam.rig.world.run_for(20ms);
+    beam.idle_timing();
+    beam.timing_runs = true;
+    beam.rig.world.run_for(periods * 16667us + 20ms);
+    beam.queue(40, 103ms);
+  });
+  beam.read(40, 103ms);
+  beam.expect_stamps_within(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, StampsOfAPausedRelay,
+                         testing::Combine(testing::Values(10, 60), testing::Values(0, 600'000),
+                                          testing::Bool()));
+
 /// A new life has heard no ticks, and a new ingest does not know how old its first one is.
 class StampsOfANewLifeAtNewIngests : public testing::Test {
  protected:
@@ -766,6 +811,21 @@ TEST_F(DoubtfulStamps, OpenBugHoldWhenTimingBeginsWhileItAloneIsCutOff) {
   const uint64_t pulse = read_one();
   world.run_for(1s);
   world.heal();
+  expect_last_to_miss(pulse);
+}
+
+TEST_F(DoubtfulStamps, OpenBugHoldWhenTimingBeginsInAShortPause) {
+  beam.start();
+  beam.idle_timing();
+  beam.read(5, 103ms);
+  uint64_t pulse = 0;
+  beam.pause([&] {
+    beam.timing_runs = true;
+    world.run_for(500ms);
+    beam.wait_for_phase(0.5);
+    pulse = beam.now();
+    beam.queue(1, 500ms);
+  });
   expect_last_to_miss(pulse);
 }
 

@@ -49,7 +49,7 @@ bool PulseClock::hear(const Tick& tick, Instant now, int64_t wall_ns) {
   };
   latest_ = tick;
   if (!trusted_) remember(tick);
-  if (marks_.empty() || marks_.back().idle) {
+  if (marks_.empty() || (marks_.back().idle && !follows_late_idleness(heard_at))) {
     pace_ = {heard_at};
     run_ = {};
   } else {
@@ -66,6 +66,12 @@ bool PulseClock::hear(const Tick& tick, Instant now, int64_t wall_ns) {
   }
   marks_.push_back(mark);
   return true;
+}
+
+bool PulseClock::follows_late_idleness(Instant heard_at) const {
+  return idle() && marks_.back().time_ns != 0 &&
+         heard_at_ - marks_.back().at > period() + kTickJitter &&
+         heard_at - heard_at_ <= kTickJitter;
 }
 
 void PulseClock::remember(const Tick& tick) {
@@ -150,11 +156,13 @@ bool PulseClock::covers(Instant moment) const {
 }
 
 int64_t PulseClock::time_before(const Tick& later, Pulse closed) const {
-  if (latest_.time_ns <= 0 || later.time_ns <= latest_.time_ns) return 0;
+  // An idle tick may have no time of its own.
+  const int64_t last_ns = idle() ? marks_.back().time_ns : latest_.time_ns;
+  if (last_ns <= 0 || later.time_ns <= last_ns) return 0;
   // A time that has not moved would be taken for a wrong one, though a jump takes none.
-  const Duration step = time_between(latest_.time_ns, later.time_ns);
+  const Duration step = time_between(last_ns, later.time_ns);
   const Duration least = std::min(step, period() / 2);
-  return latest_.time_ns + std::max(step - length_of(later.closed - closed), least).count();
+  return last_ns + std::max(step - length_of(later.closed - closed), least).count();
 }
 
 std::optional<Pulse> PulseClock::recalled(Instant moment, const Mark* last,

@@ -34,6 +34,9 @@ class PulseClock {
   const Tick& latest() const { return latest_; }
   bool trusted() const { return trusted_; }
   bool idle() const { return !marks_.empty() && marks_.back().idle; }
+  /// Whether a tick comes right behind an idle one that was late. Both are then from a backlog, and
+  /// only timing's times can tell for how long it was idle.
+  bool follows_late_idleness(Instant heard_at) const;
   /// When the window under way is due to end. Nothing while timing is idle.
   std::optional<Instant> window_end() const;
   /// The time that a tick for `closed` would have had, between the latest and `later`, or 0.

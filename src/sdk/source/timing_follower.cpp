@@ -63,6 +63,7 @@ void TimingFollower::on_tick(const Tick& tick) {
 
 /// A tick that ends in skipped IDs has no time, and they may be a jump that took none. If it is
 /// from a backlog, nor does its coming date it. So while readings wait, the next tick does.
+/// The same goes for a tick from a backlog with which idle timing returns.
 bool TimingFollower::hear(Tick tick) {
   const Instant now = env_.now();
   if (!tick.history.empty()) clock_.recall(std::exchange(tick.history, {}));
@@ -74,8 +75,9 @@ bool TimingFollower::hear(Tick tick) {
     std::ignore = clock_.hear(tick, now, env_.wall_ns());
     return true;
   }
-  if (tick.time_ns == 0 && clock_.latest().time_ns != 0 && has_waiting() &&
-      clock_.latest().closed < tick.closed && tick.closed < tick.next) {
+  const bool skips = clock_.latest().time_ns != 0 && clock_.latest().closed < tick.closed;
+  const bool returns = clock_.follows_late_idleness(now - Duration(tick.age_ns));
+  if (tick.time_ns == 0 && (skips || returns) && has_waiting() && tick.closed < tick.next) {
     undated_ = {std::move(tick), now};
     return true;
   }
@@ -140,6 +142,7 @@ void TimingFollower::release() {
     if (std::ranges::any_of(batch.readings, lacks_pulse)) {
       const Instant moment = as_heard(held_.front().taken_at);
       if (!clock_.covers(moment) && !(stands && hurried_)) return;
+      if (undated_ && clock_.idle()) return;
       if (!confirm_idleness(held_.front().taken_at)) return;
       const Pulse own = clock_.pulse_at(moment);
       stamped_ = std::max({own, closed_, stamped_});
