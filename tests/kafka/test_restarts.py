@@ -4,6 +4,7 @@ import re
 import signal
 import time
 
+import h5py
 import numpy as np
 import pytest
 from halvard import Source
@@ -239,3 +240,25 @@ def test_a_step_from_before_a_restart_of_timing_leaves_no_other_readings_in_forc
         wait_for(lambda: newest()["in_force"].get("temperature") == 300, "the other reading")
         bridge = start(cluster, file)
         assert play() == 4
+
+
+def test_a_reading_that_is_given_again_is_exported_after_the_one_that_it_replaces(cluster, kafka):
+    file = bridge_file(cluster, kafka, PATIENT, timing=True)
+    bridge, beam = start(cluster, file), Beam(kafka, timing=True)
+    kafka.send("motion", f144("temperature", time_of(0), 4))
+    beam.play(60)
+    wait_for_pulse(cluster, 42)
+    bridge.stop(signal.SIGINT)
+    run = cluster.api("commands", {"command": "start_run"})["run"]
+    with Source("small", "sample", cluster.client_file, program=cluster.program) as other:
+        other.send_reading("temperature", 300, pulse=65, time_ns=time_of(30))
+    cluster.api("commands", {"command": "stop_run", "at": 100})
+    start(cluster, file)
+    beam.play(90)
+    cluster.audited_run(run)
+    output = cluster.directory / "run.nxs"
+    cluster.run("export", "small", "--run", run, "--output", output)
+    with h5py.File(output) as root:
+        log = root["entry/DASlogs/temperature"]
+        assert log["value"][-2:].tolist() == [300, 4]
+        assert np.all(np.diff(log["time"]) > 0)

@@ -44,7 +44,24 @@ struct Point {
   double time = 0;
   double value = 0;
   std::optional<std::string> unit;
+  Pulse pulse;
 };
+
+/// A reading replaces those of earlier pulses, and a log can say so only by its times. So one that
+/// is dated before the one that it replaces gets its pulse's time, if that puts it after.
+void put_in_order(const Instrument& instrument, const recount::Run& run,
+                  std::vector<Point>& points) {
+  std::ranges::stable_sort(points, {},
+                           [](const Point& point) { return std::pair(point.pulse, point.time); });
+  for (size_t index = 1; index < points.size(); ++index) {
+    const double replaced = points[index - 1].time;
+    Point& point = points[index];
+    if (point.time >= replaced) continue;
+    const double arrived = log_time(run, time_of_pulse(instrument, run, point.pulse));
+    if (arrived >= replaced) point.time = arrived;
+  }
+  std::ranges::stable_sort(points, {}, &Point::time);
+}
 
 /// Tells which unit each sensor had under each version of the description.
 class SensorUnits {
@@ -108,7 +125,7 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
     const int64_t time_ns =
         reading.time_ns != 0 ? reading.time_ns : time_of_pulse(instrument, run, reading.pulse);
     series[reading.name].push_back(
-        {log_time(run, time_ns), reading.valid ? reading.value : NAN, unit});
+        {log_time(run, time_ns), reading.valid ? reading.value : NAN, unit, reading.pulse});
   };
   for (const Reading& reading : readings_before(history, run)) {
     if (!reading.valid) continue;
@@ -164,7 +181,7 @@ void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::
   for (const SourceSpec& source : instrument.sources) {
     for (const Sensor& sensor : source.sensors) {
       std::vector<Point>& points = series[sensor.name];
-      std::ranges::stable_sort(points, {}, &Point::time);
+      put_in_order(instrument, run, points);
       for (Point& point : points) {
         if (!point.unit) point.unit = sensor.unit;
         if (*point.unit != sensor.unit) other_units.emplace(sensor.name, *point.unit);
