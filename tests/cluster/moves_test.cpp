@@ -1,6 +1,7 @@
 // Changes of the facility file that must move no disk, and keep copies on different machines.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -90,6 +91,16 @@ TEST(Moves, HostsThatReturnGetTheNumbersOfTheirDirectories) {
   const Facility replaced = changed(places_of(first), "hosts = 'h[2-6]'");
   EXPECT_THAT(hosts_of(changed(places_of(replaced), "hosts = 'h[1-6]'"), "log"),
               ElementsAre("h6", "h2", "h3", "h4", "h5", "h1"));
+}
+
+TEST(Moves, OpenBugHostsThatReturnAfterATableBecameOneListGetTheirArchivers) {
+  const Facility table = by_role({}, "archivers = 2", "log = 'h[1-3]'\narchiver = 'h[4-5]'");
+  const Facility first = changed(places_of(table), "hosts = 'h[1-5]'");
+  const Facility without = changed(places_of(first), "hosts = 'h[2-4]'");
+  std::vector<std::string> back =
+      hosts_of(changed(places_of(without), "hosts = 'h[1-5]'"), "archiver");
+  back.resize(hosts_of(first, "archiver").size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(back, hosts_of(first, "archiver")), "archiver");
 }
 
 TEST(Moves, APairOfGatewaysPartsWhenThereIsAnotherHostOrRack) {

@@ -162,6 +162,26 @@ def test_two_hosts_are_not_dropped_while_they_work_and_bring_their_data_back(loo
     cluster.check_run(1, ledger)
 
 
+def test_two_working_hosts_are_not_dropped_because_a_new_one_has_the_file(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 4, 9])
+    hosts.start_all(1, 2, 3, 4)
+    hosts.says("Nothing is wrong")
+    hosts.describe_as_one_list([1, 2, 5, 9])
+    hosts.ups[5] = hosts.start(5)
+    wait_for(lambda: hosts.ups[5].lines, "the new host")
+    assert "Drain them first" in cluster.run("reload", check=False).stderr
+
+
+def test_two_hosts_that_stay_as_nodes_do_not_lose_their_disks_at_once(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3], fronts=[9, 1, 2, 4])
+    hosts.start_all(1, 2, 3, 4)
+    hosts.says("Nothing is wrong")
+    hosts.describe([9, 4, 3], fronts=[9, 1, 2, 4])
+    assert "Drain them first" in cluster.run("reload", check=False).stderr
+
+
 @pytest.mark.parametrize("emptied", [False, True])
 def test_a_start_with_a_stale_file_moves_no_other_hosts_disk(loopback_hosts, emptied):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster

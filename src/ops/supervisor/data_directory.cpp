@@ -135,14 +135,26 @@ void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
   }
 }
 
+/// In a table by role, a host may stay for other work, and lose its disks.
+bool keeps_its_place(const Facility& facility, const Process& disk) {
+  const auto lists = [&](const char* role) {
+    return facility.hosts.contains(role) &&
+           std::ranges::count(facility.hosts.at(role), disk.host) > 0;
+  };
+  if (!facility.pool.empty() || !facility.hosts.contains("log"))
+    return std::ranges::count(facility.host_names(), disk.host) > 0;
+  return lists("log") || (disk.role == "archiver" && lists("archiver"));
+}
+
 /// Two hosts may have all copies of some data. If they are gone, or another host has made the
 /// change already, refusing saves nothing.
 void refuse_to_drop_working_hosts(const Cluster& earlier, const Cluster& cluster) {
   std::set<std::string> dropped;
   for (const char* role : {"log", "archiver"}) {
-    for (const Process& process : earlier.facility.processes(role)) dropped.insert(process.host);
+    for (const Process& process : earlier.facility.processes(role)) {
+      if (!keeps_its_place(cluster.facility, process)) dropped.insert(process.host);
+    }
   }
-  for (const std::string& host : cluster.facility.host_names()) dropped.erase(host);
   if (dropped.size() < log::kArchiveCopies) return;
   std::vector<std::string> working;
   for (auto& [host, record] : ask_hosts(earlier, {dropped.begin(), dropped.end()})) {
@@ -150,8 +162,11 @@ void refuse_to_drop_working_hosts(const Cluster& earlier, const Cluster& cluster
         std::ranges::count(record.places[kDrained], host) == 0)
       working.push_back(host);
   }
+  // A new host never knew them.
+  const std::vector<std::string> witnesses = earlier.facility.host_names();
   const auto has_dropped_them = [&](const auto& other) {
-    return std::ranges::find_first_of(other.second.hosts, working) == other.second.hosts.end();
+    return std::ranges::count(witnesses, other.first) > 0 &&
+           std::ranges::find_first_of(other.second.hosts, working) == other.second.hosts.end();
   };
   if (working.size() < log::kArchiveCopies ||
       std::ranges::any_of(without_guesses(ask_other_hosts(cluster)), has_dropped_them)) {
