@@ -60,7 +60,7 @@ class Forger:
             if kind == WELCOME:
                 return fields[0][0], fields[1][0], fields[4]
             assert kind == CHALLENGE, fields
-            stamp, incumbent = fields
+            stamp, incumbent = fields[:2]
 
 
 def test_forged_receipts_list_nothing(shared):
