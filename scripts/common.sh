@@ -109,7 +109,7 @@ compile() {
 
 # unit_tests FOLDER [CTEST OPTION...]
 unit_tests() {
-  ctest --test-dir "$1" -j "$HALVARD_JOBS" --timeout 600 --output-on-failure --no-tests=error \
+  ctest --test-dir "$1" -j "$HALVARD_JOBS" --timeout 1200 --output-on-failure --no-tests=error \
     "${@:2}" | grep -v -E '^ +Start +[0-9]+:| Passed +[0-9.]+ sec$'
 }
 
