@@ -57,7 +57,8 @@ So the takeover is not the standby's doing: the leader is fenced first, and the 
 since the leader's signs of life wait a second in its port. That port carries 1.7 to 4.8 MB/s of bins to the log, of the 7 that it has.
 
 A trace confirmed that: in the eighth second a log node took the frame stream for abandoned. In a build that never recovers such a stream, the trace counted 159 windows
-after 14 s, and not 114. Neither run was followed to its end, so the fence is not shown to be the whole cause.
+after 14 s, and not 114. Followed to its end, that build kept its leader, but seed 0 was still 4 s behind after 25 s, with the leader's port queued
+for about 0.8 s throughout. Seed 11 is never fenced now, and its run was the same to the byte. So the fence is not the whole cause, and that build was dropped.
 
 Left to try: a credit for folding again, and no stand-ins while the parent's own port is full. Also, a node and an archiver each fetch
 a piece that their host lacks. And `backlog_main` still counts the bytes from the sources' host tenfold, which makes a piece that changes its relay
