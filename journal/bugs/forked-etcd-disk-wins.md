@@ -27,3 +27,6 @@ have dropped their early segments, true disks pass for old ones and object to no
 leave etcd down until that host is back or replaced.
 
 **Test** `test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start`, which no longer waits before it stops the cluster.
+It still passed on the first attempt's code, since a start was seldom short enough and the election is partly chance.
+`test_an_undone_etcd_host_loses_to_a_history_whose_only_start_was_short` pauses `halvard up` as soon as the members run, and requires
+that the undone one never starts from its disk. It failed on that code in three runs of three.

@@ -1,5 +1,6 @@
 """Hosts, disks and programs that are out of step with the rest must harm nothing."""
 
+import re
 import shutil
 import signal
 
@@ -242,8 +243,27 @@ def test_two_hosts_with_etcd_members_are_drained_at_once(loopback_hosts):
     assert not set(leaving) & set(etcd_hosts(hosts).values())
 
 
-def put_back_undone(cluster, *names):
-    """Restores a backup, makes a token, stops, and puts back these files of the undone history."""
+def etcd_members_running(cluster):
+    everyone = psutil.process_iter(["name", "ppid"])
+    return sum(one.info == {"name": "etcd", "ppid": cluster.up.pid} for one in everyone)
+
+
+def make_witness(cluster):
+    cluster.start().run("token", "create", "witness", "--watch", "*")
+    cluster.stop()
+
+
+def make_witness_in_a_short_start(cluster):
+    """`halvard up` never sees etcd work, as if the power failed just after the token was saved."""
+    cluster.up = cluster.spawn("up", cluster.config, "--data", cluster.data)
+    wait_for(lambda: etcd_members_running(cluster) == 3, "etcd's members to start")
+    with cluster.paused({"pid": cluster.up.pid}):
+        cluster.run("token", "create", "witness", "--watch", "*")
+        cluster.kill_everything()
+
+
+def put_back_undone(cluster, *names, go_on=make_witness):
+    """Restores a backup, goes on from it, and puts back these files of the undone history."""
 
     def elect_again():
         leader = cluster.process("etcd", name="etcd-1")
@@ -260,8 +280,7 @@ def put_back_undone(cluster, *names):
         cluster.stop()
     undone = cluster.data.rename(cluster.directory / "undone")
     backup.rename(cluster.data)
-    cluster.start().run("token", "create", "witness", "--watch", "*")
-    cluster.stop()
+    go_on(cluster)
 
     shutil.rmtree(cluster.data / "etcd-0")
     for name in names:
@@ -273,6 +292,23 @@ def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster, with_its_
     names = ["etcd-0", *["etcd-0.last-start"] * with_its_host]
     put_back_undone(cluster, *names)
     cluster.start().wait_for_health()
+    assert not cluster.status(state="excluded")
+    assert "witness" in cluster.run("token", "list").stdout
+
+
+def test_an_undone_etcd_host_loses_to_a_history_whose_only_start_was_short(cluster):
+    put_back_undone(cluster, "etcd-0", "etcd-0.last-start", go_on=make_witness_in_a_short_start)
+    log = cluster.data / "logs" / "etcd-0.log"
+    before = len(log.read_text())
+    cluster.up = cluster.spawn("up", cluster.config, "--data", cluster.data)
+
+    def its_choice():
+        return re.search("starts from its disk|joining as a new member", log.read_text()[before:])
+
+    # Once it stands for election, chance decides whether its higher term wins.
+    assert wait_for(its_choice, "the member to start")[0] == "joining as a new member"
+    wait_for(lambda: cluster.up.lines, "the cluster to be ready")
+    cluster.wait_for_health()
     assert not cluster.status(state="excluded")
     assert "witness" in cluster.run("token", "list").stdout
 
