@@ -11,6 +11,6 @@ two had kept was in no archive. The files lay intact in directories that no proc
 The first host to read a file that drops two working, undrained hosts refuses it.
 
 **Cost.** A key `left` in the places. Replacing two running hosts in one change now takes two changes, or a drain.
-A host that returns beside its replacement still gets new numbers, and its old archive is then only a backup to copy from.
+A host that returns beside its replacement gets new numbers, and [keeps its archive](returning-hosts-miss-their-archivers.md).
 
 **Test.** `HostsThatReturnGetTheNumbersOfTheirDirectories` and `test_two_hosts_are_not_dropped_while_they_work_and_bring_their_data_back`.

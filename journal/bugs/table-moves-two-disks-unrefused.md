@@ -10,8 +10,8 @@ role.
 
 **Fix** It asks of each log node and archiver whether its host is still listed for it.
 
-**On the way** That the old file does not bring the archivers back is [still
-open](returning-hosts-miss-their-archivers.md).
+**On the way** That the old file did not bring the archives back was [another
+bug](returning-hosts-miss-their-archivers.md).
 
 **Cost** A table's disks move one host at a time, unless those hosts are off.
 

@@ -1,8 +1,8 @@
 // Changes of the facility file that must move no disk, and keep copies on different machines.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include <random>
 #include <set>
 
 #include "cluster/access/facility_file.hpp"
@@ -93,14 +93,84 @@ TEST(Moves, HostsThatReturnGetTheNumbersOfTheirDirectories) {
               ElementsAre("h6", "h2", "h3", "h4", "h5", "h1"));
 }
 
-TEST(Moves, OpenBugHostsThatReturnAfterATableBecameOneListGetTheirArchivers) {
+/// Each a host and the name of a directory on it.
+using Archives = std::set<std::pair<std::string, std::string>>;
+
+Archives archives_of(const Facility& facility, const std::vector<Address>& archivers) {
+  Archives archives;
+  for (const Address& archiver : archivers) {
+    archives.emplace(facility.find(archiver).value_or(Process()).host,
+                     directory_of(facility.archive_notes, archiver));
+  }
+  return archives;
+}
+
+Archives opened_in(const Facility& facility) {
+  const Archives opened = archives_of(facility, facility.addresses("archiver"));
+  EXPECT_EQ(opened.size(), facility.archivers) << "two archivers share a directory";
+  return opened;
+}
+
+TEST(Moves, HostsThatReturnAfterATableBecameOneListGetTheirArchives) {
   const Facility table = by_role({}, "archivers = 2", "log = 'h[1-3]'\narchiver = 'h[4-5]'");
   const Facility first = changed(places_of(table), "hosts = 'h[1-5]'");
   const Facility without = changed(places_of(first), "hosts = 'h[2-4]'");
-  std::vector<std::string> back =
-      hosts_of(changed(places_of(without), "hosts = 'h[1-5]'"), "archiver");
-  back.resize(hosts_of(first, "archiver").size());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(back, hosts_of(first, "archiver")), "archiver");
+  EXPECT_THAT(opened_in(changed(places_of(without), "hosts = 'h[1-5]'")),
+              testing::IsSupersetOf(opened_in(first)));
+}
+
+TEST(Moves, AHostThatReturnsBesideItsReplacementGetsItsArchive) {
+  const Facility replaced = changed(places_of(changed({}, "hosts = 'h[1-5]'")), "hosts = 'h[2-6]'");
+  const Facility both = changed(places_of(replaced), "hosts = 'h[1-6]'");
+  EXPECT_EQ(archives_of(both, {"archiver-0", "archiver-5"}),
+            (Archives{{"h6", "archiver-0"}, {"h1", "archiver-0"}}));
+  EXPECT_EQ(both.archivers, 6);
+}
+
+/// Some of eight hosts, as one list with a drain or as a table.
+Facility changed_at_random(Places before, std::mt19937& random, bool as_table) {
+  const auto some = [&random](size_t least, size_t most) {
+    std::vector<std::string> hosts{"h1", "h2", "h3", "h4", "h5", "h6", "h7", "h8"};
+    std::ranges::shuffle(hosts, random);
+    hosts.resize(least + random() % (most - least + 1));
+    return hosts;
+  };
+  const auto list = [](const std::vector<std::string>& hosts) {
+    return fmt::format("['{}']", fmt::join(hosts, "', '"));
+  };
+  if (!as_table) {
+    if (before.contains(kRing)) before[kDrained] = some(0, 1);
+    return changed(before, "hosts = " + list(some(2, 7)));
+  }
+  const size_t logs = std::max<size_t>(3, before["log"].size());
+  if (before["log"].empty()) before.clear();
+  const std::string own = random() % 2 == 0 ? "" : "\narchiver = " + list(some(1, 3));
+  return by_role(before, fmt::format("logs = {}\narchivers = 2", logs),
+                 "log = " + list(some(3, 5)) + own);
+}
+
+TEST(Moves, EveryArchiveOfAListedHostIsOpenWhateverCameBefore) {
+  for (uint32_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    std::mt19937 random(seed);
+    Places places;
+    Archives filled;
+    for (int step = 0; step < 8; ++step) {
+      const Facility now = changed_at_random(places, random, random() % 4 < seed % 5);
+      places = places_of(now);
+      const Archives opened = opened_in(now);
+      for (const auto& archive : filled) {
+        const bool listed = std::ranges::any_of(std::array{"log", "archiver"}, [&](auto role) {
+          return now.hosts.contains(role) &&
+                 std::ranges::count(now.hosts.at(role), archive.first) > 0;
+        });
+        EXPECT_EQ(opened.contains(archive), listed)
+            << archive.second << " of " << archive.first << ", seed " << seed << " step " << step;
+      }
+      for (const auto& [stream, keepers] : now.roster().keepers) {
+        filled.merge(archives_of(now, keepers));
+      }
+    }
+  }
 }
 
 TEST(Moves, APairOfGatewaysPartsWhenThereIsAnotherHostOrRack) {

@@ -163,6 +163,50 @@ def test_two_hosts_are_not_dropped_while_they_work_and_bring_their_data_back(loo
     cluster.check_run(1, ledger)
 
 
+@pytest.mark.parametrize("as_table", [False, True])
+def test_hosts_that_return_beside_their_replacements_bring_their_archives(loopback_hosts, as_table):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+
+    def describe(*archivers):
+        if not as_table:
+            return hosts.describe_as_one_list([9, *archivers])
+        return hosts.describe([9], archivers=archivers)
+
+    def change(*archivers):
+        describe(*archivers)
+        new = set(archivers) - set(hosts.ups)
+        hosts.ups |= {number: hosts.start(number) for number in new}
+        wait_for(lambda: all(hosts.ups[number].lines for number in new), "the hosts that join")
+        cluster.run("reload", "--all")
+        # Until then, the next file would only take this one back.
+        wait_for(lambda: not any(cluster.directory.glob("*/agreed-places")), "the hosts to agree")
+
+    # They join later, and so have no member of etcd.
+    stay = () if as_table else (5, 6)
+    describe(*(stay or (1, 2)))
+    hosts.start_all(*(stay or (1, 2)))
+    change(*stay, 1, 2)
+    ledger = cluster.generate(0.5, rate="1M")
+    hosts.says("Nothing is wrong")
+    held = {n: sorted(one.name for one in hosts.data(n).glob("archiver-*")) for n in (1, 2)}
+    for number in (1, 2):
+        hosts.ups.pop(number).stop()
+    change(*stay, 3, 4)
+    change(*stay, 1, 2, 3, 4)
+    hosts.says("Nothing is wrong")
+    cluster.check_run(1, ledger)
+    cluster.run("archive", "check", "small")
+    for number, names in held.items():
+        used = {
+            name
+            for process in psutil.Process(hosts.ups[number].pid).children()
+            for file in process.open_files()
+            for name in names
+            if f"/{name}/" in file.path
+        }
+        assert used == set(names)
+
+
 def test_two_working_hosts_are_not_dropped_because_a_new_one_has_the_file(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 3, 4, 9])

@@ -49,7 +49,9 @@ struct Cluster {
   std::vector<std::string> gateway_urls() const;
 
   /// Where a log node, archiver or etcd member of this host keeps its data.
-  std::filesystem::path data_of(const Address& address) const { return data / address; }
+  std::filesystem::path data_of(const Address& address) const {
+    return data / directory_of(facility.archive_notes, address);
+  }
   /// The id of a process of this host, if it is alive. It asks the kernel, and not the process.
   std::optional<int> pid_of(const Address& address) const;
 

@@ -230,7 +230,7 @@ Facility load_facility(const toml::table& file) {
   if (!facility.pool.empty()) {
     put_places(facility, places.empty() ? next_places(facility, {}) : places);
   } else if (places.contains("archiver")) {
-    put_archivers(facility, places.at("archiver"));
+    put_archivers(facility, places);
   } else {
     facility.archivers = count_archivers(facility);
     if (named) check_ports(facility);

@@ -51,6 +51,14 @@ uint32_t most_of(std::string_view role) {
   return role == "log" || role == "archiver" ? kMaxLogs : ports_of(role);
 }
 
+std::string directory_of(const Places& places, const Address& address) {
+  if (!places.contains(kDirectories)) return address;
+  for (const std::string& note : places.at(kDirectories)) {
+    if (note.starts_with(address + " ")) return note.substr(address.size() + 1);
+  }
+  return address;
+}
+
 void check_ports(const Facility& facility) {
   std::map<std::pair<std::string, uint16_t>, Address> users;
   for (const char* role : {"log", "archiver"}) {

@@ -43,6 +43,11 @@ inline constexpr std::string_view kLocalHost = "127.0.0.1";
 /// By `role` or `instrument/role`, the host of each process, in order of their numbers.
 using Places = std::map<std::string, std::vector<std::string>>;
 
+/// A key of `Places`, if any archiver's directory has another's name: `archiver-5 archiver-0`.
+inline constexpr const char* kDirectories = "directories";
+/// The name of a process's directory on its host.
+std::string directory_of(const Places& places, const Address& address);
+
 /// As `log::Roster::keepers`.
 using StreamKeepers = std::map<std::string, std::vector<Address>>;
 /// By name, each with the keepers that its streams had when it left the file, where those are
@@ -71,6 +76,8 @@ struct Facility {
   std::map<std::string, std::vector<std::string>> hosts;
   /// With a table by role, where each archiver has come to be. Empty before the first start.
   std::vector<std::string> archiver_hosts;
+  /// The keys of the places that say which host holds which archiver's directory.
+  Places archive_notes;
   /// The file's hosts, sorted, if it gives them as one list. Then `hosts` has every process's own.
   std::vector<std::string> pool;
   /// Those of `pool` that are given no work.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "cluster/placement/held_archives.hpp"
 #include "cluster/placement/placement.hpp"
 #include "cluster/placement/ring.hpp"
 #include "model/instrument/names.hpp"
@@ -17,6 +18,7 @@ class DiskPlacer {
   DiskPlacer(const Facility& facility, Places before)
       : facility_(facility),
         listed_(facility.pool.begin(), facility.pool.end()),
+        before_(before),
         logs_(std::move(before["log"])),
         archivers_(std::move(before["archiver"])) {
     for (const std::string& host : facility.pool) {
@@ -53,17 +55,18 @@ class DiskPlacer {
     }
     // After a table by role, a host's number may be that of an archiver elsewhere.
     for (const size_t log : ring_) {
-      if (std::ranges::count(archivers_, logs_[log]) == 0) archivers_.push_back(logs_[log]);
-    }
-    if (archivers_.size() > most_of("log")) {
-      throw Error("a cluster has at most {} hosts, counting those that have left it",
-                  most_of("log"));
+      if (!has_working_archiver(logs_[log])) archivers_.push_back(logs_[log]);
     }
     Places places{{"log", logs_}, {"archiver", archivers_}, {kDrained, drained_}};
     for (const size_t log : ring_)
       places[kRing].push_back(process_name("log", static_cast<uint32_t>(log)));
     for (const auto& [log, host] : left_) {
       places[kLeft].push_back(process_name("log", static_cast<uint32_t>(log)) + " " + host);
+    }
+    follow_archives(before_, listed_, places);
+    if (places["archiver"].size() > most_of("log")) {
+      throw Error("a cluster has at most {} hosts, counting those that have left it",
+                  most_of("log"));
     }
     return places;
   }
@@ -77,6 +80,14 @@ class DiskPlacer {
         ring_, [&](size_t other) { return other != log && logs_[other] == logs_[log]; });
   }
 
+  bool has_working_archiver(const std::string& host) const {
+    for (size_t index = 0; index < archivers_.size(); ++index) {
+      if (archivers_[index] != host) continue;
+      if (index >= logs_.size() || logs_[index] != host || is_in_ring(index)) return true;
+    }
+    return false;
+  }
+
   /// A host that returns may have the last copies, so it gets the numbers that its directories
   /// have, unless another host has come to work under them.
   void welcome_back() {
@@ -84,7 +95,7 @@ class DiskPlacer {
       const std::string holder = logs_[log];
       if (!listed_.contains(host) || (listed_.contains(holder) && !is_second(log))) continue;
       logs_[log] = host;
-      if (log < archivers_.size() && archivers_[log] == holder) archivers_[log] = host;
+      if (is_idle_archiver(before_, log)) archivers_[log] = host;
     }
     std::erase_if(left_, [this](const auto& note) { return listed_.contains(note.second); });
   }
@@ -154,6 +165,7 @@ class DiskPlacer {
 
   const Facility& facility_;
   std::set<std::string> listed_;
+  Places before_;
   std::vector<std::string> working_;
   std::vector<std::string> drained_;
   std::vector<std::string> logs_;

@@ -4,7 +4,7 @@
 
 namespace halvard::cluster {
 
-/// The log nodes, the archivers, the ring and the drained hosts of `next_places`.
+/// The log nodes, the archivers and their notes, the ring and the drained hosts of `next_places`.
 ///
 /// Each host that is not drained has one log node in the ring, and an archiver. No number is ever
 /// dropped, since stored records name log nodes by it. When a host leaves the list, its numbers go

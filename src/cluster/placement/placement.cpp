@@ -10,6 +10,7 @@
 #include "cluster/placement/disk_placement.hpp"
 #include "cluster/placement/even_copies.hpp"
 #include "cluster/placement/gateway_places.hpp"
+#include "cluster/placement/held_archives.hpp"
 #include "cluster/placement/node_hosts.hpp"
 #include "cluster/placement/places.hpp"
 #include "cluster/placement/spread.hpp"
@@ -295,6 +296,8 @@ void put_places(Facility& facility, Places places) {
   places.erase(kRing);
   places.erase(kDrained);
   places.erase(kDrainedNodes);
+  facility.archive_notes = archive_notes_in(places);
+  for (const auto& [key, notes] : facility.archive_notes) places.erase(key);
   facility.hosts = std::move(places);
   check_ports(facility);
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/facility/archive_plan.hpp"
+#include "cluster/placement/held_archives.hpp"
 #include "cluster/placement/placement.hpp"
 
 namespace halvard::cluster {
@@ -37,7 +38,7 @@ std::vector<std::string> deal_hosts(const std::vector<std::string>& listed,
 
 /// An archiver stays while its host is listed for archivers or for log nodes. If that leaves fewer
 /// than the file asks for on its hosts for archivers, those get new ones.
-void keep_archivers(Facility& facility, std::vector<std::string> placed) {
+void keep_archivers(Facility& facility, std::vector<std::string> placed, const Places& before) {
   const std::vector<Process> logs = facility.processes("log");
   const auto own = facility.hosts.find("archiver");
   const auto listed = own == facility.hosts.end() ? std::vector<std::string>() : own->second;
@@ -62,7 +63,11 @@ void keep_archivers(Facility& facility, std::vector<std::string> placed) {
     host = too_few() ? least_used() : logs[index % logs.size()].host;
   }
   while (too_few()) placed.push_back(least_used());
-  put_archivers(facility, std::move(placed));
+  std::set<std::string> with_disks(listed.begin(), listed.end());
+  with_disks.insert(facility.hosts.at("log").begin(), facility.hosts.at("log").end());
+  Places next{{"archiver", std::move(placed)}};
+  follow_archives(before, with_disks, next);
+  put_archivers(facility, next);
 }
 
 }  // namespace
@@ -74,6 +79,7 @@ Places places_of(const Facility& facility) {
     places[kRing] = facility.ring;
     places[kDrained] = facility.drained;
   }
+  places.insert(facility.archive_notes.begin(), facility.archive_notes.end());
   if (!facility.drained_nodes.empty()) places[kDrainedNodes] = facility.drained_nodes;
   if (!facility.pool.empty()) return places;
   for (const std::string role : kRolesWithDisks) {
@@ -87,7 +93,9 @@ void keep_places(Facility& facility, const Places& before) {
   keep_drained_nodes(facility, before);
   if (!facility.pool.empty()) return put_places(facility, next_places(facility, before));
   Places places = places_of(facility);
-  places.erase(kDrainedNodes);
+  std::erase_if(places, [](const auto& item) {
+    return std::ranges::count(kRolesWithDisks, item.first) == 0;
+  });
   for (auto& [role, hosts] : places) {
     const size_t count = hosts.size();
     if (before.contains(role)) hosts = before.at(role);
@@ -95,7 +103,7 @@ void keep_places(Facility& facility, const Places& before) {
     hosts.resize(count);
     facility.hosts[role] = deal_hosts(facility.hosts[role], hosts);
   }
-  if (places.contains("archiver")) keep_archivers(facility, places["archiver"]);
+  if (places.contains("archiver")) keep_archivers(facility, places["archiver"], before);
 }
 
 void keep_drained_nodes(Facility& facility, const Places& before) {
@@ -104,9 +112,10 @@ void keep_drained_nodes(Facility& facility, const Places& before) {
   std::erase_if(facility.drained_nodes, [&](const Address& node) { return !facility.find(node); });
 }
 
-void put_archivers(Facility& facility, std::vector<std::string> hosts) {
-  facility.archivers = static_cast<uint32_t>(hosts.size());
-  facility.archiver_hosts = std::move(hosts);
+void put_archivers(Facility& facility, const Places& places) {
+  facility.archiver_hosts = places.at("archiver");
+  facility.archivers = static_cast<uint32_t>(facility.archiver_hosts.size());
+  facility.archive_notes = archive_notes_in(places);
   check_ports(facility);
 }
 

@@ -29,8 +29,8 @@ void keep_places(Facility& facility, const Places& before);
 /// Takes those that the facility still has.
 void keep_drained_nodes(Facility& facility, const Places& before);
 
-/// Gives a table by role an archiver for each of these.
-void put_archivers(Facility& facility, std::vector<std::string> hosts);
+/// Gives a table by role the archivers of these places.
+void put_archivers(Facility& facility, const Places& places);
 
 /// Whether `keep_places` would move nothing.
 bool places_fit(Facility facility, const Places& places);

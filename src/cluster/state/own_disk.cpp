@@ -30,7 +30,7 @@ constexpr const char* kDisksInUse = "disks";
 
 /// Is there if the process's directory was a mount point when it was last used.
 fs::path mount_marker(const Cluster& cluster, const Address& address) {
-  return cluster.data / "mounts" / address;
+  return cluster.data / "mounts" / cluster.data_of(address).filename();
 }
 
 bool is_mount_point(const fs::path& directory) {
@@ -118,7 +118,7 @@ class DiskAdmission {
   }
 
   void leave_marks() {
-    const Label label{cluster_.identity, own_.address(), env_.random()};
+    const Label label{cluster_.identity, directory().filename(), env_.random()};
     write_label(directory(), label);
     shell::make_private_directory(in_use());
     write_label(in_use(), label);
@@ -168,7 +168,7 @@ std::optional<std::string> disk_objection(const Cluster& cluster, const Address&
         directory.string(), marker.string());
   }
   const std::optional<Label> label = read_label(directory);
-  if (!label || (label->cluster == cluster.identity && label->owner == address))
+  if (!label || (label->cluster == cluster.identity && label->owner == directory.filename()))
     return std::nullopt;
   const std::string whose = label->cluster == cluster.identity
                                 ? "this cluster"

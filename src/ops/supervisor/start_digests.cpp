@@ -40,6 +40,7 @@ uint32_t StartDigests::of(const Process& process) const {
   }
   if (process.role == "archiver") {
     for (const auto& [name, keepers] : cluster_.facility.former) text += " former " + name;
+    text += cluster_.data_of(process.address()).filename();
   }
   if (process.role == "gateway") {
     // It follows the others' addresses by itself.

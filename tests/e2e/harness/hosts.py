@@ -14,8 +14,9 @@ class Hosts:
         self.stem = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}."
         self.ups = {}
 
-    def describe(self, stores, fronts=(9,)):
+    def describe(self, stores, fronts=(9,), archivers=()):
         lists = dict.fromkeys(("etcd", "log", "archiver"), stores)
+        lists["archiver"] = archivers or stores
         lists |= dict.fromkeys(("gateway", "node"), fronts)
         lists |= dict.fromkeys(("ingest", "root", "merger"), (9,))
         lines = [f"{role} = {[f'{self.stem}{n}' for n in on]}\n" for role, on in lists.items()]
