@@ -109,7 +109,10 @@ compile() {
 
 # unit_tests FOLDER [CTEST OPTION...]
 unit_tests() {
-  ctest --test-dir "$1" -j "$HALVARD_JOBS" --timeout 1200 --output-on-failure --no-tests=error \
+  # Seconds until a test is taken for hung. A sanitizer slows the simulations several times over.
+  local limit=600
+  case $1 in *-asan | *-tsan) limit=1200 ;; esac
+  ctest --test-dir "$1" -j "$HALVARD_JOBS" --timeout "$limit" --output-on-failure --no-tests=error \
     "${@:2}" | grep -v -E '^ +Start +[0-9]+:| Passed +[0-9.]+ sec$'
 }
 
