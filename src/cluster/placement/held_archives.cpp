@@ -126,6 +126,10 @@ Places archive_notes_in(const Places& places) {
   return notes;
 }
 
+bool has_left_archives(const Places& places) {
+  return places.contains(kLeftArchives);
+}
+
 bool is_idle_archiver(const Places& places, size_t archiver) {
   return std::ranges::count(listed_under(places, kIdleArchivers), archiver_named(archiver)) > 0;
 }

@@ -13,6 +13,9 @@ namespace halvard::cluster {
 /// The part of the places that is `Facility::archive_notes`.
 Places archive_notes_in(const Places& places);
 
+/// Whether any host has left with an archive, and not returned.
+bool has_left_archives(const Places& places);
+
 /// Whether the archiver has only ever been an idle successor on its host, and so holds nothing.
 bool is_idle_archiver(const Places& places, size_t archiver);
 

@@ -12,6 +12,7 @@
 #include "model/instrument/load.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "ops/cli/command.hpp"
+#include "ops/supervisor/dropped_hosts.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -59,10 +60,12 @@ void print_source_ports(const cluster::Facility& facility) {
   fmt::print("For speed, they must reach the log nodes too: {}.\n", ports("log"));
 }
 
-void print_changes(const Options& options) {
+void print_changes(const Options& options, const cluster::Facility& file) {
   const cluster::Cluster running = cluster::load_cluster(options.cluster);
   if (running.descriptions.empty())
     throw Error("--cluster needs the client.toml in a host's data directory");
+  if (const auto objection = cluster::objection_to_dropping(running, file))
+    fmt::print("warning: a reload would be refused now: {}\n", *objection);
   const std::filesystem::path scratch =
       running.run_directory() / fmt::format("check-{}", ::getpid());
   const std::shared_ptr<void> remover(nullptr, [&scratch](void* /*none*/) {
@@ -98,7 +101,7 @@ int check(const Options& options) {
   fmt::print("{} is valid. Instruments: {}. Hosts: {}. Processes: {}.\n", options.file.string(),
              facility.instruments.size(), facility.host_names().size(),
              facility.processes().size());
-  if (!options.cluster.empty()) print_changes(options);
+  if (!options.cluster.empty()) print_changes(options, facility);
   if (facility.first_port != 0) {
     fmt::print(
         "The hosts must reach each other on TCP ports {} to {}.\n", facility.first_port,

@@ -19,6 +19,7 @@
 #include "cluster/placement/placement.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/strict_table.hpp"
+#include "ops/supervisor/dropped_hosts.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
 #include "ops/supervisor/guessing.hpp"
 #include "platform/files.hpp"
@@ -135,49 +136,6 @@ void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
   }
 }
 
-/// In a table by role, a host may stay for other work, and lose its disks.
-bool keeps_its_place(const Facility& facility, const Process& disk) {
-  const auto lists = [&](const char* role) {
-    return facility.hosts.contains(role) &&
-           std::ranges::count(facility.hosts.at(role), disk.host) > 0;
-  };
-  if (!facility.pool.empty() || !facility.hosts.contains("log"))
-    return std::ranges::count(facility.host_names(), disk.host) > 0;
-  return lists("log") || (disk.role == "archiver" && lists("archiver"));
-}
-
-/// Two hosts may have all copies of some data. If they are gone, or another host has made the
-/// change already, refusing saves nothing.
-void refuse_to_drop_working_hosts(const Cluster& earlier, const Cluster& cluster) {
-  std::set<std::string> dropped;
-  for (const char* role : {"log", "archiver"}) {
-    for (const Process& process : earlier.facility.processes(role)) {
-      if (!keeps_its_place(cluster.facility, process)) dropped.insert(process.host);
-    }
-  }
-  if (dropped.size() < log::kArchiveCopies) return;
-  std::vector<std::string> working;
-  for (auto& [host, record] : ask_hosts(earlier, {dropped.begin(), dropped.end()})) {
-    if (record.cluster == earlier.identity &&
-        std::ranges::count(record.places[kDrained], host) == 0)
-      working.push_back(host);
-  }
-  // A new host never knew them.
-  const std::vector<std::string> witnesses = earlier.facility.host_names();
-  const auto has_dropped_them = [&](const auto& other) {
-    return std::ranges::count(witnesses, other.first) > 0 &&
-           std::ranges::find_first_of(other.second.hosts, working) == other.second.hosts.end();
-  };
-  if (working.size() < log::kArchiveCopies ||
-      std::ranges::any_of(without_guesses(ask_other_hosts(cluster)), has_dropped_them)) {
-    return;
-  }
-  throw Error(
-      "the facility file leaves out {}, which are at work, and may have the only copies of saved "
-      "events. Drain them first, or take them out one at a time, with a clean status between",
-      fmt::join(working, " and "));
-}
-
 /// Whether the cluster has recorded under this description. A host with an empty disk must ask.
 bool has_data(const Cluster& cluster, const toml::table& instrument) {
   if (const std::optional<bool> same = keeps_same_banks(instrument, cluster.data)) return *same;
@@ -283,7 +241,8 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   if (is_guessing(cluster)) earlier.reset();
   if (earlier) {
     check_same_cluster(*earlier, cluster);
-    refuse_to_drop_working_hosts(*earlier, cluster);
+    if (const auto objection = objection_to_dropping(*earlier, cluster.facility))
+      throw Error("{}", *objection);
   }
   const uint64_t identity = guess_identity(cluster, earlier.has_value());
   if (!earlier || (!read_label(data) && !has_disks(cluster))) {

@@ -60,6 +60,14 @@ std::string flag_to_skip_name_check() {
   return (text.find("--" + flag) != std::string::npos ? "--" : "--experimental-") + flag + "=true";
 }
 
+/// A host that has its member only by a change that is not agreed speaks for the places before it.
+/// Otherwise two new hosts would be each other's witnesses, and evict a majority.
+void discount_newcomer(const std::string& host, HostRecord& record) {
+  if (!record.agreed || std::ranges::count(record.agreed->places["etcd"], host) > 0) return;
+  record.places = record.agreed->places;
+  record.changes = record.agreed->changes;
+}
+
 class Member {
  public:
   Member(shell::RealEnv& env, const Cluster& cluster, const Process& own)
@@ -203,6 +211,7 @@ class Member {
     if (std::ranges::count(all_, own_.host, &Process::host) > 1) {
       records[own_.host] = record_of(cluster_);
     }
+    for (auto& [host, record] : records) discount_newcomer(host, record);
     std::erase_if(records, [&](auto& item) {
       const auto members = item.second.places.find("etcd");
       return item.second.cluster != cluster_.identity || members == item.second.places.end() ||

@@ -189,6 +189,7 @@ void StreamKeeper::add_to(Report& report) const {
   const bool leaves = !partners.on_duty() &&
                       log::without(stream_.files.held(), partners.held_by_both_keepers()).empty();
   report.metrics["archive_streams_needed"] += leaves ? 0 : 1;
+  report.metrics["archive_streams_filling"] += filling() || !confirmed() ? 1 : 0;
   report.metrics["archive_damaged_total"] += static_cast<double>(stream_.files.damaged());
 
   const log::Ranges written_off =
