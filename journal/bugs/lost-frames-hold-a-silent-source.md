@@ -1,4 +1,4 @@
-# No write-off ends the loss of the frames that a long-silent source must correct (open)
+# No write-off ended the loss of the frames that a long-silent source must correct
 
 **Found by.** The project's own simulated test of [the fix for a silent source](silent-source-stops-frames.md).
 
@@ -6,11 +6,18 @@
 returned, its windows stayed incomplete. The other sources' frames kept coming, and the leader named the cause. A restored copy made every count
 exact. But without one, a write-off of the source's pulses was accepted and never carried out. With the real limit this takes over 200,000 incomplete windows.
 
-**Cause.** A source is counted in order, and each correction restates its window's last frame. A write-off is such a correction too, so it needs the lost frames.
-Until then none of that source's later windows is counted, and no run since the loss finishes.
+**Cause.** A source is counted in order, and each correction restates its window's last frame. A write-off was such a correction too, so it needed the lost frames.
+Until then none of that source's later windows was counted, and no run since the loss finished. Nor did the command give an order for lost frames.
 
-**Weighed, and not built.** A frame made from the stretch's outline would take back the other sources' tallies and readings, which viewers have seen.
-A fix needs a new kind of commit, which passes a whole stretch for one source without a frame, and every reader of frames must learn it. That was not tried.
+**Fix.** A new kind of commit passes windows for one source without a frame, and lists them as lost in their runs. Those that another source still lacks stay open, and
+are marked, so that no later correction completes them. The root reads past a gap in the frames, and trusts only frames that nothing in the gap can have replaced.
+So only windows whose last frame may be lost are passed. `archive write-off` names those, and gives the orders.
+Python's `windows()` takes a window for written off once a later one is final.
 
-**Test.** `TheyWaitForARestoredCopyIfTheirFramesAreLost`, and `OpenBugAWriteOffEndsTheirWaitForLostFrames`, which is expected to fail.
-Both are in `tests/system/root_guards_test.cpp`.
+**Weighed and dropped.** A frame made from the stretch's outline would take back the other sources' tallies and readings, which viewers have seen.
+
+**Cost.** A commit has one more field. Viewers get no last frame of those windows. Up to 4,096 frames before a loss may count as lost with it. Afterwards the number of
+incomplete windows is an estimate, until none is shelved. The limit of 200,000 cannot be lowered in the real program, so only the simulator has shown this.
+
+**Test.** `AWriteOffEndsTheirWaitForLostFrames`, `OfTwoSourcesEachIsWrittenOffForLostFrames` and `NoneIsCompleteThatARestoreCameTooLateFor`,
+in `tests/system/root_guards_test.cpp`, and `test_windows_that_are_written_off_without_a_frame_hold_no_later_one_up`.

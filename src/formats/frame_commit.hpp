@@ -105,6 +105,15 @@ struct WriteOff {
   MSGPACK_DEFINE(source, pulses, by, resume_at, runs)
 };
 
+/// Windows that a source is written off for without a new frame, since their last ones are lost.
+struct PassedWindows {
+  SourceIndex source = 0;
+  PulseRange pulses;
+  /// Those that end by this pulse lack no other source, and so are not open any more.
+  Pulse over_before;
+  MSGPACK_DEFINE(source, pulses, over_before)
+};
+
 /// The stretch of a run that one binning covers.
 struct HistogramSpan {
   HistogramSpec spec;
@@ -219,9 +228,10 @@ struct Commit {
   bool sensors_known = false;
   /// That of the commit before, if it differs. Every copy of that commit may be lost.
   std::optional<uint64_t> earlier_leap;
+  std::optional<PassedWindows> passed;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
                  backfilled, finished, retired, window_at, abandoned, late_catalogued, write_off,
-                 sensors, opens_span, leap, sensors_known, earlier_leap)
+                 sensors, opens_span, leap, sensors_known, earlier_leap, passed)
 };
 
 struct CommitBody {

@@ -2,7 +2,6 @@
 // windows.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "compute/fold/bins.hpp"
@@ -165,6 +164,66 @@ class WithMoreIncompleteWindowsThanARootHolds : public testing::Test {
     });
   }
 
+  /// Gives the orders that `halvard archive write-off` would, and waits until they are carried out.
+  std::vector<WriteOff> write_the_lost_frames_off(const std::string& only = "") {
+    Env& env = world.add_client("ada");
+    const auto log = log::make_client(env, cluster.logs().roster());
+    const Instrument& instrument = cluster.instrument();
+    std::optional<Offset> lost_end;
+    auto reader = log->read({.stream = instrument.frame_stream(),
+                             .from = Offset{},
+                             .on_gap = [&](const log::Gap& gap) { lost_end = gap.end; }},
+                            [](const log::Delivery& /*entry*/) {});
+    EXPECT_TRUE(world.run_until([&] { return lost_end.has_value(); }, 5s));
+    std::optional<Pulse> reach;
+    reader = log->read({instrument.frame_stream(), lost_end.value()}, [&](const auto& entry) {
+      const Commit commit = decode<Commit>(entry.head).value();
+      if (!reach && commit.frame && !commit.frame->correction) reach = commit.frame->window.end;
+    });
+    EXPECT_TRUE(world.run_until([&] { return reach.has_value(); }, 5s));
+    const auto blobs = blobs::make_client(env, cluster.logs().roster());
+    Follower follower(env, *log, *blobs, instrument, {}, /*with_bins=*/false);
+    follower.hold_at_most(kHeld);
+    world.run_for(500ms);
+    std::vector<WriteOff> orders = root::orders_for_lost_frames(
+        instrument, follower.frame_state(), {{}, lost_end.value()}, reach.value(), "ada");
+    std::erase_if(orders, [&](const WriteOff& order) {
+      return !only.empty() && instrument.sources[order.source].name != only;
+    });
+    const std::unique_ptr<Link> link = env.dial(cluster.leader().value());
+    link->send(root::WriteOffRequest{orders});
+    world.run_for(1s);
+    world.heal();
+    for (const WriteOff& order : orders) {
+      EXPECT_TRUE(cluster.await_frame_state(
+          [&](const FrameState& frame_state) { return frame_state.has_passed(order); }, 5s));
+    }
+    return orders;
+  }
+
+  void expect_only_these_lost(const std::vector<WriteOff>& orders) {
+    EXPECT_TRUE(cluster.await_frame_state(
+        [](const FrameState& frame_state) { return frame_state.open.size() < 3; }, 10s));
+    EXPECT_FALSE(says_that_frames_are_gone());
+    cluster.command({.kind = Command::Kind::kStopRun});
+    world.run_for(300ms);
+    cluster.command({.kind = Command::Kind::kStartRun});
+    world.run_for(std::max<Duration>(cluster.started_at() + kLength - world.now(), {}));
+    ASSERT_TRUE(cluster.finish(10s));
+    std::map<SourceIndex, PulseRanges> ordered;
+    for (const WriteOff& order : orders) add_range(ordered[order.source], order.pulses);
+    const RunSummary& run = cluster.retired().at(1);
+    EXPECT_EQ(run.lost, ordered);
+    EXPECT_EQ(run.audit, Audit::kImpossible);
+    for (const auto& [source, pulses, by, resume_at, runs] : orders) {
+      EXPECT_EQ(run.exposure.of(source).pulses, run.exposure.pulses - (pulses.end - pulses.begin));
+      for (const auto& [at, frame] : cluster.arrivals())
+        EXPECT_FALSE(frame.complete && pulses.contains(frame.window.begin));
+    }
+    EXPECT_EQ(cluster.retired().at(2).audit, Audit::kEqual);
+    EXPECT_GT(cluster.retired().at(2).exposure.pulses, 60);
+  }
+
   static constexpr auto kLength = 30s;
   Cluster cluster{seeds_with(true, 1).front(), 60 * kLength.count(), {}, kHeld};
   sim::World& world = cluster.world();
@@ -252,22 +311,35 @@ TEST_F(WithMoreIncompleteWindowsThanARootHolds, TheyWaitForARestoredCopyIfTheirF
   EXPECT_FALSE(says_that_frames_are_gone());
 }
 
-TEST_F(WithMoreIncompleteWindowsThanARootHolds, OpenBugAWriteOffEndsTheirWaitForLostFrames) {
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, AWriteOffEndsTheirWaitForLostFrames) {
   lose_the_archived_frames();
   world.restart("source-left");
   ASSERT_TRUE(world.run_until([this] { return says_that_frames_are_gone(); }, 5s));
-  const auto& sources = cluster.instrument().sources;
-  const auto left = std::ranges::find(sources, "left", [](const auto& one) { return one.name; });
-  const WriteOff order{static_cast<SourceIndex>(left - sources.begin()),
-                       {{}, cluster.arrivals().back().second.window.end},
-                       "ada"};
-  const std::unique_ptr<Link> link = world.add_client("ada").dial(cluster.leader().value());
-  link->send(root::WriteOffRequest{{order}});
-  ASSERT_TRUE(cluster.await_frame_state(
-      [](const FrameState& frame_state) { return !frame_state.write_offs.empty(); }, 2s));
-  const bool passed = cluster.await_frame_state(
-      [&](const FrameState& frame_state) { return frame_state.has_passed(order); }, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(passed), "passed");
+  const std::vector<WriteOff> orders = write_the_lost_frames_off();
+  ASSERT_EQ(orders.size(), 1);
+  expect_only_these_lost(orders);
+}
+
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, OfTwoSourcesEachIsWrittenOffForLostFrames) {
+  world.kill("source-right");
+  lose_the_archived_frames();
+  const std::vector<WriteOff> orders = write_the_lost_frames_off();
+  ASSERT_EQ(orders.size(), 2);
+  for (const Address& root : cluster.processes().at("root")) {
+    world.kill(root);
+    world.restart(root);
+    world.run_for(1s);
+  }
+  expect_only_these_lost(orders);
+}
+
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, NoneIsCompleteThatARestoreCameTooLateFor) {
+  world.kill("source-right");
+  const auto backups = lose_the_archived_frames();
+  const std::vector<WriteOff> orders = write_the_lost_frames_off(/*only=*/"left");
+  ASSERT_EQ(orders.size(), 1);
+  for (const auto& [archiver, disk] : backups) cluster.replace_archive(archiver, disk);
+  expect_only_these_lost(orders);
 }
 
 TEST_F(WithMoreIncompleteWindowsThanARootHolds, TheyAreCompleteOnceTheSourceIsClosed) {

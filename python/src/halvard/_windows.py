@@ -41,8 +41,12 @@ def final_in_order(
         waiting[frame.start] = frame
         if frame.first_pulse == 0:
             waiting = dict(sorted(waiting.items()))
-        # Windows become final in order, so nothing can come before one that is.
-        while waiting and _is_final(oldest := next(iter(waiting.values()))):
+        # Windows become final in order, so nothing can come before one that is. Those that still
+        # wait before it are written off without a frame, since their stored ones are lost.
+        while waiting:
+            oldest = next(iter(waiting.values()))
+            if not (_is_final(oldest) or (_is_final(frame) and oldest.start < frame.start)):
+                break
             del waiting[oldest.start]
             next_start = oldest.end
             yield oldest

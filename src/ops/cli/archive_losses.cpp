@@ -89,6 +89,7 @@ class Losses {
       if (loss.pulses)
         fmt::print(": pulses {} up to {}", loss.pulses->told.begin, loss.pulses->told.end);
       fmt::print(".\n");
+      print_waiting_sources(loss);
     }
     print_runs();
     settings().print();
@@ -278,6 +279,19 @@ class Losses {
     }
   }
 
+  std::vector<WriteOff> orders_for_frames(const Loss& loss) {
+    if (loss.stream != instrument_.frame_stream()) return {};
+    return root::orders_for_lost_frames(instrument_, runs().frame_state(), loss.entries,
+                                        loss.pulses.value().told.end, user_name());
+  }
+
+  void print_waiting_sources(const Loss& loss) {
+    for (const WriteOff& order : orders_for_frames(loss)) {
+      fmt::print("Without them, {} cannot be counted for pulses {} up to {}.\n",
+                 instrument_.sources[order.source].name, order.pulses.begin, order.pulses.end);
+    }
+  }
+
   /// For the losses that counting has not got past.
   std::vector<WriteOff> orders() {
     std::vector<WriteOff> found;
@@ -287,6 +301,7 @@ class Losses {
             recount::orders_for_lost_timing(*history_, loss.entries, runs().newest(), user_name()),
             std::back_inserter(found));
       }
+      std::ranges::copy(orders_for_frames(loss), std::back_inserter(found));
       for (SourceIndex source = kTimingSource + 1; source < instrument_.sources.size(); ++source) {
         if (instrument_.stream_of(source) != loss.owner()) continue;
         const auto [told, closed] = loss.pulses.value();

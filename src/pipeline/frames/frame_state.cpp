@@ -91,13 +91,21 @@ void tally_late(FrameState& frame_state, const Frame& frame, SourceIndex source)
   if (!late.by_pulse.empty()) frame_state.late.push_back(std::move(late));
 }
 
-/// The window stands for lost ones, which may have been of any run.
-void note_lost_timing(FrameState& frame_state, const Window& window) {
+/// The pulses may have been of any runs.
+void note_lost(FrameState& frame_state, SourceIndex source, PulseRange pulses) {
   for (RunSummary& run : frame_state.runs | std::views::values) {
-    const PulseRange lost{std::max(window.begin, run.plan.begin),
-                          std::min(window.end, run.plan.end.value_or(Pulse::max()))};
-    if (lost.begin < lost.end) add_range(run.lost[kTimingSource], lost);
+    const PulseRange lost{std::max(pulses.begin, run.plan.begin),
+                          std::min(pulses.end, run.plan.end.value_or(Pulse::max()))};
+    if (lost.begin < lost.end) add_range(run.lost[source], lost);
   }
+}
+
+void apply_passed(FrameState& frame_state, const PassedWindows& passed) {
+  std::vector<Pulse>& frontier = grown_to(frame_state.frontier, passed.source);
+  if (frontier.empty()) frontier.emplace_back();
+  for (Pulse& next : frontier) next = std::max(next, passed.pulses.end);
+  frame_state.open.pass(passed);
+  note_lost(frame_state, passed.source, passed.pulses);
 }
 
 void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& frame) {
@@ -105,7 +113,7 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   const bool first = window.end > frame_state.published;
   if (first) frame_state.published = window.end;
   if (first && std::ranges::count(frame.lost, kTimingSource) > 0)
-    note_lost_timing(frame_state, window);
+    note_lost(frame_state, kTimingSource, {window.begin, window.end});
   for (const Coverage& cover : commit.covers) advance(frame_state, cover, window.end);
   const std::vector<SourceIndex> heard = newly_heard(frame, frame_state.open.outline(window.begin));
   frame_state.open.update(frame);
@@ -153,6 +161,7 @@ void FrameState::apply(const Commit& commit) {
   for (const SensorChange& change : commit.sensors) sensors.add(change, complete_before());
   if (commit.frame && commit.provisional) guessed = commit.frame->window.begin;
   if (commit.frame && !commit.provisional) apply_frame(*this, commit, *commit.frame);
+  if (commit.passed) apply_passed(*this, *commit.passed);
   if (commit.backfilled) apply_backfill(*this, *commit.backfilled, commit.opens_span);
   if (commit.abandoned) std::erase(backfills, *commit.abandoned);
   if (commit.finished) runs[commit.finished->plan.id] = *commit.finished;
@@ -164,9 +173,12 @@ void FrameState::apply(const Commit& commit) {
 
 bool FrameState::has_passed(const WriteOff& order) const {
   if (order.source == kTimingSource) return window_at >= order.resume_at;
-  const bool counted = order.source < frontier.size() && !frontier[order.source].empty();
-  return (counted ? std::ranges::min(frontier[order.source]) : complete_before()) >=
-         order.pulses.end;
+  return counted_before(order.source) >= order.pulses.end;
+}
+
+Pulse FrameState::counted_before(SourceIndex source) const {
+  const bool counted = source < frontier.size() && !frontier[source].empty();
+  return counted ? std::ranges::min(frontier[source]) : complete_before();
 }
 
 }  // namespace halvard

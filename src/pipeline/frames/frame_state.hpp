@@ -47,6 +47,8 @@ struct FrameState {
   /// What viewers know the last commit by.
   uint64_t number() const { return next.value + leap; }
   void apply(const Commit& commit);
+  /// The first pulse that some share of the source has not counted.
+  Pulse counted_before(SourceIndex source) const;
   /// Whether every share of the source has passed these pulses.
   bool has_passed(const WriteOff& order) const;
   /// Every window before this pulse has had its last frame.

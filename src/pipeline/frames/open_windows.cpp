@@ -126,19 +126,55 @@ void OpenWindows::shelve(const Frame& frame) {
   ++shelf_.windows;
 }
 
-void OpenWindows::unshelve(const Window& window) {
-  const Stretch* whole = stretch_of(window.begin);
-  if (whole == nullptr) return;
-  Stretch before = *whole;
+void OpenWindows::split_at(Pulse pulse) {
+  const Stretch* whole = stretch_of(pulse);
+  if (whole == nullptr || whole->outline.window.begin == pulse) return;
   Stretch after = *whole;
-  shelf_.stretches.erase(before.outline.window.begin);
-  before.outline.window.end = window.begin;
-  after.outline.window.begin = window.end;
-  for (Stretch* rest : {&before, &after}) {
-    const Pulse begin = rest->outline.window.begin;
-    if (begin < rest->outline.window.end) shelf_.stretches.emplace(begin, std::move(*rest));
+  after.outline.window.begin = pulse;
+  shelf_.stretches.at(whole->outline.window.begin).outline.window.end = pulse;
+  shelf_.stretches.emplace(pulse, std::move(after));
+}
+
+void OpenWindows::count_off(uint64_t windows) {
+  const uint64_t left = shelf_.windows - std::min(windows, shelf_.windows);
+  const uint64_t least = shelf_.stretches.size();
+  shelf_.windows = least == 0 ? 0 : std::max(left, least);
+}
+
+void OpenWindows::unshelve(const Window& window) {
+  if (stretch_of(window.begin) == nullptr) return;
+  split_at(window.begin);
+  split_at(window.end);
+  shelf_.stretches.erase(window.begin);
+  count_off(1);
+}
+
+void OpenWindows::pass(const PassedWindows& passed) {
+  const PulseRange over{passed.pulses.begin, std::min(passed.over_before, passed.pulses.end)};
+  const auto mark = [&](Frame& frame) {
+    if (passed.pulses.contains(frame.window.begin) &&
+        std::ranges::count(frame.lost, passed.source) == 0) {
+      frame.lost.push_back(passed.source);
+    }
+  };
+  std::erase_if(frames_, [&](const Shared& one) { return over.contains(begin_of(one)); });
+  for (Shared& one : frames_) {
+    if (!passed.pulses.contains(begin_of(one))) continue;
+    Frame marked = *one;
+    mark(marked);
+    one = std::make_shared<const Frame>(std::move(marked));
   }
-  --shelf_.windows;
+  for (const Pulse edge : {passed.pulses.begin, over.end, passed.pulses.end}) split_at(edge);
+  uint64_t all_pulses = 0;
+  uint64_t pulses_over = 0;
+  for (auto& [begin, stretch] : shelf_.stretches) {
+    mark(stretch.outline);
+    all_pulses += stretch.outline.window.end - begin;
+    if (over.contains(begin)) pulses_over += stretch.outline.window.end - begin;
+  }
+  std::erase_if(shelf_.stretches, [&](const auto& one) { return over.contains(one.first); });
+  count_off(pulses_over /
+            std::max<uint64_t>(all_pulses / std::max<uint64_t>(shelf_.windows, 1), 1));
 }
 
 void OpenWindows::msgpack_unpack(const msgpack::object& packed) {

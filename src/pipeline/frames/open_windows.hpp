@@ -27,13 +27,14 @@ class OpenWindows {
   struct Shelf {
     /// By their first pulses.
     std::map<Pulse, Stretch> stretches;
+    /// An estimate, once some have been passed.
     uint64_t windows = 0;
     MSGPACK_DEFINE(stretches, windows)
   };
 
   void hold_at_most(size_t frames) { max_held_ = frames; }
 
-  bool empty() const { return size() == 0; }
+  bool empty() const { return frames_.empty() && shelf_.stretches.empty(); }
   size_t size() const { return frames_.size() + shelf_.windows; }
   size_t held() const { return frames_.size(); }
   /// These two are as from `outline`.
@@ -44,12 +45,16 @@ class OpenWindows {
   const Frame* find(Pulse begin) const;
   /// The same, but for a shelved window it is its stretch's outline.
   const Frame* outline(Pulse begin) const;
+  /// Null unless the pulse is of a shelved window.
+  const Stretch* stretch_of(Pulse pulse) const;
   /// The stretch of a shelved window, widened by those after it that are worth the same read.
   std::optional<Stretch> shelved_from(Pulse begin) const;
   bool any_of(RunId run) const;
 
   /// `frame` is now its window's last.
   void update(const Frame& frame);
+  /// Those that stay open have the source among their `lost`, which their frames do not say yet.
+  void pass(const PassedWindows& passed);
 
   /// It is encoded apart from the frames, and decoded after them.
   Shelf& shelf() { return shelf_; }
@@ -68,9 +73,12 @@ class OpenWindows {
 
   static Pulse begin_of(const Shared& frame) { return frame->window.begin; }
 
-  const Stretch* stretch_of(Pulse pulse) const;
   void shelve(const Frame& frame);
   void unshelve(const Window& window);
+  /// Makes a stretch begin at the pulse, if it is of a shelved window.
+  void split_at(Pulse pulse);
+  /// Lowers the count by so many, as far as the stretches allow.
+  void count_off(uint64_t windows);
 
   size_t max_held_ = kMaxHeld;
   /// In order of pulse.

@@ -71,6 +71,9 @@ void mark_lost(const Instrument& instrument, Frame& frame, SourceIndex source) {
 Commit compose(const Instrument& instrument, const FrameState& frame_state, const Window& window,
                const Gathered& gathered, const std::vector<Progress>& progress, const Frame* last) {
   Frame frame = last != nullptr ? *last : first_frame(instrument, window);
+  // A source may have been written off for the window since its last frame.
+  if (const Frame* outline = frame_state.open.outline(window.begin))
+    frame.lost.insert(frame.lost.end(), outline->lost.begin(), outline->lost.end());
   frame.gaps.insert(gathered.gaps.begin(), gathered.gaps.end());
   frame.correction = last != nullptr || frame_state.guessed == window.begin;
   frame.tallies.resize(instrument.sources.size());

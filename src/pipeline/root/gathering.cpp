@@ -108,7 +108,8 @@ void Gathering::subscribe(SourceIndex source) {
 }
 
 void Gathering::on_published(const Commit& commit) {
-  if (commit.write_off && commit.write_off->source == kTimingSource) return restart();
+  if (commit.passed || (commit.write_off && commit.write_off->source == kTimingSource))
+    return restart();
   if (!commit.frame || commit.provisional) return;
   if (commit.frame->correction && !commit.frame->is_last()) {
     leaders_pace_.note_correction(context_.env.now());

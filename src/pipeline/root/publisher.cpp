@@ -60,8 +60,18 @@ const Window* Publisher::next_written_off(const WriteOff& order) {
   return next != nullptr ? &next->window : nullptr;
 }
 
+PulseRange Publisher::next_without_frames(const WriteOff& order) const {
+  const PulseRange lost = open_frames_.lost_from(frame_state_.counted_before(order.source));
+  return order.pulses.begin <= lost.begin && lost.end <= order.pulses.end ? lost : PulseRange();
+}
+
 void Publisher::skip_written_off() {
-  for (const WriteOff& order : frame_state_.write_offs) {
+  for (const WriteOff& order : std::vector(frame_state_.write_offs)) {
+    if (const PulseRange lost = next_without_frames(order); !lost.empty()) {
+      appender_.append(
+          compose_without_frames(context_.instrument, frame_state_, order.source, lost));
+      gathering_.restart();
+    }
     if (next_written_off(order) == nullptr) continue;
     gathering_.write_off(order.source, [&] { return next_written_off(order); });
   }
@@ -112,7 +122,9 @@ void Publisher::advance() {
   batch_corrections();
   gathering_.throttle(appender_.unsaved_bytes());
   arm_timer();
-  const auto is_due = [this](const WriteOff& order) { return next_written_off(order) != nullptr; };
+  const auto is_due = [this](const WriteOff& order) {
+    return next_written_off(order) != nullptr || !next_without_frames(order).empty();
+  };
   // It replaces subscriptions, one of which may be calling.
   if (!skipping_.waiting() && std::ranges::any_of(frame_state_.write_offs, is_due)) {
     skipping_ = context_.env.after({}, [this] { skip_written_off(); });

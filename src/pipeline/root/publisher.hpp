@@ -35,6 +35,8 @@ class Publisher {
   /// The source's next window, if it has been published and the order covers it. If its frame is
   /// not at hand, this has it read.
   const Window* next_written_off(const WriteOff& order);
+  /// The source's next windows, if the order covers them and their frames are lost.
+  PulseRange next_without_frames(const WriteOff& order) const;
   void skip_written_off();
   Instant deadline(const TimedWindow& next) const;
   /// Whether all that the oldest open window lacks has been gathered.

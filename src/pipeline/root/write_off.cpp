@@ -49,4 +49,29 @@ Commit compose_without_timing(const Instrument& instrument, const FrameState& fr
   return commit;
 }
 
+Commit compose_without_frames(const Instrument& instrument, const FrameState& frame_state,
+                              SourceIndex source, PulseRange pulses) {
+  Pulse over_before = pulses.end;
+  for (SourceIndex other = kTimingSource + 1; other < instrument.sources.size(); ++other) {
+    if (other != source) over_before = std::min(over_before, frame_state.counted_before(other));
+  }
+  return {.passed = PassedWindows{source, pulses, over_before}};
+}
+
+std::vector<WriteOff> orders_for_lost_frames(const Instrument& instrument,
+                                             const FrameState& frame_state, store::OffsetRange lost,
+                                             Pulse reach, const std::string& by) {
+  std::vector<WriteOff> orders;
+  for (SourceIndex source = kTimingSource + 1; source < instrument.sources.size(); ++source) {
+    PulseRanges harmed;
+    for (const auto& [begin, stretch] : frame_state.open.shelf().stretches) {
+      if (stretch.last < lost.begin || stretch.first >= lost.end) continue;
+      add_range(harmed, {std::max(begin, frame_state.counted_before(source)),
+                         std::min(stretch.outline.window.end, reach)});
+    }
+    for (const PulseRange& pulses : harmed) orders.push_back({source, pulses, by});
+  }
+  return orders;
+}
+
 }  // namespace halvard::root
