@@ -2,10 +2,12 @@
 
 import contextlib
 import json
+import re
 import shutil
 import signal
 import time
 import urllib.error
+from concurrent.futures import ThreadPoolExecutor
 
 import halvard
 import pytest
@@ -395,7 +397,12 @@ def test_a_run_finishes_once_a_lost_calibration_is_written_off(start_cluster):
     cluster.check_run(3, cluster.generate(0.5))
 
 
-def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
+LARGE_BANK = range(10001, 10001 + 1024 * 512)
+LARGE_DIFC = [4000 + pixel % 99_991 / 997 for pixel in LARGE_BANK]
+
+
+def damage_a_large_calibration(start_cluster, places_in):
+    """Other entries come between its sections. Both copies are damaged at `places_in(chunk)`."""
     edit = {
         "[[instrument]]": "[cluster]\nlog_limit_gb = 0.06\n[[instrument]]",
         "pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30",
@@ -404,10 +411,11 @@ def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
     }
     cluster = start_cluster("small", edit=edit)
     small = halvard.connect("small", cluster.client_file)
-    pixels = range(10001, 10001 + 1024 * 512)
-    difc = [4000 + pixel % 99_991 / 997 for pixel in pixels]
-    small.load_calibration(pixels, difc)
-    (part,) = small.changes()["parts"]
+    with ThreadPoolExecutor() as pool:
+        loading = pool.submit(small.load_calibration, LARGE_BANK, LARGE_DIFC)
+        while not loading.done():
+            cluster.api("ticket")
+        loading.result()
     loaded = cluster.api("ticket")["ticket"]
     cluster.generate(8, run=False, rate="2M")
     wait_for(lambda: entries_trimmed(cluster, "timing") > loaded, "the log to trim the table")
@@ -423,8 +431,34 @@ def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
         for path in cluster.data.glob("archiver-*/streams/small/timing/*.entries"):
             if path.stat().st_size > 2**20:
                 with path.open("r+b") as chunk:
-                    chunk.seek(path.stat().st_size * 3 // 8)
-                    chunk.write(b"\xff" * 64)
+                    for place in places_in(chunk.read()):
+                        chunk.seek(place)
+                        chunk.write(b"\xff" * 8)
+    return cluster, small
+
+
+def test_a_calibration_outlasts_the_loss_of_entries_between_its_sections(start_cluster):
+    def between_sections(chunk):
+        heads = [found.start() for found in re.finditer(b"HVRD\x01\x00", chunk)]
+        large = [at for at in heads if int.from_bytes(chunk[at + 8 : at + 12], "little") > 2**19]
+        places = [at + 32 for at in heads if large[0] < at < large[-1] and at not in large]
+        assert places
+        return places
+
+    cluster, small = damage_a_large_calibration(start_cluster, between_sections)
+    loaded = small.changes()["parts"]
+    wait_for(lambda: "of small/timing are in no archive" in check(cluster).stdout, "the loss")
+    assert "A write-off clears" not in check(cluster).stdout
+    cluster.check_run(1, cluster.generate(0.5))
+    order = ("archive", "write-off", "small", "--yes")
+    wait_for(lambda: cluster.run(*order, check=False).returncode == 0, "the write-off")
+    assert small.changes()["parts"] == loaded
+    cluster.check_run(2, cluster.generate(0.5))
+
+
+def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
+    cluster, small = damage_a_large_calibration(start_cluster, lambda chunk: [len(chunk) * 3 // 8])
+    (part,) = small.changes()["parts"]
     wait_for(lambda: cluster.run("run", "start", "small", check=False).returncode == 0, "a run")
     cluster.generate(0.5, run=False)
     assert cluster.run("run", "stop", "small", "--timeout", 2, check=False).returncode != 0
@@ -433,7 +467,7 @@ def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
     wait_for(lambda: cluster.run(*order, check=False).returncode == 0, "the write-off")
     assert small.changes()["parts"] == {part: None}
     assert {lost["source"] for lost in cluster.audited_run(1)["lost"]} == {"bank2"}
-    small.load_calibration(pixels, difc)
+    small.load_calibration(LARGE_BANK, LARGE_DIFC)
     cluster.check_run(2, cluster.generate(0.5))
 
 

@@ -64,10 +64,10 @@ Settings LostSettings::await_settings(Offset entry) const {
 
 Parts LostSettings::lost_tables(const Settings& settings) const {
   Parts parts = settings.revision.parts;
-  std::erase_if(parts, [this](const auto& part) {
-    // A table is read from its first section on, through whatever lies between them.
+  const auto is_lost = [this](Offset entry) { return log::contains(lost_, entry); };
+  std::erase_if(parts, [&](const auto& part) {
     const std::optional<PixelTable>& table = part.second.table;
-    return !table || log::next_held(lost_, table->at) > table->last();
+    return !table || !(is_lost(table->at) || std::ranges::any_of(table->more, is_lost));
   });
   return parts;
 }
@@ -137,10 +137,7 @@ std::vector<WriteOff> LostSettings::orders() const {
   };
   std::vector<WriteOff> found;
   for (SourceIndex source = kTimingSource + 1; source < instrument_.sources.size(); ++source) {
-    const auto& frontiers = frame_state_.frontier;
-    const bool counted = source < frontiers.size() && !frontiers[source].empty();
-    const Pulse begin =
-        counted ? std::ranges::min(frontiers[source]) : frame_state_.complete_before();
+    const Pulse begin = frame_state_.counted_before(source);
     PulseRanges harmed;
     for (const Frame* frame = frame_state_.open.outline(begin); frame != nullptr;
          frame = frame_state_.open.outline(frame->window.end)) {

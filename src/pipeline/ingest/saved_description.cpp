@@ -17,18 +17,31 @@ struct TableFetch {
   PixelTable table;
   std::vector<Bytes> sections;
   std::unique_ptr<log::Reader> reader;
+  /// The reader's next entry.
+  Offset position;
 
   void next() {
     reader.reset();
     const std::optional<PixelTable> missing = fill_tables(parts, known);
     if (!missing) return std::exchange(done, {})(std::move(parts));
     table = *missing;
-    reader = log.read(
-        {.stream = stream, .from = missing->at, .slice = {.whole = true}, .on_gone = on_gone},
-        [this](const log::Delivery& entry) { take(entry); });
+    read_on();
+  }
+
+  /// From the next section, through whatever lies between it and the later ones.
+  void read_on() {
+    position = table.entry(sections.size());
+    const auto gone = [this](const std::string& cause) {
+      if (position < table.entry(sections.size())) return read_on();
+      on_gone ? std::function{on_gone}(cause) : spdlog::error("{}", cause);
+    };
+    reader =
+        log.read({.stream = stream, .from = position, .slice = {.whole = true}, .on_gone = gone},
+                 [this](const log::Delivery& entry) { take(entry); });
   }
 
   void take(const log::Delivery& entry) {
+    position = entry.offset + 1;
     if (entry.offset < table.entry(sections.size())) return;
     sections.push_back(Bytes::join(entry.parts));
     if (sections.size() <= table.more.size()) return;
