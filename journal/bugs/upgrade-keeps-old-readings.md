@@ -15,11 +15,14 @@ Ending every edited sensor instead would have dropped readings that are right.
 If 8c0f843 made the change while timing stood, a reading from earlier in that standstill has a pulse after it. So the root also looks up
 when each edited sensor's last reading was saved, and ends it if that was before the order.
 
-**What is open.** That reaches only readings which a frame had before the upgrade. If the standstill lasts through the upgrade, the reading
-is still in its source's stream, and stays in force in the new unit until the sensor's next. The same holds if another change was planned at the time.
-Having the stream's reader date the order was weighed, and not built: it starts at its first window, which may be after the order.
+That reached only readings which a frame had before the upgrade, and only if nothing else was planned and timing stood between two windows. So the end of a sensor
+now carries the time of its order, and a reading that was saved before that is never in force, whenever its source's stream is read. The root dates the edits that no window has had yet
+as it reads the timing stream, and the search dates the earlier ones. An edit counts as planned only if a change of description was due at its pulse.
 
-**Cost.** After the upgrade of an edited instrument, the first frame waits for that search, for 5 s at most.
+**Weighed and dropped.** Having the sensors' reader date the order: it starts at its first window, which may be after the order.
 
-**Test.** `AFrame.ListsNoReadingOfASensorWhoseEndAReleaseDidNotRecord` and `ASensorsHistory.EndsTheReadingsThatAReleaseLeftInForce`.
-What is open: `OpenBugEndsAReadingFromBeforeAReleasesEditInAStandstillThatSpansTheUpgrade`.
+**Cost.** After the upgrade of an edited instrument, the first frame waits for that search, for 5 s at most. A sensor's change has one more field.
+If 8c0f843 published its last window just before a planned edit, a reading that was sent ahead for after that edit is listed, but is not in force.
+
+**Test.** `AFrame.ListsNoReadingOfASensorWhoseEndAReleaseDidNotRecord`, `ASensorsHistory.EndsTheReadingsThatAReleaseLeftInForce`, and
+`test_no_reading_from_before_a_releases_new_unit_is_in_force`, on data that 8c0f843 wrote.

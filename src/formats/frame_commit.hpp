@@ -88,6 +88,8 @@ struct Coverage {
   bool lost = false;
   /// The names whose last reading here was saved before its sensor ended, so it is never in force.
   std::vector<std::string> outdated;
+  /// By name, when the last of `readings` was saved. It is not stored.
+  std::map<std::string, int64_t> last_saved_ns;
   MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated)
 };
 
@@ -182,7 +184,9 @@ struct SensorChange {
   std::string name;
   Pulse at;
   bool begins = false;
-  MSGPACK_DEFINE(source, name, at, begins)
+  /// As in a `FormerSensor`, for an order of 8c0f843, which recorded none.
+  int64_t ordered_ns = 0;
+  MSGPACK_DEFINE(source, name, at, begins, ordered_ns)
 };
 
 struct Commit {

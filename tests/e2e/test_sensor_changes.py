@@ -2,6 +2,7 @@
 
 from harness.by_hand import ByHand
 from harness.program import PATIENCE
+from harness.released import STANDSTILLS, unpack_release
 
 FURNACE = {'unit = "T"': 'unit = "T"\nsource = "furnace"'}
 
@@ -52,3 +53,11 @@ def test_a_reading_from_before_a_new_unit_is_not_in_force_though_timing_stood(cl
         assert beam.play(12)["in_force"] == {"field": 2000}
         sample.send_reading("temperature", 50, pulse=beam.pulse)
         assert beam.play(12)["in_force"] == {"field": 2000, "temperature": 50}
+
+
+def test_no_reading_from_before_a_releases_new_unit_is_in_force(start_cluster):
+    with ByHand(unpack_release(start_cluster, STANDSTILLS).start(), "sample") as beam:
+        beam.pulse = 648
+        assert beam.play(12)["in_force"] == {"kept": 2, "planned": 2, "renewed": 2}
+        beam.sources["sample"].send_reading("standing", 3, pulse=beam.pulse)
+        assert beam.play(12)["in_force"]["standing"] == 3

@@ -1,10 +1,8 @@
 #include "pipeline/windows/assembler.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ingest/rig.hpp"
-#include "model/instrument/revision.hpp"
 #include "pipeline/windows/listed_readings.hpp"
 #include "windows/scripted_log.hpp"
 
@@ -55,25 +53,6 @@ TEST_F(AnAssembler, GivesAWindowThatIsClosedByALaterPulsesDeletedEvents) {
   assemble(ShareSet::all(1, 1));
   log_->readers.back()({.head = encode(Record{.closed = {6}, .pulse = {6}, .events = 1})});
   EXPECT_EQ(taken_.size(), 1);
-}
-
-TEST_F(AnAssembler, OpenBugEndsAReadingFromBeforeAReleasesEditInAStandstillThatSpansTheUpgrade) {
-  assemble(ShareSet::all(instrument_.find_source("sensors").value(), 1));
-  Record reading{.closed = {6}, .readings = {{{6}, "temperature", 300}}};
-  reading.received_ns = 100;
-  // As 8c0f843 recorded it, with no former sensors.
-  Record edit{.closed = {6}, .settings = Settings{.version = 1}};
-  revise(edit.settings->revision, {{"sensor/temperature", {"source = 'sensors'\nunit = 'mK'"}}},
-         false);
-  edit.received_ns = 200;
-  const Window next{.begin = {6}, .end = {12}, .settings_version = 1, .joins = {1, 1, 1, 1, 1}};
-  for (const Record& record : {edit, Record{.windows = {next}}})
-    log_->readers.front()({.head = encode(record)});
-  for (const Record& record : {reading, Record{.closed = {12}}})
-    log_->readers.back()({.head = encode(record)});
-  ASSERT_EQ(taken_.size(), 2);
-  ASSERT_EQ(taken_.back().readings.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(taken_.back().outdated.size(), 1), "outdated");
 }
 
 TEST_F(AnAssembler, StampsAWindowWithTheRecordThatClosedIt) {

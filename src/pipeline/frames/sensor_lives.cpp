@@ -47,7 +47,9 @@ void SensorLives::add(const SensorChange& change, Pulse oldest_open) {
   changes.insert(std::ranges::upper_bound(changes, change.at, {}, &SensorChange::at), change);
   auto first_needed = changes.begin();
   for (auto one = changes.begin(); one != changes.end() && one->at <= oldest_open; ++one) {
-    if (!one->begins) first_needed = one;
+    if (one->begins) continue;
+    one->ordered_ns = std::max(one->ordered_ns, first_needed->ordered_ns);
+    first_needed = one;
   }
   changes.erase(changes.begin(), first_needed);
 }
@@ -63,6 +65,14 @@ bool SensorLives::holds(SourceIndex source, const Reading& reading, Pulse pulse)
     exists = change.begins;
   }
   return exists;
+}
+
+bool SensorLives::outdates(SourceIndex source, const std::string& name, int64_t saved_ns,
+                           Pulse pulse) const {
+  const auto found = changes_.find({source, name});
+  return found != changes_.end() && std::ranges::any_of(found->second, [&](const auto& change) {
+           return change.at <= pulse && saved_ns < change.ordered_ns;
+         });
 }
 
 std::vector<SensorChange> SensorLives::unrecorded_ends(

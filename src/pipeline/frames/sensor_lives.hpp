@@ -23,6 +23,8 @@ class SensorLives {
   void add(const SensorChange& change, Pulse oldest_open);
   /// Whether a source's last reading of a name is of the sensor that has that name at `pulse`.
   bool holds(SourceIndex source, const Reading& reading, Pulse pulse) const;
+  /// Whether a reading of a name that was saved then is of a sensor that has ended by `pulse`.
+  bool outdates(SourceIndex source, const std::string& name, int64_t saved_ns, Pulse pulse) const;
   /// Ends at a pulse the sensors that `now` lacks and that were never seen to end, as in stored
   /// data from before ends were recorded. `readings` are each source's last.
   std::vector<SensorChange> unrecorded_ends(

@@ -85,6 +85,10 @@ Commit compose(const Instrument& instrument, const FrameState& frame_state, cons
         frame.readings.size() + cover.readings.size() > kMaxWindowReadings) {
       frame.gaps[cover.source].unlisted += keep_last_readings(cover.readings);
     }
+    for (const auto& [name, saved_ns] : std::exchange(cover.last_saved_ns, {})) {
+      if (frame_state.sensors.outdates(cover.source, name, saved_ns, window.begin))
+        cover.outdated.push_back(name);
+    }
     frame.tallies[cover.source] += cover.tallies;
     std::erase(frame.unheard, cover.source);
     if (cover.lost) frame.lost.push_back(cover.source);

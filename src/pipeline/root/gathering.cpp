@@ -25,6 +25,7 @@ Gathering::Gathering(Context& context, const FrameState& frame_state, tree::Peer
       leaders_pace_(context.instrument.window_period()),
       progress_(context.instrument.sources.size()),
       sources_(progress_.size()),
+      edits_(context.instrument, frame_state.settings.revision),
       timing_(
           context, frame_state.published, frame_state.window_at, [this] { changed(); },
           std::bind_front(&Gathering::take_record, this)) {
@@ -37,15 +38,19 @@ Gathering::Gathering(Context& context, const FrameState& frame_state, tree::Peer
 
 void Gathering::lead() {
   leading_ = true;
-  if (commands_end_ > frame_state_.timing_next)
-    timing_.restart(frame_state_.published, frame_state_.window_at);
+  if (commands_end_ > frame_state_.timing_next) restart_timing();
   for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
     if (sources_[source].received.empty() || held_.any_partly_published(source)) resume(source);
   }
 }
 
-void Gathering::restart() {
+void Gathering::restart_timing() {
+  edits_ = {context_.instrument, frame_state_.settings.revision};
   timing_.restart(frame_state_.published, frame_state_.window_at);
+}
+
+void Gathering::restart() {
+  restart_timing();
   for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) resume(source);
 }
 
@@ -171,6 +176,7 @@ void Gathering::take_record(Offset offset, const Record& record) {
     followed_ = newest;
     followed_at_ = context_.env.now();
   }
+  edits_.take(record);
   if (record.idle) followed_.reset();
   if (!record.runs.empty() || !record.backfills.empty()) commands_end_ = offset + 1;
   events_.on_record(offset, record);
@@ -188,15 +194,16 @@ bool Gathering::accepts(const tree::Delta& delta) {
   return false;
 }
 
-void Gathering::gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings,
-                       bool lost, std::vector<std::string> outdated) {
+void Gathering::gather(SourceIndex source, tree::Delta delta, Coverage cover) {
   Source& from = sources_[source];
   if (from.received.empty()) return;
   std::vector<Pulse>& frontier = progress_[source].frontier;
   delta.stamps.gathered_ns = context_.env.wall_ns();
-  HeldDeltas::Held held{{source, std::move(delta.shares), static_cast<uint32_t>(frontier.size()),
-                         delta.counts.tallies, std::move(readings), lost, std::move(outdated)},
-                        std::move(delta)};
+  cover.source = source;
+  cover.shares = std::move(delta.shares);
+  cover.share_count = static_cast<uint32_t>(frontier.size());
+  cover.tallies = delta.counts.tallies;
+  HeldDeltas::Held held{std::move(cover), std::move(delta)};
   if (leading_ && held_.standing(held) == HeldDeltas::Standing::kPartlyPublished) {
     return resume_after(source, {});
   }
@@ -231,7 +238,9 @@ void Gathering::take_readings() {
               {},
               {input->ingested_ns},
               std::move(input->gaps)},
-             std::move(input->readings), /*lost=*/false, std::move(input->outdated));
+             {.readings = std::move(input->readings),
+              .outdated = std::move(input->outdated),
+              .last_saved_ns = std::move(input->last_saved_ns)});
     }
   }
 }
@@ -248,7 +257,7 @@ void Gathering::write_off(SourceIndex source, const std::function<const Window*(
     if (nothing.shares.size() == frontier.size() && sources_[source].events) {
       nothing.gaps.not_live = {{window->begin, window->end}};
     }
-    gather(source, std::move(nothing), {}, true);
+    gather(source, std::move(nothing), {.lost = true});
   }
   subscribe(source);
 }

@@ -4,6 +4,7 @@
 #include "pipeline/root/counts_check.hpp"
 #include "pipeline/root/held_deltas.hpp"
 #include "pipeline/root/leader_watch.hpp"
+#include "pipeline/root/undated_edits.hpp"
 #include "pipeline/tree/gatherer.hpp"
 #include "pipeline/windows/assembler.hpp"
 
@@ -54,6 +55,7 @@ class Gathering {
   const TimedWindow* next_window();
   TimedWindow pop_window() { return timing_.pop(); }
   Gathered take(Pulse begin) { return held_.take(begin); }
+  std::vector<SensorChange> take_undated_edits(Pulse begin) { return edits_.take_at(begin); }
   const HeldDeltas& held() const { return held_; }
   /// By source.
   const std::vector<Progress>& progress();
@@ -89,8 +91,9 @@ class Gathering {
   void subscribe(SourceIndex source);
   void follow(const Coverage& cover, Pulse end);
   bool accepts(const tree::Delta& delta);
-  void gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings = {},
-              bool lost = false, std::vector<std::string> outdated = {});
+  /// `cover` has what the delta does not tell.
+  void gather(SourceIndex source, tree::Delta delta, Coverage cover = {});
+  void restart_timing();
   void take_record(Offset offset, const Record& record);
   /// Does in a standby what publishing does in the leader.
   void keep_up();
@@ -113,6 +116,7 @@ class Gathering {
   Instant followed_at_;
   /// The offset after the last command that it has read as a standby.
   Offset commands_end_;
+  UndatedEdits edits_;
   TimingFeed timing_;
 };
 

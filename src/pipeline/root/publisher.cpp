@@ -199,9 +199,10 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
     if (!ends.empty()) appender_.append({.sensors = std::move(ends)});
   }
   if (first != nullptr) {
-    std::vector<SensorChange> changes =
-        sensor_changes(context_.instrument, frame_state_.settings.revision,
-                       first->settings->revision, window.begin);
+    std::vector<SensorChange> changes = gathering_.take_undated_edits(window.begin);
+    std::ranges::move(sensor_changes(context_.instrument, frame_state_.settings.revision,
+                                     first->settings->revision, window.begin),
+                      std::back_inserter(changes));
     if (!changes.empty()) appender_.append({.sensors = std::move(changes)});
   }
   const Gathered gathered = gathering_.take(window.begin);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "pipeline/root/undated_edits.hpp"
 #include "storage/log/record_reader.hpp"
 
 namespace halvard::root {
@@ -55,7 +56,7 @@ void SensorHistory::look_at(Offset entry) {
   read(entry, [this, entry](const Record& record) {
     Sight sight{.entry = entry, .closed = record.closed, .received_ns = record.received_ns};
     if (!record.ordered) return see(sight);
-    sight.has_plans = !record.ordered->planned.empty();
+    sight.planned = record.ordered->planned;
     read(record.ordered->settings_at, [this, sight](Record stated) {
       Sight whole = sight;
       whole.revision = std::move(stated.settings).value_or(Settings()).revision;
@@ -77,25 +78,25 @@ void SensorHistory::see(Sight sight) {
     since_ = std::exchange(before_, {}).value();
   }
   const Offset low = before_ ? before_->entry + 1 : Offset{};
-  const bool matters =
-      since_.closed > oldest_ || std::ranges::any_of(suspects_, [this](const Suspect& one) {
-        return one.saved_ns < since_.received_ns;
-      });
+  const bool matters = !has_last_change_ || since_.closed >= oldest_ ||
+                       std::ranges::any_of(suspects_, [this](const Suspect& one) {
+                         return one.saved_ns < since_.received_ns;
+                       });
   if (since_.revision.version == 0 || !matters || low == since_.entry) return finish();
   look_at(low + (since_.entry - low) / 2);
 }
 
 // While timing stands, readings from before an order have its pulse or a later one.
 void SensorHistory::note_change(const Sight& before) {
+  has_last_change_ = true;
   std::vector<SensorChange> found =
-      sensor_changes(instrument_, before.revision, since_.revision, since_.closed);
-  const bool acted_at_once = !before.has_plans && before.closed == since_.closed;
+      dated_sensor_changes(instrument_, before.revision, before.planned, since_.revision,
+                           since_.closed, since_.received_ns);
   for (const auto& [source, reading, saved_ns] : suspects_) {
-    const auto ends_it = [source, &name = reading.name](const SensorChange& change) {
-      return !change.begins && change.source == source && change.name == name;
+    const auto ends_it = [source, saved_ns, &name = reading.name](const SensorChange& change) {
+      return saved_ns < change.ordered_ns && change.source == source && change.name == name;
     };
-    if (acted_at_once && reading.pulse >= since_.closed && saved_ns < since_.received_ns &&
-        std::ranges::any_of(found, ends_it)) {
+    if (reading.pulse >= since_.closed && std::ranges::any_of(found, ends_it)) {
       for (const bool begins : {false, true})
         found.push_back({source, reading.name, reading.pulse + 1, begins});
     }

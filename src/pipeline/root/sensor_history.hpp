@@ -6,7 +6,8 @@
 namespace halvard::root {
 
 /// Finds what became of sensors before commits recorded that, as in 8c0f843. It searches the timing
-/// stream for each change of description, back to the oldest reading that may be in force.
+/// stream for the last change of description, and for each back to the oldest reading that may be
+/// in force.
 class SensorHistory {
  public:
   using Done = std::function<void(std::vector<SensorChange>)>;
@@ -23,8 +24,7 @@ class SensorHistory {
     Pulse closed;
     Revision revision;
     int64_t received_ns = 0;
-    /// A planned change was yet to come.
-    bool has_plans = false;
+    std::vector<PlannedChange> planned;
   };
   /// The last reading of a sensor that has been edited.
   struct Suspect {
@@ -50,6 +50,8 @@ class SensorHistory {
   Sight since_;
   std::vector<Suspect> suspects_;
   std::vector<SensorChange> changes_;
+  /// A source may still hold readings from before the last change, whatever their pulses.
+  bool has_last_change_ = false;
   std::unique_ptr<log::Reader> reader_;
 };
 

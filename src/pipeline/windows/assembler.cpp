@@ -200,6 +200,7 @@ void Assembler::finish(WindowInput& input) {
   parts_ = 0;
   input.readings = std::exchange(readings_, {});
   input.outdated = take_outdated(input.settings->revision);
+  input.last_saved_ns = std::exchange(last_saved_ns_, {});
   input.gaps = std::exchange(tallies_, {});
   input.gaps.unlisted = std::exchange(readings_seen_, 0) - input.readings.size();
   input.gaps.not_live = take_not_live(input.window);
@@ -218,7 +219,6 @@ std::vector<std::string> Assembler::take_outdated(const Revision& revision) {
     if (saved != last_saved_ns_.end() && saved->second < former.ordered_ns)
       outdated.push_back(last_saved_ns_.extract(saved).key());
   }
-  last_saved_ns_.clear();
   return outdated;
 }
 

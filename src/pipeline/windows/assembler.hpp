@@ -34,8 +34,9 @@ struct WindowInput {
   uint32_t part = 0;
   /// Whether another part follows. Only the last has the readings, the barrier and the gaps.
   bool more = false;
-  /// As in a `Coverage`.
+  /// These two are as in a `Coverage`.
   std::vector<std::string> outdated;
+  std::map<std::string, int64_t> last_saved_ns;
 };
 
 struct AssemblerOptions {

@@ -9,6 +9,7 @@ from .program import ROOT
 FOLDER = ROOT / "tests" / "e2e" / "released"
 TABLES = FOLDER / "tables"
 PIECES = FOLDER / "pieces"
+STANDSTILLS = FOLDER / "standstills"
 
 
 def events_in(folder):
