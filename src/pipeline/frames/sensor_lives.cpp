@@ -10,6 +10,9 @@
 namespace halvard {
 namespace {
 
+/// By how many pulses a new sensor's first reading may be stamped before it began.
+constexpr uint64_t kEarliestStamp = 60;
+
 /// Each one's source, name and unit.
 using SensorSet = std::set<std::tuple<SourceIndex, std::string, std::string>>;
 
@@ -60,8 +63,9 @@ bool SensorLives::holds(SourceIndex source, const Reading& reading, Pulse pulse)
   bool exists = true;
   for (const SensorChange& change : found->second) {
     if (change.at > pulse) break;
-    // A new sensor's first reading may be stamped a little before it began, so only ends count.
     if (!change.begins && reading.pulse < change.at) return false;
+    // An old program's readings from while there was no such sensor are not its successor's.
+    if (!exists && reading.pulse + kEarliestStamp < change.at) return false;
     exists = change.begins;
   }
   return exists;

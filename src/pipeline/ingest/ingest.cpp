@@ -204,7 +204,7 @@ class Ingest final : public Role {
     }
     const std::optional<Record> record = decode<Record>(entry.head);
     if (!record) return;
-    if (record->settings) sensors_.take(record->settings->revision);
+    sensors_.follow(*record, after_skip);
     stragglers_.follow(era_of(record->closed));
     if (!timing_.follow(instrument_, *record, env_.now())) return;
     for (auto& [id, peer] : peers_) {

@@ -6,6 +6,14 @@
 
 namespace halvard::ingest {
 
+void KnownSensors::follow(const Record& record, bool after_skip) {
+  // The first record comes after a skip too, as the stream is read from its end.
+  if (after_skip || skipped_at_ == Instant::max()) skipped_at_ = env_.now();
+  if (!record.settings) return;
+  take(record.settings->revision);
+  skipped_at_.reset();
+}
+
 void KnownSensors::take(const Revision& revision) {
   if (revision.version <= version_) return;
   version_ = revision.version;
@@ -20,8 +28,9 @@ bool KnownSensors::can_judge(SourceIndex source, const std::vector<Reading>& rea
   const auto known = [&spec](const Reading& reading) {
     return std::ranges::find(spec.sensors, reading.name, &Sensor::name) != spec.sensors.end();
   };
-  if (spec.kind != SourceKind::kSensors || arrived <= fresh_at_ ||
-      std::ranges::all_of(readings, known)) {
+  const bool follows = !skipped_at_ || *skipped_at_ < fresh_at_;
+  if (spec.kind != SourceKind::kSensors || readings.empty() || arrived <= fresh_at_ ||
+      (follows && std::ranges::all_of(readings, known))) {
     if (!asking_) fetching_.reset();
     return true;
   }

@@ -11,7 +11,8 @@
 namespace halvard::ingest {
 
 /// The description that readings are checked against. It follows the timing stream, but may trail
-/// it, so a reading is refused as unknown only after the stream has been asked.
+/// it, so a reading is refused as unknown only after the stream has been asked. Nor is one accepted
+/// before that, if entries have been left out since the description was last seen.
 class KnownSensors {
  public:
   /// `first` outlives it.
@@ -19,11 +20,14 @@ class KnownSensors {
       : env_(env), log_(log), first_(first), described_(first) {}
 
   const Instrument& instrument() const { return described_; }
-  void take(const Revision& revision);
+  /// Takes the timing stream's next record. With `after_skip`, some before it were left out.
+  void follow(const Record& record, bool after_skip);
   /// Whether these readings, which came at `arrived`, can be judged now. If not, ask again soon.
   bool can_judge(SourceIndex source, const std::vector<Reading>& readings, Instant arrived);
 
  private:
+  void take(const Revision& revision);
+
   Env& env_;
   log::Client& log_;
   const Instrument& first_;
@@ -31,6 +35,8 @@ class KnownSensors {
   uint64_t version_ = 0;
   /// It knows every change that was made before this.
   Instant fresh_at_ = Instant::min();
+  /// When entries were last left out, unless a later one has stated the description.
+  std::optional<Instant> skipped_at_ = Instant::max();
   bool asking_ = false;
   std::shared_ptr<void> fetching_;
 };
