@@ -23,19 +23,24 @@ def final_in_order(
     waiting: dict[Start, Frame] = {}
     rewinds = frames.rewinds
     first: Start | None = None
+    early: Frame | None = None
     for frame in frames:
         if frames.rewinds > rewinds:
             # The cluster was restored from a copy, so what was awaited will never come.
-            waiting, guessed, next_start = {}, None, None
+            waiting, guessed, next_start, early = {}, None, None, None
         rewinds = frames.rewinds
         if frame.provisional:
             guessed = frame.start
             continue
         if next_start is None and (not frame.correction or frame.start == guessed):
             next_start = first = frame.start
-        # The IDs before timing's first pulse have no frame until something is found in them.
-        if frame.first_pulse == 0 and frame.end == first == next_start:
-            next_start = frame.start
+        # The IDs before timing's first pulse have no frame until something is found in them. That
+        # one is a correction, and may come before or after the first frame of the next window.
+        if frame.first_pulse == 0 and frame.start != first:
+            early = frame
+        if early is not None and early.end == first == next_start:
+            next_start = first = early.start
+            waiting = {early.start: early, **waiting}
         if next_start is None or frame.start < next_start:
             continue
         waiting[frame.start] = frame
