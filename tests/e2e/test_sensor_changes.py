@@ -55,6 +55,33 @@ def test_a_reading_from_before_a_new_unit_is_not_in_force_though_timing_stood(cl
         assert beam.play(12)["in_force"] == {"field": 2000, "temperature": 50}
 
 
+def test_a_sensor_that_is_replaced_while_timing_stands_has_none_of_the_old_readings(cluster):
+    with ByHand(cluster, "sample") as beam:
+        beam.sources["sample"].send_reading("temperature", 4.2, pulse=beam.pulse)
+        beam.sources["sample"].send_reading("field", 2, pulse=beam.pulse)
+        beam.play(12)
+        beam.small.remove_sensor("temperature")
+        beam.small.add_sensor("temperature", "K")
+        assert beam.play(12)["in_force"] == {"field": 2}
+        beam.sources["sample"].send_reading("temperature", 300, pulse=beam.pulse)
+        beam.play(6)
+        beam.small.add_sensor("pressure", "bar")
+        assert beam.play(12)["in_force"] == {"field": 2, "temperature": 300}
+
+
+def test_a_planned_unit_that_a_restart_of_timing_brings_on_ends_the_last_reading(cluster):
+    with ByHand(cluster, "sample") as beam:
+        beam.play(12)
+        beam.small.add_sensor("field", "mT", at=100_000)
+        for name, value in (("field", 2.5), ("temperature", 300)):
+            beam.sources["sample"].send_reading(name, value, pulse=beam.pulse)
+        beam.sources["sample"].flush(PATIENCE)
+        beam.small.restart_timing()
+    with ByHand(cluster, "sample") as beam:
+        beam.pulse = 1200
+        assert beam.play(12)["in_force"] == {"temperature": 300}
+
+
 def test_no_reading_from_before_a_releases_new_unit_is_in_force(start_cluster):
     with ByHand(unpack_release(start_cluster, STANDSTILLS).start(), "sample") as beam:
         beam.pulse = 648

@@ -32,9 +32,15 @@ std::vector<SensorChange> sensor_changes(const Instrument& first, const Revision
                                          const Revision& now, Pulse at) {
   std::vector<SensorChange> changes;
   if (before.version == now.version) return changes;
+  // Several edits at one pulse may end a sensor and add another that is like it.
+  std::set<std::pair<SourceIndex, std::string>> ended;
+  for (const FormerSensor& former : now.former_sensors) {
+    if (std::ranges::count(before.former_sensors, former) == 0)
+      ended.emplace(former.source, former.name);
+  }
   const auto add = [&](const SensorSet& these, const SensorSet& unless, bool begins) {
     for (const auto& sensor : these) {
-      if (!unless.contains(sensor))
+      if (!unless.contains(sensor) || ended.contains({std::get<0>(sensor), std::get<1>(sensor)}))
         changes.push_back({std::get<0>(sensor), std::get<1>(sensor), at, begins});
     }
   };

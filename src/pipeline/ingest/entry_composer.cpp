@@ -315,6 +315,8 @@ CommandReply EntryComposer::restart_timing(const std::string& by, Record& record
     return {.error = fmt::format("an instrument's timing can be restarted {} times", kLastEra)};
   }
   sign_off(fmt::format("{} restarted timing", by));
+  // The planned changes now act at once.
+  record.received_ns = outlet_.wall_ns();
   end_plans(state_.closed, by, *state_.timing, record);
   return {.at = std::exchange(state_.closed, kPulseLimit)};
 }
