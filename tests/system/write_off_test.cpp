@@ -37,7 +37,7 @@ class EveryCopyLost : public testing::TestWithParam<std::vector<std::string>> {
   /// The roots die in mid-beam. The log then has that much space, and the archives are lost.
   bool frames_outlast_roots_and_archives(store::Space space) {
     world.run_for(7s);
-    Offset end;
+    Offset& end = frames_end;
     EXPECT_TRUE(cluster.await_frame_state(
         [&](const FrameState& frame_state) { return (end = frame_state.next) > Offset{}; }, 1s));
     kill("root");
@@ -50,6 +50,19 @@ class EveryCopyLost : public testing::TestWithParam<std::vector<std::string>> {
     world.heal();
     return cluster.await_frame_state(
         [&](const FrameState& frame_state) { return frame_state.next >= end; }, 5s);
+  }
+
+  /// The last but one, since a log keeps its last entry.
+  bool last_frames_are_gone() {
+    const auto client = log::make_client(operator_env, cluster.logs().roster());
+    std::optional<bool> gone;
+    const auto reader =
+        client->read({.stream = cluster.instrument().frame_stream(),
+                      .from = frames_end - 2,
+                      .on_gone = [&](const std::string& /*cause*/) { gone = true; }},
+                     [&](const log::Delivery& /*entry*/) { gone = false; });
+    EXPECT_TRUE(world.run_until([&] { return gone.has_value(); }, 5s));
+    return gone.value_or(false);
   }
 
   /// No log node accepts a checkpoint that an archiver has made.
@@ -130,6 +143,8 @@ class EveryCopyLost : public testing::TestWithParam<std::vector<std::string>> {
   sim::World& world = cluster.world();
   Env& operator_env = world.add_client("ada");
   size_t spoilt_checkpoints = 0;
+  /// When the roots died.
+  Offset frames_end;
 };
 
 TEST_P(EveryCopyLost, OfUncountedTimingIsWrittenOffWithTheRunsInIt) {
@@ -210,12 +225,14 @@ TEST_F(EveryCopyLost, OfFramesLeavesTheLogThoseThatARootNeedsToStart) {
 
 TEST_F(EveryCopyLost, OfFramesThatAFullLogGaveUpIsMadeUpForByACheckpoint) {
   EXPECT_TRUE(frames_outlast_roots_and_archives(store::Space::kReserve));
+  EXPECT_TRUE(last_frames_are_gone());
 }
 
 TEST_F(EveryCopyLost, OfFramesLeavesAFullLogThoseThatNoCheckpointCovers) {
   spoil_the_archivers_checkpoints();
   EXPECT_TRUE(frames_outlast_roots_and_archives(store::Space::kReserve));
   EXPECT_GT(spoilt_checkpoints, 0);
+  EXPECT_FALSE(last_frames_are_gone());
 }
 
 TEST_F(EveryCopyLost, IsGuardedAgainstByAFullLogThatSaysWhyAndGoesOnWithTheNextCheckpoint) {
