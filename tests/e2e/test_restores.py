@@ -8,6 +8,7 @@ from pathlib import Path
 import h5py
 import pytest
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 
 RECOUNT = ("recount", "small", "--run")
 CHECK = ("archive", "check", "small")
@@ -75,27 +76,36 @@ def test_a_whole_cluster_is_backed_up_and_restored_in_mid_run_as_the_manual_says
     wait_for(lambda: cluster.run(*CHECK, check=False).returncode == 0, "two copies of everything")
 
 
-def test_a_run_that_newer_archives_have_deleted_is_not_listed_as_kept(cluster):
+def restore_into_a_run_that_the_archives_have_deleted(cluster):
     cluster.run("run", "start", "small")
     cluster.generate(0.5, run=False)
     cluster.stop()
     copy = cluster.directory / "copy"
     shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run", "archiver-?"))
-
-    def finish_run(seed):
-        cluster.start().generate(0.5, run=False, seed=seed)
-        cluster.run("run", "stop", "small")
-        cluster.audited_run(1)
-
-    finish_run(2)
+    cluster.start().generate(0.5, run=False, seed=2)
+    cluster.run("run", "stop", "small")
+    cluster.audited_run(1)
     cluster.run("archive", "delete", "small", "--run", 1, "--yes")
     cluster.stop()
     for archive in cluster.data.glob("archiver-?"):
         archive.rename(copy / archive.name)
     shutil.rmtree(cluster.data)
     copy.rename(cluster.data)
+    cluster.start().generate(0.5, run=False, seed=3)
 
-    finish_run(3)
+
+@open_bug("running-run-with-deleted-events-is-listed-as-kept.md")
+def test_a_run_with_deleted_events_is_not_listed_as_kept_while_it_goes_on(cluster):
+    restore_into_a_run_that_the_archives_have_deleted(cluster)
+    # The archivers look for missing notes every 3 s.
+    cluster.generate(8, run=False, seed=4)
+    expect("deleted" in listed(cluster, 1), "the run is listed as kept")
+
+
+def test_a_run_that_newer_archives_have_deleted_is_not_listed_as_kept(cluster):
+    restore_into_a_run_that_the_archives_have_deleted(cluster)
+    cluster.run("run", "stop", "small")
+    cluster.audited_run(1)
     wait_for(lambda: "deleted" in listed(cluster, 1), "the list to show the deletion")
     assert "were deleted by" in cluster.run(*RECOUNT, 1, check=False).stderr
 
