@@ -26,3 +26,5 @@ emptied before an upgrade from 8c0f843, if timing was restarted since their sour
 
 **Test.** `Spooling.ASpoolFromBeforeARestartOfTimingIsRefusedAndKept`, `ASpoolThatHasNeverJoinedStaysOutOfTheNextEra` and
 `ASpoolOfTheLastReleaseStaysOutOfTheNextEra`, in `tests/source/spooling_test.cpp`, and one in `tests/e2e/test_doubtful_sources.py`.
+
+**Still open.** `Spooling.OpenBugAnOldSpoolStaysOutOfTheNextEraAfterABootWithASlowClock` shows the cost: the old events are saved in the new era.

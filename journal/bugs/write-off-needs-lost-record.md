@@ -18,3 +18,5 @@ from its last frame, as `--run` does.
 **Cost.** If every copy of that frame is lost too, nothing tells the run's events from those around it, and all are kept.
 
 **Test.** `test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion`, in `tests/e2e/test_restores.py`.
+
+**Still open.** `test_a_run_whose_record_and_last_frame_are_lost_is_deleted` shows the cost.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <msgpack/adaptor/cpp11/tuple.hpp>
@@ -407,6 +408,22 @@ TEST_P(Spooling, ASpoolThatHasNeverJoinedStaysOutOfTheNextEra) {
   }
   EXPECT_GT(files.bytes(), 0);
   for (const Seen& seen : rig.stream("left")) EXPECT_EQ(seen.record.events, 0);
+}
+
+TEST_P(Spooling, OpenBugAnOldSpoolStaysOutOfTheNextEraAfterABootWithASlowClock) {
+  start();
+  set_away(true);
+  play(60);
+  close();
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  // The spool's clock is taken anew from the machine's at a boot.
+  files.identity.clock_offset_ns = files.identity.clock_offset_ns.value() - Duration(3600s).count();
+  set_away(false);
+  start();
+  rig.world.run_for(10s);
+  size_t events = 0;
+  for (const Seen& seen : rig.stream("left")) events += seen.record.events;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events, 0), "events");
 }
 
 TEST_P(Spooling, BatchesFromAfterARestartAreSentThoughTheirLifeBeganBefore) {

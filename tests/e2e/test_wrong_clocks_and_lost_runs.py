@@ -1,0 +1,71 @@
+"""Open bugs where nothing but a clock, or nothing at all, is left to tell what came first."""
+
+import signal
+import subprocess
+
+from harness import wait_for
+from harness.by_hand import ByHand
+from harness.open_bugs import expect, open_bug
+from harness.program import PATIENCE
+
+SLOW_CLOCK = """
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t id, struct timespec* t) {
+  int result = syscall(SYS_clock_gettime, id, t);
+  if (id == CLOCK_REALTIME && access(FLAG, F_OK) == 0) t->tv_sec -= 600;
+  return result;
+}
+"""
+
+
+@open_bug("old-unit-in-force-without-beam")
+def test_a_reading_from_before_a_new_unit_is_not_in_force_though_the_clock_went_back(
+    start_cluster, tmp_path
+):
+    flag, library = tmp_path / "slow", tmp_path / "clock.so"
+    command = ["cc", "-shared", "-fPIC", f'-DFLAG="{flag}"', "-xc", "-", "-o", library]
+    subprocess.run(command, input=SLOW_CLOCK, text=True, check=True)
+    with ByHand(start_cluster(env={"LD_PRELOAD": str(library)}), "sample") as beam:
+        sample = beam.sources["sample"]
+        beam.play(12)
+        sample.send_reading("temperature", 300, pulse=beam.pulse)
+        sample.flush(PATIENCE)
+        flag.touch()
+        beam.small.add_sensor("temperature", "mK")
+        in_force = beam.play(12)["in_force"]
+    expect(in_force == {}, f"300 K is not in force as mK, but there is {in_force}")
+
+
+@open_bug("write-off-needs-lost-record")
+def test_a_run_whose_record_and_last_frame_are_lost_is_deleted(start_cluster):
+    cluster = start_cluster(
+        edit={
+            "pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30",
+            "[[instrument]]": "[cluster]\nlog_limit_gb = 0.03\n[[instrument]]",
+        }
+    )
+    for _ in range(3):
+        cluster.generate(0.3)
+    cluster.audited_run(3)
+    # The log gives up the runs' records and frames.
+    cluster.generate(9, run=False, rate="2M")
+    for stream in ("_runs", "frames"):
+        chunks = list(cluster.data.glob(f"archiver-*/streams/small/{stream}/*.entries"))
+        assert chunks
+        for chunk in chunks:
+            chunk.unlink()
+    for archiver in cluster.status("archiver"):
+        cluster.signal(archiver, signal.SIGKILL)
+
+    def both_are_lost():
+        said = cluster.run("archive", "check", "small", check=False).stdout
+        return "of small/_runs" in said and "of small/frames" in said
+
+    wait_for(both_are_lost, "the loss")
+    cluster.run("archive", "write-off", "small", "--yes")
+    deleted = cluster.run("archive", "delete", "small", "--run", 1, "--yes", check=False)
+    assert deleted.returncode == 0 or "record of run 1" in deleted.stderr, deleted.stderr
+    expect(deleted.returncode == 0, deleted.stderr)
