@@ -265,8 +265,8 @@ void Connection::fail(const std::string& reason) {
   close();
 }
 
-void Connection::refuse(const std::string& reason) {
-  send(Packet::of(Refusal{reason}));
+void Connection::refuse(const std::string& reason, bool for_now) {
+  send(Packet::of(Refusal{reason, for_now}));
   notify_closed(reason);
   linger();
 }

@@ -36,7 +36,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Closes, and tells the link why.
   void fail(const std::string& reason);
   /// The same, after telling the peer why.
-  void refuse(const std::string& reason);
+  void refuse(const std::string& reason, bool for_now = false);
   bool member() const { return member_; }
   bool open() const { return phase_ == Phase::kOpen; }
 

@@ -10,6 +10,10 @@
 namespace halvard::shell {
 namespace {
 
+/// As on a new host, which has no list of tokens until etcd answers.
+constexpr const char* kDoubtfulToken =
+    "the token is wrong or has been revoked, unless it is new here, which etcd cannot say just now";
+
 /// How long a peer on the network has to prove who it is.
 constexpr Duration kGreetingLimit = 10s;
 constexpr Duration kAcceptRetry = 50ms;
@@ -115,7 +119,7 @@ void Listener::greet(uint64_t id, const Message& message) {
   if (!refusal.empty()) {
     // It stays a stranger, so that those who are refused count against the limit.
     spdlog::warn("refused a connection: {}", refusal);
-    return connection->refuse(refusal);
+    return connection->refuse(refusal, refusal == kDoubtfulToken);
   }
   strangers_.erase(id);
   connection->intercept = [this, &peer = *connection](const Message& later) {
@@ -137,6 +141,8 @@ std::string Listener::admit(const Hello& hello, Stranger& stranger) {
   }
   if (access == nullptr) return fmt::format("only the cluster's own processes may reach {}", own_);
   std::optional<Principal> principal = access->check(hello.token);
+  if (!principal && !access->is_current() && !access->is_revoked(hello.token))
+    return kDoubtfulToken;
   if (!principal) return "the token is wrong or has been revoked";
   std::erase_if(outsiders_, [](const Outsider& outsider) {
     const auto connection = outsider.connection.lock();

@@ -222,7 +222,7 @@ std::unique_ptr<Link> RealEnv::dial(const Address& peer) {
                    identity.description});
   connection->intercept = [&own = *connection](const Message& message) {
     return dispatch(message, [&own](const Refusal& refusal) {
-      own.fail(std::string(kRefusedPrefix) + refusal.reason);
+      own.fail(refusal.for_now ? refusal.reason : std::string(kRefusedPrefix) + refusal.reason);
     });
   };
   connection->opening =

@@ -40,7 +40,9 @@ struct Refusal {
   static constexpr MessageType kType = 0x0004;
 
   std::string reason;
-  MSGPACK_DEFINE(reason)
+  /// Whether the same request may be taken later.
+  bool for_now = false;
+  MSGPACK_DEFINE(reason, for_now)
 };
 
 inline constexpr size_t kMaxHelloBytes = 1024;

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 
 from harness import wait_for
 
@@ -77,3 +78,30 @@ def test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends(loop
     assert generator.stop() == 0
     cluster.check_run(1, generator.ledger())
     cluster.run("archive", "check", "small")
+
+
+def test_a_source_outlasts_ingests_that_have_yet_to_learn_the_tokens(cluster):
+    token = cluster.directory / "readout.toml"
+    rights = ("--send", "small", "--steer", "small", "--watch", "small")
+    cluster.run("token", "create", "readout", *rights, "--output", token)
+    generator = cluster.start_generator(600, "--cluster", token)
+    wait_for(generator.ledger, "pulses")
+    ingests = cluster.status("ingest")
+    wait_for((cluster.data / "tokens").exists, "the host's list of tokens")
+    with cluster.paused(*cluster.status("etcd")):
+        # As on a new host.
+        (cluster.data / "tokens").unlink()
+        for ingest in ingests:
+            cluster.signal(ingest, signal.SIGKILL)
+
+        def refusals():
+            logs = cluster.data.glob("logs/small+ingest-*.log")
+            return min(log.read_text().count("refused a connection") for log in logs)
+
+        # Four sources would have given up after one refusal by each ingest.
+        wait_for(lambda: refusals() > 20 or not generator.running(), "repeated refusals")
+        assert generator.running(), generator.errors()
+    pulses = len(generator.ledger())
+    wait_for(lambda: len(generator.ledger()) > pulses + 60, "another second of pulses")
+    assert generator.stop() == 0
+    cluster.check_run(1, generator.ledger())
