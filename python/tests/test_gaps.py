@@ -132,9 +132,37 @@ print(json.dumps([(each.sum().value / one.sum().value, "proton_charge" in each.c
 
 def test_added_runs_do_not_keep_one_runs_exposure(cluster):
     sums = """[one + one, operator.iadd(one.copy(), one), one.sum("x") + one.sum("x"),
-               one["y", 0] + one["y", 0], scipp.sum(one) + one.sum(), 3 * one - one]"""
+               one["y", 0] + one["y", 0], scipp.sum(one) + one.sum(),
+               operator.iadd(one.copy()["y", 0], one["y", 0]), 3 * one - one]"""
     said = json.loads(run_with_scipp(cluster, ADDED.format(sums)))
-    assert said == [[2, False]] * 5 + [[2, True]]
+    assert said == [[2, False]] * 6 + [[2, True]]
+
+
+SLICED = """
+import json, halvard, scipp
+ours = halvard.connect("gappy").histogram("image", run=1).to_scipp("whole")
+def outcome(array, change):
+    try:
+        exec(change)
+    except scipp.DataArrayError:
+        return "refused"
+    return array.sum().value / ours.sum().value
+plain = scipp.DataArray(ours.data, coords=ours.coords)
+print(json.dumps([[outcome(array.copy(), change) for array in (ours, plain)] for change in {}]))
+"""
+
+
+def test_a_change_to_a_slice_in_scipp_takes_effect_or_is_refused(cluster):
+    changes = [
+        'array["y", 0].data = 2 * array["y", 0].data',
+        'array["y", 0].masks["all"] = scipp.scalar(True)',
+        'array["y", 0].coords["angle"] = scipp.scalar(1)',
+        'array["y", 0] = 2 * array["y", 0]',
+        'array["y", 0] += array["y", 0]',
+        'row = array["y", 0]; row += row',
+    ]
+    said = json.loads(run_with_scipp(cluster, SLICED.format(changes)))
+    assert said == [["refused"] * 2] * 3 + [[2, 2]] * 3
 
 
 @open_bug("scipp-sum-keeps-one-exposure")
