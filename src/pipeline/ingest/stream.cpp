@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kComplaintMemory = 30s;
 /// More would make each command write megabytes.
 constexpr size_t kMaxCopiedAnswers = 65'536;
+constexpr Duration kCopyRetryWait = 1s;
 /// How long a source that is being closed has to show that it is alive.
 constexpr Duration kClosingGrace = 1s;
 /// Large tables are saved at one section in this time, which is a third of their carrying time.
@@ -116,7 +117,7 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
       EntryComposer::Outlet{append, [this] { return env_.wall_ns(); }});
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
   read_answers();
-  fetch_copy_of_answers();
+  if (const auto page = entry_composer_->kept_answers().missing()) fetch_copy_of_answers(*page);
   obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
 }
@@ -174,17 +175,22 @@ void Stream::copy_answers() {
     return;
   }
   copied_ = page;
-  copying_ = blobs_.put(copy_name(), {page->value, encode(kept.all())},
-                        [this](bool /*saved*/) { copy_answers(); });
+  copying_ = blobs_.put(copy_name(), {page->value, encode(kept.all())}, [this](bool saved) {
+    if (saved) return copy_answers();
+    copied_.reset();
+    copying_ = env_.after(kCopyRetryWait, [this] { copy_answers(); });
+  });
 }
 
-void Stream::fetch_copy_of_answers() {
-  const std::optional<Offset> page = entry_composer_->kept_answers().missing();
-  if (!page) return;
-  fetching_copy_ = blobs_.get(copy_name(), page->value, [this, page](auto blob) {
+void Stream::fetch_copy_of_answers(Offset page) {
+  fetching_copy_ = blobs_.get(copy_name(), page.value, [this, page](auto blob) {
     const auto all =
-        blob && blob->version == page->value ? decode<AnswerPage>(blob->data) : std::nullopt;
-    if (!all) return;
+        blob && blob->version == page.value ? decode<AnswerPage>(blob->data) : std::nullopt;
+    if (!all) {
+      // The nodes that have it may only have been slow.
+      fetching_copy_ = env_.after(kCopyRetryWait, [this, page] { fetch_copy_of_answers(page); });
+      return;
+    }
     answers_reader_.reset();
     (entry_composer_->kept_answers() = KeptAnswers(page)).restore(*all);
     obey_queued();

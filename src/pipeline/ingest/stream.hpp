@@ -99,7 +99,7 @@ class Stream {
   void read_answers();
   /// Their pages leave the log, so a copy stays with the log nodes, for when no archive answers.
   void copy_answers();
-  void fetch_copy_of_answers();
+  void fetch_copy_of_answers(Offset page);
   std::string copy_name() const { return instrument_.name + "/answers"; }
   /// Whether the order is to wait while its tables are saved and fetched. It takes the next step.
   bool paces_tables(Queued& queued);
@@ -118,7 +118,7 @@ class Stream {
   std::unique_ptr<EntryComposer> entry_composer_;
   std::unique_ptr<log::Reader> settings_reader_;
   std::unique_ptr<log::Reader> answers_reader_;
-  /// The entry of the newest page that it has tried to copy.
+  /// The entry of the newest page that it has copied, or is copying.
   std::optional<Offset> copied_;
   Pending copying_;
   Pending fetching_copy_;
