@@ -45,20 +45,39 @@ struct Point {
   double value = 0;
   std::optional<std::string> unit;
   Pulse pulse;
+  /// When it was saved, if it has no time of its own.
+  std::optional<double> saved;
 };
 
-/// A reading replaces those of earlier pulses, and a log can say so only by its times. So one that
-/// is dated before the one that it replaces gets its pulse's time, if that puts it after.
+/// By how many seconds the dates of two readings that were given together may differ.
+constexpr double kDatingSlack = 1;
+
+/// While timing stands, a reading's pulse is still to come. One that has only that pulse's time
+/// must not cost those that follow it their own.
+void date_by_successors(std::vector<Point>& points) {
+  for (size_t index = points.size(); index-- > 1;) {
+    const Point& next = points[index];
+    Point& point = points[index - 1];
+    if (point.saved && point.pulse == next.pulse && next.time >= *point.saved - kDatingSlack) {
+      point.time = std::min(point.time, next.time);
+    }
+  }
+}
+
+/// A reading replaces those of earlier pulses, and those of its own that were saved before it. A
+/// log can say so only by its times. So one that is dated before the one that it replaces gets its
+/// pulse's time, or else that one's, unless that one is dated far ahead.
 void put_in_order(const Instrument& instrument, const recount::Run& run,
                   std::vector<Point>& points) {
-  std::ranges::stable_sort(points, {},
-                           [](const Point& point) { return std::pair(point.pulse, point.time); });
+  std::ranges::stable_sort(points, {}, &Point::pulse);
+  date_by_successors(points);
+  const double slack = kDatingSlack + 1 / instrument.pulse_hz;
   for (size_t index = 1; index < points.size(); ++index) {
     const double replaced = points[index - 1].time;
     Point& point = points[index];
     if (point.time >= replaced) continue;
     const double arrived = log_time(run, time_of_pulse(instrument, run, point.pulse));
-    if (arrived >= replaced) point.time = arrived;
+    if (arrived + slack >= replaced) point.time = std::max(arrived, replaced);
   }
   std::ranges::stable_sort(points, {}, &Point::time);
 }
@@ -121,11 +140,14 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
                                                       const recount::Run& run) {
   std::map<std::string, std::vector<Point>> series;
   SensorUnits units(history.instrument());
-  const auto keep = [&](const Reading& reading, const std::optional<std::string>& unit) {
+  const auto keep = [&](const Reading& reading, const std::optional<std::string>& unit,
+                        int64_t saved_ns = 0) {
+    const bool undated = reading.time_ns == 0 && saved_ns != 0;
     const int64_t time_ns =
         reading.time_ns != 0 ? reading.time_ns : time_of_pulse(instrument, run, reading.pulse);
     series[reading.name].push_back(
-        {log_time(run, time_ns), reading.valid ? reading.value : NAN, unit, reading.pulse});
+        {log_time(run, time_ns), reading.valid ? reading.value : NAN, unit, reading.pulse,
+         undated ? std::optional(log_time(run, saved_ns)) : std::nullopt});
   };
   for (const Reading& reading : readings_before(history, run)) {
     if (!reading.valid) continue;
@@ -140,7 +162,7 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
         const Settings* const own = run.settings_of(reading.pulse);
         if (own == nullptr) {
           const std::optional<Revision> only = only_revision(run);
-          keep(reading, only ? units.find(*only, reading.name) : "unknown");
+          keep(reading, only ? units.find(*only, reading.name) : "unknown", record.received_ns);
           continue;
         }
         const Settings& settings = *own;
@@ -148,7 +170,7 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
           orders.emplace(history, PulseRange{run.begin(), run.end()});
         const Revision& revision =
             orders ? orders->as_of(settings.revision, record.received_ns) : settings.revision;
-        keep(reading, units.find(revision, reading.name));
+        keep(reading, units.find(revision, reading.name), record.received_ns);
       }
     });
   }

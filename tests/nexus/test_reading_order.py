@@ -1,0 +1,45 @@
+"""An export's log ends with the reading that frames have in force."""
+
+import time
+
+import h5py
+import numpy as np
+import pytest
+
+SECOND = 10**9
+
+
+def export(stepped, tmp_path, readings):
+    """Each is a value, and its time in seconds before its pulse's or None. All have one pulse."""
+    name = next(one["source"] for one in stepped.instrument.description["sensors"])
+    run = stepped.instrument.start_run(seconds=0.2)
+    # Timing stands for a minute from now.
+    now = time.time_ns() + 60 * SECOND
+    with stepped.source(name, follow_timing=False) as sample:
+        for value, before in readings:
+            time_ns = None if before is None else now - round(before * SECOND)
+            sample.send_reading("temperature", value, pulse=stepped.pulse, time_ns=time_ns)
+    stepped.timing.send_pulse(stepped.pulse, charge_uah=1, time_ns=now)
+    stepped.pulse += 1
+    stepped.play(23)
+    stepped.instrument.wait_for_run(run)
+    assert stepped.shown()["in_force"]["temperature"] == readings[-1][0]
+    stepped.cluster.run("export", "x", "--run", run, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as root:
+        log = root["entry/DASlogs/temperature"]
+        return log["value"][:], log["time"][:]
+
+
+@pytest.mark.parametrize(
+    ("readings", "times"),
+    [
+        pytest.param([(300, 90), (None, None), (4.2, 5)], [-90, -5, -5], id="undated in a stop"),
+        pytest.param([(300, 90), (None, None), (4.2, 80)], [-90, 0, 0], id="dated long before"),
+        pytest.param([(300, -0.01), (4.2, None)], [0.01, 0.01], id="undated within the pulse"),
+        pytest.param([(300, 2), (4.2, 3)], [-2, 0], id="dated backwards"),
+    ],
+)
+def test_readings_of_one_pulse_are_exported_as_they_were_saved(stepped, tmp_path, readings, times):
+    values, exported = export(stepped, tmp_path, readings)
+    np.testing.assert_array_equal(values, np.array([value for value, _ in readings], float))
+    np.testing.assert_allclose(exported, times, atol=1e-6)
