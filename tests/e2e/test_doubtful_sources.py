@@ -107,6 +107,21 @@ def test_a_complete_frame_itself_lists_any_number_of_readings(stepped):
     expect(frame["unlisted_readings"] == 0, "all its readings")
 
 
+def test_watch_lists_any_number_of_readings(stepped):
+    first, watch = stepped.pulse, stepped.cluster.watch("--after=0", name="x")
+    send_too_many_readings(stepped)
+    last = stepped.shown()["seq"]
+    frames = wait_for(
+        lambda: (found := watch.records()) and found[-1]["seq"] >= last and found, "the last frame"
+    )
+    assert [one["seq"] for one in frames] == sorted({one["seq"] for one in frames})
+    (frame,) = (one for one in frames if one["first_pulse"] == first and one["complete"])
+    assert frame["unlisted_readings"] == 0
+    assert [(one["pulse"], one["value"]) for one in frame["readings"]] == [
+        (first + batch // 11, batch) for batch in range(66) for _ in range(4000)
+    ]
+
+
 def test_a_frame_lists_any_number_of_readings(stepped):
     first, windows = stepped.pulse, stepped.instrument.windows(timeout=PATIENCE)
     send_too_many_readings(stepped)
