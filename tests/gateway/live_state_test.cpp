@@ -2,9 +2,9 @@
 // to.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "formats/summary_stream.hpp"
 #include "gateway/toy.hpp"
@@ -424,7 +424,14 @@ TEST_F(LiveStateTest, ARegionIsCountedWhileItsViewerIsBusy) {
   EXPECT_EQ(history.pictures.at(0)["windows"].size(), 101);
 }
 
-TEST_F(LiveStateTest, OpenBugARegionHasTheWindowsOfALongOutage) {
+/// The corner's windows that begin in these pulses.
+std::string corner_in(uint64_t first, uint64_t last) {
+  Json view = Json::parse(kCornersHistory);
+  view["sum"] = fmt::format("pulses:{}-{}", first, last);
+  return view.dump();
+}
+
+TEST_F(LiveStateTest, ARegionHasTheWindowsOfALongOutage) {
   SimulatedGateway& gateway = start_gateway();
   publish(1);
   {
@@ -434,10 +441,35 @@ TEST_F(LiveStateTest, OpenBugARegionHasTheWindowsOfALongOutage) {
   }
   publish(100);
   world_.run_for(70s);
-  const Screen history(gateway, std::nullopt, kCornersHistory);
+  const Screen history(gateway, std::nullopt, corner_in(0, 605).c_str());
   world_.run_for(1s);
-  const size_t listed = history.pictures.at(0)["windows"].size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, 101), "listed");
+  const Json& windows = history.pictures.at(0)["windows"];
+  ASSERT_EQ(windows.size(), 101);
+  for (size_t window = 0; window < windows.size(); ++window) {
+    EXPECT_EQ(windows[window]["first_pulse"], 6 * window);
+    EXPECT_EQ(windows[window]["counts"], window < 5 ? 1 : 0);
+  }
+}
+
+TEST_F(LiveStateTest, ARegionsPastWindowsHaveTheirCorrectionsFromBeforeAndAfterTheyAreRead) {
+  for (uint64_t window = 0; window < 700; ++window) publish_for(window, false, 1);
+  for (uint64_t window = 0; window < 15; ++window) publish_for(window, true, 9);
+  SimulatedGateway& gateway = start_gateway();
+  world_.run_for(1s);
+  const Screen screen(gateway, std::nullopt, corner_in(60, 119).c_str());
+  const auto counts = [&] {
+    world_.run_for(2s);
+    std::map<uint64_t, uint64_t> by_pulse;
+    for (const Json& window : screen.pictures.at(screen.pictures.size() - 1)["windows"]) {
+      EXPECT_EQ(window["complete"], window["counts"] == 6);
+      by_pulse[window["first_pulse"]] = window["counts"];
+    }
+    const auto values = by_pulse | std::views::values;
+    return std::vector(values.begin(), values.end());
+  };
+  EXPECT_THAT(counts(), testing::ElementsAre(6, 6, 6, 6, 6, 1, 1, 1, 1, 1));
+  for (uint64_t window = 15; window < 30; ++window) publish_for(window, true, 9);
+  EXPECT_EQ(counts(), std::vector<uint64_t>(10, 6));
 }
 
 TEST_F(LiveStateTest, ARegionsWindowIsCorrectedAfterItHasLeftMemory) {

@@ -254,6 +254,41 @@ def test_an_outage_of_the_gateways_costs_the_publisher_no_window(cluster, kafka,
     assert server.refusals[-1] - server.refusals[0] >= 17
 
 
+@pytest.mark.parametrize("restarted", [False, True])
+def test_the_publisher_goes_on_past_frames_that_are_lost(start_cluster, kafka, restarted):
+    """A gateway that has not restarted still has their summaries, but not their bins."""
+    cluster = start_cluster("small", edit={"pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30"})
+    file = cluster.directory / "publish.toml"
+    file.write_text(
+        f'brokers = "{kafka.brokers}"\n[publish]\ntopic = "results"\nhistograms = ["monitor"]'
+    )
+    bridge = cluster.spawn("bridge", "small", file)
+    wait_for(lambda: "Publishing" in bridge.errors(), "the publisher to start")
+
+    def trimmed():
+        logs = [one for one in cluster.api("health")["processes"] if one["role"] == "log"]
+        parts = [part for one in logs for part in one["parts"] if part["name"] == "small/frames"]
+        return min((part["metrics"]["log_archived_entries"] for part in parts), default=0)
+
+    with cluster.paused({"pid": bridge.pid}):
+        cluster.generate(4, run=False)
+        wait_for(lambda: trimmed() > 5, "the log to trim the first frames")
+        for chunk in cluster.data.glob("archiver-*/streams/small/frames/*.entries"):
+            chunk.unlink()
+        for gateway in cluster.status("gateway") if restarted else []:
+            cluster.signal(gateway, signal.SIGKILL)
+            cluster.wait_for_death(gateway)
+        cluster.generate(1, run=False)
+    last = [one for one in cluster.frames() if one["complete"] and one["time_ns"]][-1]
+
+    def published():
+        return [int(read_da00(one)[2]["first_pulse"][0]) for one in kafka.read("results")]
+
+    wait_for(lambda: last["first_pulse"] in published(), "the newest window")
+    assert "not published" in bridge.errors()
+    assert published() == sorted(set(published()))
+
+
 def test_the_publisher_takes_up_a_replaced_token(cluster, kafka):
     client, new = cluster.directory / "daq.toml", cluster.directory / "new.toml"
     cluster.run("token", "create", "first", "--administer", "small", "--output", client)

@@ -27,6 +27,8 @@ const REGION = `regions=${JSON.stringify([{ index: 0, shape: { bank: "bank1", re
 
 /** The first and the last pulse of each window that the regions' plot has. */
 async function countedWindows(page: Page): Promise<[first: number, last: number][]> {
+  // Chromium drops a page's downloads beyond ten in a second.
+  await sleep(100);
   const { content } = await download(panel(page, "Regions against time"), "CSV");
   const [heading = [], ...rows] = content
     .toString()
@@ -40,7 +42,8 @@ async function countedWindows(page: Page): Promise<[first: number, last: number]
 async function countsAtLeast(page: Page, windows: number) {
   return eventually(async () => {
     const counted = await countedWindows(page);
-    assert(counted.length >= windows);
+    // Without a message, Node searches the source for one, which can take all the patience.
+    assert(counted.length >= windows, `${counted.length} windows are counted`);
     return counted;
   });
 }
@@ -135,3 +138,34 @@ test("after an outage too long to replay, no window stays partial", async (t) =>
   await shows(badge(page), "Live");
   await shows(windows, "All complete");
 });
+
+for (const long of [false, true]) {
+  const outage = long ? "an outage too long to replay" : "a restart of both gateways";
+  test(`regions have every window after ${outage}`, async (t) => {
+    const page = await open(t, browser, `${cluster.url}#minutes=5&${REGION}`);
+    if (long) {
+      await page.clock.install();
+      await page.reload();
+    }
+    await shows(panel(page, "Regions against time"), "A: 81 pixels");
+    const earlier = await countsAtLeast(page, 30);
+    // A gateway that has just started holds few frames.
+    await page.route("**/frames?last=*", (route) => route.fulfill({ json: { frames: [] } }));
+    const gateways = await cluster.processes("gateway");
+    for (const { pid } of gateways) process.kill(pid, "SIGSTOP");
+    try {
+      await shows(badge(page), "Disconnected");
+      if (long) await page.clock.fastForward(70_000);
+      // More than the 20 windows that a gateway begins a region with.
+      await sleep(6000);
+    } finally {
+      for (const { pid } of gateways) process.kill(pid, "SIGKILL");
+    }
+    await shows(badge(page), "Live");
+    await eventually(async () => {
+      const counted = await countsAtLeast(page, earlier.length + 80);
+      assert.deepEqual(counted[0], earlier[0]);
+      counted.slice(1).forEach(([first], index) => assert.equal(first - 1, counted[index]?.[1]));
+    });
+  });
+}

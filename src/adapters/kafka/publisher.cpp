@@ -18,6 +18,7 @@ using nlohmann::json;
 
 constexpr Duration kPublishRetryWait = 1s;
 constexpr Duration kLastFlush = 5s;
+constexpr size_t kAllHeldFrames = 3000;
 
 /// Each request has the gateways, token and authority that the cluster's file has by then.
 class Gateways {
@@ -73,6 +74,27 @@ std::optional<json> try_get(Gateways& api, const std::string& path) {
     wait_after(error);
     return std::nullopt;
   }
+}
+
+/// As `try_get`. If the next frames are lost, it goes on with those that a gateway still holds.
+std::optional<json> try_poll(Gateways& api, uint64_t after) {
+  try {
+    return json::parse(api.fetch(fmt::format("/frames?after={}&wait=1", after)));
+  } catch (const client::Refused& refusal) {
+    if (!refusal.is_gone()) {
+      wait_after(refusal);
+      return std::nullopt;
+    }
+    spdlog::warn("Some windows after frame {} are not published: {}", after, refusal.what());
+  } catch (const Error& error) {
+    wait_after(error);
+    return std::nullopt;
+  }
+  std::optional<json> held = try_get(api, fmt::format("/frames?last={}", kAllHeldFrames));
+  if (!held || held->at("seq") <= after) return std::nullopt;
+  std::erase_if(held->at("frames").get_ref<json::array_t&>(),
+                [after](const json& frame) { return frame.at("seq") <= after; });
+  return held;
 }
 
 /// Waits through any outage. Nothing if it is told to stop first.
@@ -155,7 +177,7 @@ void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument
   uint64_t seq = last->at("seq");
   spdlog::info("Publishing frames to '{}'.", config.publish_topic);
   while (!stop) {
-    const auto answer = try_get(api, fmt::format("/frames?after={}&wait=1", seq));
+    const auto answer = try_poll(api, seq);
     if (!answer) continue;
     for (const json& frame : answer->at("frames")) {
       if (stop || !frame.at("complete") || frame.at("time_ns").is_null()) continue;

@@ -18,6 +18,8 @@ class Refused : public Error {
 
   /// Whether it is about the request, and not about the token or how often it asks.
   bool is_final() const { return status_ != 401 && status_ != 403 && status_ != 429; }
+  /// Whether what it asks for is in neither the log nor an archive.
+  bool is_gone() const { return status_ == 410; }
 
  private:
   unsigned status_;

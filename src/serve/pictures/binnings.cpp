@@ -147,7 +147,7 @@ bool Binnings::knows(Pulse pulse) {
   if (std::ranges::any_of(stretches_, holds)) return true;
   if (const auto found = look_ups_.find(pulse); found != look_ups_.end()) {
     if (found->second.failure.empty()) return false;
-    throw Refusal(Status::kUnavailable, "{}", look_ups_.extract(found).mapped().failure);
+    throw Refusal(Status::kGone, "{}", look_ups_.extract(found).mapped().failure);
   }
   if (look_ups_.size() >= kMaxReplays) {
     std::erase_if(look_ups_, [](const auto& item) { return !item.second.failure.empty(); });

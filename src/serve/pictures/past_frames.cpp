@@ -39,7 +39,7 @@ struct PastEntry {
 /// Takes one entry of a stretch in each turn of the loop.
 class PastFrames::Cursor {
  public:
-  Cursor(Env& env, Stretch& stretch, Start start, Events events);
+  Cursor(PastFrames& owner, Start start, Events events);
   ~Cursor();
   Cursor(const Cursor&) = delete;
   Cursor& operator=(const Cursor&) = delete;
@@ -47,17 +47,20 @@ class PastFrames::Cursor {
   /// The number of its next entry within the stretch.
   size_t next() const { return next_; }
   void wake() {
-    if (!stepping_.waiting()) stepping_ = env_.after({}, [this] { step(); });
+    if (!stepping_.waiting()) stepping_ = owner_.env_.after({}, [this] { step(); });
   }
 
  private:
+  void join();
   void step();
 
-  Env& env_;
-  Stretch& stretch_;
+  PastFrames& owner_;
+  Stretch* stretch_ = nullptr;
+  /// Until then, a stretch that another began may end at a loss that lies before `start_`.
+  bool at_start_ = false;
   Start start_;
   Events events_;
-  size_t next_;
+  size_t next_ = 0;
   Pending stepping_;
 };
 
@@ -144,30 +147,35 @@ class PastFrames::Stretch {
   Pending expiry_;
 };
 
-PastFrames::Cursor::Cursor(Env& env, Stretch& stretch, Start start, Events events)
-    : env_(env),
-      stretch_(stretch),
-      start_(start),
-      events_(std::move(events)),
-      next_(stretch.first()) {
-  stretch_.attach(*this);
+PastFrames::Cursor::Cursor(PastFrames& owner, Start start, Events events)
+    : owner_(owner), start_(start), events_(std::move(events)) {
+  join();
+}
+
+void PastFrames::Cursor::join() {
+  if (stretch_ != nullptr) stretch_->detach(*this);
+  std::tie(stretch_, at_start_) = owner_.stretch_for(start_);
+  next_ = stretch_->first();
+  stretch_->attach(*this);
   wake();
 }
 
 PastFrames::Cursor::~Cursor() {
-  stretch_.detach(*this);
+  stretch_->detach(*this);
 }
 
 // Either callback may destroy the cursor, so it comes last, and runs from a copy.
 void PastFrames::Cursor::step() {
-  const PastEntry* entry = stretch_.fetch(next_);
-  while (entry != nullptr && entry->before(start_)) entry = stretch_.fetch(++next_);
+  const PastEntry* entry = stretch_->fetch(next_);
+  while (entry != nullptr && entry->before(start_)) entry = stretch_->fetch(++next_);
   if (entry != nullptr) {
     ++next_;
+    at_start_ = true;
     wake();
     Events(events_).on_entry(log::Delivery(entry->delivery));
-  } else if (!stretch_.failure().empty() && events_.on_gone) {
-    std::exchange(events_.on_gone, nullptr)(std::string(stretch_.failure()));
+  } else if (!stretch_->failure().empty() && events_.on_gone) {
+    if (!at_start_) return join();
+    std::exchange(events_.on_gone, nullptr)(std::string(stretch_->failure()));
   }
 }
 
@@ -177,9 +185,14 @@ PastFrames::PastFrames(Env& env, log::Client& log, const Instrument& instrument,
 PastFrames::~PastFrames() = default;
 
 std::shared_ptr<void> PastFrames::read(std::variant<Offset, Pulse> from, Events events) {
+  return std::make_shared<Cursor>(*this, from, std::move(events));
+}
+
+std::pair<PastFrames::Stretch*, bool> PastFrames::stretch_for(std::variant<Offset, Pulse> from) {
   const auto near = std::ranges::find_if(
       stretches_, [&from](const Stretch& stretch) { return stretch.can_serve(from); });
-  if (near != stretches_.end()) {
+  const bool found = near != stretches_.end();
+  if (found) {
     stretches_.splice(stretches_.begin(), stretches_, near);
   } else {
     const auto unused =
@@ -189,7 +202,7 @@ std::shared_ptr<void> PastFrames::read(std::variant<Offset, Pulse> from, Events 
     }
     stretches_.emplace_front(*this, from);
   }
-  return std::make_shared<Cursor>(env_, stretches_.front(), from, std::move(events));
+  return {&stretches_.front(), !found};
 }
 
 }  // namespace halvard::gateway

@@ -32,6 +32,9 @@ class PastFrames {
   class Stretch;
   class Cursor;
 
+  /// One that is near `from`, or else a new one. Also returns whether it is new.
+  std::pair<Stretch*, bool> stretch_for(std::variant<Offset, Pulse> from);
+
   Env& env_;
   log::Client& log_;
   const Instrument& instrument_;

@@ -24,6 +24,12 @@ void RegionCounts::correct(const Delta& delta) {
   }
 }
 
+void RegionCounts::accumulate(const Delta& delta) {
+  const std::optional<uint64_t> before = take_counts(delta.begin);
+  if (!before && (!delta.has(image_) || points_.size() >= kWindows)) return;
+  add(delta, before.value_or(0) + delta.count_in(image_, runs_));
+}
+
 std::optional<uint64_t> RegionCounts::take_counts(Pulse begin) {
   if (begin > latest_) return std::nullopt;
   const auto point = std::ranges::find(points_.rbegin(), points_.rend(), begin, &Point::begin);

@@ -21,6 +21,8 @@ class RegionCounts {
   void update(std::span<const std::shared_ptr<const Delta>> window);
   /// Takes one more delta of a window, if it lists that window.
   void correct(const Delta& delta);
+  /// For counts that are given every delta of their windows. They keep the first `kWindows`.
+  void accumulate(const Delta& delta);
   /// The last frame that changed it.
   uint64_t changed() const { return changed_; }
   size_t bytes() const { return runs_.size() * sizeof(BinRun) + kWindows * sizeof(Point); }

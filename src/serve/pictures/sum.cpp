@@ -20,7 +20,7 @@ Sum::Sum(HistogramSpec spec, uint32_t size, Span span)
 
 void Sum::add(const std::shared_ptr<const Delta>& delta) {
   reach(delta->end);
-  if (delta->begin < span_.from || delta->begin >= span_.to) return;
+  if (!covers(*delta)) return;
   const HistogramId id = summed_.spec.id;
   if (delta->has(id)) {
     first_version_ = std::min(first_version_, delta->settings_version);

@@ -49,6 +49,9 @@ class Sum {
   void expire(Pulse pulse, uint64_t seq);
   /// Says that it has been given every window before `pulse`.
   void reach(Pulse pulse);
+  bool covers(const Delta& delta) const {
+    return delta.begin >= span_.from && delta.begin < span_.to;
+  }
   /// Whether only corrections can change it.
   bool has_all_windows() const { return reached_ >= span_.to; }
   /// Whether no later frame can change it.

@@ -12,7 +12,7 @@ namespace {
 
 /// For the windows of a long sliding sum, which a script may ask for again and again.
 constexpr Duration kWindowLinger = 120s;
-/// A region's counts cannot be read from the log, so it outlasts an outage of its viewers.
+/// A region's counts are costly to read from the log, so it outlasts an outage of its viewers.
 constexpr Duration kRegionLinger = 60s;
 /// Reading through this many commits, or bytes, costs about as much as a new reader.
 constexpr uint64_t kLeastSkip = 64;
@@ -36,6 +36,12 @@ Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follo
       recent_(env, log, instrument, frame_state_, window_bytes, on_ready_),
       past_(env, log, instrument, true) {}
 
+void Sums::Held::add(const std::shared_ptr<const Delta>& delta) {
+  if (!sum) return;
+  sum->add(delta);
+  if (region && sum->covers(*delta)) region->accumulate(*delta);
+}
+
 /// The follower jumps when it restores a checkpoint, and then nothing held here is whole.
 void Sums::notice_restore(Offset next) {
   if (std::exchange(next_, frame_state_.next) == next) return;
@@ -53,11 +59,11 @@ void Sums::add(const Commit& commit, const CommitBody& body) {
   for (auto& [key, held] : held_) {
     // After any other kind of commit, a run's totals are copied from the follower again.
     if (held.totals && !held.loading && held.seq + 1 == delta->seq && !commit.backfilled) {
-      if (delta->run == key.second.number) delta->add_to(key.first, held.totals->bins);
+      if (delta->run == key.span.number) delta->add_to(key.histogram, held.totals->bins);
       held.seq = delta->seq;
     }
     if (!held.sum || held.loading || held.seq >= delta->seq) continue;
-    held.sum->add(delta);
+    held.add(delta);
     held.seq = delta->seq;
   }
   if (delta->begin >= recent_.begin()) return keep(delta);
@@ -75,13 +81,13 @@ void Sums::keep(const std::shared_ptr<const Delta>& delta) {
 void Sums::sweep() {
   const Instant now = env_.now();
   std::erase_if(held_, [now](const auto& item) {
-    const Span& span = item.first.second;
+    const Span& span = item.first.span;
     const bool costly = span.kind == Span::Kind::kRange && !span.bounded() && !item.second.loading;
     return now - item.second.used > (costly ? kLongLinger : kLinger);
   });
   drop_regions_unused_for(kRegionLinger);
   for (const auto& [key, held] : held_) {
-    if (key.second.kind == Span::Kind::kSliding) longest_ = std::max(longest_, key.second.number);
+    if (key.span.kind == Span::Kind::kSliding) longest_ = std::max(longest_, key.span.number);
   }
   if (now < next_shrinking_) return;
   next_shrinking_ = now + kWindowLinger;
@@ -102,7 +108,7 @@ size_t Sums::sum_bytes() const {
 void Sums::make_room(size_t bytes) {
   // A fixed range is wanted once, so it need not linger.
   std::erase_if(held_,
-                [](const auto& item) { return item.first.second.bounded() && item.second.served; });
+                [](const auto& item) { return item.first.span.bounded() && item.second.served; });
   const auto fits = [&] {
     return sum_bytes() + bytes <= kMaxSumBytes && held_.size() + regions_.size() < kMaxViews;
   };
@@ -112,17 +118,18 @@ void Sums::make_room(size_t bytes) {
                 instrument_.name);
 }
 
-Sums::Held& Sums::hold(const HistogramSpec& spec, const Span& span) {
+Sums::Held& Sums::hold(const HistogramSpec& spec, const Span& span, std::string region) {
   notice_restore(frame_state_.next);
-  auto found = held_.find({spec.id, span});
+  Key key{spec.id, span, std::move(region)};
+  auto found = held_.find(key);
   if (found == held_.end()) {
     const size_t bytes = size_t{shape_of(instrument_, spec).size()} * sizeof(uint64_t);
     make_room(bytes);
-    found = held_.emplace(std::pair(spec.id, span), Held{.bytes = bytes}).first;
+    found = held_.emplace(std::move(key), Held{.bytes = bytes}).first;
   }
   Held& held = found->second;
   // One that has failed is left to be swept, and is then tried afresh.
-  if (!held.failure.empty()) throw Refusal(Status::kUnavailable, "{}", held.failure);
+  if (!held.failure.empty()) throw Refusal(Status::kGone, "{}", held.failure);
   held.used = env_.now();
   return held;
 }
@@ -158,18 +165,21 @@ void Sums::read(Held& held, std::variant<Offset, Pulse> from,
 }
 
 const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
-  Held& held = hold(spec, span);
+  return load(hold(spec, span), spec, span);
+}
+
+const Summed* Sums::load(Held& held, const HistogramSpec& spec, const Span& span) {
   if (!held.sum) {
     if (span.kind == Span::Kind::kSliding && !recent_.reach_back(span.number)) return nullptr;
     held.sum.emplace(spec, shape_of(instrument_, spec).size(), span);
     held.loading = span.kind == Span::Kind::kRange && span.from < recent_.begin();
-    if (!held.loading) fill_from_memory(*held.sum, span);
+    if (!held.loading) fill_from_memory(held, span);
   }
   if (held.loading) {
     read(held, span.from, [this, &held, span](const Commit& commit, const CommitBody& body) {
       const uint64_t version = commit.frame ? commit.frame->window.settings_version : 0;
       const auto delta = delta_of(commit, body, binnings_.of_version(version));
-      if (delta) held.sum->add(delta);
+      if (delta) held.add(delta);
       if (held.sum->settled()) return false;
       if (held.sum->has_all_windows()) {
         corrections_.recall(Offset{held.seq - 1}, delta.get());
@@ -202,7 +212,7 @@ Pulse Sums::expiry_of(const Span& span) const {
   return frame_state_.published - std::min(ids, frame_state_.published.value);
 }
 
-void Sums::fill_from_memory(Sum& sum, const Span& span) {
+void Sums::fill_from_memory(Held& held, const Span& span) {
   const RecentWindows::Windows& windows = recent_.windows();
   auto window = windows.lower_bound(span.from);
   if (span.kind == Span::Kind::kSliding) {
@@ -210,10 +220,10 @@ void Sums::fill_from_memory(Sum& sum, const Span& span) {
     for (uint64_t pulses = 0; pulses < span.number && window != windows.begin();) {
       pulses += (--window)->second.back()->exposure.periods();
     }
-    sum.drop_before(window == windows.end() ? recent_.begin() : window->first);
+    if (held.sum) held.sum->drop_before(window == windows.end() ? recent_.begin() : window->first);
   }
   for (; window != windows.end() && window->first < span.to; ++window) {
-    for (const auto& delta : window->second) sum.add(delta);
+    for (const auto& delta : window->second) held.add(delta);
   }
 }
 
@@ -249,12 +259,19 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
   return &summed;
 }
 
-const RegionCounts& Sums::of_region(const HistogramSpec& image, const View& view) {
-  notice_restore(frame_state_.next);
+const RegionCounts* Sums::of_region(const HistogramSpec& image, const View& view) {
+  if (image.axis) throw Refusal(Status::kBadRequest, "'{}' is not an image", image.name);
   auto key = std::pair(image.id, View{.region = view.region}.key());
+  if (view.span.bounded()) {
+    Held& held = hold(image, view.span, key.second);
+    if (!held.region) {
+      held.bytes += held.region.emplace(image.id, bins_in(instrument_, *view.region)).bytes();
+    }
+    return load(held, image, view.span) != nullptr ? &*held.region : nullptr;
+  }
+  notice_restore(frame_state_.next);
   auto found = regions_.find(key);
   if (found == regions_.end()) {
-    if (image.axis) throw Refusal(Status::kBadRequest, "'{}' is not an image", image.name);
     RegionCounts counts(image.id, bins_in(instrument_, *view.region));
     make_room(counts.bytes());
     const RecentWindows::Windows& windows = recent_.windows();
@@ -265,7 +282,7 @@ const RegionCounts& Sums::of_region(const HistogramSpec& image, const View& view
     found = regions_.emplace(std::move(key), Region{.counts = std::move(counts)}).first;
   }
   found->second.used = env_.now();
-  return found->second.counts;
+  return &found->second.counts;
 }
 
 }  // namespace halvard::gateway

@@ -30,13 +30,23 @@ class Sums {
   // Null means not yet. A result lasts until the next call. They may throw a `Refusal`.
   const Summed* of_windows(const HistogramSpec& spec, const Span& span);
   const Summed* of_run(const HistogramSpan& histogram, const RunSummary& run);
-  const RegionCounts& of_region(const HistogramSpec& image, const View& view);
+  /// Of the windows in the view's range if it has an end, and else of those that change from now.
+  const RegionCounts* of_region(const HistogramSpec& image, const View& view);
 
   size_t sum_bytes() const;
   size_t window_bytes() const { return recent_.bytes(); }
 
  private:
+  struct Key {
+    HistogramId histogram = 0;
+    Span span;
+    /// Empty unless it also counts a region.
+    std::string region;
+    auto operator<=>(const Key&) const = default;
+  };
   struct Held {
+    void add(const std::shared_ptr<const Delta>& delta);
+
     /// The most that it can take.
     size_t bytes = 0;
     Instant used;
@@ -46,6 +56,8 @@ class Sums {
     /// The last frame that it has been given.
     uint64_t seq = 0;
     std::optional<Sum> sum;
+    /// In each window of the sum.
+    std::optional<RegionCounts> region;
     /// A run's totals, in place of a sum.
     std::optional<Summed> totals;
     bool served = false;
@@ -58,9 +70,10 @@ class Sums {
 
   void notice_restore(Offset next);
   void keep(const std::shared_ptr<const Delta>& delta);
-  Held& hold(const HistogramSpec& spec, const Span& span);
+  Held& hold(const HistogramSpec& spec, const Span& span, std::string region = {});
+  const Summed* load(Held& held, const HistogramSpec& spec, const Span& span);
   Pulse expiry_of(const Span& span) const;
-  void fill_from_memory(Sum& sum, const Span& span);
+  void fill_from_memory(Held& held, const Span& span);
   void drop_regions_unused_for(Duration time);
   void make_room(size_t bytes);
   void read(Held& held, std::variant<Offset, Pulse> from,
@@ -80,7 +93,7 @@ class Sums {
   /// The longest sliding sum, in pulses, since `recent_` was last limited.
   uint64_t longest_ = 0;
   Instant next_shrinking_;
-  std::map<std::pair<HistogramId, Span>, Held> held_;
+  std::map<Key, Held> held_;
   std::map<std::pair<HistogramId, std::string>, Region> regions_;
 };
 

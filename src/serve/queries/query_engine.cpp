@@ -178,10 +178,11 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
   const HistogramSpec* spec = binnings_.find(view);
   if (spec == nullptr) return std::nullopt;
   if (view.region) {
-    const RegionCounts& counts = sums_.of_region(*spec, view);
-    const uint64_t version = version_of({spec->id, counts.changed()});
+    const RegionCounts* counts = sums_.of_region(*spec, view);
+    if (counts == nullptr) return std::nullopt;
+    const uint64_t version = version_of({spec->id, counts->changed()});
     if (question.only_keeps || version == question.known_version) return std::nullopt;
-    return Answer{.body = encode_picture(counts.describe(number, view.windows)),
+    return Answer{.body = encode_picture(counts->describe(number, view.windows)),
                   .version = version};
   }
   const Summed* summed = sums_.of_windows(*spec, view.span);

@@ -19,9 +19,15 @@ const SPARE_VIEW = 2 ** 31;
 
 export type Connection = "connecting" | "connected" | "stale" | "disconnected";
 
+/** The frames after one number and up to another, which an outage has cost. */
+export interface Missed {
+  after: number;
+  through: number;
+}
+
 export interface FeedEvents {
   /** Frames begin after the present one, so earlier ones must be fetched. */
-  onStart(): void;
+  onStart(missed: Missed | null): void;
   /** The cluster was restored from a copy, so frames that were given may never have happened. */
   onRewound(): void;
   /** In order of `seq`, each once. */
@@ -33,7 +39,7 @@ export interface FeedEvents {
 export interface Watcher {
   /** Called in an animation frame, or for a region at once. No picture is older than the last. */
   onPacket(packet: Packet): void;
-  onError(cause: string): void;
+  onError(cause: string, status?: number): void;
 }
 
 interface Link {
@@ -68,6 +74,8 @@ export class Feed {
   private readonly watches = new Map<number, Watch>();
   private nextView = 1;
   private seq: number | null = null;
+  /** Where it stood when an outage grew too long to replay. */
+  private leftAt: number | null = null;
   /** Of the last frame, by which a gateway tells whether the history is still the same. */
   private mark: string | undefined;
   private heardAt = performance.now();
@@ -113,7 +121,10 @@ export class Feed {
         this.fail(link);
       }
     }
-    if (!this.links.some((link) => link.greeted) && now - this.heardAt > RESUME_MS) this.seq = null;
+    if (!this.links.some((link) => link.greeted) && now - this.heardAt > RESUME_MS) {
+      this.leftAt = this.seq ?? this.leftAt;
+      this.seq = null;
+    }
     this.follow(now);
     if (attentive) this.review();
   }
@@ -242,7 +253,8 @@ export class Feed {
         if (link === (this.active ?? link)) this.events.onState(message);
         break;
       case "error":
-        if (message.id !== null) this.watches.get(message.id)?.onError(message.error);
+        if (message.id !== null)
+          this.watches.get(message.id)?.onError(message.error, message.status);
         else if (message.status === 401) rejectToken(link.token, message.error);
         else if (message.status === 403) refusal.value = message.error;
         break;
@@ -253,7 +265,8 @@ export class Feed {
     this.seq = seq;
     this.mark = undefined;
     for (const watch of this.watches.values()) watch.seq = 0;
-    this.events.onStart();
+    this.events.onStart(this.leftAt === null ? null : { after: this.leftAt, through: seq });
+    this.leftAt = null;
   }
 
   private onFrame(link: Link, frame: Frame): void {
@@ -277,7 +290,7 @@ export class Feed {
       watch.waiting = packet;
     }
     // A hidden tab has no animation frames, so it acknowledges no picture and is sent no more. But
-    // a region's counts cannot be had later.
+    // a region's counts are costly to get later.
     if (watch.view.region) deliver(packet.view, watch);
     this.animation ??= requestAnimationFrame(() => {
       this.animation = null;

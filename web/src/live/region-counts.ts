@@ -6,10 +6,18 @@ import type { Session } from "../model/session";
 
 /** How many windows a region's picture lists: those that changed last, in that order. */
 const LISTED = 50;
+/** How often it looks for windows that no gateway has counted, and how many it asks for at once. */
+const GAP_CHECK_MS = 1000;
+const RECALLED = 600;
+const UNAVAILABLE = 503;
 
 /** A region's counts in each complete window, for as long as the page remembers windows. */
 export class RegionCounts {
-  private readonly byWindow = new Map<string, number>();
+  private byWindow = new Map<string, number>();
+  /** The windows that have their count, or cannot have one. */
+  private readonly settled = new WeakSet<Slot>();
+  /** The frames of the first and the latest picture. */
+  private followed: { after: number; through: number } | null = null;
   pixels: number | null = null;
   error: string | null = null;
 
@@ -17,12 +25,49 @@ export class RegionCounts {
     return this.byWindow.get(`${era}:${first}`) ?? null;
   }
 
-  add({ pixels, windows }: RegionHeader): void {
+  add({ seq, pixels, windows }: RegionHeader): void {
     this.pixels = pixels;
     this.error = null;
+    this.followed = { after: this.followed?.after ?? seq, through: seq };
+    this.note(windows);
+    this.forgetOldest();
+  }
+
+  /** The first few windows in a row that were completed while it was followed, but lack a count. */
+  firstGap(slots: readonly Slot[]): Slot[] {
+    const gap: Slot[] = [];
+    const { after = 0, through = 0 } = this.followed ?? {};
+    for (const slot of slots) {
+      if (!this.settled.has(slot) && this.in(slot) !== null) this.settled.add(slot);
+      const due = slot.standing !== "partial" && slot.seq > after && slot.seq <= through;
+      const lacking = due && !this.settled.has(slot);
+      const [first] = gap;
+      if (first && (!lacking || slot.era !== first.era || gap.length === RECALLED)) break;
+      if (lacking) gap.push(slot);
+    }
+    return gap;
+  }
+
+  /** An answer has the windows of one binning. If it has none of the gap's, nothing will. */
+  fill(gap: Slot[], windows: RegionHeader["windows"]): void {
+    this.note(windows);
+    if (gap.every((slot) => this.in(slot) === null)) for (const slot of gap) this.settled.add(slot);
+    const entries = [...this.byWindow].map((entry) => {
+      const [era = 0, first = 0] = entry[0].split(":").map(Number);
+      return { era, first, entry };
+    });
+    entries.sort((a, b) => a.era - b.era || a.first - b.first);
+    this.byWindow = new Map(entries.map(({ entry }) => entry));
+    this.forgetOldest();
+  }
+
+  private note(windows: RegionHeader["windows"]): void {
     for (const { era, first_pulse, counts, complete } of windows) {
       if (complete) this.byWindow.set(`${era}:${first_pulse}`, counts);
     }
+  }
+
+  private forgetOldest(): void {
     for (const oldest of this.byWindow.keys()) {
       if (this.byWindow.size <= HISTORY_WINDOWS) break;
       this.byWindow.delete(oldest);
@@ -38,8 +83,47 @@ export function countIn({ counts, source }: CountedRegion, slot: Slot): number |
   return counts.in(slot);
 }
 
+/** Has the windows that no gateway counted read from the log. Returns the function that stops that. */
+function fillGaps(
+  session: Session,
+  histogram: string,
+  { shape, counts }: CountedRegion,
+  isBusy: () => boolean,
+): () => void {
+  let endAsking: (() => void) | undefined;
+  const ask = () => {
+    if (endAsking || isBusy()) return;
+    const gap = counts.firstGap(session.peekSlots());
+    const [first, last] = [gap[0], gap.at(-1)];
+    if (!first || !last) return;
+    /** Without `windows`, it will ask again. */
+    const finish = (windows?: RegionHeader["windows"]) => {
+      endAsking?.();
+      endAsking = undefined;
+      if (windows) counts.fill(gap, windows);
+      session.redraw();
+    };
+    const sum = `pulses:${first.first}-${last.last}`;
+    endAsking = session.feed.watch(
+      { histogram, region: shape, sum, era: first.era, windows: HISTORY_WINDOWS },
+      {
+        onPacket: ({ header }) => {
+          if ("windows" in header) finish(header.windows);
+        },
+        onError: (_cause, status) => finish(status === UNAVAILABLE ? undefined : []),
+      },
+    );
+  };
+  const timer = setInterval(ask, GAP_CHECK_MS);
+  return () => {
+    clearInterval(timer);
+    endAsking?.();
+  };
+}
+
 /** Keeps a region's counts up to date. Returns the function that stops that. */
-function follow(session: Session, histogram: string, { shape, counts }: CountedRegion): () => void {
+function follow(session: Session, histogram: string, region: CountedRegion): () => void {
+  const { shape, counts } = region;
   const watch = (windows: number, then: (header: RegionHeader) => void) =>
     session.feed.watch(
       { histogram, region: shape, windows },
@@ -63,12 +147,17 @@ function follow(session: Session, histogram: string, { shape, counts }: CountedR
     // Unless two pictures overlap, some window may have changed that neither lists.
     if (before && listed.length === LISTED && !before.includes(listed[0] ?? "")) {
       endFilling?.();
-      endFilling = watch(HISTORY_WINDOWS, () => endFilling?.());
+      endFilling = watch(HISTORY_WINDOWS, () => {
+        endFilling?.();
+        endFilling = undefined;
+      });
     }
     before = listed;
   });
+  const endGaps = fillGaps(session, histogram, region, () => endFilling !== undefined);
   return () => {
     end();
+    endGaps();
     endFilling?.();
   };
 }

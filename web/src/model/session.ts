@@ -1,5 +1,5 @@
 import { batch, computed, signal, type Signal } from "@preact/signals";
-import { Feed, type Connection } from "../api/feed";
+import { Feed, type Connection, type Missed } from "../api/feed";
 import {
   describeError,
   getJson,
@@ -11,12 +11,14 @@ import {
 import type { Binning, Command, Description, Frame, State, View } from "../api/types";
 import { list } from "./format";
 import { History, lastSecondOf, type Slot } from "./history";
+import { missedFrames } from "./missed-frames";
 import { notify } from "./notices";
 import { route } from "./route";
 import { ShownRun } from "./shown-run";
 
 /** How many earlier frames a new page asks for. */
 const BACKLOG_FRAMES = 600;
+const REFETCH_MS = 2000;
 const DEFAULT_SUM = "last:10";
 const QUICK_REDRAW_MS = 50;
 const SLOW_REDRAW_MS = 1000;
@@ -61,6 +63,7 @@ export class Session {
   readonly runFrame = signal<Frame | null>(null);
   readonly feed: Feed;
   private readonly history: History;
+  private closed = false;
   private readonly quick = new Beat(QUICK_REDRAW_MS);
   private readonly slow = new Beat(SLOW_REDRAW_MS);
 
@@ -88,11 +91,12 @@ export class Session {
     this.history = new History(description);
     this.shownRun = new ShownRun(description.name, this.state, this.sum);
     this.feed = new Feed(description.name, originsOf(description.gateways), {
-      onStart: () => {
+      onStart: (missed) => {
         // After a long outage the page cannot be told of a restore, so nothing may rest on old numbers.
         this.runFrame.value = null;
         this.history.forgetPartial();
         void this.fetchBacklog();
+        if (missed) void this.fetchMissed(missed);
       },
       onRewound: () => {
         this.history.slots.length = 0;
@@ -124,6 +128,7 @@ export class Session {
   }
 
   close(): void {
+    this.closed = true;
     this.feed.close();
     this.shownRun.close();
   }
@@ -143,6 +148,11 @@ export class Session {
   /** The same, for plots that go through many of them and are drawn less often. */
   get slotsAtLeisure(): Slot[] {
     this.slow.follow();
+    return this.history.slots;
+  }
+
+  /** The same, for what is not drawn. */
+  peekSlots(): readonly Slot[] {
     return this.history.slots;
   }
 
@@ -236,6 +246,25 @@ export class Session {
       this.runFrame.value = frame;
     }
     this.redraw();
+  }
+
+  /** It leaves partial frames out, since it might never come to their corrections. */
+  private async fetchMissed(missed: Missed): Promise<void> {
+    const restores = this.restores.peek();
+    const wanted = () => !this.closed && this.restores.peek() === restores;
+    while (wanted()) {
+      try {
+        for await (const frames of missedFrames(this.description.name, missed)) {
+          if (!wanted()) return;
+          for (const frame of frames) if (frame.complete) this.history.add(frame);
+          this.redraw();
+        }
+        return;
+      } catch (error) {
+        if (error instanceof Refused) return;
+        await new Promise((resolve) => setTimeout(resolve, REFETCH_MS));
+      }
+    }
   }
 
   private async fetchBacklog(): Promise<void> {
