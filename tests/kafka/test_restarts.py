@@ -262,3 +262,33 @@ def test_a_reading_that_is_given_again_is_exported_after_the_one_that_it_replace
         log = root["entry/DASlogs/temperature"]
         assert log["value"][-2:].tolist() == [300, 4]
         assert np.all(np.diff(log["time"]) > 0)
+
+
+def test_a_bridge_that_lost_its_sensors_to_another_program_gives_their_readings_again(
+    cluster, kafka
+):
+    def play():
+        beam.play(60)
+        least = len(beam.pulses) - 24
+
+        def later():
+            frames = cluster.frames()
+            return [one for one in frames if one["complete"] and one["first_pulse"] > least]
+
+        return wait_for(later, "a complete frame")[-1]["in_force"]["temperature"]
+
+    file = bridge_file(cluster, kafka, PATIENT, timing=True)
+    bridge, beam = start(cluster, file), Beam(kafka, timing=True)
+    kafka.send("motion", f144("temperature", time_of(0), 4))
+    assert play() == 4
+    bridge.stop(signal.SIGINT)
+    # Its pulses go on beyond the other program's, as they may before it finds that it is ousted.
+    without = cluster.directory / "without.toml"
+    without.write_text(re.sub(r"(?m)^readings = .*$", "", file.read_text()))
+    bridge = start(cluster, without)
+    with Source("small", "sample", cluster.client_file, False, program=cluster.program) as other:
+        other.send_reading("temperature", 77, pulse=other.standing.closed)
+    assert play() == 77
+    bridge.stop(signal.SIGINT)
+    start(cluster, file)
+    assert play() == 4

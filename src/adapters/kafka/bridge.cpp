@@ -143,7 +143,7 @@ class Bridge {
     }
     return resume(instrument_, config_, extents,
                   {saved, bridge_sources_.first_free(), skip_lost_, system_ns(), handover.follows,
-                   bridge_sources_.era()});
+                   bridge_sources_.era(), bridge_sources_.readings_displaced()});
   }
 
   /// Another bridge may take over while this one waits for the brokers.
@@ -188,7 +188,8 @@ class Bridge {
         was_restarted(cursor_, bridge_sources_.era(), bridge_sources_.declared());
     Checkpoint after = assembler_.checkpoint();
     // What follows levels the cursor and the sources, which hides that others have played them.
-    if (restarted || bridge_sources_.first_free() > after.progress.next_pulse) {
+    const bool displaced = bridge_sources_.readings_displaced();
+    if (displaced || restarted || bridge_sources_.first_free() > after.progress.next_pulse) {
       after.progress.readings_displaced = true;
     }
     if (!repeated) {
@@ -206,7 +207,7 @@ class Bridge {
     } else {
       deliver(yield, repeated ? Delivery::kAllButCursor : Delivery::kAllButCursorAndEvents);
     }
-    if (repeated && !restarted && resumed_.losses.empty()) return true;
+    if (repeated && !restarted && !displaced && resumed_.losses.empty()) return true;
     for (const Loss& loss : resumed_.losses) note_loss(instrument_, config_, loss, after);
     save(std::move(after));
     return false;

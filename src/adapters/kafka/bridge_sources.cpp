@@ -29,6 +29,14 @@ Origin origin_of(const Reading& reading, const Yield& yield) {
   return {};
 }
 
+/// Any reading leaves its pulse open or closes it, so it shows in the standing.
+bool was_played_by_another(const Standing& standing) {
+  if (standing.cursor.empty()) return false;
+  const auto cursor = decode<SourceCursor>(standing.cursor);
+  return !cursor || !standing.open.empty() ||
+         cursor->left_at.value_or(standing.closed) != standing.closed;
+}
+
 }  // namespace
 
 BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& instrument,
@@ -45,6 +53,9 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
     sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name,
                                                Source::Options{.follow_timing = false});
     const Standing& standing = standings_[index] = sources_[index]->standing();
+    if (spec.kind == SourceKind::kSensors && was_played_by_another(standing)) {
+      readings_displaced_ = true;
+    }
     if (!standing.closed_by.empty()) {
       spdlog::warn("{} closed {}. What it had not saved of the pulses before {} is late.",
                    standing.closed_by, spec.name, standing.closed);
@@ -64,6 +75,7 @@ Pulse BridgeSources::first_free() const {
 void BridgeSources::save(const Cursor& cursor) {
   flush_all();
   send_timing({{.cursor = encode(cursor)}});
+  readings_displaced_ = false;
 }
 
 void BridgeSources::deliver(Cursor& cursor, const Yield& yield, Delivery delivery,
@@ -225,6 +237,12 @@ uint64_t BridgeSources::saved_events() const {
 void BridgeSources::send(SourceIndex index, Batch batch) {
   Standing& standing = standings_.at(index);
   standing.closed = std::max(standing.closed, batch.closed);
+  if (batch.cursor && instrument_.sources[index].kind == SourceKind::kSensors) {
+    SourceCursor cursor = decode<SourceCursor>(*batch.cursor).value_or(SourceCursor());
+    // Until timing's cursor tells of another program's readings, this one must go on showing them.
+    cursor.left_at = readings_displaced_ ? Pulse::max() : standing.closed;
+    batch.cursor = encode(cursor);
+  }
   if (batch.cursor) standing.cursor = *batch.cursor;
   Source& source = *sources_.at(index);
   while (source.try_send(batch, kLongWait) == 0) keep_waiting(source.trouble());

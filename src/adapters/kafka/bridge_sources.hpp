@@ -34,6 +34,8 @@ class BridgeSources {
   Era era() const { return standings_.at(kTimingSource).era; }
   /// The first pulse that no source has closed or told about.
   Pulse first_free() const;
+  /// Whether another program has been a source of sensors. The cursor that `save` gets must say so.
+  bool readings_displaced() const { return readings_displaced_; }
 
   /// Waits until all that was sent is saved, and then until the cursor is.
   void save(const Cursor& cursor);
@@ -70,6 +72,7 @@ class BridgeSources {
   std::map<SourceIndex, std::unique_ptr<Source>> sources_;
   /// Where each will stand once all that was sent is saved.
   std::map<SourceIndex, Standing> standings_;
+  bool readings_displaced_ = false;
   shell::RealEnv env_;
   std::unique_ptr<CommandClient> commands_;
 };

@@ -230,7 +230,9 @@ struct Cursor {
 struct SourceCursor {
   uint64_t step = 0;
   size_t batches = 0;
-  MSGPACK_DEFINE(step, batches)
+  /// The watermark at which the bridge left a source of sensors, if that is known.
+  std::optional<Pulse> left_at;
+  MSGPACK_DEFINE(step, batches, left_at)
 };
 
 }  // namespace halvard::kafka

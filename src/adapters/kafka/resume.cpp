@@ -114,6 +114,7 @@ Resumed resume(const Instrument& instrument, const Config& config,
   for (const Loss& loss : losses) note_loss(instrument, config, loss, cursor.checkpoint);
   losses.clear();
   Progress& progress = cursor.checkpoint.progress;
+  if (from.readings_displaced) progress.readings_displaced = true;
   // A restart of timing hides what other programs sent before it, and their later IDs may be lower.
   if ((from.first_free > Pulse{1} || from.era > 0) && from.first_free != progress.next_pulse) {
     progress.readings_displaced = true;

@@ -32,6 +32,8 @@ struct Resumption {
   /// Whether this process was reading the topics until they were replaced.
   bool was_reading = false;
   Era era = 0;
+  /// Whether another program has been a source of sensors since.
+  bool readings_displaced = false;
 };
 
 /// Messages of one place that the bridge goes on without.
