@@ -129,6 +129,26 @@ TEST_F(PixelFile, NoOtherUnitPassesForMetres) {
   }
 }
 
+TEST_F(PixelFile, NoPlaceOrLanguageHidesAUnit) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"id,x,y,z,,all lengths in cm\n7,4,0,0,,\n8,4,0,0,,\n", ":1: this line says 'cm'"},
+      {"id,x,y,z,notes (in cm)\n7,4,0,0,a\n8,4,0,0,b\n", ":1: this line says 'cm'"},
+      {"id,l2,two_theta,(rad)\n7,4,1,\n8,4,1,\n", ":1: this line says 'rad'"},
+      {"id,x,y,z,comment\n7,4,0,0,\n8,4,0,0,all in cm\n", ":3: this line says 'cm'"},
+      {"# in Zentimetern\nid,x,y,z\n7,4,0,0\n8,4,0,0\n", ":1: this line says 'Zentimetern'"},
+      {"# 单位cm\nid,x,y,z\n7,4,0,0\n8,4,0,0\n", ":1: this line says 'cm'"},
+      {"# Units: in\nid,x,y,z\n7,4,0,0\n8,4,0,79\n", ":4: 79 is over 50 m"},
+  };
+  for (const auto& item : cases) {
+    EXPECT_THAT([&] { difc_from("position_file", item.first); },
+                ThrowsMessage<Error>(HasSubstr(item.second)));
+  }
+  for (const char* table : {"id,x,y,z,by,note\n7,4,0,0,CM,8 mm tube\n8,4,0,0,CM,\n",
+                            "id,x (m),y (m),z (m),note (mm)\n7,79,0,0,in mm\n8,4,0,0,\n"}) {
+    EXPECT_NEAR(difc_from("position_file", table)[1], 7149.653214, 1e-5) << table;
+  }
+}
+
 TEST_F(PixelFile, NoPunctuationHidesAUnit) {
   const auto read_under = [&](const std::string& comment) {
     return difc_from("position_file", "# " + comment + "\nid,l2,two_theta\n7,4,90\n8,4,90\n");

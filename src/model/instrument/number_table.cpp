@@ -47,9 +47,9 @@ bool is_number(std::string_view text) {
 NumberTable::NumberTable(std::filesystem::path path, const Names& key, TableRules rules,
                          const Names& others)
     : rules_(rules), text_(std::move(path), rules) {
-  const size_t headings_line = find_headings(key, others);
+  headings_line_ = find_headings(key, others);
   text_.rewind();
-  while (text_.line_number() < headings_line) text_.next_line(line_);
+  while (text_.line_number() < headings_line_) text_.next_line(line_);
   take_headings(key);
 }
 
@@ -170,7 +170,7 @@ std::optional<size_t> NumberTable::column(const Names& names, const Unit& unit) 
       fail(fmt::format("'{}' and '{}' name the same column", heading, headings_[index]));
   }
   const std::string_view stated = heading.substr(unit_start(heading));
-  if (text_.letters_of(stated).empty()) {
+  if (!states_unit(*found)) {
     if (is_current()) unstated_.emplace_back(heading, unit);
     for (size_t index = 0; index < preface_.size(); ++index)
       refuse_rival(preface_[index], index + 1);
@@ -180,6 +180,11 @@ std::optional<size_t> NumberTable::column(const Names& names, const Unit& unit) 
   uses_[*found] = Use::kApplied;
   units_.insert(units_.end(), unit.names.begin(), unit.names.end());
   return found;
+}
+
+bool NumberTable::states_unit(size_t column) const {
+  const std::string_view heading = headings_[column];
+  return !text_.letters_of(heading.substr(unit_start(heading))).empty();
 }
 
 /// Whether the word after these is the unit of some one thing's size, as in "12.5 mm tubes". A
@@ -220,6 +225,29 @@ void NumberTable::refuse_rival(const std::string& line, size_t line_number) cons
                           "if it is in {2}, head the column '{1} ({2})'",
                           word, heading, unit.names.front()));
     }
+  }
+}
+
+void NumberTable::refuse_rivals_in_headings() const {
+  for (size_t index = 0; index < headings_.size(); ++index) {
+    if (uses_[index] != Use::kApplied) refuse_rival(headings_[index], headings_line_);
+  }
+}
+
+void NumberTable::refuse_rivals_in_remarks() {
+  if (unstated_.empty()) return;
+  for (size_t index = 0; index < cells_.size(); ++index) {
+    if (uses_[index] != Use::kRemarks || is_number(cells_[index])) continue;
+    std::string& last = remarks_[index];
+    if (last != cells_[index]) refuse_rival(last.assign(cells_[index]), text_.line_number());
+  }
+}
+
+void NumberTable::ignore_remarks(const Names& names) {
+  for (size_t index = 0; index < headings_.size(); ++index) {
+    if (is_among(name_in(headings_[index]), names) ||
+        text_.letters_of(headings_[index]).starts_with("note"))
+      uses_[index] = std::max(uses_[index], Use::kRemarks);
   }
 }
 
@@ -269,6 +297,7 @@ void NumberTable::check_width() const {
 }
 
 bool NumberTable::next_row() {
+  if (text_.line_number() == headings_line_) refuse_rivals_in_headings();
   while (text_.next_line(line_)) {
     if (is_comment(trim(line_))) {
       refuse_rival(line_, text_.line_number());
@@ -277,6 +306,7 @@ bool NumberTable::next_row() {
     split();
     if (cells_.empty() || std::ranges::equal(cells_, heading_cells_)) continue;
     check_width();
+    refuse_rivals_in_remarks();
     return true;
   }
   if (!doubtful_.empty() && !decimal_mark_is_certain_) {

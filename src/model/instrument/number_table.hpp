@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -39,6 +40,9 @@ class NumberTable {
   /// Says that these columns cannot change the result. Nor can one whose heading begins with
   /// "note".
   void ignore(const Names& names);
+  /// The same for columns of free text, which like a note must not state another unit.
+  void ignore_remarks(const Names& names);
+  bool states_unit(size_t column) const;
   /// Moves to the next row that is not empty. Returns false at the end. Throws unless the row is as
   /// wide as the headings.
   bool next_row();
@@ -52,7 +56,7 @@ class NumberTable {
   [[noreturn]] void fail(std::string_view cause) const;
 
  private:
-  enum class Use : uint8_t { kUnknown, kIgnored, kApplied };
+  enum class Use : uint8_t { kUnknown, kIgnored, kRemarks, kApplied };
 
   bool is_among(std::string_view text, const Names& names) const;
   std::string_view cell(size_t column) const {
@@ -64,6 +68,8 @@ class NumberTable {
   size_t find_headings(const Names& key, const Names& others);
   bool is_measurement(std::span<const TableText::Word> before, std::string_view gap) const;
   void refuse_rival(const std::string& line, size_t line_number) const;
+  void refuse_rivals_in_headings() const;
+  void refuse_rivals_in_remarks();
   void check_width() const;
   [[noreturn]] void fail_at(size_t line_number, std::string_view cause) const;
   void note_decimal_mark(std::string_view cell, bool is_large);
@@ -72,6 +78,9 @@ class NumberTable {
   TableText text_;
   /// The lines above the first row, with the headings' own left empty.
   std::vector<std::string> preface_;
+  size_t headings_line_ = 0;
+  /// By column, the last that was looked through.
+  std::map<size_t, std::string> remarks_;
   std::string line_;
   char separator_ = ',';
   std::vector<std::string> headings_;

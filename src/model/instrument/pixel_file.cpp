@@ -12,6 +12,9 @@
 namespace halvard {
 namespace {
 
+/// Few pixels are further from their sample, and most would seem to be in any smaller unit.
+constexpr double kLikelyDistanceM = 50;
+
 NumberTable::Names id_headings() {
   return {"id", "pixel", "pixelid", "detid", "detectorid", "detectornumber"};
 }
@@ -33,8 +36,9 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
                 "module",   "panel",          "tube",  "row",     "column",   "col",      "group",
                 "spectrum", "spectrumnumber", "dasid", "chi2",    "error",    "difcerror"});
   if (table.is_current()) {
-    table.ignore({"by", "author", "operator", "description", "label", "remark", "remarks", "serial",
-                  "serialnumber", "timestamp", "bankname"});
+    table.ignore(
+        {"by", "author", "operator", "label", "serial", "serialnumber", "timestamp", "bankname"});
+    table.ignore_remarks({"comment", "comments", "description", "remark", "remarks"});
   }
   std::vector<Value> values(instrument.banks[bank].pixels());
   std::vector<bool> seen(values.size());
@@ -97,39 +101,46 @@ std::vector<Position> read_position_file(const Instrument& instrument, uint32_t 
   const std::string& path = instrument.banks[bank].placement.positions.path;
   NumberTable table(path, id_headings(), rules,
                     {"x", "y", "z", "l2", "distance", "twotheta", "2theta"});
-  const NumberTable::Unit metres{{"m", "metre", "metres", "meter", "meters"},
-                                 {"mm",
-                                  "cm",
-                                  "um",
-                                  "millimetres",
-                                  "millimeters",
-                                  "millimetre",
-                                  "millimeter",
-                                  "centimetres",
-                                  "centimeters",
-                                  "centimetre",
-                                  "centimeter",
-                                  "micron",
-                                  "microns",
-                                  "micrometre",
-                                  "micrometres",
-                                  "micrometer",
-                                  "micrometers",
-                                  "dm",
-                                  "cms",
-                                  "zentimeter",
-                                  "millim\u00E8tres",
-                                  "centim\u00E8tres",
-                                  "inch",
-                                  "inches",
-                                  "ft",
-                                  "feet",
-                                  "\u043C\u043C",
-                                  "\u0441\u043C"}};
+  const NumberTable::Unit metres{{"m", "metre", "metres", "meter", "meters"}, {"mm",
+                                                                               "cm",
+                                                                               "um",
+                                                                               "millimetres",
+                                                                               "millimeters",
+                                                                               "millimetre",
+                                                                               "millimeter",
+                                                                               "centimetres",
+                                                                               "centimeters",
+                                                                               "centimetre",
+                                                                               "centimeter",
+                                                                               "micron",
+                                                                               "microns",
+                                                                               "micrometre",
+                                                                               "micrometres",
+                                                                               "micrometer",
+                                                                               "micrometers",
+                                                                               "dm",
+                                                                               "cms",
+                                                                               "zentimeter",
+                                                                               "zentimetern",
+                                                                               "millimetern",
+                                                                               "millim\u00E8tres",
+                                                                               "centim\u00E8tres",
+                                                                               "inch",
+                                                                               "inches",
+                                                                               "ft",
+                                                                               "feet",
+                                                                               "\u043C\u043C",
+                                                                               "\u0441\u043C"}};
   const auto length = [&table](size_t column) {
     const double value = table.number(column);
     if (std::abs(value) > kMaxDistanceM && table.is_current())
       table.fail(fmt::format("{} is over {} m; lengths must be in metres", value, kMaxDistanceM));
+    if (std::abs(value) > kLikelyDistanceM && table.is_current() && !table.states_unit(column)) {
+      table.fail(
+          fmt::format("{} is over {} m; lengths must be in metres, and if these are, put "
+                      "'(m)' after their headings",
+                      value, kLikelyDistanceM));
+    }
     return value;
   };
   const Calibration& calibration = instrument.banks[bank].calibration;

@@ -112,7 +112,9 @@ std::vector<TableText::Word> TableText::words_of(std::string_view line) const {
   std::string gap;
   for (const char32_t code : utf_to_utf<char32_t>(std::string(line))) {
     const std::string letter = utf_to_utf<char>(std::u32string{code});
-    if (letters_of(letter).empty()) {
+    // Chinese and Japanese put no space before a unit.
+    const bool ideograph = code >= 0x3000 && code < 0xA000;
+    if (ideograph || letters_of(letter).empty()) {
       gap += letter;
       continue;
     }
