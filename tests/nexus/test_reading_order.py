@@ -37,9 +37,32 @@ def export(stepped, tmp_path, readings):
         pytest.param([(300, 90), (None, None), (4.2, 80)], [-90, 0, 0], id="dated long before"),
         pytest.param([(300, -0.01), (4.2, None)], [0.01, 0.01], id="undated within the pulse"),
         pytest.param([(300, 2), (4.2, 3)], [-2, 0], id="dated backwards"),
+        pytest.param([(1, 4), (2, 5), (3, 3), (4, 2)], [-4, -3, -3, -2], id="one of many"),
     ],
 )
 def test_readings_of_one_pulse_are_exported_as_they_were_saved(stepped, tmp_path, readings, times):
     values, exported = export(stepped, tmp_path, readings)
     np.testing.assert_array_equal(values, np.array([value for value, _ in readings], float))
     np.testing.assert_allclose(exported, times, atol=1e-6)
+
+
+@pytest.mark.parametrize("change", ["removal", "unit"])
+def test_a_reading_ends_where_its_sensor_does(stepped, tmp_path, change):
+    instrument, first = stepped.instrument, stepped.pulse
+    run = instrument.start_run(seconds=0.4)
+    with stepped.source(instrument.description["sensors"][0]["source"], follow_timing=False) as one:
+        one.send_reading("temperature", 300, pulse=first + 1)
+    stepped.play(12)
+    if change == "unit":
+        at = instrument.add_sensor("temperature", "mK")
+    else:
+        at = instrument.remove_sensor("temperature")
+    stepped.play(24)
+    instrument.wait_for_run(run)
+    assert "temperature" not in stepped.shown()["in_force"]
+    stepped.cluster.run("export", "x", "--run", run, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as root:
+        log, pulses = root["entry/DASlogs/temperature"], root["entry/DASlogs/pulse_id"]
+        np.testing.assert_array_equal(log["value"], [300, np.nan])
+        assert log["value_valid"][:].tolist() == [1, 0]
+        assert log["time"][1] == pulses["time"][at - first]

@@ -47,37 +47,40 @@ struct Point {
   Pulse pulse;
   /// When it was saved, if it has no time of its own.
   std::optional<double> saved;
+  int64_t saved_ns = 0;
+  /// It is no reading, but where the sensor was removed, moved or given another unit.
+  bool ends = false;
 };
 
 /// By how many seconds the dates of two readings that were given together may differ.
 constexpr double kDatingSlack = 1;
 
-/// While timing stands, a reading's pulse is still to come. One that has only that pulse's time
-/// must not cost those that follow it their own.
-void date_by_successors(std::vector<Point>& points) {
-  for (size_t index = points.size(); index-- > 1;) {
-    const Point& next = points[index];
-    Point& point = points[index - 1];
-    if (point.saved && point.pulse == next.pulse && next.time >= *point.saved - kDatingSlack) {
-      point.time = std::min(point.time, next.time);
-    }
-  }
-}
-
-/// A reading replaces those of earlier pulses, and those of its own that were saved before it. A
-/// log can say so only by its times. So one that is dated before the one that it replaces gets its
-/// pulse's time, or else that one's, unless that one is dated far ahead.
+/// A reading replaces those of earlier pulses, and those of its own that were saved before it,
+/// which is the order of `points`. A log can say so only by its times. So one that is dated before
+/// the one that it replaces gets its pulse's time, or else that one's, unless that one is dated far
+/// ahead. A time that is only a pulse's gives way to the next reading's own.
 void put_in_order(const Instrument& instrument, const recount::Run& run,
                   std::vector<Point>& points) {
-  std::ranges::stable_sort(points, {}, &Point::pulse);
-  date_by_successors(points);
   const double slack = kDatingSlack + 1 / instrument.pulse_hz;
-  for (size_t index = 1; index < points.size(); ++index) {
-    const double replaced = points[index - 1].time;
+  // The points so far can all be dated this early.
+  double least = -std::numeric_limits<double>::infinity();
+  for (size_t index = 0; index < points.size(); ++index) {
     Point& point = points[index];
-    if (point.time >= replaced) continue;
+    const double own = point.saved ? std::min(point.time, *point.saved - kDatingSlack) : point.time;
+    if (point.time >= least) {
+      for (size_t before = index; before > 0 && points[before - 1].time > point.time; --before) {
+        points[before - 1].time = point.time;
+      }
+      least = std::max(least, own);
+      continue;
+    }
+    const double replaced = points[index - 1].time;
     const double arrived = log_time(run, time_of_pulse(instrument, run, point.pulse));
-    if (arrived + slack >= replaced) point.time = std::max(arrived, replaced);
+    if (arrived + slack >= replaced) {
+      point.time = std::max(arrived, replaced);
+    } else {
+      least = point.time;
+    }
   }
   std::ranges::stable_sort(points, {}, &Point::time);
 }
@@ -147,7 +150,7 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
         reading.time_ns != 0 ? reading.time_ns : time_of_pulse(instrument, run, reading.pulse);
     series[reading.name].push_back(
         {log_time(run, time_ns), reading.valid ? reading.value : NAN, unit, reading.pulse,
-         undated ? std::optional(log_time(run, saved_ns)) : std::nullopt});
+         undated ? std::optional(log_time(run, saved_ns)) : std::nullopt, saved_ns});
   };
   for (const Reading& reading : readings_before(history, run)) {
     if (!reading.valid) continue;
@@ -177,7 +180,39 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
   return series;
 }
 
-/// It has the points in this unit, and no value from where the sensor goes on in another.
+/// By sensor, the changes within the run that end its reading.
+std::map<std::string, std::vector<FormerSensor>> ends_of_sensors(const recount::Run& run) {
+  std::map<std::string, std::vector<FormerSensor>> ends;
+  std::optional<uint64_t> version;
+  for (const auto& [number, settings] : run.settings) {
+    if (std::exchange(version, settings.revision.version) == settings.revision.version) continue;
+    for (const FormerSensor& former : settings.revision.former_sensors) {
+      if (former.until < run.begin() || former.until >= run.end()) continue;
+      std::vector<FormerSensor>& known = ends[former.name];
+      if (std::ranges::count(known, former) == 0) known.push_back(former);
+    }
+  }
+  return ends;
+}
+
+/// `points` are in order of pulse, and stay so.
+void add_end(const Instrument& instrument, const recount::Run& run, const FormerSensor& former,
+             std::vector<Point>& points) {
+  const auto next = std::ranges::find_if(points, [&former](const Point& point) {
+    return std::pair(point.pulse, point.saved_ns) >= std::pair(former.until, former.ordered_ns);
+  });
+  if (next == points.begin() || std::isnan(std::prev(next)->value)) return;
+  const double time = log_time(run, time_of_pulse(instrument, run, former.until));
+  const int64_t ordered_ns = former.ordered_ns;
+  points.insert(next, {.time = time,
+                       .value = NAN,
+                       .pulse = former.until,
+                       .saved = ordered_ns != 0 ? log_time(run, ordered_ns) : time,
+                       .saved_ns = ordered_ns,
+                       .ends = true});
+}
+
+/// It has the points in this unit, and no value from where the sensor ends or goes on in another.
 void write_sensor_log(const Node& log, const recount::Run& run, const std::vector<Point>& points,
                       const std::string& unit) {
   std::vector<double> times;
@@ -185,7 +220,7 @@ void write_sensor_log(const Node& log, const recount::Run& run, const std::vecto
   std::vector<int32_t> valid;
   bool was_own = false;
   for (const Point& point : points) {
-    const bool own = point.unit == unit;
+    const bool own = !point.ends && point.unit == unit;
     if (!std::exchange(was_own, own) && !own) continue;
     times.push_back(point.time);
     values.push_back(own ? point.value : NAN);
@@ -199,10 +234,13 @@ void write_sensor_log(const Node& log, const recount::Run& run, const std::vecto
 void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::History& history,
                        const recount::Run& run) {
   std::map<std::string, std::vector<Point>> series = read_points(instrument, history, run);
+  std::map<std::string, std::vector<FormerSensor>> ends = ends_of_sensors(run);
   std::set<std::pair<std::string, std::string>> other_units;
   for (const SourceSpec& source : instrument.sources) {
     for (const Sensor& sensor : source.sensors) {
       std::vector<Point>& points = series[sensor.name];
+      std::ranges::stable_sort(points, {}, &Point::pulse);
+      for (const FormerSensor& former : ends[sensor.name]) add_end(instrument, run, former, points);
       put_in_order(instrument, run, points);
       for (Point& point : points) {
         if (!point.unit) point.unit = sensor.unit;
