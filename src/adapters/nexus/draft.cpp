@@ -195,7 +195,8 @@ class Drafter {
     const fs::path file =
         output_.parent_path() / fmt::format("{}-{}.csv", output_.stem().string(), name);
     std::string& text = files_[file];
-    text = fmt::format("id{}{}\n", with_places ? ",x,y,z" : "", bank.difc.empty() ? "" : ",difc");
+    text = fmt::format("id{}{}\n", with_places ? ",x (m),y (m),z (m)" : "",
+                       bank.difc.empty() ? "" : ",difc");
     for (size_t at = 0; at < bank.ids.size(); ++at) {
       text += std::to_string(bank.ids[at]);
       if (with_places) text += fmt::format(",{}", fmt::join(bank.places[at], ","));
