@@ -1,6 +1,9 @@
 """Which readings are in force once a sensor has been removed, moved or given another unit."""
 
+import time
+
 from harness.by_hand import ByHand
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 from harness.released import STANDSTILLS, unpack_release
 
@@ -88,3 +91,14 @@ def test_no_reading_from_before_a_releases_new_unit_is_in_force(start_cluster):
         assert beam.play(12)["in_force"] == {"kept": 2, "planned": 2, "renewed": 2}
         beam.sources["sample"].send_reading("standing", 3, pulse=beam.pulse)
         assert beam.play(12)["in_force"]["standing"] == 3
+
+
+@open_bug("waiting-reading-takes-a-later-unit.md")
+def test_a_reading_that_is_saved_after_a_new_unit_but_was_taken_before_is_not_in_force(cluster):
+    with ByHand(cluster, "sample") as beam:
+        beam.play(12)
+        taken_ns = time.time_ns()
+        beam.small.add_sensor("field", "mT")
+        # As the library sends a reading that has waited for silent timing.
+        beam.sources["sample"].send_reading("field", 2.5, pulse=beam.pulse, time_ns=taken_ns)
+        expect(beam.play(12)["in_force"] == {}, "2.5 T is in force as 2.5 mT")
