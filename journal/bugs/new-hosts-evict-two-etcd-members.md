@@ -9,7 +9,8 @@ their members of etcd evicted the working two. The reload was then refused, and 
 of those for the other, and had seen one change more than the cluster.
 
 **Fix** A host that has its member only by a change that is not agreed speaks for the places before that change.
+New hosts now also [run no member](new-hosts-cut-the-log.md) until a host of the cluster has taken their file.
 
 **Cost** None.
 
-**Test** `test_two_new_hosts_do_not_evict_the_members_of_a_refused_change`.
+**Test** `test_hosts_that_a_refused_file_adds_run_no_doubles`.

@@ -80,28 +80,47 @@ def test_check_warns_of_a_file_that_would_be_refused(hosts):
         assert ("Drain them first" in said) == warns
 
 
-def test_two_new_hosts_do_not_evict_the_members_of_a_refused_change(loopback_hosts):
+@pytest.mark.parametrize("returning", [False, True])
+def test_hosts_that_a_refused_file_adds_run_no_doubles(loopback_hosts, returning):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
-    hosts.describe_as_one_list([1, 2, 9])
-    hosts.start_all(1, 2)
-    hosts.says("Nothing is wrong")
-    members = {one["name"]: one["pid"] for one in cluster.status("etcd")}
-    hosts.describe_as_one_list([3, 4, 9])
-    new = [hosts.start(number) for number in (3, 4)]
-    wait_for(lambda: all(up.lines for up in new), "the new hosts")
+    hosts.describe_as_one_list([5, 6, 9])
+    hosts.start_all(5, 6)
 
-    def has_decided(number):
-        said = "".join(log.read_text() for log in hosts.data(number).glob("logs/etcd-*.log"))
-        assert "joining" not in said
-        return "hosts have it on" in said
+    def start(*numbers):
+        hosts.ups |= {number: hosts.start(number) for number in numbers}
+        wait_for(lambda: all(hosts.ups[number].lines for number in numbers), "the hosts to start")
 
-    wait_for(lambda: has_decided(3) and has_decided(4), "the new members to decide")
-    assert "Drain them first" in cluster.run("reload", "--all", check=False).stderr
-    assert has_decided(3)
-    assert has_decided(4)
-    for up in new:
-        up.stop()
-    hosts.describe_as_one_list([1, 2, 9])
-    cluster.run("reload", "--all")
+    def change(numbers, *new):
+        hosts.describe_as_one_list(numbers)
+        start(*new)
+        cluster.run("reload", "--all")
+        hosts.says("Nothing is wrong")
+        notes = [(cluster.data if n == 9 else hosts.data(n)) / "agreed-places" for n in numbers]
+        wait_for(lambda: not any(note.exists() for note in notes), "the hosts to agree")
+
+    if returning:
+        change([1, 2, 5, 6, 9], 1, 2)
+        for number in (1, 2):
+            hosts.ups[number].stop()
+        change([5, 6, 9])
+    generator = cluster.start_generator(600)
+    wait_for(generator.ledger, "pulses")
     hosts.says("Nothing is wrong")
-    assert {one["name"]: one["pid"] for one in cluster.status("etcd")} == members
+    before = hosts.places()
+
+    # A returning host refuses by itself to drop hosts that it knows, so it starts without that.
+    hosts.describe_as_one_list([1, 2, 5, 6, 8, 9] if returning else [1, 2, 9])
+    start(1, 2)
+    hosts.describe_as_one_list([1, 2, 9])
+    for through in (hosts.data(1), cluster.data):
+        tried = cluster.run("reload", "--cluster", through / "client.toml", check=False)
+    assert "Drain them first" in tried.stderr
+    for number in (1, 2):
+        commands = [one.cmdline() for one in psutil.Process(hosts.ups[number].pid).children()]
+        assert all(words[2].startswith("gateway") for words in commands), commands
+        hosts.ups[number].stop()
+
+    change([5, 6, 9])
+    assert hosts.places() == before
+    assert generator.stop() == 0
+    cluster.check_run(1, generator.ledger())

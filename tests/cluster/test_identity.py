@@ -156,10 +156,12 @@ def test_removing_and_inserting_hosts_moves_no_other_disk(loopback_hosts):
         hosts.ups[5] = hosts.start(5)
         wait_for(lambda: hosts.ups[5].lines, "the new host to guess")
         assert (hosts.data(5) / "guessing").exists()
-    wait_for(lambda: not (hosts.data(5) / "guessing").exists(), "the new host to learn better")
+    wait_for(lambda: "wait for `halvard reload" in hosts.status_of(5), "the new host to learn")
     assert not (hosts.data(5) / "log-0").exists()
     cluster.run("reload", "--all", "--cluster", cluster.config)
     hosts.says("Nothing is wrong")
+    assert not (hosts.data(5) / "guessing").exists()
+    assert not (hosts.data(5) / "log-0").exists()
     assert {name: on for name, (on, _) in hosts.places().items()} == {
         name: on for name, (on, _) in after.items()
     }

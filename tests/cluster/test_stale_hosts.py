@@ -33,11 +33,8 @@ def test_a_new_etcd_member_waits_for_the_other_hosts_to_change_their_files(loopb
     hosts.describe([1, 2, 4])
     hosts.ups[4] = hosts.start(4)
     wait_for(lambda: hosts.ups[4].lines, "the new host")
-    wait_for(
-        lambda: any(word in etcd_log(hosts, 4, "etcd-2") for word in ("It waits", "joining")),
-        "the new member to decide",
-    )
-    assert "joining" not in etcd_log(hosts, 4, "etcd-2")
+    wait_for(lambda: "wait for `halvard reload" in hosts.status_of(4), "the new host to decide")
+    assert not (hosts.data(4) / "logs" / "etcd-2.log").exists()
     assert hosts.places()["etcd-2"] == before["etcd-2"]
 
     # The old host runs on with its old file.

@@ -82,6 +82,17 @@ Stakes survey_stakes(const Cluster& running, const Facility& file,
 
 }  // namespace
 
+size_t count_dropped_hosts(const Places& places, const Facility& file) {
+  std::set<std::string> dropped;
+  for (const auto& [role, hosts] : places) {
+    if (role != "log" && role != "archiver") continue;
+    for (const std::string& host : hosts) {
+      if (!keeps_its_place(file, {.role = role, .host = host})) dropped.insert(host);
+    }
+  }
+  return dropped.size();
+}
+
 std::optional<std::string> objection_to_dropping(const Cluster& running, const Facility& file) {
   std::vector<Process> disks = running.facility.processes("log");
   std::ranges::copy(running.facility.processes("archiver"), std::back_inserter(disks));

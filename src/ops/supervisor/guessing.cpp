@@ -9,6 +9,7 @@
 #include "cluster/access/client_file.hpp"
 #include "cluster/access/descriptions.hpp"
 #include "cluster/access/label.hpp"
+#include "ops/supervisor/dropped_hosts.hpp"
 #include "platform/files.hpp"
 
 namespace halvard::cluster {
@@ -109,8 +110,13 @@ HostRecords without_guesses(HostRecords records) {
 }
 
 bool settles_guess(const Cluster& cluster, const HostRecords& records) {
-  return !without_guesses(records).empty() ||
-         (founder_of(cluster) == cluster.host && absent_from_founding(cluster, records).empty());
+  // Only a host of the cluster may make a change, since it can refuse it. Before that, this one's
+  // processes would be empty doubles of those that work.
+  if (const auto known = prevailing(without_guesses(records), cluster.facility)) {
+    return std::ranges::count(known->hosts, cluster.host) > 0 &&
+           count_dropped_hosts(known->places, cluster.facility) < log::kArchiveCopies;
+  }
+  return founder_of(cluster) == cluster.host && absent_from_founding(cluster, records).empty();
 }
 
 Guessing::Guessing(shell::RealEnv& env, const Cluster& cluster,
@@ -141,6 +147,7 @@ void Guessing::ask() {
 }
 
 std::string Guessing::problem() const {
+  if (!without_guesses(heard_).empty()) return kAwaitsReload;
   return fmt::format(
       "Its data directory is new, so its processes wait for `halvard up` on a host that knows the "
       "cluster. A new cluster begins once all hosts of etcd and the log have started with the "

@@ -8,6 +8,10 @@
 
 namespace halvard::cluster {
 
+inline constexpr const char* kAwaitsReload =
+    "The other hosts have another facility file, so its processes wait for `halvard reload --all` "
+    "with this one.";
+
 /// The hosts of a new cluster all come to the same, and those of another on the same credentials
 /// do not. `resumed` says that the directory has been used before.
 uint64_t guess_identity(const Cluster& cluster, bool resumed);
@@ -22,8 +26,8 @@ void end_guessing(const Cluster& cluster);
 
 HostRecords without_guesses(HostRecords records);
 
-/// Whether a host knows, or this one is to found the cluster: it has the first member of etcd, and
-/// the hosts of all members and log nodes are as empty as itself.
+/// Whether a host that knows has this one in its file, or this one is to found the cluster: it has
+/// the first member of etcd, and the hosts of all members and log nodes are as empty as itself.
 bool settles_guess(const Cluster& cluster, const HostRecords& records);
 
 /// Asks the other hosts until their records settle a guess.

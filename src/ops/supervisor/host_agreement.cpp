@@ -28,7 +28,7 @@ HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet m
       saving_ = env_.offload(std::bind_front(save_start, cluster_, *request.etcd_start), [] {});
     }
     HostRecord own = record_of(cluster_);
-    own.guessed = is_guessing(cluster_);
+    own.guessed = outside_ || is_guessing(cluster_);
     own.etcd_disks = etcd_disks_with_data(cluster_);
     return Packet::of(own);
   });

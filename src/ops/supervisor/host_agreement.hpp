@@ -24,6 +24,8 @@ class HostAgreement {
   /// Has every host ask this one at once.
   void announce_change();
   std::vector<std::string> problems() const;
+  /// Nobody goes by the word of a host that is outside the cluster.
+  void set_outside(bool outside) { outside_ = outside; }
 
  private:
   /// What is wrong between this host and one with that record, or nothing.
@@ -41,6 +43,7 @@ class HostAgreement {
   std::set<std::string> agreeing_;
   Places weighed_;
   bool first_ = true;
+  bool outside_ = false;
   /// Those whose turn has not come yet.
   std::vector<std::string> unasked_;
   HostRecords differing_;

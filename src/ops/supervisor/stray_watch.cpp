@@ -15,6 +15,21 @@ bool gives_a_place(const HostRecord& record, const std::string& host) {
 
 }  // namespace
 
+bool counts_on(const HostRecord& other, const Cluster& cluster) {
+  return other.cluster == cluster.identity &&
+         (std::ranges::count(other.hosts, cluster.host) > 0 ||
+          (other.agreed && gives_a_place({.places = other.agreed->places}, cluster.host)));
+}
+
+bool is_left_out(const Cluster& cluster, const HostRecords& others) {
+  bool heard = false;
+  for (const auto& [host, record] : others) {
+    if (counts_on(record, cluster)) return false;
+    heard = heard || record.cluster == cluster.identity;
+  }
+  return heard;
+}
+
 void StrayWatch::note_reload() {
   returned_ = false;
   if (!std::exchange(dropped_by_, {}).empty()) named_by_.clear();

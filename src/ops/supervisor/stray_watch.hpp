@@ -6,6 +6,13 @@
 
 namespace halvard::cluster {
 
+/// Whether that host of the same cluster has this one in its file, or had until a change of its
+/// own.
+bool counts_on(const HostRecord& other, const Cluster& cluster);
+
+/// Whether hosts of its cluster have answered, and none counts on it.
+bool is_left_out(const Cluster& cluster, const HostRecords& others);
+
 /// Tells from the other hosts' records whether this one has been replaced while it was off or hung.
 /// It would run doubles of its successor's processes. It does no I/O.
 class StrayWatch {

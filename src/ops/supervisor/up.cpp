@@ -99,10 +99,14 @@ class Up {
   void run(bool fresh, bool first, bool may_be_stray) {
     fresh_ = fresh;
     first_ = first;
-    if (may_be_stray) {
-      stray_watch_.note_return();
-      for (const auto& [host, record] : without_guesses(ask_other_hosts(cluster_)))
-        meet(host, record);
+    if (fresh && !is_guessing(cluster_)) {
+      const HostRecords others = without_guesses(ask_other_hosts(cluster_));
+      left_out_ = is_left_out(cluster_, others);
+      if (may_be_stray) {
+        stray_watch_.note_return();
+        for (const auto& [host, record] : others) meet(host, record);
+      }
+      if (left_out_ && !replaced_in_) spdlog::info("{}", kAwaitsReload);
     }
     apply();
     await_ready();
@@ -113,13 +117,16 @@ class Up {
  private:
   fs::path logs() const { return cluster_.data / "logs"; }
 
+  bool is_outside() const { return replaced_in_ || left_out_; }
+
   /// Gateways store nothing, and tell clients to try again.
   bool is_to_run(const Process& process) const {
-    return process.host == cluster_.host && !replaced_in_ &&
+    return process.host == cluster_.host && !is_outside() &&
            (!guessing_ || process.role == "gateway");
   }
 
   void apply() {
+    agreement_.set_outside(is_outside());
     if (!is_guessing(cluster_)) {
       guessing_.reset();
     } else if (!guessing_) {
@@ -137,12 +144,14 @@ class Up {
   void obey(const SupervisorOrder& order) {
     if (order.kind == SupervisorOrder::Kind::kReload) {
       read_file_again(std::nullopt, order.at);
+      if (is_outside())
+        left_out_ = is_left_out(cluster_, without_guesses(ask_other_hosts(cluster_)));
       if (replaced_in_) cluster_ = apply_file_to(cluster_, *replaced_in_);
       replaced_in_.reset();
       stray_watch_.note_reload();
       spdlog::info("read {} again", options_.facility_file.string());
     } else {
-      if (guessing_ || replaced_in_) throw Error("it has yet to join the cluster");
+      if (guessing_ || is_outside()) throw Error("it has yet to join the cluster");
       cluster_ = adopt_places(cluster_, record_after(cluster_, order));
       agreement_.announce_change();
     }
@@ -175,6 +184,11 @@ class Up {
   }
 
   void meet(const std::string& host, const HostRecord& record) {
+    if (left_out_ && counts_on(record, cluster_)) {
+      left_out_ = false;
+      // That host's places are taken first.
+      admission_ = env_.after({}, [this] { apply(); });
+    }
     if (replaced_in_ || !stray_watch_.is_replaced(cluster_, record_of(cluster_), host, record))
       return;
     spdlog::warn("{}", kReplaced);
@@ -247,6 +261,7 @@ class Up {
     // These pass while a change goes from host to host, so they must not stop it.
     report.parts.push_back({.name = "hosts", .problems = agreement_.problems()});
     if (guessing_) report.parts.back().problems = {guessing_->problem()};
+    if (left_out_) report.parts.back().problems = {kAwaitsReload};
     if (replaced_in_) report.parts.back().problems = {kReplaced};
     report.parts.push_back({.name = "tables", .problems = table_problems_});
     return report;
@@ -365,6 +380,8 @@ class Up {
   StrayWatch stray_watch_;
   /// The record that has left this host out, if one has.
   std::optional<HostRecord> replaced_in_;
+  /// Its file names it, but no other host's does yet. It would run doubles of their processes.
+  bool left_out_ = false;
   EditSender edits_{env_};
   std::vector<Process> own_;
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
@@ -380,6 +397,7 @@ class Up {
   Pending ready_step_;
   Pending house_step_;
   Pending strays_;
+  Pending admission_;
 };
 
 }  // namespace

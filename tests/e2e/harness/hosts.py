@@ -43,6 +43,10 @@ class Hosts:
     def says(self, words):
         wait_for(lambda: words in self.cluster.run("status").stdout, f"status to say {words!r}")
 
+    def status_of(self, number):
+        own = self.data(number) / "client.toml"
+        return self.cluster.run("status", "--cluster", own, check=False).stdout
+
     def places(self, *options):
         shown = json.loads(self.cluster.run("status", "--json", *options).stdout)["processes"]
         return {
