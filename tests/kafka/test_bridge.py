@@ -305,12 +305,29 @@ def test_the_publisher_takes_up_a_replaced_token(cluster, kafka):
     assert [read_da00(value)[2]["first_pulse"][0] for value in values[:3]] == [1, 6, 12]
 
 
+def test_a_missing_histogram_is_told_and_stops_nothing_else(cluster, kafka):
+    cluster.run("histogram", "remove", "small", "d_spacing")
+    wait_for(
+        lambda: "d_spacing" not in [one["name"] for one in cluster.api("state")["histograms"]],
+        "the removal",
+    )
+    more = '[publish]\ntopic = "results"\nhistograms = ["imag", "d_spacing", "monitor"]'
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", True, more)
+    bridge = start(cluster, file)
+    wait_for(lambda: "Publishing" in bridge.errors(), "the publisher to start")
+    assert re.search("no histogram 'imag' to publish.*did you mean 'image'", bridge.errors())
+    assert "no histogram 'd_spacing' to publish" in bridge.errors()
+    Beam(kafka, timing=True).play(42)
+    values = wait_for(lambda: len(found := kafka.read("results")) >= 3 and found, "three windows")
+    assert [read_da00(value)[2]["first_pulse"][0] for value in values[:3]] == [1, 6, 12]
+    assert bridge.stop() == 0
+
+
 def test_a_wrong_file_is_refused_with_its_line(cluster, kafka):
     for change, cause in [
         ({"more": 'x = "temperatur"'}, "bridge.toml:14: small has no monitor or sensor"),
         ({"settings": "disorder = 5"}, "did you mean 'disorder_ms'"),
         ({"more": "[librdkafka]\nno.such = 1"}, "no.such"),
-        ({"more": '[publish]\ntopic = "results"\nhistograms = ["imag"]'}, "did you mean 'image'"),
     ]:
         refused = cluster.run("bridge", "small", bridge_file(cluster, kafka, **change), check=False)
         assert (refused.returncode, cause in refused.stderr) == (1, True), refused.stderr

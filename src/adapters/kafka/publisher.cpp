@@ -49,6 +49,7 @@ class Gateways {
   std::unique_ptr<client::Api> api_;
 };
 
+/// Histograms come and go while a bridge runs, so one that is missing stops nothing else.
 void check_histograms(const json& state, const Config& config) {
   std::vector<std::string_view> known;
   for (const json& histogram : state.at("histograms")) {
@@ -56,7 +57,8 @@ void check_histograms(const json& state, const Config& config) {
   }
   for (const std::string& name : config.publish_histograms) {
     if (std::ranges::find(known, name) == known.end()) {
-      throw Error("there is no histogram '{}' to publish; {}", name, suggest(name, known));
+      spdlog::error("There is no histogram '{}' to publish, until it is added; {}", name,
+                    suggest(name, known));
     }
   }
 }
