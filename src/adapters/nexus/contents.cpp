@@ -22,7 +22,10 @@ constexpr std::array<std::string_view, 9> kContainers{
 
 class Walk {
  public:
-  Walk(const Node& entry, const Note& note) : contents_{entry}, note_(note) { visit(entry, "", 0); }
+  Walk(const Node& entry, const Note& note)
+      : contents_{entry}, note_(note), exported_(is_export(entry)) {
+    visit(entry, "", 0);
+  }
 
   Contents take() { return std::move(contents_); }
 
@@ -64,7 +67,8 @@ class Walk {
     // A log among transformations is a motor that moves a component, not a sensor.
     if (kind == "NXtransformations") return;
     if (kind.starts_with("NX") && std::ranges::count(kContainers, kind) == 0) component = kind;
-    add_events(group, component);
+    // An export's other groups hold things that users named, maybe as a field of events.
+    if (!exported_ || kind == "NXevent_data" || kind == "NXmonitor") add_events(group, component);
     if (!seen_.insert(identity_of(group)).second) return;
     if (kind == "NXlog" || (kind.empty() && group.find("value"))) contents_.logs.push_back(group);
     if (kind == "NXdetector") contents_.detectors.push_back(group);
@@ -82,6 +86,7 @@ class Walk {
 
   Contents contents_;
   const Note& note_;
+  bool exported_;
   std::map<uint64_t, Node> files_;
   std::set<std::pair<uint64_t, uint64_t>> seen_;
   /// Positions in `event_groups`, by the identity of their times of flight.

@@ -263,7 +263,10 @@ double log_time(const recount::Run& run, int64_t time_ns) {
 }
 
 int64_t time_of_pulse(const Instrument& instrument, const recount::Run& run, Pulse pulse) {
-  PulseInfo known{run.begin(), run.summary.start_ns};
+  const auto first = std::ranges::find_if(
+      run.windows, [](const Window& window) { return !window.pulses.empty(); });
+  PulseInfo known = first != run.windows.end() ? first->pulses.front()
+                                               : PulseInfo{run.begin(), run.summary.start_ns};
   const auto after = std::ranges::upper_bound(run.windows, pulse, {}, &Window::begin);
   for (auto window = std::make_reverse_iterator(after); window != run.windows.rend(); ++window) {
     const auto next = std::ranges::upper_bound(window->pulses, pulse, {}, &PulseInfo::pulse);

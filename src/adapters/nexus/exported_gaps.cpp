@@ -17,7 +17,8 @@ std::vector<uint64_t> read_ids(const Node& field, size_t pulses) {
   return field.read<uint64_t>();
 }
 
-/// From each of the file's IDs that has a pulse or events, to the recording's.
+/// From each of the file's IDs that has a pulse or events, or is at an end of the run, to the
+/// recording's.
 using Renumbering = std::map<uint64_t, uint64_t>;
 
 /// Its IDs went at the rate that it states. Returns how many pulses at `pulse_hz` each one lasts.
@@ -31,6 +32,22 @@ uint64_t read_rate(Recording& recording, double pulse_hz) {
   return recording.keeps_beat ? std::llround(pulses) : 1;
 }
 
+/// Adds the run's first and last IDs, which timing may have skipped.
+void add_ends_of_run(const Node& entry, Renumbering& numbers) {
+  const std::optional<Node> history = entry.find(kHistory);
+  if (!history) return;
+  for (const std::string& name : history->names()) {
+    if (!name.starts_with("period_")) continue;
+    const Node period = history->child(name);
+    for (const uint64_t first : period.child("first_pulse").read<uint64_t>()) {
+      if (first < numbers.begin()->first) numbers[first];
+    }
+    for (const uint64_t end : period.child("end_pulse").read<uint64_t>()) {
+      if (end > numbers.rbegin()->first) numbers[end - 1];
+    }
+  }
+}
+
 void read_losses(Recording& recording, const Renumbering& numbers) {
   const std::optional<Node> sources = recording.contents.entry.find(kSources);
   if (!sources) return;
@@ -40,7 +57,12 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
   };
   for (const std::string& name : sources->names()) {
     const Node source = sources->child(name);
-    if (!source.find(kBankIds)) continue;
+    if (!source.find(kBankIds)) {
+      // Of the sources without events, only timing has gaps.
+      if (const std::optional<Node> gaps = source.find(kNotLive); gaps && gaps->size() > 0)
+        recording.begins_with_gap = gaps->read<uint64_t>()[0] <= numbers.begin()->first;
+      continue;
+    }
     Loss loss{name, source.child(kBankIds).read<uint32_t>()};
     const std::vector<uint64_t> rows = source.child(kNotLive).read<uint64_t>();
     for (size_t at = 0; at + 1 < rows.size(); at += 2)
@@ -55,7 +77,7 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
 }  // namespace
 
 void read_exported_gaps(Recording& recording, double pulse_hz) {
-  const uint64_t stride = read_rate(recording, pulse_hz);
+  const uint64_t stride = recording.stride = read_rate(recording, pulse_hz);
   const Node log = recording.contents.entry.child("DASlogs").child(kPulseIdLog).child("value");
   const std::vector<uint64_t> declared = read_ids(log, recording.pulses.size());
   if (recording.length != declared.size()) log.fail("it does not match the events' pulses");
@@ -74,6 +96,7 @@ void read_exported_gaps(Recording& recording, double pulse_hz) {
     }
     std::ranges::stable_sort(stream.slices, {}, &Slice::pulse);
   }
+  add_ends_of_run(recording.contents.entry, numbers);
   const auto longest = static_cast<uint64_t>(
       2 + std::ceil(kLongestSilenceNs / (recording.period_ns > 0 ? recording.period_ns : 1e7)));
   for (auto last = numbers.begin(), next = std::next(last); next != numbers.end(); last = next++)

@@ -137,7 +137,8 @@ void find_pulses(Recording& recording, const ReadOptions& options, double pulse_
   };
   // An export lists each pulse once and in order, whatever time the timing system gave it.
   const bool exported = is_export(recording.contents.entry) && are_alike();
-  if (const size_t mended = exported ? 0 : mend_wild_times(lists); mended > 0)
+  const bool kept = exported && std::ranges::count(*lists[0], kBadTime) == 0;
+  if (const size_t mended = kept ? 0 : mend_wild_times(lists); mended > 0)
     note(fmt::format("{} pulse times are wild, and are taken from their neighbours'", mended));
   const bool usable = std::ranges::none_of(
       lists, [](const auto* list) { return std::ranges::count(*list, kBadTime) > 0; });

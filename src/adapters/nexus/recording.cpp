@@ -127,14 +127,6 @@ std::vector<uint32_t> carried_ids(const Recording& recording, const Node& number
   return *lean > 0 ? mapped : ids;
 }
 
-std::optional<int64_t> Recording::pulse_at(int64_t time_ns) const {
-  if (time_ns == kBadTime || pulses[0].time_ns == kBadTime ||
-      time_ns - pulses.back().time_ns > std::llround(period_ns)) {
-    return std::nullopt;
-  }
-  return std::ranges::upper_bound(pulses, time_ns, {}, &PulseInfo::time_ns) - pulses.begin() - 1;
-}
-
 EventList EventStream::read(uint64_t first, uint64_t count) const {
   thread_local std::vector<double> flights;
   flights.resize(count);

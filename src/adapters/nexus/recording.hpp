@@ -66,7 +66,7 @@ struct SensorLog {
   std::string unit;
   /// The last before the first pulse.
   std::optional<Reading> in_force;
-  /// The others, in order of time. `Reading::pulse` is the ID of one of `Recording::pulses`.
+  /// The others, in order of time. `Reading::pulse` is one of the recording's IDs.
   std::vector<Reading> readings;
 };
 
@@ -117,10 +117,10 @@ struct Recording {
   std::vector<Loss> losses;
   /// How many pulse IDs it spans.
   uint64_t length = 0;
-
-  /// The position of the last pulse that began by `time_ns`, or -1. There is none long after the
-  /// last.
-  std::optional<int64_t> pulse_at(int64_t time_ns) const;
+  /// How many IDs each of an export's own takes.
+  uint64_t stride = 1;
+  /// Whether an export begins with skipped IDs that its run did not count as time.
+  bool begins_with_gap = false;
 };
 
 /// Throws `Error`, naming what is wrong, or what is ambiguous and the option that settles it.

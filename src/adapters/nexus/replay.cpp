@@ -76,15 +76,34 @@ class Replay {
       first =
           std::max(first, standing.open.empty() ? standing.closed : standing.open.back().pulse + 1);
     }
+    // Or the skipped IDs could count as time, by following an earlier pulse closely.
+    if (recording_.begins_with_gap) first = first + std::llround(std::ceil(instrument_.pulse_hz));
     first = Pulse{(first.value / instrument_.window_pulses + 1) * instrument_.window_pulses};
     jump();
     if (!options_.run) return;
-    const CommandReply started =
-        command({.kind = Command::Kind::kStartRun, .name = options_.read.file.filename()});
+    Command start{.kind = Command::Kind::kStartRun, .name = options_.read.file.filename()};
+    // A run with no stated start would wait for the first pulse that is declared.
+    const bool begins_skipped = recording_.pulses.front().pulse.value > 0;
+    if (begins_skipped) start.at = first + instrument_.window_pulses;
+    const CommandReply started = command(std::move(start));
     if (!started.error.empty()) throw Error("cannot start a run: {}", started.error);
     progress_.run = started.run;
-    if (std::exchange(first, started.at) != started.at) jump();
+    const bool moved = std::exchange(first, started.at) != started.at;
+    if (begins_skipped && !recording_.begins_with_gap) declare_pulse_before();
+    if (moved) jump();
     stop_run(progress_.planned_pulses);
+  }
+
+  /// Skipped IDs count as time only after a pulse, as the exported run had. This one is in no run,
+  /// and has no charge.
+  void declare_pulse_before() {
+    const PulseInfo& next = recording_.pulses.front();
+    const Pulse pulse{progress_.first_pulse.value - 1};
+    const int64_t earlier_ns =
+        std::llround(static_cast<double>(next.pulse.value + 1) * 1e9 / instrument_.pulse_hz);
+    const int64_t time_ns = next.time_ns > earlier_ns ? next.time_ns - earlier_ns : system_ns();
+    send(*sources_[kTimingSource],
+         {.pulses = {{pulse, time_ns}}, .closed = pulse + 1, .jump = true});
   }
 
   /// The sensors are set just before the first pulse, so that no earlier reading is in force at it.

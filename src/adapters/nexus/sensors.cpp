@@ -5,6 +5,7 @@
 #include <set>
 
 #include "adapters/nexus/layout.hpp"
+#include "adapters/nexus/pulse_finder.hpp"
 #include "adapters/nexus/recording.hpp"
 #include "adapters/nexus/series.hpp"
 #include "model/instrument/spelling.hpp"
@@ -12,26 +13,27 @@
 namespace halvard::nexus {
 namespace {
 
-bool is_about_pulses(const Node& log) {
-  const std::array names{kChargeLog, kRawChargeLog, kVetoBitsLog,
-                         kVetoedLog, kPulseIdLog,   "pulse_charge"};
-  return std::ranges::count(names, log.name()) > 0 || log.parent().name() == "framelog";
+/// In an export, a sensor may have any name but those of its own logs of pulses.
+bool is_about_pulses(const Node& log, bool exported) {
+  const std::array names{kChargeLog, kRawChargeLog, kVetoBitsLog, kVetoedLog, kPulseIdLog};
+  return std::ranges::count(names, log.name()) > 0 ||
+         (!exported && (log.name() == "pulse_charge" || log.parent().name() == "framelog"));
 }
 
 /// Of the readings before the first pulse, only the one in force is kept. Returns
 /// how many others had no place.
-size_t place_readings(const Recording& recording, const Series& series, SensorLog& sensor) {
+size_t place_readings(const PulseFinder& finder, const Series& series, SensorLog& sensor) {
   std::optional<Reading>& in_force = sensor.in_force;
   size_t unplaced = 0;
   for (size_t at = 0; at < series.times_ns.size(); ++at) {
     Reading reading{{}, sensor.name, series.values[at], series.times_ns[at]};
-    const std::optional<int64_t> pulse = recording.pulse_at(reading.time_ns);
+    const std::optional<int64_t> pulse = finder.id_at(reading.time_ns);
     reading.valid = std::isfinite(reading.value);
     if (!reading.valid) reading.value = 0;
     if (!pulse) {
       ++unplaced;
     } else if (*pulse >= 0) {
-      reading.pulse = recording.pulses[*pulse].pulse;
+      reading.pulse = Pulse{static_cast<uint64_t>(*pulse)};
       sensor.readings.push_back(std::move(reading));
     } else if (!in_force || reading.time_ns >= in_force->time_ns) {
       in_force = std::move(reading);
@@ -60,9 +62,10 @@ bool are_copies(const FoundLog& one, const FoundLog& other) {
 std::vector<FoundLog> find_logs(const Recording& recording,
                                 std::map<std::string, std::vector<size_t>>& namesakes) {
   std::vector<FoundLog> logs;
+  const bool exported = is_export(recording.contents.entry);
   for (const Node& log : recording.contents.logs) {
-    if (is_about_pulses(log)) continue;
-    FoundLog found{owner_of(log)};
+    if (is_about_pulses(log, exported)) continue;
+    FoundLog found{exported ? log : owner_of(log)};
     try {
       found.series = read_sensor_series(log, recording.clock);
     } catch (const Ambiguous& doubt) {
@@ -109,6 +112,7 @@ void read_sensors(Recording& recording, const Note& note) {
   const std::vector<FoundLog> logs = find_logs(recording, namesakes);
   const std::vector<std::string> names = name_logs(logs, namesakes, recording.sensor_doubts);
   std::vector<std::string> skipped;
+  const PulseFinder finder(recording);
   size_t unplaced = 0;
   for (size_t at = 0; at < logs.size(); ++at) {
     const std::optional<Series>& series = logs[at].series;
@@ -119,8 +123,14 @@ void read_sensors(Recording& recording, const Note& note) {
       skipped.push_back(names[at]);
     } else {
       recording.sensors.push_back({names[at], series->unit});
-      unplaced += place_readings(recording, *series, recording.sensors.back());
+      unplaced += place_readings(finder, *series, recording.sensors.back());
     }
+  }
+  const auto has_readings = [](const SensorLog& sensor) { return !sensor.readings.empty(); };
+  if (finder.strays() > 0 && std::ranges::any_of(recording.sensors, has_readings)) {
+    note(fmt::format(
+        "{} pulse times are out of order; a reading whose time fits two pulses may go with either",
+        finder.strays()));
   }
   if (!skipped.empty())
     note(fmt::format("these logs cannot be read as numbers over time, and are left out: {}",

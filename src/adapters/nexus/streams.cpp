@@ -29,6 +29,7 @@ bool is_named(const EventGroupPlace& place, const std::string& name) {
 std::optional<std::string> monitor_name(const Contents& contents, const EventGroupPlace& place) {
   const std::optional<Node> monitor = monitor_of(place.group);
   if (!monitor || place.component == "NXlog") return std::nullopt;
+  if (is_export(contents.entry) && place.component != "NXmonitor") return std::nullopt;
   const std::string stem = without_events_suffix(name_of(place.group));
   if (place.component != "NXmonitor" && event_ids_of(place.group) &&
       std::ranges::any_of(contents.detectors, [&](const Node& detector) {
@@ -52,10 +53,11 @@ bool is_passed_over(const Contents& contents, const EventGroupPlace& place,
 }
 
 /// Why a group that is no monitor's is not a detector's either. Empty if it is one.
-std::string why_left_out(const EventGroupPlace& place, const ReadOptions& options) {
+std::string why_left_out(const EventGroupPlace& place, const ReadOptions& options, bool exported) {
   const auto named = [&](const std::string& name) { return is_named(place, name); };
   if (!options.events.empty())
     return std::ranges::any_of(options.events, named) ? "" : "--events does not name it";
+  if (exported) return "";
   if (named("bank_error_events") || named("bank_unmapped_events"))
     return "the facility could give them no pixel";
   if (named("hits") && place.group.parent().find("neutrons"))
@@ -161,20 +163,22 @@ void open_streams(Recording& recording, const ReadOptions& options, const Note& 
     if (!offsets || (offsets->size() == 0 && !group.find("event_time_zero"))) continue;
     EventStream stream{Kind::kDetector,     name_of(group), group,
                        event_ids_of(group), *offsets,       offsets->size()};
-    if (exported && group.parent().name() == kRejectedEvents) {
+    // A bank may have the name of one of these collections.
+    const std::string apart = exported && place.component.empty() ? group.parent().name() : "";
+    if (apart == kRejectedEvents) {
       stream.kind = Kind::kRejected;
-    } else if (exported && group.parent().name() == kMaskedEvents) {
+    } else if (apart == kMaskedEvents) {
       stream.kind = Kind::kMasked;
-    } else if (exported && group.parent().name() == kUndeclaredEvents) {
+    } else if (apart == kUndeclaredEvents) {
       stream.kind = Kind::kUndeclared;
-    } else if (exported && group.parent().name() == kLateEvents) {
+    } else if (apart == kLateEvents) {
       continue;
     } else if (const std::optional<std::string> monitor = monitor_name(recording.contents, place)) {
       if (is_passed_over(recording.contents, place, *monitor, options)) continue;
       stream.kind = Kind::kMonitor;
       stream.name = *monitor;
       stream.ids.reset();
-    } else if (const std::string cause = why_left_out(place, options); !cause.empty()) {
+    } else if (const std::string cause = why_left_out(place, options, exported); !cause.empty()) {
       if (stream.size > 0)
         note(
             fmt::format("{}: its {} events are left out, as {}", group.path(), stream.size, cause));
