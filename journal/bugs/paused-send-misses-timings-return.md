@@ -16,12 +16,11 @@ times. It usually has no time of its own, so readings wait for the next tick to 
 **Weighed.** Dating every return by timing's times would misplace readings when timing comes back with another clock. Doubting the clock
 would drop the dates from before the sign-off, which the waiting readings need. Neither was built.
 
-**What is left.** If the source heard the sign-off before its pause, only the cluster's silence tells it of the pause. That takes 2 s, and an
-answer since the sign-off. Otherwise the return is still dated by its coming, as it is if timing gives no times.
-No fix was tried for these.
+**A short pause.** If the source had heard the sign-off before its pause, the return was still dated by its coming. Each tick now says when it was sent,
+so [the wait in the socket is measured](overload-stamps-early.md). While timing is idle, the ingest repeats its tick each second to keep that fresh.
 
 **Cost.** If timing falls silent, signs off and is back within 150 ms, its return is dated by its own times, as after any silence.
 Readings that wait as it returns like that, or with a jump, wait for up to a window more.
 
 **Test.** `StampsOfAPausedRelay.HoldThoughTimingSignsOffAndReturns`. The short pause is
-`DoubtfulStamps.OpenBugHoldWhenTimingBeginsInAShortPause`, which is expected to fail.
+`Stamps.HoldWhenTimingBeginsInAShortPause`.

@@ -4,21 +4,20 @@
 
 | how it shows | cause |
 | --- | --- |
-| Timing stops in the middle of a window. Readings of the stop are in the next window. | The source closes each window by its own clock, before timing's tick. |
 | Timing is cut off for over 5 s, and the program flushes, signs off or fills its buffer. Readings go to where timing was last heard. | Timing that is cut off looks like timing that has stopped. |
 | Timing that had signed off begins while it alone is cut off. Readings go to where it signed off. | It looks like timing that is still idle. |
-| Timing that had signed off begins in a short pause of the source. Readings from then to the pause's end go to where it signed off. | [The pause is not noticed](paused-send-misses-timings-return.md), so the tick is dated by its coming. |
-| Timing's backlog gains under 3% on the clock, or 0.3% where the clocks agree. Readings are early by its length. | It looks like timing whose clock or rate is off. |
-| A spool's readings from before its source joined go to its first open pulse, with their own time. | Their windows did not wait for the source, and are complete. |
+| A backlog in timing's own program, which it does not state, gains under 3% on the clock, or 0.3% where the clocks agree. Readings are early by its length. | It looks like timing whose clock or rate is off. |
+| A spool's readings from before its source joined, and readings that are given after their pulse has closed, go to the first open pulse, with their own time. | Their windows did not wait for them, and are complete. |
+| The ingests restart while timing's program is away, a source joins, and timing signs off at the end of its backlog. Readings are early. | A new ingest dates its first tick by when it read it, and no prompt tick follows. |
 
 A spool's readings can also be off by the error of the ingests' clocks, if timing has signed off and both the source and its ingest have
 [restarted since](new-life-stamps-by-an-undated-tick.md). Nothing else then links them to the pulses.
 
-**What has no fix.** In the second and third, the cluster and the source see the same whether timing stands or is cut off. If it stands, it may do so for
-days, and a flush must end. In the fifth, only a clock that is known to agree with timing's could tell. In the sixth, a complete frame would have to change.
-A source that knows its pulses can give them, and is then right in all but the sixth.
+**What has no fix.** In the first and second, the cluster and the source see the same whether timing stands or is cut off. If it stands, it may do so for
+days, and a flush must end. In the third, only a clock that is known to agree with timing's could tell, or the program itself. In the fourth, a complete frame would have to change.
+A source that knows its pulses can give them, and is then right in all but the fourth.
 
-**Weighed.** The first could be mended, by stamping no reading before its window's tick, and listing every pulse's time in that tick. Each reading's outcome would
-then wait for its window to end, and every frame for the sensors' round trip. It was not built.
+**Not fixed.** The fifth was found by an independent test of the core, by a model. Dating the sign-off by the source's wall clock was weighed, but a clock that is ahead would make
+those readings late instead. The ingest could date its first tick afterwards, from the times at which timing's library got the later batches. That was not built.
 
 **Test.** Those of `DoubtfulStamps`, in `tests/source/stamping_test.cpp`, which are expected to fail.

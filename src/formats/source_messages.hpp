@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "formats/batch.hpp"
+#include "formats/transit.hpp"
 #include "model/shares/stripe_layout.hpp"
 #include "runtime/message.hpp"
 
@@ -102,7 +103,10 @@ struct Parcel {
   std::optional<int32_t> sampled_flight_ns;
   /// Answers a `closing` tick: no reading waits behind it.
   bool placed = false;
-  MSGPACK_DEFINE(sequence, settled, batch, sampled_flight_ns, placed)
+  /// From the timing system: when its library got the batch, and how late that is known to be.
+  std::optional<HostTime> given;
+  int64_t given_age_ns = 0;
+  MSGPACK_DEFINE(sequence, settled, batch, sampled_flight_ns, placed, given, given_age_ns)
 };
 
 /// Is answered at once with a `Pong`, and with `LogReached` after a round trip to the log.
@@ -168,7 +172,12 @@ struct Tick {
   std::vector<PulseTime> history;
   /// It is no news of timing. The source is about to be closed, so its readings are waited for.
   bool closing = false;
-  MSGPACK_DEFINE(closed, next, period_ns, age_ns, time_ns, history, closing)
+  /// How long it was held up between the timing system's program and the ingest.
+  int64_t delay_ns = 0;
+  std::optional<HostTime> sent;
+  /// It is no news of timing either, and only keeps `sent` fresh while timing is idle.
+  bool repeat = false;
+  MSGPACK_DEFINE(closed, next, period_ns, age_ns, time_ns, history, closing, delay_ns, sent, repeat)
 };
 
 }  // namespace halvard::source

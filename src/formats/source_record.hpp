@@ -12,6 +12,7 @@
 #include "base/pulse_ranges.hpp"
 #include "formats/piece_listing.hpp"
 #include "formats/readings.hpp"
+#include "formats/transit.hpp"
 #include "model/instrument/settings.hpp"
 
 namespace halvard {
@@ -204,9 +205,12 @@ struct Record {
   std::optional<Offset> orders_end;
   /// In the timing stream, if the body is of a table. 8c0f843 wrote none.
   std::optional<TableSection> section;
+  /// As in the `Parcel` that it was made from.
+  std::optional<HostTime> given;
+  int64_t given_age_ns = 0;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
-                 orders_end, section)
+                 orders_end, section, given, given_age_ns)
 };
 
 }  // namespace halvard

@@ -137,7 +137,7 @@ TEST(JoinsWithoutTiming, NeedNoTimingSource) {
   EXPECT_THAT(rig.windows().back().joins, ElementsAre(0, 1, 1, 0, 0));
 }
 
-TEST_F(Joins, ASlowSensorHoldsNoWindowBackAndItsReadingsAreStamped) {
+TEST_F(Joins, ASlowSensorClosesEachWindowInOneRoundTripAndItsReadingsAreStamped) {
   Life& sensors = rig.connect("sensors", {});
   rig.play(timing, 15, 63);
   sensors.core->send({.readings = {{.name = "temperature", .value = 4.2}}});
@@ -154,7 +154,7 @@ TEST_F(Joins, ASlowSensorHoldsNoWindowBackAndItsReadingsAreStamped) {
     const auto closing =
         std::ranges::find_if(stream, [&](auto& s) { return s.record.closed >= cut.record.closed; });
     ASSERT_NE(closing, stream.end());
-    EXPECT_LT(closing->at, cut.at + 2ms);
+    EXPECT_LT(closing->at, cut.at + 5ms);
   }
 }
 

@@ -149,6 +149,7 @@ class Thermometer {
   IngestRig rig;
   bool timing_runs = true;
   bool tells_time = true;
+  bool tells_delay = false;
   bool has_input = false;
   Duration clock_error{};
   /// How long after its end the timing system tells of a pulse, given how many came before it.
@@ -169,7 +170,11 @@ class Thermometer {
                           .jump = true};
         const Duration late = delay(static_cast<int64_t>(index));
         if (late == Duration{}) timing_->core->send(batch);
-        if (late > Duration{}) rig.world.after(late, [this, batch] { timing_->core->send(batch); });
+        if (late > Duration{}) {
+          rig.world.after(late, [this, batch, late] {
+            timing_->core->send_aged(batch, tells_delay ? late : Duration{});
+          });
+        }
       }
       declare(index + 1);
     });
@@ -525,6 +530,33 @@ TEST(Stamps, HoldWhileTimingCatchesUpSlowly) {
   }
 }
 
+class StampsUnderOverload : public testing::TestWithParam<std::tuple<std::string, bool>> {};
+
+TEST_P(StampsUnderOverload, HoldWhileTicksAreSteadilyLate) {
+  const auto [slow, tells_time] = GetParam();
+  Thermometer beam;
+  World& world = beam.rig.world;
+  beam.tells_time = tells_time;
+  beam.start();
+  beam.read(20, 103ms);
+  std::vector<Address> victims{slow};
+  if (slow == "ingests") victims = beam.rig.ingests;
+  if (slow == "log")
+    victims = {beam.rig.logs.address(0), beam.rig.logs.address(1), beam.rig.logs.address(2)};
+  size_t most_waiting = 0;
+  for (const Duration delay : {50ms, 100ms, 200ms, 300ms, 300ms, 300ms, 100ms, 0ms}) {
+    for (const Address& victim : victims) world.set_slow(victim, delay);
+    beam.read(20, 103ms);
+    most_waiting = std::max(most_waiting, beam.unsaved());
+  }
+  EXPECT_GE(most_waiting, 1U) << "nothing was slow";
+  beam.expect_stamps_within(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, StampsUnderOverload,
+                         testing::Combine(testing::Values("ingests", "log", "thermometer"),
+                                          testing::Bool()));
+
 TEST(Stamps, HoldWhenTimingBeginsInAnOutage) {
   Thermometer beam;
   beam.start();
@@ -608,6 +640,107 @@ TEST(Stamps, AreTrueIfTimingReturnsWhileTheirSourceIsBeingClosed) {
   ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error, "");
   EXPECT_LT(world.now() - ordered_at, 5s);
   beam.expect_saved_within(1);
+}
+
+TEST(Stamps, AreGivenBeforeTheirSourceIsClosedThoughBothIngestsAreKilled) {
+  for (const Duration killed_after : {0ms, 500ms}) {
+    for (uint64_t seed = 0; seed < 8; ++seed) {
+      SCOPED_TRACE(fmt::format("seed {}, killed after {} s", seed, to_seconds(killed_after)));
+      Thermometer beam(60, 6, seed);
+      World& world = beam.rig.world;
+      beam.start();
+      beam.read(10, 103ms);
+      beam.timing_runs = false;
+      beam.read(10, 103ms);
+      ASSERT_GE(beam.unsaved(), 8);
+      world.after(killed_after, [&] {
+        for (const Address& ingest : beam.rig.ingests) world.kill(ingest);
+      });
+      world.after(killed_after + 700ms, [&] { world.heal(); });
+      ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error,
+                "");
+      world.run_for(1s);
+      EXPECT_EQ(beam.unsaved(), 0);
+      EXPECT_THAT(beam.failure, HasSubstr("ordered this source closed"));
+    }
+  }
+}
+
+TEST(Stamps, OfAReadingThatIsGivenAfterItsPulseWasClosedComeWithItsTime) {
+  Thermometer beam;
+  beam.start();
+  beam.read(30, 103ms);
+  beam.give({.name = "temperature"}, 2s);
+  beam.give({.name = "temperature"}, 1s);
+  beam.rig.world.run_for(1s);
+  std::vector<Reading> saved;
+  for (const Seen& seen : beam.rig.stream("sensors")) {
+    saved.insert(saved.end(), seen.record.readings.begin(), seen.record.readings.end());
+  }
+  ASSERT_EQ(saved.size(), 32);
+  EXPECT_EQ(Duration(saved[31].time_ns - saved[30].time_ns), 1s);
+}
+
+TEST(Stamps, StayInTheirWindowWhenTimingStopsInIt) {
+  for (const double phase : {0.1, 0.3, 0.6, 0.95}) {
+    Thermometer beam;
+    beam.start();
+    beam.read(20, 103ms);
+    beam.wait_for_phase(phase);
+    const uint64_t to_come = beam.now() + 1;
+    beam.stop_timing(60, 0);
+    beam.rig.world.run_for(300ms);
+    beam.read(5, 103ms);
+    beam.rig.world.run_for(3s);
+    ASSERT_EQ(beam.unsaved(), 0);
+    for (const Seen& seen : beam.rig.stream("sensors")) {
+      for (const Reading& reading : seen.record.readings) {
+        if (reading.value + 1 < static_cast<double>(to_come)) continue;
+        EXPECT_EQ(reading.pulse.value / 6, to_come / 6) << phase;
+      }
+    }
+  }
+}
+
+TEST(Stamps, HoldWhenTimingBeginsInAShortPause) {
+  for (const Duration idle : {1s, 600s}) {
+    Thermometer beam;
+    beam.start();
+    beam.idle_timing();
+    beam.rig.world.run_for(idle);
+    beam.pause([&] {
+      beam.timing_runs = true;
+      beam.rig.world.run_for(200ms);
+      beam.queue(6, 103ms);
+    });
+    beam.read(20, 103ms);
+    beam.expect_stamps_within(1);
+  }
+}
+
+TEST(Stamps, HoldWhileTimingsOwnProgramFallsBehindByAClockThatAgrees) {
+  Host host;
+  Thermometer beam;
+  beam.rig.world.place("thermometer", host);
+  beam.delay = [](int64_t index) {
+    return std::max<Duration>(1500ms - std::abs(index - 1000) * 2ms, {});
+  };
+  beam.start();
+  beam.read(300, 103ms);
+  beam.expect_stamps_within(2);
+}
+
+TEST(Stamps, HoldThoughTimingIsAlwaysLateIfItSaysSo) {
+  for (const Duration late : {1s, 20s}) {
+    Thermometer beam;
+    beam.tells_delay = true;
+    beam.delay = [late](int64_t /*index*/) { return late; };
+    beam.rig.world.run_for(late + 10s);
+    beam.start();
+    beam.read(100, 103ms);
+    beam.rig.world.run_for(late);
+    beam.expect_stamps_within(1);
+  }
 }
 
 TEST(Stamps, DoNotHoldUpTheCloseOfAPausedSource) {
@@ -781,15 +914,6 @@ class DoubtfulStamps : public testing::Test {
   World& world = beam.rig.world;
 };
 
-TEST_F(DoubtfulStamps, OpenBugHoldInAStopThatBeginsInTheMiddleOfAWindow) {
-  beam.start();
-  beam.read(20, 103ms);
-  beam.wait_for_phase(0.3);
-  beam.stop_timing(60, 0);
-  world.run_for(300ms);
-  expect_last_to_miss(read_one() + 1);
-}
-
 TEST_F(DoubtfulStamps, OpenBugHoldForAFlushWhileTimingIsCutOffForLong) {
   beam.start();
   beam.read(20, 103ms);
@@ -811,21 +935,6 @@ TEST_F(DoubtfulStamps, OpenBugHoldWhenTimingBeginsWhileItAloneIsCutOff) {
   const uint64_t pulse = read_one();
   world.run_for(1s);
   world.heal();
-  expect_last_to_miss(pulse);
-}
-
-TEST_F(DoubtfulStamps, OpenBugHoldWhenTimingBeginsInAShortPause) {
-  beam.start();
-  beam.idle_timing();
-  beam.read(5, 103ms);
-  uint64_t pulse = 0;
-  beam.pause([&] {
-    beam.timing_runs = true;
-    world.run_for(500ms);
-    beam.wait_for_phase(0.5);
-    pulse = beam.now();
-    beam.queue(1, 500ms);
-  });
   expect_last_to_miss(pulse);
 }
 
@@ -859,6 +968,23 @@ TEST_F(DoubtfulStamps, OpenBugHoldAtNewIngestsWithWrongClocksOnceTimingHasSigned
   for (const Address& ingest : beam.rig.ingests) world.kill(ingest);
   beam.start(true);
   world.heal();
+  expect_last_to_miss(pulse);
+}
+
+TEST_F(DoubtfulStamps, OpenBugHoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog) {
+  // From now on, pulses are told of only 6 s from now, and all together.
+  beam.delay = [until = world.now() + 6s, this](int64_t /*index*/) { return until - world.now(); };
+  world.run_for(1500ms);
+  for (const Address& ingest : beam.rig.ingests) world.kill(ingest);
+  world.heal();
+  beam.start();
+  world.run_for(1s);
+  const uint64_t pulse = read_one();
+  world.run_for(500ms);
+  beam.timing_runs = false;
+  const size_t before = beam.rig.windows().size();
+  ASSERT_TRUE(world.run_until([&] { return beam.rig.windows().size() > before; }, 5s));
+  beam.idle_timing();
   expect_last_to_miss(pulse);
 }
 

@@ -284,7 +284,8 @@ class Source:
             "charge_uah": _finite("charge_uah", charge_uah),
             "veto_bits": _whole("veto_bits", veto_bits, 32),
         }
-        return self._send({"pulses": [info], "jump": bool(jump)} | self._ending(pulse, cursor))
+        batch = {"pulses": [info], "jump": bool(jump), "monotonic_ns": time.monotonic_ns()}
+        return self._send(batch | self._ending(pulse, cursor))
 
     def send_reading(
         self,

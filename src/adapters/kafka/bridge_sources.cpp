@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "adapters/kafka/batches.hpp"
@@ -15,6 +16,8 @@ namespace halvard::kafka {
 namespace {
 
 constexpr Duration kLongWait = 5s;
+/// What a pulse usually takes from its producer to its batch, beyond the wait for disorder.
+constexpr Duration kUsualPassage = 50ms;
 
 /// The reading is one of the step's, and may have been moved to a later pulse.
 Origin origin_of(const Reading& reading, const Yield& yield) {
@@ -43,6 +46,7 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
                              const Config& config, const std::atomic<bool>& stop)
     : instrument_(instrument),
       notes_in_(first_played(instrument, config)),
+      disorder_(config.disorder),
       stop_(stop),
       env_("bridge", cluster::network_following_credentials(cluster)),
       commands_(make_command_client(env_, ingest_addresses(instrument))) {
@@ -245,7 +249,15 @@ void BridgeSources::send(SourceIndex index, Batch batch) {
   }
   if (batch.cursor) standing.cursor = *batch.cursor;
   Source& source = *sources_.at(index);
-  while (source.try_send(batch, kLongWait) == 0) keep_waiting(source.trouble());
+  const Instant given_at = env_.now() - age_of(batch);
+  while (source.try_send(batch, kLongWait, given_at) == 0) keep_waiting(source.trouble());
+}
+
+/// This host's clock may differ from the producer's, so it cannot add to the wait that is known.
+Duration BridgeSources::age_of(const Batch& batch) const {
+  if (batch.pulses.empty() || batch.pulses.back().time_ns <= 0) return {};
+  return std::clamp(Duration(env_.wall_ns() - batch.pulses.back().time_ns), Duration{},
+                    disorder_ + kUsualPassage);
 }
 
 void BridgeSources::flush(Source& source) {

@@ -56,6 +56,8 @@ class BridgeSources {
  private:
   void send(SourceIndex index, Batch batch);
   void send_readings(SourceIndex index, Batch batch, const Yield& yield, const Tell& tell);
+  /// How long its last pulse was held back. Sensors beside the bridge date their readings by that.
+  Duration age_of(const Batch& batch) const;
   void flush(Source& source);
   void flush_all();
   /// Called each time that a wait has gone on for a while.
@@ -68,6 +70,7 @@ class BridgeSources {
 
   const Instrument& instrument_;
   const SourceIndex notes_in_;
+  const Duration disorder_;
   const std::atomic<bool>& stop_;
   std::map<SourceIndex, std::unique_ptr<Source>> sources_;
   /// Where each will stand once all that was sent is saved.

@@ -109,7 +109,8 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
   settled.through = parcel.sequence;
   std::erase_if(settled.refusals,
                 [&](const source::Refusal& refusal) { return refusal.sequence <= parcel.settled; });
-  Record record{.gaps_at = state_.closed};
+  Record record{
+      .gaps_at = state_.closed, .given = parcel.given, .given_age_ns = parcel.given_age_ns};
   Batch& batch = parcel.batch;
   // A copy, because a slice would keep the whole message alive.
   const std::optional<Bytes>& cursor =

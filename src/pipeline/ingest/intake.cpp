@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "pipeline/ingest/stragglers.hpp"
+#include "runtime/durations.hpp"
 #include "storage/pieces/receipts.hpp"
 
 namespace halvard::ingest {
@@ -14,9 +15,6 @@ constexpr Duration kHoldPoll = 20ms;
 constexpr size_t kMaxTickBacklog = size_t{64} << 10;
 /// Timing is silent once a tick is overdue by this.
 constexpr Duration kTickSlack = 200ms;
-/// A source that is being closed takes silent timing to stand within this. The command's giver
-/// waits longer.
-constexpr Duration kPlacingTime = 6500ms;
 /// A pulse's time may be old, as in a backlog. One this far in the future means a wrong clock.
 constexpr Duration kClockTolerance = 60s;
 
@@ -96,7 +94,9 @@ void Intake::admit() {
     phase_ = Phase::kSending;
     last_sequence_ = state.session.settled.through;
     welcome();
-    return send_tick();
+    send_tick();
+    if (stream_.closing()) on_closing();
+    return;
   }
   phase_ = Phase::kJoining;
   joining_ = std::make_unique<WriterFinder::Errand>(
@@ -153,24 +153,23 @@ bool Intake::era_is_over() const {
   return source_ != kTimingSource && stream_.entry_composer()->state().era < context_.timing.era;
 }
 
-bool Intake::timing_is_silent(Duration slack) const {
-  return tick_.next != tick_.closed && context_.env.now() >= next_tick_due_ + slack;
+bool Intake::timing_is_silent() const {
+  return tick_.next != tick_.closed && context_.env.now() >= next_tick_due_ + kTickSlack;
 }
 
-bool Intake::on_closing() {
-  if (phase_ != Phase::kSending || !timing_is_silent({})) return false;
+void Intake::on_closing() {
+  if (phase_ != Phase::kSending) return;
   source::Tick tick = tick_;
   tick.closing = true;
   link_.send(tick);
   closing_ = true;
-  return true;
 }
 
 /// An idle tick makes the source send the readings that waited.
 bool Intake::in_last_call() {
   const Instant now = context_.env.now();
   if (last_call_ends_) return now < *last_call_ends_;
-  if (!timing_is_silent(kTickSlack)) return false;
+  if (!timing_is_silent()) return false;
   last_call_ends_ = now + kLastCall;
   last_call_ = context_.env.after(kLastCall, [this] { drain(); });
   link_.send(source::Tick{tick_.closed, tick_.closed, tick_.period_ns, 0, tick_.time_ns});
@@ -383,6 +382,12 @@ void Intake::acknowledge() {
   if (ack.through == 0) return;
   ack.refusals = stream_.entry_composer()->state().session.settled.refusals;
   link_.send(ack);
+  if (tick_.period_ns > 0 && tick_.next == tick_.closed &&
+      context_.env.now() - tick_sent_at_ >= source::kNudgeInterval) {
+    source::Tick tick = tick_;
+    tick.repeat = true;
+    send_dated(std::move(tick));
+  }
 }
 
 source::Pong Intake::pong() const {
@@ -435,6 +440,7 @@ void Intake::send_tick(TimingHistory::Found found) {
            (context_.env.now() - timing.moved_at).count(), timing.time_ns};
   next_tick_due_ = timing.moved_at + instrument.window_period();
   source::Tick tick = tick_;
+  tick.delay_ns = timing.delay.count();
   tick.history = std::move(found.pulses);
   if (!tick.history.empty() && tick.history.back().pulse + 1 == closed) {
     if (tick.time_ns == 0) tick.time_ns = tick.history.back().time_ns;
@@ -442,8 +448,15 @@ void Intake::send_tick(TimingHistory::Found found) {
     if (timing.idle) {
       const Duration age = timing.age_of(found.due_ns, context_.env.now(), context_.env.wall_ns());
       tick.age_ns = std::max(tick.age_ns, age.count());
+      tick.delay_ns = std::max<int64_t>(tick.delay_ns - (tick.age_ns - tick_.age_ns), 0);
     }
   }
+  send_dated(std::move(tick));
+}
+
+void Intake::send_dated(source::Tick tick) {
+  tick_sent_at_ = context_.env.now();
+  tick.sent = host_time(context_.env.wall_ns(), tick_sent_at_);
   link_.send(tick);
 }
 

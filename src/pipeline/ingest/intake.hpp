@@ -44,7 +44,7 @@ class Intake final : public Stream::Guest {
 
   void on_progress() override;
   void on_dropped() override;
-  bool on_closing() override;
+  void on_closing() override;
 
  private:
   enum class Phase { kOpening, kConfirming, kJoining, kSending, kOver };
@@ -71,7 +71,7 @@ class Intake final : public Stream::Guest {
   /// Whether timing has been restarted since the stream's era began.
   bool era_is_over() const;
   /// As the source knows it. Its readings then wait.
-  bool timing_is_silent(Duration slack) const;
+  bool timing_is_silent() const;
   /// Whether the source may still add to an era that is over.
   bool in_last_call();
   void welcome();
@@ -91,6 +91,7 @@ class Intake final : public Stream::Guest {
   /// Returns whether the first tick has to wait for what the source has missed.
   bool read_history(Pulse closed);
   void send_tick(TimingHistory::Found found = {});
+  void send_dated(source::Tick tick);
   void reject(std::string reason);
   void leave();
 
@@ -122,6 +123,7 @@ class Intake final : public Stream::Guest {
   /// The last that was sent.
   source::Tick tick_;
   Instant next_tick_due_;
+  Instant tick_sent_at_;
   /// It has been told that it is about to be closed, and has sent nothing since.
   bool closing_ = false;
   std::unique_ptr<TimingHistory> history_;

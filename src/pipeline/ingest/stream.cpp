@@ -61,7 +61,7 @@ void Stream::attach(Guest& guest) {
 void Stream::detach(const Guest& guest) {
   if (guest_ != &guest) return;
   guest_ = nullptr;
-  set_grace({});
+  set_grace(kClosingGrace);
   // The source has gone elsewhere, and finishing this takeover would undo the one there.
   if (!entry_composer_) lose();
 }
@@ -198,7 +198,9 @@ void Stream::fetch_copy_of_answers(Offset page) {
 }
 
 void Stream::set_grace(Duration left) {
-  if (closing_.waiting()) closing_ = env_.after(left, [this] { obey_queued(); });
+  if (!closing()) return;
+  closing_ =
+      env_.after(std::clamp(closes_by_ - env_.now(), Duration{}, left), [this] { obey_queued(); });
 }
 
 bool Stream::paces_tables(Queued& queued) {
@@ -232,7 +234,11 @@ void Stream::obey_queued() {
       continue;
     }
     if (order.command.kind == Command::Kind::kCloseSource && !order.command.wants_ticket &&
-        guest_ != nullptr && !std::exchange(queued->announced, true) && guest_->on_closing()) {
+        instrument_.sources[source_].kind == SourceKind::kSensors &&
+        entry_composer_->state().joined && !std::exchange(queued->announced, true)) {
+      // With no guest, the source may be on its way here from an ingest that has failed.
+      if (guest_ != nullptr) guest_->on_closing();
+      closes_by_ = env_.now() + kClosingGrace + kPlacingTime;
       closing_ = env_.after(kClosingGrace, [this] { obey_queued(); });
       return;
     }

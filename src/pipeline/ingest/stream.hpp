@@ -19,6 +19,9 @@ namespace halvard::ingest {
 /// Nothing more is taken on while a stream has this much uncommitted. Parcels alone stay below it.
 inline constexpr size_t kMaxUncommittedBytes = size_t{96} << 20;
 inline constexpr size_t kMaxWaitingOrders = 256;
+/// A source that is being closed takes silent timing to stand within this. The command's giver
+/// waits longer.
+inline constexpr Duration kPlacingTime = 6500ms;
 
 /// What has happened to one stream at this ingest, for its report.
 struct StreamCounts {
@@ -48,8 +51,8 @@ class Stream {
     virtual void on_progress() = 0;
     /// It is no longer the guest.
     virtual void on_dropped() = 0;
-    /// It is about to be closed. Returns whether it may have readings to send first.
-    virtual bool on_closing() = 0;
+    /// It is about to be closed, and may have readings to send first.
+    virtual void on_closing() = 0;
   };
   /// Gets nothing if the stream was lost before the answer was safe.
   using Done = std::function<void(std::optional<CommandReply>)>;
@@ -70,7 +73,8 @@ class Stream {
   void attach(Guest& guest);
   Pending submit(WriterTask order, Done done);
   void detach(const Guest& guest);
-  /// If the guest is about to be closed, that happens after `left`.
+  bool closing() const { return closing_.waiting(); }
+  /// If the source is about to be closed, that happens after `left`, or when its time is up.
   void set_grace(Duration left);
 
   StreamCounts& counts() { return counts_; }
@@ -82,7 +86,7 @@ class Stream {
   struct Queued {
     WriterTask order;
     Done done;
-    /// Whether the guest has been told that this closes it.
+    /// Whether the source that this closes has had its grace.
     bool announced = false;
     /// Once its tables are being saved ahead, how many paces it has yet to rest after the last.
     std::optional<size_t> rests;
@@ -128,6 +132,7 @@ class Stream {
   std::list<Queued> queued_;
   /// They wait for it.
   Pending closing_;
+  Instant closes_by_;
   Pending pacing_;
   std::deque<Obeyed> obeyed_;
   StreamCounts counts_;

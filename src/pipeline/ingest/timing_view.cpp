@@ -24,7 +24,10 @@ uint64_t pulses_in(const Instrument& instrument, Duration time) {
 bool TimingView::follow(const Instrument& instrument, const Record& record, Instant now) {
   const bool first = !std::exchange(read_, true);
   const Instant written_at = date(record, now);
+  // The first record may be of any age, and would make a backlog behind it look steady.
+  const Duration held_up = first ? Duration{} : transit_.delay(record.given, now);
   if (record.closed == in_era(era, closed) && record.idle == idle) return false;
+  delay = held_up + std::clamp(Duration(record.given_age_ns), Duration{}, kLongestStep);
   const bool timed = !record.windows.empty() && !record.windows.back().pulses.empty();
   time_ns = timed ? record.windows.back().pulses.back().time_ns : 0;
   const Pulse reached{id_of(record.closed)};

@@ -39,6 +39,7 @@ class TimingView {
   bool seen_moving = false;
   /// As in a `Tick`.
   int64_t time_ns = 0;
+  Duration delay{};
 
  private:
   /// When the record was written.
@@ -46,6 +47,7 @@ class TimingView {
   void keep_pace(const Instrument& instrument, uint64_t step, Instant now);
 
   bool read_ = false;
+  Transit transit_;
   /// The time since it last ran steadily that its pulses do not account for. Nothing if unknown.
   std::optional<Duration> lag_ = Duration{};
   /// How much it has lately gained on the clock.

@@ -58,10 +58,11 @@ class Core final : public SourceCore {
   }
 
   uint64_t send_aged(Batch batch, Duration age) override {
+    is_timing_ = is_timing_ || !batch.pulses.empty();
     if (follower_ && !ended_) {
       follower_->take(std::move(batch), env_.now() - age);
     } else {
-      accept(std::move(batch));
+      accept(std::move(batch), age);
     }
     return ++last_number_;
   }
@@ -98,15 +99,23 @@ class Core final : public SourceCore {
     size_t sent_weight = 0;
     /// As in a `Parcel`.
     bool placed = false;
+    std::optional<HostTime> given;
+    Duration given_age{};
   };
 
   /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
-  void accept(Batch batch) {
+  void accept(Batch batch, Duration age = {}) {
     bool joined = joiner_.add(batch);
     const bool released = !joined && release_joined();
     if (released) joined = joiner_.add(batch);
     const uint64_t number = ++last_accepted_;
-    if (!joined) push(number, std::move(batch));
+    if (!joined) {
+      push(number, std::move(batch));
+      if (is_timing_) {
+        waiting_.back().given = host_time(env_.wall_ns(), env_.now());
+        waiting_.back().given_age = age;
+      }
+    }
     if (joined && (joiner_.finished() || waiting_.empty())) joined = !release_joined();
     if (!joined || released) proceed();
   }
@@ -180,7 +189,8 @@ class Core final : public SourceCore {
     const bool understood = dispatch(
         message, [&](const Ack& ack) { acknowledged(ack); },
         [&](const Tick& tick) {
-          if (follower_) follower_->on_tick(tick);
+          if (follower_) return follower_->on_tick(tick);
+          if (tick.closing) send_placed();
         },
         [&](const Challenge& challenge) { challenged(challenge); },
         [&](const Welcome& welcome) { welcomed(welcome); },
@@ -333,6 +343,8 @@ class Core final : public SourceCore {
       std::optional<Parcel> parcel = parcel_for(sequence, next.batch);
       if (!parcel || (sender_ && sequence > offered_)) break;
       parcel->placed = next.placed;
+      parcel->given = next.given;
+      parcel->given_age_ns = next.given_age.count();
       ++in_flight_;
       next.sent_at = env_.now();
       next.sent_weight = weight_of(parcel->batch);
@@ -374,6 +386,8 @@ class Core final : public SourceCore {
   uint64_t session_;
   uint64_t replaces_ = 0;
   std::unique_ptr<IngestSelector> ingest_selector_;
+  /// Whether it has been given pulses to declare.
+  bool is_timing_ = false;
   bool established_ = false;
   Era era_ = 0;
   bool attached_ = false;

@@ -14,6 +14,8 @@ constexpr Duration kLeastGain = 15ms;
 constexpr size_t kBunchedSpans = 4;
 /// The same for ticks that timing's times and this host's clock agree to be late.
 constexpr size_t kAgreedSpans = 10;
+/// And for such ticks that come ever later.
+constexpr size_t kMostLosingSpans = 120;
 /// Timing that has gained ever since it was first heard, for so many spans, simply runs fast.
 constexpr size_t kMostDoubtedSpans = 20;
 /// By how much the delay of ticks may vary without being a silence or a burst.
@@ -36,21 +38,24 @@ Duration time_between(int64_t earlier_ns, int64_t later_ns) {
 }  // namespace
 
 bool PulseClock::hear(const Tick& tick, Instant now, int64_t wall_ns) {
-  Mark mark{tick.closed, now - Duration(tick.age_ns), tick.time_ns, tick.next <= tick.closed};
+  const Instant came_at = now - Duration(tick.age_ns);
+  Mark mark{tick.closed, came_at - Duration(tick.delay_ns), tick.time_ns, tick.next <= tick.closed};
   if (tick.period_ns <= 0 || tick.closed < latest_.closed) return false;
   if (!marks_.empty() && tick.closed == latest_.closed && mark.idle == marks_.back().idle) {
     return false;
   }
   const Instant heard_at = mark.at;
   const Duration expected_gap = length_of(latest_.next - latest_.closed);
-  const Duration old = time_between(tick.time_ns, wall_ns - tick.age_ns);
+  const Duration old = time_between(tick.time_ns, wall_ns - (now - heard_at).count());
   const auto is_small = [this](Duration error) {
     return std::chrono::abs(error) <= period() + kTickJitter;
   };
   latest_ = tick;
   if (!trusted_) remember(tick);
-  if (marks_.empty() || (marks_.back().idle && !follows_late_idleness(heard_at))) {
-    pace_ = {heard_at};
+  const bool begins = marks_.empty() || (idle() && !follows_late_idleness(came_at));
+  came_at_ = came_at;
+  if (begins) {
+    pace_ = {came_at};
     run_ = {};
   } else {
     note_gain(date_after(marks_.back(), mark));
@@ -68,10 +73,9 @@ bool PulseClock::hear(const Tick& tick, Instant now, int64_t wall_ns) {
   return true;
 }
 
-bool PulseClock::follows_late_idleness(Instant heard_at) const {
+bool PulseClock::follows_late_idleness(Instant came_at) const {
   return idle() && marks_.back().time_ns != 0 &&
-         heard_at_ - marks_.back().at > period() + kTickJitter &&
-         heard_at - heard_at_ <= kTickJitter;
+         came_at_ - marks_.back().at > period() + kTickJitter && came_at - came_at_ <= kTickJitter;
 }
 
 void PulseClock::remember(const Tick& tick) {
@@ -114,7 +118,7 @@ void PulseClock::keep_pace(Mark& mark, Instant heard_at, Duration expected_gap, 
   silences_ = heard_at - heard_at_ > expected_gap + kTickJitter ? silences_ + 1 : 0;
   pace_.broken = pace_.broken || (silences_ > 0 && silences_ < kUsualSilences);
   pace_.least_lateness = std::min(pace_.least_lateness, lateness);
-  if (heard_at - pace_.since < kSteadySpan) return;
+  if (came_at_ - pace_.since < kSteadySpan) return;
 
   const std::optional<Duration> error = end_span(times_agree);
   if (error || (!trusted_ && ++doubted_spans_ >= kMostDoubtedSpans)) {
@@ -123,15 +127,20 @@ void PulseClock::keep_pace(Mark& mark, Instant heard_at, Duration expected_gap, 
     if (!trusted_) marks_.clear();
     trusted_ = true;
   }
-  pace_ = {heard_at, heard_at - mark.at, heard_at - mark.at};
+  pace_ = {came_at_, heard_at - mark.at, heard_at - mark.at};
 }
 
 std::optional<Duration> PulseClock::end_span(bool times_agree) {
   const Duration least = pace_.least_lateness;
-  if (run_.spans == 0 || least < run_.first_lateness - kLeastGain) run_ = {0, least, least};
+  const bool is_backlog = times_agree && least > kLeastGain;
+  // A wrong clock is off by a steady amount. Timing that never stops losing simply runs slow.
+  backlog_spans_ = is_backlog ? backlog_spans_ + 1 : 0;
+  const bool loses =
+      is_backlog && backlog_spans_ < kMostLosingSpans && least > run_.first_lateness + kLeastGain;
+  if (run_.spans == 0 || loses || least < run_.first_lateness - kLeastGain)
+    run_ = {0, least, least};
   ++run_.spans;
   run_.least_lateness = std::min(run_.least_lateness, least);
-  const bool is_backlog = times_agree && least > kTickJitter;
   if (!is_backlog && !pace_.broken && least >= pace_.first_lateness - kLeastGain) return least;
   if (run_.spans < (is_backlog ? kAgreedSpans : kBunchedSpans)) return std::nullopt;
   return run_.least_lateness;
@@ -209,7 +218,7 @@ Pulse PulseClock::pulse_at(Instant moment) const {
   if (mark.idle) return mark.pulse;
   double pulses = to_seconds(moment - mark.at) / to_seconds(period());
   if (next == marks_.end()) {
-    return std::min(mark.pulse + static_cast<uint64_t>(pulses), latest_.next);
+    return std::min(mark.pulse + static_cast<uint64_t>(pulses), latest_.next - 1);
   }
   if (next->pulse == mark.pulse) return mark.pulse;
   // Ticks are missed while the source has no ingest, and a slightly wrong rate would add up.

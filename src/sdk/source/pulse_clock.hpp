@@ -11,11 +11,11 @@ namespace halvard::source {
 
 /// Tells which pulse was under way at a moment on this process's clock.
 ///
-/// A tick may come late by any amount, as from the backlog of an outage. So it is dated from the
-/// tick before: by the time that the timing system says has passed, or else by the pulses between
-/// them, and never later than it came. Ticks that gain nothing on the clock, however they are
-/// bunched, are no backlog, so whatever lateness they all share is an error of those dates, and is
-/// taken out.
+/// The delay that is measured on a tick's way is taken out first. It may still be late by any
+/// amount, as when timing's own program has a backlog. So it is dated from the tick before: by the
+/// time that the timing system says has passed, or else by the pulses between them, and never later
+/// than it came. Ticks that gain nothing on the clock, however they are bunched, are no backlog, so
+/// whatever lateness they all share is an error of those dates, and is taken out.
 class PulseClock {
  public:
   /// Returns whether timing has moved, started or stopped. A tick that goes back is ignored.
@@ -36,14 +36,14 @@ class PulseClock {
   bool idle() const { return !marks_.empty() && marks_.back().idle; }
   /// Whether a tick comes right behind an idle one that was late. Both are then from a backlog, and
   /// only timing's times can tell for how long it was idle.
-  bool follows_late_idleness(Instant heard_at) const;
+  bool follows_late_idleness(Instant came_at) const;
   /// When the window under way is due to end. Nothing while timing is idle.
   std::optional<Instant> window_end() const;
   /// The time that a tick for `closed` would have had, between the latest and `later`, or 0.
   int64_t time_before(const Tick& later, Pulse closed) const;
   /// Whether `pulse_at(moment)` is final.
   bool covers(Instant moment) const;
-  /// It goes no further than the end of the window under way, as timing may have stopped.
+  /// It goes no further than the last pulse of the window under way, as timing may have stopped.
   Pulse pulse_at(Instant moment) const;
 
  private:
@@ -86,6 +86,8 @@ class PulseClock {
   std::optional<Duration> end_span(bool times_agree);
 
   Tick latest_;
+  /// When that came, and when it would have without its `delay_ns`.
+  Instant came_at_;
   Instant heard_at_;
   bool missed_ticks_ = false;
   std::deque<Mark> marks_;
@@ -95,6 +97,7 @@ class PulseClock {
   size_t doubted_spans_ = 0;
   Pace pace_;
   Run run_;
+  size_t backlog_spans_ = 0;
   size_t silences_ = 0;
 };
 

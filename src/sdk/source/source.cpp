@@ -275,14 +275,14 @@ uint64_t Source::send(Batch batch) {
 }
 
 uint64_t Source::send(Batch batch, Instant given_at) {
-  return offer(batch, Duration::max(), given_at);
+  return try_send(batch, Duration::max(), given_at);
 }
 
 uint64_t Source::try_send(Batch& batch, Duration limit) {
-  return offer(batch, limit, std::chrono::steady_clock::now());
+  return try_send(batch, limit, std::chrono::steady_clock::now());
 }
 
-uint64_t Source::offer(Batch& batch, Duration limit, Instant given_at) {
+uint64_t Source::try_send(Batch& batch, Duration limit, Instant given_at) {
   State& state = *state_;
   if (batch.cursor && state.spools()) {
     throw Error("{}: a source with a spool has no cursors: it resumes from the spool", state.label);

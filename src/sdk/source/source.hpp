@@ -80,10 +80,11 @@ class Source {
 
   /// Waits while the buffer is full, and returns the batch's number.
   uint64_t send(Batch batch);
-  /// For a relay: the batch's readings are stamped as of `given_at`.
+  /// For a relay: the batch's readings are stamped as of `given_at`, and its last pulse was then.
   uint64_t send(Batch batch, Instant given_at);
   /// Waits for at most `limit`. Returns 0, and leaves `batch` as it is, if there is still no room.
   [[nodiscard]] uint64_t try_send(Batch& batch, Duration limit = {});
+  [[nodiscard]] uint64_t try_send(Batch& batch, Duration limit, Instant given_at);
 
   // Shorthands for `send`. Each returns the number of its last batch.
 
@@ -114,7 +115,6 @@ class Source {
 
  private:
   struct State;
-  uint64_t offer(Batch& batch, Duration limit, Instant given_at);
 
   std::unique_ptr<State> state_;
 };

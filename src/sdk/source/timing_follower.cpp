@@ -42,12 +42,14 @@ void TimingFollower::stop() {
 
 void TimingFollower::on_welcome(const Standing& standing) {
   clock_.note_missed_ticks();
-  if (!joined_at_) joined_at_ = standing.closed;
+  transit_ = {};
   closed_ = std::max(closed_, standing.closed);
   for (const OpenPulse& open : standing.open) stamped_ = std::max(stamped_, open.pulse);
 }
 
-void TimingFollower::on_tick(const Tick& tick) {
+void TimingFollower::on_tick(Tick tick) {
+  tick.delay_ns += transit_.delay(tick.sent, env_.now()).count();
+  if (tick.repeat) return;
   if (tick.closing) {
     closing_ = true;
     // The ingest waits only for a source that answers.
@@ -57,7 +59,7 @@ void TimingFollower::on_tick(const Tick& tick) {
   doubt_idleness();
   // An ingest that has just started has not read where timing stands.
   const bool unread = tick.closed == Pulse{} && closed_ > tick.next;
-  if (!unread && hear(tick)) answers_.reset();
+  if (!unread && hear(std::move(tick))) answers_.reset();
   advance();
 }
 
@@ -146,7 +148,7 @@ void TimingFollower::release() {
       if (!confirm_idleness(held_.front().taken_at)) return;
       const Pulse own = clock_.pulse_at(moment);
       stamped_ = std::max({own, closed_, stamped_});
-      if (own + 1 < joined_at_) note_time(batch, held_.front().taken_at);
+      if (own + 1 < stamped_) note_time(batch, held_.front().taken_at);
       Pulse first = std::min(stamped_, clock_.latest().closed);
       for (Reading& reading : batch.readings) {
         if (lacks_pulse(reading)) reading.pulse = stamped_;
@@ -177,15 +179,14 @@ void TimingFollower::pass_first() {
   outlet_.send(std::move(batch));
 }
 
-/// The window under way is closed as it ends by this process's clock, without waiting for its tick,
-/// so that no frame waits for this source's round trip.
+/// Only its tick closes a window. By this process's clock it may have ended though timing stands in
+/// it, and the readings of that stop belong there.
 void TimingFollower::advance() {
   release();
-  const Tick& tick = clock_.latest();
   const std::optional<Instant> end = clock_.window_end();
   const Duration left = end ? *end - as_heard(env_.now()) : Duration::max();
   const bool ended = left <= Duration{};
-  const Pulse wanted = ended ? tick.next : tick.closed;
+  const Pulse wanted = clock_.latest().closed;
   // Those that wait to hear that timing is still idle may be from before it stopped.
   const bool backlog = has_backlog();
   const bool unplaced = backlog || (!held_.empty() && (!clock_.trusted() || clock_.idle()));

@@ -47,7 +47,7 @@ class TimingFollower {
   void stop();
 
   void on_welcome(const Standing& standing);
-  void on_tick(const Tick& tick);
+  void on_tick(Tick tick);
   /// The log has answered, `took` after it was asked.
   void on_answer(Duration took);
 
@@ -90,6 +90,8 @@ class TimingFollower {
   size_t most_bytes_;
   Outlet outlet_;
   PulseClock clock_;
+  /// Of ticks from the present ingest.
+  Transit transit_;
   std::deque<Held> held_;
   size_t weight_ = 0;
   bool hurried_ = false;
@@ -109,8 +111,6 @@ class TimingFollower {
   /// A tick without a time, which waits for the next to date it, and when it came.
   std::optional<std::pair<Tick, Instant>> undated_;
   Pulse closed_;
-  /// The watermark that this life found.
-  std::optional<Pulse> joined_at_;
   /// The latest pulse that a reading was given, or that an earlier life left open.
   Pulse stamped_;
   Pending timer_;
