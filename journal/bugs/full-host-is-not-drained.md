@@ -13,4 +13,5 @@ Freeing a ballast would not do, since whatever fills the disk takes that space t
 
 **Cost.** Up to 60 times the size of `client.toml`. A file system that never writes in place may need free space all the same.
 
-**Test.** `test_a_host_whose_file_system_is_full_is_drained`.
+**Test.** `test_a_host_whose_file_system_is_full_is_drained`. Its second case stands for such a file system by emptying the
+spare files, and is expected to fail. No fix for that has been tried.

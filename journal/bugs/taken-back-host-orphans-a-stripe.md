@@ -14,4 +14,5 @@ leaves, and the other hosts take that over. No other disk moves.
 **Cost.** A new host in one host's file leaves an idle log node and archiver behind, even if it was a slip. If every host that had the change is
 lost, the others do not learn of the stripe, and only a recount or an export shows that it is missing.
 
-**Test.** `test_a_half_added_host_that_is_taken_back_leaves_its_log_node_and_stripes`.
+**Test.** `test_a_half_added_host_that_is_taken_back_leaves_its_log_node_and_stripes`. For what is open no fix has been tried, and
+`test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported` is expected to fail.

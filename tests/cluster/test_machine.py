@@ -15,6 +15,7 @@ import urllib.parse
 import pytest
 from harness import ROOT, Child, halvard, wait_for
 from harness.network import Network
+from harness.open_bugs import expect, open_bug
 
 SMALL = (ROOT / "examples" / "small.toml").read_text()
 ROLES = ("etcd", "log", "archiver", "gateway", "ingest", "root", "merger", "node")
@@ -100,7 +101,10 @@ def test_disks_that_are_late_read_only_or_mounted_stop_nothing_else(private_moun
     wait_for(lambda: "starting without a new label" in text.read_text(), "a start on the full disk")
 
 
-def test_a_host_whose_file_system_is_full_is_drained(private_mounts, loopback_hosts):
+@pytest.mark.parametrize(
+    "in_place", [True, pytest.param(False, marks=open_bug("full-host-is-not-drained"))]
+)
+def test_a_host_whose_file_system_is_full_is_drained(private_mounts, loopback_hosts, in_place):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     sh = private_mounts(cluster)
     hosts.describe_as_one_list([1, 2, 3, 9])
@@ -113,8 +117,14 @@ def test_a_host_whose_file_system_is_full_is_drained(private_mounts, loopback_ho
     hosts.start_all(1, 2, 3)
     ledger = cluster.generate(0.5)
     hosts.says("Nothing is wrong")
+    if not in_place:
+        # As with copy-on-write, writing over a spare file then takes new space.
+        sh("sh", "-c", f"truncate -s 0 {hosts.data(2)}/spare/*")
     sh("sh", "-c", f"! cat /dev/zero > {hosts.data(2)}/filler")
-    assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}2").stdout
+    drain = cluster.run("drain", "--host", f"{hosts.stem}2", check=False)
+    expect("has not taken the new places" not in drain.stderr, drain.stderr)
+    assert "can be taken out" in drain.stdout
+    assert drain.returncode == 0
     hosts.ups[2].stop()
     hosts.describe_as_one_list([1, 3, 9])
     cluster.run("reload", "--all", "--cluster", cluster.config)

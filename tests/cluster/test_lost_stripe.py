@@ -1,0 +1,55 @@
+"""A new host adds a stripe, of which only the hosts that have read the new file know."""
+
+import time
+
+from harness import wait_for
+from harness.hosts import SMALL
+from harness.open_bugs import expect, open_bug
+
+ONE_BANK = """
+[[instrument]]
+name = "small"
+pulse_hz = 60
+processes = { workers = 8, nodes = 4 }
+bank = [{ name = "bank1", width = 64, height = 64, first_id = 1 }]
+histogram = [{ name = "image" }]
+"""
+
+
+@open_bug("taken-back-host-orphans-a-stripe", race=True)
+def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+
+    def describe(*numbers):
+        hosts.describe_as_one_list(numbers)
+        cluster.config.write_text(cluster.config.read_text().replace(SMALL, ONE_BANK))
+
+    describe(1, 2, 9)
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    describe(1, 2, 4, 9)
+    new = hosts.start(4)
+    wait_for(lambda: new.lines, "the new host")
+    cluster.run("reload")
+    cluster.process(name="log-3", state="running")
+
+    def fills_the_new_stripe():
+        cluster.generate(1, rate="1M")
+        return any(cluster.directory.glob("*/archiver-*/**/stripe-03/*"))
+
+    wait_for(fills_the_new_stripe, "the new stripe's archive")
+    new.stop()
+    # The streams leave the new log node, so that none waits for it.
+    cluster.generate(1, rate="1M", seed=2)
+    cluster.up.stop()
+
+    describe(1, 2, 5)
+    hosts.ups[5] = hosts.start(5)
+    wait_for(lambda: hosts.ups[5].lines, "the replacement")
+    survivor = ("--cluster", hosts.data(1) / "client.toml")
+    cluster.run("reload", "--all", *survivor)
+    assert not [copy for n in (1, 2, 5) for copy in hosts.data(n).rglob("stripe-03")]
+    # What else is wrong may take longer to pass on a busy machine.
+    for _ in range(15):
+        expect("Nothing is wrong" not in hosts.status_of(1), "the status is clean")
+        time.sleep(1)
