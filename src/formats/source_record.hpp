@@ -162,8 +162,11 @@ struct Ordered {
   /// One past the last entry that has `runs`.
   Offset runs_end;
   std::vector<PlannedChange> planned;
+  /// The runs that were last cancelled before they began, as many as can be planned at once.
+  std::vector<RunId> cancelled;
   bool operator==(const Ordered&) const = default;
-  MSGPACK_DEFINE(settings_version, settings_at, mask_version, last_run, runs_end, planned)
+  MSGPACK_DEFINE(settings_version, settings_at, mask_version, last_run, runs_end, planned,
+                 cancelled)
 };
 
 /// A pulse that is added here must be added to `place_in_era` too.

@@ -44,6 +44,34 @@ def test_a_cancelled_run_never_becomes_the_newest(stepped):
     assert instrument.histogram("image").run == empty
 
 
+@pytest.mark.parametrize("how", ["restart_timing", "stop_run"])
+def test_nor_does_it_while_no_root_has_heard_of_its_cancelling(stepped, how):
+    instrument, cluster = stepped.instrument, stepped.cluster
+    ended = instrument.start_run()
+    stepped.play(12)
+    instrument.stop_run()
+    planned = instrument.start_run(at=stepped.pulse + 12)
+    stepped.play(6)
+    stepped.shown()
+    assert [run.id for run in instrument.runs()] == [planned, ended]
+
+    with cluster.paused(*cluster.status("root")):
+        if how == "stop_run":
+            cluster.api("commands", {"command": how, "run": planned})
+            stepped.play(12)
+        else:
+            cluster.api("commands", {"command": how})
+        cluster.api("commands", {"command": "set_veto_mask", "veto_mask": 1})
+        restart_gateways(cluster)
+
+        def informed():
+            state = cluster.api("state", stale="true")
+            return state["veto_mask"] == 1 and state["next_window"]
+
+        wait_for(informed, "the orders and the frames")
+        assert cluster.api("state", stale="true")["last_run"] == ended
+
+
 def test_a_finished_run_has_every_late_event_that_a_frame_has_shown(stepped):
     run = stepped.count(6)
     stepped.cluster.audited_run(run.id)

@@ -79,6 +79,8 @@ CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, 
   run->end = at;
   run->stopped_by = command.by;
   record.runs.push_back(*run);
+  if (run->cancelled) state.cancelled.push_back(run->id);
+  if (state.cancelled.size() > kMaxPlanned) state.cancelled.erase(state.cancelled.begin());
   if (empty) state.runs.erase(run);
   return reply;
 }
@@ -349,7 +351,8 @@ Ordered ordered_in(const TimingState& state, Pulse closed) {
                   .settings_at = state.settings_at,
                   .mask_version = state.mask_version,
                   .last_run = ahead == state.runs.end() ? state.last_run : ahead->id - 1,
-                  .runs_end = state.runs_end};
+                  .runs_end = state.runs_end,
+                  .cancelled = state.cancelled};
   for (const Command& change : state.planned) {
     ordered.planned.push_back({change.at->value, static_cast<uint8_t>(change.kind),
                                histogram_named_by(change), change.by});

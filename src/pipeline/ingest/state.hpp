@@ -62,10 +62,13 @@ struct TimingState {
   int64_t era_began_by_ns = 0;
   /// The entry of the newest `AnswerPage`.
   std::optional<Offset> last_page;
+  /// As in `Ordered`.
+  std::vector<RunId> cancelled;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
-                 revision, last_order, run_lacked, keeps_run_lacked, era_began_by_ns, last_page)
+                 revision, last_order, run_lacked, keeps_run_lacked, era_began_by_ns, last_page,
+                 cancelled)
 };
 
 /// The source's latest life.

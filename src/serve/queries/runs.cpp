@@ -51,7 +51,7 @@ const RunSummary* Runs::current() const {
 
 bool Runs::has_begun(const RunSummary& run) const {
   const RunPlan& plan = run.plan;
-  if (plan.cancelled) return false;
+  if (plan.cancelled || std::ranges::count(orders_.ordered.cancelled, plan.id) > 0) return false;
   if (run.totals_at || plan.begin < frame_state_.published) return true;
   // The orders' last run may be one whose cancelling has yet to reach the frame state.
   const bool plan_is_current = frame_state_.timing_next >= orders_.ordered.runs_end;

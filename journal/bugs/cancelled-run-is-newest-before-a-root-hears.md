@@ -1,0 +1,19 @@
+# A cancelled run was the newest until a root heard of it
+
+**Found by** Independent record of clients' requests under faults, by a model.
+
+**How it showed** `timing restart` cancelled a planned run. For a moment, or for as long as the roots were paused, `sum=run` gave that run with
+no counts, and `last_run` rose and then fell.
+
+**Cause** A gateway learns of plans from the frames, and of where timing stands from the orders. While the frames trailed, it took a run
+for begun once timing had passed its start. The test showed the same after a plain `stop_run`.
+
+**Fix** The orders, which every timing record repeats, list the last 32 cancelled runs. That is as many as one restart can cancel.
+
+**Not chosen** Letting a gateway remember the cancellings that it has read, since one that starts later would answer differently. Taking no run
+of an earlier era for begun, since `last_run` would then fall for one that had begun.
+
+**Cost** One appended field in a timing record, and one in its writer's state, of a few bytes for each such run. Once over 32 have been cancelled while
+no root was at work, the oldest of them can still show.
+
+**Test** `test_nor_does_it_while_no_root_has_heard_of_its_cancelling`. Both cases fail without the fix.
