@@ -8,6 +8,9 @@
 
 **Fix.** The loop remembers that frame, and begins with it if the first window that it sees follows it.
 
+**On the way.** An independent test of that fix, by a model, showed the same where a blank window without a frame lies between the two. Going back across any gap
+would leave out a window that was only unfinished. So the loop does it when its first window is final, if no frame has come of a window between.
+
 **Cost.** None.
 
-**Test.** `test_the_window_before_timings_first_pulse_is_given_whenever_it_is_filled`.
+**Test.** `test_the_window_before_timings_first_pulse_is_given_whenever_it_is_filled` and `test_it_is_given_though_blank_windows_without_frames_follow_it`.

@@ -38,3 +38,15 @@ def test_the_window_before_timings_first_pulse_is_given_whenever_it_is_filled(pl
 def test_it_is_not_given_to_a_loop_that_begins_at_a_later_window():
     frames = Frames([frame(0, True), frame(6, True), frame(12, False), frame(12, True)])
     assert [one.first_pulse for one in final_in_order(frames)] == [12]
+
+
+@pytest.mark.parametrize("place", [0, 1])
+def test_it_is_given_though_blank_windows_without_frames_follow_it(place):
+    frames = Frames([frame(12, False), frame(12, True)])
+    frames.insert(place, frame(0, True))
+    assert [one.first_pulse for one in final_in_order(frames)] == [0, 12]
+
+
+def test_a_window_between_them_is_not_taken_for_blank_before_its_frame_has_come():
+    frames = Frames([frame(12, False), frame(0, True), frame(6, True), frame(12, True)])
+    assert [one.first_pulse for one in final_in_order(frames)] == [12]

@@ -24,10 +24,11 @@ def final_in_order(
     rewinds = frames.rewinds
     first: Start | None = None
     early: Frame | None = None
+    passed_over: Start = (0, 0)
     for frame in frames:
         if frames.rewinds > rewinds:
             # The cluster was restored from a copy, so what was awaited will never come.
-            waiting, guessed, next_start, early = {}, None, None, None
+            waiting, guessed, next_start, early, passed_over = {}, None, None, None, (0, 0)
         rewinds = frames.rewinds
         if frame.provisional:
             guessed = frame.start
@@ -38,10 +39,14 @@ def final_in_order(
         # one is a correction, and may come before or after the first frame of the next window.
         if frame.first_pulse == 0 and frame.start != first:
             early = frame
-        if early is not None and early.end == first == next_start:
-            next_start = first = early.start
-            waiting = {early.start: early, **waiting}
+        if early is not None and first is not None and first == next_start:
+            # Blank windows have no frames. Any others between the two have shown by now.
+            blank_between = frame.start == first and _is_final(frame) and passed_over < early.end
+            if early.end == first or (blank_between and early.start < first < (early.start[0] + 1, 0)):
+                next_start = first = early.start
+                waiting = {early.start: early, **waiting}
         if next_start is None or frame.start < next_start:
+            passed_over = max(passed_over, frame.start)
             continue
         waiting[frame.start] = frame
         if frame.first_pulse == 0:
