@@ -17,4 +17,4 @@ The bridge states its wait. What is left to guess is lateness inside timing's ow
 **Cost.** `Parcel`, `Record` and `Tick` gained fields, about 25 bytes in each entry of timing. Readings wait for as long as ticks are late.
 A measured delay fades by 0.5 ms a second, to allow for drift. Timing whose made-up times begin at the present, and then run slow, gets late stamps for up to a minute.
 
-**Test.** `StampsUnderOverload.*`, `Stamps.HoldThoughTimingIsAlwaysLateIfItSaysSo` and `HoldWhileTimingsOwnProgramFallsBehindByAClockThatAgrees`.
+**Test.** `StampsUnderOverload.*`, `ATransit.*`, `test_a_sensor_beside_the_bridge_keeps_its_pulses`, `Stamps.HoldThoughTimingIsAlwaysLateIfItSaysSo` and `HoldWhileTimingsOwnProgramFallsBehindByAClockThatAgrees`.

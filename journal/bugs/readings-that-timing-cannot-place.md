@@ -8,16 +8,13 @@
 | Timing that had signed off begins while it alone is cut off. Readings go to where it signed off. | It looks like timing that is still idle. |
 | A backlog in timing's own program, which it does not state, gains under 3% on the clock, or 0.3% where the clocks agree. Readings are early by its length. | It looks like timing whose clock or rate is off. |
 | A spool's readings from before its source joined, and readings that are given after their pulse has closed, go to the first open pulse, with their own time. | Their windows did not wait for them, and are complete. |
-| The ingests restart while timing's program is away, a source joins, and timing signs off at the end of its backlog. Readings are early. | A new ingest dates its first tick by when it read it, and no prompt tick follows. |
 
 A spool's readings can also be off by the error of the ingests' clocks, if timing has signed off and both the source and its ingest have
-[restarted since](new-life-stamps-by-an-undated-tick.md). Nothing else then links them to the pulses.
+[restarted since](new-life-stamps-by-an-undated-tick.md). Nothing else then links them to the pulses. So can any source's, by the error of timing's host,
+if it [signs off behind a backlog](sign-off-behind-a-backlog.md) at new ingests.
 
 **What has no fix.** In the first and second, the cluster and the source see the same whether timing stands or is cut off. If it stands, it may do so for
 days, and a flush must end. In the third, only a clock that is known to agree with timing's could tell, or the program itself. In the fourth, a complete frame would have to change.
 A source that knows its pulses can give them, and is then right in all but the fourth.
-
-**Not fixed.** The fifth was found by an independent test of the core, by a model. Dating the sign-off by the source's wall clock was weighed, but a clock that is ahead would make
-those readings late instead. The ingest could date its first tick afterwards, from the times at which timing's library got the later batches. That was not built.
 
 **Test.** Those of `DoubtfulStamps`, in `tests/source/stamping_test.cpp`, which are expected to fail.

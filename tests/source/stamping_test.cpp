@@ -18,7 +18,7 @@ constexpr uint64_t kFirst = 960'000;
 class Thermometer {
  public:
   explicit Thermometer(double pulse_hz = 60, uint32_t window_pulses = 6, uint64_t seed = 1,
-                       Host* ingest_host = nullptr)
+                       Host* ingest_host = nullptr, Host* timing_host = nullptr)
       : rig(seed, 2,
             [&](Instrument& instrument) {
               instrument.pulse_hz = pulse_hz;
@@ -27,7 +27,10 @@ class Thermometer {
             },
             {.ingest_host = ingest_host}),
         period_(static_cast<int64_t>(1e9 / pulse_hz)),
-        timing_(&rig.connect("timing")),
+        timing_([&] {
+          if (timing_host != nullptr) rig.world.place("timing-0", *timing_host);
+          return &rig.connect("timing");
+        }()),
         began_(rig.world.now()) {
     declare(0);
     rig.world.run_for(2s);
@@ -971,21 +974,27 @@ TEST_F(DoubtfulStamps, OpenBugHoldAtNewIngestsWithWrongClocksOnceTimingHasSigned
   expect_last_to_miss(pulse);
 }
 
-TEST_F(DoubtfulStamps, OpenBugHoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog) {
+TEST(Stamps, HoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog) {
+  Host host;
+  Thermometer beam(60, 6, 1, nullptr, &host);
+  World& world = beam.rig.world;
   // From now on, pulses are told of only 6 s from now, and all together.
-  beam.delay = [until = world.now() + 6s, this](int64_t /*index*/) { return until - world.now(); };
+  beam.delay = [until = world.now() + 6s, &world](int64_t index) {
+    return until - world.now() + index * 1us;
+  };
   world.run_for(1500ms);
   for (const Address& ingest : beam.rig.ingests) world.kill(ingest);
   world.heal();
   beam.start();
-  world.run_for(1s);
-  const uint64_t pulse = read_one();
+  world.run_for(500ms);
+  beam.read(10, 103ms);
   world.run_for(500ms);
   beam.timing_runs = false;
   const size_t before = beam.rig.windows().size();
-  ASSERT_TRUE(world.run_until([&] { return beam.rig.windows().size() > before; }, 5s));
+  ASSERT_TRUE(world.run_until([&] { return beam.rig.windows().size() > before + 30; }, 5s));
+  ASSERT_EQ(beam.saved(), 0);
   beam.idle_timing();
-  expect_last_to_miss(pulse);
+  beam.expect_stamps_within(1);
 }
 
 TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {

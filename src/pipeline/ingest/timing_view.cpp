@@ -27,9 +27,12 @@ bool TimingView::follow(const Instrument& instrument, const Record& record, Inst
   // The first record may be of any age, and would make a backlog behind it look steady.
   const Duration held_up = first ? Duration{} : transit_.delay(record.given, now);
   if (record.closed == in_era(era, closed) && record.idle == idle) return false;
-  delay = held_up + std::clamp(Duration(record.given_age_ns), Duration{}, kLongestStep);
   const bool timed = !record.windows.empty() && !record.windows.back().pulses.empty();
   time_ns = timed ? record.windows.back().pulses.back().time_ns : 0;
+  if (time_ns > 0) last_time_ns_ = time_ns;
+  found_running_ = (first || found_running_) && !(first ? record.idle : idle);
+  const Duration age = std::max(Duration(record.given_age_ns), undated_backlog(instrument, record));
+  delay = held_up + std::min(age, kLongestStep);
   const Pulse reached{id_of(record.closed)};
   if (era_of(record.closed) == era && closed != Pulse{}) {
     keep_pace(instrument, reached - closed, now);
@@ -46,6 +49,17 @@ bool TimingView::follow(const Instrument& instrument, const Record& record, Inst
   moved_at = now;
   seen_moving = !first;
   return true;
+}
+
+/// An ingest that has yet to see timing run steadily cannot tell whether these were a backlog, and
+/// no later tick will.
+Duration TimingView::undated_backlog(const Instrument& instrument, const Record& record) const {
+  if (!record.idle || !found_running_ || lag_ || !record.given || last_time_ns_ == 0 ||
+      record.given->wall_ns <= last_time_ns_) {
+    return {};
+  }
+  const Duration period = instrument.window_period() / instrument.window_pulses;
+  return std::max(Duration(record.given->wall_ns - last_time_ns_) - period, Duration{});
 }
 
 /// A record may be read late, and its writer's clock may be wrong. The promptest of the recent

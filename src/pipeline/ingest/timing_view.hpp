@@ -44,10 +44,15 @@ class TimingView {
  private:
   /// When the record was written.
   Instant date(const Record& record, Instant now);
+  /// How long after its last pulse timing signed off, if only its own host can tell.
+  Duration undated_backlog(const Instrument& instrument, const Record& record) const;
   void keep_pace(const Instrument& instrument, uint64_t step, Instant now);
 
   bool read_ = false;
   Transit transit_;
+  /// Whether timing was under way by the first record, which may be of any age.
+  bool found_running_ = false;
+  int64_t last_time_ns_ = 0;
   /// The time since it last ran steadily that its pulses do not account for. Nothing if unknown.
   std::optional<Duration> lag_ = Duration{};
   /// How much it has lately gained on the clock.

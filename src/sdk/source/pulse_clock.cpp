@@ -102,7 +102,9 @@ Duration PulseClock::date_after(const Mark& last, Mark& mark) const {
                           std::chrono::abs(last.at + step - mark.at) <= kTickJitter;
     if (!set_back) step = told;
   }
-  mark.at = std::clamp(mark.at, last.at, last.at + step);
+  mark.at = std::min(mark.at, last.at + step);
+  // A date that is not trusted may be too late, and its mark is not kept.
+  if (trusted_ || !mark.idle) mark.at = std::max(mark.at, last.at);
   return last.at + step - mark.at;
 }
 

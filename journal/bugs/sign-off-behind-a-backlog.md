@@ -1,0 +1,15 @@
+# Readings were early if timing signed off at the end of a backlog, at new ingests
+
+**Found by.** An independent test of the core under random faults, by a model.
+
+**How it showed.** Timing was killed, the ingests restarted, and a sensor joined. Timing came back, sent its backlog and signed off. Readings were 91 pulses early.
+
+**Cause.** A new ingest dates its first tick by when it read it. Only a prompt tick corrects that, and after a sign-off none comes.
+
+**Fix.** An ingest that found timing under way, and has not seen it run steadily since, dates the sign-off by how far the clock of timing's host was then past its last pulse.
+
+**Weighed.** The sensor's own wall clock could tell the same, but would misplace the readings of every source that joins idle timing by a clock that is ahead.
+
+**Cost.** In this case alone, timing's times must agree with its own host's clock.
+
+**Test.** `Stamps.HoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog`.
