@@ -42,7 +42,9 @@ def final_in_order(
         if early is not None and first is not None and first == next_start:
             # Blank windows have no frames. Any others between the two have shown by now.
             blank_between = frame.start == first and _is_final(frame) and passed_over < early.end
-            if early.end == first or (blank_between and early.start < first < (early.start[0] + 1, 0)):
+            if early.end == first or (
+                blank_between and early.start < first < (early.start[0] + 1, 0)
+            ):
                 next_start = first = early.start
                 waiting = {early.start: early, **waiting}
         if next_start is None or frame.start < next_start:
