@@ -15,8 +15,11 @@ for one that returns with its directory. An emptied host that is in the file wai
 two others. No host goes by the word of one that waits.
 
 **On the way** The first fix of this cause [stopped only etcd's members](new-hosts-evict-two-etcd-members.md).
+The next asked only the best record whether it named the host. An independent test of the fix, by a model, showed that a host without disks
+then waited for good on the last word of a dead one. Any host of the cluster now suffices.
 
 **Cost** A new host's processes start at the first old host's reload, or for one that returns a few seconds
 later. One that returns while no other host answers still starts, as it must after a power loss.
 
-**Test** `test_hosts_that_a_refused_file_adds_run_no_doubles`.
+**Test** `test_hosts_that_a_refused_file_adds_run_no_doubles` and
+`test_a_new_host_without_disks_joins_though_a_host_misses_the_reload`.

@@ -124,3 +124,16 @@ def test_hosts_that_a_refused_file_adds_run_no_doubles(loopback_hosts, returning
     assert hosts.places() == before
     assert generator.stop() == 0
     cluster.check_run(1, generator.ledger())
+
+
+def test_a_new_host_without_disks_joins_though_a_host_misses_the_reload(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3])
+    hosts.start_all(1, 2, 3)
+    hosts.says("Nothing is wrong")
+    hosts.describe([1, 2, 3], fronts=[9, 4])
+    hosts.ups[4] = hosts.start(4)
+    wait_for(lambda: hosts.ups[4].lines, "the new host")
+    assert (hosts.data(4) / "guessing").exists()
+    cluster.run("reload")
+    cluster.process(name="node-01", host=f"{hosts.stem}4", state="running")

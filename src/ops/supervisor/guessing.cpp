@@ -112,8 +112,14 @@ HostRecords without_guesses(HostRecords records) {
 bool settles_guess(const Cluster& cluster, const HostRecords& records) {
   // Only a host of the cluster may make a change, since it can refuse it. Before that, this one's
   // processes would be empty doubles of those that work.
-  if (const auto known = prevailing(without_guesses(records), cluster.facility)) {
-    return std::ranges::count(known->hosts, cluster.host) > 0 &&
+  const HostRecords knowing = without_guesses(records);
+  if (const auto known = prevailing(knowing, cluster.facility)) {
+    // A host without disks changes no places, so the best record may be from before the change.
+    const auto names_it = [&](const auto& other) {
+      return other.second.cluster == known->cluster &&
+             std::ranges::count(other.second.hosts, cluster.host) > 0;
+    };
+    return std::ranges::any_of(knowing, names_it) &&
            count_dropped_hosts(known->places, cluster.facility) < log::kArchiveCopies;
   }
   return founder_of(cluster) == cluster.host && absent_from_founding(cluster, records).empty();
