@@ -197,12 +197,37 @@ test("a region gets a spectrum from its pulse on, and can be masked", async (t) 
   await submit(page, "Remove", {}, "The histogram patch ends");
 });
 
+test("removing a region spares a histogram that took its name meanwhile", async (t) => {
+  const order = (fields: object) => cluster.command("small", { name: "taken", ...fields });
+  const idNow = async () => (await state()).histograms.find(({ name }) => name === "taken")?.id;
+  const axis = { quantity: "tof", low: 0, high: 8000, bins: 2 };
+  const shape = { bank: "bank1", rectangle: [1, 1, 2, 2] };
+  await order({ command: "set_histogram", axis, region: shape });
+  const regions = JSON.stringify([{ index: 0, shape, histogram: "taken" }]);
+  const page = await open(t, browser, `${cluster.signedIn}&sum=last:60&regions=${regions}`);
+  await shows(coverageOf(page, "Region"), /counts/);
+  await press(panel(page, "Region"), "Remove");
+  const dialog = page.getByRole("dialog");
+  await dialog.waitFor();
+
+  const first = await idNow();
+  await order({ command: "set_histogram", axis });
+  await eventually(async () => assert.notEqual(await idNow(), first));
+  const answer = page.waitForResponse((response) => response.url().endsWith("/commands"));
+  await press(dialog, "Remove");
+  assert.equal((await answer).status(), 409);
+  assert.notEqual(await idNow(), undefined);
+});
+
 test("the mask and the vetoes are changed by hand", async (t) => {
   const page = await open(t, browser, `${cluster.signedIn}&tab=setup`);
   await press(page, "Change the mask");
   await page.getByRole("textbox").fill("5, 9-x");
   await press(page, "Apply");
   await shows(page.getByRole("dialog").getByRole("log"), '"9-x" is neither');
+  await page.getByRole("textbox").fill("10,001-10,100");
+  await press(page, "Apply");
+  await shows(page.getByRole("dialog").getByRole("log"), '"10,001" seems to have a thousands');
   // Ids end at 18,192.
   await page.getByRole("textbox").fill("5,\n100 - 199, 18188-20000");
   await submit(page, "Apply", {}, "The mask changes");

@@ -289,7 +289,7 @@ export type Command =
       backfill?: boolean;
       if_version: number;
     }
-  | { command: "remove_histogram"; name: string; if_version?: number }
+  | { command: "remove_histogram"; name: string; if_version: number }
   | { command: "close_source"; name: string }
   | { command: "set_mask"; mask: IdRange[]; shapes?: Shape[]; if_version: number }
   | { command: "set_veto_mask"; veto_mask: number; if_version: number };

@@ -154,6 +154,10 @@ function RegionDialog(props: {
   const { session, region, question, onClose } = props;
   const { index, shape, histogram = "" } = region;
   const letter = regionName(index);
+  // The dialog keeps its histogram, so that it cannot remove one that took the name meanwhile.
+  const [id] = useState(
+    session.state.value?.histograms.find(({ name }) => name === histogram)?.id ?? 0,
+  );
   if (question === "spectrum") {
     const name = `region_${letter.toLowerCase()}_${Math.random().toString(36).slice(2, 6)}`;
     const onSaved = (saved: string) => changeRegion(index, (r) => [{ ...r, histogram: saved }]);
@@ -176,7 +180,7 @@ function RegionDialog(props: {
     );
   }
   const remove = async () => {
-    const command = { command: "remove_histogram", name: histogram } as const;
+    const command = { command: "remove_histogram", name: histogram, if_version: id } as const;
     const removed = await session.command(command, `The histogram ${histogram} ends`);
     if (removed) changeRegion(index, () => []);
     return removed;

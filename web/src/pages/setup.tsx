@@ -92,6 +92,11 @@ function formatRanges(ranges: IdRange[]): string {
 
 /** Reads "5, 100-199". Returns null, and says why, if a part is neither an id nor a range. */
 function parseRanges(text: string): IdRange[] | null {
+  const [thousands] = /\b[1-9]\d{0,2},0\d\d\b/.exec(text) ?? [];
+  if (thousands) {
+    notify("bad", `"${thousands}" seems to have a thousands separator, but commas separate ids.`);
+    return null;
+  }
   const ranges: IdRange[] = [];
   for (const part of text
     .replace(/\s*[-–]\s*/g, "-")
