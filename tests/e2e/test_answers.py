@@ -144,6 +144,35 @@ def test_padded_numbers_are_decimal(stepped):
         assert "not a whole number" in refused.stderr
 
 
+def test_an_empty_word_is_not_taken_for_an_option_left_out(stepped):
+    axis = ("--quantity", "tof", "--low", "0", "--high", "10000", "--bins", "5")
+    for words in (
+        ("histogram", "add", "x", "patch", *axis, "--bank", "", "--rectangle", "0", "0", "1", "1"),
+        ("histogram", "add", "x", "patch", *axis, "--monitor", ""),
+        ("histogram", "csv", "x", "image", "--normalise", ""),
+        ("run", "start", "x", "--counts", "10", "--monitor", ""),
+        ("mask", "clear", "x", "--cluster", ""),
+        ("status", ""),
+    ):
+        refused = stepped.cluster.run(*words, check=False)
+        assert refused.returncode != 0, words
+        assert "its value is empty" in refused.stderr, words
+    stepped.cluster.run("run", "start", "x", "--title", "")
+
+
+def test_a_thousands_separator_masks_no_other_pixels(stepped):
+    for wrong, cause in (("1,001-1,100", "thousands separator"), (",", "give some pixels")):
+        assert cause in stepped.cluster.run("mask", "set", "x", wrong, check=False).stderr
+    assert stepped.instrument.state()["mask"] == []
+    stepped.cluster.run("mask", "set", "x", "001,003,", "5-6,8")
+    assert stepped.instrument.state()["mask"] == [[1, 1], [3, 3], [5, 6], [8, 8]]
+
+
+def test_a_pulse_that_is_too_high_is_told_the_limit(stepped):
+    refused = stepped.cluster.run("run", "start", "x", "--at", str(2**60), check=False)
+    assert f"pulse IDs are below {2**53}" in refused.stderr
+
+
 def test_a_partial_csv_says_so(stepped):
     def said():
         return stepped.cluster.run("histogram", "csv", "x", "image").stderr

@@ -1,3 +1,5 @@
+#include <regex>
+
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
 #include "model/instrument/spelling.hpp"
@@ -24,10 +26,26 @@ json ids_of_bank(const json& banks, const std::string& name) {
               suggest(name, names));
 }
 
+/// Commas separate ids, so only the zero in `10,001` gives a thousands separator away.
+std::vector<std::string> split_at_commas(const std::vector<std::string>& words) {
+  const std::regex thousands(R"((^|[-,])[1-9]\d{0,2},0\d\d($|[-,]))");
+  std::vector<std::string> parts;
+  for (const std::string& word : words) {
+    if (std::regex_search(word, thousands)) {
+      throw Error("'{}' seems to have a thousands separator, but commas separate pixel ids", word);
+    }
+    for (const std::string& part : CLI::detail::split(word, ',')) {
+      if (!part.empty()) parts.push_back(part);
+    }
+  }
+  if (parts.empty() && !words.empty()) throw Error("give some pixels, or use `halvard mask clear`");
+  return parts;
+}
+
 json parse_ranges(Call& call, const std::vector<std::string>& texts) {
   json ranges = json::array();
   json banks;
-  for (const std::string& text : texts) {
+  for (const std::string& text : split_at_commas(texts)) {
     const size_t dash = text.find('-');
     const auto first = parse_number<uint32_t>(text.substr(0, dash));
     const auto last = parse_number<uint32_t>(text.substr(dash + 1));
@@ -66,7 +84,6 @@ Action define(CLI::App& command) {
   const auto set = [options](Call& call) { set_mask(call, parse_ranges(call, options->pixels)); };
   verbs.add_order("set", "Mask exactly these pixels", set)
       .add_option("PIXELS", options->pixels, "Pixel ids, ranges such as 100-199, and banks' names")
-      ->delimiter(',')
       ->required();
   verbs.add_order("clear", "Mask no pixel", set);
   const auto veto = [options](Call& call) {

@@ -33,6 +33,10 @@ std::string refuse_nan(const std::string& text) {
   return is_nan || text.empty() ? fmt::format("'{}' is not a number", text) : "";
 }
 
+std::string refuse_empty(const std::string& text) {
+  return text.empty() ? "its value is empty" : "";
+}
+
 void read_as_decimal(CLI::Option& option) {
   const std::string described = option.get_type_name();
   const std::string type = described.substr(0, described.find(':'));
@@ -44,6 +48,8 @@ void read_as_decimal(CLI::Option& option) {
     option.transform(CLI::Validator(respell<uint64_t>, ""));
   } else if (type == "FLOAT" || type == "SECONDS") {
     option.check(CLI::Validator(refuse_nan, ""));
+  } else if (!option.check_lname("title")) {
+    option.check(CLI::Validator(refuse_empty, ""));
   }
 }
 

@@ -288,7 +288,7 @@ bool changes_settings(const Command& command) {
 
 std::optional<std::string> check_command(const Instrument& instrument, const Command& command) {
   if (command.id == 0) return "a command needs an id";
-  if (command.at >= kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit);
+  if (command.at >= kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit.value);
   if (std::max({command.name.size(), command.by.size(), command.histogram.name.size(),
                 command.histogram.monitor.size(), command.preset.monitor.size(),
                 command.noted.size()}) > kMaxTitleBytes) {
