@@ -27,4 +27,24 @@ emptied before an upgrade from 8c0f843, if timing was restarted since their sour
 **Test.** `Spooling.ASpoolFromBeforeARestartOfTimingIsRefusedAndKept`, `ASpoolThatHasNeverJoinedStaysOutOfTheNextEra` and
 `ASpoolOfTheLastReleaseStaysOutOfTheNextEra`, in `tests/source/spooling_test.cpp`, and one in `tests/e2e/test_doubtful_sources.py`.
 
-**Still open.** `Spooling.OpenBugAnOldSpoolStaysOutOfTheNextEraAfterABootWithASlowClock` shows the cost: the old events are saved in the new era.
+## After a boot with a slow clock
+
+The spool took its clock anew at a boot, and kept it even if the machine's was then put right. Its batches seemed younger
+than they were, or not yet made.
+
+**Fix.** The identity notes which life took the clock, and when (two appended fields). Batches of earlier lives must be older
+than that. If the clock says otherwise, their age is unknown, and the spool is refused and kept. They are dated by the machine's
+present clock if that is later, so setting it is enough to have a good spool sent.
+
+**Cost.** A good spool that never joined waits for such a clock to be set, if timing has ever been restarted.
+
+**Test.** `Spooling.AnOldSpoolStaysOutOfTheNextEraAfterABootWithASlowClock`, `AnOldSpoolStaysOutOfTheNextEraOnceASlowClockIsPutRight`
+and `ANewSpoolIsSent*`. The earlier test of the open bug moved the kept offset, as no boot does. The second of these has that state.
+
+**Still open.** A clock that is still wrong at the join, and had lost less than the oldest batch's age when the spool was opened:
+`Spooling.OpenBugAnOldSpoolStaysOutOfTheNextEraThoughTheClockLostLessThanItsTimeOff`. The spool, the machine's clock and the standing are then
+the same as for a newer spool, a shorter stop and a right clock. These were weighed, and not built:
+
+- Refusing every such spool after a boot would strand the good ones, in the power cut that a spool is for.
+- Asking an ingest for the time trusts the old boot's clock against another machine's, which is the failed attempt above.
+- The machine's uptime bounds the age more tightly, but not for a spool that was moved, or a container with its own boot ID.

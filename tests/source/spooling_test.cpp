@@ -86,6 +86,51 @@ class Spooling : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  /// A life that never joins fills the spool, on a machine whose clock is right.
+  void spool_around_a_restart(bool is_older) {
+    const auto restart = [&] {
+      EXPECT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+      rig.world.run_for(1s);
+    };
+    rig.world.place("readout", machine);
+    start();
+    set_away(true);
+    if (!is_older) restart();
+    play(60);
+    close();
+    if (is_older) restart();
+  }
+
+  /// The simulated clock cannot be set, so the spool's times move instead.
+  void boot_with_a_clock_behind_by(Duration error) {
+    for (auto& [number, text] : files.segments) {
+      auto records = read_spool_records(Bytes::copy_of(text), files.identity.id);
+      text.clear();
+      for (SpoolRecord& record : records) {
+        record.taken_ns += error.count();
+        text += Bytes::join(spool_frame(encode(record), files.identity.id)).text();
+      }
+    }
+    files.identity.clock_offset_ns.reset();
+    start();
+    close();
+  }
+
+  void boot_with_a_slow_clock_and_put_it_right() {
+    boot_with_a_clock_behind_by(0s);
+    files.identity.clock_offset_ns =
+        files.identity.clock_offset_ns.value() - Duration(3600s).count();
+  }
+
+  size_t events_saved_by_the_next_life() {
+    set_away(false);
+    start();
+    rig.world.run_for(10s);
+    size_t events = 0;
+    for (const Seen& seen : rig.stream("left")) events += seen.record.events;
+    return events;
+  }
+
   /// Requires each packet to be saved once or its pulse declared lost, and returns those pulses.
   PulseRanges finish() {
     sent = core()->send({.closed = {tag / 3 + 2}});
@@ -111,6 +156,7 @@ class Spooling : public testing::TestWithParam<uint64_t> {
   }
 
   SpoolFiles files;
+  Host machine;
   IngestRig rig{GetParam()};
   uint64_t limit = 1 << 20;
   bool started = false;
@@ -410,19 +456,40 @@ TEST_P(Spooling, ASpoolThatHasNeverJoinedStaysOutOfTheNextEra) {
   for (const Seen& seen : rig.stream("left")) EXPECT_EQ(seen.record.events, 0);
 }
 
-TEST_P(Spooling, OpenBugAnOldSpoolStaysOutOfTheNextEraAfterABootWithASlowClock) {
-  start();
-  set_away(true);
-  play(60);
-  close();
-  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-  // The spool's clock is taken anew from the machine's at a boot.
-  files.identity.clock_offset_ns = files.identity.clock_offset_ns.value() - Duration(3600s).count();
-  set_away(false);
-  start();
-  rig.world.run_for(10s);
-  size_t events = 0;
-  for (const Seen& seen : rig.stream("left")) events += seen.record.events;
+TEST_P(Spooling, AnOldSpoolStaysOutOfTheNextEraAfterABootWithASlowClock) {
+  spool_around_a_restart(/*is_older=*/true);
+  boot_with_a_clock_behind_by(60s);
+  // The clock soon passes the spool's times, which proves nothing.
+  rig.world.run_for(120s);
+  EXPECT_EQ(events_saved_by_the_next_life(), 0);
+  EXPECT_THAT(failure, HasSubstr("clock has gone back"));
+  EXPECT_GT(files.bytes(), 0);
+}
+
+TEST_P(Spooling, AnOldSpoolStaysOutOfTheNextEraOnceASlowClockIsPutRight) {
+  spool_around_a_restart(/*is_older=*/true);
+  boot_with_a_slow_clock_and_put_it_right();
+  EXPECT_EQ(events_saved_by_the_next_life(), 0);
+  EXPECT_THAT(failure, HasSubstr("timing was restarted since"));
+}
+
+TEST_P(Spooling, ANewSpoolIsSentOnceASlowClockIsPutRight) {
+  spool_around_a_restart(/*is_older=*/false);
+  boot_with_a_slow_clock_and_put_it_right();
+  EXPECT_EQ(events_saved_by_the_next_life(), 60 * kEvents);
+}
+
+TEST_P(Spooling, ANewSpoolIsSentAfterABootWithARightClock) {
+  spool_around_a_restart(/*is_older=*/false);
+  boot_with_a_clock_behind_by(0s);
+  EXPECT_EQ(events_saved_by_the_next_life(), 60 * kEvents);
+}
+
+TEST_P(Spooling, OpenBugAnOldSpoolStaysOutOfTheNextEraThoughTheClockLostLessThanItsTimeOff) {
+  spool_around_a_restart(/*is_older=*/true);
+  rig.world.run_for(120s);
+  boot_with_a_clock_behind_by(60s);
+  const size_t events = events_saved_by_the_next_life();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events, 0), "events");
 }
 

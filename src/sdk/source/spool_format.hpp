@@ -66,7 +66,12 @@ struct SpoolIdentity {
   /// the time does not move the records.
   std::optional<int64_t> clock_offset_ns;
   std::string boot;
-  MSGPACK_DEFINE(id, source, life, predecessor, era, drained, empty_ns, clock_offset_ns, boot)
+  /// The life that took that offset from the machine's clock, and the steady time at which it did.
+  /// The records of earlier lives were dated by another clock, and are older than that.
+  uint64_t clock_life = 0;
+  int64_t clock_began_ns = 0;
+  MSGPACK_DEFINE(id, source, life, predecessor, era, drained, empty_ns, clock_offset_ns, boot,
+                 clock_life, clock_began_ns)
 };
 
 /// The cursor of each batch from a spool. The cluster saves it in one step with the batch, or with

@@ -17,6 +17,9 @@ namespace {
 constexpr std::string_view kFull = "the source's spool was full";
 constexpr std::string_view kOldEra =
     "timing was restarted since its spool was written, so the spool's pulse IDs no longer hold";
+constexpr std::string_view kClockWentBack =
+    "this machine's clock has gone back since its spool was written, so nobody knows whether that "
+    "was before timing was restarted. Set the clock and start again, or else";
 constexpr std::string_view kDamaged = "it was damaged in the source's spool";
 
 /// For a note that only guards against misuse, and so is not worth a failure.
@@ -56,6 +59,8 @@ class Spooled final : public SpooledCore {
       return;
     }
     identity_.clock_offset_ns = clock_offset_.count();
+    identity_.clock_life = identity_.life;
+    identity_.clock_began_ns = Duration(env.now().time_since_epoch()).count();
     if (!inherits_) {
       identity_.predecessor.reset();
       identity_.era.reset();
@@ -208,12 +213,21 @@ class Spooled final : public SpooledCore {
   bool is_from_after(std::optional<Duration> era_began) {
     const SpoolRecord* const oldest = queue_.next();
     if (oldest == nullptr && !queue_.exhausted()) return false;
-    if (oldest != nullptr &&
-        Duration(oldest->taken_ns != 0 ? oldest->taken_ns : identity_.empty_ns) < era_began) {
-      refuse_spool(kOldEra);
-      return false;
-    }
-    return true;
+    if (oldest == nullptr || !era_began) return true;
+    const std::optional<Duration> taken = time_of(*oldest);
+    if (taken && *taken >= *era_began) return true;
+    refuse_spool(taken ? kOldEra : kClockWentBack);
+    return false;
+  }
+
+  /// By this life's clock. Nothing if that has gone back since, as it may at a boot.
+  std::optional<Duration> time_of(const SpoolRecord& record) const {
+    const Duration taken(record.taken_ns != 0 ? record.taken_ns : identity_.empty_ns);
+    if (record.place.life >= identity_.clock_life) return taken;
+    // The machine's clock may have been put right since the offset was taken.
+    const Duration slow_by = std::max(Duration(env_.wall_ns()) - wall_time(), Duration{});
+    if (taken - slow_by > Duration(identity_.clock_began_ns) + clock_offset_) return std::nullopt;
+    return taken - slow_by;
   }
 
   bool establish_era() {
