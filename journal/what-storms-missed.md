@@ -73,6 +73,18 @@ saturate the network. They found no other cause.
 | | with `--restarting` | 1,900 | 66,720 | 0 |
 | | with `--lingering` | 160 | 5,071 | 0 |
 | | the log | 45,000 | | 7 |
+| 4e4b311 | whole system, from seed 7,100,000 | 2,200 | 72,856 | 0 |
+| | with `--meddling` | 6,100 | 423,627 | 0 |
+| | with `--narrow` | 6,250 | 513,506 | 2 |
+| | with `--keeping` | 710 | 111,249 | 0 |
+| | with `--restarting` | 550 | 19,519 | 0 |
+| | with `--lingering` | 55 | 1,754 | 0 |
+| | the log | 71,500 | | 0 |
+
+Of the two at 4e4b311, seed 7103728 healed in 5.1 s. In seed 7106162 the judge found no cause for two pulses that a source was not live for. We first took it for
+the operator's close, and then for a split pulse. A trace showed that the source had joined again after that close, and lost power before it gave a cursor.
+The life after that is not taken to resume, so it is not live for the pulses left open, as the manual says. Their events and their charge were both left out.
+The judge does not model a life that sends nothing, and was left as it is.
 
 The runs at 33fb757 shared a busy machine, and were stopped after an hour. Two of the log's seven were
 [a stuck reader](bugs/reader-waits-for-an-entry-that-is-not-coming.md). The other five came after an emptied etcd.
