@@ -22,12 +22,9 @@ def export(stepped, tmp_path, readings):
     stepped.timing.send_pulse(stepped.pulse, charge_uah=1, time_ns=now)
     stepped.pulse += 1
     stepped.play(23)
-    stepped.instrument.wait_for_run(run)
+    log = exported_log(stepped, tmp_path, run)
     assert stepped.shown()["in_force"]["temperature"] == readings[-1][0]
-    stepped.cluster.run("export", "x", "--run", run, "--output", tmp_path / "run.nxs")
-    with h5py.File(tmp_path / "run.nxs") as root:
-        log = root["entry/DASlogs/temperature"]
-        return log["value"][:], log["time"][:]
+    return log
 
 
 @pytest.mark.parametrize(
@@ -66,3 +63,42 @@ def test_a_reading_ends_where_its_sensor_does(stepped, tmp_path, change):
         np.testing.assert_array_equal(log["value"], [300, np.nan])
         assert log["value_valid"][:].tolist() == [1, 0]
         assert log["time"][1] == pulses["time"][at - first]
+
+
+def exported_log(stepped, tmp_path, run):
+    stepped.instrument.wait_for_run(run)
+    stepped.cluster.run("export", "x", "--run", run, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as root:
+        log = root["entry/DASlogs/temperature"]
+        return log["value"][:], log["time"][:]
+
+
+def test_a_reading_that_was_ahead_of_timing_ends_with_its_sensor(stepped, tmp_path):
+    instrument, first = stepped.instrument, stepped.pulse
+    run = instrument.start_run(seconds=0.4)
+    with stepped.source(instrument.description["sensors"][0]["source"], follow_timing=False) as one:
+        one.send_reading("temperature", 300, pulse=first + 1)
+        one.send_reading("temperature", 301, pulse=first + 17)
+    stepped.play(12)
+    assert instrument.remove_sensor("temperature") < first + 17
+    stepped.play(24)
+    values, _ = exported_log(stepped, tmp_path, run)
+    assert "temperature" not in stepped.shown()["in_force"]
+    np.testing.assert_array_equal(values, [300, np.nan, 301, np.nan])
+
+
+def test_an_outage_is_kept_though_timings_clock_is_ahead(stepped, tmp_path):
+    instrument, first = stepped.instrument, stepped.pulse
+    run = instrument.start_run(seconds=0.2)
+    start_ns = time.time_ns() + 600 * SECOND
+    with stepped.source(instrument.description["sensors"][0]["source"], follow_timing=False) as one:
+        one.send_reading("temperature", 300, pulse=first + 1, time_ns=start_ns + SECOND)
+        one.send_reading("temperature", None, pulse=first + 3)
+        one.send_reading("temperature", 300, pulse=first + 6, time_ns=start_ns + SECOND)
+    for at in range(8):
+        stepped.timing.send_pulse(first + at, charge_uah=1, time_ns=start_ns + at * SECOND)
+    stepped.pulse += 8
+    stepped.play(16)
+    values, times = exported_log(stepped, tmp_path, run)
+    np.testing.assert_array_equal(values, [300, np.nan, 300])
+    np.testing.assert_allclose(times, [1, 3, 6], atol=1e-6)

@@ -1,5 +1,6 @@
 """A replay of an export, with odd names, odd pulse times, and skipped IDs at the run's ends."""
 
+import h5py
 import pytest
 from halvard import Source
 from harness.open_bugs import expect, open_bug
@@ -49,6 +50,11 @@ class Trip:
         cluster.run("export", "x", "--run", 1, "--output", self.file)
         return outcome
 
+    def drop_pulses_of_readings(self):
+        """Makes the export like one of an earlier release."""
+        with h5py.File(self.file, "r+") as root:
+            del root[f"entry/DASlogs/{self.sensor}/pulse_id"]
+
     def replay(self):
         played = self.cluster.run("replay", self.file, "--instrument", "x", "--run", "--fast")
         return self.outcome(int(played.stdout.split()[1]))
@@ -86,13 +92,22 @@ def test_wrong_pulse_times_move_no_readings(start_cluster, times, dated):
     first = trip.record(times, dated=dated)
     assert first["readings"] == EACH_IN_ITS_PULSE
     assert trip.replay() == first
+    trip.drop_pulses_of_readings()
+    assert trip.replay() == first
 
 
-@open_bug("replay-of-export-misplaces-readings-by-wild-time")
 def test_a_clock_that_is_set_back_a_little_moves_no_readings(start_cluster):
     trip = Trip(start_cluster)
     first = trip.record({at: true_time(at - 10) for at in range(30, 61)})
-    expect(trip.replay() == first, "readings are in other pulses")
+    assert first["readings"] == EACH_IN_ITS_PULSE
+    assert trip.replay() == first
+
+
+def test_readings_of_skipped_ids_keep_them(start_cluster):
+    trip = Trip(start_cluster)
+    first = trip.record(skipped=range(20, 50))
+    assert first["readings"] == EACH_IN_ITS_PULSE
+    assert trip.replay() == first
 
 
 @pytest.mark.parametrize(
@@ -120,6 +135,8 @@ def test_skipped_ids_at_the_ends_are_kept(start_cluster, since, periods):
     first = trip.record(skipped=[*range(since, 5), *range(55, 60)])
     assert first["readings"] == EACH_IN_ITS_PULSE
     assert first["seconds"] >= periods / 20
+    assert trip.replay() == first
+    trip.drop_pulses_of_readings()
     assert trip.replay() == first
 
 

@@ -58,14 +58,19 @@ constexpr double kDatingSlack = 1;
 /// A reading replaces those of earlier pulses, and those of its own that were saved before it,
 /// which is the order of `points`. A log can say so only by its times. So one that is dated before
 /// the one that it replaces gets its pulse's time, or else that one's, unless that one is dated far
-/// ahead. A time that is only a pulse's gives way to the next reading's own.
+/// ahead. A time that is only a pulse's gives way to the next reading's own: within its pulse back
+/// to when it was saved, as timing may have stood, and otherwise only by the slack.
 void put_in_order(const Instrument& instrument, const recount::Run& run,
                   std::vector<Point>& points) {
   const double slack = kDatingSlack + 1 / instrument.pulse_hz;
   // The points so far can all be dated this early.
   double least = -std::numeric_limits<double>::infinity();
-  for (size_t index = 0; index < points.size(); ++index) {
+  for (size_t index = 0, unsettled = 0; index < points.size(); ++index) {
     Point& point = points[index];
+    // The time of saving is by another clock than timing's, so it must not reach across pulses.
+    for (; points[unsettled].pulse < point.pulse; ++unsettled) {
+      if (points[unsettled].saved) least = std::max(least, points[unsettled].time - kDatingSlack);
+    }
     const double own = point.saved ? std::min(point.time, *point.saved - kDatingSlack) : point.time;
     if (point.time >= least) {
       for (size_t before = index; before > 0 && points[before - 1].time > point.time; --before) {
@@ -80,6 +85,7 @@ void put_in_order(const Instrument& instrument, const recount::Run& run,
       point.time = std::max(arrived, replaced);
     } else {
       least = point.time;
+      unsettled = index;
     }
   }
   std::ranges::stable_sort(points, {}, &Point::time);
@@ -198,18 +204,25 @@ std::map<std::string, std::vector<FormerSensor>> ends_of_sensors(const recount::
 /// `points` are in order of pulse, and stay so.
 void add_end(const Instrument& instrument, const recount::Run& run, const FormerSensor& former,
              std::vector<Point>& points) {
-  const auto next = std::ranges::find_if(points, [&former](const Point& point) {
-    return std::pair(point.pulse, point.saved_ns) >= std::pair(former.until, former.ordered_ns);
-  });
-  if (next == points.begin() || std::isnan(std::prev(next)->value)) return;
-  const double time = log_time(run, time_of_pulse(instrument, run, former.until));
   const int64_t ordered_ns = former.ordered_ns;
-  points.insert(next, {.time = time,
-                       .value = NAN,
-                       .pulse = former.until,
-                       .saved = ordered_ns != 0 ? log_time(run, ordered_ns) : time,
-                       .saved_ns = ordered_ns,
-                       .ends = true});
+  const auto end_before = [&](std::vector<Point>::iterator next) {
+    if (next == points.begin() || std::isnan(std::prev(next)->value)) return;
+    const Pulse pulse = std::max(former.until, std::prev(next)->pulse);
+    const double time = log_time(run, time_of_pulse(instrument, run, pulse));
+    points.insert(next, {.time = time,
+                         .value = NAN,
+                         .pulse = pulse,
+                         .saved = ordered_ns != 0 ? log_time(run, ordered_ns) : time,
+                         .saved_ns = ordered_ns,
+                         .ends = true});
+  };
+  end_before(std::ranges::find_if(points, [&](const Point& point) {
+    return std::pair(point.pulse, point.saved_ns) >= std::pair(former.until, ordered_ns);
+  }));
+  // A source that was ahead of timing has readings of later pulses from before the order.
+  end_before(std::find_if(points.rbegin(), points.rend(), [&](const Point& point) {
+               return point.pulse < former.until || point.saved_ns < ordered_ns;
+             }).base());
 }
 
 /// It has the points in this unit, and no value from where the sensor ends or goes on in another.
@@ -218,6 +231,7 @@ void write_sensor_log(const Node& log, const recount::Run& run, const std::vecto
   std::vector<double> times;
   std::vector<double> values;
   std::vector<int32_t> valid;
+  std::vector<int64_t> ids;
   bool was_own = false;
   for (const Point& point : points) {
     const bool own = !point.ends && point.unit == unit;
@@ -225,9 +239,11 @@ void write_sensor_log(const Node& log, const recount::Run& run, const std::vecto
     times.push_back(point.time);
     values.push_back(own ? point.value : NAN);
     valid.push_back(std::isnan(values.back()) ? 0 : 1);
+    ids.push_back(point.pulse < run.begin() ? -1 : static_cast<int64_t>(id_of(point.pulse)));
   }
   write_log_times(log, run, times);
   log.add("value", values).set("units", unit);
+  log.add(kPulseIdLog, ids);
   if (std::ranges::count(valid, 0) > 0) log.add("value_valid", valid);
 }
 

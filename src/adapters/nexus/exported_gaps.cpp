@@ -17,9 +17,7 @@ std::vector<uint64_t> read_ids(const Node& field, size_t pulses) {
   return field.read<uint64_t>();
 }
 
-/// From each of the file's IDs that has a pulse or events, or is at an end of the run, to the
-/// recording's.
-using Renumbering = std::map<uint64_t, uint64_t>;
+using Renumbering = decltype(Recording::renumbering);
 
 /// Its IDs went at the rate that it states. Returns how many pulses at `pulse_hz` each one lasts.
 uint64_t read_rate(Recording& recording, double pulse_hz) {
@@ -83,7 +81,7 @@ void read_exported_gaps(Recording& recording, double pulse_hz) {
   if (recording.length != declared.size()) log.fail("it does not match the events' pulses");
   if (std::ranges::adjacent_find(declared, std::greater_equal()) != declared.end())
     log.fail("the IDs must rise");
-  Renumbering numbers;
+  Renumbering& numbers = recording.renumbering;
   for (const uint64_t id : declared) numbers[id];
   for (EventStream& stream : recording.streams) {
     const bool own = stream.kind == EventStream::Kind::kUndeclared;
@@ -108,6 +106,19 @@ void read_exported_gaps(Recording& recording, double pulse_hz) {
     for (Slice& slice : stream.slices) slice.pulse = numbers[slice.pulse];
   }
   read_losses(recording, numbers);
+}
+
+std::optional<int64_t> renumbered(const Recording& recording, int64_t own_id) {
+  const Renumbering& numbers = recording.renumbering;
+  const auto id = static_cast<uint64_t>(own_id);
+  if (own_id < 0 || id < numbers.begin()->first) return -1;
+  const auto next = numbers.lower_bound(id);
+  if (next == numbers.end()) return std::nullopt;
+  if (next->first == id) return static_cast<int64_t>(next->second);
+  // A long stretch of skipped IDs is cut short.
+  const auto [last_id, last] = *std::prev(next);
+  const uint64_t room = (next->second - last) / recording.stride - 1;
+  return static_cast<int64_t>(last + std::min(id - last_id, room) * recording.stride);
 }
 
 }  // namespace halvard::nexus

@@ -119,6 +119,9 @@ struct Recording {
   uint64_t length = 0;
   /// How many IDs each of an export's own takes.
   uint64_t stride = 1;
+  /// From each of an export's own IDs that has a pulse or events, or is at an end of its run, to
+  /// the recording's.
+  std::map<uint64_t, uint64_t> renumbering;
   /// Whether an export begins with skipped IDs that its run did not count as time.
   bool begins_with_gap = false;
 };
@@ -142,6 +145,9 @@ void find_pulses(Recording& recording, const ReadOptions& options, double pulse_
                  const Note& note);
 /// For an export: spaces its pulses as their IDs were, and reads its losses.
 void read_exported_gaps(Recording& recording, double pulse_hz);
+/// The recording's ID for one of an export's own. It is negative before the run, and there is none
+/// after it.
+std::optional<int64_t> renumbered(const Recording& recording, int64_t own_id);
 /// Throws `Error` if two groups have events of the same pulses, and the same pixels or monitor.
 void refuse_repeated_events(const Recording& recording, const ReadOptions& options);
 /// Fills in the pulses' charges and vetoes, and the periods.

@@ -20,14 +20,24 @@ bool is_about_pulses(const Node& log, bool exported) {
          (!exported && (log.name() == "pulse_charge" || log.parent().name() == "framelog"));
 }
 
+/// The pulse ID of each of a log's readings. Empty unless it is an export's that states them all.
+std::vector<int64_t> stated_ids(const Recording& recording, const Node& log, size_t readings) {
+  const std::optional<Node> ids =
+      recording.renumbering.empty() ? std::nullopt : log.find(kPulseIdLog);
+  return ids && ids->size() == readings ? ids->read<int64_t>() : std::vector<int64_t>();
+}
+
 /// Of the readings before the first pulse, only the one in force is kept. Returns
 /// how many others had no place.
-size_t place_readings(const PulseFinder& finder, const Series& series, SensorLog& sensor) {
+size_t place_readings(const Recording& recording, const PulseFinder& finder, const Series& series,
+                      const std::vector<int64_t>& ids, SensorLog& sensor) {
   std::optional<Reading>& in_force = sensor.in_force;
   size_t unplaced = 0;
   for (size_t at = 0; at < series.times_ns.size(); ++at) {
     Reading reading{{}, sensor.name, series.values[at], series.times_ns[at]};
-    const std::optional<int64_t> pulse = finder.id_at(reading.time_ns);
+    const std::optional<int64_t> pulse =
+        ids.empty() ? finder.id_at(reading.time_ns) : renumbered(recording, ids[at]);
+    if (reading.time_ns == kBadTime) reading.time_ns = 0;
     reading.valid = std::isfinite(reading.value);
     if (!reading.valid) reading.value = 0;
     if (!pulse) {
@@ -114,6 +124,7 @@ void read_sensors(Recording& recording, const Note& note) {
   std::vector<std::string> skipped;
   const PulseFinder finder(recording);
   size_t unplaced = 0;
+  bool any_by_time = false;
   for (size_t at = 0; at < logs.size(); ++at) {
     const std::optional<Series>& series = logs[at].series;
     if (series && series->times_are_ambiguous) {
@@ -122,12 +133,13 @@ void read_sensors(Recording& recording, const Note& note) {
     } else if (!series || series->times_ns.size() != series->values.size()) {
       skipped.push_back(names[at]);
     } else {
-      recording.sensors.push_back({names[at], series->unit});
-      unplaced += place_readings(finder, *series, recording.sensors.back());
+      SensorLog& sensor = recording.sensors.emplace_back(SensorLog{names[at], series->unit});
+      const std::vector<int64_t> ids = stated_ids(recording, logs[at].owner, series->values.size());
+      unplaced += place_readings(recording, finder, *series, ids, sensor);
+      any_by_time = any_by_time || (ids.empty() && !sensor.readings.empty());
     }
   }
-  const auto has_readings = [](const SensorLog& sensor) { return !sensor.readings.empty(); };
-  if (finder.strays() > 0 && std::ranges::any_of(recording.sensors, has_readings)) {
+  if (finder.strays() > 0 && any_by_time) {
     note(fmt::format(
         "{} pulse times are out of order; a reading whose time fits two pulses may go with either",
         finder.strays()));
