@@ -9,9 +9,9 @@
 **Fix.** `PulseFinder` searches the longest series of times that never fall. Each other pulse takes the readings of its own time, and of the
 time that its neighbours give it. One impossible time no longer discards all the others.
 
-**Still open.** Where a clock that was set back gives two pulses one time, the file does not say whose a reading is, since its logs are sorted
-by time. The replay says so. A fix needs each reading's pulse in the export, which was not tried.
+That was not enough where a clock that was set back gives two pulses one time. So an export now states each reading's pulse, and a replay goes by
+that. Readings of skipped IDs within the run keep theirs too. Older exports do not say, so they are still placed by time, and the replay tells of the doubt.
 
-**Cost.** 48 bytes a pulse while the file is opened.
+**Cost.** 48 bytes a pulse while the file is opened, and as much while it is played. A `pulse_id` of 8 bytes a reading in each sensor's log.
 
-**Test.** `test_wrong_pulse_times_move_no_readings`, and the open `test_a_clock_that_is_set_back_a_little_moves_no_readings`, in `tests/nexus/test_round_trip.py`.
+**Test.** `test_wrong_pulse_times_move_no_readings`, `test_a_clock_that_is_set_back_a_little_moves_no_readings` and `test_readings_of_skipped_ids_keep_them`, in `tests/nexus/test_round_trip.py`.

@@ -105,7 +105,7 @@ struct Parcel {
   bool placed = false;
   /// From the timing system: when its library got the batch, and how late that is known to be.
   std::optional<HostTime> given;
-  int64_t given_age_ns = 0;
+  int64_t given_age_ns = 0;  ///< With readings: how long they had waited when it was sent.
   MSGPACK_DEFINE(sequence, settled, batch, sampled_flight_ns, placed, given, given_age_ns)
 };
 

@@ -2,8 +2,9 @@
 
 import time
 
+import pytest
+from halvard.source import Source
 from harness.by_hand import ByHand
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 from harness.released import STANDSTILLS, unpack_release
 
@@ -93,12 +94,23 @@ def test_no_reading_from_before_a_releases_new_unit_is_in_force(start_cluster):
         assert beam.play(12)["in_force"]["standing"] == 3
 
 
-@open_bug("waiting-reading-takes-a-later-unit.md")
-def test_a_reading_that_is_saved_after_a_new_unit_but_was_taken_before_is_not_in_force(cluster):
-    with ByHand(cluster, "sample") as beam:
+@pytest.mark.parametrize("before", [True, False], ids=["before", "after"])
+def test_a_waiting_reading_is_in_force_only_if_taken_after_a_new_unit(cluster, before):
+    options = {"program": cluster.program, "follow_timing": True, "timeout": PATIENCE}
+    with ByHand(cluster) as beam, Source("small", "sample", cluster.client_file, **options) as one:
         beam.play(12)
-        taken_ns = time.time_ns()
+        # Timing is silent for so long that no tick covers a reading.
+        time.sleep(1)
+        if before:
+            one.send_reading("field", 2.5)
+        time.sleep(1)
         beam.small.add_sensor("field", "mT")
-        # As the library sends a reading that has waited for silent timing.
-        beam.sources["sample"].send_reading("field", 2.5, pulse=beam.pulse, time_ns=taken_ns)
-        expect(beam.play(12)["in_force"] == {}, "2.5 T is in force as 2.5 mT")
+        if not before:
+            one.send_reading("field", 2.5)
+        assert not [frame for frame in cluster.frames() if frame["readings"]]
+        beam.play(12)
+        one.flush(PATIENCE)
+        in_force = beam.play(240)["in_force"]
+        saved = [reading for frame in cluster.frames() for reading in frame["readings"]]
+        assert {reading["value"] for reading in saved} == {2.5}
+        assert in_force == ({} if before else {"field": 2.5})

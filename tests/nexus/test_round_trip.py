@@ -144,3 +144,17 @@ def test_skipped_ids_at_the_ends_are_kept(start_cluster, since, periods):
 def test_a_few_skipped_ids_at_a_runs_end_count_as_time(start_cluster):
     seconds = Trip(start_cluster).record(skipped=range(55, 60))["seconds"]
     expect(seconds == PULSES / 20, f"{seconds} s")
+
+
+def test_a_run_that_ends_in_skipped_ids_finishes_while_timing_stands(start_cluster):
+    cluster = Trip(start_cluster).cluster
+    cluster.run("run", "start", "x", "--at", FIRST)
+    cluster.run("run", "stop", "x", "--at", FIRST + PULSES, "--no-wait")
+    with Source("x", "timing", cluster=cluster.client_file, program=cluster.program) as timing:
+        for at in range(55):
+            timing.send_pulse(FIRST + at, true_time(at), charge_uah=1)
+        timing.close_through(FIRST + PULSES - 1)
+        cluster.audited_run(1)
+        # They prove to be the start of a gap.
+        timing.send_pulse(FIRST + 200, true_time(200), charge_uah=1)
+    assert cluster.audited_run(1)["exposure"]["seconds"] == 55 / 20

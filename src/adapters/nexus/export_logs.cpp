@@ -7,6 +7,7 @@
 #include "adapters/nexus/export.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
+#include "formats/reading_time.hpp"
 #include "model/instrument/revision.hpp"
 #include "serve/recount/description_orders.hpp"
 
@@ -167,19 +168,20 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (instrument.sources[source].kind != SourceKind::kSensors) continue;
     read_source(history, run, source, [&](const Record& record, const Bytes&) {
+      const int64_t given_ns = readings_given_ns(record);
       for (const Reading& reading : record.readings) {
         const Settings* const own = run.settings_of(reading.pulse);
         if (own == nullptr) {
           const std::optional<Revision> only = only_revision(run);
-          keep(reading, only ? units.find(*only, reading.name) : "unknown", record.received_ns);
+          keep(reading, only ? units.find(*only, reading.name) : "unknown", given_ns);
           continue;
         }
         const Settings& settings = *own;
         if (!orders && settings.revision.version > 0)
           orders.emplace(history, PulseRange{run.begin(), run.end()});
         const Revision& revision =
-            orders ? orders->as_of(settings.revision, record.received_ns) : settings.revision;
-        keep(reading, units.find(revision, reading.name), record.received_ns);
+            orders ? orders->as_of(settings.revision, given_ns) : settings.revision;
+        keep(reading, units.find(revision, reading.name), given_ns);
       }
     });
   }

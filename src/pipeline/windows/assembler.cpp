@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/planted.hpp"
+#include "formats/reading_time.hpp"
 #include "pipeline/windows/listed_readings.hpp"
 #include "pipeline/windows/watermarks.hpp"
 
@@ -93,7 +94,7 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
     if (!wanted(reading.pulse)) continue;
     PulseData& data = room_in(reading.pulse, held_bytes(reading));
     data.readings.push_back(std::move(reading));
-    data.saved_ns.push_back(record.received_ns);
+    data.saved_ns.push_back(readings_given_ns(record));
   }
   for (const PulseRange& range : std::exchange(record.gaps.not_live, {})) {
     add_range(not_live_, {std::max(range.begin, from_), range.end});

@@ -44,12 +44,13 @@ class Core final : public SourceCore {
               return established_ ? options_.outlasts_refusal : options_.outlasts_first_refusal;
             }});
     if (!options_.follow_timing) return;
-    follower_.emplace(env, options_.buffer_bytes / 2,
-                      TimingFollower::Outlet{[this](Batch batch) { accept(std::move(batch)); },
-                                             [this](Pulse closed) { send_watermark(closed); },
-                                             [this] { return waiting_.size(); },
-                                             [this] { return ingest_selector_->least_stay(); },
-                                             options_.has_backlog, [this] { send_placed(); }});
+    follower_.emplace(
+        env, options_.buffer_bytes / 2,
+        TimingFollower::Outlet{[this](Batch batch, Duration age) { accept(std::move(batch), age); },
+                               [this](Pulse closed) { send_watermark(closed); },
+                               [this] { return waiting_.size(); },
+                               [this] { return ingest_selector_->least_stay(); },
+                               options_.has_backlog, [this] { send_placed(); }});
   }
 
   bool has_room() const override {
@@ -101,6 +102,8 @@ class Core final : public SourceCore {
     bool placed = false;
     std::optional<HostTime> given;
     Duration given_age{};
+    /// When its readings were taken, if it follows timing.
+    std::optional<Instant> taken_at;
   };
 
   /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
@@ -114,6 +117,8 @@ class Core final : public SourceCore {
       if (is_timing_) {
         waiting_.back().given = host_time(env_.wall_ns(), env_.now());
         waiting_.back().given_age = age;
+      } else if (follower_ && !waiting_.back().batch.readings.empty()) {
+        waiting_.back().taken_at = env_.now() - age;
       }
     }
     if (joined && (joiner_.finished() || waiting_.empty())) joined = !release_joined();
@@ -344,7 +349,7 @@ class Core final : public SourceCore {
       if (!parcel || (sender_ && sequence > offered_)) break;
       parcel->placed = next.placed;
       parcel->given = next.given;
-      parcel->given_age_ns = next.given_age.count();
+      parcel->given_age_ns = (next.taken_at ? env_.now() - *next.taken_at : next.given_age).count();
       ++in_flight_;
       next.sent_at = env_.now();
       next.sent_weight = weight_of(parcel->batch);

@@ -173,10 +173,10 @@ void TimingFollower::note_time(Batch& batch, Instant taken_at) const {
 }
 
 void TimingFollower::pass_first() {
-  Batch batch = std::move(held_.front().batch);
+  auto [batch, taken_at] = std::move(held_.front());
   held_.pop_front();
   weight_ -= weight_of(batch);
-  outlet_.send(std::move(batch));
+  outlet_.send(std::move(batch), env_.now() - taken_at);
 }
 
 /// Only its tick closes a window. By this process's clock it may have ended though timing stands in

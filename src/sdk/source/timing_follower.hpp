@@ -22,8 +22,8 @@ namespace halvard::source {
 class TimingFollower {
  public:
   struct Outlet {
-    /// Gets every batch, in order.
-    std::function<void(Batch)> send;
+    /// Gets every batch, in order, and how long ago it was taken.
+    std::function<void(Batch, Duration)> send;
     std::function<void(Pulse)> send_watermark;
     /// How many batches and watermarks have been sent and have no outcome.
     std::function<size_t()> unanswered;

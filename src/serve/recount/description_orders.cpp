@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "formats/commands.hpp"
+#include "formats/reading_time.hpp"
 #include "serve/recount/entries.hpp"
 
 namespace halvard::recount {
@@ -63,7 +64,7 @@ std::optional<int64_t> time_saved(History& history, SourceIndex source,
   find_entry<Record>(history, stream, from_pulse(history, stream, reading.pulse),
                      [&](Record& record, const log::Entry&) {
                        if (std::ranges::count(record.readings, reading) > 0)
-                         saved_ns = record.received_ns;
+                         saved_ns = readings_given_ns(record);
                        return record.closed > reading.pulse;
                      });
   return saved_ns;
