@@ -15,5 +15,5 @@ write the note if it is missing.
 
 **Cost.** At its start such an archiver reads the record of each deleted run.
 
-**Test.** `CatalogueTest.TheArchiversDeletionsAreNotedOnceTheirRunsHaveFinished`, and
+**Test.** `CatalogueTest.TheArchiversDeletionsAreNotedOnceTheirRunsPulsesAreKnown`, and
 `tests/e2e/test_upgrade.py`.

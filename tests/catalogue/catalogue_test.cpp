@@ -221,7 +221,7 @@ TEST_F(CatalogueTest, LostRunsAreNamedAndReturnWithTheArchive) {
   EXPECT_EQ(all_runs(100).size(), 42);
 }
 
-TEST_F(CatalogueTest, TheArchiversDeletionsAreNotedOnceTheirRunsHaveFinished) {
+TEST_F(CatalogueTest, TheArchiversDeletionsAreNotedOnceTheirRunsPulsesAreKnown) {
   const auto finish = [this](RunId run) {
     change(*root, run, [run](Record& record) {
       record.summary = summary_of(run);
@@ -235,19 +235,30 @@ TEST_F(CatalogueTest, TheArchiversDeletionsAreNotedOnceTheirRunsHaveFinished) {
   note(*root, 3, kDeletedNote, 7);
   settle();
   const auto archiver = start();
-  DeletionNotes notes(archiver->env, *archiver->log, toy());
+  DeletionNotes notes(archiver->env, *archiver->log, toy(), [] {
+    return [](RunId run) {
+      return run < 5 ? std::nullopt : std::optional(RunPlan{.id = run, .begin = Pulse{run * 100}});
+    };
+  });
   notes.take({{1, Pulse{100}, Pulse{150}, "ada"},
               {2, Pulse{160}, Pulse{170}, "another history"},
               {3, Pulse{300}, Pulse{350}, "ada"},
-              {4, Pulse{350}, Pulse{420}, "bo"}});
+              {4, Pulse{350}, Pulse{420}, "bo"},
+              {5, Pulse{500}, Pulse{501}, "cy"},
+              {6, Pulse{560}, Pulse{600}, "another history"}});
   world.run_for(10s);
   finish(4);
   world.run_for(10s);
+  // Only a note from before they finish can be there.
+  notes.take({});
+  for (const RunId run : {5, 6}) finish(run);
   std::map<RunId, Json> runs = all_runs(10);
   EXPECT_EQ(runs[1]["deleted"]["by"], "ada");
   EXPECT_FALSE(runs[2].contains("deleted"));
   EXPECT_EQ(runs[3]["deleted"], (Json{{"value", 7}}));
   EXPECT_EQ(runs[4]["deleted"]["by"], "bo");
+  EXPECT_EQ(runs[5]["deleted"]["by"], "cy");
+  EXPECT_FALSE(runs[6].contains("deleted"));
 }
 
 }  // namespace

@@ -8,7 +8,6 @@ from pathlib import Path
 import h5py
 import pytest
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 
 RECOUNT = ("recount", "small", "--run")
 CHECK = ("archive", "check", "small")
@@ -94,12 +93,11 @@ def restore_into_a_run_that_the_archives_have_deleted(cluster):
     cluster.start().generate(0.5, run=False, seed=3)
 
 
-@open_bug("running-run-with-deleted-events-is-listed-as-kept.md")
 def test_a_run_with_deleted_events_is_not_listed_as_kept_while_it_goes_on(cluster):
     restore_into_a_run_that_the_archives_have_deleted(cluster)
-    # The archivers look for missing notes every 3 s.
-    cluster.generate(8, run=False, seed=4)
-    expect("deleted" in listed(cluster, 1), "the run is listed as kept")
+    wait_for(lambda: "deleted" in listed(cluster, 1), "the list to show the deletion")
+    run = cluster.api("runs/1")
+    assert run["state"] == "running" and "deleted" in run
 
 
 def test_a_run_that_newer_archives_have_deleted_is_not_listed_as_kept(cluster):

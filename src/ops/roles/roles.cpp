@@ -21,6 +21,7 @@
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/start_digests.hpp"
 #include "pipeline/catalogue/deletion_notes.hpp"
+#include "pipeline/frames/begun_runs.hpp"
 #include "pipeline/frames/checkpointer.hpp"
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/ingest/unlisted_orders.hpp"
@@ -113,7 +114,10 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
                   const Instrument& instrument) -> archive::DeletionsListener {
     // Its catalogue and its ingests are told when it returns.
     if (facility.former.contains(instrument.name)) return [](const auto& /*deletions*/) {};
-    return [notes = std::make_shared<catalogue::DeletionNotes>(own, log, instrument),
+    const auto follow_runs = [&facility, &own, &log, &instrument] {
+      return follow_begun_runs(own, log, facility.roster(), instrument);
+    };
+    return [notes = std::make_shared<catalogue::DeletionNotes>(own, log, instrument, follow_runs),
             orders = std::make_shared<UnlistedOrders>(own, instrument)](
                const std::vector<archive::Deletion>& deletions) {
       notes->take(deletions);

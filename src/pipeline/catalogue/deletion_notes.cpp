@@ -8,10 +8,13 @@ namespace {
 /// The command usually writes the note itself within this time.
 constexpr Duration kPassRest = 3s;
 
-bool lacks_note(const Record& record, const archive::Deletion& deletion) {
-  if (!record.summary || record.notes.contains(kDeletedNote)) return false;
-  const RunPlan& plan = record.summary->plan;
-  return deletion.is_of(plan.id, {plan.begin, plan.end.value_or(plan.begin)});
+/// Only a run's pulses tell it from an undone one with its number. `begun` has them until its
+/// record does.
+bool lacks_note(const Record& record, const std::optional<RunPlan>& begun,
+                const archive::Deletion& deletion) {
+  const std::optional<RunPlan> plan = record.summary ? record.summary->plan : begun;
+  return plan && !record.notes.contains(kDeletedNote) &&
+         deletion.is_of(plan->id, {plan->begin, plan->end.value_or(Pulse::max())});
 }
 
 }  // namespace
@@ -30,6 +33,7 @@ void DeletionNotes::rest() {
   search_.reset();
   catching_up_.reset();
   reader_.reset();
+  if (open_.empty()) begun_runs_ = {};
   if (!open_.empty()) step_ = env_.after(kPassRest, [this] { begin_pass(); });
 }
 
@@ -45,18 +49,21 @@ void DeletionNotes::advance() {
   const Search::Found* const found = search_->poll();
   if (found == nullptr) return;
   // A run whose first events are deleted may not have finished yet.
-  const bool settled = found->lost || found->record.summary.has_value();
-  const bool lacks = lacks_note(found->record, *next_);
+  const Record& record = found->record;
+  const bool settled = found->lost || record.summary || record.notes.contains(kDeletedNote);
+  if (!settled && !begun_runs_) begun_runs_ = follow_runs_();
+  const std::optional<RunPlan> begun = settled ? std::nullopt : begun_runs_(next_->run);
+  const bool lacks = lacks_note(record, begun, *next_);
   search_.reset();
-  lacks ? write() : go_on(settled);
+  lacks ? write(begun) : go_on(settled);
 }
 
-void DeletionNotes::write() {
+void DeletionNotes::write(const std::optional<RunPlan>& begun) {
   const nlohmann::json note{{"by", next_->by}, {"time_ns", env_.wall_ns()}};
-  const auto add = [deletion = *next_,
+  const auto add = [deletion = *next_, begun,
                     text = note.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)](
                        Record& record, bool /*lost*/) {
-    return lacks_note(record, deletion) && record.notes.emplace(kDeletedNote, text).second;
+    return lacks_note(record, begun, deletion) && record.notes.emplace(kDeletedNote, text).second;
   };
   if (!editor_) editor_.emplace(env_, log_, instrument_);
   // The log nodes must hear of the commit before the editor goes, or readers would wait for them.

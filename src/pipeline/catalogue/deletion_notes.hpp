@@ -14,9 +14,13 @@ namespace halvard::catalogue {
 /// It takes the stream over only if a note is missing, and holds nothing open while it has no work.
 class DeletionNotes {
  public:
-  /// The references outlive it.
-  DeletionNotes(Env& env, log::Client& log, const Instrument& instrument)
-      : env_(env), log_(log), instrument_(instrument) {}
+  /// Gives the plan of a run that has begun and is not in the catalogue yet, once it knows it.
+  using BegunRuns = std::function<std::optional<RunPlan>(RunId)>;
+
+  /// The references outlive it. What `follow_runs` returns follows the frames until it is dropped.
+  DeletionNotes(Env& env, log::Client& log, const Instrument& instrument,
+                std::function<BegunRuns()> follow_runs)
+      : env_(env), log_(log), instrument_(instrument), follow_runs_(std::move(follow_runs)) {}
 
   /// `deletions` are all that hold.
   void take(const std::vector<archive::Deletion>& deletions);
@@ -25,12 +29,15 @@ class DeletionNotes {
   void rest();
   void begin_pass();
   void advance();
-  void write();
+  void write(const std::optional<RunPlan>& begun);
   void go_on(bool settled);
 
   Env& env_;
   log::Client& log_;
   const Instrument& instrument_;
+  std::function<BegunRuns()> follow_runs_;
+  /// Only while a deletion's run is unfinished.
+  BegunRuns begun_runs_;
   /// Those whose runs have not been seen with their notes, and the one that is being looked at.
   std::list<archive::Deletion> open_;
   std::list<archive::Deletion>::iterator next_;

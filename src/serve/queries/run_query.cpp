@@ -60,15 +60,30 @@ void RunQuery::refuse_for_now() const {
                           : "no log node or archiver gives their catalogue");
 }
 
-const catalogue::Search::Found* RunQuery::search(RunId run, size_t earlier) {
+const catalogue::Search::Found* RunQuery::poll(RunId run, size_t earlier) {
   if (!search_ || search_->run() != run || search_->outdated()) {
     search_.emplace(runs_.catalogue_.index(), run, earlier, runs_.on_news_);
     reading_since_ = runs_.env_.now();
   }
-  const catalogue::Search::Found* found = search_->poll();
+  return search_->poll();
+}
+
+const catalogue::Search::Found* RunQuery::search(RunId run, size_t earlier) {
+  const catalogue::Search::Found* found = poll(run, earlier);
   const Duration patience = question_.doubt.empty() ? kReadingPatience : kFreshnessPatience;
   if (found == nullptr && runs_.env_.now() - reading_since_ > patience) refuse_for_now();
   return found;
+}
+
+// Its first events may have been deleted. Watching a run must not depend on the catalogue, so a
+// question waits only briefly for all such notes.
+const catalogue::Record* RunQuery::record_of_unfinished(RunId run, size_t earlier) {
+  static const catalogue::Record kNone;
+  if (const catalogue::Search::Found* found = poll(run, earlier)) return &found->record;
+  if (!unfinished_since_) unfinished_since_ = runs_.env_.now();
+  const bool waits = !question_.stale && question_.doubt.empty() &&
+                     runs_.env_.now() - *unfinished_since_ < kFreshnessPatience;
+  return waits ? nullptr : &kNone;
 }
 
 const RunSummary* RunQuery::summary() {
@@ -105,9 +120,11 @@ Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) 
 
 std::optional<Json> RunQuery::describe() {
   if (!question_.run) return describe_page();
-  // A run that is not finished has no notes, so watching it does not depend on the catalogue.
   const RunSummary* run = runs_.at_hand(*question_.run);
-  if (run != nullptr && !run->totals_at) return describe(*run, {});
+  if (run != nullptr && !run->totals_at) {
+    const catalogue::Record* record = record_of_unfinished(*question_.run, 0);
+    return record != nullptr ? std::optional(describe(*run, *record)) : std::nullopt;
+  }
   const catalogue::Search::Found* found = await_freshness() ? search(*question_.run, 0) : nullptr;
   if (found == nullptr) return std::nullopt;
   run = summary();
@@ -125,15 +142,17 @@ std::optional<Json> RunQuery::describe_page() {
   RunId& id = *next_;
   for (; id != kNoRun && ids_left_ > 0 && listed_bytes_ < kMaxPageBytes; --id, --ids_left_) {
     const RunSummary* run = runs_.at_hand(id);
-    const catalogue::Search::Found none;
-    const auto* found = run != nullptr && !run->totals_at ? &none : search(id, ids_left_ - 1);
-    if (found == nullptr) return std::nullopt;
-    if (run == nullptr && found->record.summary) run = &*found->record.summary;
+    const bool unfinished = run != nullptr && !run->totals_at;
+    const auto* found = unfinished ? nullptr : search(id, ids_left_ - 1);
+    const catalogue::Record* record = found != nullptr ? &found->record : nullptr;
+    if (unfinished) record = record_of_unfinished(id, ids_left_ - 1);
+    if (record == nullptr) return std::nullopt;
+    if (run == nullptr && record->summary) run = &*record->summary;
     // Without its notes, a run that is at hand would pass for kept.
-    if (found->lost) {
+    if (found != nullptr && found->lost) {
       lost_.push_back(id);
     } else if (run != nullptr) {
-      listed_.push_back(describe(*run, found->record));
+      listed_.push_back(describe(*run, *record));
       listed_bytes_ += encode(*run).size();
     }
   }

@@ -31,6 +31,8 @@ class RunQuery {
   bool knows_every_run() const;
   [[noreturn]] void refuse_for_now() const;
   const catalogue::Search::Found* search(RunId run, size_t earlier);
+  const catalogue::Search::Found* poll(RunId run, size_t earlier);
+  const catalogue::Record* record_of_unfinished(RunId run, size_t earlier);
   Json describe(const RunSummary& run, const catalogue::Record& record) const;
   std::optional<Json> describe_page();
 
@@ -44,6 +46,8 @@ class RunQuery {
   Pending freshness_deadline_;
   std::optional<catalogue::Search> search_;
   Instant reading_since_;
+  /// When it first had to wait for the record of an unfinished run.
+  std::optional<Instant> unfinished_since_;
 
   /// The page so far, and the next run for it.
   Json listed_ = Json::array();
