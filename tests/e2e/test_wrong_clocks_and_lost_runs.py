@@ -39,7 +39,6 @@ def test_a_reading_from_before_a_new_unit_is_not_in_force_though_the_clock_went_
     expect(in_force == {}, f"300 K is not in force as mK, but there is {in_force}")
 
 
-@open_bug("write-off-needs-lost-record")
 def test_a_run_whose_record_and_last_frame_are_lost_is_deleted(start_cluster):
     cluster = start_cluster(
         edit={
@@ -47,8 +46,7 @@ def test_a_run_whose_record_and_last_frame_are_lost_is_deleted(start_cluster):
             "[[instrument]]": "[cluster]\nlog_limit_gb = 0.03\n[[instrument]]",
         }
     )
-    for _ in range(3):
-        cluster.generate(0.3)
+    ledgers = [cluster.generate(0.5, rate="1M") for _ in range(3)]
     cluster.audited_run(3)
     # The log gives up the runs' records and frames.
     cluster.generate(9, run=False, rate="2M")
@@ -66,6 +64,13 @@ def test_a_run_whose_record_and_last_frame_are_lost_is_deleted(start_cluster):
 
     wait_for(both_are_lost, "the loss")
     cluster.run("archive", "write-off", "small", "--yes")
-    deleted = cluster.run("archive", "delete", "small", "--run", 1, "--yes", check=False)
-    assert deleted.returncode == 0 or "record of run 1" in deleted.stderr, deleted.stderr
-    expect(deleted.returncode == 0, deleted.stderr)
+
+    def freed_bytes(*what):
+        said = cluster.run("archive", "delete", "small", *what, "--yes").stdout
+        return float(said.split("freed ")[1].split()[0]) * 1e6
+
+    # Both copies take about 6 bytes an event. No deletion may take what a later one is for.
+    assert freed_bytes("--outside-runs") > 50e6
+    for run in (2, 1, 3):
+        events = sum(pulse["events"] for pulse in ledgers[run - 1])
+        assert freed_bytes("--run", run) > 9 * events

@@ -69,7 +69,7 @@ class DeleteCommand {
     // Every run that begins before their ends is known.
     const Stretches counted = spare_within({{}, Pulse::max()}, 0);
     require_every_run();
-    const std::vector<RunPlan> plans = runs_.plans(/*search_frames=*/true);
+    const std::vector<RunPlan> plans = runs_.plans(/*search=*/true);
     std::vector<Deletion> stretches;
     for (const auto& [source, pulses] : counted) {
       Pulse begin = pulses.begin;

@@ -16,8 +16,8 @@ class KnownRuns {
   const FrameState& frame_state() const { return follower_.frame_state(); }
   catalogue::Operator& catalogue() { return catalogue_; }
   /// The runs that have any pulses, or may get some, oldest first. One whose record is lost is
-  /// given all the pulses between its neighbours, unless `search_frames` finds its last frame.
-  std::vector<RunPlan> plans(bool search_frames = false);
+  /// given all the pulses between its neighbours, unless `search` finds its own.
+  std::vector<RunPlan> plans(bool search = false);
   /// Throws if the run is unknown.
   RunPlan plan_of(RunId run);
   RunId newest();
@@ -25,8 +25,13 @@ class KnownRuns {
   std::optional<log::Landmark> landmark_of(Pulse end);
 
  private:
-  /// For a run whose record is lost.
+  /// For a run whose record is lost, and which begins no earlier than `earliest`.
+  std::optional<RunPlan> search_plan(RunId run, Pulse earliest);
   std::optional<RunPlan> plan_in_frames(RunId run);
+  /// It has only the run's id and pulses.
+  std::optional<RunPlan> plan_in_timing(RunId run, Pulse earliest);
+  /// Where the last run before it ended, of those with pulses and a record.
+  Pulse earliest_begin(RunId run);
 
   shell::RealEnv& env_;
   const cluster::Cluster& cluster_;
