@@ -11,7 +11,7 @@
 
 **Weighed and dropped.** Taking all pulses between its neighbours. Those include events in no run, and other runs without records.
 
-**What is left.** If that frame is lost too, the run is refused, with that cause.
+If that frame is lost too, [timing gives the pulses](write-off-needs-lost-record.md).
 
 **Cost.** None.
 

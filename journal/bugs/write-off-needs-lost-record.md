@@ -15,8 +15,10 @@ and `delete --outside-runs` all ended with "no archive has the record of run 1".
 That kept the events just before and after such a run from being deleted. So `--outside-runs` now takes the run's pulses
 from its last frame, as `--run` does.
 
-**Cost.** If every copy of that frame is lost too, nothing tells the run's events from those around it, and all are kept.
+If every copy of that frame was lost too, the run could still not be deleted. Both commands now read the timing stream, whose windows each
+name their run and its first pulse. An end counts only if the very next window is at hand, or the run's last plan names it.
+
+**Cost.** They then read timing from the end of the last run that is known. If those records are lost as well, all events between the run's neighbours are kept.
 
 **Test.** `test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion`, in `tests/e2e/test_restores.py`.
-
-**Still open.** `test_a_run_whose_record_and_last_frame_are_lost_is_deleted` shows the cost.
+`test_a_run_whose_record_and_last_frame_are_lost_is_deleted` shows the last case.

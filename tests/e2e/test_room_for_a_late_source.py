@@ -86,6 +86,47 @@ def test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog(
     expect(not in_a_run or cluster.audited_run(1)["audit"] == "equal", "the audit is impossible")
 
 
+def test_a_backlog_after_a_stopped_run_does_not_take_the_freed_room_again(start_cluster):
+    cluster = start_cluster("small", edit=SMALL_DISKS)
+    first, in_run, pulses = 6_000_000, 12, 600
+    draw = np.random.default_rng(1)
+    pixels = draw.integers(1, 8193, 50_000, np.uint32)
+    tofs = draw.integers(0, 16_000_000, 50_000, np.int32)
+    timing, bank, monitor = (
+        halvard.Source("small", name, cluster.client_file, program=PROGRAM, timeout=PATIENCE)
+        for name in ("timing", "bank1", "monitor")
+    )
+    for pulse in range(first - 6, first):
+        timing.send_pulse(pulse, charge_uah=1)
+        bank.send_events(pulse, pixels[:1], tofs[:1], last=True)
+        monitor.send_events(pulse, None, tofs[:1], last=True)
+    for source in (timing, bank, monitor):
+        source.flush(PATIENCE)
+    cluster.api("commands", {"command": "start_run", "at": first})
+    cluster.api("commands", {"command": "stop_run", "at": first + in_run})
+    for pulse in range(first, first + pulses):
+        timing.send_pulse(pulse, charge_uah=1)
+        time.sleep(0.005)
+        bank.send_events(pulse, pixels, tofs, last=True)
+    timing.flush(PATIENCE)
+    wait_for(lambda: "archive is full" in cluster.run("status", check=False).stdout, "full disks")
+    wait_for(lambda: "full" in bank.trouble(), "the bank to be held back")
+
+    # The bank's backlog would fill the disks several times, and the monitor comes only after it.
+    deletion = cluster.spawn("archive", "delete", "small", "--outside-runs", "--yes")
+    backlog = 6 + pulses * 50_000
+    wait_for(lambda: bank.saved_events == backlog or not deletion.running(), "the backlog")
+    assert bank.saved_events == backlog
+    for pulse in range(first, first + in_run):
+        monitor.send_events(pulse, None, tofs[:4000], last=True)
+    assert cluster.audited_run(1)["audit"] == "equal"
+    assert deletion.wait() == 0
+    assert cluster.bins("image", "run:1")[0].sum() == in_run * 50_000
+    assert cluster.bins("monitor", "run:1")[0].sum() == in_run * 4000
+    for source in (bank, monitor, timing):
+        source.close()
+
+
 def test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go(
     start_cluster,
 ):

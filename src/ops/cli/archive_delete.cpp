@@ -27,6 +27,9 @@ using archive::Deletion;
 constexpr Duration kAuditPatience = 5s;
 /// For one that has to save its sources' backlog first, between two signs of progress.
 constexpr Duration kBacklogPatience = 30s;
+/// Between two deletions of a backlog in no run, and the longest wait for more of it.
+constexpr Duration kClearingPause = 2s;
+constexpr Duration kClearingPatience = 10s;
 constexpr Duration kFailurePatience = 20s;
 constexpr Duration kProgressPoll = 200ms;
 
@@ -66,32 +69,18 @@ class DeleteCommand {
   }
 
   void delete_outside_runs() {
-    // Every run that begins before their ends is known.
+    const PulseRange past{{}, runs_.frame_state().published};
     const Stretches counted = spare_within({{}, Pulse::max()}, 0);
     require_every_run();
+    // Every run that begins before the end of `past`, or of those stretches, is known.
     const std::vector<RunPlan> plans = runs_.plans(/*search=*/true);
-    std::vector<Deletion> stretches;
-    for (const auto& [source, pulses] : counted) {
-      Pulse begin = pulses.begin;
-      const auto add_until = [&](Pulse end) {
-        if (begin < end) stretches.push_back(order(kNoRun, source, {begin, end}));
-      };
-      for (const RunPlan& plan : plans) {
-        add_until(std::min(plan.begin, pulses.end));
-        begin = std::max(begin, plan.end.value_or(Pulse::max()));
-      }
-      add_until(pulses.end);
-    }
     if (!options_.yes) {
       confirm(fmt::format("Delete the raw events of {} that are in no run?", instrument_.name),
               "deleted");
     }
-    if (!stretches.empty()) {
-      const std::optional<log::Landmark> landmark =
-          runs_.landmark_of(std::ranges::max(stretches, {}, &Deletion::end).end);
-      for (Deletion& one : stretches) one.landmark = landmark;
-    }
-    carry_out(stretches);
+    const bool holds_a_run_up = a_run_lacks_events_of(past) && an_archive_is_full();
+    carry_out(orders_between(plans, counted));
+    if (holds_a_run_up) clear_backlogs(plans, past, counted);
     fmt::print("deleted the raw events of {} that are in no run, which freed {:.1f} MB\n",
                instrument_.name, freed_mb_);
   }
@@ -103,6 +92,53 @@ class DeleteCommand {
   static Deletion order(RunId run, const std::string& source, PulseRange pulses) {
     return {
         .run = run, .begin = pulses.begin, .end = pulses.end, .by = user_name(), .only = source};
+  }
+
+  std::vector<Deletion> orders_between(const std::vector<RunPlan>& plans,
+                                       const Stretches& counted) {
+    std::vector<Deletion> orders;
+    for (const auto& [source, pulses] : counted) {
+      Pulse begin = pulses.begin;
+      const auto add_until = [&](Pulse end) {
+        if (begin < end) orders.push_back(order(kNoRun, source, {begin, end}));
+      };
+      for (const RunPlan& plan : plans) {
+        add_until(std::min(plan.begin, pulses.end));
+        begin = std::max(begin, plan.end.value_or(Pulse::max()));
+      }
+      add_until(pulses.end);
+    }
+    if (!orders.empty()) {
+      const std::optional<log::Landmark> landmark =
+          runs_.landmark_of(std::ranges::max(orders, {}, &Deletion::end).end);
+      for (Deletion& one : orders) one.landmark = landmark;
+    }
+    return orders;
+  }
+
+  /// Whether one that ended within `past` still waits for a source.
+  bool a_run_lacks_events_of(PulseRange past) const {
+    const FrameState& state = runs_.frame_state();
+    return std::ranges::any_of(state.runs | std::views::values, [&](const RunSummary& run) {
+      const Pulse end = run.plan.end.value_or(Pulse::max());
+      return !run.plan.cancelled && end <= past.end && end > state.complete_before();
+    });
+  }
+
+  /// A source that is past a stopped run takes the freed room with its backlog, before a slower one
+  /// can send the rest of that run. So such a backlog goes too as it is counted, but only that of
+  /// pulses which had passed when the order was given.
+  void clear_backlogs(const std::vector<RunPlan>& plans, PulseRange past, Stretches gone) {
+    const auto finished = [&] { return !a_run_lacks_events_of(past); };
+    Stretches last = gone;
+    for (Instant moved = env_.now(); env_.now() - moved < kClearingPatience;) {
+      if (env_.run_until(finished, kClearingPause)) return;
+      const Stretches counted = spare_within(past, 0);
+      if (std::exchange(last, counted) != counted) moved = env_.now();
+      if (counted == gone || !an_archive_is_full()) continue;
+      carry_out(orders_between(plans, gone = counted));
+      moved = env_.now();
+    }
   }
 
   /// Returns once the run is audited, since its backfills and its audit read its events. Only a run

@@ -67,7 +67,8 @@ RunPlan KnownRuns::plan_of(RunId run) {
   if (frame_state().runs.contains(run)) return frame_state().runs.at(run).plan;
   const std::optional<catalogue::Record> record = catalogue_.find_unless_lost(run);
   if (!record) {
-    if (std::optional<RunPlan> plan = search_plan(run, earliest_begin(run))) return std::move(*plan);
+    if (std::optional<RunPlan> plan = search_plan(run, earliest_begin(run)))
+      return std::move(*plan);
     throw Error(
         "no archive has the record of run {} of {}, and neither frames nor timing give its "
         "pulses",

@@ -1,0 +1,20 @@
+# A backlog after a stopped run took the room that was freed for the run
+
+**Found by.** A lead from an independent test of the operator's tools, by a model. It then showed in four of five tries on one host.
+
+**How it showed.** With limits of 0.1 GB, a run at 3 M events/s filled archive and log. It was stopped and deleted, and so were the events outside runs.
+It still did not finish. Giving `--outside-runs` two or three times finished it, with an equal audit.
+
+**Cause.** Sources get the log's room as they come. One bank got past the run's end, and its later events filled the disks while the other had
+yet to send the rest of the run. Deleting the run may not take those. `--outside-runs` took only what was counted so far, and the same bank's backlog filled the room again.
+
+**Fix.** While a full archive keeps a stopped run from finishing, `--outside-runs` goes on deleting that backlog as it is counted. It takes only pulses that had
+passed when it was given, and ends when the run has all its events, or after 10 s in which nothing more was counted.
+
+**Weighed and dropped.** Holding back the sources that are ahead: a dead source would then stop all others. Letting `--run` take later events: nobody ordered that.
+
+**What is left.** If the slower source's part of the run fills the disks again, the run must be deleted again, as the runbook says.
+
+**Cost.** The command can take longer, and adds deletions to the archivers' list every 2 s meanwhile.
+
+**Test.** `test_a_backlog_after_a_stopped_run_does_not_take_the_freed_room_again`.
