@@ -471,6 +471,22 @@ TEST(Stamps, AreNotWildInWindowsOfOverTenSeconds) {
   beam.expect_stamps_within(1);
 }
 
+TEST(Stamps, WaitThroughAFlushForALongWindowsTickThatIsOnlyALittleLate) {
+  Thermometer beam(60, 600);
+  beam.start();
+  beam.rig.world.run_for(10s);
+  beam.wait_for_phase(0.07);
+  beam.read(45, 200ms);
+  beam.rig.world.cut("timing-0", "*");
+  beam.rig.world.run_for(1s);
+  beam.read(1, 1ms);
+  beam.core().hurry();
+  beam.rig.world.run_for(1500ms);
+  EXPECT_EQ(beam.unsaved(), 1);
+  beam.rig.world.heal();
+  beam.expect_stamps_within(1);
+}
+
 TEST(Stamps, FromASpoolAreThoseOfWhenTheyWereTaken) {
   Thermometer beam;
   beam.start(true);

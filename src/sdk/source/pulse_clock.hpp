@@ -39,6 +39,8 @@ class PulseClock {
   bool follows_late_idleness(Instant came_at) const;
   /// When the window under way is due to end. Nothing while timing is idle.
   std::optional<Instant> window_end() const;
+  /// When the next tick would come if it were as late as the last.
+  Instant next_tick_due() const { return came_at_ + length_of(latest_.next - latest_.closed); }
   /// The time that a tick for `closed` would have had, between the latest and `later`, or 0.
   int64_t time_before(const Tick& later, Pulse closed) const;
   /// Whether `pulse_at(moment)` is final.

@@ -124,7 +124,9 @@ std::string TimingFollower::trouble() const {
 }
 
 bool TimingFollower::timing_stands() const {
-  return cluster_answers() && answers_->last_at - answers_->first_at >= kStandstill;
+  if (!cluster_answers()) return false;
+  // Timing is not silent before its window's tick is due.
+  return answers_->last_at - std::max(answers_->first_at, clock_.next_tick_due()) >= kStandstill;
 }
 
 Instant TimingFollower::as_heard(Instant moment) const {
