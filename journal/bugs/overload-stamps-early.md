@@ -12,6 +12,9 @@ A source that restarted while the ingests were paused dated its spool by the tai
 Each ingest compares that with the promptest batch so far, and a sensor's library does the same for its own link. No clocks need agree.
 The bridge states its wait. What is left to guess is lateness inside timing's own program. Where the clocks agree, that is now taken for a backlog while it grows too, for up to a minute.
 
+**Regression.** That made readings up to 5 pulses late for 5 s when timing's clock was set back by under a window, as an independent test of the change showed.
+A tick that comes when its pulses say, and not when its time says, now shows such a step. The test is `Stamps.HoldThoughTimingsClockIsSetBackByLessThanAWindow`.
+
 **Weighed.** Always believing timing's times would stamp late for good once its clock was wrong.
 
 **Cost.** `Parcel`, `Record` and `Tick` gained fields, about 25 bytes in each entry of timing. Readings wait for as long as ticks are late.

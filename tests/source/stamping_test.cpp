@@ -333,6 +333,19 @@ TEST(Stamps, HoldThoughTimingsClockIsSetBackInAnOutage) {
   }
 }
 
+TEST(Stamps, HoldThoughTimingsClockIsSetBackByLessThanAWindow) {
+  for (const Duration error : {-40ms, -80ms}) {
+    Host host;
+    Thermometer beam;
+    beam.rig.world.place("thermometer", host);
+    beam.start();
+    beam.read(20, 103ms);
+    beam.clock_error = error;
+    beam.read(80, 103ms);
+    beam.expect_stamps_within(1);
+  }
+}
+
 TEST(Stamps, HoldThoughTimingSignsOffInAnOutage) {
   Thermometer beam;
   beam.start();

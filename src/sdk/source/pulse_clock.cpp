@@ -97,9 +97,11 @@ Duration PulseClock::date_after(const Mark& last, Mark& mark) const {
     if (__builtin_add_overflow(last.time_ns, step.count(), &mark.time_ns)) mark.time_ns = 0;
   } else if (last.time_ns != 0 && time_between(last.time_ns, mark.time_ns) >= period() / 2) {
     const Duration told = time_between(last.time_ns, mark.time_ns);
-    // The missed pulses took just the time that has passed here, so timing's clock was set back.
-    const bool set_back = missed_ticks_ && step - told > 2 * kTickJitter &&
-                          std::chrono::abs(last.at + step - mark.at) <= kTickJitter;
+    // The pulses took just the time that has passed here, so timing's clock was set back.
+    const Duration short_by = step - told;
+    const bool set_back =
+        (missed_ticks_ || short_by <= 2 * kTickJitter) &&
+        std::chrono::abs(last.at + step - mark.at) <= std::min(short_by / 2, kTickJitter);
     if (!set_back) step = told;
   }
   mark.at = std::min(mark.at, last.at + step);
