@@ -16,7 +16,8 @@ two others. No host goes by the word of one that waits.
 
 **On the way** The first fix of this cause [stopped only etcd's members](new-hosts-evict-two-etcd-members.md).
 The next asked only the best record whether it named the host. An independent test of the fix, by a model, showed that a host without disks
-then waited for good on the last word of a dead one. Any host of the cluster now suffices.
+then waited for good on the last word of a dead one. Any host of the cluster now suffices. And a returning host that was reloaded first waited for
+its own idle ingests to take an edited description, so it now leaves edits to the others.
 
 **Cost** A new host's processes start at the first old host's reload, or for one that returns a few seconds
 later. One that returns while no other host answers still starts, as it must after a power loss.

@@ -4,7 +4,7 @@ import signal
 
 import psutil
 import pytest
-from harness import wait_for
+from harness import halvard, wait_for
 
 
 @pytest.fixture
@@ -137,3 +137,30 @@ def test_a_new_host_without_disks_joins_though_a_host_misses_the_reload(loopback
     assert (hosts.data(4) / "guessing").exists()
     cluster.run("reload")
     cluster.process(name="node-01", host=f"{hosts.stem}4", state="running")
+
+
+def test_a_returning_host_that_is_reloaded_first_leaves_an_edit_to_the_others(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+
+    def describe(front, added=""):
+        hosts.describe([9])
+        text = cluster.config.read_text()
+        moved = text.replace(f"ingest = ['{hosts.stem}9']", f"ingest = ['{hosts.stem}{front}']")
+        assert (moved != text) == (front != 9)
+        cluster.config.write_text(moved + added)
+        halvard("init", cluster.config)
+
+    describe(4)
+    hosts.start_all(4)
+    hosts.says("Nothing is wrong")
+    hosts.ups[4].stop()
+    describe(9)
+    cluster.run("reload")
+    describe(4, '\n[[instrument.sensor]]\nname = "extra"\nunit = "K"\n')
+    hosts.ups[4] = hosts.start(4)
+    wait_for(lambda: hosts.ups[4].lines, "the host that returns")
+    reload = cluster.spawn("reload", "--all", "--cluster", hosts.data(4) / "client.toml")
+    wait_for(lambda: not reload.running(), "the reload to end")
+    assert reload.wait() == 0
+    hosts.says("Nothing is wrong")
+    assert "sensor/extra" in cluster.api("description")["parts"]

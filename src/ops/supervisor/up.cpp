@@ -143,9 +143,9 @@ class Up {
 
   void obey(const SupervisorOrder& order) {
     if (order.kind == SupervisorOrder::Kind::kReload) {
-      read_file_again(std::nullopt, order.at);
       if (is_outside())
         left_out_ = is_left_out(cluster_, without_guesses(ask_other_hosts(cluster_)));
+      read_file_again(std::nullopt, order.at);
       if (replaced_in_) cluster_ = apply_file_to(cluster_, *replaced_in_);
       replaced_in_.reset();
       stray_watch_.note_reload();
@@ -165,7 +165,8 @@ class Up {
     const Cluster before = std::exchange(cluster_, std::move(again.cluster));
     table_problems_ = std::move(again.table_problems);
     if (before.facility.former != cluster_.facility.former) agreement_.announce_change();
-    if (!guessed) return edits_.reload(cluster_, std::move(again.edits), at);
+    // The ingests may be among the processes that wait for the other hosts, which order the edits.
+    if (!guessed && !left_out_) return edits_.reload(cluster_, std::move(again.edits), at);
     edits_.start(cluster_, std::move(again.edits), false);
     if (before.identity != cluster_.identity)
       spdlog::info("joining the other hosts' cluster, since this one has stored nothing");
