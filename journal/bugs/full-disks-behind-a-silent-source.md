@@ -18,8 +18,11 @@ is what lets frames be saved.
 
 **What is open** A worker that restarts just before may be unable to rebuild its own totals. The audit is then `impossible`, as it once
 was in the test, with exact totals. The deletion spares two and a half barrier intervals, but does not know how old the saved snapshots are, and a
-worker saves none while it rebuilds. Deleting only up to every share's snapshot was weighed, and not built: one worker that stays down would then keep the disks full.
-The first test's case with kills is expected to fail when that happens.
+worker saves none while it rebuilds. The first test's case with kills is expected to fail when that happens.
+
+**Attempt that was not kept** The command asked the log nodes for each share's newest snapshot, and deleted only up to the oldest of those. Since a worker that stays down, or an idle one, saves
+no new one, it fell back to the old reach after 10 s without progress. That leaves the race open for a restart just before the fallback. The test's case then often took about 40 s in place of 26,
+and no gain could be shown: the audit was equal in 12 of 12 tries without the change.
 
 **Tests** `test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog`, and
 `DeletionTest.AnOrderForOneSourceLeavesTheOthersTheirEvents`.
