@@ -17,7 +17,11 @@ Python's `windows()` takes a window for written off once a later one is final.
 **Weighed and dropped.** A frame made from the stretch's outline would take back the other sources' tallies and readings, which viewers have seen.
 
 **Cost.** A commit has one more field. Viewers get no last frame of those windows. Up to 4,096 frames before a loss may count as lost with it. Afterwards the number of
-incomplete windows is an estimate, until none is shelved. The limit of 200,000 cannot be lowered in the real program, so only the simulator has shown this.
+incomplete windows is an estimate, until none is shelved.
+
+**On the way.** An independent test of the fix, by a model, reached the limit on the real programs with one-pulse windows at 1,000 Hz. The write-off worked, with about
+480,000 incomplete windows. But the passed pulses were in the run's `lost` and not in its `gaps`, which now list them too. Its two tries with two silent sources did not reach the write-off,
+on an overloaded machine, so only the simulator has shown that case.
 
 **Test.** `AWriteOffEndsTheirWaitForLostFrames`, `OfTwoSourcesEachIsWrittenOffForLostFrames` and `NoneIsCompleteThatARestoreCameTooLateFor`,
 in `tests/system/root_guards_test.cpp`, and `test_windows_that_are_written_off_without_a_frame_hold_no_later_one_up`.

@@ -217,6 +217,7 @@ class WithMoreIncompleteWindowsThanARootHolds : public testing::Test {
     EXPECT_EQ(run.audit, Audit::kImpossible);
     for (const auto& [source, pulses, by, resume_at, runs] : orders) {
       EXPECT_EQ(run.exposure.of(source).pulses, run.exposure.pulses - (pulses.end - pulses.begin));
+      EXPECT_THAT(run.gaps, testing::Contains(RunGap{source, pulses}));
       for (const auto& [at, frame] : cluster.arrivals())
         EXPECT_FALSE(frame.complete && pulses.contains(frame.window.begin));
     }

@@ -91,11 +91,15 @@ void tally_late(FrameState& frame_state, const Frame& frame, SourceIndex source)
   if (!late.by_pulse.empty()) frame_state.late.push_back(std::move(late));
 }
 
+PulseRange part_in(const RunPlan& plan, PulseRange pulses) {
+  return {std::max(pulses.begin, plan.begin),
+          std::min(pulses.end, plan.end.value_or(Pulse::max()))};
+}
+
 /// The pulses may have been of any runs.
 void note_lost(FrameState& frame_state, SourceIndex source, PulseRange pulses) {
   for (RunSummary& run : frame_state.runs | std::views::values) {
-    const PulseRange lost{std::max(pulses.begin, run.plan.begin),
-                          std::min(pulses.end, run.plan.end.value_or(Pulse::max()))};
+    const PulseRange lost = part_in(run.plan, pulses);
     if (lost.begin < lost.end) add_range(run.lost[source], lost);
   }
 }
@@ -106,6 +110,10 @@ void apply_passed(FrameState& frame_state, const PassedWindows& passed) {
   for (Pulse& next : frontier) next = std::max(next, passed.pulses.end);
   frame_state.open.pass(passed);
   note_lost(frame_state, passed.source, passed.pulses);
+  for (RunSummary& run : frame_state.runs | std::views::values) {
+    const PulseRange gap = part_in(run.plan, passed.pulses);
+    if (gap.begin < gap.end) list_gap(run, {passed.source, gap});
+  }
 }
 
 void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& frame) {

@@ -22,6 +22,12 @@ void begin_gap(std::vector<RunGap>& gaps, const RunGap& gap, ptrdiff_t most) {
 
 }  // namespace
 
+void list_gap(RunSummary& run, const RunGap& gap) {
+  const auto before = gap_ending_at(run.gaps, gap.source, gap.pulses.begin);
+  if (before == run.gaps.end()) return begin_gap(run.gaps, gap, kMaxListedGaps);
+  before->pulses.end = gap.pulses.end;
+}
+
 void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source, ptrdiff_t most) {
   std::vector<RunGap>& gaps = run.gaps;
   const Window& window = frame.window;

@@ -9,4 +9,7 @@ namespace halvard {
 void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source,
                ptrdiff_t most = kMaxListedGaps);
 
+/// The same for pulses that a source is written off for without a frame.
+void list_gap(RunSummary& run, const RunGap& gap);
+
 }  // namespace halvard
