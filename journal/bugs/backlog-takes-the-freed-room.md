@@ -13,8 +13,9 @@ passed when it was given, and ends when the run has all its events, or after 10 
 
 **Weighed and dropped.** Holding back the sources that are ahead: a dead source would then stop all others. Letting `--run` take later events: nobody ordered that.
 
-**What is left.** The bank that is ahead still takes most of the room, so this can be slow. Of three reruns of the first case on an overloaded machine, two finished after one order.
-In the third the order was ended after 60 s, when the run had 98% of its events. If the slower source's part of the run fills the disks again, the run must be deleted again, as the runbook says.
+**What is left.** The bank that is ahead still takes most of the room, so this can be slow. Four reruns of the first case on an overloaded machine got stuck as before, and two of them finished after one order.
+In the third the order was cut off after 60 s. In the fourth it ended by itself after 23 s with the run still unfinished, for a cause that was not found. No test shows that.
+Neither was tried with a second order. If the slower source's part of the run fills the disks again, the run must be deleted again, as the runbook says.
 
 **Cost.** The command can take longer, and adds deletions to the archivers' list every 2 s meanwhile.
 
