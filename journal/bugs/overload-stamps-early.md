@@ -10,7 +10,7 @@ A source that restarted while the ingests were paused dated its spool by the tai
 
 **Fix.** The delay is measured, and taken out before anything is guessed. Timing's library notes when it got each batch, and how old that was.
 Each ingest compares that with the promptest batch so far, and a sensor's library does the same for its own link. No clocks need agree.
-The bridge states its wait. What is left to guess is lateness inside timing's own program. Where the clocks agree, that is now taken for a backlog while it grows too, for up to a minute.
+The bridge states its wait, as the time since it first read of the pulse. Its first form used only the wall clock, and missed by the lead of a producer's. What is left to guess is lateness inside timing's own program. Where the clocks agree, that is now taken for a backlog while it grows too, for up to a minute.
 
 **Regression.** That made readings up to 5 pulses late for 5 s when timing's clock was set back by under a window, as an independent test of the change showed.
 A tick that comes when its pulses say, and not when its time says, now shows such a step. The test is `Stamps.HoldThoughTimingsClockIsSetBackByLessThanAWindow`.

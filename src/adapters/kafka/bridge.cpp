@@ -279,6 +279,7 @@ class Bridge {
     const Record record{{partition, message.offset}, message.written_ns, message.value};
     if (!held) reports_.count_message();
     const auto time_ns = held ? assembler_.restore(record) : assembler_.take(record);
+    if (time_ns) bridge_sources_.note_read(*time_ns);
     pacer_.note(partition, time_ns, message.written_ns, now(), system_ns(), message.value.size());
   }
 

@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kLongWait = 5s;
 /// What a pulse usually takes from its producer to its batch, beyond the wait for disorder.
 constexpr Duration kUsualPassage = 50ms;
+/// Beyond so many, the furthest times are forgotten, as they may be wild.
+constexpr size_t kMostReadTimes = size_t{1} << 18;
 
 /// The reading is one of the step's, and may have been moved to a later pulse.
 Origin origin_of(const Reading& reading, const Yield& yield) {
@@ -250,14 +252,25 @@ void BridgeSources::send(SourceIndex index, Batch batch) {
   if (batch.cursor) standing.cursor = *batch.cursor;
   Source& source = *sources_.at(index);
   const Instant given_at = env_.now() - age_of(batch);
+  if (!batch.pulses.empty()) {
+    first_read_.erase(first_read_.begin(), first_read_.upper_bound(batch.pulses.back().time_ns));
+  }
   while (source.try_send(batch, kLongWait, given_at) == 0) keep_waiting(source.trouble());
 }
 
-/// This host's clock may differ from the producer's, so it cannot add to the wait that is known.
+void BridgeSources::note_read(int64_t time_ns) {
+  first_read_.try_emplace(time_ns, env_.now());
+  if (first_read_.size() > kMostReadTimes) first_read_.erase(std::prev(first_read_.end()));
+}
+
+/// A pulse is at least as old as its first message. This host's wall clock may differ from the
+/// producer's, so it cannot add more than the wait that is known.
 Duration BridgeSources::age_of(const Batch& batch) const {
   if (batch.pulses.empty() || batch.pulses.back().time_ns <= 0) return {};
-  return std::clamp(Duration(env_.wall_ns() - batch.pulses.back().time_ns), Duration{},
-                    disorder_ + kUsualPassage);
+  const int64_t time_ns = batch.pulses.back().time_ns;
+  const auto read = first_read_.find(time_ns);
+  const Duration held = read == first_read_.end() ? Duration{} : env_.now() - read->second;
+  return std::max(held, std::min(Duration(env_.wall_ns() - time_ns), disorder_ + kUsualPassage));
 }
 
 void BridgeSources::flush(Source& source) {

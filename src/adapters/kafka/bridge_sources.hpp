@@ -53,6 +53,9 @@ class BridgeSources {
   void check();
   uint64_t saved_events() const;
 
+  /// A message that tells of this time has just been read.
+  void note_read(int64_t time_ns);
+
  private:
   void send(SourceIndex index, Batch batch);
   void send_readings(SourceIndex index, Batch batch, const Yield& yield, const Tell& tell);
@@ -76,6 +79,8 @@ class BridgeSources {
   /// Where each will stand once all that was sent is saved.
   std::map<SourceIndex, Standing> standings_;
   bool readings_displaced_ = false;
+  /// When each time after the last declared pulse was first read.
+  std::map<int64_t, Instant> first_read_;
   shell::RealEnv env_;
   std::unique_ptr<CommandClient> commands_;
 };
