@@ -4,10 +4,12 @@
 
 #include <ranges>
 
+#include "formats/commands.hpp"
 #include "log/log_nodes.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/revision.hpp"
 #include "pipeline/root/composer.hpp"
+#include "pipeline/root/undated_edits.hpp"
 
 namespace halvard::root {
 namespace {
@@ -72,6 +74,27 @@ TEST(ASensorsHistory, EndsTheReadingsThatAReleaseLeftInForce) {
   gathered.covers = {{.source = one, .shares = {Share{0}}}};
   EXPECT_EQ(compose(instrument, state, {{99}, {102}}, gathered, {}).frame.value().in_force,
             (std::vector{state.readings[one]["kept"], state.readings[one]["since"]}));
+}
+
+TEST(ASensorsHistory, HasAPlannedEditAtItsOwnPulseThoughItsEntryClosesMore) {
+  const Instrument instrument = parse_instrument(R"(
+    [[instrument]]
+    name = "test"
+    pulse_hz = 60
+    bank = [{ name = "bank", width = 4, height = 4, first_id = 1 }]
+    sensor = [{ name = "field", source = "one", unit = "T" }]
+  )");
+  Revision now;
+  revise(now, {{"sensor/field", {"source = 'one'\nunit = 'mT'"}}}, false);
+  const auto edit = static_cast<uint8_t>(Command::Kind::kSetDescription);
+  const std::vector<PlannedChange> planned{{660, edit}, {900, edit}};
+  const std::vector<SensorChange> changes =
+      dated_sensor_changes(instrument, {}, planned, now, Pulse{720}, 1);
+  ASSERT_EQ(changes.size(), 2);
+  for (const SensorChange& change : changes) {
+    EXPECT_EQ(change.at, Pulse{660});
+    EXPECT_EQ(change.ordered_ns, 0);
+  }
 }
 
 }  // namespace

@@ -10,13 +10,18 @@ std::vector<SensorChange> dated_sensor_changes(const Instrument& first, const Re
                                                const std::vector<PlannedChange>& planned,
                                                const Revision& now, Pulse closed,
                                                int64_t received_ns) {
-  const bool was_planned = std::ranges::any_of(planned, [closed](const PlannedChange& one) {
-    return one.kind == static_cast<uint8_t>(Command::Kind::kSetDescription) &&
-           one.pulse_id <= id_of(closed);
-  });
-  std::vector<SensorChange> changes = sensor_changes(first, before, now, closed);
+  // One entry may close many pulses beyond that of a planned edit.
+  std::optional<uint64_t> planned_id;
+  for (const PlannedChange& one : planned) {
+    if (one.kind == static_cast<uint8_t>(Command::Kind::kSetDescription) &&
+        one.pulse_id <= id_of(closed)) {
+      planned_id = std::max(planned_id.value_or(0), one.pulse_id);
+    }
+  }
+  const Pulse at{closed.value - id_of(closed) + planned_id.value_or(id_of(closed))};
+  std::vector<SensorChange> changes = sensor_changes(first, before, now, at);
   for (SensorChange& change : changes) {
-    if (!was_planned && !change.begins) change.ordered_ns = received_ns;
+    if (!planned_id && !change.begins) change.ordered_ns = received_ns;
   }
   return changes;
 }
