@@ -10,6 +10,9 @@
 
 **Weighed.** The sensor's own wall clock could tell the same, but would misplace the readings of every source that joins idle timing by a clock that is ahead.
 
-**Cost.** In this case alone, timing's times must agree with its own host's clock.
+**Regression.** The first form believed any times, so with times an hour behind, a whole spool went to the sign-off's pulse. An independent test of the change showed that.
+They are now used only if they fit the pulses since the ingest's first record (`Stamps.HoldAtNewIngestsWhenTimingSignsOffPromptlyByAClockThatIsBehind`).
+
+**Cost.** The fix works only if timing's times agree with its own host's clock.
 
 **Test.** `Stamps.HoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog`.

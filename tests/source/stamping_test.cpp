@@ -1026,6 +1026,39 @@ TEST(Stamps, HoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog) {
   beam.expect_stamps_within(1);
 }
 
+TEST(Stamps, HoldAtNewIngestsWhenTimingSignsOffPromptlyByAClockThatIsBehind) {
+  Host host;
+  Thermometer beam(60, 6, 1, &host, &host);
+  World& world = beam.rig.world;
+  beam.clock_error = -3600s;
+  beam.start(true);
+  beam.read(20, 103ms);
+  world.cut("thermometer", "*");
+  world.cut("*", "thermometer");
+  beam.read(20, 103ms);
+  world.run_for(300ms);
+  world.kill("thermometer");
+  for (const Address& ingest : beam.rig.ingests) world.kill(ingest);
+  for (const Address& ingest : beam.rig.ingests) world.restart(ingest);
+  world.run_for(2s);
+  beam.idle_timing();
+  ASSERT_LE(beam.saved(), 20);
+  beam.start(true);
+  world.heal();
+  world.run_for(10s);
+  beam.expect_stamps_within(2);
+}
+
+TEST_F(DoubtfulStamps, OpenBugHoldWhenTimingThatIsAlwaysLateBegins) {
+  beam.start();
+  beam.idle_timing();
+  beam.tells_delay = true;
+  beam.delay = [](int64_t /*index*/) { return 1s; };
+  beam.timing_runs = true;
+  world.run_for(500ms);
+  expect_last_to_miss(read_one());
+}
+
 TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {
   Thermometer beam;
   beam.start(true);

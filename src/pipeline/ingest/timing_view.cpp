@@ -10,6 +10,8 @@ namespace {
 constexpr double kRateTolerance = 1.01;
 /// Timing that loses or gains less on the clock is running steadily.
 constexpr Duration kUsualDrift = 500ms;
+/// How long after its end a prompt timing system may give a pulse.
+constexpr Duration kGivingSlack = 100ms;
 constexpr Duration kOffsetMemory = 60s;
 /// Keeps sums of durations from overflowing after a leap of IDs.
 constexpr Duration kLongestStep = std::chrono::years(50);
@@ -29,6 +31,10 @@ bool TimingView::follow(const Instrument& instrument, const Record& record, Inst
   if (record.closed == in_era(era, closed) && record.idle == idle) return false;
   const bool timed = !record.windows.empty() && !record.windows.back().pulses.empty();
   time_ns = timed ? record.windows.back().pulses.back().time_ns : 0;
+  if (first && record.given) {
+    found_closed_ = {id_of(record.closed)};
+    found_given_ns_ = record.given->wall_ns;
+  }
   if (time_ns > 0) last_time_ns_ = time_ns;
   found_running_ = (first || found_running_) && !(first ? record.idle : idle);
   const Duration age = std::max(Duration(record.given_age_ns), undated_backlog(instrument, record));
@@ -59,6 +65,15 @@ Duration TimingView::undated_backlog(const Instrument& instrument, const Record&
     return {};
   }
   const Duration period = instrument.window_period() / instrument.window_pulses;
+  // The pulses since the first record took time. Times that allow less are by another clock.
+  const Pulse reached{id_of(record.closed)};
+  if (found_given_ns_ <= 0 || reached < found_closed_) return {};
+  const double least_seconds = static_cast<double>(reached - found_closed_) / instrument.pulse_hz;
+  const double told_seconds = to_seconds(Duration(last_time_ns_ - found_given_ns_));
+  if (told_seconds <
+      least_seconds - to_seconds(instrument.window_period() + 2 * period + kGivingSlack)) {
+    return {};
+  }
   return std::max(Duration(record.given->wall_ns - last_time_ns_) - period, Duration{});
 }
 

@@ -53,6 +53,9 @@ class TimingView {
   /// Whether timing was under way by the first record, which may be of any age.
   bool found_running_ = false;
   int64_t last_time_ns_ = 0;
+  /// That record's watermark, and when it was given by the clock of timing's host, or 0.
+  Pulse found_closed_;
+  int64_t found_given_ns_ = 0;
   /// The time since it last ran steadily that its pulses do not account for. Nothing if unknown.
   std::optional<Duration> lag_ = Duration{};
   /// How much it has lately gained on the clock.
