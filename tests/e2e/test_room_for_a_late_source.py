@@ -127,6 +127,47 @@ def test_a_backlog_after_a_stopped_run_does_not_take_the_freed_room_again(start_
         source.close()
 
 
+@open_bug("backlog-takes-the-freed-room", race=True)
+def test_one_deletion_makes_room_though_the_backlog_comes_with_a_pause(start_cluster):
+    cluster = start_cluster("small", edit=SMALL_DISKS)
+    first, in_run, half = 6_000_000, 12, 400
+    draw = np.random.default_rng(1)
+    pixels = draw.integers(1, 8193, 50_000, np.uint32)
+    tofs = draw.integers(0, 16_000_000, 50_000, np.int32)
+    timing, bank, monitor = (
+        halvard.Source("small", name, cluster.client_file, program=PROGRAM, timeout=PATIENCE)
+        for name in ("timing", "bank1", "monitor")
+    )
+    for pulse in range(first - 6, first):
+        timing.send_pulse(pulse, charge_uah=1)
+        bank.send_events(pulse, pixels[:1], tofs[:1], last=True)
+        monitor.send_events(pulse, None, tofs[:1], last=True)
+    for source in (timing, bank, monitor):
+        source.flush(PATIENCE)
+    cluster.api("commands", {"command": "start_run", "at": first})
+    cluster.api("commands", {"command": "stop_run", "at": first + in_run})
+    for pulse in range(first, first + 2 * half):
+        timing.send_pulse(pulse, charge_uah=1)
+        time.sleep(0.005)
+    timing.flush(PATIENCE)
+
+    def fill_the_disks(begin):
+        for pulse in range(begin, begin + half):
+            bank.send_events(pulse, pixels, tofs, last=True)
+        wait_for(lambda: "archive is full" in cluster.run("status", check=False).stdout, "full")
+        wait_for(lambda: "full" in bank.trouble(), "the bank to be held back")
+
+    fill_the_disks(first)
+    cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
+    bank.flush(PATIENCE)
+    fill_the_disks(first + half)
+    for pulse in range(first, first + in_run):
+        monitor.send_events(pulse, None, np.tile(tofs, 4), last=True)
+    rest = in_run * 200_000
+    wait_for(lambda: "full" in monitor.trouble() or monitor.saved_events == 6 + rest, "its fate")
+    expect(monitor.saved_events == 6 + rest, "the run to need no second deletion")
+
+
 def test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go(
     start_cluster,
 ):
