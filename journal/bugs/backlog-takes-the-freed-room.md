@@ -14,9 +14,10 @@ passed when it was given, and ends when the run has all its events, or after 10 
 **Weighed and dropped.** Holding back the sources that are ahead: a dead source would then stop all others. Letting `--run` take later events: nobody ordered that.
 
 **What is left.** The bank that is ahead still takes most of the room, so this can be slow. Four reruns of the first case on an overloaded machine got stuck as before, and two of them finished after one order.
-In the third the order was cut off after 60 s. In the fourth it ended by itself after 23 s with the run still unfinished, for a cause that was not found. No test shows that.
+In the third the order was cut off after 60 s. In the fourth it ended by itself after 23 s with the run still unfinished, for a cause that was not found.
 Neither was tried with a second order. If the slower source's part of the run fills the disks again, the run must be deleted again, as the runbook says.
 
 **Cost.** The command can take longer, and adds deletions to the archivers' list every 2 s meanwhile.
 
-**Test.** `test_a_backlog_after_a_stopped_run_does_not_take_the_freed_room_again`.
+**Test.** `test_a_backlog_after_a_stopped_run_does_not_take_the_freed_room_again`. `test_one_deletion_makes_room_though_the_backlog_comes_with_a_pause`
+is expected to fail. It shows one way in which the order ends too soon, which need not be that of the fourth rerun. A second order finished its run in both tries that were stuck.

@@ -11,3 +11,5 @@
 **Cost.** Closing dead sensors takes 1 s. A live source with a released library never answers, and takes up to 7.5 s.
 
 **Test.** `Stamps.AreGivenBeforeTheirSourceIsClosedThoughBothIngestsAreKilled`.
+
+**Not followed up.** An independent test of this fix, by a model, once ran timing 9 s late. The close then saved 26 of 50 waiting readings, and the source was told that the rest were refused.

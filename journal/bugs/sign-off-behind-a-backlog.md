@@ -16,3 +16,6 @@ They are now used only if they fit the pulses since the ingest's first record (`
 **Cost.** The fix works only if timing's times agree with its own host's clock.
 
 **Test.** `Stamps.HoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog`.
+
+**What the fix costs.** An independent test of it, by a model, set timing's clock 0.2 s behind. After a sign-off and a restart of the ingests, readings were then 12 pulses late in two runs of six,
+which they were not before. The fix stays, since the old error was 91 pulses with every clock right. The README lists this among the cases with wrong clocks.

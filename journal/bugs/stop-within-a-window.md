@@ -11,3 +11,6 @@
 **Cost.** Each frame waits for one round trip of its sensors' sources.
 
 **Test.** `Stamps.StayInTheirWindowWhenTimingStopsInIt`.
+
+**A limit that was eased.** `Joins.ASlowSensorClosesEachWindowInOneRoundTripAndItsReadingsAreStamped` allows 5 ms for a window's close, where it allowed 2. That is weaker, as a model
+that had not changed it confirmed. The old limit could be met only by closing windows by the source's own clock, which was this bug's cause.
