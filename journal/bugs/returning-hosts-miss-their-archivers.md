@@ -17,7 +17,8 @@ from it, as from any former keeper. Only an archiver that has never had a stream
 
 **On the way** Giving each host its old number back abandons what the successor has archived since. Never
 using a number twice would strand disks that are moved to a new machine. Renaming a directory fails at a
-mount point.
+mount point. A recount then took a local directory for every archiver whose directory has that name, and did not
+ask those. An independent test of the fix, by a model, found that.
 
 **Cost** The keys `left_archives`, `idle_archivers` and `directories` in the places. A host may run several
 archivers after it returns.

@@ -193,15 +193,13 @@ def test_hosts_that_return_beside_their_replacements_bring_their_archives(loopba
     hosts.says("Nothing is wrong")
     cluster.check_run(1, ledger)
     cluster.run("archive", "check", "small")
+    for number in (1, 2, 3, 4):
+        own = hosts.data(number) / "client.toml"
+        cluster.run("recount", "small", "--run", "1", "--cluster", own)
+    directories = dict(note.split() for note in cluster.client["places"].get("directories", []))
     for number, names in held.items():
-        used = {
-            name
-            for process in psutil.Process(hosts.ups[number].pid).children()
-            for file in process.open_files()
-            for name in names
-            if f"/{name}/" in file.path
-        }
-        assert used == set(names)
+        running = cluster.status("archiver", host=f"{hosts.stem}{number}", state="running")
+        assert {directories.get(one["name"], one["name"]) for one in running} == set(names)
 
 
 def test_two_working_hosts_are_not_dropped_because_a_new_one_has_the_file(loopback_hosts):

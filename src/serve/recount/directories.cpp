@@ -36,7 +36,8 @@ Directories directories_of(const cluster::Cluster& cluster, const Instrument& in
   bool any_elsewhere = false;
   for (const cluster::Process& archiver : cluster.facility.processes("archiver")) {
     const Address address = archiver.address();
-    if (is_here(address)) {
+    // A host that has returned may have a directory of the same name as another host's archiver.
+    if (archiver.host == cluster.host && is_here(address)) {
       directories.archives.push_back({cluster.data_of(address)});
       if (cluster.pid_of(address)) asked.push_back(address);
     } else if (archiver.host != cluster.host) {
