@@ -102,3 +102,27 @@ def test_an_outage_is_kept_though_timings_clock_is_ahead(stepped, tmp_path):
     values, times = exported_log(stepped, tmp_path, run)
     np.testing.assert_array_equal(values, [300, np.nan, 300])
     np.testing.assert_allclose(times, [1, 3, 6], atol=1e-6)
+
+
+def test_a_reading_dated_far_ahead_does_not_outlast_the_next_of_its_pulse(stepped, tmp_path):
+    values, times = export(stepped, tmp_path, [(111, -3600), (300, 2)])
+    np.testing.assert_array_equal(values, [111, 300])
+    np.testing.assert_allclose(times, [-2, -2], atol=1e-6)
+
+
+@pytest.mark.parametrize("undated", [0, 2])
+def test_an_undated_reading_goes_by_the_clock_of_those_around_it(stepped, tmp_path, undated):
+    instrument, first = stepped.instrument, stepped.pulse
+    run = instrument.start_run(seconds=0.2)
+    start_ns = time.time_ns() + 600 * SECOND
+    with stepped.source(instrument.description["sensors"][0]["source"], follow_timing=False) as one:
+        for at in range(10):
+            time_ns = None if at == undated else start_ns + (at - 5) * SECOND
+            one.send_reading("temperature", at, pulse=first + at, time_ns=time_ns)
+    for at in range(12):
+        stepped.timing.send_pulse(first + at, charge_uah=1, time_ns=start_ns + at * SECOND)
+    stepped.pulse += 12
+    stepped.play(12)
+    values, times = exported_log(stepped, tmp_path, run)
+    np.testing.assert_array_equal(values, range(10))
+    np.testing.assert_allclose(times, np.arange(10) - 5, atol=1e-6)

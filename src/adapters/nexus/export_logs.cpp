@@ -56,13 +56,40 @@ struct Point {
 /// By how many seconds the dates of two readings that were given together may differ.
 constexpr double kDatingSlack = 1;
 
+/// Dated readings may all be behind their pulses' times, as by another clock. If the two nearest to
+/// an undated one agree on how far, it is dated as they are. Its pulse's time would displace them.
+void date_by_neighbours(const Instrument& instrument, const recount::Run& run,
+                        std::vector<Point>& points) {
+  std::vector<const Point*> dated;
+  for (const Point& point : points) {
+    if (!point.saved) dated.push_back(&point);
+  }
+  if (dated.size() < 2) return;
+  const auto lag = [&](const Point* point) {
+    return log_time(run, time_of_pulse(instrument, run, point->pulse)) - point->time;
+  };
+  for (Point& point : points) {
+    if (!point.saved) continue;
+    const auto next = std::ranges::upper_bound(dated, &point);
+    if (next == dated.end() || (*next)->pulse == point.pulse) continue;
+    const bool is_first = next == dated.begin();
+    const Point* other = is_first ? next[1] : next[-1];
+    if (lag(*next) <= kDatingSlack || std::abs(lag(*next) - lag(other)) > kDatingSlack) continue;
+    point.time -= lag(*next);
+    if (!is_first) point.time = std::max(point.time, other->time);
+    point.saved.reset();
+  }
+}
+
 /// A reading replaces those of earlier pulses, and those of its own that were saved before it,
 /// which is the order of `points`. A log can say so only by its times. So one that is dated before
 /// the one that it replaces gets its pulse's time, or else that one's, unless that one is dated far
-/// ahead. A time that is only a pulse's gives way to the next reading's own: within its pulse back
-/// to when it was saved, as timing may have stood, and otherwise only by the slack.
+/// ahead: that keeps its time, or gives way if it is of the same pulse. A time that is only a
+/// pulse's gives way to the next reading's own: within its pulse back to when it was saved, as
+/// timing may have stood, and otherwise only by the slack.
 void put_in_order(const Instrument& instrument, const recount::Run& run,
                   std::vector<Point>& points) {
+  date_by_neighbours(instrument, run, points);
   const double slack = kDatingSlack + 1 / instrument.pulse_hz;
   // The points so far can all be dated this early.
   double least = -std::numeric_limits<double>::infinity();
@@ -85,6 +112,9 @@ void put_in_order(const Instrument& instrument, const recount::Run& run,
     if (arrived + slack >= replaced) {
       point.time = std::max(arrived, replaced);
     } else {
+      for (size_t before = index; before > 0 && points[before - 1].pulse == point.pulse; --before) {
+        points[before - 1].time = std::min(points[before - 1].time, point.time);
+      }
       least = point.time;
       unsettled = index;
     }
