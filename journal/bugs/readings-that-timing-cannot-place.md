@@ -13,8 +13,7 @@ A spool's readings can also be off by the error of the ingests' clocks, if timin
 [restarted since](new-life-stamps-by-an-undated-tick.md). Nothing else then links them to the pulses. So can any source's, by the error of timing's host,
 if it [signs off behind a backlog](sign-off-behind-a-backlog.md) at new ingests.
 
-An independent test of the bridge, by a model, showed two of these in plain use. A producer that lingers for 0.5 s makes every reading beside the bridge that much early, as it
-looks like a clock that is behind. A clean stop of the bridge signs timing off while the beam goes on, so the readings until its return go to its last pulse. No fix was tried for either.
+Beside the Kafka bridge, [the producers' delay](producers-delay-stamps-early.md) shows this in plain use.
 
 **What has no fix.** In the first and second, the cluster and the source see the same whether timing stands or is cut off. If it stands, it may do so for
 days, and a flush must end. In the third, only a clock that is known to agree with timing's could tell, or the program itself. In the fourth, a complete frame would have to change.

@@ -1,38 +1,97 @@
 """Sensors that the library stamps, while the bridge plays timing."""
 
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import halvard
 import pytest
 from harness import PROGRAM, wait_for
+from harness.open_bugs import expect, open_bug
 
-from .beam import start
+from .beam import start, time_of
 from .facility import ev44
 
 PERIOD_NS = 10**9 // 60
 
 
-@pytest.mark.parametrize(("disorder_ms", "lead_ns"), [(4000, 0), (500, 4 * 10**9)])
-def test_a_sensor_beside_the_bridge_keeps_its_pulses(cluster, kafka, disorder_ms, lead_ns):
+def detectors_file(cluster, kafka, disorder_ms):
     file = cluster.directory / "bridge.toml"
     settings = f'brokers = "{kafka.brokers}"\ndisorder_ms = {disorder_ms}\nfrom_beginning = true\n'
     file.write_text(settings + '[topics]\ndetectors = ["events"]\n')
-    start(cluster, file)
-    began_ns = time.time_ns()
+    return file
 
-    def readings():
-        return [(frame, one) for frame in cluster.frames() for one in frame["readings"]]
 
-    with halvard.Source("small", "sample", cluster.client_file, program=PROGRAM) as sample:
-        for pulse in range(16 * 60):
-            due_ns = began_ns + pulse * PERIOD_NS
-            time.sleep(max(0, due_ns - time.time_ns()) / 1e9)
-            for partition in range(3):
-                kafka.send("events", ev44("efu", [due_ns + lead_ns], [0], [5], [1]), partition)
-            if pulse == 9 * 60:
-                before_ns = time.time_ns()
-                sample.send_reading("temperature", 4)
-                after_ns = time.time_ns()
-    ((frame, _),) = wait_for(readings, "the reading")
+def send_pulse(kafka, time_ns):
+    for partition in range(3):
+        kafka.send("events", ev44("efu", [time_ns], [0], [5], [1]), partition)
+
+
+def seconds_off(cluster, kafka, lead_ns, before=lambda: time.sleep(9), after=None, linger_ns=0):
+    """Gives a reading between two steps, while the beam is on. Returns how far off its frame is."""
+    done = threading.Event()
+
+    def play():
+        due_ns = time.time_ns()
+        while not done.wait(max(0, due_ns + linger_ns - time.time_ns()) / 1e9):
+            send_pulse(kafka, due_ns + lead_ns)
+            due_ns += PERIOD_NS
+
+    def frames():
+        return [frame for frame in cluster.frames() for _ in frame["readings"]]
+
+    with (
+        halvard.Source("small", "sample", cluster.client_file, program=PROGRAM) as sample,
+        ThreadPoolExecutor() as pool,
+    ):
+        beam = pool.submit(play)
+        try:
+            before()
+            before_ns = time.time_ns()
+            sample.send_reading("temperature", 4)
+            after_ns = time.time_ns()
+            if after:
+                after()
+            (frame,) = wait_for(frames, "the reading")
+        finally:
+            done.set()
+        beam.result()
+    time_ns = frame["time_ns"] - lead_ns
+    return max(before_ns - time_ns, time_ns - after_ns) / 1e9
+
+
+@pytest.mark.parametrize(("disorder_ms", "lead_ns"), [(4000, 0), (500, 4 * 10**9)])
+def test_a_sensor_beside_the_bridge_keeps_its_pulses(cluster, kafka, disorder_ms, lead_ns):
+    start(cluster, detectors_file(cluster, kafka, disorder_ms))
     # The bridge holds each pulse for at least 4 s.
-    assert before_ns - 2e9 < frame["time_ns"] - lead_ns < after_ns + 2e9
+    assert seconds_off(cluster, kafka, lead_ns) < 2
+
+
+def test_a_sensor_keeps_its_pulses_while_the_bridge_is_cleanly_stopped(cluster, kafka):
+    file = detectors_file(cluster, kafka, 500)
+    bridge = start(cluster, file)
+
+    def stop():
+        wait_for(lambda: any(frame["time_ns"] for frame in cluster.frames()), "a frame")
+        assert bridge.stop() == 0
+        time.sleep(4)
+
+    assert seconds_off(cluster, kafka, 0, stop, lambda: start(cluster, file)) < 2
+
+
+def test_a_run_can_be_stopped_while_the_bridge_is_cleanly_stopped(cluster, kafka):
+    bridge = start(cluster, detectors_file(cluster, kafka, 100))
+    run = cluster.api("commands", {"command": "start_run"})["run"]
+    for pulse in range(100):
+        send_pulse(kafka, time_of(pulse))
+    wait_for(lambda: any(frame["time_ns"] for frame in cluster.frames()), "a frame")
+    assert bridge.stop() == 0
+    cluster.run("run", "stop", "small")
+    assert cluster.audited_run(run)["audit"] == "equal"
+
+
+@open_bug("producers-delay-stamps-early.md")
+def test_a_sensor_keeps_its_pulses_though_producers_linger(cluster, kafka):
+    start(cluster, detectors_file(cluster, kafka, 500))
+    off = seconds_off(cluster, kafka, 0, linger_ns=4 * 10**9)
+    expect(off < 2, f"the reading is {off} s from its pulse")

@@ -55,7 +55,10 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
   // Timing is first. Once it has joined, no earlier bridge can save another step.
   for (SourceIndex index = 0; index < instrument.sources.size(); ++index) {
     const SourceSpec& spec = instrument.sources[index];
-    if (!plays(config, spec.kind)) continue;
+    if (!plays(config, spec.kind)) {
+      has_sensors_beside_ = has_sensors_beside_ || spec.kind == SourceKind::kSensors;
+      continue;
+    }
     sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name,
                                                Source::Options{.follow_timing = false});
     const Standing& standing = standings_[index] = sources_[index]->standing();
@@ -225,6 +228,7 @@ void BridgeSources::sign_off(const Progress& progress) {
     if (open_for(instrument_.sources[index].kind, progress.open) < progress.next_pulse) {
       continue;
     }
+    if (index == kTimingSource && has_sensors_beside_) continue;
     send(index, {.sign_off = true});
     flush(*source);
   }

@@ -47,6 +47,7 @@ class BridgeSources {
   /// With no step to finish, a source has lost the closed pulses that it has not sent.
   void declare_unsent(const Progress& progress);
   /// A source whose pulses are not all closed stays, so that the next bridge can add to them.
+  /// So does timing if sensors may follow it: they would take a sign-off for a stop of the beam.
   void sign_off(const Progress& progress);
 
   /// Throws `Error` if a source has failed, as when another bridge has taken over.
@@ -79,6 +80,8 @@ class BridgeSources {
   /// Where each will stand once all that was sent is saved.
   std::map<SourceIndex, Standing> standings_;
   bool readings_displaced_ = false;
+  /// Whether the instrument has a source of sensors that is left to another program.
+  bool has_sensors_beside_ = false;
   /// When each time after the last declared pulse was first read.
   std::map<int64_t, Instant> first_read_;
   shell::RealEnv env_;
