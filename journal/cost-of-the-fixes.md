@@ -28,4 +28,15 @@ The fixes cost 1 to 3% more cores. In the first measurement, where both commits 
 much worse. That did not recur in the second, and is unexplained: they may recover more slowly from a slow disk.
 Their worst wait was the longer in both.
 
+The last measurement was at 6394f46, five times for each commit, in turn. All ten runs were exact.
+
+| figure | 8c0f843 | 6394f46 |
+| --- | --- | --- |
+| Wait, p50, ms | 16.6 (15.8 to 17.5) | 16.9 (16.7 to 18.3) |
+| Wait, p99, ms | 32.5 (30.6 to 184.5) | 38.5 (32.9 to 108.7) |
+| Longest gap, ms | 146 (142 to 213) | 148 (140 to 243) |
+| The cluster's cores | 3.60 (3.39 to 3.67) | 3.66 (3.60 to 3.77) |
+
+Each median is higher, and each lies within the release's range. The p99 is too noisy to show or rule out its 6 ms.
+
 Costs in availability are in each bug's file under [bugs](bugs).

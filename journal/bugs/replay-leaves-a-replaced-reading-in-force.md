@@ -8,6 +8,9 @@
 
 **Fix.** In the export, a reading that is dated far ahead gives way to the next of its own pulse.
 
+**On the way.** The first form took any reading over a second ahead of its pulse for the wild one. While timing stands, rightly dated ones are, and the last check of the promises showed one
+reading from an hour back dragging twenty to its date. Now the one that is further from the pulse's time gives way. The case "wild in a stop" holds that.
+
 **Cost.** The export loses that reading's wrong time.
 
 **Test.** `test_a_reading_dated_far_ahead_does_not_outlast_the_next_of_its_pulse`, which fails without the fix.

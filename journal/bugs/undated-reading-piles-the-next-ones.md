@@ -10,6 +10,8 @@
 
 **Not chosen.** Keeping the moved ones at their pulses' times would redate every later reading of the run, as an earlier form did.
 
+**On the way.** The first form left out an undated reading that a dated one of its own pulse replaces. The last check of the promises showed the same pile there.
+
 **Cost.** None. With fewer than two dated readings, or ones that disagree, the earlier rule holds.
 
-**Test.** `test_an_undated_reading_goes_by_the_clock_of_those_around_it`. Both cases fail without the fix.
+**Test.** `test_an_undated_reading_goes_by_the_clock_of_those_around_it`. Both cases fail without the fix, as does `test_so_does_one_that_a_dated_reading_of_its_pulse_replaces`.

@@ -34,6 +34,7 @@ def export(stepped, tmp_path, readings):
         pytest.param([(300, 90), (None, None), (4.2, 80)], [-90, 0, 0], id="dated long before"),
         pytest.param([(300, -0.01), (4.2, None)], [0.01, 0.01], id="undated within the pulse"),
         pytest.param([(300, 2), (4.2, 3)], [-2, 0], id="dated backwards"),
+        pytest.param([(1, -2), (2, -3), (3, 3600), (4, -4)], [2, 3, 3, 4], id="wild in a stop"),
         pytest.param([(1, 4), (2, 5), (3, 3), (4, 2)], [-4, -3, -3, -2], id="one of many"),
     ],
 )
@@ -126,3 +127,22 @@ def test_an_undated_reading_goes_by_the_clock_of_those_around_it(stepped, tmp_pa
     values, times = exported_log(stepped, tmp_path, run)
     np.testing.assert_array_equal(values, range(10))
     np.testing.assert_allclose(times, np.arange(10) - 5, atol=1e-6)
+
+
+def test_so_does_one_that_a_dated_reading_of_its_pulse_replaces(stepped, tmp_path):
+    instrument, first = stepped.instrument, stepped.pulse
+    run = instrument.start_run(seconds=0.2)
+    start_ns = time.time_ns() - 20 * SECOND
+    with stepped.source(instrument.description["sensors"][0]["source"], follow_timing=False) as one:
+        for at in range(10):
+            if at == 2:
+                one.send_reading("temperature", None, pulse=first + at)
+            one.send_reading(
+                "temperature", at, pulse=first + at, time_ns=start_ns + (at - 5) * SECOND
+            )
+    for at in range(12):
+        stepped.timing.send_pulse(first + at, charge_uah=1, time_ns=start_ns + at * SECOND)
+    stepped.pulse += 12
+    stepped.play(12)
+    _, times = exported_log(stepped, tmp_path, run)
+    np.testing.assert_allclose(times, [-5, -4, -3, *range(-3, 5)], atol=1e-6)

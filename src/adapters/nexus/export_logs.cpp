@@ -71,7 +71,7 @@ void date_by_neighbours(const Instrument& instrument, const recount::Run& run,
   for (Point& point : points) {
     if (!point.saved) continue;
     const auto next = std::ranges::upper_bound(dated, &point);
-    if (next == dated.end() || (*next)->pulse == point.pulse) continue;
+    if (next == dated.end()) continue;
     const bool is_first = next == dated.begin();
     const Point* other = is_first ? next[1] : next[-1];
     if (lag(*next) <= kDatingSlack || std::abs(lag(*next) - lag(other)) > kDatingSlack) continue;
@@ -109,7 +109,10 @@ void put_in_order(const Instrument& instrument, const recount::Run& run,
     }
     const double replaced = points[index - 1].time;
     const double arrived = log_time(run, time_of_pulse(instrument, run, point.pulse));
-    if (arrived + slack >= replaced) {
+    // While timing stands, rightly dated readings are ahead of their pulse too.
+    const bool is_the_wilder =
+        points[index - 1].pulse == point.pulse && arrived - point.time > replaced - arrived;
+    if (arrived + slack >= replaced || is_the_wilder) {
       point.time = std::max(arrived, replaced);
     } else {
       for (size_t before = index; before > 0 && points[before - 1].pulse == point.pulse; --before) {
