@@ -682,3 +682,9 @@ has heard of gets more time: two further waits, each with the whole limit.
 `detector_1` and `detector_2`. Mapping the file's events through the spectrum table with numpy gives
 176,714 events for the ids from 1100000, and 60,364 for those from 2100000. The test pins each count
 to its own bank, so swapped banks fail it. Neither file says which bank has which of the two names.
+
+## At 224237d, on an overloaded machine
+
+The decks were shortened, and ran side by side at up to 100,000 events/s, beside compilers. The load reached 470, and syncs took up to 0.8 s. No saved event was lost or miscounted.
+`interface.py`, `gaps` with `--tamper` and `slow_takeover` passed. Four decks missed limits of time: `processes` (a wait of 5.5 s, and 503s for 14 s), `disks` (a wait of 1.9 s), `links` (waits of 7.6 s, and a
+repair of over 60 s) and `handovers` (a stall of 72 s in which etcd did not answer, and a fault that did not fire). The last passed with the same seed at half the rate. Slowing only etcd did not repeat its stall.

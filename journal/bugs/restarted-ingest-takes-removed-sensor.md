@@ -20,3 +20,7 @@ takes a reading from before it began only if that is within 60 pulses, which lea
 **Cost** After an ingest's start or a skip, the first readings wait for one read of the log, about 20 ms.
 
 **Test** `tests/e2e/test_removed_sensors.py`. The first two fail without their fixes, and the third holds the room for stamps.
+
+**Still open** The last check of the promises showed what the 60 pulses let through. A reading was sent ahead of timing, for a pulse after a planned removal, and the name was added again
+60 pulses later. Nothing in a reading says which sensor it is of. Judging it by planned edits would end that case, but not a late one's. It was not built.
+`test_a_reading_past_a_planned_removal_is_not_in_force_for_a_prompt_successor` is expected to fail.

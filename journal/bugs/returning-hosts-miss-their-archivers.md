@@ -26,3 +26,6 @@ archivers after it returns.
 **Test** `EveryArchiveOfAListedHostIsOpenWhateverCameBefore`,
 `HostsThatReturnAfterATableBecameOneListGetTheirArchives` and
 `test_hosts_that_return_beside_their_replacements_bring_their_archives`.
+
+**Checked** by a model that had not changed it: the test of returning hosts first looked at the files that the archivers had open. It now goes by their own report and by recounts, which is slightly weaker.
+It passes without the fix to the recount, which only the independent test showed.

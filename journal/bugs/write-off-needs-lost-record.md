@@ -22,3 +22,5 @@ name their run and its first pulse. An end counts only if the very next window i
 
 **Test.** `test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion`, in `tests/e2e/test_restores.py`.
 `test_a_run_whose_record_and_last_frame_are_lost_is_deleted` shows the last case.
+
+The test of deleting such a run first required 9 bytes to be freed for each event. That was our miscalculation, and it now requires 5.5.

@@ -4,6 +4,7 @@ import signal
 
 import halvard
 import pytest
+from harness.by_hand import ByHand
 from harness.program import PATIENCE, wait_for
 
 
@@ -200,3 +201,19 @@ bank = [{banks}]
     instrument = halvard.connect("x", start_cluster(text=text).client_file, patience=PATIENCE)
     instrument.load_calibration(range(1, 2049), [5000.0] * 2048)
     assert len(instrument.changes()["parts"]) == 1024
+
+
+def test_the_window_before_timings_first_pulse_is_summed_though_it_came_late(cluster):
+    with ByHand(cluster, "sample") as beam:
+        sample = beam.sources["sample"]
+        sample.flush(PATIENCE)
+        beam.bank.flush(PATIENCE)
+        beam.declare(600, 612)
+        beam.frame(first_pulse=606)
+        beam.bank.send_events(0, [1] * 50, [5_000_000] * 50, last=True)
+        beam.count(600, 612)
+        beam.pulse = 612
+        beam.play(1200)
+        assert beam.frame(first_pulse=0, complete=True)["correction"]
+        restart_gateways(cluster)
+        assert cluster.bins("image", "pulses:0-599")[1]["complete"]

@@ -143,11 +143,14 @@ def test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps(
         order = cluster.run(*delete, check=False)
         return "deleted" if order.returncode == 0 else "events outside runs" in order.stderr
 
-    # A bank that gets past the run's end may take the room. The runbook's cure must then work.
+    # A bank that gets past the run's end may take the room, and need the runbook's cure.
     cures = 0
     while wait_for(outcome, "the deletion") != "deleted":
         cures += 1
-        assert cures <= 4
+        expect(cures <= 2, "two rounds of the cure to be enough")
+        # The run's counted events are gone but for the last 7 MB, so the rest came after it.
+        banks = cluster.data.glob("archiver-*/streams/small/bank?")
+        assert cures > 1 or max(map(size_of, banks)) > 10e6
         cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
     run = cluster.audited_run(1)
     pulses = range(run["first_pulse"], run["last_pulse"] + 1)

@@ -4,6 +4,7 @@ import signal
 
 from halvard.source import Source
 from harness.by_hand import ByHand
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
 
@@ -70,3 +71,18 @@ def test_a_reading_stamped_just_before_its_successor_began_is_in_force(cluster):
         beam.small.add_sensor("field", "mT")
         beam.sources["sample"].send_reading("field", 3000, pulse=began - 2)
         assert beam.play(12)["in_force"] == {"field": 3000}
+
+
+@open_bug("restarted-ingest-takes-removed-sensor")
+def test_a_reading_past_a_planned_removal_is_not_in_force_for_a_prompt_successor(cluster):
+    with ByHand(cluster, "sample") as beam:
+        sample = beam.sources["sample"]
+        beam.play(12)
+        cluster.api(
+            "commands", {"command": "set_description", "parts": {"sensor/field": None}, "at": 630}
+        )
+        sample.send_reading("field", 3, pulse=660)
+        sample.flush(PATIENCE)
+        beam.play(78)
+        beam.small.add_sensor("field", "mT")
+        expect(beam.play(12)["in_force"] == {}, "the old sensor's reading to have ended")

@@ -90,7 +90,7 @@ def test_a_run_can_be_stopped_while_the_bridge_is_cleanly_stopped(cluster, kafka
     assert cluster.audited_run(run)["audit"] == "equal"
 
 
-@open_bug("producers-delay-stamps-early.md")
+@open_bug("producers-delay-stamps-early")
 def test_a_sensor_keeps_its_pulses_though_producers_linger(cluster, kafka):
     start(cluster, detectors_file(cluster, kafka, 500))
     off = seconds_off(cluster, kafka, 0, linger_ns=4 * 10**9)

@@ -180,7 +180,10 @@ const Summed* Sums::load(Held& held, const HistogramSpec& spec, const Span& span
       const uint64_t version = commit.frame ? commit.frame->window.settings_version : 0;
       const auto delta = delta_of(commit, body, binnings_.of_version(version));
       if (delta) held.add(delta);
-      if (held.sum->settled()) return false;
+      // The IDs before timing's first pulse may get their first frame until a later one is
+      // complete.
+      const bool may_yet_show = id_of(span.from) == 0 && !(commit.frame && commit.frame->complete);
+      if (held.sum->settled() && !may_yet_show) return false;
       if (held.sum->has_all_windows()) {
         corrections_.recall(Offset{held.seq - 1}, delta.get());
         const Offset next = corrections_.next_for(span, Offset{held.seq}, frame_state_.next);
