@@ -1,6 +1,5 @@
 #include "serve/recount/count_service.hpp"
 
-#include <linux/ioprio.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -18,8 +17,12 @@ constexpr Duration kLookAgainAfter = 1ms;
 void give_way() {
   constexpr int kNicest = 19;
   ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), kNicest);
-  ::syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0,
-            IOPRIO_PRIO_VALUE(IOPRIO_CLASS_BE, IOPRIO_BE_NR - 1));
+
+  // The values of ioprio_set(2). Some kernels' <linux/ioprio.h> is not valid C++.
+  constexpr int kWhoProcess = 1;
+  constexpr int kBestEffortClass = 2 << 13;
+  constexpr int kLowestLevel = 7;
+  ::syscall(SYS_ioprio_set, kWhoProcess, 0, kBestEffortClass | kLowestLevel);
 }
 
 }  // namespace
