@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "pipeline/ingest/given_order.hpp"
+#include "pipeline/ingest/orders/given_order.hpp"
 #include "storage/log/ranges.hpp"
 
 namespace halvard::gateway {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "ingest/rig.hpp"
-#include "pipeline/ingest/stream.hpp"
+#include "pipeline/ingest/stream/stream.hpp"
 
 namespace halvard::sim {
 namespace {

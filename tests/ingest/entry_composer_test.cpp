@@ -1,4 +1,4 @@
-#include "pipeline/ingest/entry_composer.hpp"
+#include "pipeline/ingest/stream/entry_composer.hpp"
 
 #include <gmock/gmock.h>
 

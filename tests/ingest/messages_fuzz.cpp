@@ -8,7 +8,7 @@
 #include "base/check.hpp"
 #include "formats/source_messages.hpp"
 #include "ingest/rig.hpp"
-#include "pipeline/ingest/writer_task.hpp"
+#include "pipeline/ingest/orders/writer_task.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace halvard;

@@ -1,10 +1,10 @@
-#include "pipeline/ingest/planning.hpp"
+#include "pipeline/ingest/orders/planning.hpp"
 
 #include <gtest/gtest.h>
 
 #include "base/cpu_time.hpp"
 #include "model/instrument/load.hpp"
-#include "pipeline/ingest/timeline.hpp"
+#include "pipeline/ingest/timeline/timeline.hpp"
 
 namespace halvard::ingest {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/error.hpp"
 #include "model/instrument/joining.hpp"
 #include "model/instrument/load.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 
 namespace halvard::sim {
 

@@ -8,8 +8,8 @@
 
 #include "formats/commands.hpp"
 #include "log/log_nodes.hpp"
-#include "pipeline/ingest/command_client.hpp"
 #include "pipeline/ingest/ingest.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 #include "sdk/source/core.hpp"
 #include "sim/world.hpp"
 

@@ -11,7 +11,7 @@
 #include "compute/events/blocks.hpp"
 #include "ingest/rig.hpp"
 #include "model/instrument/joining.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 
 namespace halvard::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "ingest/rig.hpp"
 #include "model/instrument/validate.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 
 namespace halvard::sim {
 namespace {

@@ -6,7 +6,7 @@
 #include "base/planted.hpp"
 #include "formats/commands.hpp"
 #include "pieces/site.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 #include "storage/pieces/links.hpp"
 
 namespace halvard::pieces {

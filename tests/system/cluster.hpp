@@ -2,7 +2,7 @@
 
 #include "log/log_nodes.hpp"
 #include "pipeline/frames/frame_state.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/root/root.hpp"
 #include "sim/world.hpp"
 #include "store/memory_file_system.hpp"

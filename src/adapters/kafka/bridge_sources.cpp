@@ -10,7 +10,7 @@
 #include "base/error.hpp"
 #include "cluster/access/cluster_file.hpp"
 #include "model/instrument/joining.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 
 namespace halvard::kafka {
 namespace {

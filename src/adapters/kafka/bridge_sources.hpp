@@ -8,7 +8,7 @@
 #include "adapters/kafka/config.hpp"
 #include "adapters/kafka/yield.hpp"
 #include "cluster/access/cluster.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 #include "platform/real_env.hpp"
 #include "sdk/source/source.hpp"
 

@@ -5,7 +5,7 @@
 
 #include "adapters/kafka/assembler.hpp"
 #include "formats/batch.hpp"
-#include "pipeline/ingest/admission.hpp"
+#include "pipeline/ingest/checks/admission.hpp"
 
 namespace halvard::kafka {
 namespace {

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <utility>
 
-#include "pipeline/ingest/admission.hpp"
+#include "pipeline/ingest/checks/admission.hpp"
 
 namespace halvard::kafka {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pipeline/ingest/unlisted_orders.hpp"
+#include "pipeline/ingest/orders/unlisted_orders.hpp"
 #include "platform/real_env.hpp"
 
 namespace halvard::cli {

@@ -24,7 +24,7 @@
 #include "pipeline/frames/begun_runs.hpp"
 #include "pipeline/frames/checkpointer.hpp"
 #include "pipeline/ingest/ingest.hpp"
-#include "pipeline/ingest/unlisted_orders.hpp"
+#include "pipeline/ingest/orders/unlisted_orders.hpp"
 #include "pipeline/root/root.hpp"
 #include "pipeline/tree/merger.hpp"
 #include "pipeline/worker/worker.hpp"

@@ -5,7 +5,7 @@
 #include "cluster/access/cluster.hpp"
 #include "cluster/access/descriptions.hpp"
 #include "formats/commands.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 #include "runtime/role.hpp"
 
 namespace halvard::cluster {

@@ -5,12 +5,12 @@
 
 #include "model/instrument/joining.hpp"
 #include "model/instrument/names.hpp"
-#include "pipeline/ingest/etcd_echo.hpp"
-#include "pipeline/ingest/intake.hpp"
-#include "pipeline/ingest/log_echo.hpp"
-#include "pipeline/ingest/planning.hpp"
-#include "pipeline/ingest/stragglers.hpp"
-#include "pipeline/ingest/timing_feed.hpp"
+#include "pipeline/ingest/connections/etcd_echo.hpp"
+#include "pipeline/ingest/connections/intake.hpp"
+#include "pipeline/ingest/connections/log_echo.hpp"
+#include "pipeline/ingest/connections/stragglers.hpp"
+#include "pipeline/ingest/orders/planning.hpp"
+#include "pipeline/ingest/timeline/timing_feed.hpp"
 #include "storage/log/chain.hpp"
 #include "storage/log/roster_watch.hpp"
 

@@ -4,7 +4,7 @@
 
 #include "base/planted.hpp"
 #include "model/instrument/joining.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/root/counts_check.hpp"
 
 namespace halvard::root {

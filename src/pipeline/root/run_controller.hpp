@@ -4,7 +4,7 @@
 
 #include "formats/commands.hpp"
 #include "pipeline/frames/follower.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/root/appender.hpp"
 #include "pipeline/root/auditor.hpp"
 #include "pipeline/tree/sum.hpp"

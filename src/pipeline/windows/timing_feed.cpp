@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "pipeline/ingest/saved_description.hpp"
+#include "pipeline/ingest/orders/saved_description.hpp"
 #include "storage/log/record_reader.hpp"
 
 namespace halvard {

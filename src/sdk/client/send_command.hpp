@@ -5,7 +5,7 @@
 #include "cluster/access/cluster.hpp"
 #include "formats/commands.hpp"
 #include "model/instrument/joining.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 #include "platform/real_env.hpp"
 
 namespace halvard {

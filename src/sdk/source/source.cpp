@@ -13,7 +13,7 @@
 #include "cluster/access/cluster.hpp"
 #include "cluster/access/cluster_file.hpp"
 #include "model/instrument/joining.hpp"
-#include "pipeline/ingest/admission.hpp"
+#include "pipeline/ingest/checks/admission.hpp"
 #include "platform/real_env.hpp"
 #include "sdk/source/core.hpp"
 #include "sdk/source/spooled_core.hpp"

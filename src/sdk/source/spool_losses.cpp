@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "compute/events/blocks.hpp"
-#include "pipeline/ingest/admission.hpp"
+#include "pipeline/ingest/checks/admission.hpp"
 
 namespace halvard::source {
 

@@ -1,7 +1,7 @@
 #include "serve/gateway/order_history.hpp"
 
-#include "pipeline/ingest/command_client.hpp"
-#include "pipeline/ingest/given_order.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
+#include "pipeline/ingest/orders/given_order.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/orders.hpp"
 #include "serve/gateway/order_search.hpp"

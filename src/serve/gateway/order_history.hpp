@@ -2,7 +2,7 @@
 
 #include "formats/commands.hpp"
 #include "model/instrument/instrument.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/orders/command_client.hpp"
 #include "serve/api/question.hpp"
 #include "serve/http/http.hpp"
 #include "storage/log/client.hpp"

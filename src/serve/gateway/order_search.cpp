@@ -1,6 +1,6 @@
 #include "serve/gateway/order_search.hpp"
 
-#include "pipeline/ingest/given_order.hpp"
+#include "pipeline/ingest/orders/given_order.hpp"
 
 namespace halvard::gateway {
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "pipeline/ingest/saved_description.hpp"
+#include "pipeline/ingest/orders/saved_description.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/orders.hpp"
 

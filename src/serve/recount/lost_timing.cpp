@@ -1,6 +1,6 @@
 #include "serve/recount/lost_timing.hpp"
 
-#include "pipeline/ingest/state.hpp"
+#include "pipeline/ingest/state/state.hpp"
 #include "serve/recount/entries.hpp"
 
 namespace halvard::recount {

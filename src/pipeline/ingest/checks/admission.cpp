@@ -1,0 +1,183 @@
+#include "pipeline/ingest/checks/admission.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "model/instrument/spelling.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+using Cause = std::optional<std::string>;
+
+Cause check_kind(const SourceSpec& spec, const Batch& batch) {
+  if (batch.has_events() && !spec.has_events()) {
+    return fmt::format("'{}' is not a detector or a monitor, so it cannot send events", spec.name);
+  }
+  if ((!batch.lost.empty() || batch.left_out > 0) && !spec.has_events()) {
+    return fmt::format("'{}' is not a detector or a monitor, so it cannot lose events", spec.name);
+  }
+  if (batch.has_events() && batch.without_ids && spec.kind == SourceKind::kDetector) {
+    return fmt::format("'{}' is a detector, so its events need pixel ids", spec.name);
+  }
+  if (!batch.omission.empty() && spec.kind == SourceKind::kTiming) {
+    return "the timing system cannot tell of an omission: pulses that it leaves out show as a gap";
+  }
+  if (!batch.pulses.empty() && spec.kind != SourceKind::kTiming) {
+    return fmt::format("'{}' is not the timing system, so it cannot declare pulses", spec.name);
+  }
+  if (!batch.readings.empty() && spec.kind != SourceKind::kSensors) {
+    return fmt::format("'{}' has no sensors, so it cannot send readings", spec.name);
+  }
+  return std::nullopt;
+}
+
+bool has_sensor_for(const SourceSpec& spec, Era era, const Reading& reading) {
+  const auto had_it = [&](const FormerSensor& former) {
+    return former.name == reading.name && in_era(era, reading.pulse) < former.until;
+  };
+  return std::ranges::find(spec.sensors, reading.name, &Sensor::name) != spec.sensors.end() ||
+         std::ranges::any_of(spec.former_sensors, had_it);
+}
+
+Cause check_values(const SourceSpec& spec, Era era, const Batch& batch) {
+  for (const Reading& reading : batch.readings) {
+    if (!has_sensor_for(spec, era, reading)) {
+      if (std::ranges::count(spec.former_sensors, reading.name, &FormerSensor::name) > 0) {
+        return fmt::format("'{}' has no sensor '{}' at pulse {}, as it has been removed or moved",
+                           spec.name, reading.name, reading.pulse);
+      }
+      std::vector<std::string_view> names;
+      for (const Sensor& sensor : spec.sensors) names.emplace_back(sensor.name);
+      if (check_name(reading.name)) return "a reading's name is not that of a sensor";
+      return fmt::format("'{}' has no sensor '{}'; {}", spec.name, reading.name,
+                         suggest(reading.name, names));
+    }
+    if (reading.valid && !std::isfinite(reading.value)) {
+      return fmt::format("the reading of '{}' is not a finite number", reading.name);
+    }
+  }
+  for (const PulseInfo& info : batch.pulses) {
+    if (!std::isfinite(info.charge_uah) || info.charge_uah < 0) {
+      return fmt::format("pulse {} has a proton charge of {}", info.pulse, info.charge_uah);
+    }
+  }
+  return std::nullopt;
+}
+
+Cause check_losses(const StreamState& state, const Batch& batch) {
+  if (batch.left_out > UINT32_MAX) {
+    return fmt::format("a batch declares at most {} events left out", UINT32_MAX);
+  }
+  size_t open_losses = state.liveness.open_losses();
+  for (const PulseRange& lost : batch.lost) {
+    if (lost.empty()) return fmt::format("the loss from pulse {} holds no pulse", lost.begin);
+    if (lost.end > kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit.value);
+    if (lost.begin < state.closed) {
+      return fmt::format("pulse {} is closed, so it can no longer be declared lost", lost.begin);
+    }
+    if (lost.end > batch.closed && ++open_losses > kMaxOpenLosses) {
+      return fmt::format("over {} losses would be open: close the earlier ones", kMaxOpenLosses);
+    }
+  }
+  return std::nullopt;
+}
+
+Cause check_pulses(const StreamState& state, const Batch& batch) {
+  std::map<Pulse, uint64_t> items;
+  if (batch.has_events() && !is_late(state, batch)) items[batch.pulse];
+  for (const Reading& reading : batch.readings) ++items[reading.pulse];
+  for (const PulseInfo& info : batch.pulses) ++items[info.pulse];
+
+  const Pulse highest = std::max(batch.closed, items.empty() ? Pulse{} : items.rbegin()->first);
+  if (highest >= kPulseLimit) {
+    return fmt::format("pulse {} is wild: pulse IDs are below {}", highest.value,
+                       kPulseLimit.value);
+  }
+  if (!items.empty() && items.begin()->first < state.closed) {
+    return fmt::format("pulse {} is closed: this source's first open pulse is {}",
+                       items.begin()->first, state.closed);
+  }
+  for (const OpenEntry& open : state.open) items[open.saved.pulse] += open.saved.items;
+  for (const auto& [pulse, count] : items) {
+    if (state.timing && count > 1) return fmt::format("pulse {} is declared twice", pulse);
+    if (count > kMaxPulseReadings) {
+      return fmt::format("pulse {} would have over {} readings", pulse, kMaxPulseReadings);
+    }
+  }
+  if (std::cmp_greater(std::distance(items.lower_bound(batch.closed), items.end()),
+                       kMaxOpenPulses)) {
+    return fmt::format("over {} pulses would be open: close the earlier ones", kMaxOpenPulses);
+  }
+  return std::nullopt;
+}
+
+/// The timing system's first pulse ever may be anything. After that it must announce a jump.
+Cause check_jump(const Instrument& instrument, const StreamState& state, const Batch& batch) {
+  if (!state.timing || batch.jump) return std::nullopt;
+  std::vector<Pulse> steps{batch.closed};
+  for (const PulseInfo& info : batch.pulses) steps.push_back(info.pulse);
+  std::ranges::sort(steps);
+  Pulse known = state.open.empty() ? state.closed : state.open.back().saved.pulse;
+  for (const Pulse step : steps) {
+    if (known != Pulse{} && step > known + allowed_lead(instrument)) {
+      return fmt::format("pulse {} is wild: timing is at pulse {}, and announced no jump", step,
+                         known);
+    }
+    known = std::max(known, step);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Admission judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
+                const Batch& batch) {
+  Admission verdict;
+  Cause cause;
+  if (!batch.manifest.pieces.empty()) {
+    for (const pieces::Stored& piece : batch.manifest.pieces) verdict.index.events += piece.events;
+    if (!batch.blocks.empty() || batch.late || verdict.index.events == 0) {
+      cause = fmt::format("the events of pulse {} cannot go as pieces", batch.pulse);
+    }
+  } else if (!batch.blocks.empty()) {
+    if (auto index = events::index_blocks(batch.blocks.span())) verdict.index = std::move(*index);
+    if (batch.checksum != checksum_of(batch)) {
+      cause = fmt::format("the events of pulse {} do not match their checksum", batch.pulse);
+    } else if (verdict.index.ends.empty()) {
+      cause = fmt::format("the events of pulse {} are not whole blocks", batch.pulse);
+    }
+  }
+  if (verdict.index.events > kMaxBatchEvents) {
+    cause = fmt::format("a batch holds at most {} events", kMaxBatchEvents);
+  }
+  if (!state.session.ended.empty()) cause = state.session.ended;
+  if (!cause) cause = check_size(batch);
+  if (!cause) cause = check_kind(instrument.sources[source], batch);
+  if (!cause) cause = check_values(instrument.sources[source], state.era, batch);
+  if (!cause) cause = check_pulses(state, batch);
+  if (!cause) cause = check_losses(state, batch);
+  if (!cause) cause = check_jump(instrument, state, batch);
+  verdict.refusal = cause.value_or("");
+  return verdict;
+}
+
+bool is_late(const StreamState& state, const Batch& batch) {
+  return batch.late && batch.pulse < state.closed;
+}
+
+Pulse reach_of(const Batch& batch) {
+  Pulse reach = batch.closed;
+  if (batch.has_events()) reach = std::max(reach, batch.pulse + 1);
+  for (const Reading& reading : batch.readings) reach = std::max(reach, reading.pulse + 1);
+  for (const PulseInfo& info : batch.pulses) reach = std::max(reach, info.pulse + 1);
+  for (const PulseRange& lost : batch.lost) reach = std::max(reach, lost.end);
+  return reach;
+}
+
+uint64_t allowed_lead(const Instrument& instrument) {
+  return std::max(uint64_t{64}, static_cast<uint64_t>(10 * instrument.pulse_hz));
+}
+
+}  // namespace halvard::ingest

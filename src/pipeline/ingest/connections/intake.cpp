@@ -1,0 +1,486 @@
+#include "pipeline/ingest/connections/intake.hpp"
+
+#include <ranges>
+#include <utility>
+
+#include "pipeline/ingest/connections/stragglers.hpp"
+#include "runtime/durations.hpp"
+#include "storage/pieces/receipts.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+constexpr Duration kHoldPoll = 20ms;
+/// A source that has left this much unread gets no more ticks.
+constexpr size_t kMaxTickBacklog = size_t{64} << 10;
+/// Timing is silent once a tick is overdue by this.
+constexpr Duration kTickSlack = 200ms;
+/// A pulse's time may be old, as in a backlog. One this far in the future means a wrong clock.
+constexpr Duration kClockTolerance = 60s;
+
+std::string went_back(const Batch& leap) {
+  return fmt::format("pulse {} is wild: this source went on with earlier pulses", leap.closed - 1);
+}
+
+}  // namespace
+
+Intake::Intake(const Context& context, Link& link, Stream& stream, SourceIndex source,
+               const source::Open& open)
+    : context_(context),
+      link_(link),
+      stream_(stream),
+      source_(source),
+      open_(open),
+      fresh_writer_(!stream.held()),
+      reached_at_(context.env.now()) {
+  stream_.attach(*this);
+  on_progress();
+}
+
+Intake::~Intake() {
+  stream_.detach(*this);
+}
+
+void Intake::on_progress() {
+  if (stream_.entry_composer() == nullptr) return;
+  if (phase_ == Phase::kOpening) confirm();
+  if (phase_ == Phase::kConfirming && stream_.committed(confirmed_by_)) admit();
+  if (phase_ == Phase::kSending) acknowledge();
+}
+
+/// Nothing is concluded from the state until it is known to be both committed and the newest.
+void Intake::confirm() {
+  if (stream_.congested()) return;
+  EntryComposer& entry_composer = *stream_.entry_composer();
+  if (era_is_over()) entry_composer.follow_restart(context_.timing.era);
+  const uint64_t incumbent = entry_composer.state().session.id;
+  if (incumbent != open_.session && !open_.established) {
+    if (incumbent != 0 && incumbent != open_.replaces) return challenge();
+    entry_composer.begin_session(open_.session);
+  } else if (!fresh_writer_) {
+    entry_composer.probe();
+  }
+  confirmed_by_ = entry_composer.next();
+  phase_ = Phase::kConfirming;
+}
+
+/// The incumbent may open again at once, so this does not stay the guest while it waits.
+void Intake::challenge() {
+  const EntryComposer& entry_composer = *stream_.entry_composer();
+  source::Challenge challenge{.incumbent = entry_composer.state().session.id};
+  if (open_.wants_preview && entry_composer.state().joined) {
+    challenge.standing = entry_composer.standing();
+  }
+  leave();
+  stream_.detach(*this);
+  auto send = [this, challenge]() mutable {
+    challenge.stamp = context_.env.now().time_since_epoch().count();
+    link_.send(challenge);
+  };
+  if (!challenge.standing || fresh_writer_) return send();
+  previewing_ = stream_.submit({source_, {.wants_ticket = true}},
+                               [this, send](const std::optional<CommandReply>& committed) mutable {
+                                 committed ? send() : link_.send(source::Dropped{});
+                               });
+}
+
+void Intake::admit() {
+  const EntryComposer& entry_composer = *stream_.entry_composer();
+  const StreamState& state = entry_composer.state();
+  if (state.session.id != open_.session) {
+    return reject(fmt::format("another source has connected as '{}'", open_.source));
+  }
+  if (state.joined || !state.session.ended.empty()) {
+    phase_ = Phase::kSending;
+    last_sequence_ = state.session.settled.through;
+    welcome();
+    send_tick();
+    if (stream_.closing()) on_closing();
+    return;
+  }
+  phase_ = Phase::kJoining;
+  joining_ = std::make_unique<WriterFinder::Errand>(
+      context_.writer_finder, WriterTask{.join = Join{source_, state.signed_off + 1}},
+      [this](const CommandReply& reply) {
+        stream_.entry_composer()->join(reply.at, reply.era, reply.era_age_ns);
+        confirmed_by_ = stream_.entry_composer()->next();
+        phase_ = Phase::kConfirming;
+      });
+}
+
+void Intake::welcome() {
+  const StreamState& state = stream_.entry_composer()->state();
+  source::Welcome welcome{state.session.settled, stream_.entry_composer()->standing(),
+                          state.session.ended, context_.instrument.stream_of(source_)};
+  const auto layout = context_.roster.layouts.find(welcome.stream);
+  if (layout != context_.roster.layouts.end() &&
+      stream_.counts().life_without_pieces != state.life) {
+    welcome.life = state.life;
+    layout_ = welcome.layout = layout->second;
+  }
+  link_.send(welcome);
+}
+
+void Intake::on_roster_change() {
+  const auto layout = context_.roster.layouts.find(context_.instrument.stream_of(source_));
+  if (phase_ != Phase::kSending || !layout_ || layout == context_.roster.layouts.end() ||
+      layout->second == *layout_) {
+    return;
+  }
+  on_dropped();
+  stream_.detach(*this);
+}
+
+void Intake::take(source::Parcel parcel) {
+  // Parcels that crossed with `Dropped` are sent again after the next `Welcome`.
+  if (phase_ != Phase::kSending) return;
+  if (parcel.sequence != ++last_sequence_) {
+    return reject(fmt::format("parcel {} came where {} was due", parcel.sequence, last_sequence_));
+  }
+  if (unacknowledged_bytes_ >= source::kMaxFlightBytes || parcel.settled >= parcel.sequence ||
+      parcel.sequence - parcel.settled > source::kMaxFlightParcels ||
+      arrivals_.size() + written_.size() >= source::kMaxFlightParcels) {
+    return reject("too much was sent without waiting for acknowledgements");
+  }
+  if (std::exchange(closing_, false)) stream_.set_grace(kPlacingTime);
+  const size_t weight = weight_of(parcel.batch);
+  unacknowledged_bytes_ += weight;
+  arrivals_.push_back({std::move(parcel), context_.env.now(), weight, context_.timing.closed});
+  drain();
+}
+
+bool Intake::era_is_over() const {
+  return source_ != kTimingSource && stream_.entry_composer()->state().era < context_.timing.era;
+}
+
+bool Intake::timing_is_silent() const {
+  return tick_.next != tick_.closed && context_.env.now() >= next_tick_due_ + kTickSlack;
+}
+
+void Intake::on_closing() {
+  if (phase_ != Phase::kSending) return;
+  source::Tick tick = tick_;
+  tick.closing = true;
+  link_.send(tick);
+  closing_ = true;
+}
+
+/// An idle tick makes the source send the readings that waited.
+bool Intake::in_last_call() {
+  const Instant now = context_.env.now();
+  if (last_call_ends_) return now < *last_call_ends_;
+  if (!timing_is_silent()) return false;
+  last_call_ends_ = now + kLastCall;
+  last_call_ = context_.env.after(kLastCall, [this] { drain(); });
+  link_.send(source::Tick{tick_.closed, tick_.closed, tick_.period_ns, 0, tick_.time_ns});
+  return true;
+}
+
+void Intake::drain() {
+  if (era_is_over() && !in_last_call()) {
+    // The source learns what has happened when it opens again.
+    stream_.entry_composer()->follow_restart(context_.timing.era);
+    on_dropped();
+    return stream_.detach(*this);
+  }
+  holding_.clear();
+  // Answers without ticks would tell the source that timing stands.
+  if (history_ && !last_call_ends_) {
+    holding_ = "The timing of the readings that waited is being read from the log.";
+    return;
+  }
+  while (!arrivals_.empty()) {
+    Arrival& next = arrivals_.front();
+    const bool early =
+        !next.verdict && !context_.sensors.can_judge(source_, next.parcel.batch.readings, next.at);
+    if (!early && !next.verdict && !judge_arrival(next)) return;
+    if (early || (next.verdict->refusal.empty() && hold(next))) {
+      if (!retrying_.waiting()) retrying_ = context_.env.after(kHoldPoll, [this] { drain(); });
+      return;
+    }
+    write(std::move(next));
+    arrivals_.pop_front();
+  }
+}
+
+bool Intake::judge_arrival(Arrival& arrival) {
+  const StreamState& state = stream_.entry_composer()->state();
+  const Batch& batch = arrival.parcel.batch;
+  std::optional<pieces::Listing> listing =
+      pieces::list(batch.manifest, context_.instrument.stream_of(source_),
+                   {state.life, arrival.parcel.sequence}, context_.roster);
+  if (!listing) {
+    // The events are sound for all we know, so they are asked for whole instead of being refused.
+    stream_.complain(
+        "Its pieces came without the receipts of two log nodes, so it now sends whole batches, "
+        "which is slower. See that every host has the same operator token.");
+    stream_.counts().life_without_pieces = state.life;
+    on_dropped();
+    stream_.detach(*this);
+    return false;
+  }
+  arrival.verdict = judge(context_.sensors.instrument(), source_, state, batch);
+  arrival.verdict->listing = std::move(*listing);
+  return true;
+}
+
+bool Intake::hold(Arrival& arrival) {
+  const Batch& batch = arrival.parcel.batch;
+  if (source_ != kTimingSource) {
+    const StreamState& state = stream_.entry_composer()->state();
+    const Instant now = context_.env.now();
+    if (!pace_ || pace_->at < context_.timing.moved_at) pace_ = {now, state.closed};
+    Lead lead = judge_lead(context_.instrument, state, batch, context_.timing,
+                           {arrival.at, arrival.timing}, *pace_, now);
+    if (!lead.refused &&
+        closes_early(context_.instrument, state, batch, context_.timing, arrival.at, now)) {
+      lead = doubt(arrival, std::move(lead));
+    }
+    if (lead.cause.empty()) lead = await_backlog(arrival);
+    if (lead.cause.empty()) lead = await_next_pulse(arrival);
+    if (lead.cause.empty()) lead = await_cursor(arrival);
+    if (lead.refused) {
+      arrival.verdict->refusal = lead.cause;
+      return false;
+    }
+    holding_ = lead.cause;
+    if (!holding_.empty() && !batch.jump && now - arrival.at > kTimingSilence) {
+      stream_.complain(holding_ + " If timing is right, this source's pulse counter runs fast.");
+    }
+  }
+  // A list of pieces may take the reserve, since pieces leave the log only once they are listed.
+  if (holding_.empty() && !batch.blocks.empty() && !stream_.has_room()) {
+    holding_ = stream_.trouble();
+  }
+  return !holding_.empty();
+}
+
+Lead Intake::doubt(const Arrival& arrival, Lead lead) const {
+  const Batch& batch = arrival.parcel.batch;
+  const StreamState& state = stream_.entry_composer()->state();
+  if (std::any_of(std::next(arrivals_.begin()), arrivals_.end(),
+                  [&](const Arrival& later) { return belies(later.parcel.batch, batch, state); })) {
+    return {fmt::format("pulse {} is wild: timing is at {}, and this source went on with earlier "
+                        "pulses",
+                        batch.closed - 1, context_.timing.closed),
+            true};
+  }
+  // Silence bears nothing out: the source may be paused, with the events of those pulses.
+  const bool meant =
+      context_.env.now() - arrival.at >= doubt_span(context_.instrument) &&
+      std::ranges::any_of(arrivals_, [&](const Arrival& later) {
+        return &later == &arrival ? batch.sign_off : bears_out(later.parcel.batch, batch);
+      });
+  if (lead.cause.empty() && !meant) {
+    return {fmt::format("The close of pulse {} is waiting for the timing system, which is at {}.",
+                        batch.closed - 1, context_.timing.closed)};
+  }
+  return lead;
+}
+
+/// After an outage timing is past a wrong leap already, but what belies it comes right behind it.
+Lead Intake::await_backlog(const Arrival& arrival) const {
+  const Batch& batch = arrival.parcel.batch;
+  const StreamState& state = stream_.entry_composer()->state();
+  if (!context_.instrument.sources[source_].has_events() || !leaps(state, batch)) return {};
+  if (std::ranges::any_of(arrivals_, [&](const Arrival& later) {
+        return &later != &arrival && shuts_out(later.parcel.batch, batch, state);
+      })) {
+    return {went_back(batch), true};
+  }
+  if (context_.env.now() - arrival.at >= kHoldPoll) return {};
+  return {"A watermark is waiting for the batches behind it."};
+}
+
+/// Timing is too coarse to show a short leap wrong, and a source may lag it by more. Its own pace
+/// and its next batch can.
+Lead Intake::await_next_pulse(const Arrival& arrival) const {
+  const Instrument& instrument = context_.instrument;
+  const Batch& batch = arrival.parcel.batch;
+  const PulseRange leapt = short_leap(stream_.entry_composer()->state(), batch);
+  if (!instrument.sources[source_].has_events() || leapt.empty()) return {};
+  for (const Arrival& next : arrivals_ | std::views::drop(1)) {
+    const Batch& later = next.parcel.batch;
+    if (later.has_events() && !later.late && leapt.contains(later.pulse)) {
+      return {went_back(batch), true};
+    }
+    if (bears_out(later, batch)) return {};
+  }
+  const Duration span = next_pulse_span(instrument, leapt, arrival.at - reached_at_);
+  if (context_.env.now() - arrival.at >= std::max(span, kHoldPoll)) return {};
+  return {"A watermark is waiting for the batches behind it."};
+}
+
+Lead Intake::await_cursor(Arrival& arrival) {
+  const Batch& batch = arrival.parcel.batch;
+  const StreamState& state = stream_.entry_composer()->state();
+  if (!context_.instrument.sources[source_].has_events() ||
+      !state.liveness.skips_without_cursor(batch, state.closed)) {
+    return {};
+  }
+  Liveness ahead = state.liveness;
+  Pulse closed = state.closed;
+  for (const Arrival& next : arrivals_) {
+    const Batch& later = next.parcel.batch;
+    if (later.sign_off || (later.cursor && !later.cursor->empty())) return {};
+    arrival.verdict->without_cursors = ahead.shows_no_cursor(later, {closed, later.closed});
+    if (arrival.verdict->without_cursors) return {};
+    closed = std::max(closed, later.closed);
+  }
+  if (context_.env.now() - arrival.at >= doubt_span(context_.instrument)) return {};
+  return {
+      "Its first watermark is waiting for the next batches, which may show whether it resumes."};
+}
+
+void Intake::write(Arrival arrival) {
+  const Admission& verdict = *arrival.verdict;
+  StreamCounts& counts = stream_.counts();
+  if (verdict.refusal.empty()) {
+    counts.events += verdict.index.events;
+    counts.bytes += arrival.parcel.batch.blocks.size();
+    // A monitor may stand so near the moderator that its flights are short.
+    const std::optional<int32_t>& flight_ns = arrival.parcel.sampled_flight_ns;
+    if (flight_ns && context_.instrument.sources[source_].kind == SourceKind::kDetector) {
+      stream_.flights().see(context_.instrument, *flight_ns, arrival.at);
+      stream_.flights().annotate(context_.instrument, arrival.parcel.batch, arrival.at);
+    }
+  } else {
+    ++counts.refused_batches;
+    counts.refused_events += verdict.index.events;
+    const bool goes_back =
+        source_ == kTimingSource && !arrival.parcel.batch.pulses.empty() &&
+        reach_of(arrival.parcel.batch) < stream_.entry_composer()->state().closed;
+    stream_.complain(fmt::format(
+        "A batch was refused: {}.{}", verdict.refusal,
+        goes_back ? " If its pulse IDs have begun again, use `halvard timing restart`." : ""));
+  }
+  for (const PulseInfo& info : arrival.parcel.batch.pulses) {
+    if (info.time_ns > context_.env.wall_ns() + kClockTolerance.count()) {
+      stream_.complain(fmt::format(
+          "Pulse {} has a time in the future: a clock is wrong. Counts do not depend on it.",
+          info.pulse));
+    }
+  }
+  if (arrival.parcel.placed) stream_.set_grace({});
+  if (verdict.refusal.empty() &&
+      reach_of(arrival.parcel.batch) > stream_.entry_composer()->state().reach) {
+    reached_at_ = arrival.at;
+  }
+  const uint64_t sequence = arrival.parcel.sequence;
+  stream_.entry_composer()->take(std::move(arrival.parcel), std::move(*arrival.verdict));
+  written_.push_back({stream_.entry_composer()->next(), sequence, arrival.at, arrival.weight});
+}
+
+void Intake::acknowledge() {
+  source::Ack ack;
+  for (; !written_.empty() && stream_.committed(written_.front().end); written_.pop_front()) {
+    ack.through = written_.front().sequence;
+    unacknowledged_bytes_ -= written_.front().weight;
+    ++stream_.counts().acknowledgements;
+    stream_.counts().acknowledgement_time += context_.env.now() - written_.front().arrived_at;
+  }
+  if (ack.through == 0) return;
+  ack.refusals = stream_.entry_composer()->state().session.settled.refusals;
+  link_.send(ack);
+  if (tick_.period_ns > 0 && tick_.next == tick_.closed &&
+      context_.env.now() - tick_sent_at_ >= source::kNudgeInterval) {
+    source::Tick tick = tick_;
+    tick.repeat = true;
+    send_dated(std::move(tick));
+  }
+}
+
+source::Pong Intake::pong() const {
+  if (!holding_.empty()) return {written_.empty(), holding_};
+  if (phase_ == Phase::kJoining) return {false, "The timing stream has not recorded the join yet."};
+  return {false, stream_.trouble()};
+}
+
+void Intake::on_timing() {
+  if (phase_ != Phase::kSending) return;
+  drain();
+  if (phase_ == Phase::kSending) send_tick();
+}
+
+void Intake::on_timing_skipped() {
+  if (phase_ != Phase::kSending ||
+      context_.instrument.sources[source_].kind != SourceKind::kSensors)
+    return;
+  on_dropped();
+  stream_.detach(*this);
+}
+
+bool Intake::read_history(Pulse closed) {
+  if (history_ || closed == Pulse{} || !std::exchange(open_.wants_history, false)) {
+    return history_ != nullptr;
+  }
+  const StreamState& state = stream_.entry_composer()->state();
+  if (closed <= state.closed) return false;
+  history_ = std::make_unique<TimingHistory>(context_.log, context_.instrument, context_.timing,
+                                             in_era(state.era, state.closed),
+                                             [this](TimingHistory::Found found) {
+                                               history_.reset();
+                                               send_tick(std::move(found));
+                                               drain();
+                                             });
+  return true;
+}
+
+void Intake::send_tick(TimingHistory::Found found) {
+  const Instrument& instrument = context_.instrument;
+  if (instrument.sources[source_].kind != SourceKind::kSensors || last_call_ends_ ||
+      link_.backlog_bytes() > kMaxTickBacklog)
+    return;
+  const TimingView& timing = context_.timing;
+  const Pulse closed = timing.closed_in(stream_.entry_composer()->state().era);
+  if (read_history(closed)) return;
+  const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
+  tick_ = {closed, closed + (timing.idle ? 0 : left),
+           static_cast<int64_t>(1e9 / instrument.pulse_hz),
+           (context_.env.now() - timing.moved_at).count(), timing.time_ns};
+  next_tick_due_ = timing.moved_at + instrument.window_period();
+  source::Tick tick = tick_;
+  tick.delay_ns = timing.delay.count();
+  tick.history = std::move(found.pulses);
+  if (!tick.history.empty() && tick.history.back().pulse + 1 == closed) {
+    if (tick.time_ns == 0) tick.time_ns = tick.history.back().time_ns;
+    // This ingest may have heard of it long after, and no later tick will correct that.
+    if (timing.idle) {
+      const Duration age = timing.age_of(found.due_ns, context_.env.now(), context_.env.wall_ns());
+      tick.age_ns = std::max(tick.age_ns, age.count());
+      tick.delay_ns = std::max<int64_t>(tick.delay_ns - (tick.age_ns - tick_.age_ns), 0);
+    }
+  }
+  send_dated(std::move(tick));
+}
+
+void Intake::send_dated(source::Tick tick) {
+  tick_sent_at_ = context_.env.now();
+  tick.sent = host_time(context_.env.wall_ns(), tick_sent_at_);
+  link_.send(tick);
+}
+
+void Intake::on_dropped() {
+  link_.send(source::Dropped{});
+  leave();
+}
+
+void Intake::reject(std::string reason) {
+  stream_.complain(fmt::format("A connection was turned away: {}.", reason));
+  link_.send(source::Rejected{std::move(reason)});
+  leave();
+  stream_.detach(*this);
+}
+
+void Intake::leave() {
+  phase_ = Phase::kOver;
+  joining_.reset();
+  history_.reset();
+  retrying_.cancel();
+  last_call_.cancel();
+  arrivals_.clear();
+  written_.clear();
+  holding_.clear();
+}
+
+}  // namespace halvard::ingest

@@ -1,0 +1,43 @@
+#include "pipeline/ingest/connections/log_echo.hpp"
+
+#include "storage/log/placement.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+/// The oldest is forgotten when there are more.
+constexpr size_t kMaxQuestions = 1024;
+/// A stream's own nodes, and a spare.
+constexpr size_t kNodesAsked = log::kCopies + 1;
+
+}  // namespace
+
+LogEcho::LogEcho(Env& env, const log::Roster& roster, const std::string& stream)
+    : stream_(stream),
+      links_(env, {.on_message = [this](const Address& /*node*/, const Message& message) {
+               return receive(message);
+             }}) {
+  follow(roster);
+}
+
+void LogEcho::follow(const log::Roster& roster) {
+  nodes_ = log::preferred_nodes(roster, stream_);
+  nodes_.resize(std::min(nodes_.size(), kNodesAsked));
+  for (const Address& node : nodes_) links_.dial(node);
+}
+
+void LogEcho::ask(std::function<void()> done) {
+  if (questions_.size() >= kMaxQuestions) questions_.erase(questions_.begin());
+  questions_[++last_number_] = {std::move(done)};
+  for (const Address& node : nodes_) links_.send(node, Packet::of(pieces::Echo{last_number_}));
+}
+
+bool LogEcho::receive(const Message& message) {
+  return dispatch(message, [this](const pieces::Echo& echo) {
+    const auto found = questions_.find(echo.sequence);
+    if (found == questions_.end() || ++found->second.answers < pieces::kQuorum) return;
+    questions_.extract(found).mapped().done();
+  });
+}
+
+}  // namespace halvard::ingest

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "pipeline/ingest/stream/writer_finder.hpp"
+
+namespace halvard::ingest {
+
+/// How long after a restart of silent timing a source of sensors may send the readings that waited.
+inline constexpr Duration kLastCall = 2s;
+
+/// Signs off the sources that a restart of timing has left behind, because they were not connected.
+/// Every ingest does so, also when it starts, so none that fails halfway leaves one waited for.
+class Stragglers {
+ public:
+  /// All four outlive it.
+  Stragglers(Env& env, log::Client& log, const Instrument& instrument, WriterFinder& writer_finder)
+      : env_(env), log_(log), instrument_(instrument), writer_finder_(writer_finder) {}
+
+  /// Timing is in this era.
+  void follow(Era era);
+
+ private:
+  void look_at(SourceIndex source);
+
+  Env& env_;
+  log::Client& log_;
+  const Instrument& instrument_;
+  WriterFinder& writer_finder_;
+  Era era_ = 0;
+  Pending grace_;
+  Pending sensors_grace_;
+  std::map<SourceIndex, std::unique_ptr<log::Reader>> readers_;
+  std::map<SourceIndex, std::unique_ptr<WriterFinder::Errand>> errands_;
+};
+
+}  // namespace halvard::ingest

@@ -1,0 +1,378 @@
+#include "pipeline/ingest/orders/planning.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+#include "base/error.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/joining.hpp"
+#include "model/instrument/revision.hpp"
+#include "model/instrument/spelling.hpp"
+#include "model/instrument/validate.hpp"
+#include "pipeline/ingest/timeline/timeline.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+using Kind = Command::Kind;
+
+template <class... Args>
+CommandReply refuse(fmt::format_string<Args...> text, Args&&... args) {
+  return {.error = fmt::format(text, std::forward<Args>(args)...)};
+}
+
+const std::string& histogram_named_by(const Command& command) {
+  return command.kind == Kind::kSetHistogram ? command.histogram.name : command.name;
+}
+
+std::optional<std::string> check_preset(const Instrument& instrument, const Preset& preset) {
+  for (const double amount : {preset.seconds, preset.charge_uah}) {
+    if (!std::isfinite(amount) || amount < 0) return fmt::format("a preset cannot be {}", amount);
+  }
+  if (preset.monitor.empty()) return std::nullopt;
+  const auto source = instrument.find_source(preset.monitor);
+  if (source && instrument.sources[*source].kind == SourceKind::kMonitor) return std::nullopt;
+  return fmt::format("there is no monitor '{:.64}'", preset.monitor);
+}
+
+CommandReply start_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+  Pulse begin = command.at.value_or(closed);
+  if (!state.runs.empty()) {
+    const RunPlan& last = state.runs.back();
+    if (!last.end) return refuse("run {} has not been stopped", last.id);
+    if (command.at && begin < *last.end) {
+      return refuse("run {} goes on until pulse {}", last.id, *last.end);
+    }
+    begin = std::max(begin, *last.end);
+  }
+  if (state.runs.size() >= kMaxPlanned) return refuse("{} runs are planned already", kMaxPlanned);
+  state.runs.push_back({.id = ++state.last_run,
+                        .title = command.name,
+                        .begin = begin,
+                        .preset = command.preset,
+                        .started_by = command.by,
+                        .waits_for_pulse = !command.at});
+  record.runs.push_back(state.runs.back());
+  return {.at = begin, .run = state.last_run};
+}
+
+CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+  const Pulse at = command.at.value_or(closed);
+  const auto run = std::ranges::find_if(state.runs, [&](const RunPlan& plan) {
+    return command.run == kNoRun ? plan.end.value_or(at) >= at : plan.id == command.run;
+  });
+  if (run == state.runs.end()) {
+    if (command.run > state.last_run) return refuse("there is no run {}", command.run);
+    if (command.run != kNoRun) return refuse("run {} has already stopped", command.run);
+    return command.at ? refuse("no run is going on at pulse {}", at) : refuse("no run is going on");
+  }
+  if (run->end && *run->end < at) return refuse("run {} stops at pulse {}", run->id, *run->end);
+  if (command.at && at < run->begin) {
+    return refuse("run {} does not begin until pulse {}", run->id, run->begin);
+  }
+  CommandReply reply{.at = at, .run = run->id};
+  // The root finishes an empty run at once, so its plan must not change again.
+  const bool empty = at <= run->begin;
+  run->cancelled = empty && run->begin > closed;
+  run->begin = std::min(run->begin, at);
+  run->end = at;
+  run->stopped_by = command.by;
+  record.runs.push_back(*run);
+  if (run->cancelled) state.cancelled.push_back(run->id);
+  if (state.cancelled.size() > kMaxPlanned) state.cancelled.erase(state.cancelled.begin());
+  if (empty) state.runs.erase(run);
+  return reply;
+}
+
+bool is_about_histogram(const Command& command) {
+  return command.kind == Kind::kSetHistogram || command.kind == Kind::kRemoveHistogram;
+}
+
+/// The settings that a change which is now ordered for `at` will find, as the plan stands.
+Settings settings_found_at(Pulse at, Settings settings, const TimingState& state) {
+  for (const Command& step : state.planned) {
+    if (step.at <= at && !binning_kept_by(step, settings, state))
+      std::ignore = change_settings(settings, step);
+  }
+  return settings;
+}
+
+std::optional<HistogramId> binning_kept_at_its_pulse(const Command& command,
+                                                     const Settings& settings,
+                                                     const TimingState& state) {
+  const auto kept =
+      binning_kept_by(command, settings_found_at(*command.at, settings, state), state);
+  const auto leaves_unfilled = [&](const Command& step) {
+    return step.histogram.id == kept && !step.backfill;
+  };
+  if (command.backfill && std::ranges::any_of(state.planned, leaves_unfilled)) return std::nullopt;
+  return kept;
+}
+
+HistogramId binning_named(const std::string& name, const Settings& settings) {
+  const auto found = std::ranges::find(settings.histograms, name, &HistogramSpec::name);
+  return found == settings.histograms.end() ? 0 : found->id;
+}
+
+/// A planned change that `edit` would replace unseen, or that names what `edit` would replace.
+const Command* crossed_plan(const Command& edit, const TimingState& state) {
+  const Command* crossed = nullptr;
+  for (const Command& step : state.planned) {
+    const bool same =
+        is_about_histogram(edit)
+            ? is_about_histogram(step) && histogram_named_by(step) == histogram_named_by(edit)
+            : changes_masks(edit) && step.kind == edit.kind;
+    if (same && (step.at <= edit.at || step.if_version)) crossed = &step;
+  }
+  return crossed;
+}
+
+std::optional<std::string> check_version(const Settings& settings, const Command& command,
+                                         const TimingState& state) {
+  if (!command.if_version) return std::nullopt;
+  if (command.from_file) {
+    if (command.if_version == filed_version(ordered_revision(settings, state))) return {};
+    return "another file was reloaded at the same time";
+  }
+  const std::string& name = histogram_named_by(command);
+  const std::string subject =
+      changes_masks(command) ? "the mask" : fmt::format("the histogram '{}'", name);
+  if (const Command* step = crossed_plan(command, state)) {
+    const bool follows =
+        step->kind == Kind::kSetHistogram && step->at <= command.at &&
+        command.if_version == binning_named(name, settings_found_at(*command.at, settings, state));
+    if (follows) return std::nullopt;
+    return fmt::format("a change of {} is planned for pulse {}; repeat the edit after that",
+                       subject, *step->at);
+  }
+  const HistogramId id = binning_named(name, settings);
+  if (command.if_version == (changes_masks(command) ? state.mask_version : id)) return {};
+  return fmt::format(
+      "{} has been changed since this edit began; look at it again, and repeat the edit", subject);
+}
+
+/// The newest file has the last word, so what it changes leaves the edits planned for later.
+void withdraw_from_later_edits(const Command& edit, std::vector<Command>& planned) {
+  std::vector<Command> kept;
+  for (Command& step : planned) {
+    if (step.from_file && step.at > edit.at) {
+      if (step.edited.empty()) {
+        refile(step.parts, edit.edited, edit.parts);
+      } else {
+        refile(step.parts, edit.edited, {});
+        for (const std::string& name : edit.edited) std::erase(step.edited, name);
+        if (step.edited.empty()) continue;
+      }
+    }
+    kept.push_back(std::move(step));
+  }
+  planned = std::move(kept);
+}
+
+/// Makes a planned change, and checks only what it can spoil. `described` follows `settings`.
+std::optional<std::string> try_step(const Instrument& first, const Command& step,
+                                    Settings& settings, Instrument& described) {
+  if (auto cause = change_settings(settings, step)) return cause;
+  if (step.kind == Kind::kSetHistogram) {
+    const auto cause = check_histogram_geometry(described, step.histogram);
+    return cause ? cause : check_sizes(described, settings);
+  }
+  if (step.kind != Kind::kSetDescription) return std::nullopt;
+  try {
+    described = revised(first, settings.revision.parts);
+  } catch (const Error& error) {
+    return error.what();
+  }
+  for (const HistogramSpec& spec : settings.histograms) {
+    if (auto cause = check_histogram_geometry(described, spec)) return cause;
+  }
+  return std::nullopt;
+}
+
+/// A backfill over pulses that cannot be binned would add their charge and none of their counts.
+std::optional<std::string> check_backfill(const Instrument& first, Settings settings,
+                                          const Command& command, const TimingState& state) {
+  const auto run = std::ranges::find_if(state.runs, [&](const RunPlan& plan) {
+    return plan.begin < command.at && command.at < plan.end.value_or(Pulse::max());
+  });
+  if (command.kind != Kind::kSetHistogram || !command.backfill || run == state.runs.end())
+    return {};
+  MissingGeometry lacked = run == state.runs.begin() ? state.run_lacked : MissingGeometry();
+  for (const Command& step : state.planned) {
+    if (step.kind != Kind::kSetDescription || step.at > command.at) continue;
+    if (step.at > run->begin) lacked.add(revised(first, settings.revision.parts));
+    std::ignore = change_settings(settings, step);
+  }
+  if (!lacked.hinders(first, command.histogram)) return std::nullopt;
+  return fmt::format(
+      "'{}' cannot be backfilled, since earlier pulses of run {} may lack the geometry that it "
+      "needs; add it without a backfill",
+      command.histogram.name, run->id);
+}
+
+/// In pixel ranges.
+size_t planned_size(const Command& step) {
+  const size_t parts = step.parts.empty() ? 0 : encode(step.parts).size() / sizeof(PixelRange);
+  return step.mask.size() + step.histogram.region.size() + parts;
+}
+
+CommandReply plan_settings(const Instrument& instrument, Settings settings, Pulse closed,
+                           Command command, TimingState& state) {
+  const Pulse at = command.at.value_or(closed);
+  command.at = at;
+  if (const auto cause = check_version(settings, command, state)) return refuse("{}", *cause);
+  // One for a later pulse is planned all the same, since another may come in between.
+  const auto kept = binning_kept_at_its_pulse(command, settings, state);
+  if (kept && at == closed) return {.at = state.forming.begin, .histogram = *kept};
+  if (const auto cause = check_backfill(instrument, settings, command, state))
+    return refuse("{}", *cause);
+  CommandReply reply{.at = at};
+  const bool sets_mask = changes_masks(command);
+  const bool sets_histogram = command.kind == Kind::kSetHistogram;
+  if (sets_histogram) reply.histogram = command.histogram.id = state.last_histogram + 1;
+  std::vector<Command> planned = state.planned;
+  withdraw_from_later_edits(command, planned);
+  const uint64_t id = command.id;
+  planned.insert(std::ranges::upper_bound(planned, command.at, {}, &Command::at),
+                 std::move(command));
+
+  size_t ahead = 0;
+  size_t ranges = 0;
+  // A run keeps the totals of every binning that it has had. Any run may come to span the changes
+  // that are still ahead, so each of them adds its bins, whatever it replaces.
+  const bool in_mid_run = !state.runs.empty() && state.runs.front().begin < closed &&
+                          closed < state.runs.front().end.value_or(Pulse::max());
+  uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(instrument, settings);
+  Instrument described = revised(instrument, settings.revision.parts);
+  for (const Command& step : planned) {
+    const auto cause = try_step(instrument, step, settings, described);
+    if (cause && step.id == id) return refuse("{}", *cause);
+    if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
+    if (!in_mid_run && *step.at <= closed) {
+      kept_bins = bins_in(instrument, settings);
+    } else if (step.kind == Kind::kSetHistogram) {
+      kept_bins += shape_of(instrument, step.histogram).size();
+    }
+    if (*step.at > closed) {
+      ++ahead;
+      ranges += planned_size(step);
+    }
+  }
+  if (sets_histogram && kept_bins > kMaxTotalBins) {
+    if (in_mid_run) {
+      return refuse("run {} keeps as many earlier binnings as it can; stop it first",
+                    state.runs.front().id);
+    }
+    return refuse("the present and planned histograms would have {} bins, and the limit is {}",
+                  kept_bins, kMaxTotalBins);
+  }
+  if (ahead > kMaxPlanned || ranges > kMaxPlannedRanges) {
+    return refuse("at most {} changes, with {} pixel ranges in all, can be planned ahead",
+                  kMaxPlanned, kMaxPlannedRanges);
+  }
+  state.planned = std::move(planned);
+  // It rises again when the change takes effect.
+  if (sets_mask && at > closed) ++state.mask_version;
+  state.last_histogram = std::max(state.last_histogram, reply.histogram);
+  reply.histogram = kept.value_or(reply.histogram);
+  return reply;
+}
+
+}  // namespace
+
+bool changes_settings(const Command& command) {
+  return command.kind == Kind::kSetHistogram || command.kind == Kind::kRemoveHistogram ||
+         command.kind == Kind::kSetDescription || changes_masks(command);
+}
+
+std::optional<std::string> check_command(const Instrument& instrument, const Command& command) {
+  if (command.id == 0) return "a command needs an id";
+  if (command.at >= kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit.value);
+  if (std::max({command.name.size(), command.by.size(), command.histogram.name.size(),
+                command.histogram.monitor.size(), command.preset.monitor.size(),
+                command.noted.size()}) > kMaxTitleBytes) {
+    return fmt::format("a title or a name has at most {} bytes", kMaxTitleBytes);
+  }
+  if ((!command.parts.empty() || command.from_file) && command.kind != Kind::kSetDescription) {
+    return "only a change of the description has parts";
+  }
+  if (command.settings && command.kind != Kind::kNote) return "only a write-off has settings";
+  if (!command.edited.empty() && !command.from_file) return "only a file's edit names its parts";
+  switch (command.kind) {
+    case Kind::kStartRun:
+      return check_preset(instrument, command.preset);
+    case Kind::kSetHistogram:
+      return check_histogram_form(instrument, command.histogram);
+    case Kind::kSetDescription:
+      return check_parts(instrument, command.parts);
+    case Kind::kSetMask:
+      return check_ranges(instrument, command.mask);
+    case Kind::kCloseSource:
+      if (command.at) return "a source is closed at once, not at a stated pulse";
+      return check_source_name(instrument, command.name);
+    case Kind::kRestartTiming:
+      if (command.at) return "timing is restarted at once, not at a stated pulse";
+      return std::nullopt;
+    case Kind::kStopRun:
+    case Kind::kRemoveHistogram:
+    case Kind::kSetVetoMask:
+    case Kind::kNote:
+      return std::nullopt;
+  }
+  return "this kind of command is not known";
+}
+
+void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record) {
+  for (const RunPlan& run : std::vector(state.runs)) {
+    if (run.end && *run.end <= closed) continue;
+    stop_run(closed, {.by = by, .run = run.id}, state, record);
+  }
+  for (Command& change : state.planned) change.at = std::min(*change.at, closed);
+}
+
+void go_back_to(Settings& earlier, TimingState& state) {
+  state.planned.clear();
+  earlier.version = ++state.settings_version;
+  if (earlier.revision.version != state.revision) earlier.revision.version = ++state.revision;
+  state.veto_mask = earlier.veto_mask;
+  ++state.mask_version;
+  const bool in_mid_run = !state.runs.empty() && state.runs.front().begin < state.forming.end;
+  // Any of them may have been replaced meanwhile, and a binning never returns.
+  for (HistogramSpec& histogram : earlier.histograms) {
+    histogram.id = ++state.last_histogram;
+    if (in_mid_run) state.run_partial_histograms.push_back(histogram.id);
+  }
+}
+
+Ordered ordered_in(const TimingState& state, Pulse closed) {
+  const auto ahead = std::ranges::upper_bound(state.runs, closed, {}, &RunPlan::begin);
+  Ordered ordered{.settings_version = state.settings_version,
+                  .settings_at = state.settings_at,
+                  .mask_version = state.mask_version,
+                  .last_run = ahead == state.runs.end() ? state.last_run : ahead->id - 1,
+                  .runs_end = state.runs_end,
+                  .cancelled = state.cancelled};
+  for (const Command& change : state.planned) {
+    ordered.planned.push_back({change.at->value, static_cast<uint8_t>(change.kind),
+                               histogram_named_by(change), change.by});
+  }
+  return ordered;
+}
+
+Revision ordered_revision(Settings settings, const TimingState& state) {
+  for (const Command& step : state.planned) std::ignore = change_settings(settings, step);
+  return std::move(settings.revision);
+}
+
+CommandReply plan(const Instrument& instrument, const std::optional<Settings>& settings,
+                  Pulse closed, Command command, TimingState& state, Record& record) {
+  if (command.at && *command.at < closed) {
+    return refuse("pulse {} has passed: the next possible one is {}", *command.at, closed);
+  }
+  if (command.kind == Kind::kStartRun) return start_run(closed, command, state, record);
+  if (command.kind == Kind::kStopRun) return stop_run(closed, command, state, record);
+  return plan_settings(instrument, *settings, closed, std::move(command), state);
+}
+
+}  // namespace halvard::ingest

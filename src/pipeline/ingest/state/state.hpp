@@ -1,0 +1,147 @@
+#pragma once
+
+// What ingest keeps in each entry's `state`: all that the stream's next writer needs.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "formats/commands.hpp"
+#include "formats/source_messages.hpp"
+#include "formats/source_record.hpp"
+#include "model/instrument/missing_geometry.hpp"
+#include "pipeline/ingest/state/liveness.hpp"
+#include "pipeline/ingest/state/split_events.hpp"
+
+namespace halvard::ingest {
+
+inline constexpr uint32_t kStateFormat = 2;
+
+struct TimingState {
+  /// The closed pulses that are in no window yet. Only `begin`, `end` and `pulses` are filled in.
+  Window forming;
+  /// Pulses from `forming.end` on, in order.
+  std::vector<PulseInfo> declared;
+  std::vector<uint64_t> joins;
+  bool idle = true;
+
+  uint64_t settings_version = 0;
+  Offset settings_at;
+  uint32_t veto_mask = 0;
+  /// Whether the settings are still to be written again.
+  bool restate = false;
+  HistogramId last_histogram = 0;
+  /// Changes of settings that are still to come, in order of `at`.
+  std::vector<Command> planned;
+
+  /// The runs that have not ended by `forming.begin`, in order.
+  std::vector<RunPlan> runs;
+  RunId last_run = kNoRun;
+  /// Towards the first one's preset. The pulses include the skipped ones that count as time.
+  uint64_t run_pulses = 0;
+  double run_charge_uah = 0;
+  /// The bins of the binnings that have been replaced or removed during it, whose totals it keeps.
+  uint64_t run_ended_bins = 0;
+  /// The last pulse that went into a window, unless the timing system has signed off since.
+  std::optional<Pulse> last_pulse;
+  /// The binnings that were added during the first run without a backfill.
+  std::vector<HistogramId> run_partial_histograms;
+  /// As in `Ordered`.
+  uint64_t mask_version = 0;
+  Offset runs_end;
+  /// As in a `Window`.
+  uint64_t revision = 0;
+  /// The entry of the newest `GivenOrder`.
+  std::optional<Offset> last_order;
+  /// Under the first run's earlier descriptions.
+  MissingGeometry run_lacked;
+  /// False in a stored state from before `run_lacked` was kept.
+  bool keeps_run_lacked = false;
+  /// Where a stored state did not say when its era began, the latest that it can have.
+  int64_t era_began_by_ns = 0;
+  /// The entry of the newest `AnswerPage`.
+  std::optional<Offset> last_page;
+  /// As in `Ordered`.
+  std::vector<RunId> cancelled;
+  MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
+                 last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
+                 run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
+                 revision, last_order, run_lacked, keeps_run_lacked, era_began_by_ns, last_page,
+                 cancelled)
+};
+
+/// The source's latest life.
+struct SessionState {
+  uint64_t id = 0;
+  /// Its last parcel in the log, and the refusals that it may not have heard of.
+  source::Ack settled;
+  /// Why it is over, if it is.
+  std::string ended;
+  /// Only in the log: bit n is set if the parcel n before the last refused one was refused too.
+  std::vector<uint8_t> earlier_refusals;
+  MSGPACK_DEFINE(id, settled, ended, earlier_refusals)
+};
+
+struct OpenEntry {
+  OpenPulse saved;
+  /// The first entry that tells about the pulse.
+  Offset first;
+  SplitEvents split;
+  MSGPACK_DEFINE(saved, first, split)
+};
+
+struct Answer {
+  CommandReply reply;
+  Offset given_at;
+  /// How many entries since then only gave a ticket.
+  uint64_t tickets_since = 0;
+  MSGPACK_DEFINE(reply, given_at, tickets_since)
+};
+
+struct StreamState {
+  uint32_t format = kStateFormat;
+  SessionState session;
+  Bytes cursor;
+  /// The source's watermark. In the timing stream, records tell only of whole windows before it.
+  Pulse closed;
+  /// In order of pulse.
+  std::vector<OpenEntry> open;
+  /// While `joined`, the join's number is `signed_off + 1`.
+  uint64_t signed_off = 0;
+  bool joined = false;
+  /// Who ordered the last sign-off, if the source did not.
+  std::string closed_by;
+
+  Pulse reach;
+  /// The last record's watermark.
+  Pulse recorded;
+  /// How many blocks the stream has, so that each share gets every nth whatever a pulse's size.
+  uint64_t blocks = 0;
+  /// To the most recent commands, oldest first.
+  std::vector<Answer> answers;
+  std::optional<TimingState> timing;
+  Liveness liveness;
+  /// The era of every pulse ID in the state.
+  Era era = 0;
+  /// `answers` has every one that was given from this entry on.
+  Offset answers_from;
+  /// As in `pieces::Listing`: the latest life's number, and the pieces so far.
+  uint64_t life = 0;
+  std::vector<uint64_t> pieces_listed;
+  /// As in a `Standing`.
+  int64_t last_reading_ns = 0;
+  /// When timing was last restarted, by the writer's clock. 0 if that is not known.
+  int64_t era_began_ns = 0;
+
+  /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
+  /// would end the era.
+  Pulse told_end() const {
+    return open.empty() ? closed : std::min(open.back().saved.pulse + 1, kPulseLimit - 1);
+  }
+  MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
+                 recorded, blocks, answers, timing, liveness, era, answers_from, life,
+                 pieces_listed, last_reading_ns, era_began_ns)
+};
+
+}  // namespace halvard::ingest

@@ -1,0 +1,419 @@
+#include "pipeline/ingest/stream/entry_composer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "pipeline/ingest/orders/command_client.hpp"
+#include "pipeline/ingest/orders/planning.hpp"
+#include "pipeline/ingest/state/saved_state.hpp"
+#include "pipeline/ingest/timeline/era.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+auto first_from(std::vector<OpenEntry>& open, Pulse pulse) {
+  return std::ranges::lower_bound(open, pulse, {},
+                                  [](const OpenEntry& entry) { return entry.saved.pulse; });
+}
+
+}  // namespace
+
+EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
+                             std::optional<StreamState> state, Offset next, Outlet outlet)
+    : instrument_(instrument),
+      has_events_(instrument.sources[source].has_events()),
+      state_(state.value_or(StreamState{})),
+      kept_(state_.timing ? state_.timing->last_page : std::nullopt),
+      next_(next),
+      outlet_(std::move(outlet)) {
+  unpack_refusals(state_.session);
+  if (source != kTimingSource) return;
+  if (!state) state_.timing = first_timing_state(instrument);
+  if (state_.era > 0 && state_.era_began_ns == 0 && state_.timing->era_began_by_ns == 0) {
+    state_.timing->era_began_by_ns = outlet_.wall_ns();
+  }
+  state_.timing->joins.resize(instrument.sources.size());
+  timeline_.emplace(instrument, *state_.timing);
+  if (!state) {
+    Settings settings = instrument.settings;
+    settings.version = state_.timing->settings_version;
+    restore_settings(std::move(settings));
+  }
+}
+
+Standing EntryComposer::standing() const {
+  Standing standing{.closed = state_.closed,
+                    .cursor = state_.cursor,
+                    .closed_by = state_.closed_by,
+                    .era = state_.era,
+                    .last_reading_ns = state_.last_reading_ns,
+                    .era_age_ns = age_of(state_.era_began_ns)};
+  for (const OpenEntry& entry : state_.open) {
+    standing.open.emplace_back(entry.saved).events -= entry.split.events();
+  }
+  return standing;
+}
+
+std::optional<int64_t> EntryComposer::age_of(int64_t time_ns) const {
+  if (time_ns == 0) return std::nullopt;
+  return outlet_.wall_ns() - time_ns;
+}
+
+void EntryComposer::probe() {
+  write({}, {});
+}
+
+void EntryComposer::begin_session(uint64_t id) {
+  state_.session = {.id = id};
+  // The clock only keeps a cluster that is restored from a copy from using a number twice.
+  const auto clock_us = static_cast<uint64_t>(std::max<int64_t>(outlet_.wall_ns(), 0)) / 1000;
+  if (has_events_) state_.life = std::max(state_.life + 1, clock_us);
+  state_.liveness.restart(state_.told_end(), !state_.cursor.empty());
+  for (OpenEntry& entry : state_.open) entry.split.begin_life();
+  // No window waits for the timing system, so it needs no join.
+  state_.joined = state_.joined || timeline_;
+  write({}, {});
+}
+
+void EntryComposer::follow_restart(Era era) {
+  if (state_.joined && state_.era < era)
+    sign_off("timing was restarted, so every source must connect afresh");
+  while (state_.era < era) {
+    state_.liveness.join({state_.closed, kPulseLimit});
+    state_.closed = kPulseLimit;
+    write({}, {.wakes = true});
+  }
+}
+
+void EntryComposer::begin_next_era() {
+  ++state_.era;
+  state_.era_began_ns = outlet_.wall_ns();
+  state_.liveness = {};
+  state_.closed = state_.reach = state_.recorded = {};
+  state_.open.clear();
+  if (state_.timing) state_.timing->forming = {};
+}
+
+void EntryComposer::join(Pulse from, Era era, std::optional<int64_t> era_age_ns) {
+  follow_restart(era);
+  // Only a source's first join in an era can bring batches from the one before.
+  if (era_age_ns && state_.closed == Pulse{}) state_.era_began_ns = outlet_.wall_ns() - *era_age_ns;
+  state_.joined = true;
+  state_.liveness.join({state_.closed, from});
+  state_.closed = std::max(state_.closed, from);
+  write({}, {.wakes = true});
+}
+
+void EntryComposer::take(source::Parcel parcel, Admission verdict) {
+  source::Ack& settled = state_.session.settled;
+  settled.through = parcel.sequence;
+  std::erase_if(settled.refusals,
+                [&](const source::Refusal& refusal) { return refusal.sequence <= parcel.settled; });
+  Record record{
+      .gaps_at = state_.closed, .given = parcel.given, .given_age_ns = parcel.given_age_ns};
+  Batch& batch = parcel.batch;
+  // A copy, because a slice would keep the whole message alive.
+  const std::optional<Bytes>& cursor =
+      verdict.refusal.empty() ? batch.cursor : batch.cursor_if_refused;
+  if (cursor && cursor->size() <= kMaxCursorBytes) state_.cursor = Bytes::copy_of(cursor->span());
+  if (!verdict.refusal.empty()) {
+    settled.refusals.push_back({parcel.sequence, std::move(verdict.refusal)});
+    // No window waits for a source that has left.
+    if (state_.joined && has_events_) record.gaps.left_out = verdict.index.events;
+    return write(std::move(record), {});
+  }
+
+  record.gaps.left_out = batch.left_out;
+  if (!batch.omission.empty()) record.gaps.omissions = {1, std::move(batch.omission)};
+  if (is_late(state_, batch)) {
+    record.pulse = batch.pulse;
+    record.gaps.late = verdict.index.events;
+  } else if (batch.has_events() && note_events(batch, verdict.index.events)) {
+    record.pulse = batch.pulse;
+    record.events = verdict.index.events;
+    record.listing = std::move(verdict.listing);
+  } else {
+    verdict.index = {};
+  }
+  for (const Reading& reading : batch.readings) ++open_entry(reading.pulse).saved.items;
+  if (!batch.readings.empty()) state_.last_reading_ns = outlet_.wall_ns();
+  record.readings = std::move(batch.readings);
+  for (const PulseInfo& info : batch.pulses) {
+    ++open_entry(info.pulse).saved.items;
+    auto& declared = state_.timing->declared;
+    declared.insert(std::ranges::upper_bound(declared, info.pulse, {}, &PulseInfo::pulse), info);
+    state_.timing->idle = false;
+  }
+  if (batch.sign_off && has_events_) batch.closed = std::max(batch.closed, state_.told_end());
+  if (verdict.without_cursors) state_.liveness.stop_presuming();
+  if (const PulseRange skipped = state_.liveness.take(batch, {state_.closed, batch.closed});
+      !skipped.empty()) {
+    record.gaps.omissions.add(
+        {1, fmt::format("It counts as live for pulses {} to {}, which it skipped at a restart, but "
+                        "has since proved to have no cursor to resume from.",
+                        skipped.begin, skipped.end - 1)});
+  }
+  for (const OpenEntry& entry : state_.open) {
+    if (entry.saved.pulse >= batch.closed) break;
+    if (entry.split.events() > 0) state_.liveness.lose({entry.saved.pulse, entry.saved.pulse + 1});
+  }
+  state_.closed = std::max(state_.closed, batch.closed);
+  state_.closed_by.clear();
+  if (batch.sign_off) sign_off("the source has signed off");
+
+  const uint64_t phase = std::exchange(state_.blocks, state_.blocks + verdict.index.ends.size());
+  write(std::move(record), {.wakes = batch.sign_off,
+                            .body = verdict.index.ends.empty() ? Bytes() : std::move(batch.blocks),
+                            .block_ends = std::move(verdict.index.ends),
+                            .phase = phase});
+  // Only a record without pieces can say that the life is over.
+  if (batch.sign_off && !batch.manifest.pieces.empty()) write({}, {});
+}
+
+OpenEntry& EntryComposer::open_entry(Pulse pulse) {
+  auto entry = first_from(state_.open, pulse);
+  if (entry == state_.open.end() || entry->saved.pulse != pulse) {
+    entry = state_.open.insert(entry, {{.pulse = pulse}, next_});
+  }
+  return *entry;
+}
+
+bool EntryComposer::note_events(const Batch& batch, uint64_t events) {
+  OpenEntry& entry = open_entry(batch.pulse);
+  if (!batch.continued || batch.closed > batch.pulse || (batch.cursor && !batch.cursor->empty())) {
+    entry.split.finish();
+  } else if (!entry.split.add(batch.checksum, events)) {
+    return false;
+  }
+  entry.saved.events += events;
+  return true;
+}
+
+/// The count rises even if no join is recorded here, since the timing stream may have one already.
+void EntryComposer::sign_off(std::string why) {
+  ++state_.signed_off;
+  state_.joined = false;
+  state_.session.ended = std::move(why);
+  if (!state_.timing) return;
+  state_.timing->idle = true;
+  state_.closed = std::max(state_.closed, state_.told_end());
+}
+
+std::optional<Offset> EntryComposer::missing_settings() const {
+  if (!timeline_ || timeline_->settings()) return std::nullopt;
+  return state_.timing->settings_at;
+}
+
+void EntryComposer::restore_settings(Settings settings) {
+  timeline_->set_settings(std::move(settings));
+  if (state_.timing->restate || !state_.timing->planned.empty()) write({}, {});
+}
+
+bool EntryComposer::can_obey(const WriterTask& order) const {
+  if (order.command.lasting && kept_.missing()) return false;
+  if (order.join || order.command.settings || !missing_settings()) return true;
+  // Pulses that wait for the settings have not been held against the run's preset yet.
+  return !changes_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
+         state_.timing->forming.end >= state_.closed;
+}
+
+CommandReply EntryComposer::obey(const WriterTask& order) {
+  if (order.join) {
+    uint64_t& joins = state_.timing->joins[order.join->source];
+    joins = std::max(joins, order.join->number);
+    write({}, {.wakes = true});
+    const int64_t began_ns =
+        state_.era_began_ns != 0 ? state_.era_began_ns : state_.timing->era_began_by_ns;
+    return {.at = state_.timing->forming.begin, .era = state_.era, .era_age_ns = age_of(began_ns)};
+  }
+
+  if (order.restart) {
+    // The timing stream may have a join that this one has not.
+    state_.joined = state_.joined || (state_.era < *order.restart && state_.session.ended.empty());
+    follow_restart(*order.restart);
+    return {.era = state_.era};
+  }
+
+  const Command& command = order.command;
+  CommandReply reply;
+  Record record;
+  if (command.wants_ticket) {
+    reply.ticket = next_;
+    // Anyone who may watch can cause these entries, as often as they like.
+    for (Answer& answer : state_.answers) ++answer.tickets_since;
+    if (timeline_) reply.last_order = state_.timing->last_order;
+    if (command.from_file)
+      reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);
+  } else if (std::optional<CommandReply> known = earlier_answer(command)) {
+    reply = std::move(*known);
+  } else if (command.ticket && *command.ticket < state_.answers_from) {
+    reply.error = kForgottenCommand;
+  } else if (command.only_recalls) {
+    reply.error = kUnknownCommand;
+  } else {
+    reply = carry_out(command, record);
+    reply.id = command.id;
+    reply.era = state_.era;
+    state_.answers.push_back({reply, next_});
+    if (timeline_ && reply.error.empty()) {
+      given_ = summarise_order(command, reply, outlet_.wall_ns());
+      if (command.lasting) {
+        given_->page = kept_.keep(reply, next_);
+        state_.timing->last_page = next_;
+      }
+    }
+  }
+  reply.id = command.id;
+  write(std::move(record), {.wakes = true});
+  return reply;
+}
+
+size_t EntryComposer::unsaved_table_bytes(const Command& command) const {
+  if (command.parts.empty() || command.wants_ticket || earlier_answer(command)) return 0;
+  return tables_.unsaved_bytes(command, timeline_->settings()->revision);
+}
+
+void EntryComposer::save_some_tables(const Command& command) {
+  tables_.save_some(command, timeline_->settings()->revision);
+}
+
+std::optional<CommandReply> EntryComposer::earlier_answer(const Command& command) const {
+  const auto known = std::ranges::find(state_.answers, command.id,
+                                       [](const Answer& answer) { return answer.reply.id; });
+  if (known != state_.answers.end()) return known->reply;
+  return command.lasting ? kept_.find(command.id) : std::nullopt;
+}
+
+CommandReply EntryComposer::carry_out(const Command& command, Record& record) {
+  if (command.kind == Command::Kind::kCloseSource) {
+    sign_off(fmt::format("{} ordered this source closed", command.by));
+    state_.closed_by = command.by;
+    return {.at = state_.closed};
+  }
+  if (command.kind == Command::Kind::kNote) {
+    if (command.settings) restate_settings(command);
+    return {.at = command.at.value_or(state_.closed), .run = command.run};
+  }
+  if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
+  Command saved =
+      command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
+  if (command.at.value_or(state_.closed) == state_.closed) record.received_ns = outlet_.wall_ns();
+  return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
+              record);
+}
+
+void EntryComposer::restate_settings(const Command& write_off) {
+  state_.timing->restate = true;
+  if (missing_settings() != Offset{write_off.if_version.value_or(0)}) return;
+  Settings shown = write_off.settings.value();
+  if (shown.version != state_.timing->settings_version) go_back_to(shown, *state_.timing);
+  timeline_->set_settings(std::move(shown));
+}
+
+/// The rest of the era becomes a stretch that timing skipped. `append` then begins the next.
+CommandReply EntryComposer::restart_timing(const std::string& by, Record& record) {
+  if (state_.era >= kLastEra) {
+    return {.error = fmt::format("an instrument's timing can be restarted {} times", kLastEra)};
+  }
+  sign_off(fmt::format("{} restarted timing", by));
+  // The planned changes now act at once.
+  record.received_ns = outlet_.wall_ns();
+  end_plans(state_.closed, by, *state_.timing, record);
+  return {.at = std::exchange(state_.closed, kPulseLimit)};
+}
+
+void EntryComposer::forget_answers() {
+  std::vector<Answer>& answers = state_.answers;
+  const auto is_old = [this](const Answer& answer) {
+    return next_ - answer.given_at > kAnswerEntries + answer.tickets_since;
+  };
+  while (!answers.empty() && (answers.size() > kMaxAnswers || is_old(answers.front()))) {
+    state_.answers_from = answers.front().given_at + 1;
+    answers.erase(answers.begin());
+  }
+  if (answers.size() <= kAnswersWithCauses) return;
+  std::string& error = answers[answers.size() - kAnswersWithCauses - 1].reply.error;
+  if (!error.empty()) error = "it was refused before";
+}
+
+void EntryComposer::write(Record record, log::Entry entry, std::optional<TableSection> section) {
+  record.closed = state_.closed;
+  while (timeline_ && timeline_->advance(state_.era, state_.closed, next_, record)) {
+    append(std::exchange(record, {}), {.wakes = true});
+  }
+  record.section = std::move(section);
+  append(std::move(record), std::move(entry));
+}
+
+void EntryComposer::complete_listing(pieces::Listing& listing, Pulse reach) {
+  std::vector<uint64_t>& counts = state_.pieces_listed;
+  counts.resize(std::max(counts.size(), listing.pieces.size()));
+  for (size_t stripe = 0; stripe < listing.pieces.size(); ++stripe) ++counts[stripe];
+  listing.counts = counts;
+  const bool over = state_.life == 0 || (!state_.session.ended.empty() && listing.pieces.empty());
+  listing.mark = over ? pieces::Mark::end_of(state_.life)
+                      : pieces::Mark{state_.life, state_.session.settled.through};
+  if (!listing.pieces.empty()) listing.reach = reach;
+}
+
+void EntryComposer::append(Record record, log::Entry entry) {
+  const auto passes = [&](uint64_t interval, uint64_t ahead = 0) {
+    return (record.closed.value + ahead) / interval > (state_.recorded.value + ahead) / interval;
+  };
+  if (passes(instrument_.barrier_pulses)) {
+    Barrier barrier{record.closed - record.closed.value % instrument_.barrier_pulses, next_};
+    if (timeline_) {
+      state_.timing->restate = true;
+    } else {
+      for (auto open = first_from(state_.open, barrier.cut); open != state_.open.end(); ++open) {
+        barrier.resume_at = std::min(barrier.resume_at, open->first);
+      }
+    }
+    record.barrier = barrier;
+  }
+  if (timeline_) timeline_->restate(next_, record);
+  // Nodes then fetch most of a window's pieces before it closes, and only the last pulse's after.
+  listed_since_wake_ = listed_since_wake_ || !record.listing.pieces.empty();
+  const bool nearly_closed = listed_since_wake_ && passes(instrument_.window_pulses, 1);
+  entry.wakes =
+      entry.wakes || passes(instrument_.window_pulses) || nearly_closed || !record.windows.empty();
+  if (entry.wakes) listed_since_wake_ = false;
+
+  if (record.gaps.has_tallies()) state_.reach = std::max(state_.reach, record.gaps_at + 1);
+  PulseRanges not_live = state_.liveness.take_closed(state_.closed);
+  if (has_events_) record.gaps.not_live = std::move(not_live);
+  state_.recorded = record.closed;
+  state_.reach = std::max(state_.reach, record.closed);
+  if (!timeline_ && !state_.open.empty()) {
+    state_.reach = std::max(state_.reach, state_.open.back().saved.pulse + 1);
+  }
+  state_.open.erase(state_.open.begin(), first_from(state_.open, state_.closed));
+  record.signed_off = state_.signed_off;
+  record.received_ns = outlet_.wall_ns();
+  forget_answers();
+  if (timeline_) {
+    if (!record.runs.empty()) state_.timing->runs_end = next_ + 1;
+    record.ordered = ordered_in(*state_.timing, state_.closed);
+  }
+  if (std::optional<GivenOrder> given = std::exchange(given_, {})) {
+    given->entry = next_;
+    given->previous = std::exchange(state_.timing->last_order, next_);
+    entry.body = encode(*given);
+  }
+  if (timeline_) {
+    const std::optional<Offset>& last = state_.timing->last_order;
+    record.orders_end = last ? *last + 1 : Offset{};
+  }
+
+  entry.reach = in_era(state_.era, state_.reach);
+  place_in_era(record, state_.era);
+  if (state_.recorded == kPulseLimit) begin_next_era();
+  if (has_events_) complete_listing(record.listing, entry.reach);
+  state_.format = kStateFormat;
+  entry.head = encode(record);
+  entry.state = encode_state(state_);
+  ++next_;
+  outlet_.append(std::move(entry));
+}
+
+}  // namespace halvard::ingest

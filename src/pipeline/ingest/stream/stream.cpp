@@ -1,0 +1,338 @@
+#include "pipeline/ingest/stream/stream.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace halvard::ingest {
+namespace {
+
+/// How long a source's mistake stays among the problems in the report.
+constexpr Duration kComplaintMemory = 30s;
+/// More would make each command write megabytes.
+constexpr size_t kMaxCopiedAnswers = 65'536;
+constexpr Duration kCopyRetryWait = 1s;
+/// How long a source that is being closed has to show that it is alive.
+constexpr Duration kClosingGrace = 1s;
+/// Large tables are saved at one section in this time, which is a third of their carrying time.
+constexpr Duration kSectionPace = 30ms;
+/// Nodes then get a pace for every so many sections, to catch up before the change acts.
+constexpr size_t kSectionsPerRest = 4;
+
+}  // namespace
+
+Stream::Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+               SourceIndex source, const TimingView& timing)
+    : env_(env),
+      log_(log),
+      blobs_(blobs),
+      instrument_(instrument),
+      source_(source),
+      timing_(timing) {}
+
+bool Stream::congested() const {
+  return (entry_composer_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||
+         queued_.size() + obeyed_.size() >= kMaxWaitingOrders;
+}
+
+std::string Stream::trouble() const {
+  if (!writer_ || !damage_.empty()) return damage_;
+  std::string trouble = writer_->trouble();
+  if (trouble.empty() && entry_composer_ && !writer_->has_room()) {
+    trouble = "The log nodes' disks are full, so events are held back.";
+  }
+  const auto is_lasting = [](const Queued& one) { return one.order.command.lasting; };
+  if (trouble.empty() && answers_reader_ && std::ranges::any_of(queued_, is_lasting)) {
+    trouble =
+        "Commands with an id and no ticket wait for the archive to give the earlier ones. Those "
+        "with a ticket do not.";
+  }
+  return trouble;
+}
+
+void Stream::attach(Guest& guest) {
+  if (guest_ != &guest) drop_guest();
+  guest_ = &guest;
+  offset_ = {};
+  flights_ = {};
+  if (!writer_) take_over();
+}
+
+void Stream::detach(const Guest& guest) {
+  if (guest_ != &guest) return;
+  guest_ = nullptr;
+  set_grace(kClosingGrace);
+  // The source has gone elsewhere, and finishing this takeover would undo the one there.
+  if (!entry_composer_) lose();
+}
+
+void Stream::drop_guest() {
+  if (guest_ != nullptr) std::exchange(guest_, nullptr)->on_dropped();
+}
+
+Pending Stream::submit(WriterTask order, Done done) {
+  auto [handle, guarded] = Pending::guard(std::move(done));
+  queued_.push_back({std::move(order), std::move(guarded)});
+  if (!writer_) take_over();
+  obey_queued();
+  return std::move(handle);
+}
+
+void Stream::take_over() {
+  ++counts_.takeovers;
+  writer_ =
+      log_.write(instrument_.stream_of(source_),
+                 {.on_open = [this](Offset next,
+                                    const std::optional<log::Entry>& last) { opened(next, last); },
+                  .on_committed = [this](Offset end) { advance(end); },
+                  .on_fenced = [this] { lose(); }});
+}
+
+void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
+  std::optional<StreamState> state;
+  if (last) {
+    state = decode<StreamState>(last->state);
+    if (!state || state->format > kStateFormat ||
+        state->timing.has_value() != (source_ == kTimingSource)) {
+      damage_ = fmt::format("The last entry of {} is in a format that this version cannot read.",
+                            instrument_.stream_of(source_));
+      return;
+    }
+    // The last writer's clock may differ from this one's.
+    if (timing_.restarted_at && timing_.era == state->era) {
+      state->era_began_ns = env_.wall_ns() - (env_.now() - *timing_.restarted_at).count();
+    }
+  }
+  spdlog::debug("{} took over {} at entry {}", env_.address(), instrument_.stream_of(source_),
+                next);
+  committed_ = next;
+  const auto append = [this](log::Entry entry) {
+    writer_->append(std::move(entry));
+    if (source_ == kTimingSource) return;
+    offset_.see(entry_composer_->state().closed, entry_composer_->state().era, timing_,
+                instrument_.pulse_hz, env_.now());
+  };
+  entry_composer_ = std::make_unique<EntryComposer>(
+      instrument_, source_, std::move(state), next,
+      EntryComposer::Outlet{append, [this] { return env_.wall_ns(); }});
+  if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
+  read_answers();
+  if (const auto page = entry_composer_->kept_answers().missing()) fetch_copy_of_answers(*page);
+  obey_queued();
+  if (guest_ != nullptr) guest_->on_progress();
+}
+
+void Stream::read_settings(Offset at) {
+  const auto on_gone = [this](const std::string& sentence) {
+    damage_ =
+        "Commands that change settings wait until the present ones can be read, or `halvard "
+        "archive write-off` replaces them. " +
+        sentence;
+  };
+  const log::ReadOptions options{
+      .stream = instrument_.stream_of(source_), .from = at, .on_gone = on_gone};
+  settings_reader_ = log_.read(options, [this, at](const log::Delivery& entry) {
+    std::optional<Record> record = decode<Record>(entry.head);
+    if (record && record->settings) {
+      damage_.clear();
+      entry_composer_->restore_settings(std::move(*record->settings));
+      obey_queued();
+    } else {
+      damage_ = fmt::format("Entry {} of the timing stream lacks the settings.", at);
+    }
+    settings_reader_.reset();
+  });
+}
+
+void Stream::read_answers() {
+  answers_reader_.reset();
+  const std::optional<Offset> at = entry_composer_->kept_answers().missing();
+  if (!at) return fetching_copy_.cancel();
+  const auto restore = [this](const AnswerPage& page) {
+    entry_composer_->kept_answers().restore(page);
+    read_answers();
+    obey_queued();
+  };
+  const auto on_gone = [restore](const std::string& sentence) {
+    spdlog::warn("Old commands without tickets can no longer be told from new ones. {}", sentence);
+    restore({});
+  };
+  answers_reader_ = log_.read({.stream = instrument_.stream_of(source_),
+                               .from = *at,
+                               .slice = {.whole = true},
+                               .on_gone = on_gone},
+                              [restore](const log::Delivery& entry) {
+                                restore(order_in(entry).value_or(GivenOrder()).page);
+                              });
+}
+
+void Stream::copy_answers() {
+  if (!entry_composer_ || source_ != kTimingSource || copying_.waiting()) return;
+  const KeptAnswers& kept = entry_composer_->kept_answers();
+  const std::optional<Offset> page = entry_composer_->state().timing->last_page;
+  if (!page || page == copied_ || *page >= committed_ || kept.missing() ||
+      kept.size() > kMaxCopiedAnswers) {
+    return;
+  }
+  copied_ = page;
+  copying_ = blobs_.put(copy_name(), {page->value, encode(kept.all())}, [this](bool saved) {
+    if (saved) return copy_answers();
+    copied_.reset();
+    copying_ = env_.after(kCopyRetryWait, [this] { copy_answers(); });
+  });
+}
+
+void Stream::fetch_copy_of_answers(Offset page) {
+  fetching_copy_ = blobs_.get(copy_name(), page.value, [this, page](auto blob) {
+    const auto all =
+        blob && blob->version == page.value ? decode<AnswerPage>(blob->data) : std::nullopt;
+    if (!all) {
+      // The nodes that have it may only have been slow.
+      fetching_copy_ = env_.after(kCopyRetryWait, [this, page] { fetch_copy_of_answers(page); });
+      return;
+    }
+    answers_reader_.reset();
+    (entry_composer_->kept_answers() = KeptAnswers(page)).restore(*all);
+    obey_queued();
+  });
+}
+
+void Stream::set_grace(Duration left) {
+  if (!closing()) return;
+  closing_ =
+      env_.after(std::clamp(closes_by_ - env_.now(), Duration{}, left), [this] { obey_queued(); });
+}
+
+bool Stream::paces_tables(Queued& queued) {
+  const Command& command = queued.order.command;
+  const size_t unsaved = entry_composer_->unsaved_table_bytes(command);
+  if (!queued.rests) {
+    if (unsaved <= TableSaver::kSectionBytes) return false;
+    queued.rests = unsaved / TableSaver::kSectionBytes / kSectionsPerRest + 1;
+  }
+  // It must not miss its pulse for this.
+  const auto second = static_cast<uint64_t>(instrument_.pulse_hz) + 1;
+  if (command.at && *command.at <= entry_composer_->state().closed + second) return false;
+  if (pacing_.waiting()) return true;
+  if (unsaved > 0) {
+    entry_composer_->save_some_tables(command);
+  } else if (*queued.rests > 0) {
+    --*queued.rests;
+  } else {
+    return false;
+  }
+  pacing_ = env_.after(kSectionPace, [this] { obey_queued(); });
+  return true;
+}
+
+void Stream::obey_queued() {
+  if (!entry_composer_ || closing_.waiting()) return;
+  for (auto queued = queued_.begin(); queued != queued_.end();) {
+    const WriterTask& order = queued->order;
+    if (!entry_composer_->can_obey(order) || paces_tables(*queued)) {
+      ++queued;
+      continue;
+    }
+    if (order.command.kind == Command::Kind::kCloseSource && !order.command.wants_ticket &&
+        instrument_.sources[source_].kind == SourceKind::kSensors &&
+        entry_composer_->state().joined && !std::exchange(queued->announced, true)) {
+      // With no guest, the source may be on its way here from an ingest that has failed.
+      if (guest_ != nullptr) guest_->on_closing();
+      closes_by_ = env_.now() + kClosingGrace + kPlacingTime;
+      closing_ = env_.after(kClosingGrace, [this] { obey_queued(); });
+      return;
+    }
+    const bool was_open = entry_composer_->state().session.ended.empty();
+    CommandReply reply = entry_composer_->obey(order);
+    obeyed_.push_back({entry_composer_->next(), std::move(reply), std::move(queued->done)});
+    // The source learns what has happened when it opens again.
+    if (was_open && !entry_composer_->state().session.ended.empty()) drop_guest();
+    const bool restated = order.command.settings && settings_reader_;
+    queued = queued_.erase(queued);
+    if (restated && !entry_composer_->missing_settings()) {
+      settings_reader_.reset();
+      damage_.clear();
+      queued = queued_.begin();
+    }
+  }
+}
+
+void Stream::advance(Offset end) {
+  committed_ = end;
+  copy_answers();
+  if (guest_ != nullptr) guest_->on_progress();
+  while (!obeyed_.empty() && committed(obeyed_.front().end)) {
+    const Obeyed obeyed = std::move(obeyed_.front());
+    obeyed_.pop_front();
+    obeyed.done(obeyed.reply);
+  }
+}
+
+void Stream::lose() {
+  writer_.reset();
+  entry_composer_.reset();
+  settings_reader_.reset();
+  answers_reader_.reset();
+  fetching_copy_.cancel();
+  closing_.cancel();
+  damage_.clear();
+  const auto queued = std::exchange(queued_, {});
+  const auto obeyed = std::exchange(obeyed_, {});
+  drop_guest();
+  for (const Obeyed& each : obeyed) each.done(std::nullopt);
+  for (const Queued& each : queued) each.done(std::nullopt);
+}
+
+void Stream::complain(std::string complaint) {
+  if (counts_.complaint.empty() || env_.now() - counts_.complained_at > kComplaintMemory) {
+    spdlog::warn("{}: {}", instrument_.stream_of(source_), complaint);
+  }
+  counts_.complaint = std::move(complaint);
+  counts_.complained_at = env_.now();
+}
+
+Report Stream::report() const {
+  const auto number = [](uint64_t count) { return static_cast<double>(count); };
+  Report report{.name = instrument_.sources[source_].name, .state = "absent"};
+  report.metrics = {
+      {"source_takeovers_total", number(counts_.takeovers)},
+      {"source_events_total", number(counts_.events)},
+      {"source_bytes_total", number(counts_.bytes)},
+      {"source_refused_batches_total", number(counts_.refused_batches)},
+      {"source_refused_events_total", number(counts_.refused_events)},
+      {"source_acknowledgements_total", number(counts_.acknowledgements)},
+      {"source_acknowledgement_seconds_total", to_seconds(counts_.acknowledgement_time)},
+  };
+  if (guest_ != nullptr) report.state = entry_composer_ ? "connected" : "opening";
+  if (guest_ != nullptr && entry_composer_) {
+    const Pulse closed = entry_composer_->state().closed;
+    const Pulse timing_closed = timing_.closed_in(entry_composer_->state().era);
+    if (source_ != kTimingSource && timing_closed != Pulse{}) {
+      const uint64_t lead = std::max(timing_closed, closed) - timing_closed;
+      const double seconds = number(lead) / instrument_.pulse_hz;
+      report.metrics["source_watermark_lead_seconds"] = seconds;
+      if (lead >= allowed_lead(instrument_) + instrument_.window_pulses) {
+        report.problems.push_back(fmt::format(
+            "It is {:.0f} s ahead of timing. Unless timing is away, its pulse counter is wrong: "
+            "mend it, and use `halvard timing restart` so that it can send the present pulse.",
+            seconds));
+      }
+    }
+    if (const auto pulses = offset_.pulses()) report.metrics["source_offset_pulses"] = *pulses;
+    report.metrics["source_watermark"] = number(closed.value);
+    report.metrics["source_watermark_lag_seconds"] =
+        number(std::max(timing_closed, closed) - closed) / instrument_.pulse_hz;
+    report.metrics["source_uncommitted_bytes"] = number(writer_->uncommitted_bytes());
+  }
+  if (guest_ != nullptr || !queued_.empty() || !obeyed_.empty()) {
+    if (std::string cause = trouble(); !cause.empty()) report.problems.push_back(std::move(cause));
+  }
+  if (auto problem = flights_.problem(instrument_, env_.now()))
+    report.problems.push_back(std::move(*problem));
+  if (!counts_.complaint.empty() && env_.now() - counts_.complained_at <= kComplaintMemory) {
+    report.problems.push_back(counts_.complaint);
+  }
+  return report;
+}
+
+}  // namespace halvard::ingest

@@ -1,0 +1,143 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "pipeline/ingest/checks/flight_watch.hpp"
+#include "pipeline/ingest/checks/lead.hpp"
+#include "pipeline/ingest/checks/pulse_offset.hpp"
+#include "pipeline/ingest/stream/entry_composer.hpp"
+#include "runtime/role.hpp"
+#include "storage/blobs/client.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard::ingest {
+
+/// Nothing more is taken on while a stream has this much uncommitted. Parcels alone stay below it.
+inline constexpr size_t kMaxUncommittedBytes = size_t{96} << 20;
+inline constexpr size_t kMaxWaitingOrders = 256;
+/// A source that is being closed takes silent timing to stand within this. The command's giver
+/// waits longer.
+inline constexpr Duration kPlacingTime = 6500ms;
+
+/// What has happened to one stream at this ingest, for its report.
+struct StreamCounts {
+  uint64_t takeovers = 0;
+  uint64_t events = 0;
+  uint64_t bytes = 0;
+  uint64_t refused_batches = 0;
+  uint64_t refused_events = 0;
+  uint64_t acknowledgements = 0;
+  Duration acknowledgement_time{};
+  /// The latest thing that the source did wrong.
+  std::string complaint;
+  Instant complained_at;
+  /// A life whose receipts did not hold.
+  uint64_t life_without_pieces = 0;
+};
+
+/// This ingest's hold on one source's stream: the log writer, if it has one, and who waits on it.
+/// It takes the stream over only when told to, and never takes it back by itself.
+class Stream {
+ public:
+  /// The one source connection that may write.
+  class Guest {
+   public:
+    virtual ~Guest() = default;
+    /// The stream has opened, or more of it has committed.
+    virtual void on_progress() = 0;
+    /// It is no longer the guest.
+    virtual void on_dropped() = 0;
+    /// It is about to be closed, and may have readings to send first.
+    virtual void on_closing() = 0;
+  };
+  /// Gets nothing if the stream was lost before the answer was safe.
+  using Done = std::function<void(std::optional<CommandReply>)>;
+
+  Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+         SourceIndex source, const TimingView& timing);
+
+  /// Whether it has a writer, open or opening. That writer may be stale without knowing it.
+  bool held() const { return writer_ != nullptr; }
+  /// Null until the writer has opened.
+  EntryComposer* entry_composer() { return entry_composer_.get(); }
+  bool committed(Offset end) const { return committed_ >= end; }
+  bool has_room() const { return writer_->has_room(); }
+  bool congested() const;
+  std::string trouble() const;
+
+  /// Both take the stream over, unless it is held.
+  void attach(Guest& guest);
+  Pending submit(WriterTask order, Done done);
+  void detach(const Guest& guest);
+  bool closing() const { return closing_.waiting(); }
+  /// If the source is about to be closed, that happens after `left`, or when its time is up.
+  void set_grace(Duration left);
+
+  StreamCounts& counts() { return counts_; }
+  FlightWatch& flights() { return flights_; }
+  void complain(std::string complaint);
+  Report report() const;
+
+ private:
+  struct Queued {
+    WriterTask order;
+    Done done;
+    /// Whether the source that this closes has had its grace.
+    bool announced = false;
+    /// Once its tables are being saved ahead, how many paces it has yet to rest after the last.
+    std::optional<size_t> rests;
+  };
+  struct Obeyed {
+    Offset end;
+    CommandReply reply;
+    Done done;
+  };
+
+  void take_over();
+  void opened(Offset next, const std::optional<log::Entry>& last);
+  void read_settings(Offset at);
+  void read_answers();
+  /// Their pages leave the log, so a copy stays with the log nodes, for when no archive answers.
+  void copy_answers();
+  void fetch_copy_of_answers(Offset page);
+  std::string copy_name() const { return instrument_.name + "/answers"; }
+  /// Whether the order is to wait while its tables are saved and fetched. It takes the next step.
+  bool paces_tables(Queued& queued);
+  void obey_queued();
+  void advance(Offset end);
+  void lose();
+  void drop_guest();
+
+  Env& env_;
+  log::Client& log_;
+  blobs::Client& blobs_;
+  const Instrument& instrument_;
+  SourceIndex source_;
+  const TimingView& timing_;
+  std::unique_ptr<log::Writer> writer_;
+  std::unique_ptr<EntryComposer> entry_composer_;
+  std::unique_ptr<log::Reader> settings_reader_;
+  std::unique_ptr<log::Reader> answers_reader_;
+  /// The entry of the newest page that it has copied, or is copying.
+  std::optional<Offset> copied_;
+  Pending copying_;
+  Pending fetching_copy_;
+  Offset committed_;
+  std::string damage_;
+  Guest* guest_ = nullptr;
+  std::list<Queued> queued_;
+  /// They wait for it.
+  Pending closing_;
+  Instant closes_by_;
+  Pending pacing_;
+  std::deque<Obeyed> obeyed_;
+  StreamCounts counts_;
+  PulseOffset offset_;
+  FlightWatch flights_;
+};
+
+}  // namespace halvard::ingest

@@ -1,0 +1,30 @@
+#include "pipeline/ingest/timeline/era.hpp"
+
+namespace halvard::ingest {
+
+void place_in_era(Record& record, Era era) {
+  if (era == 0) return;
+  const auto place = [era](Pulse& pulse) { pulse = in_era(era, pulse); };
+  place(record.closed);
+  place(record.pulse);
+  for (Reading& reading : record.readings) place(reading.pulse);
+  if (record.barrier) place(record.barrier->cut);
+  place(record.gaps_at);
+  for (PulseRange& range : record.gaps.not_live) {
+    place(range.begin);
+    place(range.end);
+  }
+  for (Window& window : record.windows) {
+    place(window.begin);
+    place(window.end);
+    place(window.run_begin);
+    for (PulseInfo& info : window.pulses) place(info.pulse);
+  }
+  for (RunPlan& run : record.runs) {
+    place(run.begin);
+    if (run.end) place(*run.end);
+  }
+  for (Backfill& backfill : record.backfills) place(backfill.end);
+}
+
+}  // namespace halvard::ingest

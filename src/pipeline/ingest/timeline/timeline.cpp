@@ -1,0 +1,256 @@
+#include "pipeline/ingest/timeline/timeline.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/revision.hpp"
+#include "model/instrument/spelling.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+/// So that ten pulses of 0.1 reach a preset of 1, whichever way their sum is rounded.
+constexpr double kPresetSlack = 1 - 1e-12;
+/// A small binning counts as this many bins, so that a run's list of them is bounded too.
+constexpr uint32_t kLeastEndedBins = 1U << 16;
+/// The run's summary keeps its region too, and must fit an entry.
+constexpr uint64_t kBinsPerRange = 16;
+
+bool reached(double amount, double preset) {
+  return preset > 0 && amount >= preset * kPresetSlack;
+}
+
+}  // namespace
+
+TimingState first_timing_state(const Instrument& instrument) {
+  TimingState state;
+  state.settings_version = 1;
+  state.veto_mask = instrument.settings.veto_mask;
+  state.restate = true;
+  for (const HistogramSpec& histogram : instrument.settings.histograms) {
+    state.last_histogram = std::max(state.last_histogram, histogram.id);
+  }
+  return state;
+}
+
+bool changes_masks(const Command& command) {
+  return command.kind == Command::Kind::kSetMask || command.kind == Command::Kind::kSetVetoMask;
+}
+
+std::optional<std::string> change_settings(Settings& settings, const Command& command) {
+  std::vector<HistogramSpec>& histograms = settings.histograms;
+  if (command.kind == Command::Kind::kSetHistogram) {
+    const auto old = std::ranges::find(histograms, command.histogram.name, &HistogramSpec::name);
+    (old == histograms.end() ? histograms.emplace_back() : *old) = command.histogram;
+  } else if (command.kind == Command::Kind::kRemoveHistogram) {
+    const auto old = std::ranges::find(histograms, command.name, &HistogramSpec::name);
+    if (old == histograms.end()) {
+      std::vector<std::string_view> names;
+      for (const HistogramSpec& histogram : histograms) names.emplace_back(histogram.name);
+      return fmt::format("there is no histogram '{}'; {}", command.name,
+                         suggest(command.name, names));
+    }
+    histograms.erase(old);
+  } else if (!command.edited.empty()) {
+    Parts filed = settings.revision.filed;
+    refile(filed, command.edited, command.parts);
+    revise(settings.revision, filed, /*from_file=*/true);
+  } else if (command.kind == Command::Kind::kSetDescription) {
+    revise(settings.revision, command.parts, command.from_file);
+  } else if (command.kind == Command::Kind::kSetMask) {
+    settings.mask = command.mask;
+  } else {
+    settings.veto_mask = command.veto_mask;
+  }
+  return std::nullopt;
+}
+
+std::optional<HistogramId> binning_kept_by(const Command& command, const Settings& settings,
+                                           const TimingState& state) {
+  if (command.kind != Command::Kind::kSetHistogram) return std::nullopt;
+  HistogramSpec wanted = command.histogram;
+  const auto old = std::ranges::find(settings.histograms, wanted.name, &HistogramSpec::name);
+  if (old == settings.histograms.end()) return std::nullopt;
+  wanted.id = old->id;
+  const bool fills =
+      command.backfill && std::ranges::count(state.run_partial_histograms, old->id) > 0;
+  return wanted == *old && !fills ? std::optional(old->id) : std::nullopt;
+}
+
+Timeline::Timeline(const Instrument& instrument, TimingState& state)
+    : instrument_(instrument), state_(state) {
+  if (std::exchange(state_.keeps_run_lacked, true) || state_.revision == 0) return;
+  if (state_.runs.empty() || state_.runs.front().begin >= state_.forming.end) return;
+  // Nothing tells when the description was edited, so the run may have begun under the first. Nor
+  // are those between the first and the present known.
+  state_.revision == 1 ? state_.run_lacked.add(instrument_)
+                       : state_.run_lacked.add_all(instrument_);
+}
+
+bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
+  Window& forming = state_.forming;
+  size_t taken = 0;
+  while (true) {
+    if (next_command(forming.end) == forming.end) cut(record);
+    if (settings_due()) {
+      if (!settings_ || record.settings) break;
+      apply_settings(era, offset, record);
+    }
+    if (forming.end >= closed) {
+      if (state_.idle) {
+        cut(record);
+        state_.last_pulse.reset();
+      }
+      break;
+    }
+    const Pulse declared = taken < state_.declared.size() ? state_.declared[taken].pulse : closed;
+    if (declared == forming.end) {
+      take_pulse(state_.declared[taken++], record);
+      if (forming.end.value % instrument_.window_pulses == 0) cut(record);
+    } else {
+      cut(record);
+      skip(std::min({closed, declared, next_command(forming.end + 1)}), record);
+    }
+  }
+  state_.declared.erase(state_.declared.begin(), state_.declared.begin() + taken);
+  record.closed = forming.begin;
+  record.idle = state_.idle && forming.begin == closed;
+  return settings_due() && settings_;
+}
+
+void Timeline::restate(Offset offset, Record& record) {
+  if (!state_.restate || !settings_) return;
+  state_.restate = false;
+  state_.settings_at = offset;
+  record.settings = settings_;
+  for (Window& window : record.windows) {
+    if (window.settings_version == state_.settings_version) window.settings_at = offset;
+  }
+}
+
+Pulse Timeline::next_command(Pulse from) const {
+  Pulse next = Pulse::max();
+  const auto consider = [&](std::optional<Pulse> at) {
+    if (at && *at >= from) next = std::min(next, *at);
+  };
+  for (const Command& command : state_.planned) consider(command.at);
+  for (const RunPlan& run : state_.runs) {
+    consider(run.begin);
+    consider(run.end);
+  }
+  return next;
+}
+
+bool Timeline::settings_due() const {
+  return !state_.planned.empty() && state_.planned.front().at <= state_.forming.end;
+}
+
+const RunPlan* Timeline::run_at(Pulse pulse) const {
+  return !state_.runs.empty() && state_.runs.front().begin <= pulse ? &state_.runs.front()
+                                                                    : nullptr;
+}
+
+void Timeline::cut(Record& record) {
+  const Pulse end = state_.forming.end;
+  if (state_.forming.begin < end) {
+    Window window = std::exchange(state_.forming, {.begin = end, .end = end});
+    if (const RunPlan* run = run_at(window.begin)) {
+      window.run = run->id;
+      window.run_begin = run->begin;
+    }
+    window.settings_version = state_.settings_version;
+    window.settings_at = state_.settings_at;
+    window.joins = state_.joins;
+    window.records_gaps = true;
+    window.revision = state_.revision;
+    record.windows.push_back(std::move(window));
+  }
+  while (!state_.runs.empty() && state_.runs.front().end.value_or(Pulse::max()) <= end) {
+    state_.runs.erase(state_.runs.begin());
+    state_.run_pulses = 0;
+    state_.run_charge_uah = 0;
+    state_.run_ended_bins = 0;
+    state_.run_partial_histograms.clear();
+    state_.run_lacked = {};
+  }
+}
+
+void Timeline::skip(Pulse end, Record& record) {
+  if (!state_.runs.empty()) {
+    RunPlan& run = state_.runs.front();
+    if (run.waits_for_pulse && run.begin == state_.forming.begin) {
+      run.begin = end;
+      record.runs.push_back(run);
+    }
+  }
+  state_.forming.end = end;
+  cut(record);
+}
+
+void Timeline::apply_settings(Era era, Offset offset, Record& record) {
+  const Pulse at = state_.forming.end;
+  const RunPlan* run = run_at(at);
+  const bool in_mid_run = run != nullptr && run->begin < at;
+  const std::vector<HistogramSpec> before = settings_->histograms;
+  while (settings_due()) {
+    const Command command = std::move(state_.planned.front());
+    state_.planned.erase(state_.planned.begin());
+    if (binning_kept_by(command, *settings_, state_)) continue;
+    std::optional<Instrument> replaced;
+    if (command.kind == Command::Kind::kSetDescription)
+      replaced = revised(instrument_, settings_->revision.parts);
+    // The whole plan was tried out when the command was accepted.
+    HALVARD_CHECK(!change_settings(*settings_, command));
+    if (replaced) {
+      note_former_sensors(instrument_, *replaced, in_era(era, at), record.received_ns,
+                          settings_->revision);
+    }
+    if (replaced && in_mid_run) state_.run_lacked.add(*replaced);
+    if (changes_masks(command)) ++state_.mask_version;
+    if (command.kind != Command::Kind::kSetHistogram || !in_mid_run) continue;
+    // The run may have been ordered after the backfill was, so that nothing refused it.
+    if (command.backfill && !state_.run_lacked.hinders(instrument_, command.histogram)) {
+      record.backfills.push_back({run->id, command.histogram, at});
+    } else {
+      state_.run_partial_histograms.push_back(command.histogram.id);
+    }
+  }
+  for (const HistogramSpec& old : before) {
+    if (in_mid_run && std::ranges::count(settings_->histograms, old.id, &HistogramSpec::id) == 0) {
+      state_.run_ended_bins += std::max<uint64_t>(
+          shape_of(instrument_, old).size() + kBinsPerRange * old.region.size(), kLeastEndedBins);
+    }
+  }
+  settings_->version = ++state_.settings_version;
+  state_.veto_mask = settings_->veto_mask;
+  state_.revision = settings_->revision.version;
+  state_.restate = true;
+  restate(offset, record);
+}
+
+void Timeline::take_pulse(PulseInfo info, Record& record) {
+  info.vetoed = (info.veto_bits & state_.veto_mask) != 0;
+  const uint64_t skipped = state_.last_pulse ? info.pulse - *state_.last_pulse - 1 : 0;
+  const bool brief = static_cast<double>(skipped) < instrument_.pulse_hz;
+  const RunPlan* within = run_at(info.pulse);
+  const uint64_t own = within != nullptr ? std::min(skipped, info.pulse - within->begin) : skipped;
+  info.skipped = brief ? static_cast<uint32_t>(own) : 0;
+  state_.last_pulse = info.pulse;
+  state_.forming.pulses.push_back(info);
+  ++state_.forming.end;
+  if (within == nullptr) return;
+
+  RunPlan& run = state_.runs.front();
+  state_.run_pulses += 1 + info.skipped;
+  if (!info.vetoed) state_.run_charge_uah += info.charge_uah;
+  const double seconds = static_cast<double>(state_.run_pulses) / instrument_.pulse_hz;
+  if (run.end != state_.forming.end && (reached(seconds, run.preset.seconds) ||
+                                        reached(state_.run_charge_uah, run.preset.charge_uah))) {
+    run.end = state_.forming.end;
+    run.stopped_by = "preset";
+    record.runs.push_back(run);
+  }
+}
+
+}  // namespace halvard::ingest

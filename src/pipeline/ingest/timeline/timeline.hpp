@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "model/instrument/instrument.hpp"
+#include "pipeline/ingest/state/state.hpp"
+
+namespace halvard::ingest {
+
+/// The timing stream's state before its first entry.
+TimingState first_timing_state(const Instrument& instrument);
+
+bool changes_masks(const Command& command);
+
+/// Makes the change of settings that `command` orders. Returns why it cannot, if it cannot.
+[[nodiscard]] std::optional<std::string> change_settings(Settings& settings,
+                                                         const Command& command);
+
+/// The id of the binning in `settings` that `command` would only order again, if there is one.
+std::optional<HistogramId> binning_kept_by(const Command& command, const Settings& settings,
+                                           const TimingState& state);
+
+/// Turns the timing system's closed pulses and the planned commands into windows.
+class Timeline {
+ public:
+  /// Both outlive it.
+  Timeline(const Instrument& instrument, TimingState& state);
+
+  /// Settings can be large, so the state only says where they are. Until they have been read back,
+  /// windows are cut up to the next change of settings.
+  const std::optional<Settings>& settings() const { return settings_; }
+  void set_settings(Settings settings) { settings_ = std::move(settings); }
+
+  /// Adds to the record at `offset` what follows from the pulses before `closed`. A record holds
+  /// one set of settings, so this returns true if it needs another record to finish. The
+  /// record has a `received_ns` only if it is for an order that acts at once.
+  [[nodiscard]] bool advance(Era era, Pulse closed, Offset offset, Record& record);
+  /// Writes the settings into the record at `offset`, if that is owed.
+  void restate(Offset offset, Record& record);
+
+ private:
+  /// The first pulse, from `from` on, at which a command takes effect.
+  Pulse next_command(Pulse from) const;
+  bool settings_due() const;
+  const RunPlan* run_at(Pulse pulse) const;
+  void cut(Record& record);
+  /// Makes one window of the undeclared IDs up to `end`.
+  void skip(Pulse end, Record& record);
+  void apply_settings(Era era, Offset offset, Record& record);
+  void take_pulse(PulseInfo info, Record& record);
+
+  const Instrument& instrument_;
+  TimingState& state_;
+  std::optional<Settings> settings_;
+};
+
+}  // namespace halvard::ingest
