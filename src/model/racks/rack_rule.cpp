@@ -1,0 +1,63 @@
+#include "model/racks/rack_rule.hpp"
+
+namespace halvard::racks {
+namespace {
+
+using Level = uint64_t Site::*;
+
+size_t count_different(std::span<const Site> sites, Level level) {
+  std::vector<uint64_t> numbers;
+  numbers.reserve(sites.size());
+  for (const Site& site : sites) numbers.push_back(site.*level);
+  std::ranges::sort(numbers);
+  return static_cast<size_t>(std::unique(numbers.begin(), numbers.end()) - numbers.begin());
+}
+
+/// The first holder without whose host or rack fewer than `needed` are left.
+std::optional<size_t> find_vital(std::span<const Site> holders, size_t needed, Level level) {
+  for (size_t holder = 0; holder < holders.size(); ++holder) {
+    const auto lost = std::ranges::count(holders, holders[holder].*level, level);
+    if (holders.size() - static_cast<size_t>(lost) < needed) return holder;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Crowding crowding(Site site, std::span<const Site> holders) {
+  return {static_cast<size_t>(std::ranges::count(holders, site.host, &Site::host)),
+          static_cast<size_t>(std::ranges::count(holders, site.rack, &Site::rack))};
+}
+
+Loss outlasted_by(std::span<const Site> holders, size_t needed) {
+  if (holders.empty() || find_vital(holders, needed, &Site::host)) return Loss::kNothing;
+  return find_vital(holders, needed, &Site::rack) ? Loss::kHost : Loss::kRack;
+}
+
+Rule::Rule(std::span<const Site> sites)
+    : racks_(count_different(sites, &Site::rack)), hosts_(count_different(sites, &Site::host)) {}
+
+Loss Rule::best_outlasted(size_t holders, size_t needed) const {
+  const auto can_spare_one_of = [&](size_t places) {
+    return places > 0 && holders - (holders + places - 1) / places >= needed;
+  };
+  if (can_spare_one_of(racks_)) return Loss::kRack;
+  return can_spare_one_of(hosts_) ? Loss::kHost : Loss::kNothing;
+}
+
+std::optional<Weakness> Rule::weakness(std::span<const Site> holders, size_t needed) const {
+  const Loss best = best_outlasted(holders.size(), needed);
+  for (const auto& [loss, level] :
+       {std::pair(Loss::kHost, &Site::host), {Loss::kRack, &Site::rack}}) {
+    if (loss > best) break;
+    if (const auto holder = find_vital(holders, needed, level)) return Weakness{loss, *holder};
+  }
+  return std::nullopt;
+}
+
+bool Rule::is_enough(std::span<const Site> holders) const {
+  return std::ranges::any_of(holders,
+                             [&](Site site) { return witness(site) != witness(holders.front()); });
+}
+
+}  // namespace halvard::racks
