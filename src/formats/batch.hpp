@@ -47,7 +47,7 @@ struct Batch {
   std::optional<Bytes> cursor;
   /// The source is leaving. All its pulses are closed, and no window waits for it any more.
   bool sign_off = false;
-  /// Open pulses of which a detector or monitor lacks some or all events. It is not live for them.
+  /// Open pulses of which it lacks some or all events or readings. It is not live for them.
   std::vector<PulseRange> lost;
   /// How many events a detector or monitor has dropped without sending them.
   uint64_t left_out = 0;
@@ -64,8 +64,11 @@ struct Batch {
   bool continued = false;
   /// The library's own. It replaces the saved cursor if the batch is refused.
   std::optional<Bytes> cursor_if_refused;
+  /// From a source of sensors: nobody watched them between the batch before and this one.
+  bool interrupted = false;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
-                 left_out, late, without_ids, omission, manifest, continued, cursor_if_refused)
+                 left_out, late, without_ids, omission, manifest, continued, cursor_if_refused,
+                 interrupted)
 
   bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -63,6 +64,10 @@ struct Frame {
   std::vector<SourceIndex> lost;
   /// It lacks only those, so no correction follows.
   bool given_up = false;
+  /// By name, how old those of `in_force` are at the window's first pulse, where that is known.
+  std::map<std::string, int64_t> ages_ns;
+  /// The sensors whose last reading is too old to be valid.
+  std::vector<std::string> stale;
 
   bool is_last() const { return complete || given_up; }
   uint64_t events() const {
@@ -71,7 +76,7 @@ struct Frame {
     return sum;
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
-                 in_force, run_events, stamps, unheard, gaps, lost, given_up)
+                 in_force, run_events, stamps, unheard, gaps, lost, given_up, ages_ns, stale)
 };
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts
@@ -88,9 +93,11 @@ struct Coverage {
   bool lost = false;
   /// The names whose last reading here was saved before its sensor ended, so it is never in force.
   std::vector<std::string> outdated;
-  /// By name, when the last of `readings` was saved. It is not stored.
+  /// By name, when the last of `readings` was saved.
   std::map<std::string, int64_t> last_saved_ns;
-  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated)
+  /// By name, the source's sensors in this window. They are not stored.
+  std::shared_ptr<const std::map<std::string, Sensor>> sensors;
+  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated, last_saved_ns)
 };
 
 /// An operator's order to go on without whatever has not been counted of a source in the windows of
@@ -169,12 +176,15 @@ struct RunSummary {
   std::map<SourceIndex, LateTally> late;
   /// By source, the windows of which its totals lack saved events or readings.
   std::map<SourceIndex, PulseRanges> lost;
+  /// By sensor, the pulses for which it had lost its value. Past `kMaxListedGaps`, the two that are
+  /// nearest each other become one.
+  std::map<std::string, PulseRanges> sensor_gaps;
 
   uint64_t late_of(SourceIndex source) const {
     return late.contains(source) ? late.at(source).events : 0;
   }
   MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions,
-                 late, lost)
+                 late, lost, sensor_gaps)
 };
 
 /// From `at` on, a source has a sensor of this name, or no longer has it. A sensor that gets

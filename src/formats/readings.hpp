@@ -3,7 +3,9 @@
 // What sources send besides events.
 
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <tuple>
 
 #include "base/codec.hpp"
 #include "base/ids.hpp"
@@ -24,16 +26,55 @@ struct PulseInfo {
   MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed, skipped)
 };
 
+/// How well a reading's own pulse is known.
+enum class Placing : uint8_t {
+  /// `pulse` is in its own window.
+  kExact,
+  /// `pulse` is the best guess, and it is in force from there.
+  kEstimated,
+  /// Its own pulse had closed. `pulse` was the first open one, and it is in force from there.
+  kLate,
+  /// Nothing relates its clock to timing. `pulse` was the first open one. From there, neither it
+  /// nor the reading before it is in force.
+  kUnplaced,
+};
+
 struct Reading {
   Pulse pulse;
   std::string name;
   double value = 0;
   /// When it was taken, or 0 for its pulse's time.
   int64_t time_ns = 0;
-  /// If false, the sensor has no value from here on, and `value` means nothing.
+  /// If false, the sensor has no value from here on, as when it is disconnected, and `value` means
+  /// nothing.
   bool valid = true;
-  bool operator==(const Reading&) const = default;
-  MSGPACK_DEFINE(pulse, name, value, time_ns, valid)
+  /// A source may state it, and is refused if the sensor has another. Ingest fills it in, unless it
+  /// cannot tell which sensor was meant.
+  std::optional<std::string> unit;
+
+  // A source sets none of the rest.
+  Placing placement = Placing::kExact;
+  /// If it `has_range`, its own pulse is one of these two or between them.
+  Pulse earliest;
+  Pulse latest;
+  /// That of the `Sensor` which it is of. Releases up to 14da856 stored none.
+  std::optional<uint64_t> generation;
+  /// Only in a frame: it is not known to be of the sensor that has its name in this window.
+  bool of_other_sensor = false;
+
+  bool has_range() const { return placement == Placing::kEstimated || placement == Placing::kLate; }
+  /// Compares what was read, and where it is placed.
+  bool operator==(const Reading& other) const {
+    const auto said = [](const Reading& one) {
+      return std::tie(one.pulse, one.name, one.value, one.time_ns, one.valid, one.placement,
+                      one.earliest, one.latest);
+    };
+    return said(*this) == said(other);
+  }
+  MSGPACK_DEFINE(pulse, name, value, time_ns, valid, unit, placement, earliest, latest, generation,
+                 of_other_sensor)
 };
 
 }  // namespace halvard
+
+MSGPACK_ADD_ENUM(halvard::Placing)

@@ -211,9 +211,14 @@ struct Record {
   /// As in the `Parcel` that it was made from.
   std::optional<HostTime> given;
   int64_t given_age_ns = 0;
+  /// In a stream of sensors: from this pulse on, no reading of an earlier record is in force.
+  std::optional<Pulse> interrupted_at;
+  /// In each record of such a stream while its last life was ended by others. It is then not live
+  /// beyond the watermark.
+  bool unwatched = false;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
-                 orders_end, section, given, given_age_ns)
+                 orders_end, section, given, given_age_ns, interrupted_at, unwatched)
 };
 
 }  // namespace halvard

@@ -88,11 +88,6 @@ struct Bank {
 
 enum class SourceKind : uint8_t { kTiming, kDetector, kMonitor, kSensors };
 
-struct Sensor {
-  std::string name;
-  std::string unit;
-};
-
 struct SourceSpec {
   std::string name;
   SourceKind kind = SourceKind::kDetector;

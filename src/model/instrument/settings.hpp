@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.hpp"
+#include "model/instrument/sensor.hpp"
 
 namespace halvard {
 
@@ -86,18 +87,6 @@ struct Part {
 /// By `kind/name`.
 using Parts = std::map<std::string, Part>;
 
-/// A source had this sensor, or had it in another unit, until a pulse.
-struct FormerSensor {
-  SourceIndex source = 0;
-  std::string name;
-  Pulse until;
-  /// When ingest took the order, if it was to act at once. Readings that were saved before then are
-  /// of this sensor, whatever their pulses.
-  int64_t ordered_ns = 0;
-  bool operator==(const FormerSensor&) const = default;
-  MSGPACK_DEFINE(source, name, until, ordered_ns)
-};
-
 /// How a description differs from the first one, which every host keeps.
 struct Revision {
   /// 0 is the first description. It rises with every change.
@@ -109,8 +98,10 @@ struct Revision {
   std::vector<uint64_t> superseded;
   /// Oldest first. A source that is behind may still have readings of them.
   std::vector<FormerSensor> former_sensors;
+  /// By name, those of its sensors whose generation is not 0.
+  std::map<std::string, SensorStart> sensor_starts;
   bool operator==(const Revision&) const = default;
-  MSGPACK_DEFINE(version, parts, filed, superseded, former_sensors)
+  MSGPACK_DEFINE(version, parts, filed, superseded, former_sensors, sensor_starts)
 };
 
 /// The part of an instrument that may change while it runs. It travels in the timing stream.

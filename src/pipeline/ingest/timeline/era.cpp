@@ -7,7 +7,13 @@ void place_in_era(Record& record, Era era) {
   const auto place = [era](Pulse& pulse) { pulse = in_era(era, pulse); };
   place(record.closed);
   place(record.pulse);
-  for (Reading& reading : record.readings) place(reading.pulse);
+  for (Reading& reading : record.readings) {
+    place(reading.pulse);
+    if (!reading.has_range()) continue;
+    place(reading.earliest);
+    place(reading.latest);
+  }
+  if (record.interrupted_at) place(*record.interrupted_at);
   if (record.barrier) place(record.barrier->cut);
   place(record.gaps_at);
   for (PulseRange& range : record.gaps.not_live) {

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/codec.hpp"
+
+namespace halvard {
+
+/// A sensor begins when it is added, moved to another source or given another unit.
+struct SensorStart {
+  /// The version of the description that began it. It is 0 for the first description's sensors, and
+  /// for those that a release up to 14da856 began.
+  uint64_t generation = 0;
+  Pulse at;
+  bool operator==(const SensorStart&) const = default;
+  MSGPACK_DEFINE(generation, at)
+};
+
+struct Sensor {
+  std::string name;
+  std::string unit;
+  /// A reading that is older than this is not in force. With 0 there is no limit.
+  double stale_after_s = 0;
+  SensorStart start;
+};
+
+/// A source had this sensor, or had it in another unit, until a pulse.
+struct FormerSensor {
+  SourceIndex source = 0;
+  std::string name;
+  Pulse until;
+  /// Only from 14da856: when ingest took the order, if it was to act at once.
+  int64_t ordered_ns = 0;
+  /// 14da856 stored neither of these.
+  std::optional<std::string> unit;
+  uint64_t generation = 0;
+  bool operator==(const FormerSensor&) const = default;
+  MSGPACK_DEFINE(source, name, until, ordered_ns, unit, generation)
+};
+
+}  // namespace halvard
