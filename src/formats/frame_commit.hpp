@@ -156,7 +156,11 @@ struct LateTally {
   uint64_t events = 0;
   /// They cover the windows during which the events came, which may be long after the run.
   PulseRanges came_in;
-  MSGPACK_DEFINE(events, came_in)
+  /// How many of them are for the run's late part, and the first window that had such. 14da856
+  /// only tallied them.
+  uint64_t due = 0;
+  Pulse due_from;
+  MSGPACK_DEFINE(events, came_in, due, due_from)
 };
 
 struct RunSummary {
@@ -243,9 +247,14 @@ struct Commit {
   /// That of the commit before, if it differs. Every copy of that commit may be lost.
   std::optional<uint64_t> earlier_leap;
   std::optional<PassedWindows> passed;
+  /// The late events that the frame tells of are for their runs' late parts. 14da856 had none.
+  bool late_due = false;
+  /// By source: those that came in the windows before this pulse are in those parts.
+  std::map<SourceIndex, Pulse> late_counted;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
                  backfilled, finished, retired, window_at, abandoned, late_catalogued, write_off,
-                 sensors, opens_span, leap, sensors_known, earlier_leap, passed)
+                 sensors, opens_span, leap, sensors_known, earlier_leap, passed, late_due,
+                 late_counted)
 };
 
 struct CommitBody {

@@ -216,9 +216,12 @@ struct Record {
   /// In each record of such a stream while its last life was ended by others. It is then not live
   /// beyond the watermark.
   bool unwatched = false;
+  /// With `gaps.late`: the events' own pulse is not known, and `pulse` is `gaps_at`. They are
+  /// tallied as undeclared.
+  bool unplaced = false;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
-                 orders_end, section, given, given_age_ns, interrupted_at, unwatched)
+                 orders_end, section, given, given_age_ns, interrupted_at, unwatched, unplaced)
 };
 
 }  // namespace halvard
