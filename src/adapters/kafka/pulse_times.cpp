@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/find_pulse.hpp"
+
 namespace halvard::kafka {
 namespace {
 
@@ -63,12 +65,10 @@ Pulse PulseTimes::number(int64_t time_ns) {
 }
 
 std::optional<std::pair<Pulse, Pulse>> PulseTimes::locate(int64_t time_ns) const {
-  const int64_t rounded_ns = time_ns + (period_ns_ / 2);
-  const auto next = std::ranges::upper_bound(anchors_, rounded_ns, {}, &Anchor::time_ns);
-  if (next == anchors_.begin()) return std::nullopt;
-  const Anchor& anchor = *std::prev(next);
-  return std::pair(anchor.pulse + ((rounded_ns - anchor.time_ns) / period_ns_),
-                   next == anchors_.end() ? progress_.next_pulse : next->pulse);
+  const auto [last, next, periods] =
+      find_pulse_at(anchors_, time_ns + (period_ns_ / 2), static_cast<double>(period_ns_));
+  if (last == nullptr) return std::nullopt;
+  return std::pair(last->pulse + periods, next == nullptr ? progress_.next_pulse : next->pulse);
 }
 
 std::optional<Pulse> PulseTimes::find(int64_t time_ns) const {

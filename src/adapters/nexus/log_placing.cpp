@@ -8,6 +8,7 @@
 
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/pulse_times.hpp"
+#include "base/find_pulse.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -63,13 +64,13 @@ std::optional<size_t> LogPlacer::nearest(int64_t time_ns) const {
 std::optional<size_t> LogPlacer::within(int64_t time_ns, int64_t reach_ns) const {
   const std::vector<PulseInfo>& pulses = recording_.pulses;
   if (time_ns == kBadTime || pulses[0].time_ns == kBadTime) return std::nullopt;
-  auto pulse = std::ranges::lower_bound(pulses, time_ns, {}, &PulseInfo::time_ns);
-  if (pulse == pulses.end() ||
-      (pulse != pulses.begin() && time_ns - pulse[-1].time_ns < pulse->time_ns - time_ns)) {
-    --pulse;
-  }
+  const FoundPulse<PulseInfo> found = find_pulse_at(pulses, time_ns - 1);
+  const bool is_past =
+      found.next == nullptr ||
+      (found.last != nullptr && time_ns - found.last->time_ns < found.next->time_ns - time_ns);
+  const PulseInfo* const pulse = is_past ? found.last : found.next;
   if (std::abs(pulse->time_ns - time_ns) > reach_ns) return std::nullopt;
-  return pulse - pulses.begin();
+  return pulse - pulses.data();
 }
 
 LogPlacer::Positions LogPlacer::by_time(const std::vector<int64_t>& times_ns,

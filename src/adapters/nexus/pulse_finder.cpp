@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "adapters/nexus/layout.hpp"
+#include "base/find_pulse.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -58,17 +59,12 @@ PulseFinder::PulseFinder(const Recording& recording)
   }
 }
 
-const PulseFinder::Mark* PulseFinder::last_by(const std::vector<Mark>& marks, int64_t time_ns) {
-  const auto after = std::ranges::upper_bound(marks, time_ns, {}, &Mark::time_ns);
-  return after == marks.begin() ? nullptr : &after[-1];
-}
-
 std::optional<int64_t> PulseFinder::id_at(int64_t time_ns) const {
   const std::vector<PulseInfo>& pulses = recording_.pulses;
   if (time_ns == kBadTime || pulses[0].time_ns == kBadTime) return std::nullopt;
   time_ns += slack_ns_;
-  const Mark* const stray = last_by(strays_, time_ns);
-  const Mark* const sound = last_by(sound_, time_ns);
+  const Mark* const stray = find_pulse_at(strays_, time_ns).last;
+  const Mark* const sound = find_pulse_at(sound_, time_ns).last;
   if (stray != nullptr && time_ns - stray->time_ns < stray->lasts_ns &&
       (sound == nullptr || stray->time_ns > sound->time_ns)) {
     return stray->id;
@@ -80,8 +76,8 @@ std::optional<int64_t> PulseFinder::id_at(int64_t time_ns) const {
 }
 
 std::optional<int64_t> PulseFinder::id_in_order(int64_t time_ns) const {
-  const Mark* const last = last_by(ordered_, time_ns);
-  if (last != nullptr && last != &ordered_.back()) return last->id;
+  const auto [last, next, periods] = find_pulse_at(ordered_, time_ns, recording_.period_ns);
+  if (last != nullptr && next != nullptr) return last->id;
   const Mark& end = last != nullptr ? *last : ordered_.front();
   const auto last_id = static_cast<int64_t>(recording_.length) - 1;
   const int64_t since_ns = time_ns - end.time_ns;
@@ -89,8 +85,6 @@ std::optional<int64_t> PulseFinder::id_in_order(int64_t time_ns) const {
     if (last == nullptr) return -1;
     return since_ns - slack_ns_ > end.lasts_ns ? std::nullopt : std::optional(end.id);
   }
-  const auto periods =
-      static_cast<int64_t>(std::floor(static_cast<double>(since_ns) / recording_.period_ns));
   // A long stretch of skipped IDs is cut short.
   return std::min(end.id + periods * static_cast<int64_t>(recording_.stride), last_id);
 }

@@ -28,8 +28,6 @@ class PulseFinder {
     int64_t lasts_ns = 0;
   };
 
-  /// The last of `marks` that began by then, or null.
-  static const Mark* last_by(const std::vector<Mark>& marks, int64_t time_ns);
   std::optional<int64_t> id_in_order(int64_t time_ns) const;
 
   const Recording& recording_;
