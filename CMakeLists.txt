@@ -37,6 +37,7 @@ include(cmake/unity.cmake)
 include(cmake/layers.cmake)
 
 add_executable(halvard ${cli_sources})
+join_folders(halvard)
 target_link_libraries(halvard PRIVATE halvard_ops)
 target_compile_definitions(halvard PRIVATE HALVARD_VERSION="${PROJECT_VERSION}")
 

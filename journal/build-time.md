@@ -82,3 +82,25 @@ the next thing to try, and was not tried beyond that one file.
 
 Debian's default clang-tidy is 14, which cannot parse libstdc++ 12's ranges. Debian 12 also has 22, which can.
 The static analyser's checks are off. Clang 22 builds the fuzzers too, which gives the code a second compiler.
+
+## Decoders that no file used, and the command line
+
+A profile of one file (`clang -ftime-trace`, `root/root.cpp`) showed why the precompiled header had gained nothing: 3.4 of
+the front end's 10.4 s went into `define_array<...>::msgpack_unpack`. The library's `MSGPACK_DEFINE` makes `msgpack_unpack`
+an ordinary member, so every file instantiated the decoder of every struct in every header that it included, used or not.
+`base/codec.hpp` now defines the macro with a template, and with fold expressions in place of tuples. The bytes are the same.
+
+| GCC 12, `-O2 -g1`, CPU seconds, one run each | before | after |
+| --- | --- | --- |
+| `root/root.cpp` | 19.4 | 14.1 |
+| `cli/timing.cpp` | 15.9 | 11.9 |
+| `cli/run.cpp` | 17.2 | 18.8 |
+
+The first try made the parameter a deduced `const Object&`. That fails, as the library passes a proxy that only converts
+to `msgpack::object`.
+
+The command line's files took 575 of the program's 2,340 s, since each compiled CLI11 anew. Their private names now
+differ, so they are joined like any other folder.
+
+Lower optimisation gains less than was hoped. `root` as one file took 48 s at `-O2 -g1`, 35 at `-O1`, 30 at `-Og` and 32 at
+`-O0`. Clang 22 took 35 at `-O1`, and 19 at `-O0`.

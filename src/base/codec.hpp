@@ -60,7 +60,35 @@ class RopeWriter {
 
 bool unpack(const Bytes& bytes, const std::function<void(const msgpack::object&)>& convert);
 
+template <class Packer, class... Fields>
+void pack_fields(Packer& out, const Fields&... fields) {
+  out.pack_array(sizeof...(fields));
+  (out.pack(fields), ...);
+}
+
+/// Its first parameter keeps the call dependent, and so uninstantiated until it is needed.
+template <class Lazy, class... Fields>
+void unpack_fields(const msgpack::object& from, Fields&... fields) {
+  if (from.type != msgpack::type::ARRAY) throw msgpack::type_error();
+  [[maybe_unused]] const msgpack::object_array& given = from.via.array;
+  [[maybe_unused]] uint32_t next = 0;
+  ((next < given.size ? void(given.ptr[next++].convert(fields)) : void()), ...);
+}
+
 }  // namespace codec_detail
+
+// The library's own macro gives the same bytes, but has every file instantiate the decoder of
+// every struct that it includes. See journal/build-time.md.
+#undef MSGPACK_DEFINE
+#define MSGPACK_DEFINE(...)                                                                \
+  template <class Packer>                                                                  \
+  void msgpack_pack(Packer& msgpack_out) const {                                           \
+    ::halvard::codec_detail::pack_fields(msgpack_out __VA_OPT__(, ) __VA_ARGS__);          \
+  }                                                                                        \
+  template <class Lazy = void>                                                             \
+  void msgpack_unpack(const msgpack::object& msgpack_from) {                               \
+    ::halvard::codec_detail::unpack_fields<Lazy>(msgpack_from __VA_OPT__(, ) __VA_ARGS__); \
+  }
 
 template <class T>
 Rope encode_rope(const T& value) {

@@ -5,7 +5,7 @@
 namespace halvard::cli {
 namespace {
 
-Action define(CLI::App& command) {
+Action define_archive(CLI::App& command) {
   const auto options = std::make_shared<DeleteOptions>();
   command.require_subcommand(1);
 
@@ -44,7 +44,7 @@ Action define(CLI::App& command) {
   };
 }
 
-const Subcommand kArchive("archive", "Look after the archive of raw events", define);
+const Subcommand kArchive("archive", "Look after the archive of raw events", define_archive);
 
 }  // namespace
 }  // namespace halvard::cli

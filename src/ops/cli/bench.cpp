@@ -166,7 +166,7 @@ Action define_judge(CLI::App& command) {
   };
 }
 
-Action define(CLI::App& bench) {
+Action define_bench(CLI::App& bench) {
   std::map<CLI::App*, Action> actions;
   const auto add = [&](const char* group, const std::string& name, const std::string& summary,
                        const std::function<Action(CLI::App&)>& define_one) {
@@ -186,7 +186,8 @@ Action define(CLI::App& bench) {
   return [&bench, actions] { return actions.at(bench.get_subcommands().front())(); };
 }
 
-const Subcommand kBench("bench", "Measure waits, cores and bytes, and check every count", define);
+const Subcommand kBench("bench", "Measure waits, cores and bytes, and check every count",
+                        define_bench);
 
 }  // namespace
 }  // namespace halvard::cli

@@ -9,14 +9,14 @@
 namespace halvard::cli {
 namespace {
 
-struct Options {
+struct BridgeArguments {
   std::string instrument;
   std::string file;
   bool skip_lost = false;
 };
 
 /// Becomes the program of adapters/kafka/bridge_main.cpp, which lies beside this one.
-[[noreturn]] void bridge(const cluster::Cluster& cluster, const Options& options) {
+[[noreturn]] void bridge(const cluster::Cluster& cluster, const BridgeArguments& options) {
   const std::string program =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("halvard-bridge");
   execl(program.c_str(), program.c_str(), cluster.file.c_str(), options.instrument.c_str(),
@@ -24,8 +24,8 @@ struct Options {
   throw Error("{} cannot be started: {}", program, std::generic_category().message(errno));
 }
 
-Action define(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+Action define_bridge(CLI::App& command) {
+  auto options = std::make_shared<BridgeArguments>();
   command.add_option("NAME", options->instrument, "The instrument")->required();
   command.add_option("FILE", options->file, "The brokers and topics, as TOML")->required();
   command.add_flag("--skip-lost", options->skip_lost,
@@ -34,7 +34,7 @@ Action define(CLI::App& command) {
 }
 
 const Subcommand kBridge("bridge", "Take an instrument's data from Kafka, and publish frames to it",
-                         define);
+                         define_bridge);
 
 }  // namespace
 }  // namespace halvard::cli

@@ -18,7 +18,7 @@ CLI::Option* add_seconds(CLI::App& command, const char* name, Target& target, co
       ->check(CLI::Range(0.001, 1e7).description(""));
 }
 
-Action define(CLI::App& command) {
+Action define_chaos(CLI::App& command) {
   auto load = cluster_option(command);
   auto options = std::make_shared<chaos::FaultRunOptions>();
   command.add_option("NAME", options->instrument, "Spare the other instruments' processes");
@@ -47,7 +47,8 @@ Action define(CLI::App& command) {
   };
 }
 
-const Subcommand kChaos("chaos", "Kill, pause or slow this host's processes, on purpose", define);
+const Subcommand kChaos("chaos", "Kill, pause or slow this host's processes, on purpose",
+                        define_chaos);
 
 }  // namespace
 }  // namespace halvard::cli

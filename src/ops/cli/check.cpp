@@ -19,7 +19,7 @@ namespace {
 
 constexpr double kSecondsPerDay = 24 * 3600;
 
-struct Options {
+struct CheckArguments {
   std::filesystem::path file;
   double rate = 40e6;
   std::filesystem::path cluster;
@@ -60,7 +60,7 @@ void print_source_ports(const cluster::Facility& facility) {
   fmt::print("For speed, they must reach the log nodes too: {}.\n", ports("log"));
 }
 
-void print_changes(const Options& options, const cluster::Facility& file) {
+void print_changes(const CheckArguments& options, const cluster::Facility& file) {
   const cluster::Cluster running = cluster::load_cluster(options.cluster);
   if (running.descriptions.empty())
     throw Error("--cluster needs the client.toml in a host's data directory");
@@ -95,7 +95,7 @@ void print_changes(const Options& options, const cluster::Facility& file) {
   }
 }
 
-int check(const Options& options) {
+int check(const CheckArguments& options) {
   const cluster::Facility facility = cluster::load_facility(options.file);
   for (const Instrument& instrument : facility.instruments) check_pixel_files(instrument);
   fmt::print("{} is valid. Instruments: {}. Hosts: {}. Processes: {}.\n", options.file.string(),
@@ -115,8 +115,8 @@ int check(const Options& options) {
   return 0;
 }
 
-Action define(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+Action define_check(CLI::App& command) {
+  auto options = std::make_shared<CheckArguments>();
   command.add_option("config", options->file, "The facility file")->required()->type_name("FILE");
   command.add_option("--rate", options->rate, "Events a second at each instrument (default: 40M)")
       ->transform(
@@ -131,7 +131,7 @@ Action define(CLI::App& command) {
 
 const Subcommand kCheck("check",
                         "Check a facility file, and estimate the disk and network that it needs",
-                        define);
+                        define_check);
 
 }  // namespace
 }  // namespace halvard::cli

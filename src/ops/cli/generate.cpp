@@ -116,7 +116,7 @@ void define_traffic(CLI::App& command, generator::Traffic& traffic) {
   shape("--burst", traffic.burst, 1, 100, "How much stronger two pulses a second are (default 1)");
 }
 
-Action define(CLI::App& command) {
+Action define_generate(CLI::App& command) {
   const auto options = std::make_shared<generator::Options>();
   const auto bar = std::make_shared<bool>(false);
   command.add_option("instrument", options->instrument, "The instrument to play")->required();
@@ -151,7 +151,8 @@ Action define(CLI::App& command) {
   return [options, bar, load = cluster_option(command)] { return play(load(), *options, *bar); };
 }
 
-const Subcommand kGenerate("generate", "Play an instrument's sources in real time", define);
+const Subcommand kGenerate("generate", "Play an instrument's sources in real time",
+                           define_generate);
 
 }  // namespace
 }  // namespace halvard::cli

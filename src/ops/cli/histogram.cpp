@@ -144,7 +144,7 @@ void add_binning_options(CLI::App& verb, HistogramOptions& options) {
   verb.add_flag("--backfill", options.backfill, "Also fill it from the start of the run");
 }
 
-Action define(CLI::App& command) {
+Action define_histogram(CLI::App& command) {
   const auto options = std::make_shared<HistogramOptions>();
   const auto with_options = [options](void (*body)(Call&, const HistogramOptions&)) {
     return [options, body](Call& call) { body(call, *options); };
@@ -168,7 +168,8 @@ Action define(CLI::App& command) {
   return verbs.action();
 }
 
-const Subcommand kHistogram("histogram", "Add, rebin, remove and save histograms", define);
+const Subcommand kHistogram("histogram", "Add, rebin, remove and save histograms",
+                            define_histogram);
 
 }  // namespace
 }  // namespace halvard::cli

@@ -12,12 +12,12 @@
 namespace halvard::cli {
 namespace {
 
-struct Options {
+struct InitArguments {
   std::filesystem::path file;
   std::vector<std::string> hosts;
 };
 
-void write_starter(const Options& options) {
+void write_starter(const InitArguments& options) {
   for (const std::string& pattern : options.hosts) cluster::expand_hosts(pattern);
   if (!(std::ofstream(options.file) << cluster::starter_file(options.hosts) << std::flush)) {
     throw Error("cannot write {}: {}", options.file.string(), shell::last_error());
@@ -25,7 +25,7 @@ void write_starter(const Options& options) {
   fmt::print("wrote {}\n", options.file.string());
 }
 
-int initialise(const Options& options) {
+int initialise(const InitArguments& options) {
   if (!std::filesystem::exists(options.file)) {
     write_starter(options);
   } else if (!options.hosts.empty()) {
@@ -45,8 +45,8 @@ int initialise(const Options& options) {
   return 0;
 }
 
-Action define(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+Action define_init(CLI::App& command) {
+  auto options = std::make_shared<InitArguments>();
   command.add_option("config", options->file, "The facility file, which is made if it is missing")
       ->required()
       ->type_name("FILE");
@@ -59,7 +59,7 @@ Action define(CLI::App& command) {
 
 const Subcommand kInit("init",
                        "Make a starter facility file, and the credentials that a file needs",
-                       define);
+                       define_init);
 
 }  // namespace
 }  // namespace halvard::cli

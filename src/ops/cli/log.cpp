@@ -67,14 +67,14 @@ void give_up(shell::RealEnv& env, const log::RecoveryOrder& order, const std::st
   }
 }
 
-struct Options {
+struct LogArguments {
   log::RecoveryOrder order;
   std::string stream;
 };
 
 const Subcommand kLog(
     "log", "Show the log's streams, or unblock a recovery", [](CLI::App& command) -> Action {
-      auto options = std::make_shared<Options>();
+      auto options = std::make_shared<LogArguments>();
       command.require_subcommand(1);
       command.fallthrough();
       CLI::App* list =

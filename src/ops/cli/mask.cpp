@@ -64,7 +64,7 @@ void set_mask(Call& call, const json& ranges) {
   call.print(reply, fmt::format("the new mask holds from pulse {}", reply["at"].dump()));
 }
 
-void show(Call& call) {
+void show_masks(Call& call) {
   const json state = call.api->get("/state");
   std::string pixels;
   for (const json& range : state["mask"]) {
@@ -77,10 +77,10 @@ void show(Call& call) {
                   state["veto_mask"].get<uint32_t>(), pending.lines));
 }
 
-Action define(CLI::App& command) {
+Action define_mask(CLI::App& command) {
   const auto options = std::make_shared<MaskOptions>();
   Verbs verbs(command);
-  verbs.add_query("show", "Print the masks in force", show);
+  verbs.add_query("show", "Print the masks in force", show_masks);
   const auto set = [options](Call& call) { set_mask(call, parse_ranges(call, options->pixels)); };
   verbs.add_order("set", "Mask exactly these pixels", set)
       .add_option("PIXELS", options->pixels, "Pixel ids, ranges such as 100-199, and banks' names")
@@ -98,7 +98,7 @@ Action define(CLI::App& command) {
   return verbs.action();
 }
 
-const Subcommand kMask("mask", "Show and change the pixel and veto masks", define);
+const Subcommand kMask("mask", "Show and change the pixel and veto masks", define_mask);
 
 }  // namespace
 }  // namespace halvard::cli

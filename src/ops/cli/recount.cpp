@@ -13,7 +13,7 @@
 namespace halvard::cli {
 namespace {
 
-struct Options : RunChoice {
+struct RecountArguments : RunChoice {
   bool json = false;
 };
 
@@ -24,7 +24,7 @@ recount::Sums count(recount::History& history, const recount::Run& run) {
   });
 }
 
-void print(const Options& options, const recount::Verdict& verdict, double seconds) {
+void print(const RecountArguments& options, const recount::Verdict& verdict, double seconds) {
   for (const std::string& difference : verdict.differences) fmt::print("{}\n", difference);
   fmt::print("run {} of {}: recounted {} events in {:.2f} s ({:.0f} M events/s)\n", options.run,
              options.instrument, verdict.events, seconds,
@@ -37,7 +37,7 @@ void print(const Options& options, const recount::Verdict& verdict, double secon
   }
 }
 
-int recount_run(const cluster::Cluster& cluster, const Options& options) {
+int recount_run(const cluster::Cluster& cluster, const RecountArguments& options) {
   const Instant start = std::chrono::steady_clock::now();
   RunChoice::Saved saved = options.open(cluster);
   recount::History& history = saved.history;
@@ -66,8 +66,8 @@ int recount_run(const cluster::Cluster& cluster, const Options& options) {
   return verdict.equal() ? 0 : 1;
 }
 
-Action define(CLI::App& command) {
-  const auto options = std::make_shared<Options>();
+Action define_recount(CLI::App& command) {
+  const auto options = std::make_shared<RecountArguments>();
   options->define_run(command);
   options->define_archives(command);
   command.add_flag("--json", options->json, "Print the verdict as JSON");
@@ -76,7 +76,7 @@ Action define(CLI::App& command) {
 }
 
 const Subcommand kRecount("recount", "Count a run's raw events again, and compare every bin",
-                          define);
+                          define_recount);
 
 }  // namespace
 }  // namespace halvard::cli

@@ -207,7 +207,7 @@ void list(Call& call, const RunOptions& options) {
   if (call.json) fmt::print("{}\n", all.dump());
 }
 
-Action define(CLI::App& command) {
+Action define_run(CLI::App& command) {
   const auto options = std::make_shared<RunOptions>();
   Verbs verbs(command);
   CLI::App& starting =
@@ -242,7 +242,7 @@ Action define(CLI::App& command) {
   return verbs.action();
 }
 
-const Subcommand kRun("run", "Start, stop and list an instrument's runs", define);
+const Subcommand kRun("run", "Start, stop and list an instrument's runs", define_run);
 
 }  // namespace
 }  // namespace halvard::cli

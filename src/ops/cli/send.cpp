@@ -21,7 +21,7 @@ namespace halvard::cli {
 namespace {
 
 constexpr int kPipeBytes = 1 << 20;
-constexpr size_t kRetainedBytes = size_t{64} << 20;
+constexpr size_t kRetainedHeapBytes = size_t{64} << 20;
 constexpr size_t kInputBytes = size_t{64} << 10;
 constexpr Duration kLookInterval = 20ms;
 constexpr Duration kOrphanGrace = 250ms;
@@ -184,7 +184,7 @@ void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
   }
 }
 
-Action define(CLI::App& command) {
+Action define_send(CLI::App& command) {
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("instrument", arguments->instrument)->required();
   command.add_option("source", arguments->source, "Such as timing or bank1")->required();
@@ -211,7 +211,7 @@ Action define(CLI::App& command) {
     std::signal(SIGPIPE, SIG_IGN);
     // It fails, harmlessly, on what is not a pipe.
     fcntl(STDIN_FILENO, F_SETPIPE_SZ, kPipeBytes);
-    shell::retain_freed_memory(kRetainedBytes);
+    shell::retain_freed_memory(kRetainedHeapBytes);
     try {
       relay(load(), *arguments);
     } catch (const Error& error) {
@@ -222,7 +222,7 @@ Action define(CLI::App& command) {
   };
 }
 
-const Subcommand kSend("send", "Act as a source, with batches from standard input", define);
+const Subcommand kSend("send", "Act as a source, with batches from standard input", define_send);
 
 }  // namespace
 }  // namespace halvard::cli

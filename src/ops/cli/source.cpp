@@ -44,7 +44,7 @@ void list_sources(Call& call) {
   call.print({{"sources", sources}}, table);
 }
 
-Action define(CLI::App& command) {
+Action define_source(CLI::App& command) {
   const auto source = std::make_shared<std::string>();
   const auto close = [source](Call& call) {
     const nlohmann::json reply = call.order({{"command", "close_source"}, {"name", *source}});
@@ -59,7 +59,7 @@ Action define(CLI::App& command) {
   return verbs.action();
 }
 
-const Subcommand kSource("source", "List the sources, or override a silent one", define);
+const Subcommand kSource("source", "List the sources, or override a silent one", define_source);
 
 }  // namespace
 }  // namespace halvard::cli

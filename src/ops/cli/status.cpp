@@ -99,13 +99,13 @@ void print_problems(const cluster::Survey& survey) {
   }
 }
 
-struct Options {
+struct StatusArguments {
   std::string instrument;
   bool json = false;
   bool metrics = false;
 };
 
-int show_status(const cluster::Cluster& cluster, const Options& options) {
+int show_status(const cluster::Cluster& cluster, const StatusArguments& options) {
   if (!cluster.credentials.member()) {
     throw Error(
         "a token cannot ask the processes themselves; see the page's health view, or use "
@@ -141,7 +141,7 @@ int show_status(const cluster::Cluster& cluster, const Options& options) {
 }
 
 Action define_status(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<StatusArguments>();
   command.add_option("instrument", options->instrument,
                      "Only this instrument and the shared roles");
   CLI::Option* json = command.add_flag("--json", options->json, "List every process, as JSON");

@@ -24,7 +24,7 @@ constexpr std::array<RightName, 4> kRights{
      {"send", "May send its events, pulses and readings"},
      {"administer", "May do all that, and override its silent sources"}}};
 
-struct Options {
+struct TokenArguments {
   std::string name;
   std::array<std::vector<std::string>, kRights.size()> instruments;
   std::filesystem::path output;
@@ -35,7 +35,7 @@ cluster::Cluster as_member(cluster::Cluster cluster) {
   throw Error("a token cannot manage tokens; use the client.toml of a data directory");
 }
 
-void create(const cluster::Cluster& cluster, const Options& options) {
+void create(const cluster::Cluster& cluster, const TokenArguments& options) {
   shell::Principal holder{options.name};
   for (size_t right = 0; right < kRights.size(); ++right) {
     for (const std::string& instrument : options.instruments.at(right)) {
@@ -63,7 +63,7 @@ void create(const cluster::Cluster& cluster, const Options& options) {
   fmt::print("wrote {}\n", options.output.string());
 }
 
-void list(const cluster::Cluster& cluster, const Options& /*options*/) {
+void list_tokens(const cluster::Cluster& cluster, const TokenArguments& /*options*/) {
   shell::RealEnv env("token", cluster.network());
   for (const shell::Principal& holder : cluster::list_tokens(env)) {
     fmt::print("{}", holder.name);
@@ -74,14 +74,14 @@ void list(const cluster::Cluster& cluster, const Options& /*options*/) {
   }
 }
 
-void revoke(const cluster::Cluster& cluster, const Options& options) {
+void revoke(const cluster::Cluster& cluster, const TokenArguments& options) {
   shell::RealEnv env("token", cluster.network());
   cluster::revoke_token(env, options.name);
   fmt::print("revoked {}\n", options.name);
 }
 
-Action define(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+Action define_token(CLI::App& command) {
+  auto options = std::make_shared<TokenArguments>();
   auto actions = std::make_shared<std::map<CLI::App*, std::function<void()>>>();
   const auto add = [&](const char* name, const char* help, auto act) {
     CLI::App* verb = command.add_subcommand(name, help);
@@ -103,7 +103,7 @@ Action define(CLI::App& command) {
       ->add_option("--output", options->output,
                    "Write a client.toml for its holder, and do not print it")
       ->type_name("FILE");
-  add("list", "List the tokens and their rights", list);
+  add("list", "List the tokens and their rights", list_tokens);
   add("revoke", "Revoke a token, and close its connections", revoke)
       ->add_option("name", options->name, "The token's name")
       ->required();
@@ -114,7 +114,7 @@ Action define(CLI::App& command) {
   };
 }
 
-const Subcommand kToken("token", "Create, list and revoke tokens", define);
+const Subcommand kToken("token", "Create, list and revoke tokens", define_token);
 
 }  // namespace
 }  // namespace halvard::cli

@@ -6,7 +6,7 @@
 namespace halvard::cli {
 namespace {
 
-Action define(CLI::App& command) {
+Action define_viewer(CLI::App& command) {
   return [load = cluster_option(command)] {
     const cluster::Cluster cluster = load();
     // A browser sends nothing after the '#', so the token reaches no server's log.
@@ -15,7 +15,8 @@ Action define(CLI::App& command) {
   };
 }
 
-const Subcommand kViewer("viewer", "Print the page's address, signed in with your token", define);
+const Subcommand kViewer("viewer", "Print the page's address, signed in with your token",
+                         define_viewer);
 
 }  // namespace
 }  // namespace halvard::cli

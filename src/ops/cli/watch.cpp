@@ -166,7 +166,7 @@ int watch(const cluster::Cluster& cluster, const WatchOptions& options) {
   return 0;
 }
 
-Action define(CLI::App& command) {
+Action define_watch(CLI::App& command) {
   const auto options = std::make_shared<WatchOptions>();
   command.add_option("NAME", options->instrument, "The instrument")->required();
   command.add_flag("--json", options->json, "Print each frame as a line of JSON");
@@ -176,7 +176,7 @@ Action define(CLI::App& command) {
   return [options, load = cluster_option(command)] { return watch(load(), *options); };
 }
 
-const Subcommand kWatch("watch", "Print a line for each of an instrument's frames", define);
+const Subcommand kWatch("watch", "Print a line for each of an instrument's frames", define_watch);
 
 }  // namespace
 }  // namespace halvard::cli
