@@ -22,8 +22,10 @@ struct PulseInfo {
   /// How many IDs just before it were skipped, as for pulses that went to another target. They
   /// count as time. It is 0 after over a second's worth, which is an outage or a jump.
   uint32_t skipped = 0;
+  /// A state of the experiment, such as a flipper's, from 0. It holds until the next pulse.
+  uint32_t period = 0;
   bool operator==(const PulseInfo&) const = default;
-  MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed, skipped)
+  MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed, skipped, period)
 };
 
 /// How well a reading's own pulse is known.

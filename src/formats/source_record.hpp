@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/pulse_ranges.hpp"
+#include "base/recent_pulses.hpp"
 #include "formats/piece_listing.hpp"
 #include "formats/readings.hpp"
 #include "formats/transit.hpp"
@@ -41,9 +42,25 @@ struct Window {
   bool records_gaps = false;
   /// The version of the description in those settings.
   uint64_t revision = 0;
+  /// As of the pulse before `begin`. 14da856 recorded none.
+  RecentPulses earlier;
+
+  /// As of one of its pulses, declared or not.
+  RecentPulses recent_at(Pulse pulse) const {
+    RecentPulses recent = earlier;
+    Pulse next = begin;
+    for (const PulseInfo& info : pulses) {
+      if (info.pulse > pulse) break;
+      recent.skip(info.pulse - next);
+      recent.add(info.vetoed, info.period);
+      next = info.pulse + 1;
+    }
+    recent.skip(pulse + 1 - next);
+    return recent;
+  }
   bool operator==(const Window&) const = default;
   MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses,
-                 records_gaps, revision)
+                 records_gaps, revision, earlier)
 };
 
 /// A run stops by itself once it reaches any of these that is not 0.

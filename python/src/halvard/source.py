@@ -276,14 +276,20 @@ class Source:
         jump: bool = False,
         *,
         cursor: str | None = None,
+        period: int = 0,
     ) -> int:
-        """Declares and closes a pulse, by default at this moment. A leap in IDs needs `jump`."""
+        """Declares and closes a pulse, by default at this moment. A leap in IDs needs `jump`.
+
+        `period` is a state of the experiment, such as a flipper's, counted from 0.
+        """
         info = {
             "pulse": _whole("pulse", pulse),
             "time_ns": time.time_ns() if time_ns is None else _whole("time_ns", time_ns),
             "charge_uah": _finite("charge_uah", charge_uah),
             "veto_bits": _whole("veto_bits", veto_bits, 32),
         }
+        if _whole("period", period, 32):
+            info["period"] = int(period)
         batch = {"pulses": [info], "jump": bool(jump), "monotonic_ns": time.monotonic_ns()}
         return self._send(batch | self._ending(pulse, cursor))
 

@@ -10,7 +10,7 @@
 namespace halvard {
 
 /// Where events went before any histogram saw them. For each histogram,
-/// binned + outside + masked + unknown + vetoed + undeclared + not_live = saved.
+/// binned + outside + masked + unknown + vetoed + undeclared + not_live + out_of_band = saved.
 struct Tallies {
   uint64_t saved = 0;
   uint64_t vetoed = 0;
@@ -20,9 +20,13 @@ struct Tallies {
   uint64_t undeclared = 0;
   /// Of pulses that their source was not live for.
   uint64_t not_live = 0;
+  /// Slower than the choppers' band allows, so that no pulse can be said to have made them.
+  uint64_t out_of_band = 0;
 
   /// Those that reach the histograms.
-  uint64_t counted() const { return saved - vetoed - unknown - masked - undeclared - not_live; }
+  uint64_t counted() const {
+    return saved - vetoed - unknown - masked - undeclared - not_live - out_of_band;
+  }
   Tallies& operator+=(const Tallies& more) {
     saved += more.saved;
     vetoed += more.vetoed;
@@ -30,10 +34,11 @@ struct Tallies {
     masked += more.masked;
     undeclared += more.undeclared;
     not_live += more.not_live;
+    out_of_band += more.out_of_band;
     return *this;
   }
   bool operator==(const Tallies&) const = default;
-  MSGPACK_DEFINE(saved, vetoed, unknown, masked, undeclared, not_live)
+  MSGPACK_DEFINE(saved, vetoed, unknown, masked, undeclared, not_live, out_of_band)
 };
 
 struct HistogramCounts {

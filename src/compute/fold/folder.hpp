@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "base/recent_pulses.hpp"
 #include "compute/fold/counts.hpp"
 #include "compute/fold/lasting_tables.hpp"
 
@@ -16,9 +17,13 @@ struct PulseBlocks {
   bool vetoed = false;
   bool undeclared = false;
   bool not_live = false;
+  /// Its stamp, and what is known as of that. Under a band, each event takes from this whether it
+  /// is vetoed or undeclared, and those two flags do not count.
+  Pulse pulse;
+  RecentPulses recent;
 
   bool is_binned() const { return !vetoed && !undeclared && !not_live; }
-  MSGPACK_DEFINE(blocks, vetoed, undeclared, not_live)
+  MSGPACK_DEFINE(blocks, vetoed, undeclared, not_live, pulse, recent)
 };
 
 /// Turns one source's events into counts under one version of the settings.

@@ -86,6 +86,20 @@ struct Bank {
   PixelGrid grid() const { return {width, height, id_order}; }
 };
 
+/// The wavelengths that the choppers let through. They tell which pulse made a neutron whose time
+/// counts from the latest one. See `band.hpp`.
+struct Band {
+  /// In angstrom.
+  double start = 0;
+  std::optional<double> end;
+  /// Neutrons come only from the pulses whose ID, modulo `stride`, is `phase`.
+  uint32_t stride = 1;
+  uint32_t phase = 0;
+  /// From the moderator. An event has the period that was in force when it passed there.
+  std::optional<double> period_distance_m;
+  bool operator==(const Band&) const = default;
+};
+
 enum class SourceKind : uint8_t { kTiming, kDetector, kMonitor, kSensors };
 
 struct SourceSpec {
@@ -100,6 +114,8 @@ struct SourceSpec {
   double flight_path_m = 0;
   /// Its own among a revision's.
   std::vector<FormerSensor> former_sensors;
+  /// A monitor's times count from the pulse that made each neutron, though there is a band.
+  bool whole_times = false;
 
   bool has_events() const { return kind == SourceKind::kDetector || kind == SourceKind::kMonitor; }
 };
@@ -130,6 +146,10 @@ struct Instrument {
   Duration longest_flight_time{};
   /// From the moderator to the sample, or 0 if not stated.
   double moderator_distance_m = 0;
+  /// With a band, times count from the latest pulse, and are unwrapped.
+  std::optional<Band> band;
+  /// Whether the description says that they count from the pulse that made each neutron.
+  bool whole_times = false;
   std::vector<Bank> banks;
   BanksById banks_by_id{banks};
   /// The timing system, then the detectors, the monitors and the sensor sources.

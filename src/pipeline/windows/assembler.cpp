@@ -240,6 +240,7 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
   const bool undeclared = !declared && window.records_gaps;
   const bool not_live =
       window.records_gaps && (pulse >= most_closed_ || contains(not_live_, pulse));
+  const RecentPulses recent = window.recent_at(pulse);
   tallies_.add(std::exchange(data.gaps, {}));
   size_t moved = 0;
   auto entry = data.entries.begin();
@@ -247,7 +248,8 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
     moved += held_bytes(*entry);
     for (size_t share = 0; share < input.blocks.size(); ++share) {
       for (Bytes& blocks : (*entry)[share]) {
-        input.blocks[share].push_back({std::move(blocks), vetoed, undeclared, not_live});
+        input.blocks[share].push_back(
+            {std::move(blocks), vetoed, undeclared, not_live, pulse, recent});
       }
     }
   }

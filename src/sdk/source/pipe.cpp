@@ -75,11 +75,12 @@ PulseRange loss_from(const json& object) {
 }
 
 PulseInfo pulse_from(const json& object) {
-  const Fields fields(object, {"pulse", "time_ns", "charge_uah", "veto_bits"});
-  return {{fields.get<uint64_t>("pulse")},
-          fields.get<int64_t>("time_ns"),
-          fields.get<double>("charge_uah", 0),
-          fields.get<uint32_t>("veto_bits", 0)};
+  const Fields fields(object, {"pulse", "time_ns", "charge_uah", "veto_bits", "period"});
+  return {.pulse = {fields.get<uint64_t>("pulse")},
+          .time_ns = fields.get<int64_t>("time_ns"),
+          .charge_uah = fields.get<double>("charge_uah", 0),
+          .veto_bits = fields.get<uint32_t>("veto_bits", 0),
+          .period = fields.get<uint32_t>("period", 0)};
 }
 
 template <class T>

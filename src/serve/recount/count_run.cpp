@@ -141,8 +141,14 @@ class RunCount {
   void take(SourceIndex source, const Record& record, const Bytes& blocks, Sums& sums,
             ByStream& listed) {
     const Pulse pulse = record.pulse;
-    const PulseFacts facts{pulse, run_.window_of(pulse).settings_version, run_.vetoed(pulse),
-                           run_.undeclared(pulse), run_.is_binned(source, pulse)};
+    const Window& window = run_.window_of(pulse);
+    const PulseFacts facts{pulse,
+                           window.settings_version,
+                           run_.vetoed(pulse),
+                           run_.undeclared(pulse),
+                           run_.is_binned(source, pulse),
+                           !run_.is_live(source, pulse),
+                           window.recent_at(pulse)};
     announced_[source] += record.events;
     const std::string stream = instrument_.stream_of(source);
     const auto list = [&](const std::string& under, const ListedPiece& piece) {

@@ -63,7 +63,10 @@ struct PulseFacts {
   bool vetoed = false;
   bool undeclared = false;
   bool binned = false;
-  MSGPACK_DEFINE(pulse, settings_version, vetoed, undeclared, binned)
+  /// Under a band, these two count instead of those three.
+  bool not_live = false;
+  RecentPulses recent;
+  MSGPACK_DEFINE(pulse, settings_version, vetoed, undeclared, binned, not_live, recent)
 };
 
 /// Any number of threads may count with it.

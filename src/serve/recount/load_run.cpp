@@ -218,9 +218,12 @@ bool Run::undeclared(Pulse pulse) const {
   return window.records_gaps && std::ranges::count(window.pulses, pulse, &PulseInfo::pulse) == 0;
 }
 
+bool Run::is_live(SourceIndex source, Pulse pulse) const {
+  return source >= not_live.size() || !contains(not_live[source], pulse);
+}
+
 bool Run::is_binned(SourceIndex source, Pulse pulse) const {
-  return !vetoed(pulse) && !undeclared(pulse) &&
-         !(source < not_live.size() && contains(not_live[source], pulse));
+  return !vetoed(pulse) && !undeclared(pulse) && is_live(source, pulse);
 }
 
 PulseRange Run::recorded_part(PulseRange pulses) const {

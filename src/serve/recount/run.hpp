@@ -54,7 +54,9 @@ struct Run {
   const Window& window_of(Pulse pulse) const;
   bool vetoed(Pulse pulse) const;
   bool undeclared(Pulse pulse) const;
-  /// Whether the source's events of this pulse reach the histograms, unless masked or unknown.
+  bool is_live(SourceIndex source, Pulse pulse) const;
+  /// Without a band, whether the source's events of this pulse reach the histograms, unless masked
+  /// or unknown.
   bool is_binned(SourceIndex source, Pulse pulse) const;
   /// The part of `pulses` that is in the run, and in windows that record gaps.
   PulseRange recorded_part(PulseRange pulses) const;

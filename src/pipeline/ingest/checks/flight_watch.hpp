@@ -19,8 +19,12 @@ class FlightWatch {
  public:
   static constexpr uint64_t kLeastSamples = 100;
 
-  /// Takes a parcel's `sampled_flight_ns`.
+  /// Takes a parcel's `sampled_flight_ns`, and the description as it is now.
   void see(const Instrument& instrument, int32_t flight_ns, Instant now) {
+    if (instrument.band) {
+      *this = {};
+      return;
+    }
     ++samples_;
     // A readout that counts from the latest pulse may overshoot by its jitter.
     if (flight_ns > 1.02e9 / instrument.pulse_hz) ++long_samples_;
@@ -31,8 +35,8 @@ class FlightWatch {
     if (!seems_wrapped(instrument, now)) return std::nullopt;
     return fmt::format(
         "Its times of flight stay within one period, {:.4g} ms, though longest_flight_time_ms is "
-        "{:g}. If it counts them from the latest pulse, slow neutrons are in wrong bins: it must "
-        "count from the pulse that made each.",
+        "{:g}. If it counts them from the latest pulse, slow neutrons are in wrong bins: state "
+        "the choppers' band with wavelength_start.",
         1e3 / instrument.pulse_hz, to_seconds(instrument.longest_flight_time) * 1e3);
   }
 

@@ -341,7 +341,7 @@ void Intake::write(Arrival arrival) {
     // A monitor may stand so near the moderator that its flights are short.
     const std::optional<int32_t>& flight_ns = arrival.parcel.sampled_flight_ns;
     if (flight_ns && context_.instrument.sources[source_].kind == SourceKind::kDetector) {
-      stream_.flights().see(context_.instrument, *flight_ns, arrival.at);
+      stream_.flights().see(context_.sensors.instrument(), *flight_ns, arrival.at);
       stream_.flights().annotate(context_.instrument, arrival.parcel.batch, arrival.at);
     }
   } else {

@@ -19,7 +19,8 @@ namespace halvard::ingest {
 inline constexpr uint32_t kStateFormat = 2;
 
 struct TimingState {
-  /// The closed pulses that are in no window yet. Only `begin`, `end` and `pulses` are filled in.
+  /// The closed pulses that are in no window yet. It has only `begin`, `end`, `pulses` and
+  /// `earlier`.
   Window forming;
   /// Pulses from `forming.end` on, in order.
   std::vector<PulseInfo> declared;

@@ -155,6 +155,7 @@ void Timeline::cut(Record& record) {
   const Pulse end = state_.forming.end;
   if (state_.forming.begin < end) {
     Window window = std::exchange(state_.forming, {.begin = end, .end = end});
+    state_.forming.earlier = window.recent_at(end - 1);
     if (const RunPlan* run = run_at(window.begin)) {
       window.run = run->id;
       window.run_begin = run->begin;
