@@ -1,4 +1,4 @@
-# Two runs added in scipp kept one run's exposure (open for scipp's functions)
+# Two runs added in scipp kept one run's exposure
 
 **Found by** Independent test of the connectors and downloads, by a model.
 
@@ -16,10 +16,19 @@ still keep equal ones. Taking the exposure out of the array breaks every release
 would count twice in a script that adds them itself. scipp 26.3 takes even NaN values and variances for equal, so no mark
 short of a wrong charge makes two runs' coordinates differ.
 
-**What stays open** `sc.add`, `sc.reduce` and `sc.concat`, and sums of two arrays that such functions, a `Dataset` or a file returned.
-They run none of this package's code.
+**scipp's functions** `sc.add`, `sc.reduce` and `sc.concat` run none of this package's code, and still kept one run's exposure.
 
-**Cost** A script that adds with `+=` and then reads the sum's exposure gets a `KeyError`.
+| option | result |
+| --- | --- |
+| Add a call that returns a `DataGroup`, whose exposure is data | Right for those who use it, but the documented call stays wrong. Built, as `to_scipp_group`, since nothing else gives a sum's true exposure. |
+| Take the coordinates away | Safe, and deletes the subclass. It breaks the manual's own example, and so nearly every script. |
+| Keep the exposure on the Python object, and show it through `coords` | Chosen. scipp's C++ never sees it, so no function can carry it into a sum. Methods run on a shallow copy that has it. |
+
+The earlier guess, that hiding the exposure must break every script, was wrong: scripts read it through `coords`, which is Python.
+A user who builds a plain array from those coordinates, or saves and loads one, has ordinary coordinates again.
+
+**Cost** A script that adds with `+=` and then reads the sum's exposure gets a `KeyError`. So does one that reads it from the result of
+a function such as `sc.rebin`.
 
 **Tests** `test_added_runs_do_not_keep_one_runs_exposure` in `python/tests/test_gaps.py`.
-`test_runs_that_scipps_functions_add_do_not_keep_one_runs_exposure` is expected to fail.
+`test_runs_that_scipps_functions_add_do_not_keep_one_runs_exposure` was expected to fail until then.

@@ -10,7 +10,6 @@ import halvard
 import numpy as np
 import pytest
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, PROGRAM
 from harness.with_scipp import run_with_scipp
 
@@ -165,11 +164,22 @@ def test_a_change_to_a_slice_in_scipp_takes_effect_or_is_refused(cluster):
     assert said == [["refused"] * 2] * 3 + [[2, 2]] * 3
 
 
-@open_bug("scipp-sum-keeps-one-exposure")
 def test_runs_that_scipps_functions_add_do_not_keep_one_runs_exposure(cluster):
-    said = json.loads(run_with_scipp(cluster, ADDED.format("[scipp.reduce([one, one]).sum()]")))
-    assert said[0][0] == 2
-    expect(not said[0][1], "no exposure")
+    sums = """[scipp.reduce([one, one]).sum(), scipp.add(one, one),
+               scipp.concat([one, one], "run").sum("run"), scipp.sum(one) + scipp.sum(one)]"""
+    assert json.loads(run_with_scipp(cluster, ADDED.format(sums))) == [[2, False]] * 4
+
+
+GROUPS = """
+import json, halvard, scipp
+one = halvard.connect("gappy").histogram("banks", run=1).to_scipp_group()
+sums = [one, one + one, scipp.add(one, one), scipp.reduce([one, one]).sum()]
+print(json.dumps([(each["counts"] / each["proton_charge"]).values[:, 0].tolist() for each in sums]))
+"""
+
+
+def test_added_groups_have_the_exposure_of_all_their_runs(cluster):
+    np.testing.assert_allclose(json.loads(run_with_scipp(cluster, GROUPS)), [[20, 20, np.nan]] * 4)
 
 
 def test_a_client_carries_on_after_a_restore_and_says_so(cluster, gappy, tmp_path, caplog):

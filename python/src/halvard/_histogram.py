@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from ._errors import HalvardError
 from ._records import Exposure, Json, known_fields
-from ._scipp import array_class, scipp
+from ._scipp import guard_exposure, scipp
 
 Quantity = Literal["tof", "wavelength", "d_spacing", "q"]
 
@@ -179,7 +179,23 @@ class Histogram:
         coordinates `proton_charge`, `duration` and `<monitor>_counts`. They are not aligned, so
         arithmetic between two runs drops those that differ, and adding drops them all. If some
         source was not live throughout, they give what each group or pixel was live for.
+        scipp's functions, unlike the array's methods, drop them all too.
         """
+        array, exposure = self._scipp_parts(bank)
+        for name, amounts in exposure.items():
+            array.coords[name] = amounts
+            array.coords.set_aligned(name, False)
+        return guard_exposure(array)
+
+    def to_scipp_group(self, bank: str | None = None) -> Any:
+        """A `scipp.DataGroup` of `counts` and their exposure, so that adding runs adds both."""
+        array, exposure = self._scipp_parts(bank)
+        if not self._refusal:
+            for amounts in exposure.values():
+                amounts.values = np.nan_to_num(amounts.values)
+        return scipp().DataGroup(counts=array, **exposure)
+
+    def _scipp_parts(self, bank: str | None) -> tuple[Any, dict[str, Any]]:
         sc = scipp()
         counts = self.counts if bank is None else self.bank(bank)
         exposure: dict[str, tuple[Callable[[Json], float], str]] = {
@@ -201,16 +217,15 @@ class Histogram:
                     coords[dim] = sc.arange(dim, size, unit=None)
         values = counts.astype(np.float64)
         data = sc.array(dims=dims, values=values, variances=values, unit="counts")
-        array = array_class()(data, coords=coords, name=self.name)
+        variables = {}
         for name, (pick, unit) in exposure.items():
             amounts = self._divisor(pick, bank)
-            array.coords[name] = (
+            variables[name] = (
                 sc.array(dims=dims[:1], values=amounts, unit=unit)
                 if amounts.ndim
                 else sc.scalar(float(amounts), unit=unit)
             )
-            array.coords.set_aligned(name, False)
-        return array
+        return sc.DataArray(data, coords=coords, name=self.name), variables
 
     def _pixel_ids(self, bank: str | None) -> NDArray[np.int64]:
         banks = self._banks.values() if bank is None else [self._banks[bank]]

@@ -1,18 +1,23 @@
-"""A scipp array whose sum with another has no exposure, since scipp would keep that of one."""
+"""A scipp array whose exposure cannot pass into a sum.
+
+scipp never adds coordinates: of two that are equal, it keeps one. So the exposure is kept on the
+Python object, where `coords` shows it and scipp's own functions cannot carry it along.
+"""
 
 from __future__ import annotations
 
 import functools
 import importlib
+from collections import ChainMap
 from collections.abc import Callable
 from typing import Any
 
 from ._errors import HalvardError
 
 _ADDITIONS = ("__add__", "__radd__", "__iadd__")
-_OPERATORS = ("sub", "rsub", "mul", "rmul", "truediv", "neg", "getitem", "copy", "deepcopy")
+_OPERATORS = ("sub", "rsub", "mul", "rmul", "truediv", "neg", "getitem", "copy", "deepcopy", "repr")
 _IN_PLACE = ("sub", "mul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor")
-_PARTS = ("data", "coords", "masks", "name")
+_PARTS = ("data", "masks", "name")
 
 
 def scipp() -> Any:
@@ -26,6 +31,10 @@ def _is_exposure(name: str, coord: Any) -> bool:
     return not coord.aligned and (name in ("proton_charge", "duration") or name.endswith("_counts"))
 
 
+def _exposure_in(array: Any) -> dict[str, Any]:
+    return {name: one for name, one in array.coords.items() if _is_exposure(name, one)}
+
+
 def _is_slice(array: Any) -> bool:
     """scipp says so only by refusing to change its masks."""
     try:
@@ -33,6 +42,50 @@ def _is_slice(array: Any) -> bool:
     except (scipp().DataArrayError, KeyError) as error:
         return not isinstance(error, KeyError)
     return False
+
+
+def _exposed(array: Any) -> Any:
+    """A plain array on the same memory, whose own coordinates include the exposure."""
+    if not isinstance(array, _classes()[0]):
+        return array
+    return scipp().DataArray(
+        array.data, coords=dict(array.coords), masks=array.masks, name=array.name
+    )
+
+
+class _Coords(ChainMap[str, Any]):
+    """The exposure, and then scipp's own coordinates."""
+
+    def __init__(self, array: Any, own: Any) -> None:
+        super().__init__(array._exposure, own)
+        self._array = array
+
+    def _holder(self, name: str) -> Any:
+        return self.maps[0 if name in self.maps[0] else 1]
+
+    def __setitem__(self, name: str, coord: Any) -> None:
+        if name in self.maps[0]:
+            checked = _exposed(self._array).coords
+            checked[name] = coord
+            checked.set_aligned(name, False)
+            coord = checked[name]
+        self._holder(name)[name] = coord
+
+    def __delitem__(self, name: str) -> None:
+        del self._holder(name)[name]
+
+    def pop(self, name: str, *default: Any) -> Any:
+        return self._holder(name).pop(name, *default)
+
+    def copy(self, deep: bool = True) -> Any:
+        return _exposed(self._array).coords.copy(deep=deep)
+
+    def set_aligned(self, name: str, aligned: bool) -> None:
+        if name not in self.maps[0]:
+            self._holder(name).set_aligned(name, aligned)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(_exposed(self._array).coords, name)
 
 
 def _slice_class(base: Any) -> Any:
@@ -44,56 +97,61 @@ def _slice_class(base: Any) -> Any:
             lambda self, value: setattr(self._slice, name, value),
         )
 
-    def in_place(name: str) -> Callable[[Any, Any], Any]:
-        def method(self: Any, other: Any) -> Any:
-            result = getattr(self._slice, name)(other)
-            return self if result is self._slice else result
-
-        return method
-
-    members: dict[str, Any] = {name: attribute(name) for name in _PARTS}
-    members |= {f"__i{name}__": in_place(f"__i{name}__") for name in _IN_PLACE}
+    members = {name: attribute(name) for name in _PARTS}
+    members["coords"] = property(lambda self: _Coords(self, self._slice.coords))
     return type(base.__name__, (base,), members)
 
 
-@functools.cache
-def array_class() -> Any:
-    """What its operators and methods return is of this class too."""
+def _adopt(array: Any, exposure: dict[str, Any]) -> Any:
+    sliced = _is_slice(array)
+    coords = {name: one for name, one in array.coords.items() if not _is_exposure(name, one)}
+    adopted = _classes()[sliced](array.data, coords=coords, masks=array.masks, name=array.name)
+    adopted._exposure = exposure
+    adopted._slice = array if sliced else None
+    return adopted
+
+
+def guard_exposure(array: Any) -> Any:
+    """The same array, in the class that this module is about."""
+    return _adopt(array, _exposure_in(array))
+
+
+def _override(name: str) -> Callable[..., Any]:
     plain = scipp().DataArray
+    inherited = getattr(plain, name)
 
-    def adopt(array: Any) -> Any:
-        kind = sliced if _is_slice(array) else derived
-        adopted = kind(array.data, coords=array.coords, masks=array.masks, name=array.name)
-        if kind is sliced:
-            adopted._slice = array
-        return adopted
-
-    def override(name: str) -> Callable[..., Any]:
-        inherited = getattr(plain, name)
-
-        @functools.wraps(inherited)
-        def method(self: Any, *arguments: Any, **options: Any) -> Any:
-            adds_arrays = name in _ADDITIONS and isinstance(arguments[0], plain)
-            target = self._slice if isinstance(self, sliced) else self
-            if adds_arrays and name == "__radd__":
-                result = plain.__add__(arguments[0], target)
-            else:
-                result = inherited(target, *arguments, **options)
-            if not isinstance(result, plain):
-                return result
+    @functools.wraps(inherited)
+    def method(self: Any, *arguments: Any, **options: Any) -> Any:
+        adds_arrays = name in _ADDITIONS and isinstance(arguments[0], plain)
+        target = self if self._slice is None else self._slice
+        if name.startswith("__i"):
+            result = inherited(target, *arguments)
             if adds_arrays:
-                stale = [key for key, one in result.coords.items() if _is_exposure(key, one)]
-                if _is_slice(result):
-                    return adopt(plain.drop_coords(result, stale)[...])
-                for key in stale:
-                    del result.coords[key]
-            return self if result is target else adopt(result)
+                self._exposure.clear()
+            return self if result is target else result
+        if adds_arrays and name == "__radd__":
+            result = plain.__add__(arguments[0], target)
+        else:
+            result = inherited(_exposed(self), *map(_exposed, arguments), **options)
+        if not isinstance(result, plain):
+            return result
+        exposure = {} if adds_arrays else _exposure_in(result)
+        return _adopt(inherited(target, *arguments) if name == "__getitem__" else result, exposure)
 
-        return method
+    return method
 
-    public = [name for name in dir(plain) if name[0] != "_" and callable(getattr(plain, name))]
-    names = [*public, *_ADDITIONS, *(f"__{name}__" for name in _OPERATORS)]
+
+@functools.cache
+def _classes() -> tuple[Any, Any]:
+    """Of arrays, and of their slices. What their operators and methods return is of these too."""
+    plain = scipp().DataArray
+    names = [name for name in dir(plain) if name[0] != "_" and callable(getattr(plain, name))]
+    names += [*_ADDITIONS, *(f"__{name}__" for name in _OPERATORS)]
+    names += [f"__i{name}__" for name in _IN_PLACE if hasattr(plain, f"__i{name}__")]
+    members: dict[str, Any] = {name: _override(name) for name in names}
+    members["coords"] = property(lambda self: _Coords(self, plain.coords.__get__(self)))
+    members["_exposure"] = functools.cached_property(lambda _: {})
+    members["_slice"] = None
     # scipp picks the way to save an object by the name of its class.
-    derived = type(plain.__name__, (plain,), {name: override(name) for name in names})
-    sliced = _slice_class(derived)
-    return derived
+    derived = type(plain.__name__, (plain,), members)
+    return derived, _slice_class(derived)
