@@ -4,7 +4,7 @@
 
 #include "ingest/rig.hpp"
 #include "model/instrument/revision.hpp"
-#include "pipeline/ingest/stream/entry_composer.hpp"
+#include "pipeline/ingest/orders/recent_answers.hpp"
 
 namespace halvard::sim {
 namespace {

@@ -4,20 +4,30 @@
 
 #include "ingest/rig.hpp"
 #include "model/instrument/load.hpp"
+#include "pipeline/ingest/orders/given_order.hpp"
+#include "pipeline/ingest/orders/order_desk.hpp"
+#include "pipeline/ingest/orders/recent_answers.hpp"
 
 namespace halvard::ingest {
 namespace {
 
 using Kind = Command::Kind;
 
+struct Writer : EntryComposer, OrderDesk {
+  Writer(const Instrument& instrument, SourceIndex source, std::optional<StreamState> last,
+         Offset offset, Outlet outlet)
+      : EntryComposer(instrument, source, std::move(last), offset, std::move(outlet)),
+        OrderDesk(instrument, *static_cast<EntryComposer*>(this)) {}
+};
+
 TEST(ANewTimingWriter, AnswersNoStopWhilePulsesThatMayEndTheRunWaitForItsSettings) {
   const Instrument instrument = sim::ingest_instrument();
   const EntryComposer::Outlet outlet{[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }};
-  EntryComposer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  Writer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
   old.obey({.command = {.kind = Kind::kStartRun, .id = 1, .preset = {.seconds = 0.1}}});
   old.obey({.command = {.kind = Kind::kSetVetoMask, .id = 2, .at = Pulse{2}}});
 
-  EntryComposer heir(instrument, kTimingSource, old.state(), old.next(), outlet);
+  Writer heir(instrument, kTimingSource, old.state(), old.next(), outlet);
   const WriterTask stop{.command = {.kind = Kind::kStopRun, .id = 3}};
   EXPECT_TRUE(heir.can_obey(stop));
   Batch batch{.closed = Pulse{12}};
@@ -42,7 +52,7 @@ TEST(ANewTimingWriter, BackfillsNoPulsesThatAReleaseMayHaveTakenWithoutGeometry)
   Settings placed = instrument.settings;
   ASSERT_EQ(change_settings(placed, place), std::nullopt);
   const EntryComposer::Outlet outlet{[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }};
-  EntryComposer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  Writer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
   ASSERT_EQ(old.obey({.command = place}).error, "");
   old.obey({.command = {.kind = Kind::kStartRun, .id = 2}});
   Batch batch{.closed = Pulse{12}};
@@ -50,7 +60,7 @@ TEST(ANewTimingWriter, BackfillsNoPulsesThatAReleaseMayHaveTakenWithoutGeometry)
   old.take({.sequence = 1, .batch = batch}, judge(instrument, kTimingSource, old.state(), batch));
 
   const auto backfill_after = [&](const StreamState& state) {
-    EntryComposer heir(instrument, kTimingSource, state, old.next(), outlet);
+    Writer heir(instrument, kTimingSource, state, old.next(), outlet);
     heir.restore_settings(placed);
     const Axis axis{.quantity = Quantity::kWavelength, .low = 1, .high = 6, .bins = 10};
     Command command{.kind = Kind::kSetHistogram, .id = 3, .histogram = {.name = "w", .axis = axis}};
@@ -70,7 +80,7 @@ TEST(ANewTimingWriter, BackfillsNoPulsesFromWhileAReleaseHadTakenABanksPlaceAway
     moderator_distance = 8
     bank = [{ name = "b", width = 2, height = 1, first_id = 1, distance = 1, two_theta = [4, 8] }])");
   const EntryComposer::Outlet outlet{[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }};
-  EntryComposer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  Writer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
   Settings settings = instrument.settings;
   const auto place = [&](uint64_t id, const std::string& keys) {
     const Command edit{.kind = Kind::kSetDescription, .id = id, .parts = {{"place/b", {keys}}}};
@@ -87,7 +97,7 @@ TEST(ANewTimingWriter, BackfillsNoPulsesFromWhileAReleaseHadTakenABanksPlaceAway
   StreamState released = old.state();
   released.timing->run_lacked = {};
   released.timing->keeps_run_lacked = false;
-  EntryComposer heir(instrument, kTimingSource, released, old.next(), outlet);
+  Writer heir(instrument, kTimingSource, released, old.next(), outlet);
   heir.restore_settings(settings);
   const Axis axis{.quantity = Quantity::kWavelength, .low = 1, .high = 6, .bins = 10};
   Command command{.kind = Kind::kSetHistogram, .id = 4, .histogram = {.name = "w", .axis = axis}};
@@ -103,13 +113,13 @@ TEST(LostSettings, GiveWayToThoseOfTheLastFrameUnderNewNumbersUnlessTheyAreTheSa
                                        if (record.settings) stated = record.settings;
                                      },
                                      [] { return int64_t{0}; }};
-  EntryComposer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  Writer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
   const Settings first = stated.value();
   old.obey({.command = {.kind = Kind::kSetVetoMask, .id = 1, .veto_mask = 5}});
   const Settings second = stated.value();
   old.obey({.command = {.kind = Kind::kSetVetoMask, .id = 2, .at = Pulse{99}, .veto_mask = 6}});
 
-  const auto write_off = [&](EntryComposer& writer, const Settings& shown) {
+  const auto write_off = [&](Writer& writer, const Settings& shown) {
     const WriterTask order{.command = {.kind = Kind::kNote,
                                        .id = 3,
                                        .if_version = old.state().timing->settings_at.value,
@@ -120,11 +130,11 @@ TEST(LostSettings, GiveWayToThoseOfTheLastFrameUnderNewNumbersUnlessTheyAreTheSa
     EXPECT_FALSE(writer.missing_settings());
     return *writer.state().timing;
   };
-  EntryComposer exact(instrument, kTimingSource, old.state(), old.next(), outlet);
+  Writer exact(instrument, kTimingSource, old.state(), old.next(), outlet);
   EXPECT_EQ(write_off(exact, second).planned.size(), 1);
   EXPECT_EQ(stated, second);
 
-  EntryComposer earlier(instrument, kTimingSource, old.state(), old.next(), outlet);
+  Writer earlier(instrument, kTimingSource, old.state(), old.next(), outlet);
   const TimingState state = write_off(earlier, first);
   EXPECT_TRUE(state.planned.empty());
   EXPECT_EQ(state.veto_mask, first.veto_mask);
@@ -143,7 +153,7 @@ TEST(AnAnswer, ToACommandWithoutATicketOutlastsAnyOthersAndEveryWriter) {
   const auto note = [](uint64_t id) {
     return WriterTask{.command = {.kind = Kind::kNote, .id = id, .at = Pulse{id}, .lasting = true}};
   };
-  std::optional<EntryComposer> composer;
+  std::optional<Writer> composer;
   composer.emplace(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
   for (uint64_t id = 1; id <= 700; ++id) {
     composer->obey(note(id));
@@ -164,14 +174,13 @@ TEST(AnAnswer, ToACommandWithoutATicketOutlastsAnyOthersAndEveryWriter) {
 
 TEST(AnAnswer, IsForgottenAfterAnHourOfEntriesButNotForThoseThatGiveTickets) {
   const Instrument instrument = sim::ingest_instrument();
-  EntryComposer composer(instrument, kTimingSource, std::nullopt, Offset{},
-                         {[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }});
+  Writer composer(instrument, kTimingSource, std::nullopt, Offset{},
+                  {[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }});
   const WriterTask start{.command = {.kind = Kind::kStartRun, .id = 1}};
   const RunId run = composer.obey(start).run;
   // Nearly an hour later.
-  EntryComposer later(instrument, kTimingSource, composer.state(),
-                      composer.next() + (kAnswerEntries - 50),
-                      {[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }});
+  Writer later(instrument, kTimingSource, composer.state(), composer.next() + (kAnswerEntries - 50),
+               {[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }});
   const WriterTask asking{.command = {.kind = Kind::kStopRun, .id = 2, .wants_ticket = true}};
   for (int entry = 0; entry < 100; ++entry) later.obey(asking);
   const CommandReply repeat = later.obey(start);
@@ -184,7 +193,7 @@ TEST(AnAnswer, IsForgottenAfterAnHourOfEntriesButNotForThoseThatGiveTickets) {
 TEST(RefusedCommands, TakeLittleRoomInEachEntry) {
   const Instrument instrument = sim::ingest_instrument();
   Bytes saved;
-  EntryComposer entry_composer(
+  Writer entry_composer(
       instrument, kTimingSource, std::nullopt, Offset{},
       {[&](const log::Entry& entry) { saved = entry.state; }, [] { return int64_t{0}; }});
   WriterTask order{.command = {.kind = Kind::kRemoveHistogram, .name = std::string(1000, 'x')}};
@@ -201,7 +210,7 @@ TEST(UnheardRefusals, TakeLittleRoomInEachEntryAndSurviveATakeover) {
   Bytes saved;
   const EntryComposer::Outlet outlet{[&](const log::Entry& entry) { saved = entry.state; },
                                      [] { return int64_t{0}; }};
-  EntryComposer old(instrument, 1, std::nullopt, Offset{}, outlet);
+  Writer old(instrument, 1, std::nullopt, Offset{}, outlet);
   std::vector<uint64_t> refused;
   for (uint64_t sequence = 1; sequence <= source::kMaxFlightParcels; ++sequence) {
     if (sequence % 3 != 0) refused.push_back(sequence);
@@ -209,7 +218,7 @@ TEST(UnheardRefusals, TakeLittleRoomInEachEntryAndSurviveATakeover) {
     ASSERT_LT(saved.size(), 256);
   }
 
-  const EntryComposer heir(instrument, 1, decode<StreamState>(saved), old.next(), outlet);
+  const Writer heir(instrument, 1, decode<StreamState>(saved), old.next(), outlet);
   std::vector<uint64_t> known;
   for (const source::Refusal& refusal : heir.state().session.settled.refusals) {
     known.push_back(refusal.sequence);

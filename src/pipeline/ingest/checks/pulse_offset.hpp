@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "pipeline/ingest/checks/lead.hpp"
+#include "pipeline/ingest/timeline/timing_view.hpp"
 
 namespace halvard::ingest {
 

@@ -10,7 +10,6 @@
 namespace halvard::ingest {
 namespace {
 
-constexpr Duration kHoldPoll = 20ms;
 /// A source that has left this much unread gets no more ticks.
 constexpr size_t kMaxTickBacklog = size_t{64} << 10;
 /// Timing is silent once a tick is overdue by this.
@@ -32,7 +31,7 @@ Intake::Intake(const Context& context, Link& link, Stream& stream, SourceIndex s
       source_(source),
       open_(open),
       fresh_writer_(!stream.held()),
-      reached_at_(context.env.now()) {
+      doubts_(context.instrument, source, context.timing, context.env.now()) {
   stream_.attach(*this);
   on_progress();
 }
@@ -227,23 +226,13 @@ bool Intake::judge_arrival(Arrival& arrival) {
 bool Intake::hold(Arrival& arrival) {
   const Batch& batch = arrival.parcel.batch;
   if (source_ != kTimingSource) {
-    const StreamState& state = stream_.entry_composer()->state();
     const Instant now = context_.env.now();
-    if (!pace_ || pace_->at < context_.timing.moved_at) pace_ = {now, state.closed};
-    Lead lead = judge_lead(context_.instrument, state, batch, context_.timing,
-                           {arrival.at, arrival.timing}, *pace_, now);
-    if (!lead.refused &&
-        closes_early(context_.instrument, state, batch, context_.timing, arrival.at, now)) {
-      lead = doubt(arrival, std::move(lead));
-    }
-    if (lead.cause.empty()) lead = await_backlog(arrival);
-    if (lead.cause.empty()) lead = await_next_pulse(arrival);
-    if (lead.cause.empty()) lead = await_cursor(arrival);
-    if (lead.refused) {
-      arrival.verdict->refusal = lead.cause;
+    const Doubt doubt = doubts_.judge(stream_.entry_composer()->state(), arrivals_, now);
+    if (doubt.refused) {
+      arrival.verdict->refusal = doubt.cause;
       return false;
     }
-    holding_ = lead.cause;
+    holding_ = doubt.cause;
     if (!holding_.empty() && !batch.jump && now - arrival.at > kTimingSilence) {
       stream_.complain(holding_ + " If timing is right, this source's pulse counter runs fast.");
     }
@@ -253,83 +242,6 @@ bool Intake::hold(Arrival& arrival) {
     holding_ = stream_.trouble();
   }
   return !holding_.empty();
-}
-
-Lead Intake::doubt(const Arrival& arrival, Lead lead) const {
-  const Batch& batch = arrival.parcel.batch;
-  const StreamState& state = stream_.entry_composer()->state();
-  if (std::any_of(std::next(arrivals_.begin()), arrivals_.end(),
-                  [&](const Arrival& later) { return belies(later.parcel.batch, batch, state); })) {
-    return {fmt::format("pulse {} is wild: timing is at {}, and this source went on with earlier "
-                        "pulses",
-                        batch.closed - 1, context_.timing.closed),
-            true};
-  }
-  // Silence bears nothing out: the source may be paused, with the events of those pulses.
-  const bool meant =
-      context_.env.now() - arrival.at >= doubt_span(context_.instrument) &&
-      std::ranges::any_of(arrivals_, [&](const Arrival& later) {
-        return &later == &arrival ? batch.sign_off : bears_out(later.parcel.batch, batch);
-      });
-  if (lead.cause.empty() && !meant) {
-    return {fmt::format("The close of pulse {} is waiting for the timing system, which is at {}.",
-                        batch.closed - 1, context_.timing.closed)};
-  }
-  return lead;
-}
-
-/// After an outage timing is past a wrong leap already, but what belies it comes right behind it.
-Lead Intake::await_backlog(const Arrival& arrival) const {
-  const Batch& batch = arrival.parcel.batch;
-  const StreamState& state = stream_.entry_composer()->state();
-  if (!context_.instrument.sources[source_].has_events() || !leaps(state, batch)) return {};
-  if (std::ranges::any_of(arrivals_, [&](const Arrival& later) {
-        return &later != &arrival && shuts_out(later.parcel.batch, batch, state);
-      })) {
-    return {went_back(batch), true};
-  }
-  if (context_.env.now() - arrival.at >= kHoldPoll) return {};
-  return {"A watermark is waiting for the batches behind it."};
-}
-
-/// Timing is too coarse to show a short leap wrong, and a source may lag it by more. Its own pace
-/// and its next batch can.
-Lead Intake::await_next_pulse(const Arrival& arrival) const {
-  const Instrument& instrument = context_.instrument;
-  const Batch& batch = arrival.parcel.batch;
-  const PulseRange leapt = short_leap(stream_.entry_composer()->state(), batch);
-  if (!instrument.sources[source_].has_events() || leapt.empty()) return {};
-  for (const Arrival& next : arrivals_ | std::views::drop(1)) {
-    const Batch& later = next.parcel.batch;
-    if (later.has_events() && !later.late && leapt.contains(later.pulse)) {
-      return {went_back(batch), true};
-    }
-    if (bears_out(later, batch)) return {};
-  }
-  const Duration span = next_pulse_span(instrument, leapt, arrival.at - reached_at_);
-  if (context_.env.now() - arrival.at >= std::max(span, kHoldPoll)) return {};
-  return {"A watermark is waiting for the batches behind it."};
-}
-
-Lead Intake::await_cursor(Arrival& arrival) {
-  const Batch& batch = arrival.parcel.batch;
-  const StreamState& state = stream_.entry_composer()->state();
-  if (!context_.instrument.sources[source_].has_events() ||
-      !state.liveness.skips_without_cursor(batch, state.closed)) {
-    return {};
-  }
-  Liveness ahead = state.liveness;
-  Pulse closed = state.closed;
-  for (const Arrival& next : arrivals_) {
-    const Batch& later = next.parcel.batch;
-    if (later.sign_off || (later.cursor && !later.cursor->empty())) return {};
-    arrival.verdict->without_cursors = ahead.shows_no_cursor(later, {closed, later.closed});
-    if (arrival.verdict->without_cursors) return {};
-    closed = std::max(closed, later.closed);
-  }
-  if (context_.env.now() - arrival.at >= doubt_span(context_.instrument)) return {};
-  return {
-      "Its first watermark is waiting for the next batches, which may show whether it resumes."};
 }
 
 void Intake::write(Arrival arrival) {
@@ -362,10 +274,7 @@ void Intake::write(Arrival arrival) {
     }
   }
   if (arrival.parcel.placed) stream_.set_grace({});
-  if (verdict.refusal.empty() &&
-      reach_of(arrival.parcel.batch) > stream_.entry_composer()->state().reach) {
-    reached_at_ = arrival.at;
-  }
+  if (verdict.refusal.empty()) doubts_.note_saved(stream_.entry_composer()->state(), arrival);
   const uint64_t sequence = arrival.parcel.sequence;
   stream_.entry_composer()->take(std::move(arrival.parcel), std::move(*arrival.verdict));
   written_.push_back({stream_.entry_composer()->next(), sequence, arrival.at, arrival.weight});

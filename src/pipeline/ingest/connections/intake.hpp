@@ -6,6 +6,7 @@
 
 #include "formats/source_messages.hpp"
 #include "pipeline/ingest/checks/known_sensors.hpp"
+#include "pipeline/ingest/checks/watermark_doubts.hpp"
 #include "pipeline/ingest/stream/stream.hpp"
 #include "pipeline/ingest/stream/writer_finder.hpp"
 #include "pipeline/ingest/timeline/timing_history.hpp"
@@ -49,14 +50,6 @@ class Intake final : public Stream::Guest {
  private:
   enum class Phase { kOpening, kConfirming, kJoining, kSending, kOver };
 
-  struct Arrival {
-    source::Parcel parcel;
-    Instant at;
-    size_t weight = 0;
-    /// Where the timing stream stood.
-    Pulse timing;
-    std::optional<Admission> verdict;
-  };
   struct Written {
     Offset end;
     uint64_t sequence = 0;
@@ -80,12 +73,6 @@ class Intake final : public Stream::Guest {
   bool judge_arrival(Arrival& arrival);
   /// Whether the parcel has to wait. If it has waited long enough, its verdict becomes a refusal.
   bool hold(Arrival& arrival);
-  /// What becomes of `lead` if the first arrival closes pulses early.
-  Lead doubt(const Arrival& arrival, Lead lead) const;
-  Lead await_backlog(const Arrival& arrival) const;
-  Lead await_next_pulse(const Arrival& arrival) const;
-  /// Holds the first arrival while the next may yet show whether its life resumes from a cursor.
-  Lead await_cursor(Arrival& arrival);
   void write(Arrival arrival);
   void acknowledge();
   /// Returns whether the first tick has to wait for what the source has missed.
@@ -103,8 +90,7 @@ class Intake final : public Stream::Guest {
   /// Whether the writer was made for this `Open`, and so is newer than any that the source has
   /// used.
   bool fresh_writer_;
-  /// When the last batch came that told about a further pulse.
-  Instant reached_at_;
+  WatermarkDoubts doubts_;
   Phase phase_ = Phase::kOpening;
   Offset confirmed_by_;
   Pending previewing_;
@@ -116,7 +102,6 @@ class Intake final : public Stream::Guest {
   size_t unacknowledged_bytes_ = 0;
   /// Why the first arrival is waiting.
   std::string holding_;
-  std::optional<PaceStart> pace_;
   /// The one that the source was given.
   std::optional<pieces::Layout> layout_;
   Pending retrying_;

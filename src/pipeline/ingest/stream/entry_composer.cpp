@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
+#include "pipeline/ingest/orders/recent_answers.hpp"
 #include "pipeline/ingest/state/saved_state.hpp"
 #include "pipeline/ingest/timeline/era.hpp"
 
@@ -23,7 +23,6 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
     : instrument_(instrument),
       has_events_(instrument.sources[source].has_events()),
       state_(state.value_or(StreamState{})),
-      kept_(state_.timing ? state_.timing->last_page : std::nullopt),
       next_(next),
       outlet_(std::move(outlet)) {
   unpack_refusals(state_.session);
@@ -47,16 +46,19 @@ Standing EntryComposer::standing() const {
                     .closed_by = state_.closed_by,
                     .era = state_.era,
                     .last_reading_ns = state_.last_reading_ns,
-                    .era_age_ns = age_of(state_.era_began_ns)};
+                    .era_age_ns = era_age_ns()};
   for (const OpenEntry& entry : state_.open) {
     standing.open.emplace_back(entry.saved).events -= entry.split.events();
   }
   return standing;
 }
 
-std::optional<int64_t> EntryComposer::age_of(int64_t time_ns) const {
-  if (time_ns == 0) return std::nullopt;
-  return outlet_.wall_ns() - time_ns;
+std::optional<int64_t> EntryComposer::era_age_ns() const {
+  const int64_t began_ns = state_.era_began_ns == 0 && state_.timing
+                               ? state_.timing->era_began_by_ns
+                               : state_.era_began_ns;
+  if (began_ns == 0) return std::nullopt;
+  return outlet_.wall_ns() - began_ns;
 }
 
 void EntryComposer::probe() {
@@ -209,131 +211,13 @@ void EntryComposer::restore_settings(Settings settings) {
   if (state_.timing->restate || !state_.timing->planned.empty()) write({}, {});
 }
 
-bool EntryComposer::can_obey(const WriterTask& order) const {
-  if (order.command.lasting && kept_.missing()) return false;
-  if (order.join || order.command.settings || !missing_settings()) return true;
-  // Pulses that wait for the settings have not been held against the run's preset yet.
-  return !changes_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
-         state_.timing->forming.end >= state_.closed;
-}
-
-CommandReply EntryComposer::obey(const WriterTask& order) {
-  if (order.join) {
-    uint64_t& joins = state_.timing->joins[order.join->source];
-    joins = std::max(joins, order.join->number);
-    write({}, {.wakes = true});
-    const int64_t began_ns =
-        state_.era_began_ns != 0 ? state_.era_began_ns : state_.timing->era_began_by_ns;
-    return {.at = state_.timing->forming.begin, .era = state_.era, .era_age_ns = age_of(began_ns)};
-  }
-
-  if (order.restart) {
-    // The timing stream may have a join that this one has not.
-    state_.joined = state_.joined || (state_.era < *order.restart && state_.session.ended.empty());
-    follow_restart(*order.restart);
-    return {.era = state_.era};
-  }
-
-  const Command& command = order.command;
-  CommandReply reply;
-  Record record;
-  if (command.wants_ticket) {
-    reply.ticket = next_;
-    // Anyone who may watch can cause these entries, as often as they like.
-    for (Answer& answer : state_.answers) ++answer.tickets_since;
-    if (timeline_) reply.last_order = state_.timing->last_order;
-    if (command.from_file)
-      reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);
-  } else if (std::optional<CommandReply> known = earlier_answer(command)) {
-    reply = std::move(*known);
-  } else if (command.ticket && *command.ticket < state_.answers_from) {
-    reply.error = kForgottenCommand;
-  } else if (command.only_recalls) {
-    reply.error = kUnknownCommand;
-  } else {
-    reply = carry_out(command, record);
-    reply.id = command.id;
-    reply.era = state_.era;
-    state_.answers.push_back({reply, next_});
-    if (timeline_ && reply.error.empty()) {
-      given_ = summarise_order(command, reply, outlet_.wall_ns());
-      if (command.lasting) {
-        given_->page = kept_.keep(reply, next_);
-        state_.timing->last_page = next_;
-      }
-    }
-  }
-  reply.id = command.id;
+void EntryComposer::write_order(Record record, Bytes given) {
+  given_ = std::move(given);
   write(std::move(record), {.wakes = true});
-  return reply;
 }
 
-size_t EntryComposer::unsaved_table_bytes(const Command& command) const {
-  if (command.parts.empty() || command.wants_ticket || earlier_answer(command)) return 0;
-  return tables_.unsaved_bytes(command, timeline_->settings()->revision);
-}
-
-void EntryComposer::save_some_tables(const Command& command) {
-  tables_.save_some(command, timeline_->settings()->revision);
-}
-
-std::optional<CommandReply> EntryComposer::earlier_answer(const Command& command) const {
-  const auto known = std::ranges::find(state_.answers, command.id,
-                                       [](const Answer& answer) { return answer.reply.id; });
-  if (known != state_.answers.end()) return known->reply;
-  return command.lasting ? kept_.find(command.id) : std::nullopt;
-}
-
-CommandReply EntryComposer::carry_out(const Command& command, Record& record) {
-  if (command.kind == Command::Kind::kCloseSource) {
-    sign_off(fmt::format("{} ordered this source closed", command.by));
-    state_.closed_by = command.by;
-    return {.at = state_.closed};
-  }
-  if (command.kind == Command::Kind::kNote) {
-    if (command.settings) restate_settings(command);
-    return {.at = command.at.value_or(state_.closed), .run = command.run};
-  }
-  if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
-  Command saved =
-      command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
-  if (command.at.value_or(state_.closed) == state_.closed) record.received_ns = outlet_.wall_ns();
-  return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
-              record);
-}
-
-void EntryComposer::restate_settings(const Command& write_off) {
-  state_.timing->restate = true;
-  if (missing_settings() != Offset{write_off.if_version.value_or(0)}) return;
-  Settings shown = write_off.settings.value();
-  if (shown.version != state_.timing->settings_version) go_back_to(shown, *state_.timing);
-  timeline_->set_settings(std::move(shown));
-}
-
-/// The rest of the era becomes a stretch that timing skipped. `append` then begins the next.
-CommandReply EntryComposer::restart_timing(const std::string& by, Record& record) {
-  if (state_.era >= kLastEra) {
-    return {.error = fmt::format("an instrument's timing can be restarted {} times", kLastEra)};
-  }
-  sign_off(fmt::format("{} restarted timing", by));
-  // The planned changes now act at once.
-  record.received_ns = outlet_.wall_ns();
-  end_plans(state_.closed, by, *state_.timing, record);
-  return {.at = std::exchange(state_.closed, kPulseLimit)};
-}
-
-void EntryComposer::forget_answers() {
-  std::vector<Answer>& answers = state_.answers;
-  const auto is_old = [this](const Answer& answer) {
-    return next_ - answer.given_at > kAnswerEntries + answer.tickets_since;
-  };
-  while (!answers.empty() && (answers.size() > kMaxAnswers || is_old(answers.front()))) {
-    state_.answers_from = answers.front().given_at + 1;
-    answers.erase(answers.begin());
-  }
-  if (answers.size() <= kAnswersWithCauses) return;
-  std::string& error = answers[answers.size() - kAnswersWithCauses - 1].reply.error;
-  if (!error.empty()) error = "it was refused before";
+void EntryComposer::write_section(TableSection section, Bytes values) {
+  write({}, {.wakes = true, .body = std::move(values)}, std::move(section));
 }
 
 void EntryComposer::write(Record record, log::Entry entry, std::optional<TableSection> section) {
@@ -390,16 +274,12 @@ void EntryComposer::append(Record record, log::Entry entry) {
   state_.open.erase(state_.open.begin(), first_from(state_.open, state_.closed));
   record.signed_off = state_.signed_off;
   record.received_ns = outlet_.wall_ns();
-  forget_answers();
+  forget_old_answers(state_, next_);
   if (timeline_) {
     if (!record.runs.empty()) state_.timing->runs_end = next_ + 1;
     record.ordered = ordered_in(*state_.timing, state_.closed);
   }
-  if (std::optional<GivenOrder> given = std::exchange(given_, {})) {
-    given->entry = next_;
-    given->previous = std::exchange(state_.timing->last_order, next_);
-    entry.body = encode(*given);
-  }
+  if (!given_.empty()) entry.body = std::exchange(given_, {});
   if (timeline_) {
     const std::optional<Offset>& last = state_.timing->last_order;
     record.orders_end = last ? *last + 1 : Offset{};

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "pipeline/ingest/orders/given_order.hpp"
+
 namespace halvard::ingest {
 namespace {
 
@@ -115,9 +117,10 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   entry_composer_ = std::make_unique<EntryComposer>(
       instrument_, source_, std::move(state), next,
       EntryComposer::Outlet{append, [this] { return env_.wall_ns(); }});
+  orders_ = std::make_unique<OrderDesk>(instrument_, *entry_composer_);
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
   read_answers();
-  if (const auto page = entry_composer_->kept_answers().missing()) fetch_copy_of_answers(*page);
+  if (const auto page = orders_->kept_answers().missing()) fetch_copy_of_answers(*page);
   obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
 }
@@ -146,10 +149,10 @@ void Stream::read_settings(Offset at) {
 
 void Stream::read_answers() {
   answers_reader_.reset();
-  const std::optional<Offset> at = entry_composer_->kept_answers().missing();
+  const std::optional<Offset> at = orders_->kept_answers().missing();
   if (!at) return fetching_copy_.cancel();
   const auto restore = [this](const AnswerPage& page) {
-    entry_composer_->kept_answers().restore(page);
+    orders_->kept_answers().restore(page);
     read_answers();
     obey_queued();
   };
@@ -168,7 +171,7 @@ void Stream::read_answers() {
 
 void Stream::copy_answers() {
   if (!entry_composer_ || source_ != kTimingSource || copying_.waiting()) return;
-  const KeptAnswers& kept = entry_composer_->kept_answers();
+  const KeptAnswers& kept = orders_->kept_answers();
   const std::optional<Offset> page = entry_composer_->state().timing->last_page;
   if (!page || page == copied_ || *page >= committed_ || kept.missing() ||
       kept.size() > kMaxCopiedAnswers) {
@@ -192,7 +195,7 @@ void Stream::fetch_copy_of_answers(Offset page) {
       return;
     }
     answers_reader_.reset();
-    (entry_composer_->kept_answers() = KeptAnswers(page)).restore(*all);
+    (orders_->kept_answers() = KeptAnswers(page)).restore(*all);
     obey_queued();
   });
 }
@@ -205,7 +208,7 @@ void Stream::set_grace(Duration left) {
 
 bool Stream::paces_tables(Queued& queued) {
   const Command& command = queued.order.command;
-  const size_t unsaved = entry_composer_->unsaved_table_bytes(command);
+  const size_t unsaved = orders_->unsaved_table_bytes(command);
   if (!queued.rests) {
     if (unsaved <= TableSaver::kSectionBytes) return false;
     queued.rests = unsaved / TableSaver::kSectionBytes / kSectionsPerRest + 1;
@@ -215,7 +218,7 @@ bool Stream::paces_tables(Queued& queued) {
   if (command.at && *command.at <= entry_composer_->state().closed + second) return false;
   if (pacing_.waiting()) return true;
   if (unsaved > 0) {
-    entry_composer_->save_some_tables(command);
+    orders_->save_some_tables(command);
   } else if (*queued.rests > 0) {
     --*queued.rests;
   } else {
@@ -229,7 +232,7 @@ void Stream::obey_queued() {
   if (!entry_composer_ || closing_.waiting()) return;
   for (auto queued = queued_.begin(); queued != queued_.end();) {
     const WriterTask& order = queued->order;
-    if (!entry_composer_->can_obey(order) || paces_tables(*queued)) {
+    if (!orders_->can_obey(order) || paces_tables(*queued)) {
       ++queued;
       continue;
     }
@@ -243,7 +246,7 @@ void Stream::obey_queued() {
       return;
     }
     const bool was_open = entry_composer_->state().session.ended.empty();
-    CommandReply reply = entry_composer_->obey(order);
+    CommandReply reply = orders_->obey(order);
     obeyed_.push_back({entry_composer_->next(), std::move(reply), std::move(queued->done)});
     // The source learns what has happened when it opens again.
     if (was_open && !entry_composer_->state().session.ended.empty()) drop_guest();
@@ -270,6 +273,7 @@ void Stream::advance(Offset end) {
 
 void Stream::lose() {
   writer_.reset();
+  orders_.reset();
   entry_composer_.reset();
   settings_reader_.reset();
   answers_reader_.reset();

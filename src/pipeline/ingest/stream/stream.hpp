@@ -7,8 +7,8 @@
 #include <optional>
 
 #include "pipeline/ingest/checks/flight_watch.hpp"
-#include "pipeline/ingest/checks/lead.hpp"
 #include "pipeline/ingest/checks/pulse_offset.hpp"
+#include "pipeline/ingest/orders/order_desk.hpp"
 #include "pipeline/ingest/stream/entry_composer.hpp"
 #include "runtime/role.hpp"
 #include "storage/blobs/client.hpp"
@@ -120,6 +120,7 @@ class Stream {
   const TimingView& timing_;
   std::unique_ptr<log::Writer> writer_;
   std::unique_ptr<EntryComposer> entry_composer_;
+  std::unique_ptr<OrderDesk> orders_;
   std::unique_ptr<log::Reader> settings_reader_;
   std::unique_ptr<log::Reader> answers_reader_;
   /// The entry of the newest page that it has copied, or is copying.

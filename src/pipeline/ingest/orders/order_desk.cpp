@@ -1,0 +1,147 @@
+#include "pipeline/ingest/orders/order_desk.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "pipeline/ingest/orders/command_client.hpp"
+#include "pipeline/ingest/orders/given_order.hpp"
+#include "pipeline/ingest/orders/planning.hpp"
+#include "pipeline/ingest/orders/recent_answers.hpp"
+
+namespace halvard::ingest {
+
+OrderDesk::OrderDesk(const Instrument& instrument, OrderBook& book)
+    : instrument_(instrument),
+      book_(book),
+      state_(book.draft()),
+      timeline_(book.timeline()),
+      kept_(state_.timing ? state_.timing->last_page : std::nullopt),
+      tables_([&book](TableSection section, Bytes values) {
+        book.write_section(std::move(section), std::move(values));
+        return book.next() - 1;
+      }) {}
+
+bool OrderDesk::can_obey(const WriterTask& order) const {
+  if (order.command.lasting && kept_.missing()) return false;
+  if (order.join || order.command.settings || !book_.missing_settings()) return true;
+  // Pulses that wait for the settings have not been held against the run's preset yet.
+  return !changes_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
+         state_.timing->forming.end >= state_.closed;
+}
+
+CommandReply OrderDesk::obey(const WriterTask& order) {
+  if (order.join) {
+    uint64_t& joins = state_.timing->joins[order.join->source];
+    joins = std::max(joins, order.join->number);
+    book_.write_order({}, {});
+    return {
+        .at = state_.timing->forming.begin, .era = state_.era, .era_age_ns = book_.era_age_ns()};
+  }
+
+  if (order.restart) {
+    // The timing stream may have a join that this one has not.
+    state_.joined = state_.joined || (state_.era < *order.restart && state_.session.ended.empty());
+    book_.follow_restart(*order.restart);
+    return {.era = state_.era};
+  }
+  return answer(order.command);
+}
+
+CommandReply OrderDesk::answer(const Command& command) {
+  CommandReply reply;
+  Record record;
+  Bytes given;
+  if (command.wants_ticket) {
+    reply = give_ticket(command);
+  } else if (std::optional<CommandReply> known = earlier_answer(command)) {
+    reply = std::move(*known);
+  } else if (command.ticket && *command.ticket < state_.answers_from) {
+    reply.error = kForgottenCommand;
+  } else if (command.only_recalls) {
+    reply.error = kUnknownCommand;
+  } else {
+    reply = carry_out(command, record);
+    reply.id = command.id;
+    reply.era = state_.era;
+    state_.answers.push_back({reply, book_.next()});
+    if (timeline_ != nullptr && reply.error.empty()) given = add_to_history(command, reply);
+  }
+  reply.id = command.id;
+  book_.write_order(std::move(record), std::move(given));
+  return reply;
+}
+
+CommandReply OrderDesk::give_ticket(const Command& command) {
+  CommandReply reply{.ticket = book_.next()};
+  // Anyone who may watch can cause these entries, as often as they like.
+  for (Answer& earlier : state_.answers) ++earlier.tickets_since;
+  if (timeline_ == nullptr) return reply;
+  reply.last_order = state_.timing->last_order;
+  if (command.from_file) reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);
+  return reply;
+}
+
+Bytes OrderDesk::add_to_history(const Command& command, const CommandReply& reply) {
+  GivenOrder given = summarise_order(command, reply, book_.wall_ns());
+  given.entry = book_.next();
+  given.previous = std::exchange(state_.timing->last_order, given.entry);
+  if (command.lasting) {
+    given.page = kept_.keep(reply, given.entry);
+    state_.timing->last_page = given.entry;
+  }
+  return encode(given);
+}
+
+size_t OrderDesk::unsaved_table_bytes(const Command& command) const {
+  if (command.parts.empty() || command.wants_ticket || earlier_answer(command)) return 0;
+  return tables_.unsaved_bytes(command, timeline_->settings()->revision);
+}
+
+void OrderDesk::save_some_tables(const Command& command) {
+  tables_.save_some(command, timeline_->settings()->revision);
+}
+
+std::optional<CommandReply> OrderDesk::earlier_answer(const Command& command) const {
+  if (auto known = recent_answer(state_, command.id)) return known;
+  return command.lasting ? kept_.find(command.id) : std::nullopt;
+}
+
+CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
+  if (command.kind == Command::Kind::kCloseSource) {
+    book_.sign_off(fmt::format("{} ordered this source closed", command.by));
+    state_.closed_by = command.by;
+    return {.at = state_.closed};
+  }
+  if (command.kind == Command::Kind::kNote) {
+    if (command.settings) restate_settings(command);
+    return {.at = command.at.value_or(state_.closed), .run = command.run};
+  }
+  if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
+  Command saved =
+      command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
+  if (command.at.value_or(state_.closed) == state_.closed) record.received_ns = book_.wall_ns();
+  return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
+              record);
+}
+
+void OrderDesk::restate_settings(const Command& write_off) {
+  state_.timing->restate = true;
+  if (book_.missing_settings() != Offset{write_off.if_version.value_or(0)}) return;
+  Settings shown = write_off.settings.value();
+  if (shown.version != state_.timing->settings_version) go_back_to(shown, *state_.timing);
+  timeline_->set_settings(std::move(shown));
+}
+
+/// The rest of the era becomes a stretch that timing skipped. The entry then begins the next.
+CommandReply OrderDesk::restart_timing(const std::string& by, Record& record) {
+  if (state_.era >= kLastEra) {
+    return {.error = fmt::format("an instrument's timing can be restarted {} times", kLastEra)};
+  }
+  book_.sign_off(fmt::format("{} restarted timing", by));
+  // The planned changes now act at once.
+  record.received_ns = book_.wall_ns();
+  end_plans(state_.closed, by, *state_.timing, record);
+  return {.at = std::exchange(state_.closed, kPulseLimit)};
+}
+
+}  // namespace halvard::ingest

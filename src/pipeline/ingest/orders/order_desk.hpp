@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "pipeline/ingest/orders/kept_answers.hpp"
+#include "pipeline/ingest/orders/order_book.hpp"
+#include "pipeline/ingest/orders/table_saver.hpp"
+#include "pipeline/ingest/orders/writer_task.hpp"
+
+namespace halvard::ingest {
+
+/// Obeys the orders for one stream, each once. No answer may be told to anyone before the entries
+/// so far have committed.
+class OrderDesk {
+ public:
+  /// Both outlive it.
+  OrderDesk(const Instrument& instrument, OrderBook& book);
+  OrderDesk(const OrderDesk&) = delete;
+  OrderDesk& operator=(const OrderDesk&) = delete;
+
+  /// The timing stream's have to be read back.
+  KeptAnswers& kept_answers() { return kept_; }
+  /// False while the answer depends on what is still to be read back. The order must then wait.
+  bool can_obey(const WriterTask& order) const;
+  CommandReply obey(const WriterTask& order);
+  /// How much of its tables obeying it would write. These two need `can_obey`.
+  size_t unsaved_table_bytes(const Command& command) const;
+  /// Writes a section's worth of that ahead.
+  void save_some_tables(const Command& command);
+
+ private:
+  CommandReply answer(const Command& command);
+  CommandReply give_ticket(const Command& command);
+  std::optional<CommandReply> earlier_answer(const Command& command) const;
+  CommandReply carry_out(const Command& command, Record& record);
+  /// Returns the `GivenOrder` that the next entry must hold.
+  Bytes add_to_history(const Command& command, const CommandReply& reply);
+  void restate_settings(const Command& write_off);
+  CommandReply restart_timing(const std::string& by, Record& record);
+
+  const Instrument& instrument_;
+  OrderBook& book_;
+  StreamState& state_;
+  Timeline* timeline_;
+  KeptAnswers kept_;
+  TableSaver tables_;
+};
+
+}  // namespace halvard::ingest
