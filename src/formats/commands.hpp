@@ -11,6 +11,29 @@
 
 namespace halvard {
 
+/// A batch that a spool had set aside.
+struct LateBatch {
+  /// With its era.
+  Pulse pulse;
+  Bytes blocks;
+  /// As in a `Batch`, whose pulse has no era.
+  uint64_t checksum = 0;
+  bool without_ids = false;
+  /// As in a `Record`.
+  uint64_t origin = 0;
+  MSGPACK_DEFINE(pulse, blocks, checksum, without_ids, origin)
+};
+
+/// The life that has a source's stream, and has not ended.
+struct SourceHolder {
+  uint64_t session = 0;
+  /// As in `source::Open`.
+  bool plays = false;
+  /// For how long it has not been connected, at the least. Nothing if it is connected.
+  std::optional<int64_t> away_ns;
+  MSGPACK_DEFINE(session, plays, away_ns)
+};
+
 /// An order to an instrument. It becomes a record, so it takes effect at one pulse everywhere.
 struct Command {
   static constexpr MessageType kType = 0x0401;
@@ -31,6 +54,10 @@ struct Command {
     kSetDescription,
     /// Only adds to the history an order that was carried out elsewhere, about `name` and `run`.
     kNote,
+    /// Asks who holds the source `name`. It has no effect, so it only ever wants a ticket.
+    kAskForHolder,
+    /// Saves `late` in the stream of the source `name`, whose present life carries on.
+    kSendLate,
   };
 
   Kind kind = Kind::kStartRun;
@@ -73,9 +100,10 @@ struct Command {
   /// With a note: the settings are stated again, and these stand in if ingest is still waiting for
   /// the entry `if_version`.
   std::optional<Settings> settings;
+  std::optional<LateBatch> late;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
                  if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting,
-                 only_recalls, settings)
+                 only_recalls, settings, late)
 };
 
 struct CommandReply {
@@ -98,14 +126,21 @@ struct CommandReply {
   std::optional<Revision> revision;
   /// For a source's join, as in a `Standing`.
   std::optional<int64_t> era_age_ns;
+  /// For `kAskForHolder`.
+  std::optional<SourceHolder> holder;
   MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision,
-                 era_age_ns)
+                 era_age_ns, holder)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.
 inline bool overrides_sources(const Command& command) {
   return command.kind == Command::Kind::kCloseSource ||
          command.kind == Command::Kind::kRestartTiming || command.kind == Command::Kind::kNote;
+}
+
+/// Whether it needs the right to send, as a source does.
+inline bool is_a_senders(const Command& command) {
+  return command.kind == Command::Kind::kAskForHolder || command.kind == Command::Kind::kSendLate;
 }
 
 }  // namespace halvard

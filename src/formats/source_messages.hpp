@@ -44,8 +44,14 @@ struct Open {
   bool wants_history = false;
   /// It may be unable to go on from the standing, and would then leave the incumbent alone.
   bool wants_preview = false;
+  /// Whether this life goes on from the saved cursor, if it says.
+  std::optional<bool> resumes;
+  /// It plays made-up or recorded data, so it leaves no backlog that is worth waiting for.
+  bool plays = false;
+  /// It is rejected if any life but this one has the stream and has not ended.
+  std::optional<uint64_t> only_replaces;
   MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces, wants_history,
-                 wants_preview)
+                 wants_preview, resumes, plays, only_replaces)
 };
 
 struct Challenge {

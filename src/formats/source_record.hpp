@@ -138,13 +138,16 @@ struct Gaps {
   std::map<Pulse, uint64_t> late_by_pulse;
   /// Readings that are saved, but too many for a frame to list.
   uint64_t unlisted = 0;
+  /// Pulses that count as live only because a life that did not say whether it resumes is taken to.
+  PulseRanges presumed;
 
   bool has_tallies() const {
     return late > 0 || left_out > 0 || omissions.count > 0 || unlisted > 0;
   }
-  bool empty() const { return not_live.empty() && !has_tallies(); }
+  bool empty() const { return not_live.empty() && presumed.empty() && !has_tallies(); }
   void add(const Gaps& later) {
     for (const PulseRange& range : later.not_live) add_range(not_live, range);
+    for (const PulseRange& range : later.presumed) add_range(presumed, range);
     late += later.late;
     left_out += later.left_out;
     omissions.add(later.omissions);
@@ -152,7 +155,7 @@ struct Gaps {
     unlisted += later.unlisted;
   }
   bool operator==(const Gaps&) const = default;
-  MSGPACK_DEFINE(not_live, late, left_out, omissions, late_by_pulse, unlisted)
+  MSGPACK_DEFINE(not_live, late, left_out, omissions, late_by_pulse, unlisted, presumed)
 };
 
 /// A change of settings that is ordered for a later pulse.
@@ -236,9 +239,12 @@ struct Record {
   /// With `gaps.late`: the events' own pulse is not known, and `pulse` is `gaps_at`. They are
   /// tallied as undeclared.
   bool unplaced = false;
+  /// With late events that a spool had set aside, names their batch, so that it is saved only once.
+  uint64_t origin = 0;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
-                 orders_end, section, given, given_age_ns, interrupted_at, unwatched, unplaced)
+                 orders_end, section, given, given_age_ns, interrupted_at, unwatched, unplaced,
+                 origin)
 };
 
 }  // namespace halvard

@@ -186,7 +186,8 @@ class Core final : public SourceCore {
         std::min(ingest_selector_->least_stay() + 2 * round_trip_, kLongestWait);
     ingest_selector_->send(Open{options_.name, session_, established_, stamp, patience.count(),
                                 replaces_, follower_ && follower_->has_waiting(),
-                                events_.may_replace != nullptr});
+                                events_.may_replace != nullptr, options_.resumes, options_.plays,
+                                options_.only_replaces});
   }
 
   void receive(const Message& message) {

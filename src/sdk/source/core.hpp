@@ -26,6 +26,10 @@ struct SourceOptions {
   bool outlasts_first_refusal = false;
   /// Whether the caller has batches still to send that were taken before now. It may be empty.
   std::function<bool()> has_backlog;
+  /// As in `source::Open`.
+  std::optional<bool> resumes;
+  bool plays = false;
+  std::optional<uint64_t> only_replaces;
 };
 
 /// Any of these may be empty. They may send, but must not destroy the source.

@@ -186,6 +186,8 @@ Command parse_command(const Instrument& instrument, const Json& json, const Sett
       break;
     case Kind::kRestartTiming:
     case Kind::kNote:
+    case Kind::kAskForHolder:
+    case Kind::kSendLate:
       break;
   }
   return command;

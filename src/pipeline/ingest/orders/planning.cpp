@@ -319,6 +319,9 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
     case Kind::kSetVetoMask:
     case Kind::kNote:
       return std::nullopt;
+    case Kind::kAskForHolder:
+    case Kind::kSendLate:
+      break;
   }
   return "this kind of command is not known";
 }
