@@ -220,3 +220,9 @@ def test_etcd_members_that_return_with_old_or_empty_disks_lose_nothing(cluster):
     shutil.rmtree(cluster.data / "etcd-2")
     cluster.start()
     assert "witness" in cluster.run("token", "list").stdout
+
+
+def test_the_shells_settings_for_etcd_are_ignored(start_cluster, tmp_path):
+    cluster = start_cluster(env={"ETCD_DATA_DIR": str(tmp_path / "other"), "ETCD_NAME": "other"})
+    cluster.check_run(1, cluster.generate(0.2))
+    assert not (tmp_path / "other").exists()

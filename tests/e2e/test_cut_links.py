@@ -129,6 +129,25 @@ def test_python_leaves_a_gateway_that_has_lost_the_log(experiment, network):
     experiment.finish()
 
 
+@pytest.mark.parametrize("cut_off", [0, 1])
+def test_commands_pass_over_a_gateway_that_has_lost_the_other_hosts(spread, network, cut_off):
+    ways = [(host, WEBS[cut_off]) for host in HOSTS if host != WEBS[cut_off]]
+    spread.spawn("generate", "small", "--rate", "10k")
+    spread.run("mask", "set", "small", 17)
+    with network.cut(ways):
+        spread.run("mask", "set", "small", "100-199")
+        spread.run(*"histogram add small fine --quantity tof --low 1 --high 2 --bins 9".split())
+        assert "100-199" in spread.run("mask", "show", "small").stdout
+        assert "fine" in spread.run("histogram", "list", "small").stdout
+        spread.run("histogram", "rebin", "small", "fine", "--bins", 5)
+        state = connect("small", spread.client_file, patience=PATIENCE).state()
+        assert (state["mask"], state["stale"]) == ([[100, 199]], False)
+        assert "finished" in spread.run("run", "start", "small", "--seconds", 3, "--wait").stdout
+        assert "absent" not in spread.run("source", "list", "small").stdout
+        behind = spread.api("state", gateway=cut_off)
+        assert (behind["mask"] != [[100, 199]], behind["stale"]) == (True, True)
+
+
 def test_the_sources_and_viewers_are_cut_off_from_everything(experiment, network):
     with experiment.fault(), network.cut([(CLIENTS, "all"), ("all", CLIENTS)]):
         time.sleep(4)

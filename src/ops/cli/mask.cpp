@@ -65,7 +65,7 @@ void set_mask(Call& call, const json& ranges) {
 }
 
 void show_masks(Call& call) {
-  const json state = call.api->get("/state");
+  const json state = call.api->state(call.stale);
   std::string pixels;
   for (const json& range : state["mask"]) {
     pixels += " " + range[0].dump() + (range[0] == range[1] ? "" : "-" + range[1].dump());
@@ -80,7 +80,7 @@ void show_masks(Call& call) {
 Action define_mask(CLI::App& command) {
   const auto options = std::make_shared<MaskOptions>();
   Verbs verbs(command);
-  verbs.add_query("show", "Print the masks in force", show_masks);
+  verbs.add_confirmed_query("show", "Print the masks in force", show_masks);
   const auto set = [options](Call& call) { set_mask(call, parse_ranges(call, options->pixels)); };
   verbs.add_order("set", "Mask exactly these pixels", set)
       .add_option("PIXELS", options->pixels, "Pixel ids, ranges such as 100-199, and banks' names")

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <thread>
+#include <variant>
 
 #include "base/error.hpp"
 #include "ops/cli/verbs.hpp"
@@ -25,7 +26,6 @@ struct RunOptions {
   std::string monitor;
   bool wait = false;
   bool no_wait = false;
-  bool stale = false;
   uint64_t limit = std::numeric_limits<uint64_t>::max();
   uint64_t before = 0;
   double timeout_seconds = 0;
@@ -70,35 +70,53 @@ std::string explain_delay(Call& call) {
         call.instrument, name);
   }
   if (!missing.empty()) words += fmt::format("Waiting for {}.\n", fmt::join(missing, ", "));
-  const json problems = call.api->get("/state")["problems"];
+  return words;
+}
+
+std::string list_problems(Call& call) {
+  std::string words;
+  const json problems = call.api->state(/*stale=*/true)["problems"];
   for (const json& problem : problems) words += problem.get<std::string>() + "\n";
   return words;
+}
+
+/// The run, from a gateway that the log confirms, or else why none has given it within `patience`.
+std::variant<json, std::string> ask_for_run(client::Api& api, uint64_t id, Duration patience) {
+  const Duration usual = api.patience();
+  api.set_patience(std::min(patience, usual));
+  std::variant<json, std::string> answer;
+  try {
+    answer.emplace<json>(api.get(fmt::format("/runs/{}", id)));
+  } catch (const client::Refused&) {
+    throw;
+  } catch (const Error& error) {
+    answer.emplace<std::string>(error.what());
+  }
+  api.set_patience(usual);
+  return answer;
 }
 
 void await_finish(Call& call, uint64_t id, double timeout_seconds) {
   const auto started = Clock::now();
   auto explained = started;
+  auto answered = started;
   std::string told;
-  // The gateway may not have heard of a run that has only just been started.
-  const auto known = [&] {
-    const json runs = call.api->get("/runs?limit=1&stale=true")["runs"];
-    return !runs.empty() && runs.front()["id"] >= id;
-  };
-  for (bool listed = false;; std::this_thread::sleep_for(25ms)) {
-    listed = listed || known();
-    const json run =
-        listed ? call.api->get(fmt::format("/runs/{}?stale=true", id)) : json::object();
-    if (run.value("state", "") == "finished") {
-      return call.print(
-          run, fmt::format("run {} finished with {} events in {} pulses", id,
-                           run["exposure"]["events"].dump(), run["exposure"]["pulses"].dump()));
+  for (;; std::this_thread::sleep_for(25ms)) {
+    const auto answer =
+        ask_for_run(*call.api, id, std::max<Duration>(kExplainAfter, Clock::now() - answered));
+    const json* run = std::get_if<json>(&answer);
+    if (run != nullptr) answered = Clock::now();
+    if (run != nullptr && run->at("state") == "finished") {
+      const json& exposure = run->at("exposure");
+      return call.print(*run, fmt::format("run {} finished with {} events in {} pulses", id,
+                                          exposure["events"].dump(), exposure["pulses"].dump()));
     }
     if (Clock::now() - explained > kExplainAfter) {
-      explained = Clock::now();
-      const std::string words = explain_delay(call);
+      const std::string words =
+          (run != nullptr ? explain_delay(call) : std::get<std::string>(answer) + "\n") +
+          list_problems(call);
       if (std::exchange(told, words) != words) fmt::print(stderr, "{}", words);
-      call.api->move_on();
-      listed = false;
+      explained = Clock::now();
     }
     if (timeout_seconds > 0 && to_seconds(Clock::now() - started) > timeout_seconds) {
       throw Error("run {} has not finished after {} s; it will once every source has closed it", id,
@@ -146,7 +164,7 @@ void page_through(Call& call, const RunOptions& options,
   json before = options.before != 0 ? json(options.before) : json();
   for (uint64_t left = options.limit; left > 0;) {
     const json page = call.api->get(
-        fmt::format("/runs?stale={}&limit={}{}", options.stale, std::min(left, kRunsAtOnce),
+        fmt::format("/runs?stale={}&limit={}{}", call.stale, std::min(left, kRunsAtOnce),
                     before.is_null() ? "" : "&before=" + before.dump()));
     take(page);
     left -= std::min<uint64_t>(left, page["runs"].size());
@@ -231,9 +249,8 @@ Action define_run(CLI::App& command) {
     verb->add_option("--timeout", options->timeout_seconds, "Wait at most this many seconds")
         ->check(CLI::PositiveNumber);
   }
-  CLI::App& listing = verbs.add_query("list", "List the runs, newest first",
-                                      [options](Call& call) { list(call, *options); });
-  listing.add_flag("--stale", options->stale, "Accept an old list, as while the log is down");
+  CLI::App& listing = verbs.add_confirmed_query("list", "List the runs, newest first",
+                                                [options](Call& call) { list(call, *options); });
   for (CLI::Option* option :
        {listing.add_option("--limit", options->limit, "List at most this many"),
         listing.add_option("--before", options->before, "List only runs with lower ids")}) {

@@ -18,6 +18,7 @@ namespace halvard::cli {
 struct Call {
   std::string instrument;
   bool json = false;
+  bool stale = false;
   std::optional<uint64_t> at;
   std::optional<client::Api> api;
 
@@ -44,6 +45,13 @@ class Verbs {
     verb.add_option("NAME", call_->instrument, "The instrument")->required();
     verb.add_flag("--json", call_->json, "Print JSON");
     verbs_.push_back({&verb, cluster_option(verb), std::move(body)});
+    return verb;
+  }
+
+  /// A query that fails if no gateway can confirm its answer, unless it is given `--stale`.
+  CLI::App& add_confirmed_query(const char* name, const char* summary, Body body) {
+    CLI::App& verb = add_query(name, summary, std::move(body));
+    verb.add_flag("--stale", call_->stale, "Accept an old answer, as while the log is down");
     return verb;
   }
 

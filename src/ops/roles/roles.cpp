@@ -184,6 +184,8 @@ void serve(const Cluster& cluster, const Address& address) {
     for (const char* port : {":1", ":2"}) std::filesystem::remove(address + port);
     // Members must reach each other directly, whatever proxy the user's shell names.
     ::setenv("NO_PROXY", "*", 1);  // NOLINT(concurrency-mt-unsafe)
+    // etcd takes these for flags.
+    unset_variables("ETCD_");
     become(command);
   }
 

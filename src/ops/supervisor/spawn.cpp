@@ -62,6 +62,15 @@ void become(std::vector<std::string> command) {
   throw Error("cannot run {}: {}", command.front(), shell::last_error());
 }
 
+void unset_variables(std::string_view prefix) {
+  std::vector<std::string> names;
+  for (char** each = environ; *each != nullptr; ++each) {
+    const std::string_view entry = *each;
+    if (entry.starts_with(prefix)) names.emplace_back(entry.substr(0, entry.find('=')));
+  }
+  for (const std::string& name : names) ::unsetenv(name.c_str());  // NOLINT(concurrency-mt-unsafe)
+}
+
 void ask_to_end(int pid) {
   ::kill(pid, SIGTERM);
   ::kill(pid, SIGCONT);

@@ -20,6 +20,8 @@ int spawn(const std::filesystem::path& program, std::vector<std::string> argumen
           const std::filesystem::path& log);
 /// Turns this process into another program, which is looked up in `PATH`. Throws `Error`.
 [[noreturn]] void become(std::vector<std::string> command);
+/// Removes the environment's variables whose names begin so. No other thread may be reading it.
+void unset_variables(std::string_view prefix);
 
 /// Works on a paused process too.
 void ask_to_end(int pid);

@@ -42,10 +42,13 @@ class Api {
   std::string fetch(const std::string& path);
   File download(const std::string& path);
   nlohmann::json get(const std::string& path);
+  /// It includes every order that has been answered, unless a `stale` one will do.
+  nlohmann::json state(bool stale = false) { return get(stale ? "/state" : "/state?stale=false"); }
   /// Takes effect once, however often it has to be sent.
   nlohmann::json command(nlohmann::json body);
   /// Asks another gateway next, since one that is cut off from the log has no news.
   void move_on();
+  Duration patience() const { return patience_; }
   void set_patience(Duration patience) { patience_ = patience; }
 
  private:

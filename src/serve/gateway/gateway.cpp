@@ -23,10 +23,18 @@ constexpr Duration kFollowingPause = 250ms;
 /// In the order of `Right`.
 constexpr std::array kRightNames{"watch", "steer", "send", "administer"};
 
-/// The state says why the log is stuck, so it is given even if the log cannot confirm it.
-Work give_state(Env& /*env*/, LiveState& live, const Request& /*request*/, const Respond& respond) {
-  const auto give = [&live, respond](const std::string& /*doubt*/) {
-    respond(json_response(live.state()));
+/// The state says why the log is stuck, and the description is needed to show that. So those two
+/// are given though the log cannot confirm them, unless the request says otherwise.
+bool accepts_stale(const Request& request) {
+  return value_as<bool>(query_as_json(request, {}).value("stale", Json(true)), "stale");
+}
+
+Work give_state(Env& /*env*/, LiveState& live, const Request& request, const Respond& respond) {
+  const auto give = [&live, respond, stale = accepts_stale(request)](const std::string& doubt) {
+    if (!doubt.empty() && !stale) return respond(error_response(Status::kUnavailable, doubt));
+    Json state = live.state();
+    state["stale"] = !doubt.empty();
+    respond(json_response(state));
   };
   return live.confirm(false, give, LiveState::Awaited::kRuns);
 }
@@ -246,11 +254,15 @@ class Gateway final : public Role, Site {
         rights.push_back(kRightNames.at(right));
       }
     }
-    const auto task = [json](Env& /*env*/, LiveState& live, const Respond& finish) -> Work {
-      Json whole = describe(live.instrument(), live.settings().revision);
-      whole.update(json);
-      finish(json_response(whole));
-      return nullptr;
+    const auto task = [json, stale = accepts_stale(request)](Env& /*env*/, LiveState& live,
+                                                             const Respond& finish) -> Work {
+      const auto give = [json, &live, finish](const std::string& doubt) {
+        if (!doubt.empty()) return finish(error_response(Status::kUnavailable, doubt));
+        Json whole = describe(live.instrument(), live.settings().revision);
+        whole.update(json);
+        finish(json_response(whole));
+      };
+      return live.confirm(stale, give, LiveState::Awaited::kOrders);
     };
     return service.serve(task, respond);
   }

@@ -189,7 +189,7 @@ class Cluster:
         """The `[client]` table of `client.toml`."""
         return tomllib.loads(self.client_file.read_text())["client"]
 
-    def fetch(self, path, body=None, name=None, retry_503=True, **query):
+    def fetch(self, path, body=None, name=None, retry_503=True, gateway=None, **query):
         """Asks any gateway. A path without a leading slash is relative to the instrument."""
         if not path.startswith("/"):
             path = f"/api/instruments/{name or self.name}/{path}".rstrip("/")
@@ -204,7 +204,8 @@ class Cluster:
             trust = ssl.create_default_context(cadata=self.client["authority"])
             handlers.append(urllib.request.HTTPSHandler(context=trust))
         opener = urllib.request.build_opener(*handlers)
-        turns = itertools.cycle(self.client["gateways"])
+        urls = self.client["gateways"]
+        turns = itertools.cycle(urls if gateway is None else [urls[gateway]])
 
         def attempt():
             try:
