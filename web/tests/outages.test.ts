@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
-import { coverageOf, download, launch, open, panel, shows } from "./browser";
+import { coverageOf, download, launch, open, panel, press, shows } from "./browser";
 import { Cluster, eventually, example, whilePaused } from "./cluster";
 
 let cluster: Cluster;
@@ -169,3 +169,28 @@ for (const long of [false, true]) {
     });
   });
 }
+
+test("paused mergers are named", async (t) => {
+  const page = await open(t, browser, cluster.url);
+  await whilePaused(await cluster.processes("merger"), async () => {
+    await shows(page.getByRole("alert"), "No answer comes from merger-0 and merger-1.");
+  });
+  await page.getByRole("alert").waitFor({ state: "detached" });
+});
+
+test("a command that waits for the cluster is sent however long that takes", async (t) => {
+  const page = await open(t, browser, `${cluster.signedIn}&tab=setup`);
+  await page.clock.install();
+  await page.reload();
+  await press(page, "Change the vetoes");
+  await page.getByLabel("Veto bits").fill("0x5");
+  await whilePaused(await twoLogNodes(), async () => {
+    await press(page, "Apply");
+    await shows(page.getByRole("dialog"), "is sent as soon as");
+    for (let minute = 0; minute < 10; minute++) {
+      await page.clock.fastForward(60_000);
+      await sleep(100);
+    }
+  });
+  await shows(panel(page, "Vetoes"), "overlap 0x5.");
+});

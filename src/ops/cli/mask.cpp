@@ -26,13 +26,18 @@ json ids_of_bank(const json& banks, const std::string& name) {
               suggest(name, names));
 }
 
-/// Commas separate ids, so only the zero in `10,001` gives a thousands separator away.
+/// Commas separate ids, so a word that could also be one id or range, as `10,894`, is refused.
 std::vector<std::string> split_at_commas(const std::vector<std::string>& words) {
-  const std::regex thousands(R"((^|[-,])[1-9]\d{0,2},0\d\d($|[-,]))");
+  const std::regex thousands(
+      fmt::format(R"(^({0}(-({0}|\d+))?|\d+-{0}),?$|(^|[-,])[1-9]\d{{0,2}},0\d\d($|[-,]))",
+                  R"([1-9]\d{0,2}(,\d{3})+)"));
   std::vector<std::string> parts;
   for (const std::string& word : words) {
     if (std::regex_search(word, thousands)) {
-      throw Error("'{}' seems to have a thousands separator, but commas separate pixel ids", word);
+      throw Error(
+          "'{}' seems to have a thousands separator, but commas separate pixel ids; leave the "
+          "comma out, or put a space after it",
+          word);
     }
     for (const std::string& part : CLI::detail::split(word, ',')) {
       if (!part.empty()) parts.push_back(part);

@@ -117,7 +117,7 @@ Health::Handle survey_frame_path(shell::RealEnv& env, const cluster::Cluster& cl
   std::vector<Process> processes = cluster.facility.processes();
   std::erase_if(processes, [&](const Process& process) {
     if (process.instrument != instrument) return !logs.contains(process.address());
-    return process.role != "root" && process.role != "ingest";
+    return process.role != "root" && process.role != "ingest" && process.role != "merger";
   });
   return start_survey(env, cluster, std::move(processes), kPatience, std::move(done));
 }

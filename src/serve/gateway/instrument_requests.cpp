@@ -153,9 +153,11 @@ Response InstrumentRequests::download(const View& view, const Answer& answer) {
     response.body = {Bytes(std::vector<uint8_t>(sizeof(uint32_t))), answer.body};
     return response;
   }
-  // Both names have passed `check_name`. A run's title never goes into a file name.
-  response.headers["Content-Disposition"] = fmt::format(
-      R"(attachment; filename="{}-{}-{}.csv")", instrument_->name, view.histogram, answer.extent);
+  // These names have passed `check_name`. A run's title never goes into a file name.
+  const std::string bank = view.bank ? "-" + instrument_->banks[*view.bank].name : "";
+  response.headers["Content-Disposition"] =
+      fmt::format(R"(attachment; filename="{}-{}{}-{}.csv")", instrument_->name, view.histogram,
+                  bank, answer.extent);
   response.content_type = "text/csv; charset=utf-8";
   response.body = {answer.body};
   return response;

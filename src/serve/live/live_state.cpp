@@ -203,21 +203,24 @@ Symptoms LiveState::symptoms() const {
 std::vector<std::string> LiveState::problems() const {
   if (!feed_.live()) return stall_ ? std::vector{*stall_} : std::vector<std::string>();
   const std::vector<std::string> missing = symptoms().missing;
-  return missing.empty() ? std::vector<std::string>() : std::vector{explain_missing(missing)};
+  return missing.empty() ? std::vector<std::string>()
+                         : std::vector{explain_missing(missing, silent_mergers_)};
 }
 
 void LiveState::beat() {
   last_beat_ = env_.now();
   beating_ = env_.after(kHeartbeat, [this] { beat(); });
-  if (feed_.live()) {
-    stall_.reset();
+  if (feed_.live()) stall_.reset();
+  if (feed_.live() && (instrument_.processes.mergers == 0 || symptoms().missing.empty())) {
+    silent_mergers_.clear();
     diagnosing_.reset();
   } else if (last_beat_ - last_wanted_ < kInterest && !diagnosing_ &&
              last_beat_ - last_diagnosis_ > kDiagnosisInterval) {
     last_diagnosis_ = last_beat_;
     diagnosing_ = diagnose_([this](const cluster::Survey& found) {
-      stall_ = explain_stall(found, symptoms());
-      undecided_ = false;
+      silent_mergers_ = silent_mergers(found);
+      if (!feed_.live()) stall_ = explain_stall(found, symptoms());
+      undecided_ = feed_.live();
       diagnosing_.reset();
     });
   }

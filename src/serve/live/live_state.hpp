@@ -88,6 +88,7 @@ class LiveState {
   bool informed_ = false;
   /// Why the instrument is not live.
   std::optional<std::string> stall_;
+  std::vector<std::string> silent_mergers_;
   /// It was live, and whether it is now idle or stalled is still being found out.
   bool undecided_ = false;
   StateMessage state_message_;

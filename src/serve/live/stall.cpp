@@ -60,11 +60,20 @@ std::string explain_overdue_pulses() {
       kUnlessLost);
 }
 
-std::string explain_missing(const std::vector<std::string>& missing) {
+std::vector<std::string> silent_mergers(const cluster::Survey& survey) {
+  return Group(survey, "merger").down;
+}
+
+std::string explain_missing(const std::vector<std::string>& missing,
+                            const std::vector<std::string>& silent_mergers) {
+  const std::string cause = silent_mergers.empty()
+                                ? ""
+                                : fmt::format("No answer comes from {}. ", listed(silent_mergers));
   return fmt::format(
-      "Counts from {} are missing, so windows stay partial and a run cannot finish. What was saved "
+      "{}Counts from {} are missing, so windows stay partial and a run cannot finish. What was "
+      "saved "
       "is safe, and they are corrected when the rest arrives, {}",
-      listed(missing), kUnlessLost);
+      cause, listed(missing), kUnlessLost);
 }
 
 std::optional<std::string> explain_stall(const cluster::Survey& survey, const Symptoms& symptoms) {
@@ -92,7 +101,8 @@ std::optional<std::string> explain_stall(const cluster::Survey& survey, const Sy
   if (roots.leads && symptoms.pulses_overdue && !roots.trouble.empty()) {
     return explain_overdue_pulses();
   }
-  if (roots.leads && !symptoms.missing.empty()) return explain_missing(symptoms.missing);
+  if (roots.leads && !symptoms.missing.empty())
+    return explain_missing(symptoms.missing, silent_mergers(survey));
   if (roots.leads && roots.trouble.empty()) return std::nullopt;
   return fmt::format("No frames are made ({}). {}, {}",
                      roots.trouble.empty() ? "no root has taken the lead yet" : roots.trouble,

@@ -19,7 +19,10 @@ struct Symptoms {
 };
 
 std::string explain_overdue_pulses();
-std::string explain_missing(const std::vector<std::string>& missing);
+/// Frames name the workers whose counts they lack, though a merger may be what holds those up.
+std::string explain_missing(const std::vector<std::string>& missing,
+                            const std::vector<std::string>& silent_mergers);
+std::vector<std::string> silent_mergers(const cluster::Survey& survey);
 
 /// Why no new window is published, going by the log nodes and the instrument's ingests and roots.
 /// One fault troubles every process after it, so only the first on the data's path is named.

@@ -172,10 +172,14 @@ async function getTicket(path: string): Promise<number> {
   const timer = setTimeout(() => (notice = notify("warn", UNSENT)), UNSENT_NOTICE_MS);
   unsent.value++;
   try {
-    return (await getJson<{ ticket: number }>(path, PATIENCE_MS, {})).ticket;
-  } catch (error) {
-    if (error instanceof Refused) throw error;
-    throw new Unavailable(`The command was not sent. ${describeError(error)}`);
+    // The viewer has been told that it will be sent, so an outage of any length is waited out.
+    for (;;) {
+      try {
+        return (await getJson<{ ticket: number }>(path, PATIENCE_MS, {})).ticket;
+      } catch (error) {
+        if (!(error instanceof Unavailable)) throw error;
+      }
+    }
   } finally {
     unsent.value--;
     clearTimeout(timer);
