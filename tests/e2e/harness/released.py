@@ -9,6 +9,7 @@ from .program import ROOT
 FOLDER = ROOT / "tests" / "e2e" / "released"
 TABLES = FOLDER / "tables"
 PIECES = FOLDER / "pieces"
+JUDGED = FOLDER / "judged"
 STANDSTILLS = FOLDER / "standstills"
 
 
@@ -28,3 +29,17 @@ def unpack_release(start_cluster, folder=FOLDER):
     cluster.data.mkdir()
     subprocess.run(["tar", "-xf", folder / "data.tar.xz", "-C", cluster.data], check=True)
     return cluster
+
+
+def answers_of(cluster):
+    """What a cluster says of run 1 of `JUDGED`."""
+    frames = cluster.api("frames", after=0)["frames"]
+    bins = {name: cluster.bins(name, "run:1")[0] for name in ("image", "d_spacing")}
+    return {
+        "run": cluster.api("runs/1"),
+        "frames": [frame for frame in frames if frame["run"] == 1 and frame["complete"]],
+        "bins": {
+            name: [[int(at), int(counts[at])] for at in counts.nonzero()[0]]
+            for name, counts in bins.items()
+        },
+    }
