@@ -20,6 +20,8 @@ from ._windows import Start, final_in_order, first_steady
 
 # Seconds for finding out why the time ran out.
 _EXPLAINING = 1.0
+# Seconds for which gateways that are cut off from the log are passed over.
+_CONFIRMING = 3.0
 _ORDERS_A_PAGE = 100
 _RUNS_A_PAGE = 100
 # How many frames are read at first, and at most, in one step back.
@@ -49,7 +51,7 @@ class Viewer:
         # No picture is older than this frame, whichever gateway gives it. Summaries do not raise
         # it, since the log may stop before it has their bins.
         self._pictured = 0
-        self.description: Json = self._get("")
+        self.description: Json = self._get_newest("")
         """Its banks, sources, monitors and sensors, as in docs/api.md."""
         gateways.put_in_order(self.description["gateways"])
         self._banks = {bank["name"]: bank for bank in self.description["banks"]}
@@ -78,6 +80,15 @@ class Viewer:
         until = time.monotonic() + _EXPLAINING
         return json.loads(self._gateways.request(self._path + path, query, deadline=until))
 
+    def _get_newest(self, path: str) -> Any:
+        """From a gateway that the log confirms, if there is one."""
+        try:
+            until = time.monotonic() + min(_CONFIRMING, self._gateways.patience)
+            query = {"stale": False}
+            return json.loads(self._gateways.request(self._path + path, query, deadline=until))
+        except UnavailableError:
+            return self._get(path)
+
     def _timed_out(self) -> TimeoutError:
         try:
             problems = self._get_briefly("/state")["problems"]
@@ -86,8 +97,11 @@ class Viewer:
         return TimeoutError(" ".join(["the time ran out.", *problems]))
 
     def state(self) -> Json:
-        """Whether frames are coming and if not why, and the run, histograms and mask in force."""
-        state: Json = self._get("/state")
+        """Whether frames are coming and if not why, and the run, histograms and mask in force.
+
+        Its `stale` is true if no gateway could confirm that it includes every order.
+        """
+        state: Json = self._get_newest("/state")
         return state
 
     def changes(self) -> Json:
@@ -143,7 +157,7 @@ class Viewer:
             deadline.renew()
 
     def _are_ordered(self, histograms: Sequence[str], deadline: Deadline) -> bool:
-        state = json.loads(self._await("/state", deadline))
+        state = json.loads(self._await("/state", deadline, stale=False))
         planned = [one for one in state["pending"] if one["command"] == "set_histogram"]
         return set(histograms) <= {one["name"] for one in state["histograms"] + planned}
 
@@ -402,9 +416,8 @@ class Viewer:
         """
         deadline = Deadline(timeout)
         stream = self._stream(self._now(deadline), deadline)
-        # Unlike the state, a list of runs is given only by a gateway that has caught up.
         listed = json.loads(self._await("/runs", deadline, limit=1))["runs"]
-        current = json.loads(self._await("/state", deadline))["run"]
+        current = json.loads(self._await("/state", deadline, stale=False))["run"]
         if current and current["state"] == "stopping":
             current = None
         run = current["id"] if current else None

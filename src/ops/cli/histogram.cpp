@@ -31,7 +31,7 @@ struct HistogramOptions {
 
 /// The histogram that is in force under this name, or null.
 json find(Call& call, const std::string& name) {
-  const json histograms = call.api->get("/state")["histograms"];
+  const json histograms = call.api->state()["histograms"];
   for (const json& histogram : histograms) {
     if (histogram["name"] == name) return histogram;
   }
@@ -83,7 +83,7 @@ void remove(Call& call, const HistogramOptions& options) {
 }
 
 void list(Call& call) {
-  const json state = call.api->get("/state");
+  const json state = call.api->state(call.stale);
   const json& histograms = state["histograms"];
   std::vector<std::string> lines;
   for (const json& histogram : histograms) {
@@ -150,7 +150,7 @@ Action define_histogram(CLI::App& command) {
     return [options, body](Call& call) { body(call, *options); };
   };
   Verbs verbs(command);
-  verbs.add_query("list", "List the histograms in force", list);
+  verbs.add_confirmed_query("list", "List the histograms in force", list);
   CLI::App& adding = verbs.add_order("add", "Add a histogram", with_options(add));
   CLI::App& rebinning = verbs.add_order("rebin", "Change a histogram", with_options(rebin));
   CLI::App& removing = verbs.add_order("remove", "Remove a histogram", with_options(remove));
