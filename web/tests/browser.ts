@@ -18,7 +18,11 @@ export function launch(): Promise<Browser> {
       .map((folder) => join(folder, "chromium"))
       .find(existsSync);
   assert(executablePath, "chromium is not on PATH; set CHROMIUM to the browser's program");
-  return chromium.launch({ executablePath });
+  // Users' browsers limit how often a page may change its address.
+  return chromium.launch({
+    executablePath,
+    ignoreDefaultArgs: ["--disable-ipc-flooding-protection"],
+  });
 }
 
 /** A new viewer. Its test fails if the page throws, opens an alert or asks another host. */

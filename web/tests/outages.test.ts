@@ -194,3 +194,26 @@ test("a command that waits for the cluster is sent however long that takes", asy
   });
   await shows(panel(page, "Vetoes"), "overlap 0x5.");
 });
+
+test("one bank's spectrum is never shown under another's name", async (t) => {
+  const page = await open(t, browser, `${cluster.url}#bank=bank1`);
+  const spectrum = panel(page, "Spectrum");
+  await spectrum.locator("canvas").waitFor();
+  await whilePaused(await cluster.processes("gateway"), async () => {
+    await page.evaluate(() => (location.hash = "bank=bank2"));
+    await shows(spectrum, "bank2");
+    await spectrum.locator("canvas").waitFor({ state: "detached" });
+  });
+  await spectrum.locator("canvas").waitFor();
+});
+
+test("the address keeps up with hundreds of changes of the view", async (t) => {
+  const page = await open(t, browser, cluster.url);
+  const scale = panel(page, "Spectrum").getByRole("group", { name: "Scale" });
+  await scale.evaluate((group) => {
+    for (let step = 0; step < 400; step++) group.querySelectorAll("button")[step % 2]?.click();
+  });
+  await press(panel(page, "Spectrum"), "Linear");
+  await press(panel(page, "Detector"), "Linear");
+  await eventually(() => assert.match(page.url(), /counts=linear.*colours=linear/));
+});

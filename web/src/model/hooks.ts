@@ -41,16 +41,21 @@ export function usePolled<Answer>(
   return result;
 }
 
+/** The fields of a view that choose only its rectangle and size. */
+const FRAMING = new Set(["x", "y", "width", "height", "columns", "rows", "coarse"]);
+
 /**
  * What `read` makes of a view's newest packet. While only the rectangle or size changes the last
- * one stays, but one of one sum is never shown under the name of another.
+ * one stays, but one of one sum or bank is never shown under the name of another.
  */
 function useView<Value>(
   session: Session,
   view: View | null,
   read: (packet: Packet) => Value | null,
 ): Loading<Value> {
-  const subject = JSON.stringify([view?.histogram, view?.sum, view?.era, view?.binning]);
+  const subject = JSON.stringify(view, (key, value: unknown) =>
+    FRAMING.has(key) ? undefined : value,
+  );
   const [result, setResult] = useState<Loading<Value> & { subject?: string }>(NOTHING_YET);
   useLayoutEffect(() => {
     if (view === null) return undefined;

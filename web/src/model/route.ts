@@ -87,8 +87,25 @@ export function addressOf(target: Route): string {
 export const route = signal(readAddress());
 addEventListener("hashchange", () => (route.value = readAddress()));
 
+/** Browsers ignore changes of the address beyond about ten a second, and a drag makes more. */
+const ADDRESS_PAUSE_MS = 125;
+let pausing = false;
+
+function writeAddress(): void {
+  if (pausing) return;
+  const written = route.peek();
+  history.replaceState(null, "", addressOf(written));
+  const { hash } = location;
+  pausing = true;
+  setTimeout(() => {
+    pausing = false;
+    // A link may have been followed meanwhile.
+    if (route.peek() !== written && location.hash === hash) writeAddress();
+  }, ADDRESS_PAUSE_MS);
+}
+
 /** Changes the view in place. Links, which the back button undoes, use `addressOf`. */
 export function adjust(change: Route): void {
   route.value = { ...route.value, ...change };
-  history.replaceState(null, "", addressOf(route.value));
+  writeAddress();
 }
