@@ -228,6 +228,9 @@ test("the mask and the vetoes are changed by hand", async (t) => {
   await page.getByRole("textbox").fill("10,001-10,100");
   await press(page, "Apply");
   await shows(page.getByRole("dialog").getByRole("log"), '"10,001" seems to have a thousands');
+  await page.getByRole("textbox").fill("7, 10,894");
+  await press(page, "Apply");
+  await shows(page.getByRole("dialog").getByRole("log"), '"10,894" seems to have a thousands');
   // Ids end at 18,192.
   await page.getByRole("textbox").fill("5,\n100 - 199, 18188-20000");
   await submit(page, "Apply", {}, "The mask changes");

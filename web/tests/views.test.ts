@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { coverageOf, launch, open, panel, plotReads, press, shows } from "./browser";
+import { coverageOf, download, launch, open, panel, plotReads, press, shows } from "./browser";
 import type { Cluster } from "./cluster";
 import { KnownSources, settled, startKnownRun } from "./known-run";
 
@@ -91,4 +91,26 @@ test("a token that a word processor has changed is reported and dropped", async 
   const page = await view(t, `token=${cluster.token}…`);
   await shows(page.getByRole("log"), "You are not signed in");
   await shows(coverageOf(page), "Run 2");
+});
+
+test("a bank's spectrum is downloaded under the bank's name", async (t) => {
+  const page = await view(t, "sum=run:1&spectrum=tof&bank=north");
+  const { name } = await download(panel(page, "Spectrum"), "CSV");
+  assert.equal(name, "known-tof-north-run-1-pulses-100-125.csv");
+});
+
+test("a backfill is not dropped in silence when its run ends", async (t) => {
+  const sources = await KnownSources.join(cluster);
+  await order("start_run", { at: 300 });
+  await order("stop_run", { at: 310 });
+  sources.play(300, 304);
+  const page = await view(t, `tab=setup&token=${cluster.token}`);
+  await page.getByRole("button", { name: /^Add/ }).click();
+  await page.getByLabel("Name").fill("filled");
+  await page.getByLabel("Also fill it").check();
+  sources.play(304, 310);
+  await sources.signOff();
+  await shows(panel(page, "Run"), "No run in progress");
+  await press(page.getByRole("dialog"), "Add");
+  await shows(page.getByRole("dialog"), "Run 3 has ended");
 });

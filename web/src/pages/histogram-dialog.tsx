@@ -1,4 +1,4 @@
-import { useMemo } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import type { Axis, Histogram, Quantity, Shape } from "../api/types";
 import { withUnit } from "../model/format";
 import { notify } from "../model/notices";
@@ -90,6 +90,10 @@ function axisFrom(answers: Answers): Axis {
 /** Adds or rebins a histogram that has an axis. */
 export function HistogramDialog({ session, start, region, onSaved, onClose }: Props) {
   const rebinning = start.id !== undefined;
+  const run = session.state.value?.run;
+  const running = run?.state === "stopping" ? undefined : run?.id;
+  // The run that was going on when a backfill was asked for.
+  const [filling, setFilling] = useState<number>();
   // The page renders often. Fields that are made once keep what is being typed into them.
   const fields = useMemo(() => {
     const axis = { quantity: "tof", ...usualRange(session, "tof"), bins: 1000 } as const;
@@ -111,7 +115,11 @@ export function HistogramDialog({ session, start, region, onSaved, onClose }: Pr
     }
     const monitor = answers("monitor") || undefined;
     const groups_per_bank = monitor ? 0 : Number(answers("groups"));
-    const backfill = answers("backfill") !== "";
+    const backfill = filling !== undefined;
+    if (backfill && filling !== running) {
+      notify("bad", `Run ${filling} has ended, so it cannot be filled. Untick that to go on.`);
+      return false;
+    }
     const spec = { name, axis: axisFrom(answers), groups_per_bank, monitor, region, backfill };
     const effect = `The histogram ${name} ${rebinning ? "is rebinned" : "starts"}`;
     const saved = await session.command(
@@ -125,9 +133,14 @@ export function HistogramDialog({ session, start, region, onSaved, onClose }: Pr
   return (
     <Dialog title={`${action} a histogram`} action={action} onSubmit={save} onClose={onClose}>
       {fields}
-      {session.state.value?.run && (
+      {(filling ?? running) !== undefined && (
         <label>
-          <input name="backfill" type="checkbox" /> Also fill it from the start of the run
+          <input
+            name="backfill"
+            type="checkbox"
+            onChange={(event) => setFilling(event.currentTarget.checked ? running : undefined)}
+          />{" "}
+          Also fill it from the start of the run
         </label>
       )}
       <p class="muted">Everyone sees this change. Counts of two binnings are never added.</p>
