@@ -27,7 +27,7 @@ def test_tables_and_axes_that_are_now_refused_keep_their_values(start_cluster, t
     for problem in (
         "unknown_column.csv:2: the column 'offset' is not one that is applied",
         "short_row.csv:2: this row has 2 values for 3 headings",
-        "zero.csv:2: DIFA and TZERO must be 0",
+        "zero.csv: an azimuth is not applied, or a unit is taken for a heading, or TZERO is not",
         "point.csv:2: the point in '1.500' may mark",
         "spaced_unit.csv: an azimuth is not applied, or a unit is taken for a heading",
         "azimuth.csv: an azimuth is not applied",

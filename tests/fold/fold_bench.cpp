@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/check.hpp"
+#include "compute/events/sorting.hpp"
 #include "compute/fold/totals.hpp"
 #include "fold/traffic.hpp"
 #include "model/instrument/load.hpp"
@@ -52,6 +53,55 @@ BENCHMARK_CAPTURE(fold, powder, kPowder, 3, 0)
 BENCHMARK_CAPTURE(fold, hot_pixel, kPowder, 3, 0.1)->Arg(20'000);
 BENCHMARK_CAPTURE(fold, megapixel, kMegapixel, 3, 0)->Arg(20'000)->Arg(500'000);
 BENCHMARK_CAPTURE(fold, gaps_log_and_q, kUnequal, 5, 0)->Arg(20'000);
+
+/// One worker's 20,000 events of a window, from a bank that is 60 m from the moderator.
+void reduce(benchmark::State& state, const char* keys, const char* binning) {
+  const Instrument instrument = parse_instrument(fmt::format(R"([[instrument]]
+    name = "far"
+    pulse_hz = 60
+    moderator_distance = 60
+    bank = [{{ name = "a", width = 256, height = 256, first_id = 0, distance = 2, two_theta = [40, 140], pixel_height = 0.004 }}]
+    histogram = [{{ name = "h", {} }}]
+    {})",
+                                                             binning, keys));
+  std::mt19937_64 random(1);
+  std::vector<std::vector<PulseBlocks>> windows(100);
+  for (auto& window : windows) {
+    for (Pulse pulse; pulse.value < 6; ++pulse) {
+      PulseEvents events;
+      for (int event = 0; event < 3333; ++event) {
+        events.pixels.push_back(random() % 2621);
+        events.tofs_ns.push_back(static_cast<int32_t>(random() % 16'666'666));
+      }
+      window.push_back({.blocks = events::sort_and_pack(events.pixels, events.tofs_ns),
+                        .pulse = pulse,
+                        .recent = {~uint64_t{0}}});
+    }
+  }
+  Folder folder(instrument, 1, instrument.settings);
+  Counts delta;
+  size_t turn = 0;
+  for ([[maybe_unused]] auto _ : state)
+    delta = checked(folder.fold(windows[turn++ % windows.size()]));
+  state.SetItemsProcessed(static_cast<int64_t>(turn * delta.tallies.saved));
+  state.counters["binned"] = static_cast<double>(delta.histograms[0].binned);
+}
+BENCHMARK_CAPTURE(reduce, plain_d, "", "axis = 'd_spacing', range = [0, 6], bins = 8192");
+BENCHMARK_CAPTURE(reduce, unwrapped_d, "wavelength_start = 2.4",
+                  "axis = 'd_spacing', range = [0, 6], bins = 8192");
+BENCHMARK_CAPTURE(reduce, angle_and_d, "wavelength_start = 2.4",
+                  "axes = [{ quantity = 'two_theta', range = [40, 141], bins = 101 }, { quantity = "
+                  "'d_spacing', range = [0, 6], bins = 1000 }]");
+BENCHMARK_CAPTURE(reduce, qy_and_qx, "wavelength_start = 2.4",
+                  "axes = [{ quantity = 'qy', range = [-5, 5], bins = 200 }, { quantity = 'qx', "
+                  "range = [-5, 5], bins = 200 }]");
+BENCHMARK_CAPTURE(reduce, q_and_energy, "wavelength_start = 1.76\nincident_energy = 25",
+                  "axes = [{ quantity = 'q', range = [0, 8], bins = 80 }, { quantity = "
+                  "'energy_transfer', range = [0, 25], bins = 250 }]");
+BENCHMARK_CAPTURE(
+    reduce, hkl, "wavelength_start = 2.4\nub = [0.2, 0, 0, 0, 0.2, 0, 0, 0, 0.2]",
+    "axes = [{ quantity = 'h', range = [-5, 5], bins = 100 }, { quantity = 'k', range = [-5, 5], "
+    "bins = 100 }, { quantity = 'l', range = [-5, 5], bins = 100 }]");
 
 struct Worker {
   Worker(const Instrument& instrument, SourceIndex source, std::vector<PulseBlocks> window)

@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 
+#include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/pixels.hpp"
@@ -35,6 +36,39 @@ Events play(const Scene& scene, uint64_t first, uint64_t pulses,
 
 double share(size_t part, const Events& events) {
   return static_cast<double>(part) / static_cast<double>(events.tofs_ns.size());
+}
+
+TEST(Generator, PlaysWrappedEventsOfTheChoppersBandThatUnwrapToSiliconsPeaks) {
+  const Instrument instrument = parse_instrument(R"([[instrument]]
+    name = "far"
+    pulse_hz = 60
+    moderator_distance = 60
+    wavelength_start = 2.4
+    wavelength_end = 4.5
+    pulse_stride = 2
+    pulse_phase = 1
+    bank = [{ name = "a", width = 8, height = 8, first_id = 0, distance = 2, two_theta = [80, 90] }])");
+  const Scene scene(instrument, {.rate = 1e5}, 60);
+  const Emitter emitter(scene, 1);
+  const BankGeometry geometry(instrument, 0);
+  const Pulse first{1001};
+  Events events;
+  double all = 0;
+  double in_peaks = 0;
+  for (uint64_t index = 0; index < 60; ++index) {
+    emitter.draw(index, events, first);
+    const UnwrapRule unwrap(instrument.band.value_or(Band()), 60, first + index);
+    for (size_t at = 0; at < events.pixels.size(); ++at, ++all) {
+      const PixelGeometry pixel = geometry.at(events.pixels[at]);
+      const auto [lag, flight_ns] = unwrap(events.tofs_ns[at], pixel.flight_path_m);
+      ASSERT_TRUE(events.tofs_ns[at] >= 0 && events.tofs_ns[at] <= 16'666'666);
+      ASSERT_LE(lag, index);
+      const double d = flight_ns / 1000 / pixel.difc;
+      if (std::abs(d / 3.1355 - 1) < 0.015 || std::abs(d / 1.9201 - 1) < 0.015) ++in_peaks;
+    }
+  }
+  EXPECT_NEAR(all, 0.95e5, 0.05e5);
+  EXPECT_GT(in_peaks / all, 0.3);
 }
 
 TEST(Generator, DeliversItsMeanRateThroughTripsAndBursts) {

@@ -163,7 +163,7 @@ TEST(Validate, ALiveHistogramPastALimitIsRefused) {
   EXPECT_THAT(cause({tof, 5, 5, 5}), Optional(HasSubstr("must rise")));
   EXPECT_THAT(cause({tof, 0, 5, 5, true}), Optional(HasSubstr("must start above 0")));
   EXPECT_THAT(cause({tof, 1e9, 1e9 + 1, 5}), Optional(HasSubstr("narrower")));
-  EXPECT_THAT(cause({Quantity{9}, 0, 5, 5}), Optional(HasSubstr("unknown")));
+  EXPECT_THAT(cause({Quantity{99}, 0, 5, 5}), Optional(HasSubstr("unknown")));
   EXPECT_THAT(cause({tof, 0, 5, 5}, 0, "upstraem"), Optional(HasSubstr("did you mean 'upstream'")));
   EXPECT_THAT(cause({Quantity::kWavelength, 0, 5, 5}, 0, "upstream"),
               Optional(HasSubstr("flight_path")));

@@ -197,8 +197,9 @@ TEST_F(PixelFile, WhatIsWrongOrAmbiguousIsNamed) {
       {"id;difc\n7;1.500\n8;999\n", ":2: the point in '1.500' may mark decimals or thousands"},
       {"id\tdifc\n7\t999\n8\t12.345\n", ":3: the point in '12.345' may mark"},
       {"id;difc\n7;999.5\n8;2,000\n", ":3: '2,000' has ','"},
-      {"id,difc,tzero\n7,1,0.4\n", ":2: DIFA and TZERO must be 0"},
-      {"# detector ID, difc, zero\n7, 5000, 500\n", ":2: DIFA and TZERO must be 0"},
+      {"id,difc,tzero,zero\n7,1,0.4,2\n", ":2: two columns give TZERO"},
+      {"id,difc,tzero (ms)\n7,1,0.4\n", "ms"},
+      {"id,difc,tzero (s)\n7,1,0.4\n", "microseconds"},
       {"detector id difc group\n7 1500 1\n", ":2: this row has 3 values for 4 headings"},
       {"id,l2,difc,group\n7,1500,1\n", ":2: this row has 3 values for 4 headings"},
       {"id,difc,offset\n7,1,0.01\n", ":2: the column 'offset' is not one that is applied"},
@@ -222,11 +223,17 @@ TEST_F(PixelFile, AKeptCopyIgnoresLaterEdits) {
   EXPECT_THAT(difc_of(kept), ElementsAre(1, 2));
 }
 
+TEST_F(PixelFile, TzeroIsAppliedUnlessDataWasRecordedWithoutIt) {
+  const char* table = "id,difc,zero\n7,1.5,0\n8,2,-9\n";
+  EXPECT_EQ(BankGeometry(keep("difc_file", table, false), 0).at(1).tzero, -9);
+  EXPECT_EQ(BankGeometry(keep("difc_file", table, true), 0).at(1).tzero, 0);
+  EXPECT_THAT(problems_, ElementsAre(HasSubstr("TZERO is not applied")));
+}
+
 TEST_F(PixelFile, OnlyRecordedDataKeepsTheReadingsOfVersion1) {
   for (const char* table : {
            "id,difc,offset\n7,1.5,3\n8,2,3\n",
            "id,difc,group\n7,1.5\n8,2\n",
-           "id,difc,zero\n7,1.5,9\n8,2,9\n",
            "id,difc,use\n7,1.5,0\n8,2,1\n",
            "id;difc\n7;1.500\n8;2\n",
            "id l2 (m) difc\n7 1 9 1.5\n8 1 9 2\n",

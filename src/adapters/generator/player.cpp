@@ -93,7 +93,7 @@ void Player::play(Schedule& schedule) {
 }
 
 void Player::make(Pulse pulse, uint64_t index, PulseMaker::Piece& piece) const {
-  emitter_.draw(index, piece.events);
+  emitter_.draw(index, piece.events, pulse - index);
   const auto& [pixels, tofs_ns] = piece.events;
   const std::vector<OpenPulse>& open = source_.standing().open;
   const auto begun = std::ranges::find(open, pulse, &OpenPulse::pulse);

@@ -29,6 +29,16 @@ constexpr size_t kMaxFetchedBytes = 256 << 10;
 
 }  // namespace
 
+bool Binner::suits(const SourceLayout& layout, const HistogramSpec& spec) {
+  const std::vector<Axis> axes = spec.axes();
+  if (axes.size() != 1 || axes[0].gravity) return false;
+  const Quantity quantity = axes[0].quantity;
+  if (quantity <= Quantity::kWavelength) return true;
+  return (quantity == Quantity::kDSpacing ||
+          (quantity == Quantity::kQ && !layout.instrument.energy)) &&
+         std::ranges::none_of(layout.banks, &BankGeometry::has_three_terms, &SlottedBank::geometry);
+}
+
 Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region,
                LastingTables& tables)
     : layout_(&layout),
@@ -49,20 +59,15 @@ Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const P
   if (spec_.groups_per_bank > 0) model_groups();
 }
 
-bool Binner::covers(uint32_t slot) const {
-  if (spec_.region.empty()) return true;
-  const auto range = std::ranges::lower_bound(region_, slot, {}, &PixelRange::last);
-  return range != region_.end() && range->first <= slot;
-}
-
 void Binner::add_scales(uint32_t first, uint32_t end) {
   if (layout_->banks.empty()) model_.scales[0] = scale_of({{}, layout_->source.flight_path_m});
   for (const SlottedBank& bank : layout_->banks) {
     const uint32_t last =
         std::min(end, bank.first_slot + layout_->instrument.banks[bank.number].pixels());
     for (uint32_t slot = std::max(first, bank.first_slot); slot < last; ++slot) {
-      model_.scales[slot] = covers(slot) ? scale_of(bank.geometry.at(slot - bank.first_slot))
-                                         : std::numeric_limits<float>::quiet_NaN();
+      model_.scales[slot] = is_covered(region_, slot)
+                                ? scale_of(bank.geometry.at(slot - bank.first_slot))
+                                : std::numeric_limits<float>::quiet_NaN();
     }
   }
 }
@@ -135,14 +140,10 @@ void Binner::expect(size_t events) {
     prefetch(std::as_bytes(std::span(&model_.scales[first], last - first + 1)));
 }
 
-std::optional<uint32_t> Binner::exact_bin(uint32_t slot, int32_t tof_ns) const {
-  PixelGeometry pixel{{}, layout_->source.flight_path_m};
-  if (!layout_->banks.empty() && axis_.quantity != Quantity::kTimeOfFlight) {
-    const SlottedBank& bank =
-        *std::prev(std::ranges::upper_bound(layout_->banks, slot, {}, &SlottedBank::first_slot));
-    pixel = bank.geometry.at(slot - bank.first_slot);
-  }
-  const double value = value_of(axis_.quantity, tof_ns, pixel.flight_path_m, pixel.difc);
+std::optional<uint32_t> Binner::exact_bin(uint32_t slot, double flight_ns) const {
+  const PixelGeometry pixel =
+      axis_.quantity == Quantity::kTimeOfFlight ? PixelGeometry() : layout_->pixel_at(slot);
+  const double value = value_of(axis_.quantity, flight_ns, pixel.flight_path_m, pixel.difc);
   if (!(value >= axis_.low && value < axis_.high)) return std::nullopt;
   const double guess = axis_.logarithmic
                            ? std::log(value / axis_.low) * model_.bins_per_e
@@ -163,7 +164,7 @@ PixelRange Binner::reach_of(const Hits& hits) const {
 
 std::span<const uint32_t> Binner::bin(const Hits& hits, Estimates& estimates) {
   const auto settle = [&](size_t at) {
-    if (const auto bin = exact_bin(hits.slots[at], hits.tofs_ns[at])) {
+    if (const auto bin = exact_bin(hits.slots[at], hits.flight_ns(at))) {
       estimates.results[estimates.binned++] = *bin;
     }
   };
@@ -174,7 +175,7 @@ std::span<const uint32_t> Binner::bin(const Hits& hits, Estimates& estimates) {
   } else {
     estimates.binned = 0;
     for (size_t at = 0; at < hits.slots.size(); ++at) {
-      if (covers(hits.slots[at])) settle(at);
+      if (is_covered(region_, hits.slots[at])) settle(at);
     }
   }
   return std::span(estimates.results).first(estimates.binned);

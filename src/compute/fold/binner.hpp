@@ -7,30 +7,17 @@
 
 #include "compute/fold/estimate.hpp"
 #include "compute/fold/lasting_tables.hpp"
-#include "model/instrument/geometry.hpp"
+#include "compute/fold/source_layout.hpp"
 
 namespace halvard {
 
-/// One of a source's banks.
-struct SlottedBank {
-  uint32_t number = 0;
-  uint32_t first_slot = 0;
-  BankGeometry geometry;
-};
-
-/// What a `Binner` needs to know about the source. It outlives the binner.
-struct SourceLayout {
-  const Instrument& instrument;
-  const SourceSpec& source;
-  uint32_t slots = 0;
-  /// In order of slot. None for a monitor.
-  std::vector<SlottedBank> banks;
-};
-
-/// Applies the bin rule of one histogram with an axis to one source's events.
+/// Applies the bin rule to one source's events, for a histogram with one axis whose values are in
+/// proportion to the time of flight, or to its inverse.
 class Binner {
  public:
-  /// `region` holds the slots that the histogram's region covers, if it has one.
+  static bool suits(const SourceLayout& layout, const HistogramSpec& spec);
+
+  /// `region` holds the slots that the histogram covers, unless that is all of them.
   Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region,
          LastingTables& tables);
 
@@ -49,14 +36,13 @@ class Binner {
   PixelRange reach_of(const Hits& hits) const;
 
  private:
-  bool covers(uint32_t slot) const;
   float scale_of(const PixelGeometry& pixel) const;
   void add_scales(uint32_t first, uint32_t end);
   /// Works out those that are missing, as far as this fold's allowance goes.
   bool has_scales(const Hits& hits);
   void model_groups();
   bool formula_holds(const SlottedBank& bank) const;
-  std::optional<uint32_t> exact_bin(uint32_t slot, int32_t tof_ns) const;
+  std::optional<uint32_t> exact_bin(uint32_t slot, double flight_ns) const;
 
   const SourceLayout* layout_;
   HistogramSpec spec_;

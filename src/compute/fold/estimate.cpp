@@ -97,7 +97,7 @@ void find_starts(const AxisModel& model, const Hits& hits, uint32_t* starts) {
   }
 }
 
-template <bool kLogarithmic, bool kDivides>
+template <bool kLogarithmic, bool kDivides, bool kUnwrapped>
 void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates) {
   const Floats tag;
   const size_t events = hits.slots.size();
@@ -113,11 +113,13 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
   const float* const scales = model.scales.get();
   const uint32_t* const slots = hits.slots.data();
   const int32_t* const tofs_ns = hits.tofs_ns;
+  const float* const rounded_ns = hits.rounded_ns;
   uint32_t* results = estimates.results.data();
   uint32_t* doubts = estimates.doubts.data();
   const auto step = [&](size_t at, hn::Vec<Floats> scale, hn::Vec<Unsigned> start) HWY_ATTR
       __attribute__((always_inline)) {
-    const auto time = hn::ConvertTo(tag, hn::Load(Signed(), tofs_ns + at));
+    const auto time = kUnwrapped ? hn::Load(tag, rounded_ns + at)
+                                 : hn::ConvertTo(tag, hn::Load(Signed(), tofs_ns + at));
     const auto u = kDivides ? hn::Div(scale, time) : hn::Mul(scale, time);
     const Place place = kLogarithmic ? logarithmic_place(u, constant) : linear_place(u, constant);
     // Rounding these cannot carry them across a whole number that they did not reach.
@@ -151,10 +153,18 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
   estimates.doubtful = doubts - estimates.doubts.data();
 }
 
-void estimate_any(const AxisModel& model, const Hits& hits, Estimates& estimates) {
-  const auto linear = model.divides ? estimate_on<false, true> : estimate_on<false, false>;
-  const auto logarithmic = model.divides ? estimate_on<true, true> : estimate_on<true, false>;
+template <bool kUnwrapped>
+void estimate_times(const AxisModel& model, const Hits& hits, Estimates& estimates) {
+  const auto linear =
+      model.divides ? estimate_on<false, true, kUnwrapped> : estimate_on<false, false, kUnwrapped>;
+  const auto logarithmic =
+      model.divides ? estimate_on<true, true, kUnwrapped> : estimate_on<true, false, kUnwrapped>;
   (model.logarithmic ? logarithmic : linear)(model, hits, estimates);
+}
+
+void estimate_any(const AxisModel& model, const Hits& hits, Estimates& estimates) {
+  hits.rounded_ns != nullptr ? estimate_times<true>(model, hits, estimates)
+                             : estimate_times<false>(model, hits, estimates);
 }
 
 const char* target_name() {

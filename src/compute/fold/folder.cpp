@@ -4,6 +4,8 @@
 
 #include "compute/fold/binner.hpp"
 #include "compute/fold/collector.hpp"
+#include "compute/fold/grid_binner.hpp"
+#include "compute/fold/unwrapper.hpp"
 #include "model/instrument/histogram.hpp"
 
 namespace halvard {
@@ -11,13 +13,14 @@ namespace {
 
 constexpr size_t kUsualEventBytes = 3;
 
-/// One histogram. It has no collector if none of the source's events can reach it, and no binner
-/// if it is an image.
+/// One histogram. It has no collector if none of the source's events can reach it. Otherwise
+/// it has one of the binners, unless it is an image.
 struct Target {
   HistogramId id = 0;
   uint32_t size = 0;
   std::optional<Binner> binner;
   std::optional<Collector> collector;
+  std::unique_ptr<GridBinner> grid;
 };
 
 }  // namespace
@@ -33,15 +36,22 @@ struct Folder::State {
           {bank, pixels.first_bin_of(bank) - locator.origin(), {instrument, bank}});
     }
     std::ranges::sort(layout.banks, {}, &SlottedBank::first_slot);
+    if (const Band* band = band_of(instrument, layout.source))
+      unwrapper = std::make_unique<Unwrapper>(layout, *band);
     for (const HistogramSpec& spec : settings.histograms)
       targets.push_back(target_for(spec, pixels, tables));
     std::ranges::sort(targets, {}, &Target::id);
   }
 
-  std::vector<PixelRange> slots_of(const std::vector<PixelRange>& region,
-                                   const PixelMap& pixels) const {
+  /// Those of the histogram's region, or of the banks that it names.
+  std::vector<PixelRange> slots_of(const HistogramSpec& spec, const PixelMap& pixels) const {
     std::vector<PixelRange> slots;
-    for (const PixelRange& range : normalise(region)) {
+    for (const SlottedBank& slotted : layout.banks) {
+      const Bank& bank = instrument.banks[slotted.number];
+      if (std::ranges::count(spec.banks, bank.name) > 0)
+        slots.push_back({slotted.first_slot, slotted.first_slot + bank.pixels() - 1});
+    }
+    for (const PixelRange& range : normalise(spec.region)) {
       for (const auto& [ids, first] : pixels.within(range)) {
         const uint32_t slot = first.image_bin - locator.origin();
         slots.push_back({slot, slot + (ids.last - ids.first)});
@@ -50,16 +60,20 @@ struct Folder::State {
     return slots;
   }
 
-  Target target_for(const HistogramSpec& spec, const PixelMap& pixels,
-                    LastingTables& tables) const {
+  Target target_for(const HistogramSpec& spec, const PixelMap& pixels, LastingTables& tables) {
     Target target{spec.id, shape_of(layout.instrument, spec).size()};
-    const std::vector<PixelRange> region = slots_of(spec.region, pixels);
+    const std::vector<PixelRange> region = slots_of(spec, pixels);
+    const bool covers_all = spec.region.empty() && spec.banks.empty();
     const bool covered = spec.monitor.empty()
-                             ? !layout.banks.empty() && region.empty() == spec.region.empty()
+                             ? !layout.banks.empty() && region.empty() == covers_all
                              : spec.monitor == layout.source.name;
-    if (covered && spec.axis) {
+    if (covered && Binner::suits(layout, spec)) {
       Binner& binner = target.binner.emplace(layout, spec, region, tables);
       binner.count_from(target.collector.emplace(binner.first(), binner.end()).origin());
+    } else if (covered && spec.axis) {
+      if (!grid_input) grid_input = std::make_unique<GridInput>(layout);
+      target.grid = std::make_unique<GridBinner>(layout, spec, region, tables);
+      target.collector.emplace(target.grid->first(), target.grid->end());
     } else if (covered) {
       target.collector.emplace(locator.origin(), locator.origin() + locator.slots());
     }
@@ -69,7 +83,7 @@ struct Folder::State {
   void begin(std::span<const PulseBlocks> pulses) {
     size_t events = 0;
     for (const PulseBlocks& pulse : pulses) {
-      if (pulse.is_binned()) events += pulse.blocks.size() / kUsualEventBytes;
+      if (unwrapper || pulse.is_binned()) events += pulse.blocks.size() / kUsualEventBytes;
     }
     for (Target& target : targets) {
       if (target.collector) target.collector->begin(events);
@@ -77,12 +91,17 @@ struct Folder::State {
     }
   }
 
-  void fold_block(Tallies& tallies) {
-    const Hits hits = locator.locate(block, tallies);
+  void fold_block(const PulseBlocks& pulse, Tallies& tallies) {
+    Hits hits = locator.locate(block, tallies);
+    if (unwrapper && !hits.slots.empty())
+      hits = unwrapper->unwrap(hits, pulse.pulse, pulse.recent, tallies);
     if (hits.slots.empty()) return;
+    if (grid_input) grid_input->gather(hits);
     for (Target& target : targets) {
       if (target.binner) {
         target.collector->add(target.binner->bin(hits, estimates), target.binner->reach_of(hits));
+      } else if (target.grid) {
+        target.grid->bin(hits, grid_input->events, pulse.recent, *target.collector);
       } else if (target.collector) {
         target.collector->add(hits.slots, hits.reach, hits.stair);
       }
@@ -94,6 +113,8 @@ struct Folder::State {
   Instrument instrument;
   Locator locator;
   SourceLayout layout;
+  std::unique_ptr<Unwrapper> unwrapper;
+  std::unique_ptr<GridInput> grid_input;
   std::vector<Target> targets;
 };
 
@@ -111,18 +132,19 @@ std::optional<Counts> Folder::fold(std::span<const PulseBlocks> pulses) {
   Counts counts;
   Tallies& tallies = counts.tallies;
   state_->begin(pulses);
+  const bool by_stamp = !state_->unwrapper;
   for (const PulseBlocks& pulse : pulses) {
     for (std::span<const uint8_t> rest = pulse.blocks.span(); !rest.empty();) {
       if (!events::unpack_next(rest, state_->block)) return std::nullopt;
       tallies.saved += state_->block.events;
-      if (pulse.vetoed) {
+      if (by_stamp && pulse.vetoed) {
         tallies.vetoed += state_->block.events;
-      } else if (pulse.undeclared) {
+      } else if (by_stamp && pulse.undeclared) {
         tallies.undeclared += state_->block.events;
       } else if (pulse.not_live) {
         tallies.not_live += state_->block.events;
       } else {
-        state_->fold_block(tallies);
+        state_->fold_block(pulse, tallies);
       }
     }
   }

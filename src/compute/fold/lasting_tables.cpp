@@ -20,6 +20,7 @@ Instrument LastingTables::described(SourceIndex source, const Revision& revision
     };
     fill(instrument.banks[bank].placement.positions, positions_, position_table);
     fill(instrument.banks[bank].calibration.table, difcs_, difc_table);
+    fill(instrument.banks[bank].groups, groups_, group_table);
   }
   return instrument;
 }

@@ -30,6 +30,7 @@ class LastingTables {
   /// By bank, what the first description's files hold.
   std::map<uint32_t, Bytes> positions_;
   std::map<uint32_t, Bytes> difcs_;
+  std::map<uint32_t, Bytes> groups_;
   std::vector<std::pair<Axis, Edges::weak_type>> edges_;
 };
 

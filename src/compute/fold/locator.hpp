@@ -23,6 +23,12 @@ struct Hits {
   PixelRange reach;
   /// If it has any bits, it tells the slots as it does the pixels.
   events::PixelStair stair;
+  /// If they are unwrapped, each one's whole flight, the same in single precision, and its lag.
+  const double* flights_ns = nullptr;
+  const float* rounded_ns = nullptr;
+  const int32_t* lags = nullptr;
+
+  double flight_ns(size_t at) const { return flights_ns != nullptr ? flights_ns[at] : tofs_ns[at]; }
 };
 
 /// Finds the pixels of one source's events.

@@ -28,12 +28,17 @@ Part part_in(const toml::table& owner, const PartKind& kind) {
 Parts parts_of(const toml::table& description) {
   Parts parts;
   for (const PartKind& kind : part_kinds()) {
+    const auto add = [&](const std::string& name, const toml::table& owner) {
+      const auto is_stated = [&](std::string_view key) { return owner.contains(key); };
+      if (!kind.is_optional || std::ranges::any_of(kind.keys, is_stated))
+        parts[name] = part_in(owner, kind);
+    };
     if (kind.list.empty()) {
-      parts[std::string(kind.name)] = part_in(description, kind);
+      add(std::string(kind.name), description);
     } else if (const toml::array* list = description[kind.list].as_array()) {
       for (const toml::node& node : *list) {
         const toml::table& owner = *node.as_table();
-        parts[fmt::format("{}/{}", kind.name, owner["name"].value_or(""))] = part_in(owner, kind);
+        add(fmt::format("{}/{}", kind.name, owner["name"].value_or("")), owner);
       }
     }
   }

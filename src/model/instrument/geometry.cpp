@@ -5,6 +5,7 @@
 #include <cstring>
 #include <limits>
 #include <numbers>
+#include <tuple>
 
 #include "base/error.hpp"
 #include "model/instrument/kept_tables.hpp"
@@ -28,16 +29,21 @@ double ramp(double first, double last, uint32_t index, uint32_t count) {
   return first + (last - first) * index / std::max(count - 1, 1U);
 }
 
-bool has_positions(const Placement& placement) {
-  return placement.arc || placement.panel || placement.positions;
+/// Turns the axis `from` towards the axis `to`.
+void turn(double& from, double& to, double degrees) {
+  const double sin = sine(degrees);
+  const double cos = sine(90 - std::abs(degrees));
+  std::tie(from, to) = std::pair(from * cos - to * sin, to * cos + from * sin);
 }
 
-template <class Value, class Read>
+template <class Read>
 Bytes values_in(const TableSource& table, const Instrument& instrument, uint32_t bank,
-                Read read_file) {
+                Read read_file, std::initializer_list<size_t> columns) {
   if (!table) return {};
   if (!table.values) return make_table(read_file(instrument, bank, rules_of(table.path))).values;
-  if (table.values->size() != instrument.banks[bank].pixels() * sizeof(Value)) {
+  if (std::ranges::none_of(columns, [&](size_t count) {
+        return table.values->size() == count * instrument.banks[bank].pixels() * sizeof(double);
+      })) {
     throw Error("a table of bank '{}' has not been fetched", instrument.banks[bank].name);
   }
   return *table.values;
@@ -54,12 +60,35 @@ Value value_at(const Bytes& table, uint32_t position) {
 
 Bytes position_table(const Instrument& instrument, uint32_t bank) {
   const TableSource& table = instrument.banks[bank].placement.positions;
-  return values_in<Position>(table, instrument, bank, read_position_file);
+  return values_in(table, instrument, bank, read_position_file, {3});
 }
 
 Bytes difc_table(const Instrument& instrument, uint32_t bank) {
   const TableSource& table = instrument.banks[bank].calibration.table;
-  return values_in<double>(table, instrument, bank, read_difc_file);
+  return values_in(table, instrument, bank, read_difc_file, {1, 3});
+}
+
+Bytes group_table(const Instrument& instrument, uint32_t bank) {
+  return values_in(instrument.banks[bank].groups, instrument, bank, read_group_file, {1});
+}
+
+bool has_positions(const Placement& placement) {
+  return placement.arc || placement.panel || placement.positions;
+}
+
+Position hkl_row(const Instrument& instrument, size_t index) {
+  const auto column = [&](size_t step) {
+    const size_t at = (index + step) % 3;
+    return Position{instrument.ub[at], instrument.ub[3 + at], instrument.ub[6 + at]};
+  };
+  const auto [a, b, c] = std::array{column(0), column(1), column(2)};
+  Position row{b[1] * c[2] - b[2] * c[1], b[2] * c[0] - b[0] * c[2], b[0] * c[1] - b[1] * c[0]};
+  const double volume = a[0] * row[0] + a[1] * row[1] + a[2] * row[2];
+  for (double& value : row) value /= 2 * std::numbers::pi * volume;
+  turn(row[2], row[0], instrument.goniometer[2]);
+  turn(row[0], row[1], instrument.goniometer[1]);
+  turn(row[2], row[0], instrument.goniometer[0]);
+  return row;
 }
 
 Position position_at(double distance_m, double degrees) {
@@ -81,7 +110,8 @@ BankGeometry::BankGeometry(const Instrument& instrument, uint32_t bank)
       moderator_distance_m_(instrument.moderator_distance_m > 0 ? instrument.moderator_distance_m
                                                                 : kUnknown),
       file_positions_(position_table(instrument, bank)),
-      file_difc_(difc_table(instrument, bank)) {
+      file_difc_(difc_table(instrument, bank)),
+      file_groups_(group_table(instrument, bank)) {
   const Placement& placement = bank_->placement;
   for (uint32_t column = 0; placement.arc && column < bank_->width; ++column) {
     const Arc& arc = *placement.arc;
@@ -106,16 +136,22 @@ Position BankGeometry::position_of(uint32_t position) const {
 
 PixelGeometry BankGeometry::at(uint32_t position) const {
   const Placement& placement = bank_->placement;
-  PixelGeometry pixel{position_of(position), kUnknown, kUnknown};
+  PixelGeometry pixel{position_of(position), kUnknown, kUnknown, 0, 0, kUnknown, kUnknown};
   if (has_positions(placement)) {
     const auto [x, y, z] = pixel.position;
     const double l2 = std::sqrt(x * x + y * y + z * z);
+    pixel.l2_m = l2;
     pixel.flight_path_m = moderator_distance_m_ + l2;
     pixel.difc = kDifcFactor * pixel.flight_path_m * std::sqrt((1 - z / l2) / 2);
   } else if (placement.distance_m > 0) {
+    pixel.l2_m = placement.distance_m;
     pixel.flight_path_m = moderator_distance_m_ + placement.distance_m;
   }
-  if (!file_difc_.empty()) {
+  if (!file_groups_.empty()) pixel.group = value_at<double>(file_groups_, position);
+  if (has_three_terms()) {
+    const auto terms = value_at<std::array<double, 3>>(file_difc_, position);
+    std::tie(pixel.difc, pixel.difa, pixel.tzero) = std::tie(terms[0], terms[1], terms[2]);
+  } else if (!file_difc_.empty()) {
     pixel.difc = value_at<double>(file_difc_, position);
   } else if (const std::optional<DifcRamp>& ends = bank_->calibration.ramp) {
     pixel.difc = ramp(ends->first, ends->last, position, bank_->pixels());

@@ -17,6 +17,12 @@ struct PixelGeometry {
   double flight_path_m = 0;
   /// Microseconds of flight for each angstrom of d-spacing.
   double difc = 0;
+  /// The flight takes `difa * d * d + difc * d + tzero` microseconds.
+  double difa = 0;
+  double tzero = 0;
+  /// From the sample.
+  double l2_m = 0;
+  double group = 0;
 };
 
 /// The geometry of one bank's pixels. It takes memory only if it has to read a pixel file.
@@ -27,6 +33,8 @@ class BankGeometry {
 
   /// `position` is a place in the bank's list of ids.
   PixelGeometry at(uint32_t position) const;
+  /// Whether its calibration has DIFA and TZERO.
+  bool has_three_terms() const { return file_difc_.size() > bank_->pixels() * sizeof(double); }
 
  private:
   Position position_of(uint32_t position) const;
@@ -38,18 +46,25 @@ class BankGeometry {
   /// As in a `PixelTable`.
   Bytes file_positions_;
   Bytes file_difc_;
+  Bytes file_groups_;
 };
 
 /// The values of a bank's table, which are read from its file unless the description has them.
 /// They are empty if it has no such table.
 Bytes position_table(const Instrument& instrument, uint32_t bank);
 Bytes difc_table(const Instrument& instrument, uint32_t bank);
+Bytes group_table(const Instrument& instrument, uint32_t bank);
 
-/// Whether the description gives a bank's pixels a flight path, and a DIFC.
+/// Whether the description gives a bank's pixels a place, a flight path, and a DIFC.
+bool has_positions(const Placement& placement);
 bool has_flight_paths(const Instrument& instrument, const Bank& bank);
 bool has_difc(const Instrument& instrument, const Bank& bank);
 
 /// The point `distance_m` from the sample, `degrees` from the beam in the horizontal plane.
 Position position_at(double distance_m, double degrees);
+
+/// What turns ki - kf into h, k or l by a dot product, for an instrument that has a UB matrix.
+/// It is not finite if that has no inverse.
+Position hkl_row(const Instrument& instrument, size_t index);
 
 }  // namespace halvard

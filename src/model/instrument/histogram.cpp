@@ -1,5 +1,6 @@
 #include "model/instrument/histogram.hpp"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <numbers>
@@ -14,8 +15,25 @@ struct QuantityText {
   std::string_view unit;
 };
 
-constexpr std::array<QuantityText, 4> kQuantities{
-    {{"tof", "us"}, {"wavelength", "angstrom"}, {"d_spacing", "angstrom"}, {"q", "1/angstrom"}}};
+constexpr std::array<QuantityText, static_cast<size_t>(Quantity::kPeriod) + 1> kQuantities{
+    {{"tof", "us"},
+     {"wavelength", "angstrom"},
+     {"d_spacing", "angstrom"},
+     {"q", "1/angstrom"},
+     {"energy", "meV"},
+     {"energy_transfer", "meV"},
+     {"two_theta", "deg"},
+     {"qx", "1/angstrom"},
+     {"qy", "1/angstrom"},
+     {"qz", "1/angstrom"},
+     {"q_lab_x", "1/angstrom"},
+     {"q_lab_y", "1/angstrom"},
+     {"q_lab_z", "1/angstrom"},
+     {"h", ""},
+     {"k", ""},
+     {"l", ""},
+     {"group", ""},
+     {"period", ""}}};
 
 /// `ratio` to the power 1 / `bins`, from square roots alone: `pow` differs between libraries.
 double root_of(double ratio, uint32_t bins) {
@@ -37,8 +55,12 @@ double root_of(double ratio, uint32_t bins) {
 
 HistogramShape shape_of(const Instrument& instrument, const HistogramSpec& spec) {
   if (!spec.axis) return {1, pixel_count(instrument)};
-  if (spec.groups_per_bank == 0) return {1, spec.axis->bins};
-  return {spec.groups_per_bank * static_cast<uint32_t>(instrument.banks.size()), spec.axis->bins};
+  HistogramShape shape{
+      std::max(1U, spec.groups_per_bank * static_cast<uint32_t>(instrument.banks.size())),
+      spec.axis->bins};
+  if (!spec.outer_axes) return shape;
+  for (const Axis& axis : *spec.outer_axes) shape.rows_per_group *= axis.bins;
+  return shape;
 }
 
 uint64_t bins_in(const Instrument& instrument, const Settings& settings) {
@@ -79,8 +101,32 @@ std::optional<Quantity> parse_quantity(std::string_view name) {
   return std::nullopt;
 }
 
-double value_of(Quantity quantity, int32_t tof_ns, double flight_path_m, double difc) {
-  const double tof_us = tof_ns / 1000.0;
+std::vector<std::string_view> quantity_names() {
+  std::vector<std::string_view> names(kQuantities.size());
+  std::ranges::transform(kQuantities, names.begin(), &QuantityText::name);
+  return names;
+}
+
+bool has_axis(const HistogramSpec& spec, Quantity quantity) {
+  return std::ranges::count(spec.axes(), quantity, &Axis::quantity) > 0;
+}
+
+bool may_have_gravity(Quantity quantity) {
+  return quantity == Quantity::kQ || (quantity >= Quantity::kTwoTheta && quantity <= Quantity::kL);
+}
+
+bool has_gravity_by_default(Quantity quantity) {
+  return quantity >= Quantity::kQx && quantity <= Quantity::kQz;
+}
+
+std::optional<double> first_number_of(Quantity quantity) {
+  if (quantity == Quantity::kPeriod) return 0;
+  if (quantity == Quantity::kGroup) return 1;
+  return std::nullopt;
+}
+
+double value_of(Quantity quantity, double flight_ns, double flight_path_m, double difc) {
+  const double tof_us = flight_ns / 1000.0;
   switch (quantity) {
     case Quantity::kWavelength:
       return kWavelengthFactor * tof_us / flight_path_m;
@@ -88,10 +134,11 @@ double value_of(Quantity quantity, int32_t tof_ns, double flight_path_m, double 
       return tof_us / difc;
     case Quantity::kQ:
       return 2 * std::numbers::pi / (tof_us / difc);
-    case Quantity::kTimeOfFlight:
-      break;
+    case Quantity::kEnergy:
+      return kEnergyFactor * ((flight_path_m / tof_us) * (flight_path_m / tof_us));
+    default:
+      return tof_us;
   }
-  return tof_us;
 }
 
 }  // namespace halvard

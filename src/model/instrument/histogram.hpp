@@ -9,12 +9,15 @@
 
 namespace halvard {
 
-/// A histogram has `groups * bins` bins. An image is one group with a bin for each pixel.
+/// A checked histogram, as rows along its last axis. An image is one row with a bin for each pixel.
 struct HistogramShape {
   uint32_t groups = 0;
   uint32_t bins = 0;
+  /// The product of the other axes' bins.
+  uint32_t rows_per_group = 1;
 
-  uint32_t size() const { return groups * bins; }
+  uint32_t rows() const { return groups * rows_per_group; }
+  uint32_t size() const { return rows() * bins; }
 };
 
 HistogramShape shape_of(const Instrument& instrument, const HistogramSpec& spec);
@@ -33,16 +36,26 @@ inline double linear_edge(const Axis& axis, uint32_t bin) {
   return axis.low + (axis.high - axis.low) * bin / axis.bins;
 }
 
-/// "tof", "wavelength", "d_spacing" or "q".
 std::string_view quantity_name(Quantity quantity);
 std::optional<Quantity> parse_quantity(std::string_view name);
-/// "us", "angstrom" or "1/angstrom".
+std::vector<std::string_view> quantity_names();
+/// Empty for a pure number.
 std::string_view unit_of(Quantity quantity);
+bool has_axis(const HistogramSpec& spec, Quantity quantity);
 
-/// An event's value on an axis, given its pixel's flight path and DIFC. It may be infinite or NaN.
-double value_of(Quantity quantity, int32_t tof_ns, double flight_path_m, double difc);
+/// Whether an axis may allow for gravity, and whether it does unless told otherwise.
+bool may_have_gravity(Quantity quantity);
+bool has_gravity_by_default(Quantity quantity);
+/// For a quantity that is a whole number, the first. Its axis then needs no range.
+std::optional<double> first_number_of(Quantity quantity);
+
+/// An event's value on an axis of one of the first five quantities, for elastic scattering without
+/// DIFA or TZERO. It may be infinite or NaN.
+double value_of(Quantity quantity, double flight_ns, double flight_path_m, double difc);
 
 /// Wavelength in angstrom = this * time of flight in microseconds / flight path in metres.
 inline constexpr double kWavelengthFactor = 3.956034006e-3;
+/// Energy in meV = this * (metres / microseconds) squared.
+inline constexpr double kEnergyFactor = 5.2270376e6;
 
 }  // namespace halvard

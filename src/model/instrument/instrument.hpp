@@ -81,6 +81,8 @@ struct Bank {
   Placement placement;
   IdOrder id_order;
   Calibration calibration;
+  /// Each pixel's number on a `group` axis.
+  TableSource groups;
 
   uint32_t pixels() const { return width * height; }
   PixelGrid grid() const { return {width, height, id_order}; }
@@ -98,6 +100,14 @@ struct Band {
   /// From the moderator. An event has the period that was in force when it passed there.
   std::optional<double> period_distance_m;
   bool operator==(const Band&) const = default;
+};
+
+/// A spectrometer fixes one of these, in meV. The other is 0, and elastic scattering has neither.
+struct FixedEnergy {
+  double incident = 0;
+  double final = 0;
+
+  explicit operator bool() const { return incident > 0 || final > 0; }
 };
 
 enum class SourceKind : uint8_t { kTiming, kDetector, kMonitor, kSensors };
@@ -150,6 +160,11 @@ struct Instrument {
   std::optional<Band> band;
   /// Whether the description says that they count from the pulse that made each neutron.
   bool whole_times = false;
+  FixedEnergy energy;
+  /// A crystal's UB matrix by rows, in 1/angstrom without 2 pi, or empty if not stated.
+  std::vector<double> ub;
+  /// Omega, chi and phi, in degrees.
+  std::vector<double> goniometer{0, 0, 0};
   std::vector<Bank> banks;
   BanksById banks_by_id{banks};
   /// The timing system, then the detectors, the monitors and the sensor sources.

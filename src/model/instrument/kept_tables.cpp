@@ -82,6 +82,7 @@ std::vector<TableUse> examine_all(toml::table& description, const Instrument& in
     };
     add("position_file", instrument.banks[bank].placement.positions.path, read_position_file);
     add("difc_file", instrument.banks[bank].calibration.table.path, read_difc_file);
+    add("group_file", instrument.banks[bank].groups.path, read_group_file);
   }
   return uses;
 }
@@ -98,8 +99,9 @@ std::string problem_with(const TableUse& use, const std::string& instrument) {
   return fmt::format(
       "{}. It is still read as it was when the data of '{}' was first recorded; correct the "
       "table, and run `halvard reload`.",
-      use.refusal.value_or(use.original.string() +
-                           ": an azimuth is not applied, or a unit is taken for a heading"),
+      use.refusal.value_or(
+          use.original.string() +
+          ": an azimuth is not applied, or a unit is taken for a heading, or TZERO is not applied"),
       instrument);
 }
 
@@ -121,7 +123,7 @@ std::vector<std::string> keep_pixel_tables(
   const std::vector<TableUse> uses = examine_all(description, instrument);
   const auto refused = std::ranges::find_if(uses, [](const auto& use) { return !!use.refusal; });
   const std::optional<std::string> refusal =
-      refused != uses.end() ? refused->refusal : check_reach(instrument);
+      refused != uses.end() ? refused->refusal : check_new_description(instrument);
 
   const auto recorded_under = [&](TableRules rules) {
     if (!all_accepted(uses, rules)) return false;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/load_banks.hpp"
@@ -40,8 +41,9 @@ void load_timing(const StrictTable& table, Instrument& instrument) {
 void load_monitors(const StrictTable& description, Instrument& instrument) {
   for (const toml::table* entry : description.tables("monitor")) {
     const StrictTable table(*entry, with_part_keys("monitor", {"name"}));
-    add_source(instrument, table, "name", table.name("name"), SourceKind::kMonitor).flight_path_m =
-        load_distance(table, "flight_path");
+    const std::string name = table.name("name");
+    add_source(instrument, table, "name", name, SourceKind::kMonitor);
+    PartName("monitor/").kind->apply(instrument, {name, table});
   }
 }
 
@@ -108,26 +110,52 @@ void load_shares(const StrictTable& description, Instrument& instrument) {
   spread_workers(unstated, free_workers, instrument.processes);
 }
 
-Axis load_axis(const StrictTable& table) {
-  const std::string name = table.text("axis");
+/// `key` holds its quantity.
+Axis load_axis(const StrictTable& table, std::string_view key) {
+  const std::string name = table.text(key);
   const std::optional<Quantity> quantity = parse_quantity(name);
-  if (!quantity) {
-    table.fail("axis", fmt::format("there is no axis '{}'; {}", name,
-                                   suggest(name, {"tof", "wavelength", "d_spacing", "q"})));
+  if (!quantity)
+    table.fail(key,
+               fmt::format("there is no axis '{}'; {}", name, suggest(name, quantity_names())));
+  const std::optional<double> first =
+      table.has("range") ? std::nullopt : first_number_of(*quantity);
+  std::vector<double> range;
+  if (!first) range = table.numbers("range", 2, -1e12, 1e12);
+  const uint32_t bins = table.count("bins", 1, kMaxAxisBins);
+  if (first) range = {*first, *first + bins};
+  return {*quantity,
+          range[0],
+          range[1],
+          bins,
+          table.flag("logarithmic", false),
+          table.flag("gravity", has_gravity_by_default(*quantity))};
+}
+
+void load_axes(const StrictTable& table, HistogramSpec& spec) {
+  constexpr std::array kOneAxis{"axis", "range", "bins", "logarithmic", "gravity"};
+  const auto* key = std::ranges::find_if(kOneAxis, [&](const char* one) { return table.has(one); });
+  if (key != kOneAxis.end()) {
+    if (table.has("axes")) table.fail(*key, fmt::format("'{}' does not go with 'axes'", *key));
+    spec.axis = load_axis(table, "axis");
+  } else if (table.has("axes")) {
+    std::vector<Axis> axes;
+    for (const toml::table* entry : table.tables("axes")) {
+      axes.push_back(
+          load_axis({*entry, {"quantity", "range", "bins", "logarithmic", "gravity"}}, "quantity"));
+    }
+    if (axes.empty()) table.fail("axes", "'axes' is empty");
+    spec.set_axes(std::move(axes));
   }
-  const std::vector<double> range = table.numbers("range", 2, -1e12, 1e12);
-  return {*quantity, range[0], range[1], table.count("bins", 1, kMaxAxisBins),
-          table.flag("logarithmic", false)};
 }
 
 HistogramSpec load_histogram(const toml::table& entry) {
-  const StrictTable table(entry, {"name", "axis", "range", "bins", "logarithmic", "groups_per_bank",
-                                  "region", "monitor"});
+  const StrictTable table(entry, {"name", "axis", "range", "bins", "logarithmic", "gravity", "axes",
+                                  "banks", "groups_per_bank", "region", "monitor"});
   HistogramSpec spec;
   spec.name = table.name("name");
-  if (table.has("axis") || table.has("range") || table.has("bins") || table.has("logarithmic")) {
-    spec.axis = load_axis(table);
-  }
+  load_axes(table, spec);
+  spec.banks = table.texts("banks");
+  if (table.has("banks") && spec.banks.empty()) table.fail("banks", "'banks' is empty");
   spec.groups_per_bank = table.count("groups_per_bank", 0, kMaxPixels, 0);
   spec.region = load_ranges(table, "region");
   if (table.has("region") && spec.region.empty()) table.fail("region", "the region is empty");
@@ -172,12 +200,15 @@ Instrument load_instrument(const toml::table& table) {
   Instrument instrument;
   instrument.name = description.name("name");
   load_timing(description, instrument);
-  instrument.moderator_distance_m = load_distance(description, "moderator_distance");
+  for (const PartKind& kind : part_kinds()) {
+    if (kind.list.empty()) kind.apply(instrument, {"", description});
+  }
   instrument.stand_in = description.flag("stand_in", true);
   instrument.snapshots = description.flag("snapshots", true);
   instrument.sources.push_back({"timing", SourceKind::kTiming});
   load_banks(description, instrument);
   load_monitors(description, instrument);
+  if (const auto cause = check_band(instrument)) description.fail("wavelength_start", *cause);
   load_sensors(description, instrument);
   instrument.processes = load_processes(description);
   load_shares(description, instrument);
@@ -201,7 +232,7 @@ void check_pixel_files(const Instrument& instrument) {
   for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
     const BankGeometry geometry(instrument, bank);
   }
-  if (const auto cause = check_reach(instrument)) throw Error("{}", *cause);
+  if (const auto cause = check_new_description(instrument)) throw Error("{}", *cause);
 }
 
 }  // namespace halvard

@@ -93,6 +93,7 @@ Bank load_bank(const StrictTable& table, const Instrument& instrument) {
   bank.ids = BankIds(load_ids(table, bank));
   bank.placement = load_placement(table);
   bank.calibration = load_calibration(table);
+  bank.groups = load_groups(table);
   return bank;
 }
 
@@ -146,6 +147,10 @@ Calibration load_calibration(const StrictTable& table) {
     calibration.ramp = {ends[0], ends[1]};
   }
   return calibration;
+}
+
+TableSource load_groups(const StrictTable& table) {
+  return table.has("group_file") ? TableSource{table.path("group_file")} : TableSource();
 }
 
 std::vector<PixelRange> load_ranges(const StrictTable& table, std::string_view key) {

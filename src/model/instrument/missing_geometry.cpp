@@ -2,39 +2,40 @@
 
 #include <algorithm>
 
-#include "model/instrument/geometry.hpp"
+#include "model/instrument/needs.hpp"
 #include "model/instrument/validate.hpp"
 
 namespace halvard {
 
 void MissingGeometry::add(const Instrument& version) {
-  for (uint32_t bank = 0; bank < version.banks.size(); ++bank) {
-    if (!has_flight_paths(version, version.banks[bank])) flight_paths.insert(bank);
-    if (!has_difc(version, version.banks[bank])) difcs.insert(bank);
-  }
-  for (SourceIndex source = 0; source < version.sources.size(); ++source) {
-    const SourceSpec& spec = version.sources[source];
-    if (spec.kind == SourceKind::kMonitor && spec.flight_path_m == 0) monitors.insert(source);
-  }
+  by_bank.resize(version.banks.size());
+  by_source.resize(version.sources.size());
+  for (uint32_t bank = 0; bank < version.banks.size(); ++bank)
+    by_bank[bank] |= lacks_of(version, version.banks[bank]);
+  for (SourceIndex source = 0; source < version.sources.size(); ++source)
+    by_source[source] |= lacks_of(version, version.sources[source]);
 }
 
 void MissingGeometry::add_all(const Instrument& instrument) {
-  for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
-    flight_paths.insert(bank);
-    difcs.insert(bank);
-  }
-  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (instrument.sources[source].kind == SourceKind::kMonitor) monitors.insert(source);
-  }
+  by_bank.assign(instrument.banks.size(), UINT16_MAX);
+  by_source.assign(instrument.sources.size(), UINT16_MAX);
 }
 
 bool MissingGeometry::hinders(const Instrument& instrument, const HistogramSpec& spec) const {
-  if (!spec.axis || spec.axis->quantity == Quantity::kTimeOfFlight) return false;
-  if (const auto monitor = instrument.find_source(spec.monitor)) return monitors.contains(*monitor);
-  const std::set<uint32_t>& banks =
-      spec.axis->quantity == Quantity::kWavelength ? flight_paths : difcs;
-  return std::ranges::any_of(banks_of(instrument, spec),
-                             [&banks](uint32_t bank) { return banks.contains(bank); });
+  uint32_t needs = 0;
+  for (const Axis& axis : spec.axes()) needs |= needs_of(axis);
+  const auto lacks = [needs](const std::vector<uint32_t>& lacked, uint32_t index) {
+    return index < lacked.size() && (lacked[index] & needs) != 0;
+  };
+  const auto lacks_in = [needs](const std::set<uint32_t>& lacking, Need need, uint32_t index) {
+    return (needs & need) != 0 && lacking.contains(index);
+  };
+  if (const auto monitor = instrument.find_source(spec.monitor))
+    return lacks(by_source, *monitor) || lacks_in(monitors, kNeedPath, *monitor);
+  return std::ranges::any_of(banks_of(instrument, spec), [&](uint32_t bank) {
+    return lacks(by_bank, bank) || lacks_in(flight_paths, kNeedPath, bank) ||
+           lacks_in(difcs, kNeedDifc, bank);
+  });
 }
 
 }  // namespace halvard

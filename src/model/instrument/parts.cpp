@@ -1,8 +1,10 @@
 #include "model/instrument/parts.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.hpp"
+#include "model/instrument/geometry.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/load_banks.hpp"
 #include "model/instrument/pixel_file.hpp"
@@ -12,8 +14,94 @@
 namespace halvard {
 namespace {
 
+/// In angstrom.
+constexpr double kMaxWavelength = 1000;
+constexpr double kMaxCellEdge = 1e6;
+constexpr uint32_t kMaxStride = 16;
+
 void apply_own_keys(Instrument& instrument, const PartInput& part) {
   instrument.moderator_distance_m = load_distance(part.keys, "moderator_distance");
+}
+
+/// Nothing if it is not stated.
+std::optional<bool> load_whole_times(const StrictTable& keys) {
+  if (!keys.has("times_from")) return std::nullopt;
+  const std::string from = keys.text("times_from");
+  if (from != "own_pulse" && from != "latest_pulse")
+    keys.fail("times_from", R"('times_from' must be "own_pulse" or "latest_pulse")");
+  return from == "own_pulse";
+}
+
+void apply_band(Instrument& instrument, const PartInput& part) {
+  const StrictTable& keys = part.keys;
+  const bool has_band = keys.has("wavelength_start");
+  const std::optional<bool> whole = load_whole_times(keys);
+  if (whole == has_band) {
+    keys.fail("times_from", has_band ? "'wavelength_start' says that times count from the latest "
+                                       "pulse, and 'times_from' that they do not"
+                                     : "times that count from the latest pulse need "
+                                       "'wavelength_start', where the choppers' band begins");
+  }
+  instrument.whole_times = whole.value_or(false);
+  instrument.band.reset();
+  if (!has_band) {
+    for (const std::string_view key : {"wavelength_end", "pulse_stride", "pulse_phase"}) {
+      if (keys.has(key)) keys.fail(key, fmt::format("'{}' needs 'wavelength_start'", key));
+    }
+    // Flights within one period pass every distance during their own pulse.
+    if (keys.number("period_distance", 0, kMaxDistanceM, 0) > 0 &&
+        instrument.close_delay > Duration())
+      keys.fail("period_distance",
+                "with flights of over a period, 'period_distance' needs 'wavelength_start'");
+    return;
+  }
+  Band& band = instrument.band.emplace();
+  band.start = keys.number("wavelength_start", 0, kMaxWavelength);
+  if (keys.has("wavelength_end")) band.end = keys.number("wavelength_end", 0, kMaxWavelength);
+  if (band.end && *band.end <= band.start)
+    keys.fail("wavelength_end", "'wavelength_end' must be above 'wavelength_start'");
+  band.stride = keys.count("pulse_stride", 1, kMaxStride, 1);
+  if (band.stride > 1 && !keys.has("pulse_phase")) {
+    keys.fail("pulse_stride",
+              "'pulse_stride' needs 'pulse_phase': the remainder that it leaves of the IDs of the "
+              "pulses in use");
+  }
+  band.phase = keys.count("pulse_phase", 0, band.stride - 1, 0);
+  if (keys.has("period_distance"))
+    band.period_distance_m = keys.number("period_distance", 0, kMaxDistanceM);
+}
+
+void apply_energy(Instrument& instrument, const PartInput& part) {
+  instrument.energy = {part.keys.number("incident_energy", 1e-6, 1e9, 0),
+                       part.keys.number("final_energy", 1e-6, 1e9, 0)};
+  if (instrument.energy.incident > 0 && instrument.energy.final > 0)
+    part.keys.fail("final_energy", "only one of 'incident_energy' and 'final_energy' can be fixed");
+}
+
+void apply_crystal(Instrument& instrument, const PartInput& part) {
+  instrument.ub.clear();
+  if (!part.keys.has("ub")) return;
+  instrument.ub = part.keys.numbers("ub", 9, -1000, 1000);
+  for (size_t index = 0; index < 3; ++index) {
+    const auto [x, y, z] = hkl_row(instrument, index);
+    if (!(std::hypot(x, y, z) < kMaxCellEdge)) part.keys.fail("ub", "'ub' has no inverse");
+  }
+}
+
+void apply_goniometer(Instrument& instrument, const PartInput& part) {
+  instrument.goniometer = part.keys.has("goniometer")
+                              ? part.keys.numbers("goniometer", 3, -360, 360)
+                              : std::vector<double>(3);
+}
+
+void apply_groups(Instrument& instrument, const PartInput& part) {
+  TableSource& groups = instrument.banks[bank_named(instrument, part.name)].groups;
+  groups = load_groups(part.keys);
+  groups.values = part.table;
+}
+
+PixelTable read_groups(const Instrument& instrument, uint32_t bank) {
+  return make_table(group_table(instrument, bank));
 }
 
 void apply_place(Instrument& instrument, const PartInput& part) {
@@ -39,8 +127,9 @@ PixelTable read_calibration(const Instrument& instrument, uint32_t bank) {
 }
 
 void apply_monitor(Instrument& instrument, const PartInput& part) {
-  source_named(instrument, SourceKind::kMonitor, part.name).flight_path_m =
-      load_distance(part.keys, "flight_path");
+  SourceSpec& monitor = source_named(instrument, SourceKind::kMonitor, part.name);
+  monitor.flight_path_m = load_distance(part.keys, "flight_path");
+  monitor.whole_times = load_whole_times(part.keys).value_or(false);
 }
 
 void apply_sensor(Instrument& instrument, const PartInput& part) {
@@ -66,6 +155,20 @@ void apply_sensor(Instrument& instrument, const PartInput& part) {
 std::span<const PartKind> part_kinds() {
   static const std::vector<PartKind> kKinds{
       {.name = "instrument", .keys = {"moderator_distance"}, .apply = apply_own_keys},
+      {.name = "band",
+       .keys = {"times_from", "wavelength_start", "wavelength_end", "pulse_stride", "pulse_phase",
+                "period_distance"},
+       .apply = apply_band,
+       .is_optional = true},
+      {.name = "energy",
+       .keys = {"incident_energy", "final_energy"},
+       .apply = apply_energy,
+       .is_optional = true},
+      {.name = "crystal", .keys = {"ub"}, .apply = apply_crystal, .is_optional = true},
+      {.name = "goniometer",
+       .keys = {"goniometer"},
+       .apply = apply_goniometer,
+       .is_optional = true},
       {.name = "place",
        .list = "bank",
        .keys = {"distance", "two_theta", "pixel_height", "first_pixel", "column_step", "row_step",
@@ -82,8 +185,20 @@ std::span<const PartKind> part_kinds() {
        .apply = apply_calibration,
        .file_key = "difc_file",
        .columns = 1,
-       .read_file = read_calibration},
-      {.name = "monitor", .list = "monitor", .keys = {"flight_path"}, .apply = apply_monitor},
+       .read_file = read_calibration,
+       .more_columns = 2},
+      {.name = "grouping",
+       .list = "bank",
+       .keys = {"group_file"},
+       .apply = apply_groups,
+       .file_key = "group_file",
+       .columns = 1,
+       .read_file = read_groups,
+       .is_optional = true},
+      {.name = "monitor",
+       .list = "monitor",
+       .keys = {"flight_path", "times_from"},
+       .apply = apply_monitor},
       {.name = "sensor", .list = "sensor", .keys = {"unit", "source"}, .apply = apply_sensor}};
   return kKinds;
 }

@@ -37,6 +37,11 @@ struct PartKind {
   PixelTable (*read_file)(const Instrument&, uint32_t bank) = nullptr;
   /// The kind of part that no longer holds for a bank once this one changes.
   std::string_view outdates;
+  /// A pixel may have this many further values, which `least_value` does not bound.
+  size_t more_columns = 0;
+  /// A description without its keys has no such part. Kinds that are new since 14da856 are so,
+  /// since it stored the list of a file's parts.
+  bool is_optional = false;
 };
 
 std::span<const PartKind> part_kinds();

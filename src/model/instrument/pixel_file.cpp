@@ -19,6 +19,19 @@ NumberTable::Names id_headings() {
   return {"id", "pixel", "pixelid", "detid", "detectorid", "detectornumber"};
 }
 
+NumberTable::Names calibration_headings() {
+  return {"difc", "difa", "tzero", "t0", "zero", "tofzero", "timezero"};
+}
+
+/// Releases took these columns in any unit, as long as they held only 0.
+void check_term_units(NumberTable& table) {
+  if (!table.is_current()) table.fail("DIFA and TZERO must be 0: d is tof / DIFC");
+  table.column({"difa"}, {{"us/angstrom^2", "usangstrom2", "usa2", "usa\u00B2"}});
+  for (const std::string_view name : {"tzero", "t0", "zero", "tofzero", "timezero"})
+    table.column({name}, {{"microseconds", "microsecond", "us", "usec"},
+                          {"ns", "ms", "nanoseconds", "milliseconds"}});
+}
+
 /// A column that version 1 did not look for.
 std::optional<size_t> later_column(NumberTable& table, const NumberTable::Names& names,
                                    const NumberTable::Unit& unit = {}) {
@@ -86,13 +99,37 @@ std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, 
                                later_column(table, {"zero", "tofzero", "timezero"})};
   // A calibrated DIFC replaces the one that the place gives.
   table.ignore({"x", "y", "z", "l1", "l2", "distance", "twotheta", "2theta", "azimuth", "phi"});
-  return read_rows<double>(table, path, instrument, bank, [&] {
-    for (const std::optional<size_t>& term : other_terms) {
-      if (term && table.number(*term) != 0) table.fail("DIFA and TZERO must be 0: d is tof / DIFC");
-    }
+  using Terms = std::array<double, 3>;
+  bool has_three = false;
+  const std::vector<Terms> rows = read_rows<Terms>(table, path, instrument, bank, [&] {
+    Terms others{};
+    std::ranges::transform(other_terms, others.begin(), [&](std::optional<size_t> term) {
+      return term ? table.number(*term) : 0;
+    });
+    if (others != Terms{} && !std::exchange(has_three, true)) check_term_units(table);
+    if (others[1] != 0 && others[2] != 0) table.fail("two columns give TZERO");
     const double value = table.number(*difc, /*is_large=*/true);
     if (value < 0) table.fail("DIFC cannot be negative");
-    return value;
+    return Terms{value, others[0], others[1] + others[2]};
+  });
+  std::vector<double> values;
+  for (const Terms& row : rows)
+    values.insert(values.end(), row.begin(), row.begin() + (has_three ? 3 : 1));
+  return values;
+}
+
+std::vector<double> read_group_file(const Instrument& instrument, uint32_t bank, TableRules rules) {
+  const std::string& path = instrument.banks[bank].groups.path;
+  NumberTable table(path, id_headings(), rules, {"group"});
+  const auto group = table.column({"group"});
+  if (!group) table.fail("these headings lack 'group'");
+  if (!table.is_current()) table.fail("no earlier release read groups");
+  table.ignore({"x", "y", "z", "l1", "l2", "distance", "twotheta", "2theta", "azimuth", "phi"});
+  table.ignore(calibration_headings());
+  return read_rows<double>(table, path, instrument, bank, [&] {
+    const double value = table.number(*group);
+    if (value != std::floor(value)) table.fail(fmt::format("{} is not a group's number", value));
+    return std::max(0.0, value);
   });
 }
 
@@ -145,6 +182,7 @@ std::vector<Position> read_position_file(const Instrument& instrument, uint32_t 
   };
   const Calibration& calibration = instrument.banks[bank].calibration;
   if (calibration.ramp || calibration.table) table.ignore({"difc"});
+  if (calibration.table) table.ignore(calibration_headings());
   const auto x = table.column({"x"}, metres);
   const auto y = table.column({"y"}, metres);
   const auto z = table.column({"z"}, metres);

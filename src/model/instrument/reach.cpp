@@ -5,55 +5,183 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/needs.hpp"
 #include "model/instrument/validate.hpp"
 
 namespace halvard {
+namespace {
 
-std::optional<std::string> check_reach(const Instrument& instrument, const HistogramSpec& spec) {
-  if (!spec.axis || spec.axis->quantity == Quantity::kTimeOfFlight) return std::nullopt;
-  const Axis& axis = *spec.axis;
-  const double longest_ns = std::max(1e9 / instrument.pulse_hz,
-                                     static_cast<double>(instrument.longest_flight_time.count()));
-  const auto tof_ns = static_cast<int32_t>(std::min<double>(longest_ns, INT32_MAX));
+/// In angstrom. Few instruments use only wavelengths below this.
+constexpr double kLeastPlainBand = 2;
+
+/// Whether `holds` for the histogram's monitor, or for any pixel of its banks.
+template <class Holds>
+bool any_pixel(const Instrument& instrument, const HistogramSpec& spec, Holds holds) {
+  if (const auto monitor = instrument.find_source(spec.monitor))
+    return holds(PixelGeometry{{}, instrument.sources[*monitor].flight_path_m, NAN});
+  for (const uint32_t bank : banks_of(instrument, spec)) {
+    const BankGeometry geometry(instrument, bank);
+    for (uint32_t position = 0; position < instrument.banks[bank].pixels(); ++position) {
+      if (holds(geometry.at(position))) return true;
+    }
+  }
+  return false;
+}
+
+double longest_flight_ns(const Instrument& instrument) {
+  return std::max(1e9 / instrument.pulse_hz,
+                  static_cast<double>(instrument.longest_flight_time.count()));
+}
+
+constexpr std::string_view kTimeAdvice =
+    "If times count from the latest pulse, state 'wavelength_start', where the choppers' band "
+    "begins. If they count from the pulse that made each neutron, state times_from = "
+    "\"own_pulse\" and 'longest_flight_time_ms'";
+
+std::optional<std::string> check_elastic_reach(const Instrument& instrument,
+                                               const HistogramSpec& spec, const Axis& axis) {
+  const double longest_ns = longest_flight_ns(instrument);
   const double middle =
       axis.logarithmic ? std::sqrt(axis.low * axis.high) : (axis.low + axis.high) / 2;
-  // Q falls with time, and the others rise.
-  const double sign = axis.quantity == Quantity::kQ ? -1 : 1;
+  // Q and energy fall with time, and the others rise.
+  const double sign = axis.quantity >= Quantity::kQ ? -1 : 1;
   double furthest = -sign * INFINITY;
-  const auto reaches_middle = [&](double flight_path_m, double difc) {
-    const double value = value_of(axis.quantity, tof_ns, flight_path_m, difc);
+  const auto reaches_middle = [&](const PixelGeometry& pixel) {
+    const double value = value_of(axis.quantity, std::min<double>(longest_ns, INT32_MAX),
+                                  pixel.flight_path_m, pixel.difc);
     if (sign * value > sign * furthest) furthest = value;
     return sign * value >= sign * middle;
   };
-
-  if (const auto monitor = instrument.find_source(spec.monitor)) {
-    if (reaches_middle(instrument.sources[*monitor].flight_path_m, NAN)) return std::nullopt;
-  } else {
-    for (const uint32_t bank : banks_of(instrument, spec)) {
-      const BankGeometry geometry(instrument, bank);
-      for (uint32_t position = 0; position < instrument.banks[bank].pixels(); ++position) {
-        const PixelGeometry pixel = geometry.at(position);
-        if (reaches_middle(pixel.flight_path_m, pixel.difc)) return std::nullopt;
-      }
-    }
-  }
+  if (any_pixel(instrument, spec, reaches_middle)) return std::nullopt;
   return fmt::format(
-      "histogram '{}': most of its {} axis, {:g} to {:g}, is out of reach: the longest time of "
-      "flight, {:.4g} ms, gives {:.4g} {}. Change the range, or set 'longest_flight_time_ms' if "
-      "the "
-      "sources count times from the pulse that made each neutron",
-      spec.name, quantity_name(axis.quantity), axis.low, axis.high, longest_ns / 1e6, furthest,
-      unit_of(axis.quantity));
+      "most of its {} axis, {:g} to {:g}, is out of reach: the longest time of "
+      "flight, {:.4g} ms, gives {:.4g} {}. Change the range, or describe longer flights. {}",
+      quantity_name(axis.quantity), axis.low, axis.high, longest_ns / 1e6, furthest,
+      unit_of(axis.quantity), kTimeAdvice);
 }
 
-std::optional<std::string> check_reach(const Instrument& instrument) {
+std::optional<std::string> check_transfer_reach(const Instrument& instrument,
+                                                const HistogramSpec& spec, const Axis& axis) {
+  const auto [incident, final] = instrument.energy;
+  if (incident > 0 ? axis.low >= incident : axis.high <= -final) {
+    return fmt::format(
+        "no neutron can {} more than the {} energy of {:g} meV, so none has an energy_transfer "
+        "from {:g} to {:g}",
+        incident > 0 ? "lose" : "gain", incident > 0 ? "incident" : "final", incident + final,
+        axis.low, axis.high);
+  }
+  const double pace_ns = 1000 * std::sqrt(kEnergyFactor / (incident + final));
+  const auto is_in_time = [&](const PixelGeometry& pixel) {
+    return pace_ns * pixel.flight_path_m <= longest_flight_ns(instrument);
+  };
+  if (instrument.band || instrument.whole_times || any_pixel(instrument, spec, is_in_time))
+    return std::nullopt;
+  return fmt::format(
+      "its elastic line is out of reach: it comes after the longest time of flight, {:.4g} ms. {}",
+      longest_flight_ns(instrument) / 1e6, kTimeAdvice);
+}
+
+using ReachCheck = std::optional<std::string> (*)(const Instrument&, const HistogramSpec&);
+
+std::optional<std::string> check_each(const Instrument& instrument, ReachCheck check) {
   for (const HistogramSpec& spec : instrument.settings.histograms) {
-    if (const auto cause = check_reach(instrument, spec))
+    if (const auto cause = check(instrument, spec))
       return fmt::format("{}: {}", instrument.name, *cause);
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> check_reach(const Instrument& instrument, const HistogramSpec& spec) {
+  for (const Axis& axis : spec.axes()) {
+    std::optional<std::string> cause;
+    const bool is_elastic = axis.quantity >= Quantity::kWavelength &&
+                            axis.quantity <= Quantity::kEnergy &&
+                            !(axis.quantity == Quantity::kQ && instrument.energy);
+    if (is_elastic && !instrument.band) cause = check_elastic_reach(instrument, spec, axis);
+    if (axis.quantity == Quantity::kEnergyTransfer)
+      cause = check_transfer_reach(instrument, spec, axis);
+    if (cause) return fmt::format("histogram '{}': {}", spec.name, *cause);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> check_time_origin(const Instrument& instrument,
+                                             const HistogramSpec& spec) {
+  const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
+  const auto converts_time = [](const Axis& axis) {
+    return (needs_of(axis) & (kNeedPath | kNeedDifc)) != 0;
+  };
+  if (instrument.band || instrument.whole_times ||
+      (monitor && instrument.sources[*monitor].whole_times) ||
+      std::ranges::none_of(spec.axes(), converts_time)) {
+    return std::nullopt;
+  }
+  double span = 0;
+  const auto is_far = [&](const PixelGeometry& pixel) {
+    // A DIFC alone gives the least that the path can be.
+    const double path_m = std::isnan(pixel.flight_path_m)
+                              ? std::fmax(pixel.difc / kDifcFactor, instrument.moderator_distance_m)
+                              : pixel.flight_path_m;
+    span = value_of(Quantity::kWavelength, 1e9 / instrument.pulse_hz, path_m, NAN);
+    return span < kLeastPlainBand;
+  };
+  const bool said_long = instrument.close_delay > Duration();
+  if (!said_long && !any_pixel(instrument, spec, is_far)) return std::nullopt;
+  return fmt::format(
+      "histogram '{}': {}, so the description must say what its times count from. {}", spec.name,
+      said_long ? "flights are longer than a period"
+                : fmt::format("one period spans only {:.3g} angstrom", span),
+      kTimeAdvice);
+}
+
+std::optional<std::string> check_reach(const Instrument& instrument) {
+  return check_each(instrument, check_reach);
+}
+
+std::optional<std::string> check_time_origin(const Instrument& instrument) {
+  return check_each(instrument, check_time_origin);
+}
+
+std::optional<std::string> check_lags(const Instrument& instrument) {
+  if (!instrument.band) return std::nullopt;
+  const Band& band = *instrument.band;
+  double pulses = 0;
+  const auto is_too_far = [&](const PixelGeometry& pixel) {
+    pulses = std::ceil(slowness_of(band.start) * pixel.flight_path_m * instrument.pulse_hz / 1e9) +
+             band.stride;
+    return pulses > RecentPulses::kLags;
+  };
+  const auto is_far_monitor = [&](const SourceSpec& source) {
+    return !source.whole_times && is_too_far({{}, source.flight_path_m});
+  };
+  if (std::ranges::none_of(instrument.sources, is_far_monitor) &&
+      !any_pixel(instrument, {}, is_too_far))
+    return std::nullopt;
+  return fmt::format(
+      "{}: with a 'wavelength_start' of {:g} angstrom, neutrons fly for {:g} periods, and the "
+      "limit is {}",
+      instrument.name, band.start, pulses, RecentPulses::kLags);
+}
+
+std::optional<std::string> check_new_description(const Instrument& instrument) {
+  if (auto cause = check_reach(instrument)) return cause;
+  return check_lags(instrument);
+}
+
+std::optional<std::string> check_changed_description(const Instrument& before,
+                                                     const Instrument& after) {
+  for (const ReachCheck check : std::initializer_list<ReachCheck>{check_reach, check_time_origin}) {
+    for (const HistogramSpec& spec : after.settings.histograms) {
+      if (const auto cause = check(after, spec); cause && !check(before, spec))
+        return fmt::format("{}: {}", after.name, *cause);
+    }
+  }
+  return check_lags(after);
 }
 
 }  // namespace halvard

@@ -1,5 +1,8 @@
 #pragma once
 
+// Checks against axes that would get wrong values, or none. `spec` has passed `check_histogram`.
+// Each returns the cause. They may read pixel files, and throw `Error` if one is wrong.
+
 #include <optional>
 #include <string>
 
@@ -7,13 +10,27 @@
 
 namespace halvard {
 
-/// Times of flight are binned as they are sent. So if most of an axis of wavelength, d-spacing or Q
-/// needs longer ones than the instrument has, its neutrons come in a later pulse's period, and
-/// would be given wrong values. Returns that cause. `spec` has passed `check_histogram`. It may
-/// read pixel files, and throws `Error` if one is wrong.
+/// Without a band, times of flight are binned as they are sent. So if most of an axis needs longer
+/// ones than the instrument has, its neutrons come in a later pulse's period.
 [[nodiscard]] std::optional<std::string> check_reach(const Instrument& instrument,
                                                      const HistogramSpec& spec);
 /// The same for the histograms that the instrument starts with.
 [[nodiscard]] std::optional<std::string> check_reach(const Instrument& instrument);
+
+/// Where flights are likely to outlast a period, the description must say what its times count
+/// from. Releases took descriptions that do not.
+[[nodiscard]] std::optional<std::string> check_time_origin(const Instrument& instrument,
+                                                           const HistogramSpec& spec);
+/// The same for the histograms that the instrument starts with.
+[[nodiscard]] std::optional<std::string> check_time_origin(const Instrument& instrument);
+
+/// The pulses that make the band's neutrons must be among those that a window remembers.
+[[nodiscard]] std::optional<std::string> check_lags(const Instrument& instrument);
+
+/// All of them.
+[[nodiscard]] std::optional<std::string> check_new_description(const Instrument& instrument);
+/// Those that a description has come to fail by a change.
+[[nodiscard]] std::optional<std::string> check_changed_description(const Instrument& before,
+                                                                   const Instrument& after);
 
 }  // namespace halvard

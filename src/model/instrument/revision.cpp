@@ -38,7 +38,9 @@ void check_table(const Instrument& instrument, const std::string& whole_name,
                  const PixelTable& table) {
   const PartName name(whole_name);
   const Bank& bank = instrument.banks[bank_named(instrument, name.name)];
-  const size_t count = name.kind->columns * bank.pixels();
+  size_t columns = name.kind->columns + name.kind->more_columns;
+  if (table.values.size() != columns * bank.pixels() * sizeof(double)) columns = name.kind->columns;
+  const size_t count = columns * bank.pixels();
   if (table.values.size() != count * sizeof(double)) {
     throw Error("{}: its table needs {} numbers, {} for each pixel, but has {}", whole_name, count,
                 name.kind->columns, table.values.size() / sizeof(double));
@@ -47,7 +49,8 @@ void check_table(const Instrument& instrument, const std::string& whole_name,
   for (size_t index = 0; index < count; ++index) {
     double value = 0;
     std::memcpy(&value, table.values.data() + index * sizeof value, sizeof value);
-    if (std::isfinite(value) && value >= name.kind->least_value) continue;
+    const bool is_bounded = index % columns < name.kind->columns;
+    if (std::isfinite(value) && (!is_bounded || value >= name.kind->least_value)) continue;
     throw Error("{}: number {} of its table cannot be {}", whole_name, index, value);
   }
 }

@@ -19,8 +19,27 @@ struct PixelRange {
   MSGPACK_DEFINE(first, last)
 };
 
-/// In microseconds, angstrom, angstrom and 1/angstrom.
-enum class Quantity : uint8_t { kTimeOfFlight, kWavelength, kDSpacing, kQ };
+/// docs/instrument.md gives each one's unit and formula.
+enum class Quantity : uint8_t {
+  kTimeOfFlight,
+  kWavelength,
+  kDSpacing,
+  kQ,
+  kEnergy,
+  kEnergyTransfer,
+  kTwoTheta,
+  kQx,
+  kQy,
+  kQz,
+  kQLabX,
+  kQLabY,
+  kQLabZ,
+  kH,
+  kK,
+  kL,
+  kGroup,
+  kPeriod,
+};
 
 struct Axis {
   Quantity quantity = Quantity::kTimeOfFlight;
@@ -28,15 +47,18 @@ struct Axis {
   double high = 0;
   uint32_t bins = 0;
   bool logarithmic = false;
+  /// The neutron's fall after the sample is allowed for.
+  bool gravity = false;
   bool operator==(const Axis&) const = default;
-  MSGPACK_DEFINE(quantity, low, high, bins, logarithmic)
+  MSGPACK_DEFINE(quantity, low, high, bins, logarithmic, gravity)
 };
 
 /// Without an axis, a detector image: one bin for each pixel, bank after bank, row after row.
-/// With one, pixel groups by that axis: bin = group * axis.bins + the bin on the axis.
+/// Otherwise an array with a dimension for the pixel groups and then one for each axis, in C order.
 struct HistogramSpec {
   HistogramId id = 0;
   std::string name;
+  /// The last axis.
   std::optional<Axis> axis;
   /// Each bank's pixels are cut into this many equal groups. With 0 all banks form one group.
   uint32_t groups_per_bank = 0;
@@ -44,8 +66,24 @@ struct HistogramSpec {
   std::vector<PixelRange> region;
   /// If not empty, this monitor's events count instead of the banks', as one group.
   std::string monitor;
+  /// Those before the last, if the axes were given as a list.
+  std::optional<std::vector<Axis>> outer_axes;
+  /// If not empty, only these banks count.
+  std::vector<std::string> banks;
+
+  std::vector<Axis> axes() const {
+    std::vector<Axis> all = outer_axes.value_or(std::vector<Axis>());
+    if (axis) all.push_back(*axis);
+    return all;
+  }
+  /// `all` is not empty.
+  void set_axes(std::vector<Axis> all) {
+    axis = all.back();
+    all.pop_back();
+    outer_axes = std::move(all);
+  }
   bool operator==(const HistogramSpec&) const = default;
-  MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor)
+  MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor, outer_axes, banks)
 };
 
 /// Doubles for each pixel of a bank, by position. They are saved once, as the bodies of entries of

@@ -6,8 +6,8 @@
 #include <cmath>
 #include <set>
 
-#include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/needs.hpp"
 #include "model/instrument/pixels.hpp"
 #include "model/instrument/spelling.hpp"
 
@@ -22,7 +22,9 @@ constexpr double kMaxEdge = 1e12;
 constexpr double kMinRelativeWidth = 1e-8;
 
 Cause check_axis(const Axis& axis) {
-  if (axis.quantity > Quantity::kQ) return "its quantity is unknown";
+  if (axis.quantity > Quantity::kPeriod) return "its quantity is unknown";
+  if (axis.gravity && !may_have_gravity(axis.quantity))
+    return fmt::format("'gravity' does not apply to {}", quantity_name(axis.quantity));
   if (axis.bins == 0 || axis.bins > kMaxAxisBins) {
     return fmt::format("an axis has 1 to {} bins, not {}", kMaxAxisBins, axis.bins);
   }
@@ -40,66 +42,101 @@ Cause check_axis(const Axis& axis) {
   return std::nullopt;
 }
 
-Cause check_monitor(const Instrument& instrument, const std::string& name, Quantity quantity) {
+Cause check_monitor(const Instrument& instrument, const HistogramSpec& spec) {
+  const auto suits = [](const Axis& axis) {
+    return (needs_of(axis) & ~(kNeedPath | kNeedPeriodDistance)) == 0;
+  };
+  const std::string& name = spec.monitor;
   std::vector<std::string_view> monitors;
   for (const SourceSpec& source : instrument.sources) {
     if (source.kind != SourceKind::kMonitor) continue;
     monitors.push_back(source.name);
     if (source.name != name) continue;
-    if (quantity == Quantity::kTimeOfFlight || quantity == Quantity::kWavelength) return {};
-    return "a monitor's axis is 'tof' or 'wavelength'";
+    if (std::ranges::all_of(spec.axes(), suits)) return {};
+    return "a monitor's axis is 'tof' or 'wavelength', 'energy' or 'period'";
   }
   return fmt::format("there is no monitor {:?}; {}", name.substr(0, kMaxNameLength),
                      suggest(name, monitors));
 }
 
-/// Whether each bank that the histogram covers has the geometry that its quantity needs.
-Cause check_geometry(const Instrument& instrument, const HistogramSpec& spec, Quantity quantity) {
-  if (quantity == Quantity::kTimeOfFlight) return std::nullopt;
-  const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
-  if (monitor && instrument.sources[*monitor].flight_path_m == 0) {
-    return fmt::format("wavelength needs the 'flight_path' of monitor '{}'", spec.monitor);
-  }
-  const auto has_geometry = [&](const Bank& bank) {
-    return (quantity == Quantity::kWavelength ? has_flight_paths : has_difc)(instrument, bank);
-  };
-  if (std::ranges::all_of(instrument.banks, has_geometry)) return std::nullopt;
-  for (const uint32_t index : banks_of(instrument, spec)) {
-    const Bank& bank = instrument.banks[index];
-    if (has_geometry(bank)) continue;
-    if (quantity == Quantity::kWavelength) {
-      return fmt::format("wavelength needs 'moderator_distance' and the distance of bank '{}'",
-                         bank.name);
-    }
-    return fmt::format("{} needs the DIFC of bank '{}', or its place and 'moderator_distance'",
-                       quantity_name(quantity), bank.name);
+Cause check_bank_names(const Instrument& instrument, const std::vector<std::string>& chosen) {
+  if (chosen.size() > kMaxBanks) return fmt::format("it names over {} banks", kMaxBanks);
+  std::vector<std::string_view> names;
+  for (const Bank& bank : instrument.banks) names.emplace_back(bank.name);
+  for (const std::string& name : chosen) {
+    if (std::ranges::count(names, name) == 0)
+      return fmt::format("there is no bank {:?}; {}", name.substr(0, kMaxNameLength),
+                         suggest(name.substr(0, kMaxNameLength), names));
+    if (std::ranges::count(chosen, name) > 1) return fmt::format("it names bank '{}' twice", name);
   }
   return std::nullopt;
 }
 
-Cause check_groups(const Instrument& instrument, uint32_t groups_per_bank, uint32_t bins) {
-  for (const Bank& bank : instrument.banks) {
-    if (groups_per_bank <= bank.pixels()) continue;
-    return fmt::format("bank '{}' has {} pixels, too few for {} groups", bank.name, bank.pixels(),
-                       groups_per_bank);
+/// Whether the description has what the axis needs, for all that the histogram covers.
+Cause check_geometry(const Instrument& instrument, const HistogramSpec& spec, const Axis& axis) {
+  const uint32_t needs = needs_of(axis);
+  const std::string_view quantity = quantity_name(axis.quantity);
+  if (const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor)) {
+    const uint32_t unmet = needs & lacks_of(instrument, instrument.sources[*monitor]);
+    if (unmet == kNeedPath)
+      return fmt::format("{} needs the 'flight_path' of monitor '{}'", quantity, spec.monitor);
+    return unmet == 0 ? Cause() : fmt::format("{} needs {}", quantity, keys_for(unmet, ""));
   }
-  const uint64_t size = uint64_t{groups_per_bank} * instrument.banks.size() * bins;
+  const auto has_all = [&](const Bank& bank) { return (needs & lacks_of(instrument, bank)) == 0; };
+  if (std::ranges::all_of(instrument.banks, has_all)) return std::nullopt;
+  for (const uint32_t index : banks_of(instrument, spec)) {
+    const Bank& bank = instrument.banks[index];
+    if (const uint32_t unmet = needs & lacks_of(instrument, bank))
+      return fmt::format("{} needs {}", quantity, keys_for(unmet, bank.name));
+  }
+  return std::nullopt;
+}
+
+Cause check_size(const Instrument& instrument, const HistogramSpec& spec) {
+  for (const Bank& bank : instrument.banks) {
+    if (spec.groups_per_bank <= bank.pixels()) continue;
+    return fmt::format("bank '{}' has {} pixels, too few for {} groups", bank.name, bank.pixels(),
+                       spec.groups_per_bank);
+  }
+  // Three axes and groups can pass 64 bits.
+  double size = std::max(1.0, static_cast<double>(spec.groups_per_bank * instrument.banks.size()));
+  for (const Axis& axis : spec.axes()) size *= axis.bins;
   if (size <= kMaxHistogramBins) return std::nullopt;
-  return fmt::format("it would have {} bins, and the limit is {}", size, kMaxHistogramBins);
+  return fmt::format("it would have {:.0f} bins, and the limit is {}", size, kMaxHistogramBins);
+}
+
+Cause check_axes(const HistogramSpec& spec) {
+  const std::vector<Axis> axes = spec.axes();
+  if (axes.size() > kMaxAxes)
+    return fmt::format("it has {} axes, and the limit is {}", axes.size(), kMaxAxes);
+  for (const Axis& axis : axes) {
+    if (Cause cause = check_axis(axis))
+      return axes.size() == 1 ? cause : fmt::format("axis {}: {}", &axis - axes.data() + 1, *cause);
+    if (std::ranges::count(axes, axis.quantity, &Axis::quantity) > 1)
+      return fmt::format("two of its axes are {}", quantity_name(axis.quantity));
+  }
+  if (spec.groups_per_bank > 0 && has_axis(spec, Quantity::kGroup))
+    return "it can have only one of a 'group' axis and 'groups_per_bank'";
+  return std::nullopt;
 }
 
 Cause check_binning(const Instrument& instrument, const HistogramSpec& spec) {
-  const int selections = (spec.groups_per_bank > 0 ? 1 : 0) + (spec.region.empty() ? 0 : 1) +
-                         (spec.monitor.empty() ? 0 : 1);
-  if (selections > 1) return "it can have only one of groups, a region and a monitor";
+  const bool by_bank = spec.groups_per_bank > 0 || !spec.banks.empty();
+  const int selections =
+      (by_bank ? 1 : 0) + (spec.region.empty() ? 0 : 1) + (spec.monitor.empty() ? 0 : 1);
+  const char* const kinds = spec.banks.empty() ? "groups" : "banks";
+  if (selections > 1)
+    return fmt::format("it can have only one of {}, a region and a monitor", kinds);
   if (!spec.axis) {
-    return selections == 0 ? Cause() : "with groups, a region or a monitor it needs an axis";
+    if (selections == 0 && !spec.outer_axes) return std::nullopt;
+    return fmt::format("with {}, a region or a monitor it needs an axis", kinds);
   }
-  const Axis& axis = *spec.axis;
-  if (Cause cause = check_axis(axis)) return cause;
-  if (!spec.monitor.empty()) return check_monitor(instrument, spec.monitor, axis.quantity);
+  if (Cause cause = check_axes(spec)) return cause;
+  if (Cause cause = spec.monitor.empty() ? check_bank_names(instrument, spec.banks)
+                                         : check_monitor(instrument, spec))
+    return cause;
   if (Cause cause = check_ranges(instrument, spec.region)) return "its region: " + *cause;
-  return check_groups(instrument, spec.groups_per_bank, axis.bins);
+  return check_size(instrument, spec);
 }
 
 Cause about(const HistogramSpec& spec, const Cause& cause) {
@@ -110,6 +147,8 @@ Cause about(const HistogramSpec& spec, const Cause& cause) {
 
 std::vector<uint32_t> banks_of(const Instrument& instrument, const HistogramSpec& spec) {
   std::vector<bool> covered(instrument.banks.size(), spec.region.empty() && spec.monitor.empty());
+  for (size_t bank = 0; !spec.banks.empty() && bank < covered.size(); ++bank)
+    covered[bank] = std::ranges::count(spec.banks, instrument.banks[bank].name) > 0;
   for (const PixelRange& range : normalise(spec.region)) {
     for (const auto& stretch : instrument.banks_by_id.touching(range)) covered[stretch.bank] = true;
   }
@@ -140,7 +179,10 @@ Cause check_histogram_form(const Instrument& instrument, const HistogramSpec& sp
 }
 
 Cause check_histogram_geometry(const Instrument& instrument, const HistogramSpec& spec) {
-  return spec.axis ? about(spec, check_geometry(instrument, spec, spec.axis->quantity)) : Cause();
+  for (const Axis& axis : spec.axes()) {
+    if (const Cause cause = check_geometry(instrument, spec, axis)) return about(spec, cause);
+  }
+  return std::nullopt;
 }
 
 Cause check_histogram(const Instrument& instrument, const HistogramSpec& spec) {

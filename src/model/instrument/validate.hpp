@@ -14,6 +14,7 @@ inline constexpr uint32_t kMaxBanks = 1024;
 inline constexpr uint32_t kMaxSources = 256;
 inline constexpr uint32_t kMaxSensors = 1024;
 inline constexpr uint32_t kMaxHistograms = 32;
+inline constexpr uint32_t kMaxAxes = 3;
 inline constexpr uint32_t kMaxAxisBins = 1U << 20;
 inline constexpr uint32_t kMaxHistogramBins = 1U << 24;
 /// Over all of an instrument's histograms, and over all the binnings that one run has had. A run's

@@ -262,7 +262,8 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   std::vector<Edit> edits = keep_descriptions(description, data);
   for (const Edit& edit : edits) {
     for (const auto& [name, part] : edit.unlike_first) {
-      if (name.starts_with("sensor/")) cluster.filed_sensors[edit.instrument][name] = part;
+      if (name.starts_with("sensor/") || name == "band")
+        cluster.filed_sensors[edit.instrument][name] = part;
     }
   }
   std::ranges::move(

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "model/instrument/band.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/reach.hpp"
 #include "model/instrument/revision.hpp"
@@ -48,13 +49,14 @@ Parts parse_parts(const Instrument& first, const Settings& settings, const Json&
   if (const auto cause = check_parts(first, parts)) throw Error("{}", *cause);
   Revision next = settings.revision;
   revise(next, parts, /*from_file=*/false);
-  const Instrument before = revised(first, settings.revision.parts);
-  const Instrument after = revised(first, next.parts);
+  Instrument before = revised(first, settings.revision.parts);
+  Instrument after = revised(first, next.parts);
+  before.settings.histograms = after.settings.histograms = settings.histograms;
+  if (const auto cause = check_band(after)) throw Error("{}", *cause);
   for (const HistogramSpec& spec : settings.histograms) {
-    std::optional<std::string> cause = check_histogram(after, spec);
-    if (!cause && !check_reach(before, spec)) cause = check_reach(after, spec);
-    if (cause) throw Error("{}", *cause);
+    if (const auto cause = check_histogram(after, spec)) throw Error("{}", *cause);
   }
+  if (const auto cause = check_changed_description(before, after)) throw Error("{}", *cause);
   return parts;
 } catch (const Refusal&) {
   throw;

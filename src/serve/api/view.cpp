@@ -62,6 +62,7 @@ std::string View::key() const {
                                  static_cast<int>(span.kind), span.number, span.from.value,
                                  span.to.value, binning.value_or(kAll), bank.value_or(kAll), x, y,
                                  width, height, columns, rows, coarse, mask);
+  if (map) text += fmt::format(" map {} {}", layer, layers);
   if (era) text += fmt::format(" era {}", *era);
   if (!region) return text;
   text += fmt::format(" {} {}", windows, region->bank);
@@ -72,9 +73,10 @@ std::string View::key() const {
 }
 
 View parse_view(const Instrument& instrument, const Json& json) {
-  const Fields fields(json, "a view",
-                      {"histogram", "sum", "era", "binning", "bank", "x", "y", "width", "height",
-                       "columns", "rows", "coarse", "region", "mask", "windows"});
+  const Fields fields(
+      json, "a view",
+      {"histogram", "sum", "era", "binning", "bank", "x", "y", "width", "height", "columns", "rows",
+       "coarse", "region", "mask", "windows", "map", "layer", "layers"});
   View view{.histogram = fields.get<std::string>("histogram"),
             .span = parse_span(instrument, fields.get<std::string>("sum", "window")),
             .era = fields.maybe<Era>("era"),
@@ -86,10 +88,15 @@ View parse_view(const Instrument& instrument, const Json& json) {
             .columns = extent(fields, "columns"),
             .rows = extent(fields, "rows"),
             .coarse = fields.get("coarse", false),
+            .map = fields.get("map", false),
+            .layer = fields.get<uint32_t>("layer", 0),
+            .layers = extent(fields, "layers"),
             .mask = fields.get("mask", false)};
   if (const auto cause = check_name(view.histogram)) {
     throw Refusal(Status::kBadRequest, "'histogram' is no name: {:.200}", *cause);
   }
+  if (!view.map && (view.layer != 0 || view.layers != View::kAll))
+    throw Refusal(Status::kBadRequest, "only a 'map' has layers");
   if (view.era > kLastEra) throw Refusal(Status::kBadRequest, "'era' is at most {}", kLastEra);
   if (const auto bank = fields.maybe<std::string>("bank")) {
     view.bank = bank_named(instrument, *bank);

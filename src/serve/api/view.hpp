@@ -51,6 +51,11 @@ struct View {
   uint32_t columns = kAll;
   uint32_t rows = kAll;
   bool coarse = false;
+  /// Wants the last two axes, summed over the groups, and over these bins of the first of three
+  /// axes.
+  bool map = false;
+  uint32_t layer = 0;
+  uint32_t layers = kAll;
   std::optional<Shape> region;
   /// Wants the pixels that were masked during the sum, and not its cells.
   bool mask = false;

@@ -9,16 +9,56 @@ namespace halvard::gateway {
 namespace {
 
 /// Of the cells whose first row is `y`. It is 0 if they join banks that differ in it.
-double divisor_of_row(std::span<const double> divisors, const HistogramSpec& spec, const Tile& tile,
-                      uint32_t y) {
+double divisor_of_row(std::span<const double> divisors, const Tile& tile, uint32_t y) {
   if (divisors.size() == 1) return divisors.front();
   if (tile.bank) return divisors[*tile.bank];
-  const uint32_t first = y / spec.groups_per_bank;
-  const uint32_t last =
-      (std::min(y + tile.step_y, tile.y + tile.height) - 1) / spec.groups_per_bank;
-  const auto joined = divisors.subspan(first, last - first + 1);
-  return std::ranges::min(joined) == std::ranges::max(joined) ? joined.front() : 0;
+  if (!tile.is_map) {
+    const size_t bank_rows = tile.grid.height / divisors.size();
+    const size_t last = (std::min(y + tile.step_y, tile.y + tile.height) - 1) / bank_rows;
+    divisors = divisors.first(last + 1).subspan(y / bank_rows);
+  }
+  return std::ranges::min(divisors) == std::ranges::max(divisors) ? divisors.front() : 0;
 }
+
+/// The columns that say where a cell of a histogram with axes lies.
+class AxisColumns {
+ public:
+  AxisColumns(std::vector<Axis> axes, bool is_map) : axes_(std::move(axes)), is_map_(is_map) {
+    if (is_map) axes_.erase(axes_.begin(), axes_.end() - 2);
+    for (const Axis& axis : axes_) edges_.push_back(bin_edges(axis));
+  }
+
+  std::string headings() const {
+    std::string text = is_map_ ? "" : ",group";
+    for (const Axis& axis : axes_) {
+      const std::string_view unit = unit_of(axis.quantity);
+      text += fmt::format(",{0} from{1},{0} to{1}", quantity_name(axis.quantity),
+                          unit.empty() ? "" : fmt::format(" ({})", unit));
+    }
+    return text.substr(1);
+  }
+
+  /// All but the last axis's, for cells that join these rows. Each range covers them all.
+  std::string of_rows(uint32_t first, uint32_t last) const {
+    std::string text;
+    for (size_t axis = axes_.size() - 1; axis-- > 0;) {
+      const uint32_t bins = axes_[axis].bins;
+      const bool whole = first / bins != last / bins;
+      text.insert(0, fmt::format("{},{},", edges_[axis][whole ? 0 : first % bins],
+                                 edges_[axis][whole ? bins : last % bins + 1]));
+      first /= bins;
+      last /= bins;
+    }
+    return is_map_ ? text : fmt::format("{},{}", first, text);
+  }
+
+  const std::vector<double>& last_edges() const { return edges_.back(); }
+
+ private:
+  std::vector<Axis> axes_;
+  bool is_map_;
+  std::vector<std::vector<double>> edges_;
+};
 
 }  // namespace
 
@@ -32,13 +72,9 @@ std::string csv_text(std::string_view text) {
 
 std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, const Cells& cells,
                        std::span<const double> divisors) {
-  std::string text = "bank,x,y";
-  std::vector<double> edges;
-  if (spec.axis) {
-    edges = bin_edges(*spec.axis);
-    text = fmt::format("group,{0} from ({1}),{0} to ({1})", quantity_name(spec.axis->quantity),
-                       unit_of(spec.axis->quantity));
-  }
+  const AxisColumns columns(spec.axes(), !cells.tiles.empty() && cells.tiles.front().is_map);
+  std::string text = spec.axis ? columns.headings() : "bank,x,y";
+  std::string row_text;
   text += !divisors.empty() ? ",counts,error,normalised,normalised_error\r\n" : ",counts,error\r\n";
   const auto out = std::back_inserter(text);
   for (const Tile& tile : cells.tiles) {
@@ -48,7 +84,12 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
       const uint32_t y = tile.y + cell / tile.columns * tile.step_y;
       if (spec.axis) {
         const uint32_t end = std::min(x + tile.step_x, tile.x + tile.width);
-        fmt::format_to(out, "{},{},{}", tile.origin / tile.grid.width + y, edges[x], edges[end]);
+        const uint32_t row = tile.origin / tile.grid.width;
+        if (x == tile.x)
+          row_text =
+              columns.of_rows(row + y, row + std::min(y + tile.step_y, tile.y + tile.height) - 1);
+        fmt::format_to(out, "{}{},{}", row_text, columns.last_edges()[x],
+                       columns.last_edges()[end]);
       } else {
         fmt::format_to(out, "{},{},{}", bank, x, y);
       }
@@ -56,7 +97,7 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
       const auto value = static_cast<double>(count);
       fmt::format_to(out, ",{},{:.7g}", count, std::sqrt(value));
       if (!divisors.empty()) {
-        const double divisor = divisor_of_row(divisors, spec, tile, y);
+        const double divisor = divisor_of_row(divisors, tile, y);
         if (divisor > 0) {
           fmt::format_to(out, ",{},{:.7g}", value / divisor, std::sqrt(value) / divisor);
         } else {

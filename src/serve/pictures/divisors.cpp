@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "model/instrument/histogram.hpp"
 #include "pipeline/frames/summed_sources.hpp"
 #include "serve/api/refusal.hpp"
 
@@ -66,6 +67,13 @@ Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
         "({}); use a histogram with groups for each bank",
         spec.name, fmt::join(lives, ", "));
   }
+  if (has_axis(spec, Quantity::kPeriod)) {
+    divisors.summed = divisor_of(instrument, exposure, 0, 0);
+    std::ranges::fill(divisors.banks, divisors.summed);
+    divisors.refusal = fmt::format(
+        "'{}' cannot be normalised, because each of its periods had only a part of the charge",
+        spec.name);
+  }
   return divisors;
 }
 
@@ -76,7 +84,7 @@ Json describe_divisors(const Instrument& instrument, const HistogramSpec& spec,
     all_live = all_live && (!instrument.sources[source].has_events() ||
                             exposure.of(source).pulses == exposure.pulses);
   }
-  if (all_live) return {};
+  if (all_live && !has_axis(spec, Quantity::kPeriod)) return {};
   const Divisors divisors = divisors_of(instrument, spec, exposure);
   Json banks = Json::object();
   for (size_t bank = 0; bank < instrument.banks.size(); ++bank) {

@@ -46,6 +46,9 @@ void add_tile(Tile tile, const View& view, std::vector<Tile>& tiles) {
 std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
                            const HistogramSpec& spec) {
   std::vector<Tile> tiles;
+  const std::vector<Axis> axes = spec.axes();
+  if (view.map && axes.size() < 2)
+    throw Refusal(Status::kBadRequest, "histogram '{}' has too few axes for a map", spec.name);
   if (!spec.axis) {
     uint32_t origin = 0;
     for (uint32_t index = 0; index < instrument.banks.size(); ++index) {
@@ -58,17 +61,25 @@ std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
     return tiles;
   }
   const HistogramShape shape = shape_of(instrument, spec);
-  if (!view.bank) {
-    add_tile({.grid = {shape.bins, shape.groups}}, view, tiles);
-    return tiles;
-  }
-  const uint32_t groups = spec.groups_per_bank;
-  if (shape.groups != groups * instrument.banks.size()) {
+  const uint32_t groups = view.bank ? spec.groups_per_bank : shape.groups;
+  if (groups == 0) {
     throw Refusal(Status::kBadRequest, "histogram '{}' is not grouped by bank", spec.name);
   }
-  add_tile(
-      {.bank = view.bank, .origin = *view.bank * groups * shape.bins, .grid = {shape.bins, groups}},
-      view, tiles);
+  const uint32_t group_bins = shape.rows_per_group * shape.bins;
+  Tile tile{.bank = view.bank,
+            .origin = view.bank.value_or(0) * groups * group_bins,
+            .grid = {shape.bins, groups * shape.rows_per_group}};
+  if (view.map) {
+    tile.grid.height = axes[axes.size() - 2].bins;
+    const uint32_t layers = shape.rows_per_group / tile.grid.height;
+    if (view.layer >= layers) return tiles;
+    tile.origin += view.layer * tile.grid.height * shape.bins;
+    tile.is_map = true;
+    tile.layers = std::min(view.layers, layers - view.layer);
+    tile.groups = groups;
+    tile.group_bins = group_bins;
+  }
+  add_tile(tile, view, tiles);
   return tiles;
 }
 
@@ -113,7 +124,12 @@ void reduce_tile(const Tile& tile, const DenseBins& bins, uint64_t* cells) {
       const uint32_t line = across.first + step;
       if (std::exchange(falling, tile.grid.falls(line)) != tile.grid.falls(line))
         std::ranges::reverse(sums);
-      bins.add_to(tile.origin + tile.grid.first_position(line, along.first, along.size), sums);
+      const uint32_t begin = tile.origin + tile.grid.first_position(line, along.first, along.size);
+      for (uint32_t group = 0; group < tile.groups; ++group) {
+        for (uint32_t layer = 0; layer < tile.layers; ++layer)
+          bins.add_to(begin + group * tile.group_bins + layer * tile.grid.width * tile.grid.height,
+                      sums);
+      }
     }
     if (falling) std::ranges::reverse(sums);
     join(sums.data(), along.size, along.step,

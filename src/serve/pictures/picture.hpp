@@ -25,6 +25,12 @@ struct Tile {
   uint32_t rows = 0;
   /// Its first cell.
   size_t offset = 0;
+  /// A map adds up several wholes: `layers` in a row, in each of `groups` that are `group_bins`
+  /// apart.
+  bool is_map = false;
+  uint32_t layers = 1;
+  uint32_t groups = 1;
+  uint32_t group_bins = 0;
 
   auto operator<=>(const Tile&) const = default;
 };

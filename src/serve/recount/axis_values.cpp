@@ -30,11 +30,12 @@ HWY_INLINE Vector axis_value(Quantity quantity, Vector tof_ns, Vector divisor) {
       return hn::Div(time_us, divisor);
     case Quantity::kQ:
       return hn::Div(hn::Set(tag, 6.283185307179586), hn::Div(time_us, divisor));
+    default:
+      return hn::Set(tag, NAN);
   }
-  return hn::Set(tag, NAN);
 }
 
-void place_on_linear_axis(const Axis& axis, double scale, const events::Block& block,
+void place_on_linear_axis(const Axis& axis, double scale, const Flights& block,
                           const Divisors& divisors, AxisValues& found) {
   const Reals tag;
   const hn::Rebind<int32_t, Reals> whole;
@@ -43,7 +44,7 @@ void place_on_linear_axis(const Axis& axis, double scale, const events::Block& b
   const Vector last_bin = hn::Set(tag, axis.bins - 1);
   const Quantity quantity = axis.quantity;
   for (size_t at = 0, count = block.events; at < count; at += hn::Lanes(tag)) {
-    const Vector tof_ns = hn::PromoteTo(tag, hn::LoadU(whole, &block.tofs_ns[at]));
+    const Vector tof_ns = hn::LoadU(tag, &block.flights_ns[at]);
     const Vector value = axis_value(quantity, tof_ns, hn::LoadU(tag, &divisors[at]));
     const auto inside = hn::And(hn::Ge(value, low), hn::Lt(value, high));
     const Vector along = hn::Mul(hn::Sub(value, low), hn::Set(tag, scale));
@@ -66,7 +67,7 @@ HWY_EXPORT(place_on_linear_axis);
 
 }  // namespace
 
-void find_axis_values(const Axis& axis, double scale, const events::Block& block,
+void find_axis_values(const Axis& axis, double scale, const Flights& block,
                       const Divisors& divisors, AxisValues& found) {
   HWY_DYNAMIC_DISPATCH(place_on_linear_axis)(axis, scale, block, divisors, found);
   if (!axis.logarithmic) return;

@@ -9,6 +9,12 @@ namespace halvard::recount {
 /// set, also those past the last event.
 using Divisors = std::array<double, events::kBlockEvents>;
 
+/// A block's events, with their whole flights and the lags of the pulses that made them.
+struct Flights : events::Block {
+  std::array<double, events::kBlockEvents> flights_ns{};
+  std::array<uint32_t, events::kBlockEvents> lags{};
+};
+
 /// By event of a block.
 struct AxisValues {
   std::array<double, events::kBlockEvents> values;
@@ -17,7 +23,7 @@ struct AxisValues {
 };
 
 /// `scale` is the bins for each unit of the axis, or of its logarithm.
-void find_axis_values(const Axis& axis, double scale, const events::Block& block,
+void find_axis_values(const Axis& axis, double scale, const Flights& block,
                       const Divisors& divisors, AxisValues& found);
 
 }  // namespace halvard::recount

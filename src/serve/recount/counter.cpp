@@ -59,6 +59,12 @@ bool is_full_of(const events::Block& block, PixelRange ids) {
   return block.events == block.pixels.size() && others == 0;
 }
 
+/// Whether its one axis follows from the time and a flight path or a DIFC.
+bool goes_by_time(const HistogramSpec& spec, bool elastic) {
+  return spec.axis && (!spec.outer_axes || spec.outer_axes->empty()) && !spec.axis->gravity &&
+         spec.axis->quantity <= (elastic ? Quantity::kQ : Quantity::kDSpacing);
+}
+
 void add_tallies(std::vector<Tallies>& sums, const std::vector<Tallies>& more) {
   for (size_t source = 0; source < sums.size(); ++source) sums[source] += more[source];
 }
@@ -109,7 +115,7 @@ void Rules::add(const Settings& settings) {
 Counter::Counter(const Instrument& instrument, Rules rules)
     : instrument_(instrument),
       rules_(std::move(rules)),
-      first_geometry_(std::make_shared<const Geometry>(instrument)) {
+      first_geometry_(std::make_shared<const Geometry>(instrument, rules_)) {
   std::vector<std::vector<IdRange>> ids_by_bank;
   for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
     uint32_t next = pixel_count_;
@@ -147,8 +153,18 @@ uint64_t Counter::geometry_hash() const {
   };
   for (const auto& bank : instrument_.banks) add(bank.ids.ranges());
   for (const SourceSpec& source : instrument_.sources) {
-    add(source.name, static_cast<int>(source.kind), source.banks, source.flight_path_m);
+    add(source.name, static_cast<int>(source.kind), source.banks, source.flight_path_m,
+        source.whole_times);
   }
+  add(instrument_.energy.incident, instrument_.energy.final, instrument_.ub,
+      instrument_.goniometer);
+  if (const std::optional<Band>& band = instrument_.band)
+    add(instrument_.pulse_hz, band->start, band->end, band->stride, band->phase,
+        band->period_distance_m);
+  const std::vector<PixelGeometry>& pixels = first_geometry_->pixels;
+  hash = checksum(
+      {reinterpret_cast<const uint8_t*>(pixels.data()), pixels.size() * sizeof(PixelGeometry)},
+      hash);
   return hash;
 }
 
@@ -168,35 +184,48 @@ std::shared_ptr<const Counter::Geometry> Counter::geometry_under(uint64_t versio
   const std::lock_guard lock(placing_);
   if (const auto kept = geometries_.find(revision->second); kept != geometries_.end())
     return kept->second;
-  if (geometries_.size() * pixel_count_ >= kKeptGeometryPixels) geometries_.clear();
+  const size_t weight = pixel_count_ + 4 * first_geometry_->pixels.size();
+  if (geometries_.size() * weight >= kKeptGeometryPixels) geometries_.clear();
   Parts parts = rules_.parts.at(revision->second);
   fill_tables(parts, rules_.tables);
-  auto geometry = std::make_shared<const Geometry>(revised(instrument_, parts));
+  auto geometry = std::make_shared<const Geometry>(revised(instrument_, parts), rules_);
   return geometries_[revision->second] = std::move(geometry);
 }
 
 /// A large bank may have a table that takes a second to read, so each gets a thread.
-Counter::Geometry::Geometry(const Instrument& instrument)
-    : flight_paths_m(pixel_count(instrument)), difcs(flight_paths_m.size()) {
+Counter::Geometry::Geometry(const Instrument& instrument, const Rules& rules)
+    : beamline(instrument), flight_paths_m(pixel_count(instrument)), difcs(flight_paths_m.size()) {
   for (const SourceSpec& source : instrument.sources)
     monitor_paths_m.push_back(source.flight_path_m);
-  std::vector<std::future<void>> placing;
-  size_t next = 0;
-  for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
-    const size_t pixels = instrument.banks[bank].pixels();
-    const auto place = [this, &instrument, bank, pixels,
-                        first = std::exchange(next, next + pixels)] {
-      const BankGeometry geometry(instrument, bank);
-      for (uint32_t position = 0; position < pixels; ++position) {
-        const PixelGeometry pixel = geometry.at(position);
-        flight_paths_m[first + position] = pixel.flight_path_m;
-        difcs[first + position] = pixel.difc;
-      }
-    };
-    placing.push_back(
-        std::async(pixels >= kLargeBankPixels ? std::launch::async : std::launch::deferred, place));
-  }
-  for (std::future<void>& one : placing) one.get();
+  const auto for_each_bank = [&instrument](const auto& work) {
+    std::vector<std::future<void>> working;
+    size_t first = 0;
+    for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
+      const size_t count = instrument.banks[bank].pixels();
+      working.push_back(
+          std::async(count >= kLargeBankPixels ? std::launch::async : std::launch::deferred, work,
+                     bank, first));
+      first += count;
+    }
+    for (std::future<void>& one : working) one.get();
+  };
+  std::vector<std::unique_ptr<BankGeometry>> banks(instrument.banks.size());
+  for_each_bank([&](uint32_t bank, size_t /*first*/) {
+    banks[bank] = std::make_unique<BankGeometry>(instrument, bank);
+  });
+  has_three_terms = std::ranges::any_of(banks, &BankGeometry::has_three_terms);
+  const auto needs_more = [this](const HistogramSpan& span) {
+    return span.spec.axis && (has_three_terms || !goes_by_time(span.spec, beamline.is_elastic()));
+  };
+  if (std::ranges::any_of(rules.histograms, needs_more)) pixels.resize(difcs.size());
+  for_each_bank([&](uint32_t bank, size_t first) {
+    for (uint32_t position = 0; position < instrument.banks[bank].pixels(); ++position) {
+      const PixelGeometry pixel = banks[bank]->at(position);
+      flight_paths_m[first + position] = pixel.flight_path_m;
+      difcs[first + position] = pixel.difc;
+      if (!pixels.empty()) pixels[first + position] = pixel;
+    }
+  });
 }
 
 std::vector<uint8_t> Counter::pixels_in(const std::vector<PixelRange>& ranges) const {
@@ -219,10 +248,13 @@ std::vector<uint8_t> Counter::pixels_in(const std::vector<PixelRange>& ranges) c
 Counter::Binning Counter::make_binning(const HistogramSpan& span) const {
   const HistogramSpec& spec = span.spec;
   if (!spec.axis) return {&span, pixel_count_};
-  Binning binning{&span, spec.axis->bins, edges_of(*spec.axis)};
-  const Axis& axis = *spec.axis;
-  binning.scale =
-      axis.bins / (axis.logarithmic ? std::log(axis.high / axis.low) : axis.high - axis.low);
+  Binning binning{&span, 1};
+  for (const Axis& axis : spec.axes()) {
+    const double length = axis.logarithmic ? std::log(axis.high / axis.low) : axis.high - axis.low;
+    binning.scales.push_back({axis, edges_of(axis), axis.bins / length});
+    binning.size *= axis.bins;
+  }
+  binning.group_size = binning.size;
   if (!spec.monitor.empty()) return binning;
   if (!spec.region.empty()) {
     for (const uint8_t inside : pixels_in(spec.region))
@@ -232,8 +264,11 @@ Counter::Binning Counter::make_binning(const HistogramSpan& span) const {
   const uint64_t groups = spec.groups_per_bank;
   for (uint64_t bank = 0; bank < instrument_.banks.size(); ++bank) {
     const uint64_t pixels = instrument_.banks[bank].pixels();
+    const bool chosen =
+        spec.banks.empty() || std::ranges::count(spec.banks, instrument_.banks[bank].name) > 0;
     for (uint64_t position = 0; position < pixels; ++position) {
-      binning.groups.push_back(static_cast<int32_t>(bank * groups + position * groups / pixels));
+      binning.groups.push_back(
+          !chosen ? kNoGroup : static_cast<int32_t>(bank * groups + position * groups / pixels));
     }
   }
   binning.size *= std::max<uint64_t>(1, groups * instrument_.banks.size());
@@ -252,8 +287,8 @@ std::pair<uint64_t, uint64_t> Counter::reach_of(const Binning& binning, SourceIn
     last = std::max<uint64_t>(last, first_pixel + (ids.last - ids.first));
   }
   if (!spec.axis) return {first, last + 1};
-  if (!spec.region.empty()) return {0, binning.size};
-  const uint64_t bins = spec.axis->bins;
+  if (!spec.region.empty() || !spec.banks.empty()) return {0, binning.size};
+  const uint64_t bins = binning.group_size;
   return {binning.groups[first] * bins, (binning.groups[last] + 1) * bins};
 }
 
@@ -314,14 +349,40 @@ void Counter::sift(SourceIndex source, const std::vector<uint8_t>& masked, event
   block.events = kept;
 }
 
+/// Keeps the events that a good pulse made.
+void Counter::unwrap(SourceIndex source, const Geometry& geometry, const PulseFacts& facts,
+                     Flights& block, Tallies& tallies) const {
+  const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
+  size_t kept = 0;
+  for (size_t event = 0; event < block.events; ++event) {
+    const uint32_t pixel = block.pixels[event];
+    const double path_m =
+        monitor ? geometry.monitor_paths_m[source] : geometry.flight_paths_m[pixel];
+    const auto flight = geometry.beamline.unwrap(facts.pulse, block.tofs_ns[event], path_m);
+    if (!flight) {
+      ++tallies.out_of_band;
+    } else if (facts.recent.is_vetoed(flight->lag)) {
+      ++tallies.vetoed;
+    } else if (!facts.recent.is_declared(flight->lag)) {
+      ++tallies.undeclared;
+    } else {
+      block.pixels[kept] = pixel;
+      block.flights_ns[kept] = flight->ns;
+      block.lags[kept++] = flight->lag;
+    }
+  }
+  block.events = kept;
+}
+
 uint64_t Counter::count(SourceIndex source, const PulseFacts& facts, const Bytes& blocks,
                         Sums& sums) const {
   uint64_t Tallies::*apart = &Tallies::not_live;
-  if (facts.undeclared) apart = &Tallies::undeclared;
-  if (facts.vetoed) apart = &Tallies::vetoed;
   const bool monitor = instrument_.sources.at(source).kind == SourceKind::kMonitor;
   const auto masked = masked_under(facts.settings_version);
   const auto geometry = geometry_under(facts.settings_version);
+  const bool unwraps = geometry->beamline.unwraps(source);
+  if (!unwraps && facts.undeclared) apart = &Tallies::undeclared;
+  if (!unwraps && facts.vetoed) apart = &Tallies::vetoed;
   std::vector<size_t> spanning;
   for (size_t index = 0; index < binnings_.size(); ++index) {
     const HistogramSpan& span = *binnings_[index].span;
@@ -329,17 +390,22 @@ uint64_t Counter::count(SourceIndex source, const PulseFacts& facts, const Bytes
   }
 
   Tallies tallies;
-  events::Block block;
+  Flights block;
   std::span<const uint8_t> rest = blocks.span();
   while (events::unpack_next(rest, block)) {
     tallies.saved += block.events;
-    if (!facts.binned) {
+    if (unwraps ? facts.not_live : !facts.binned) {
       tallies.*apart += block.events;
       continue;
     }
     if (!monitor) sift(source, *masked, block, tallies);
+    if (unwraps) {
+      unwrap(source, *geometry, facts, block, tallies);
+    } else {
+      std::ranges::copy(block.tofs_ns, block.flights_ns.begin());
+    }
     for (const size_t index : spanning)
-      fill(binnings_[index], *geometry, source, block, sums.histograms[index]);
+      fill(binnings_[index], *geometry, source, block, facts.recent, sums.histograms[index]);
   }
   if (!rest.empty()) {
     throw Error("the events of pulse {} of {} are malformed", facts.pulse,
@@ -351,10 +417,8 @@ uint64_t Counter::count(SourceIndex source, const PulseFacts& facts, const Bytes
 }
 
 void Counter::fill(const Binning& binning, const Geometry& geometry, SourceIndex source,
-                   const events::Block& block, Histogram& histogram) const {
+                   const Flights& block, const RecentPulses& recent, Histogram& histogram) const {
   const HistogramSpec& spec = binning.span->spec;
-  const SourceSpec& from = instrument_.sources[source];
-  const bool monitor = from.kind == SourceKind::kMonitor;
   const size_t count = block.events;
   const auto [first, end] = binning.reach[source];
   if (first == end) {
@@ -366,9 +430,54 @@ void Counter::fill(const Binning& binning, const Geometry& geometry, SourceIndex
     for (size_t event = 0; event < count; ++event) ++bins[block.pixels[event] - first];
     return;
   }
-  // Short loops without branches that depend on the data, so that the processor works on many
-  // events' divisions and cache misses at once.
-  const Axis& axis = *spec.axis;
+  const bool by_time =
+      goes_by_time(spec, geometry.beamline.is_elastic()) && !geometry.has_three_terms;
+  histogram.outside +=
+      count - (by_time ? fill_by_time(binning, geometry, source, block, bins)
+                       : fill_by_any(binning, geometry, source, block, recent, bins));
+}
+
+uint64_t Counter::fill_by_any(const Binning& binning, const Geometry& geometry, SourceIndex source,
+                              const Flights& block, const RecentPulses& recent,
+                              uint64_t* bins) const {
+  const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
+  const PixelGeometry of_monitor{{}, geometry.monitor_paths_m[source]};
+  const auto bin_of = [&](size_t event) -> std::optional<uint64_t> {
+    const int32_t group = monitor ? 0 : binning.groups[block.pixels[event]];
+    if (group == kNoGroup) return std::nullopt;
+    const PixelGeometry& pixel = monitor ? of_monitor : geometry.pixels[block.pixels[event]];
+    uint64_t bin = group;
+    for (const auto& [axis, edges, density] : binning.scales) {
+      const double value = geometry.beamline.value(
+          axis, source, pixel, {block.lags[event], block.flights_ns[event]}, recent);
+      if (!(value >= axis.low && value < axis.high)) return std::nullopt;
+      const double along =
+          density * (axis.logarithmic ? std::log(value / axis.low) : value - axis.low);
+      bin = bin * axis.bins + axis_bin(edges.data(),
+                                       std::min<size_t>(static_cast<size_t>(along), axis.bins - 1),
+                                       value);
+    }
+    return bin;
+  };
+  uint64_t inside = 0;
+  for (size_t event = 0; event < block.events; ++event) {
+    const std::optional<uint64_t> bin = bin_of(event);
+    if (!bin) continue;
+    ++bins[*bin - binning.reach[source].first];
+    ++inside;
+  }
+  return inside;
+}
+
+// Short loops without branches that depend on the data, so that the processor works on many
+// events' divisions and cache misses at once.
+uint64_t Counter::fill_by_time(const Binning& binning, const Geometry& geometry, SourceIndex source,
+                               const Flights& block, uint64_t* bins) const {
+  const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
+  const size_t count = block.events;
+  const uint64_t first = binning.reach[source].first;
+  const Scale& scale = binning.scales.front();
+  const Axis& axis = scale.axis;
   const bool by_path = axis.quantity == Quantity::kWavelength;
   Divisors divisors;  // NOLINT(*-member-init)
   if (monitor || count < divisors.size())
@@ -378,7 +487,7 @@ void Counter::fill(const Binning& binning, const Geometry& geometry, SourceIndex
     divisors[event] = by_pixel[block.pixels[event]];
   }
   AxisValues found;  // NOLINT(*-member-init)
-  find_axis_values(axis, binning.scale, block, divisors, found);
+  find_axis_values(axis, scale.density, block, divisors, found);
   const auto group_of = [&, groups = binning.groups.data()](size_t event) {
     return monitor ? 0 : groups[block.pixels[event]];
   };
@@ -390,7 +499,7 @@ void Counter::fill(const Binning& binning, const Geometry& geometry, SourceIndex
     inside += (found.guesses[event] | group_of(event)) >= 0 ? 1 : 0;
   }
   const uint64_t row = axis.bins;
-  const double* const edges = binning.edges.data();
+  const double* const edges = scale.edges.data();
   for (size_t hit = 0; hit < inside; ++hit) {
     const size_t event = hits[hit];
     hits[hit] =
@@ -398,7 +507,7 @@ void Counter::fill(const Binning& binning, const Geometry& geometry, SourceIndex
     __builtin_prefetch(&bins[hits[hit]]);
   }
   for (size_t hit = 0; hit < inside; ++hit) ++bins[hits[hit]];
-  histogram.outside += count - inside;
+  return inside;
 }
 
 }  // namespace halvard::recount

@@ -10,6 +10,8 @@
 #include "compute/events/blocks.hpp"
 #include "formats/frame_commit.hpp"
 #include "model/instrument/revision.hpp"
+#include "serve/recount/axis_values.hpp"
+#include "serve/recount/neutron.hpp"
 
 namespace halvard::recount {
 
@@ -93,20 +95,29 @@ class Counter {
     uint32_t first_pixel = 0;
   };
   struct Geometry {
-    explicit Geometry(const Instrument& instrument);
+    Geometry(const Instrument& instrument, const Rules& rules);
 
+    Beamline beamline;
     /// By pixel.
     std::vector<double> flight_paths_m;
     std::vector<double> difcs;
+    /// Empty if those two do for every histogram.
+    std::vector<PixelGeometry> pixels;
+    bool has_three_terms = false;
     /// By source.
     std::vector<double> monitor_paths_m;
+  };
+  struct Scale {
+    Axis axis;
+    std::vector<double> edges;
+    /// Bins for each unit of the axis, or of its logarithm.
+    double density = 0;
   };
   struct Binning {
     const HistogramSpan* span = nullptr;
     uint64_t size = 0;
-    std::vector<double> edges;
-    /// Bins for each unit of the axis, or of its logarithm.
-    double scale = 0;
+    uint64_t group_size = 0;
+    std::vector<Scale> scales;
     /// By pixel, or `kNoGroup`. Empty for an image or a monitor.
     std::vector<int32_t> groups;
     /// By source, the first bin that its events can reach, and one past the last.
@@ -121,7 +132,14 @@ class Counter {
   void sift(SourceIndex source, const std::vector<uint8_t>& masked, events::Block& block,
             Tallies& tallies) const;
   void fill(const Binning& binning, const Geometry& geometry, SourceIndex source,
-            const events::Block& block, Histogram& histogram) const;
+            const Flights& block, const RecentPulses& recent, Histogram& histogram) const;
+  /// These two add to the bins that the source can reach, and return how many events they binned.
+  uint64_t fill_by_time(const Binning& binning, const Geometry& geometry, SourceIndex source,
+                        const Flights& block, uint64_t* bins) const;
+  uint64_t fill_by_any(const Binning& binning, const Geometry& geometry, SourceIndex source,
+                       const Flights& block, const RecentPulses& recent, uint64_t* bins) const;
+  void unwrap(SourceIndex source, const Geometry& geometry, const PulseFacts& facts, Flights& block,
+              Tallies& tallies) const;
 
   const Instrument& instrument_;
   Rules rules_;

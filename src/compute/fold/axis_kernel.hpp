@@ -1,0 +1,67 @@
+#pragma once
+
+// The bin rule of docs/instrument.md for a block of events, operation for operation, in vectors of
+// double precision.
+
+#include <array>
+
+#include "base/recent_pulses.hpp"
+#include "compute/events/blocks.hpp"
+#include "compute/fold/lasting_tables.hpp"
+
+namespace halvard {
+
+/// By event of a block. What lies beyond the last event means nothing.
+struct alignas(64) EventColumns {
+  using Column = std::array<double, events::kBlockEvents>;
+
+  Column flight_ns{};
+  /// As in a `PixelGeometry`.
+  Column x{};
+  Column y{};
+  Column z{};
+  Column l2_m{};
+  Column path_m{};
+  Column difc{};
+  Column difa{};
+  Column tzero{};
+  /// On the axis at hand.
+  Column values{};
+  /// The sum of what each axis adds to the event's bin, or NaN once it is off one.
+  Column bins{};
+  size_t count = 0;
+};
+
+/// One axis of a histogram, for one source under one version of the description.
+struct AxisKernel {
+  /// A step along the axis adds `its_stride` to an event's bin.
+  AxisKernel(const Instrument& instrument, const SourceSpec& source, const Axis& its_axis,
+             uint32_t its_stride, LastingTables& tables);
+
+  /// For any quantity but the group and the period.
+  void find_values(EventColumns& events) const;
+  /// `lags` are those of declared pulses, or null if times are not unwrapped.
+  void find_periods(EventColumns& events, const int32_t* lags, const RecentPulses& recent) const;
+  void add_to_bins(EventColumns& events) const;
+  /// What it adds for one value.
+  double step_of(double value) const;
+
+  Axis axis;
+  double stride;
+  LastingTables::Edges edges;
+  /// Bins for each unit of the axis, or of its logarithm.
+  double density;
+  FixedEnergy fixed;
+  /// Microseconds for each metre at that energy.
+  double fixed_pace;
+  double l1_m;
+  double period_ns;
+  double period_distance_m;
+  /// What ki - kf is projected on.
+  Position row;
+};
+
+/// The angle from the beam in degrees, from its cosine.
+double two_theta_of(double cosine);
+
+}  // namespace halvard

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "compute/fold/axis_kernel.hpp"
+#include "compute/fold/collector.hpp"
+#include "compute/fold/locator.hpp"
+#include "compute/fold/source_layout.hpp"
+
+namespace halvard {
+
+/// Looks up the geometry of a block's events, once for all of a source's grids.
+class GridInput {
+ public:
+  explicit GridInput(const SourceLayout& layout) : layout_(layout), pixels_(layout.slots) {}
+
+  void gather(const Hits& hits);
+
+  EventColumns events;
+
+ private:
+  const SourceLayout& layout_;
+  SlotTable<PixelGeometry> pixels_;
+};
+
+/// Applies the bin rule to one source's events, for a histogram with any axes.
+class GridBinner {
+ public:
+  /// `region` holds the slots that the histogram covers, unless that is all of them.
+  GridBinner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region,
+             LastingTables& tables);
+
+  /// The source's events can only reach the bins from `first()` up to `end()`.
+  uint32_t first() const { return first_; }
+  uint32_t end() const { return end_; }
+
+  /// `events` have been gathered for `hits`.
+  void bin(const Hits& hits, EventColumns& events, const RecentPulses& recent,
+           Collector& collector);
+
+ private:
+  /// What the pixel alone adds to an event's bin, or NaN if it can have none.
+  float start_of(uint32_t slot) const;
+
+  const SourceLayout* layout_;
+  HistogramSpec spec_;
+  std::vector<PixelRange> region_;
+  SlotTable<float> starts_;
+  std::vector<AxisKernel> pixel_axes_;
+  std::vector<AxisKernel> event_axes_;
+  uint32_t group_bins_ = 1;
+  uint32_t first_ = 0;
+  uint32_t end_ = 0;
+};
+
+}  // namespace halvard

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <cstdlib>
+#include <memory>
+#include <vector>
+
+#include "base/check.hpp"
+#include "model/instrument/geometry.hpp"
+
+namespace halvard {
+
+/// One of a source's banks.
+struct SlottedBank {
+  uint32_t number = 0;
+  uint32_t first_slot = 0;
+  BankGeometry geometry;
+};
+
+/// What the steps of a fold need to know about the source. It outlives them.
+struct SourceLayout {
+  const Instrument& instrument;
+  const SourceSpec& source;
+  uint32_t slots = 0;
+  /// In order of slot. None for a monitor.
+  std::vector<SlottedBank> banks;
+
+  const SlottedBank& bank_at(uint32_t slot) const {
+    return *std::prev(std::ranges::upper_bound(banks, slot, {}, &SlottedBank::first_slot));
+  }
+  PixelGeometry pixel_at(uint32_t slot) const {
+    if (banks.empty()) return {{}, source.flight_path_m};
+    const SlottedBank& bank = bank_at(slot);
+    return bank.geometry.at(slot - bank.first_slot);
+  }
+};
+
+/// `region` is sorted, and empty if it covers every slot.
+inline bool is_covered(const std::vector<PixelRange>& region, uint32_t slot) {
+  if (region.empty()) return true;
+  const auto range = std::ranges::lower_bound(region, slot, {}, &PixelRange::last);
+  return range != region.end() && range->first <= slot;
+}
+
+/// A value for each slot, which is worked out when it is first wanted. Only those take memory.
+template <class Value>
+class SlotTable {
+ public:
+  explicit SlotTable(uint32_t slots)
+      // NOLINTNEXTLINE(*-no-malloc): `new` would write every value
+      : values_(static_cast<Value*>(std::malloc(slots * sizeof(Value))), std::free), known_(slots) {
+    HALVARD_CHECK(values_ != nullptr);
+  }
+
+  template <class Make>
+  const Value& at(uint32_t slot, Make make) {
+    if (known_[slot] == Known::kNo) [[unlikely]] {
+      values_.get()[slot] = make();
+      known_[slot] = Known::kYes;
+    }
+    return values_.get()[slot];
+  }
+
+ private:
+  enum class Known : uint8_t { kNo, kYes };
+
+  std::unique_ptr<Value, void (*)(void*)> values_;
+  std::vector<Known> known_;
+};
+
+}  // namespace halvard

@@ -1,0 +1,54 @@
+#pragma once
+
+// The physics of the bin rule of docs/instrument.md, written plainly for one event. Like the
+// counter, it shares no code with the fold.
+
+#include <optional>
+
+#include "base/recent_pulses.hpp"
+#include "model/instrument/geometry.hpp"
+
+namespace halvard::recount {
+
+struct WholeFlight {
+  uint32_t lag = 0;
+  double ns = 0;
+};
+
+/// One version of a description, without its pixels.
+class Beamline {
+ public:
+  explicit Beamline(const Instrument& instrument);
+
+  bool unwraps(SourceIndex source) const { return unwraps_[source]; }
+  bool is_elastic() const { return incident_ == 0 && final_ == 0; }
+  /// Nothing if it is out of band.
+  std::optional<WholeFlight> unwrap(Pulse stamp, int32_t tof_ns, double flight_path_m) const;
+  double value(const Axis& axis, SourceIndex source, const PixelGeometry& pixel, WholeFlight flight,
+               const RecentPulses& recent) const;
+
+ private:
+  /// The time from the sample to the pixel, and the energies before and after the sample.
+  struct Legs {
+    double after_us = 0;
+    double incident = 0;
+    double final = 0;
+  };
+
+  Legs legs(const PixelGeometry& pixel, double time_us) const;
+  double scattering(const Axis& axis, const PixelGeometry& pixel, double time_us) const;
+  double period(SourceIndex source, const PixelGeometry& pixel, WholeFlight flight,
+                const RecentPulses& recent) const;
+
+  Band band_;
+  /// By source.
+  std::vector<bool> unwraps_;
+  std::vector<bool> is_monitor_;
+  double period_ns_;
+  double l1_m_;
+  double incident_;
+  double final_;
+  std::array<Position, 3> hkl_rows_{};
+};
+
+}  // namespace halvard::recount
