@@ -760,7 +760,7 @@ TEST_F(LiveStateTest, ARunThatCannotFinishStaysInTheStateWithWhatItLacks) {
   }
   EXPECT_TRUE(live.state()["live"]);
   EXPECT_EQ(live.state()["run"]["state"], "stopping");
-  EXPECT_EQ(live.state()["problems"], Json::array({explain_missing({"banks"})}));
+  EXPECT_EQ(live.state()["problems"], Json::array({explain_missing({"banks"}, {})}));
 }
 
 TEST_F(LiveStateTest, PicturesAreSkippedToStayWithinTheViewersRate) {

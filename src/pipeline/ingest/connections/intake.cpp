@@ -17,10 +17,6 @@ constexpr Duration kTickSlack = 200ms;
 /// A pulse's time may be old, as in a backlog. One this far in the future means a wrong clock.
 constexpr Duration kClockTolerance = 60s;
 
-std::string went_back(const Batch& leap) {
-  return fmt::format("pulse {} is wild: this source went on with earlier pulses", leap.closed - 1);
-}
-
 }  // namespace
 
 Intake::Intake(const Context& context, Link& link, Stream& stream, SourceIndex source,
