@@ -23,6 +23,10 @@ struct LateSource {
   std::map<HistogramId, Tallies> spanned;
   /// By histogram, the same as `end` for the pulses that a backfill has added to its span.
   std::map<HistogramId, Offset> backfilled;
+
+  Tallies spanned_by(HistogramId id) const {
+    return spanned.contains(id) ? spanned.at(id) : Tallies();
+  }
   MSGPACK_DEFINE(begin, end, came_in, tallies, spanned, backfilled)
 };
 

@@ -97,8 +97,8 @@ class DeletionTest : public testing::Test, public Site {
     while (instrument.stream_of(source) != kBank) ++source;
     run.summary.late[source] = late_;
     Bytes found;
-    const uint64_t gone =
-        read_late(history, run, source, [&](Pulse, const Bytes& blocks) { found = blocks; });
+    const uint64_t gone = read_late(
+        history, run, source, [&](Offset, const Record&, const Bytes& blocks) { found = blocks; });
     return gone == 0 && found == story.streams[kBank][kLateEntry].body;
   }
 

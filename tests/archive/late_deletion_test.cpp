@@ -47,6 +47,19 @@ TEST_F(LateDeletionTest, TheyGoWithTheirRunAndNoOthersDo) {
   EXPECT_TRUE(recounts(3));
 }
 
+TEST_F(LateDeletionTest, ThoseBeyondItsBoundStayUntilALaterOrder) {
+  Deletion order = order_to_delete(1);
+  for (const size_t end : {kOfFirst, kOfFirst + 1}) {
+    order.late = LateBound{order.begin, {{std::string(kBank), {.end = {end}}}}};
+    ASSERT_TRUE(give(order).done);
+    world.run_for(5s);
+    for (const size_t archiver : {0, 1}) {
+      EXPECT_FALSE(has_events(archiver, 0, 1));
+      EXPECT_EQ(has_events(archiver, kOfFirst, 1), end == kOfFirst);
+    }
+  }
+}
+
 TEST_F(LateDeletionTest, LaterChunksAreSearchedOnlyOnce) {
   const auto bytes_read_to_delete = [this](RunId run) {
     const Deletion order = order_to_delete(run);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <future>
 #include <limits>
 #include <numeric>
@@ -42,12 +43,14 @@ void write_axes(const Node& data, const Instrument& instrument, const HistogramS
   data.set("signal", "counts").set_texts("axes", axes);
 }
 
-void write_histogram(const Node& entry, const Instrument& instrument, const recount::Run& run,
-                     const HistogramSpan& span) {
+/// Returns the name of its group.
+std::string write_histogram(const Node& parent, const Instrument& instrument,
+                            const recount::Run& run, const HistogramSpan& span,
+                            const Counts& totals) {
   const HistogramSpec& spec = span.spec;
   const HistogramShape shape = shape_of(instrument, spec);
   std::vector<uint64_t> counts(shape.size());
-  for (const HistogramCounts& histogram : run.totals.histograms) {
+  for (const HistogramCounts& histogram : totals.histograms) {
     if (histogram.id == spec.id &&
         (histogram.size != shape.size() || !bins::add_to(histogram, 0, counts))) {
       throw Error("the totals of histogram '{}' do not fit the instrument's description",
@@ -59,7 +62,7 @@ void write_histogram(const Node& entry, const Instrument& instrument, const reco
         return other.spec.name == spec.name && other.spec.id > spec.id;
       });
   const Node data = add_named_group(
-      entry,
+      parent,
       rebinned ? fmt::format("{}_histogram_{}", spec.name, spec.id) : spec.name + "_histogram",
       "NXdata");
   data.add("counts", counts,
@@ -80,14 +83,30 @@ void write_histogram(const Node& entry, const Instrument& instrument, const reco
     data.child("proton_charge")
         .set("note", "its banks were live for different charges; see bank_exposures");
   }
-  // scippnexus cannot load an NXdata that holds a group.
-  if (!monitor) {
-    write_bank_exposures(entry.child(kBankExposures).add_group(data.name(), "NXcollection"),
-                         instrument, span.exposure);
+  return data.name();
+}
+
+void write_histograms(const Node& entry, const Instrument& instrument, const recount::Run& run) {
+  const Node late = entry.child(kLatePart);
+  if (run.late.at) {
+    write_tallies(late.add_group("event_tallies", "NXcollection"), run.late_totals.tallies);
+    const Node sources = late.add_group(kSources, "NXcollection");
+    for (const auto& [source, counted] : run.late.sources) {
+      write_tallies(sources.add_group(instrument.sources.at(source).name, "NXcollection"),
+                    counted.tallies);
+    }
+  }
+  for (const HistogramSpan& span : run.summary.histograms) {
+    const std::string name = write_histogram(entry, instrument, run, span, run.totals);
+    if (run.late.at) write_histogram(late, instrument, run, span, run.late_totals);
+    // scippnexus cannot load an NXdata that holds a group.
+    if (!span.spec.monitor.empty()) continue;
+    write_bank_exposures(entry.child(kBankExposures).add_group(name, "NXcollection"), instrument,
+                         span.exposure);
   }
 }
 
-Node write_entry(const Node& root, const recount::Run& run) {
+Node write_entry(const Node& root, const Instrument& instrument, const recount::Run& run) {
   const RunSummary& summary = run.summary;
   Node entry =
       root.set("NX_class", "NXroot").set("creator", "Halvard").add_group("entry", "NXentry");
@@ -96,26 +115,25 @@ Node write_entry(const Node& root, const recount::Run& run) {
   entry.add_text("run_number", std::to_string(summary.plan.id));
   entry.add_text("start_time", format_time(summary.start_ns));
   entry.add_text("end_time", format_time(summary.end_ns));
-  entry.add_scalar("duration", log_time(run, summary.end_ns)).set("units", "s");
+  entry.add_scalar("duration", summary.exposure.seconds(instrument.pulse_hz)).set("units", "s");
   write_live(entry, summary.exposure.whole());
   write_tallies(entry.add_group("event_tallies", "NXcollection"), run.totals.tallies);
   return entry;
 }
 
-void write_file(recount::History& history, const recount::Run& run, const Node& root,
-                bool with_events, const ExportProgress& progress) {
+WrittenEvents write_file(recount::History& history, const recount::Run& run, const Node& root,
+                         ExportedEvents which, const ExportProgress& progress) {
   const Instrument instrument = described_for(history.instrument(), run);
-  const Node entry = write_entry(root, run);
+  const Node entry = write_entry(root, instrument, run);
   const std::vector<Node> detectors =
       write_geometry(entry, instrument, lasting_mask(instrument, run));
   write_history(entry.add_group(kHistory, "NXcollection"), history.instrument(), run);
   write_logs(entry, instrument, history, run);
   // These come before the monitors, which may have any name.
-  for (const char* name :
-       {kSources, kBankExposures, kRejectedEvents, kMaskedEvents, kUndeclaredEvents, kLateEvents})
+  for (const char* name : {kSources, kBankExposures, kRejectedEvents, kMaskedEvents,
+                           kUndeclaredEvents, kLateEvents, kUnplacedEvents, kLatePart})
     entry.add_group(name, "NXcollection");
-  for (const HistogramSpan& span : run.summary.histograms)
-    write_histogram(entry, instrument, run, span);
+  write_histograms(entry, instrument, run);
   std::map<SourceIndex, Node> monitors;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
@@ -123,7 +141,9 @@ void write_file(recount::History& history, const recount::Run& run, const Node& 
                                            static_cast<int32_t>(monitors.size() + 1)));
   }
   write_sources(entry, detectors, monitors, instrument, run, recount::every_gap(history, run));
-  if (with_events) write_events(entry, detectors, monitors, history, run, progress);
+  if (which == ExportedEvents::kNone) return {};
+  return write_events(entry, detectors, monitors, history, run, which == ExportedEvents::kOnlyLate,
+                      progress);
 }
 
 /// Sends a file to the disk as it grows, and out of the page cache. Otherwise a large export would
@@ -158,27 +178,34 @@ class WriteBehind {
 
 }  // namespace
 
-void export_run(recount::History& history, const recount::Run& run, const fs::path& file,
-                bool with_events, const ExportProgress& progress) {
+catalogue::Manifest export_run(recount::History& history, const recount::Run& run,
+                               const fs::path& file, ExportedEvents which,
+                               const ExportProgress& progress) {
   if (fs::exists(file) && !fs::is_regular_file(file)) {
     throw Error("{} exists and is not a regular file", file.string());
   }
+  const bool with_events = which == ExportedEvents::kAll;
   if (with_events && run.deleted_by) {
-    throw Error("the raw events of run {} were deleted by {}; --no-events exports the rest",
-                run.summary.plan.id, *run.deleted_by);
+    throw Error(
+        "the raw events of run {} were deleted by {}; --no-events exports the rest, "
+        "and --only-late adds any late events that came since",
+        run.summary.plan.id, *run.deleted_by);
   }
   if (with_events) recount::refuse_if_lost(history.instrument(), run);
   const fs::path partial = fmt::format("{}.{}.partial", file.string(), ::getpid());
+  catalogue::Manifest manifest;
   try {
     WriteBehind behind(partial);
+    WrittenEvents written;
     Node::create(partial, [&](const Node& root) {
-      write_file(history, run, root, with_events, [&](uint64_t events) {
+      written = write_file(history, run, root, which, [&](uint64_t events) {
         behind.note(events);
         progress(events);
       });
     });
     behind.wait();
     shell::sync_path(partial);
+    manifest = read_back(partial, history.instrument(), written);
     fs::rename(partial, file);
   } catch (...) {
     std::error_code ignored;
@@ -186,6 +213,12 @@ void export_run(recount::History& history, const recount::Run& run, const fs::pa
     throw;
   }
   shell::sync_path(fs::absolute(file).parent_path());
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  ::gethostname(host.data(), host.size() - 1);
+  manifest.landmark = run.landmark;
+  manifest.host = host.data();
+  manifest.path = fs::absolute(file).lexically_normal();
+  return manifest;
 }
 
 }  // namespace halvard::nexus

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "adapters/nexus/hdf5.hpp"
+#include "pipeline/catalogue/manifest.hpp"
 #include "serve/recount/run.hpp"
 
 namespace halvard::nexus {
@@ -11,12 +12,27 @@ namespace halvard::nexus {
 /// Told how many events are written so far. It may throw, to give up.
 using ExportProgress = std::function<void(uint64_t events)>;
 
-/// Writes a run as one NeXus file. `file` is replaced only once the new one is whole and synced.
-void export_run(recount::History& history, const recount::Run& run,
-                const std::filesystem::path& file, bool with_events,
-                const ExportProgress& progress);
+enum class ExportedEvents : uint8_t { kAll, kOnlyLate, kNone };
+
+/// Writes a run as one NeXus file. `file` is replaced only once the new one is whole, synced and
+/// read back.
+catalogue::Manifest export_run(recount::History& history, const recount::Run& run,
+                               const std::filesystem::path& file, ExportedEvents which,
+                               const ExportProgress& progress);
 
 // Its parts.
+
+/// Where one source's events have been written, and how many.
+struct WrittenSource {
+  std::vector<std::string> groups;
+  std::vector<std::string> late_groups;
+  catalogue::ExportedSource meant;
+};
+using WrittenEvents = std::map<SourceIndex, WrittenSource>;
+
+/// Throws unless the file has those events. It does not name the file or the run.
+catalogue::Manifest read_back(const std::filesystem::path& file, const Instrument& instrument,
+                              const WrittenEvents& written);
 
 /// How pixel ids are stored. scippnexus loads uint32 as int32, and clamps what does not fit.
 Number id_type_of(const Instrument& instrument);
@@ -38,9 +54,9 @@ Node write_monitor(const Node& entry, const Instrument& instrument, const Source
                    int32_t number);
 /// `homes` has the NXdetector of each bank, and `monitors` the NXmonitor of each source that is
 /// one.
-void write_events(const Node& entry, const std::vector<Node>& homes,
-                  const std::map<SourceIndex, Node>& monitors, recount::History& history,
-                  const recount::Run& run, const ExportProgress& progress);
+WrittenEvents write_events(const Node& entry, const std::vector<Node>& homes,
+                           const std::map<SourceIndex, Node>& monitors, recount::History& history,
+                           const recount::Run& run, bool only_late, const ExportProgress& progress);
 
 void write_logs(const Node& entry, const Instrument& instrument, recount::History& history,
                 const recount::Run& run);

@@ -55,14 +55,39 @@ class EventWriter {
           },
           true, id_type_);
     }
-    write(source, true);
+    write(source);
   }
 
   void write_monitor(SourceIndex source, const Node& monitor) {
     groups_.try_emplace(
         0, [&monitor] { return monitor; }, false);
-    write(source, false);
+    write(source);
   }
+
+  void write_late(SourceIndex source) {
+    const SourceSpec& spec = history_.instrument().sources[source];
+    const KnownLate known = known_late(run_, source);
+    const Tallies& counted = run_.late.of(source).tallies;
+    // Only an event that was binned or masked is sure to have an id of some bank.
+    const Number id_type =
+        counted.counted() + counted.masked == known.events ? id_type_ : Number::kInt64;
+    Unlisted late{group_in(kLateEvents, spec, id_type)};
+    Unlisted unplaced{group_in(kUnplacedEvents, spec, id_type)};
+    const auto take = [&](Offset /*entry*/, const Record& record, const Bytes& blocks) {
+      unpack(record.pulse, blocks, [&](Ids ids, Times tofs_ns) {
+        add(record.unplaced ? unplaced : late, record.pulse, ids, tofs_ns);
+      });
+      progress_(events_);
+    };
+    const uint64_t gone = read_late(history_, run_, source, take);
+    if (gone > 0) spdlog::warn("{} late events of {} have been deleted", gone, spec.name);
+    WrittenSource& written = written_[source];
+    written.meant = {written.meant.events, known.events - gone, gone, known.reach};
+    finish(late, written.late_groups);
+    finish(unplaced, written.late_groups);
+  }
+
+  const WrittenEvents& written() const { return written_; }
 
  private:
   /// Events under pulses of their own, which the run's list does not have.
@@ -76,21 +101,23 @@ class EventWriter {
     EventGroup rejected;
     EventGroup masked;
     Unlisted undeclared;
-    Unlisted late;
   };
 
+  EventGroup group_in(const char* parent, const SourceSpec& source, Number id_type) const {
+    return {[this, parent, &source] {
+              return entry_.child(parent).add_group(source.name, "NXevent_data");
+            },
+            source.kind == SourceKind::kDetector, id_type};
+  }
+
   /// Entries come in the order saved, so a pulse is held until its source has closed it.
-  void write(SourceIndex source, bool has_ids) {
-    const std::string& name = history_.instrument().sources[source].name;
+  void write(SourceIndex source) {
+    const SourceSpec& spec = history_.instrument().sources[source];
     // An id that no bank has may be of any size.
     const Number apart_type =
         run_.summary.exposure.tallies_of(source).unknown > 0 ? Number::kInt64 : id_type_;
-    const auto in = [&](const char* parent) {
-      return EventGroup(
-          [&, parent] { return entry_.child(parent).add_group(name, "NXevent_data"); }, has_ids,
-          apart_type);
-    };
-    Apart apart{in(kRejectedEvents), in(kMaskedEvents), {in(kUndeclaredEvents)}, {in(kLateEvents)}};
+    const auto in = [&](const char* parent) { return group_in(parent, spec, apart_type); };
+    Apart apart{in(kRejectedEvents), in(kMaskedEvents), {in(kUndeclaredEvents)}};
     std::multimap<Pulse, Bytes> open;
     const auto close_before = [&](Pulse closed) {
       for (; !open.empty() && open.begin()->first < closed; open.erase(open.begin()))
@@ -105,22 +132,20 @@ class EventWriter {
     close_before(Pulse::max());
     const uint64_t expected = run_.summary.exposure.tallies_of(source).saved;
     if (events_ - before != expected) {
-      throw Error("source '{}' has {} events in the log, but {} in the run's totals", name,
+      throw Error("source '{}' has {} events in the log, but {} in the run's totals", spec.name,
                   events_ - before, expected);
     }
-    const uint64_t gone = read_late(history_, run_, source, [&](Pulse pulse, const Bytes& blocks) {
-      unpack(pulse, blocks, [&](Ids ids, Times tofs_ns) { add(apart.late, pulse, ids, tofs_ns); });
-    });
-    if (gone > 0) {
-      spdlog::warn("{} late events of {} were deleted with the pulses during which they came", gone,
-                   name);
-    }
-    for (auto& [bank, group] : groups_) group.finish(times_ns_, times_);
+    WrittenSource& written = written_[source];
+    written.meant.events = expected;
+    const auto finish_listed = [&](EventGroup& group) {
+      group.finish(times_ns_, times_);
+      written.groups.push_back(group.group().path());
+    };
+    for (auto& [bank, group] : groups_) finish_listed(group);
     for (EventGroup* group : {&apart.rejected, &apart.masked}) {
-      if (group->events() > 0) group->finish(times_ns_, times_);
+      if (group->events() > 0) finish_listed(*group);
     }
-    finish(apart.undeclared);
-    finish(apart.late);
+    finish(apart.undeclared, written.groups);
     groups_.clear();
   }
 
@@ -129,7 +154,7 @@ class EventWriter {
     group.events.add(group.pulses.size() - 1, ids, tofs_ns);
   }
 
-  void finish(Unlisted& group) const {
+  void finish(Unlisted& group, std::vector<std::string>& paths) const {
     if (group.pulses.empty()) return;
     std::vector<uint64_t> ids;
     std::vector<uint64_t> times_ns;
@@ -140,6 +165,7 @@ class EventWriter {
     std::optional<Node> own_times;
     group.events.finish(times_ns, own_times);
     group.events.group().add(kPulseIdLog, ids);
+    paths.push_back(group.events.group().path());
   }
 
   template <class Visit>
@@ -204,20 +230,27 @@ class EventWriter {
   const Number id_type_ = id_type_of(history_.instrument());
   std::map<uint32_t, EventGroup> groups_;
   uint64_t events_ = 0;
+  WrittenEvents written_;
   events::Block block_;
 };
 
 }  // namespace
 
-void write_events(const Node& entry, const std::vector<Node>& homes,
-                  const std::map<SourceIndex, Node>& monitors, recount::History& history,
-                  const recount::Run& run, const ExportProgress& progress) {
+WrittenEvents write_events(const Node& entry, const std::vector<Node>& homes,
+                           const std::map<SourceIndex, Node>& monitors, recount::History& history,
+                           const recount::Run& run, bool only_late,
+                           const ExportProgress& progress) {
   EventWriter writer(entry, history, run, progress);
   const std::vector<SourceSpec>& sources = history.instrument().sources;
   for (SourceIndex source = 0; source < sources.size(); ++source) {
-    if (sources[source].kind == SourceKind::kDetector) writer.write_detector(source, homes);
+    if (!sources[source].has_events()) continue;
+    if (!only_late) {
+      monitors.contains(source) ? writer.write_monitor(source, monitors.at(source))
+                                : writer.write_detector(source, homes);
+    }
+    writer.write_late(source);
   }
-  for (const auto& [source, monitor] : monitors) writer.write_monitor(source, monitor);
+  return writer.written();
 }
 
 }  // namespace halvard::nexus

@@ -2,6 +2,7 @@
 
 #include "adapters/nexus/export.hpp"
 #include "adapters/nexus/layout.hpp"
+#include "serve/recount/late.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -67,7 +68,7 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
     const Live live = exposure.of(source);
     write_live(group, live);
     write_tallies(group, exposure.tallies_of(source));
-    group.add_scalar("late", run.summary.late_of(source));
+    group.add_scalar("late", recount::known_late(run, source).events);
     group.add_scalar("left_out", live.left_out);
     std::vector<uint32_t> first_ids;
     for (const uint32_t bank : spec.banks) {

@@ -17,9 +17,13 @@ inline constexpr const char* kOnlyDistance = "only_distance";
 inline constexpr const char* kRejectedEvents = "rejected_events";
 /// Likewise for the events of pixels that were masked at the time, but not for the whole run.
 inline constexpr const char* kMaskedEvents = "masked_events";
-/// These two list their own pulses, with a `pulse_id` for each.
+/// These three list their own pulses, with a `pulse_id` for each.
 inline constexpr const char* kUndeclaredEvents = "undeclared_events";
 inline constexpr const char* kLateEvents = "late_events";
+/// Late events whose pulse is not known, under the one at which they came.
+inline constexpr const char* kUnplacedEvents = "unplaced_events";
+/// Holds the histograms and the tallies of the run's late part.
+inline constexpr const char* kLatePart = "late_part";
 /// Holds a group for each detector and monitor, with what it was live for.
 inline constexpr const char* kSources = "sources";
 /// In each: rows of a first pulse ID and one past the last, and a pixel id of each of its banks.

@@ -171,7 +171,7 @@ void open_streams(Recording& recording, const ReadOptions& options, const Note& 
       stream.kind = Kind::kMasked;
     } else if (apart == kUndeclaredEvents) {
       stream.kind = Kind::kUndeclared;
-    } else if (apart == kLateEvents) {
+    } else if (apart == kLateEvents || apart == kUnplacedEvents) {
       continue;
     } else if (const std::optional<std::string> monitor = monitor_name(recording.contents, place)) {
       if (is_passed_over(recording.contents, place, *monitor, options)) continue;

@@ -13,6 +13,8 @@
 #include "ops/cli/known_runs.hpp"
 #include "ops/cli/note_order.hpp"
 #include "ops/cli/user_name.hpp"
+#include "pipeline/deletion/export_cover.hpp"
+#include "pipeline/deletion/rules.hpp"
 #include "serve/recount/ask_archivers.hpp"
 #include "serve/recount/run_records.hpp"
 #include "storage/archive/messages.hpp"
@@ -22,6 +24,7 @@ namespace halvard::cli {
 namespace {
 
 using archive::Deletion;
+using deletion::Stretches;
 
 /// A run that has just been stopped is usually audited within this time.
 constexpr Duration kAuditPatience = 5s;
@@ -32,6 +35,14 @@ constexpr Duration kClearingPause = 2s;
 constexpr Duration kClearingPatience = 10s;
 constexpr Duration kFailurePatience = 20s;
 constexpr Duration kProgressPoll = 200ms;
+
+/// It follows "which".
+std::string describe(const std::optional<deletion::ExportCover>& cover) {
+  if (!cover) return "may not have been exported";
+  if (!cover->on_time) return "has never been exported";
+  if (cover->whole()) return "has been exported";
+  return fmt::format("has {} late events that no export is known to hold", cover->late_lacking);
+}
 
 class DeleteCommand {
  public:
@@ -45,25 +56,33 @@ class DeleteCommand {
 
   void delete_run() {
     const RunId run = options_.run;
-    const auto audited = [&] { return !runs_.frame_state().runs.contains(run); };
-    env_.run_until(audited, kAuditPatience);
+    const FrameState& state = runs_.frame_state();
+    // Late events that have yet to be counted would be spared.
+    const auto is_recent = [now = state.published](const auto& late) {
+      return late.second.front().begin >= now;
+    };
+    env_.run_until(
+        [&] {
+          return deletion::is_audited(state, run) &&
+                 std::ranges::all_of(state.late_backlog.came_in, is_recent);
+        },
+        kAuditPatience);
     const RunPlan plan = runs_.plan_of(run);
-    if (!plan.end || (!audited() && *plan.end > runs_.frame_state().published)) {
-      if (an_archive_is_full() && log_is_too_full_for_orders()) return make_room_to_stop(plan);
+    const bool has_ended = deletion::has_ended(state, plan);
+    if (!has_ended && !(an_archive_is_full() && log_is_too_full_for_orders()))
       throw Error("{} has no finished run {}. Stop it first", instrument_.name, run);
-    }
-    const std::optional<catalogue::Record> record = runs_.catalogue().find_unless_lost(run);
-    has_record_ = record.has_value();
-    const bool exported = record && record->notes.contains(catalogue::kExportNote);
-    if (!options_.yes && (!exported || ::isatty(STDIN_FILENO) != 0)) {
-      confirm(
-          fmt::format("Delete the raw events of run {} of {}, which {} been exported?", run,
-                      instrument_.name, exported ? "has" : (record ? "has never" : "may not have")),
-          "deleted");
+    const std::optional<deletion::ExportCover> cover = export_cover(run);
+    if (cover) late_bound_ = deletion::late_bound(instrument_, plan, *cover, state.late_backlog);
+    if (!has_ended) return make_room_to_stop(plan);
+    has_record_ = cover.has_value();
+    if (!options_.yes && (!cover || !cover->whole() || ::isatty(STDIN_FILENO) != 0)) {
+      confirm(fmt::format("Delete the raw events of run {} of {}, which {}?", run, instrument_.name,
+                          describe(cover)),
+              "deleted");
     }
     const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
     see_through(plan, begin);
-    carry_out(orders_for(plan, {{"", {begin, *plan.end}}}));
+    carry_out(orders_for(plan, {{"", {begin, plan.end.value()}}}));
     fmt::print("deleted the raw events of run {} of {}, which freed {:.1f} MB; its totals remain\n",
                run, instrument_.name, freed_mb_);
   }
@@ -78,7 +97,8 @@ class DeleteCommand {
       confirm(fmt::format("Delete the raw events of {} that are in no run?", instrument_.name),
               "deleted");
     }
-    const bool holds_a_run_up = a_run_lacks_events_of(past) && an_archive_is_full();
+    const bool holds_a_run_up =
+        deletion::a_run_lacks_events_of(runs_.frame_state(), past) && an_archive_is_full();
     carry_out(orders_between(plans, counted));
     if (holds_a_run_up) clear_backlogs(plans, past, counted);
     fmt::print("deleted the raw events of {} that are in no run, which freed {:.1f} MB\n",
@@ -86,50 +106,53 @@ class DeleteCommand {
   }
 
  private:
-  /// By a source's stream, with the empty name for all sources.
-  using Stretches = std::map<std::string, PulseRange>;
-
-  static Deletion order(RunId run, const std::string& source, PulseRange pulses) {
-    return {
-        .run = run, .begin = pulses.begin, .end = pulses.end, .by = user_name(), .only = source};
+  /// Nothing if the run's record is lost.
+  std::optional<deletion::ExportCover> export_cover(RunId run) {
+    // The frame state drops these once the catalogue has them, so they are copied first.
+    const FrameState& state = runs_.frame_state();
+    const std::vector<LateEvents> uncatalogued = state.late;
+    RunSummary summary = state.runs.contains(run) ? state.runs.at(run) : RunSummary();
+    const std::optional<catalogue::Record> record = runs_.catalogue().find_unless_lost(run);
+    if (!record) return std::nullopt;
+    if (record->summary) summary = *record->summary;
+    for (const LateEvents& late : uncatalogued) late.add_to(summary);
+    return deletion::cover_of(instrument_, summary, *record);
   }
 
-  std::vector<Deletion> orders_between(const std::vector<RunPlan>& plans,
-                                       const Stretches& counted) {
-    std::vector<Deletion> orders;
-    for (const auto& [source, pulses] : counted) {
-      Pulse begin = pulses.begin;
-      const auto add_until = [&](Pulse end) {
-        if (begin < end) orders.push_back(order(kNoRun, source, {begin, end}));
-      };
-      for (const RunPlan& plan : plans) {
-        add_until(std::min(plan.begin, pulses.end));
-        begin = std::max(begin, plan.end.value_or(Pulse::max()));
-      }
-      add_until(pulses.end);
-    }
-    if (!orders.empty()) {
-      const std::optional<log::Landmark> landmark =
-          runs_.landmark_of(std::ranges::max(orders, {}, &Deletion::end).end);
-      for (Deletion& one : orders) one.landmark = landmark;
+  std::vector<Deletion> orders_for(const RunPlan& plan, const Stretches& stretches) {
+    std::vector<Deletion> orders = deletion::orders_for_run(plan, stretches, late_bound_);
+    for (Deletion& one : orders) {
+      one.by = user_name();
+      if (one.begin < one.end) one.landmark = runs_.landmark_of(one.end);
     }
     return orders;
   }
 
-  /// Whether one that ended within `past` still waits for a source.
-  bool a_run_lacks_events_of(PulseRange past) const {
-    const FrameState& state = runs_.frame_state();
-    return std::ranges::any_of(state.runs | std::views::values, [&](const RunSummary& run) {
-      const Pulse end = run.plan.end.value_or(Pulse::max());
-      return !run.plan.cancelled && end <= past.end && end > state.complete_before();
-    });
+  std::vector<Deletion> orders_between(const std::vector<RunPlan>& plans,
+                                       const Stretches& counted) {
+    std::vector<Deletion> orders = deletion::orders_between_runs(plans, counted);
+    if (orders.empty()) return orders;
+    const std::optional<log::Landmark> landmark =
+        runs_.landmark_of(std::ranges::max(orders, {}, &Deletion::end).end);
+    const std::string by = user_name();
+    for (Deletion& one : orders) {
+      one.by = by;
+      one.landmark = landmark;
+    }
+    return orders;
+  }
+
+  Stretches spare_within(PulseRange pulses, uint64_t margin) const {
+    return deletion::counted_within(instrument_, runs_.frame_state(), pulses, margin);
   }
 
   /// A source that is past a stopped run takes the freed room with its backlog, before a slower one
   /// can send the rest of that run. So such a backlog goes too as it is counted, but only that of
   /// pulses which had passed when the order was given.
   void clear_backlogs(const std::vector<RunPlan>& plans, PulseRange past, Stretches gone) {
-    const auto finished = [&] { return !a_run_lacks_events_of(past); };
+    const auto finished = [&] {
+      return !deletion::a_run_lacks_events_of(runs_.frame_state(), past);
+    };
     Stretches last = gone;
     for (Instant moved = env_.now(); env_.now() - moved < kClearingPatience;) {
       if (env_.run_until(finished, kClearingPause)) return;
@@ -145,21 +168,15 @@ class DeleteCommand {
   /// that has filled the disks has its first events deleted before that, as it cannot finish else.
   void see_through(const RunPlan& plan, Pulse begin) {
     const FrameState& state = runs_.frame_state();
-    const auto audited = [&] { return !state.runs.contains(plan.id); };
-    const auto stage = [&] {
-      // Later runs may go on being started and stopped, however stuck this one is.
-      const auto is_ahead = [&](RunId run) { return run <= plan.id; };
-      return std::tuple(std::min(state.complete_before(), *plan.end),
-                        std::ranges::count_if(state.backfills, is_ahead, &Backfill::run),
-                        std::ranges::count_if(state.runs | std::views::keys, is_ahead));
-    };
+    const auto audited = [&] { return deletion::is_audited(state, plan.id); };
+    const auto stage = [&] { return deletion::stage_of(state, plan.id, plan.end.value()); };
     Stretches gone;
     auto last = stage();
     for (Instant moved = env_.now(); !audited(); env_.run_until(audited, kAuditPatience)) {
       if (std::exchange(last, stage()) != stage()) moved = env_.now();
       const bool stuck = env_.now() - moved > kBacklogPatience;
       const bool counted = state.complete_before() >= *plan.end;
-      const std::optional<Backfill> due = backfill_of(plan.id);
+      const std::optional<Backfill> due = deletion::backfill_of(runs_.frame_state(), plan.id);
       const bool may_go =
           due ? options_.abandon_backfills && (stuck || !gone.empty()) : stuck || !counted;
       // A restart replays the last pulses.
@@ -181,7 +198,7 @@ class DeleteCommand {
     const std::string plight =
         fmt::format("run {} of {} has not ended, and cannot while the disks are full", plan.id,
                     instrument_.name);
-    if (const std::optional<Backfill> due = backfill_of(plan.id);
+    if (const std::optional<Backfill> due = deletion::backfill_of(runs_.frame_state(), plan.id);
         due && !options_.abandon_backfills) {
       throw Error("{}, so nothing was deleted. {}", plight, advice(due));
     }
@@ -220,12 +237,6 @@ class DeleteCommand {
     return std::ranges::any_of(ask_all(cluster_.facility.processes("ingest", instrument_.name)),
                                &cluster::Finding::answered) &&
            std::ranges::count_if(ask_all(cluster_.facility.processes("log")), is_full) > 1;
-  }
-
-  std::optional<Backfill> backfill_of(RunId run) const {
-    const std::vector<Backfill>& all = runs_.frame_state().backfills;
-    const auto found = std::ranges::find(all, run, &Backfill::run);
-    return found == all.end() ? std::nullopt : std::optional(*found);
   }
 
   bool an_archive_is_full() {
@@ -272,22 +283,6 @@ class DeleteCommand {
     }
   }
 
-  /// A restore into the middle of the run undoes the first order, but does not bring the earlier
-  /// events back. The second, for the run's first pulse, then still says that they were deleted.
-  std::vector<Deletion> orders_for(const RunPlan& plan, const Stretches& stretches) {
-    std::vector<Deletion> orders;
-    for (const auto& [source, pulses] : stretches) {
-      orders.push_back(order(plan.id, source, pulses));
-      if (pulses.begin <= plan.begin && plan.begin + 1 < pulses.end) {
-        orders.push_back(order(plan.id, source, {plan.begin, plan.begin + 1}));
-      }
-    }
-    for (Deletion& one : orders) {
-      if (one.begin < one.end) one.landmark = runs_.landmark_of(one.end);
-    }
-    return orders;
-  }
-
   /// Where the last run with any pulses before `plan` ended. A cancelled run has none, and may lie
   /// anywhere, even inside another.
   Pulse lead_in_begin(const RunPlan& plan) {
@@ -297,28 +292,6 @@ class DeleteCommand {
       if (earlier.end != earlier.begin) return earlier.end.value_or(plan.begin);
     }
     return {};
-  }
-
-  /// The events that are counted, less the last `margin` pulses. A source that is far ahead of the
-  /// slowest has a stretch of its own, since it may have taken the room that the slowest needs.
-  Stretches spare_within(PulseRange pulses, uint64_t margin) const {
-    const FrameState& state = runs_.frame_state();
-    Stretches spare;
-    const auto add = [&](const std::string& source, Pulse counted) {
-      const Pulse end = std::min(pulses.end, counted - std::min(counted.value, margin));
-      if (pulses.begin < end) spare[source] = {pulses.begin, end};
-    };
-    add("", state.complete_before());
-    if (spare.contains("") && spare[""] == pulses) return spare;
-    const size_t sources = std::min(state.frontier.size(), instrument_.sources.size());
-    for (SourceIndex source = 0; source < sources; ++source) {
-      if (!instrument_.sources[source].has_events() || state.frontier[source].empty()) continue;
-      const Pulse counted = std::ranges::min(state.frontier[source]);
-      if (counted > state.complete_before() + instrument_.barrier_pulses) {
-        add(instrument_.stream_of(source), counted);
-      }
-    }
-    return spare;
   }
 
   std::map<Address, archive::DeleteReply> ask(const std::vector<Address>& archivers,
@@ -396,6 +369,7 @@ class DeleteCommand {
   bool in_history_ = false;
   /// Whether it is of a run that the catalogue can take a note on.
   bool has_record_ = false;
+  std::optional<archive::LateBound> late_bound_;
   double freed_mb_ = 0;
 };
 

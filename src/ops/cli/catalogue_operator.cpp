@@ -44,10 +44,12 @@ bool Operator::is_in_history(const log::Landmark& landmark) {
   return finding == Finding::kPresent;
 }
 
-void Operator::note(RunId run, const std::string& name, const std::string& json) {
+void Operator::note(RunId run, const std::string& name, const std::string& json,
+                    const std::function<void(Record&)>& also) {
   const auto was_lost = std::make_shared<bool>();
   const auto change = [=](Record& record, bool lost) {
     record.notes[name] = json;
+    if (also) also(record);
     *was_lost = lost;
     return !lost;
   };

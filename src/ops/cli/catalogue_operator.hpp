@@ -21,8 +21,10 @@ class Operator {
   bool is_in_history(const log::Landmark& landmark);
   /// The highest run that has a summary.
   RunId newest();
-  /// Saves `json`, an object, in place of any earlier note of that name.
-  void note(RunId run, const std::string& name, const std::string& json);
+  /// Saves `json`, an object, in place of any earlier note of that name. `also` may change more of
+  /// the record.
+  void note(RunId run, const std::string& name, const std::string& json,
+            const std::function<void(Record&)>& also = {});
   /// Gateways then answer from no record that is lost.
   void outdate();
 

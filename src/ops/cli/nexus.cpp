@@ -40,26 +40,49 @@ void print_rate(std::string_view what, uint64_t events, Instant start) {
 struct ExportOptions : RunChoice {
   std::string output;
   bool no_events = false;
+  bool only_late = false;
 };
+
+void note_export(const cluster::Cluster& cluster, const ExportOptions& options,
+                 const Instrument& instrument, const recount::Run& run,
+                 const catalogue::Manifest& manifest) {
+  nlohmann::json text{{"by", user_name()},
+                      {"host", manifest.host},
+                      {"path", manifest.path},
+                      {"bytes", manifest.bytes},
+                      {"xxh3", fmt::format("{:016x}", manifest.checksum)}};
+  for (const auto& [source, held] : manifest.sources)
+    text["sources"][instrument.sources[source].name] = {{"events", held.events},
+                                                        {"late", held.late}};
+  options.note(cluster, options.only_late ? catalogue::kSupplementNote : catalogue::kExportNote,
+               text, &run, [&](catalogue::Record& record) {
+                 (options.only_late ? record.supplement : record.exported) = manifest;
+               });
+}
 
 int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
   RunChoice::Saved saved = options.open(cluster);
   recount::History& history = saved.history;
   const recount::Run run = options.load(cluster, history);
   const std::atomic<bool>& interrupted = catch_interrupts();
-  const uint64_t total = options.no_events ? 0 : run.totals.tallies.saved;
+  using enum nexus::ExportedEvents;
+  const auto which = options.no_events ? kNone : (options.only_late ? kOnlyLate : kAll);
+  const uint64_t total = which == kAll ? run.totals.tallies.saved : 0;
+  catalogue::Manifest manifest;
   const Instant start = std::chrono::steady_clock::now();
   {
     ProgressBar bar;
     Instant drawn = start;
-    nexus::export_run(history, run, options.output, !options.no_events, [&](uint64_t events) {
+    manifest = nexus::export_run(history, run, options.output, which, [&](uint64_t events) {
       if (interrupted) throw Error("interrupted; {} was not written", options.output);
       if (is_due(drawn)) bar.show(events, total, fmt::format("{} events written", events));
     });
   }
-  print_rate("wrote " + options.output, total, start);
-  if (!options.no_events)
-    options.note(cluster, catalogue::kExportNote, {{"by", user_name()}}, &run);
+  uint64_t late = 0;
+  for (const auto& [source, held] : manifest.sources) late += held.late;
+  print_rate("wrote " + options.output, total + late, start);
+  if (late > 0) fmt::print("{} of them came late, and are apart from the banks' events\n", late);
+  if (!options.no_events) note_export(cluster, options, history.instrument(), run, manifest);
   return 0;
 }
 
@@ -69,7 +92,12 @@ Action define_export(CLI::App& command) {
   command.add_option("--output", options->output, "The file to write")
       ->required()
       ->type_name("FILE");
-  command.add_flag("--no-events", options->no_events, "Write only geometry, logs and histograms");
+  CLI::Option* const no_events = command.add_flag("--no-events", options->no_events,
+                                                  "Write only geometry, logs and histograms");
+  command
+      .add_flag("--only-late", options->only_late,
+                "Write those and the late events, to supplement an earlier file")
+      ->excludes(no_events);
   options->define_archives(command);
   return
       [options, load = options->define_cluster(command)] { return export_run(load(), *options); };

@@ -29,6 +29,7 @@ void print(const RecountArguments& options, const recount::Verdict& verdict, dou
   fmt::print("run {} of {}: recounted {} events in {:.2f} s ({:.0f} M events/s)\n", options.run,
              options.instrument, verdict.events, seconds,
              static_cast<double>(verdict.events) / seconds / 1e6);
+  if (verdict.late_events > 0) fmt::print("and {} events of its late part\n", verdict.late_events);
   if (verdict.equal()) {
     fmt::print("exact: all {} bins and every tally equal the run's totals\n", verdict.bins);
   } else {
@@ -42,16 +43,20 @@ int recount_run(const cluster::Cluster& cluster, const RecountArguments& options
   RunChoice::Saved saved = options.open(cluster);
   recount::History& history = saved.history;
   const recount::Run run = recount::load_run(history, options.run);
-  // Late events are in no count, so they are checked meanwhile.
-  std::future<void> late = std::async(
-      std::launch::async, [&, copy = run]() mutable { options.load_late(cluster, history, copy); });
-  const recount::Verdict verdict = recount::compare(history.instrument(), run, count(history, run));
-  late.get();
+  recount::Run with_late = run;
+  auto counting_late = std::async(std::launch::async, [&] {
+    options.load_late(cluster, history, with_late);
+    return recount::count_late(history, with_late);
+  });
+  const recount::Sums sums = count(history, run);
+  const std::optional<recount::LateSums> late = counting_late.get();
+  const recount::Verdict verdict = recount::compare(history.instrument(), with_late, sums, late);
   const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
 
   const nlohmann::json json = {{"run", options.run},
                                {"equal", verdict.equal()},
                                {"events", verdict.events},
+                               {"late_events", verdict.late_events},
                                {"bins", verdict.bins},
                                {"different_bins", verdict.different_bins},
                                {"differences", verdict.differences},
@@ -62,6 +67,14 @@ int recount_run(const cluster::Cluster& cluster, const RecountArguments& options
     print(options, verdict, seconds);
   }
   std::fflush(stdout);
+  if (late && late->awaited > 0) {
+    const std::string lack = fmt::format(
+        "{} more late events are saved, but the late part does not have them yet", late->awaited);
+    // A copy may be of any moment.
+    if (options.archives.empty() && verdict.equal())
+      throw Error("{}. `halvard status` says what they wait for", lack);
+    fmt::print(stderr, "halvard: {}\n", lack);
+  }
   options.note(cluster, catalogue::kRecountNote, json, &run);
   return verdict.equal() ? 0 : 1;
 }

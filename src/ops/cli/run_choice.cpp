@@ -1,6 +1,7 @@
 #include "ops/cli/run_choice.hpp"
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/error.hpp"
 #include "cluster/access/descriptions.hpp"
@@ -13,6 +14,26 @@
 
 namespace halvard::cli {
 namespace {
+
+/// For late events that are tallied to reach their run's late part.
+constexpr Duration kLatePatience = 10s;
+
+/// The run's record, once its late part has the events that were tallied at the first look. Later
+/// tallies are left out, since late events may keep coming.
+catalogue::Record with_late_counted(catalogue::Operator& runs, const RunSummary& finished) {
+  const Instant start = std::chrono::steady_clock::now();
+  catalogue::Record record = runs.find(finished.plan.id);
+  const RunSummary& summary = record.summary ? *record.summary : finished;
+  const auto is_awaited = [&](const auto& tally) {
+    return KnownLate(summary, record.late, tally.first).awaited > 0;
+  };
+  while (std::ranges::any_of(summary.late, is_awaited) &&
+         std::chrono::steady_clock::now() - start < kLatePatience) {
+    std::this_thread::sleep_for(50ms);
+    record.late = runs.find(finished.plan.id).late;
+  }
+  return record;
+}
 
 /// Does nothing without a running cluster. If that does not answer, it prints `otherwise`.
 void use_catalogue(const cluster::Cluster& cluster, const std::string& instrument,
@@ -71,7 +92,9 @@ void RunChoice::load_late(const cluster::Cluster& cluster, recount::History& his
   catalogue::Record listed;
   if (archives.empty()) {
     use_catalogue(cluster, instrument, "late events of the last seconds may be missing",
-                  [&](catalogue::Operator& runs, Env& /*env*/) { listed = runs.find(run); });
+                  [&](catalogue::Operator& runs, Env& /*env*/) {
+                    listed = with_late_counted(runs, loaded.summary);
+                  });
   }
   const auto identity = [](const RunSummary& one) {
     return std::tuple(one.totals_at, one.start_ns, one.end_ns);
@@ -83,11 +106,12 @@ void RunChoice::load_late(const cluster::Cluster& cluster, recount::History& his
         run);
   }
   recount::update_late(listed, loaded);
-  if (!loaded.deleted_by) recount::await_late(history, loaded);
+  recount::await_late(history, loaded);
 }
 
 void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann::json text,
-                     const recount::Run* read) const {
+                     const recount::Run* read,
+                     const std::function<void(catalogue::Record&)>& also) const {
   use_catalogue(cluster, instrument, "the list of runs will not show this",
                 [&](catalogue::Operator& runs, Env& env) {
                   if (read != nullptr && !runs.is_in_history(read->landmark)) {
@@ -95,7 +119,8 @@ void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann
                   }
                   text["time_ns"] = env.wall_ns();
                   runs.note(run, name,
-                            text.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+                            text.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+                            also);
                 });
 }
 

@@ -41,7 +41,7 @@ struct RunChoice {
   };
   Saved open(const cluster::Cluster& cluster) const;
 
-  /// The run, with all the late events that are tallied by now.
+  /// The run, with its late part and all the late events that are known by now.
   recount::Run load(const cluster::Cluster& cluster, recount::History& history) const;
 
   /// The second half of `load`: it brings the late events up to date, and checks them.
@@ -50,8 +50,10 @@ struct RunChoice {
 
   /// Saves a note on the run for the gateways to show, with the time. Without a running cluster
   /// there is nobody to tell. With `read`, it is saved only if the cluster's run is that one.
+  /// `also` may change more of the run's record.
   void note(const cluster::Cluster& cluster, const char* name, nlohmann::json text,
-            const recount::Run* read) const;
+            const recount::Run* read,
+            const std::function<void(catalogue::Record&)>& also = {}) const;
 };
 
 }  // namespace halvard::cli

@@ -17,6 +17,17 @@ Pending Editor::edit(RunId run, Change change, std::function<void(const Record&)
              [done = std::move(done)](const Entry& entry) { done(entry.record); });
 }
 
+Pending Editor::replace_late(RunId run, LatePart part, Bytes bins,
+                             std::function<void(const Record&)> done) {
+  const auto replace = [this, part = std::move(part)](Entry& entry, bool /*lost*/) {
+    if (entry.record.late.at != part.at) return false;
+    entry.record.late = {index_.value().end(), part.sources};
+    return true;
+  };
+  return add({.run = run, .change = replace, .body = std::move(bins)},
+             [done = std::move(done)](const Entry& entry) { done(entry.record); });
+}
+
 Pending Editor::note_imported(RunId before, std::function<void(RunId)> done) {
   const auto raise = [before](Entry& entry, bool /*lost*/) {
     return std::exchange(entry.imported_before, std::max(entry.imported_before, before)) < before;
@@ -104,7 +115,8 @@ bool Editor::apply(Job& job) {
       entry.newest_if_cancelled = begun == entry.newest ? std::nullopt : std::optional(begun);
     }
     const Bytes head = encode(entry);
-    index_->add(writer_->append({.wakes = true, .head = head}), head);
+    index_->add(writer_->append({.wakes = true, .head = head, .body = job.body}), head);
+    written_bytes_ += head.size() + job.body.size();
   }
   job.end = index_->end();
   search_.reset();

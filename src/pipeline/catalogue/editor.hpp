@@ -25,6 +25,10 @@ class Editor {
 
   /// `done` gets the record once it is saved.
   Pending edit(RunId run, Change change, std::function<void(const Record&)> done);
+  /// Saves a run's late part and its encoded bins, unless the record's part is no longer the one at
+  /// `part.at`. `done` gets the record either way.
+  Pending replace_late(RunId run, LatePart part, Bytes bins,
+                       std::function<void(const Record&)> done);
   /// Raises `Entry::imported_before` to at least `before`. `done` gets it once it is saved.
   Pending note_imported(RunId before, std::function<void(RunId)> done);
   /// Has every index forget the entries that it has read, since it may hold lost ones.
@@ -33,6 +37,7 @@ class Editor {
   Pending find_newest(std::function<void(RunId)> done);
   /// Why a change cannot be saved just now, as a plain sentence. Empty if none is held up.
   std::string trouble() const;
+  uint64_t written_bytes() const { return written_bytes_; }
 
  private:
   struct Job {
@@ -40,6 +45,8 @@ class Editor {
     std::optional<RunId> run;
     std::function<bool(Entry&, bool lost)> change;
     std::function<void(const Entry&)> done;
+    /// Of the entry, if one is written.
+    Bytes body;
     /// What it came to, which holds once the entries before `end` are committed.
     Entry result;
     Offset end;
@@ -59,6 +66,7 @@ class Editor {
   std::optional<Index> index_;
   std::optional<Search> search_;
   Offset committed_;
+  uint64_t written_bytes_ = 0;
   std::deque<Job> jobs_;
   /// How many of the first jobs wait only for their commit.
   size_t applied_ = 0;

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "formats/frame_commit.hpp"
+#include "pipeline/catalogue/manifest.hpp"
 
 namespace halvard::catalogue {
 
@@ -16,8 +17,10 @@ inline constexpr uint32_t kEntryFormat = 1;
 inline constexpr RunId kAllImported = ~RunId{0};
 /// The note with the verdict of `halvard recount`.
 inline constexpr const char* kRecountNote = "recount";
-/// Those that say who exported the run, and who had its raw events deleted.
+/// Those that say who exported the run, or only its late events, and who had its raw events
+/// deleted.
 inline constexpr const char* kExportNote = "export";
+inline constexpr const char* kSupplementNote = "supplement";
 inline constexpr const char* kDeletedNote = "deleted";
 
 /// All that is kept about a finished run, apart from its bins.
@@ -26,14 +29,19 @@ struct Record {
   std::optional<RunSummary> summary;
   /// JSON objects, which the API shows under their names.
   std::map<std::string, std::string> notes;
-  MSGPACK_DEFINE(summary, notes)
+  /// A run has it before it is finished, too.
+  LatePart late;
+  /// Of the last export with all events, and of the last with only the late ones.
+  std::optional<Manifest> exported;
+  std::optional<Manifest> supplement;
+  MSGPACK_DEFINE(summary, notes, late, exported, supplement)
 };
 
 /// Where another run's id first differs from an entry's own, reading hexadecimal digits from the
 /// left: 16 times that digit's place, plus the other id's digit.
 using Branch = uint32_t;
 
-/// The head of an entry of the stream, which has no body.
+/// The head of an entry of the stream. Only one that changes a late part has a body: its bins.
 struct Entry {
   uint32_t format = kEntryFormat;
   RunId run = kNoRun;

@@ -76,13 +76,16 @@ void advance(FrameState& frame_state, const Coverage& cover, Pulse end) {
 }
 
 /// Late events go to the runs of their own pulses, whichever run they came in.
-void tally_late(FrameState& frame_state, const Frame& frame, SourceIndex source) {
+void tally_late(FrameState& frame_state, const Frame& frame, SourceIndex source, bool due) {
   const auto gaps = frame.gaps.find(source);
   if (gaps == frame.gaps.end()) return;
   LateEvents late{frame_state.next - 1,
                   source,
                   {frame.window.begin, frame.window.end},
-                  gaps->second.late_by_pulse};
+                  gaps->second.late_by_pulse,
+                  due};
+  if (due && !late.by_pulse.empty())
+    note_arrival(frame_state.late_backlog.came_in[source], late.window);
   for (RunSummary& run : frame_state.runs | std::views::values) {
     if (run.totals_at || !late.add_to(run)) continue;
     late.by_pulse.erase(late.by_pulse.lower_bound(run.plan.begin),
@@ -125,7 +128,7 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   for (const Coverage& cover : commit.covers) advance(frame_state, cover, window.end);
   const std::vector<SourceIndex> heard = newly_heard(frame, frame_state.open.outline(window.begin));
   frame_state.open.update(frame);
-  for (const SourceIndex source : heard) tally_late(frame_state, frame, source);
+  for (const SourceIndex source : heard) tally_late(frame_state, frame, source, commit.late_due);
   if (window.run == kNoRun) return;
   RunSummary& run = frame_state.runs[window.run];
   if (first) extend(run, window, frame_state.settings);
@@ -152,6 +155,7 @@ void apply_backfill(FrameState& frame_state, const Backfill& backfill, bool open
     span->exposure += std::exchange(span->earlier, {});
     span->begin = run->second.plan.begin;
     span->backfilled = true;
+    frame_state.late_backlog.put_back(run->second);
   }
 }
 
@@ -174,6 +178,7 @@ void FrameState::apply(const Commit& commit) {
   if (commit.abandoned) std::erase(backfills, *commit.abandoned);
   if (commit.finished) runs[commit.finished->plan.id] = *commit.finished;
   std::erase_if(late, [&](const LateEvents& one) { return one.at < commit.late_catalogued; });
+  for (const auto& [source, end] : commit.late_counted) late_backlog.drop_before(source, end);
   if (commit.retired) runs.erase(commit.retired->plan.id);
   if (commit.write_off) write_offs.push_back(*commit.write_off);
   std::erase_if(write_offs, [this](const WriteOff& order) { return has_passed(order); });

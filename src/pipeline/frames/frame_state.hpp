@@ -43,6 +43,7 @@ struct FrameState {
   uint64_t leap = 0;
   /// Whether a commit has said so.
   bool sensors_known = false;
+  LateBacklog late_backlog;
 
   /// What viewers know the last commit by.
   uint64_t number() const { return next.value + leap; }
@@ -56,7 +57,7 @@ struct FrameState {
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
                  timing_next, window_at, late, write_offs, sensors, leap, sensors_known,
-                 open.shelf())
+                 open.shelf(), late_backlog)
 };
 
 }  // namespace halvard

@@ -3,10 +3,14 @@
 namespace halvard {
 namespace {
 
-/// Past this, the last range grows to cover what lies between.
 constexpr size_t kMaxLateRanges = 16;
 
 }  // namespace
+
+void note_arrival(PulseRanges& ranges, PulseRange pulses) {
+  if (ranges.size() >= kMaxLateRanges) pulses.begin = std::min(pulses.begin, ranges.back().end);
+  add_range(ranges, pulses);
+}
 
 bool LateEvents::add_to(RunSummary& run) const {
   uint64_t events = 0;
@@ -19,9 +23,39 @@ bool LateEvents::add_to(RunSummary& run) const {
   LateTally& tally = run.late[source];
   if (!tally.came_in.empty() && tally.came_in.back().end >= window.end) return false;
   tally.events += events;
-  const bool full = tally.came_in.size() >= kMaxLateRanges;
-  add_range(tally.came_in, {full ? tally.came_in.back().end : window.begin, window.end});
+  if (due && tally.due == 0) tally.due_from = window.begin;
+  if (due) tally.due += events;
+  note_arrival(tally.came_in, window);
   return true;
+}
+
+void LateBacklog::put_back(const RunSummary& run) {
+  ++backfills;
+  for (const auto& [source, tally] : run.late) {
+    if (tally.due == 0) continue;
+    for (const PulseRange& range : tally.came_in)
+      add_range(came_in[source], {std::max(range.begin, tally.due_from), range.end});
+  }
+}
+
+void LateBacklog::drop_before(SourceIndex source, Pulse end) {
+  take_before(came_in[source], end);
+  if (came_in[source].empty()) came_in.erase(source);
+}
+
+Pulse LateBacklog::first_of(SourceIndex source) const {
+  return came_in.contains(source) ? came_in.at(source).front().begin : Pulse::max();
+}
+
+// Each of the two has the events up to some place in the source's stream, so one holds the other's.
+KnownLate::KnownLate(const RunSummary& run, const LatePart& part, SourceIndex source) {
+  const LateTally tally = run.late.contains(source) ? run.late.at(source) : LateTally();
+  const LateSource& counted = part.of(source);
+  awaited = tally.due - std::min(tally.due, counted.tallies.saved);
+  events = tally.events - tally.due + counted.tallies.saved + awaited;
+  reach = {counted.end, tally.came_in.empty() ? Pulse{} : tally.came_in.back().end};
+  came_in = tally.came_in;
+  for (const PulseRange& range : counted.came_in) add_range(came_in, range);
 }
 
 }  // namespace halvard

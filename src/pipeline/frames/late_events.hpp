@@ -3,8 +3,12 @@
 #include <map>
 
 #include "formats/frame_commit.hpp"
+#include "formats/late_part.hpp"
 
 namespace halvard {
+
+/// Adds pulses that are not before any in `ranges`. Past 16 ranges, the last grows to cover them.
+void note_arrival(PulseRanges& ranges, PulseRange pulses);
 
 /// The late events that one source saved during one window.
 struct LateEvents {
@@ -13,11 +17,40 @@ struct LateEvents {
   SourceIndex source = 0;
   PulseRange window;
   std::map<Pulse, uint64_t> by_pulse;
+  /// As `Commit::late_due`.
+  bool due = false;
 
   /// Tallies those of the run's pulses, and returns whether that changed it. A source's windows
   /// must come in order, and one that comes again is not tallied again.
   bool add_to(RunSummary& run) const;
-  MSGPACK_DEFINE(at, source, window, by_pulse)
+  MSGPACK_DEFINE(at, source, window, by_pulse, due)
+};
+
+/// The late events that frames have told of, and that their runs' late parts may still lack.
+struct LateBacklog {
+  /// By source, they cover the windows during which those came. None is empty.
+  std::map<SourceIndex, PulseRanges> came_in;
+  /// How often a backfill has put earlier windows back.
+  uint64_t backfills = 0;
+
+  /// The run's late events must be counted again, into a histogram that it has gained.
+  void put_back(const RunSummary& run);
+  void drop_before(SourceIndex source, Pulse end);
+  /// `Pulse::max()` if the source has none.
+  Pulse first_of(SourceIndex source) const;
+  MSGPACK_DEFINE(came_in, backfills)
+};
+
+/// What a run's summary and its late part together know of one source's late events.
+struct KnownLate {
+  KnownLate(const RunSummary& run, const LatePart& part, SourceIndex source);
+
+  uint64_t events = 0;
+  /// How many of them the late part is meant to have, and lacks.
+  uint64_t awaited = 0;
+  LateReach reach;
+  /// They cover the watermarks under which the events came.
+  PulseRanges came_in;
 };
 
 }  // namespace halvard

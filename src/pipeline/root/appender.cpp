@@ -22,6 +22,7 @@ uint64_t next_leap(Env& env, const FrameState& frame_state) {
 void Appender::append(Commit commit, const CommitBody& body) {
   const Offset at = frame_state_.next;
   if (commit.frame) commit.frame->seq = at.value + 1;
+  commit.late_due = commit.frame.has_value();
   commit.leap = leap_;
   if (frame_state_.leap != leap_) commit.earlier_leap = frame_state_.leap;
   if (frame_state_.settings.revision.version == 0) commit.sensors_known = true;

@@ -36,11 +36,12 @@ std::unique_ptr<tree::SumQuery> sum_all_shares(
                                           tree::top_level(instrument), std::move(done));
 }
 
-Auditor::Auditor(Context& context, Appender& appender, const Follower& follower)
+Auditor::Auditor(Context& context, Appender& appender, const Follower& follower,
+                 catalogue::Editor& editor)
     : context_(context),
       appender_(appender),
       follower_(follower),
-      editor_(context.env, *context.log, context.instrument),
+      editor_(editor),
       importer_(context.env, editor_, context.instrument),
       progressed_at_(context.env.now()) {
   watch_etcd();

@@ -25,7 +25,8 @@ class Auditor {
   static constexpr size_t kMaxRunsAsked = 32;
   static constexpr uint64_t kMaxWindowsAsked = 128;
 
-  Auditor(Context& context, Appender& appender, const Follower& follower);
+  Auditor(Context& context, Appender& appender, const Follower& follower,
+          catalogue::Editor& editor);
 
   /// Call it whenever the follower has applied a commit.
   void advance();
@@ -52,7 +53,7 @@ class Auditor {
   Context& context_;
   Appender& appender_;
   const Follower& follower_;
-  catalogue::Editor editor_;
+  catalogue::Editor& editor_;
   catalogue::Importer importer_;
   /// The run whose turn it is, if any.
   RunId run_ = kNoRun;

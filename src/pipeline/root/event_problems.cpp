@@ -42,7 +42,8 @@ void EventProblems::add_to(Report& report, Instant now) const {
     const std::string& name = instrument_.sources[source].name;
     if (kind == Kind::kLate) {
       report.problems.push_back(
-          fmt::format("{} events of {} came too late; they are saved, but in no histogram",
+          fmt::format("{} events of {} came too late for their frames; they are saved, and "
+                      "count in the late part of their run",
                       recent.count, name));
     } else if (kind == Kind::kLeftOut) {
       report.problems.push_back(

@@ -41,6 +41,7 @@ Root::Term::Term(Root& root)
 Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
            size_t max_held)
     : context_(env, instrument, roster),
+      roster_(roster),
       bins_log_(log::make_client(env, roster)),
       index_(index),
       blobs_(blobs::make_client(env, roster)),
@@ -222,7 +223,7 @@ void Root::save_if_ready() {
   follower_.set_reading(false);
   term_->saver.start(*frames_.writer,
                      std::bind_front(&Gathering::bins_of, std::cref(prepared_->gathering)));
-  term_->controller.emplace(context_, term_->appender, follower_);
+  term_->controller.emplace(context_, roster_, term_->appender, follower_);
   term_->publisher.advance();
 }
 

@@ -67,6 +67,7 @@ class Root : public Role {
   void admit(std::unique_ptr<Link> link, const Message& first);
 
   Context context_;
+  log::Roster roster_;
   /// Bins have links of their own, so that nothing waits behind them.
   std::unique_ptr<log::Client> bins_log_;
   uint32_t index_;

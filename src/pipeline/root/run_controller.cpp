@@ -40,12 +40,19 @@ bool is_moot(const FrameState& frame_state, const Backfill& order) {
 
 }  // namespace
 
-RunController::RunController(Context& context, Appender& appender, const Follower& follower)
+RunController::RunController(Context& context, const log::Roster& roster, Appender& appender,
+                             const Follower& follower)
     : context_(context),
       appender_(appender),
       follower_(follower),
       commands_(make_command_client(context.env, ingest_addresses(context.instrument))),
-      auditor_(context, appender, follower) {
+      editor_(context.env, *context.log, context.instrument),
+      auditor_(context, appender, follower, editor_),
+      late_counter_(context.env, context.instrument, roster, editor_, follower.frame_state(),
+                    [&appender](Commit commit) {
+                      appender.append(std::move(commit));
+                      return appender.frame_state().next - 1;
+                    }) {
   advance();
 }
 
@@ -54,6 +61,7 @@ void RunController::advance() {
   if (!backfilling_) backfill();
   if (!finishing_.waiting()) finish();
   auditor_.advance();
+  late_counter_.advance();
 }
 
 void RunController::enforce_presets() {

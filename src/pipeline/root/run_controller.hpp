@@ -5,6 +5,7 @@
 #include "formats/commands.hpp"
 #include "pipeline/frames/follower.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
+#include "pipeline/late/counter.hpp"
 #include "pipeline/root/appender.hpp"
 #include "pipeline/root/auditor.hpp"
 #include "pipeline/tree/sum.hpp"
@@ -14,16 +15,20 @@
 namespace halvard::root {
 
 /// Sees runs through, beside the frames: stops one at its count preset, backfills histograms,
-/// commits final totals, and has them audited.
+/// commits final totals, has them audited, and has late events counted.
 /// Every step is decided from the frame state, so a new root carries on where the old one stopped.
 class RunController {
  public:
-  RunController(Context& context, Appender& appender, const Follower& follower);
+  RunController(Context& context, const log::Roster& roster, Appender& appender,
+                const Follower& follower);
 
   /// Call it whenever the follower has applied a commit.
   void advance();
   bool lacks_etcd() const { return auditor_.lacks_etcd(); }
-  void add_to(Report& report) const { auditor_.add_to(report); }
+  void add_to(Report& report) const {
+    auditor_.add_to(report);
+    late_counter_.add_to(report);
+  }
 
  private:
   void enforce_presets();
@@ -39,7 +44,9 @@ class RunController {
   std::map<RunId, Pending> stopping_;
   std::unique_ptr<tree::SumQuery> backfilling_;
   Pending finishing_;
+  catalogue::Editor editor_;
   Auditor auditor_;
+  late::Counter late_counter_;
 };
 
 }  // namespace halvard::root

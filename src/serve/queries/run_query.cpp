@@ -2,6 +2,7 @@
 
 #include "serve/api/describe.hpp"
 #include "serve/api/json_object.hpp"
+#include "serve/api/late_part.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -11,6 +12,8 @@ constexpr Duration kFreshnessPatience = 1s;
 constexpr Duration kReadingPatience = 8s;
 /// A page ends early once its summaries are this large.
 constexpr size_t kMaxPageBytes = size_t{8} << 20;
+/// Stands for one that could not be read in time.
+const catalogue::Record kNoRecord;
 
 }  // namespace
 
@@ -78,12 +81,14 @@ const catalogue::Search::Found* RunQuery::search(RunId run, size_t earlier) {
 // Its first events may have been deleted. Watching a run must not depend on the catalogue, so a
 // question waits only briefly for all such notes.
 const catalogue::Record* RunQuery::record_of_unfinished(RunId run, size_t earlier) {
-  static const catalogue::Record kNone;
-  if (const catalogue::Search::Found* found = poll(run, earlier)) return &found->record;
+  if (const catalogue::Search::Found* found = poll(run, earlier)) {
+    const bool has_late = found->record.late.at || !runs_.at_hand(run)->late.empty();
+    return !has_late || await_freshness() ? &found->record : nullptr;
+  }
   if (!unfinished_since_) unfinished_since_ = runs_.env_.now();
   const bool waits = !question_.stale && question_.doubt.empty() &&
                      runs_.env_.now() - *unfinished_since_ < kFreshnessPatience;
-  return waits ? nullptr : &kNone;
+  return waits ? nullptr : &kNoRecord;
 }
 
 const RunSummary* RunQuery::summary() {
@@ -102,15 +107,37 @@ const RunSummary* RunQuery::summary() {
   throw Refusal(Status::kNotFound, "{} has no run {}", name, id);
 }
 
-Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) const {
-  // Late events that came after the run finished are in the catalogue, or on their way there.
-  const bool same = record.summary && record.summary->totals_at == run.totals_at;
-  RunSummary shown = run;
-  if (same) shown.late = record.summary->late;
-  if (run.totals_at) {
-    for (const LateEvents& late : uncatalogued_) late.add_to(shown);
+std::optional<RunQuery::BothParts> RunQuery::both_parts() {
+  if (!await_freshness()) return std::nullopt;
+  if (!caught_up_ && !question_.stale) {
+    throw Refusal(Status::kUnavailable,
+                  "the run's late part may have grown, and no log node or archiver gives the "
+                  "catalogue that has it");
   }
+  const RunSummary* found_run = summary();
+  if (found_run == nullptr) return std::nullopt;
+  RunSummary run = *found_run;
+  const catalogue::Search::Found* found = search(run.plan.id, 0);
+  if (found == nullptr) return std::nullopt;
+  return BothParts{with_late_tallies(std::move(run), found->record), found->record.late};
+}
+
+// Late events that came after the run finished are in the catalogue, or on their way there.
+RunSummary RunQuery::with_late_tallies(RunSummary run, const catalogue::Record& record) const {
+  if (record.summary && record.summary->totals_at == run.totals_at) run.late = record.summary->late;
+  if (run.totals_at) {
+    for (const LateEvents& late : uncatalogued_) late.add_to(run);
+  }
+  return run;
+}
+
+Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) const {
+  const RunSummary shown = with_late_tallies(run, record);
   Json json = gateway::describe(runs_.instrument_, shown, runs_.frame_state_.published);
+  const bool has_none = !run.totals_at && shown.late.empty() && !record.late.at;
+  json["late"] = nullptr;
+  if (&record != &kNoRecord && (caught_up_ || question_.stale || has_none))
+    describe_late(runs_.instrument_, shown, record.late, json);
   for (const auto& [name, text] : record.notes) {
     if (Json note = Json::parse(text, nullptr, false); note.is_object())
       json[name] = std::move(note);

@@ -20,6 +20,12 @@ class RunQuery {
   bool names_finished_run();
   /// The run that the question names, or else the newest. It lasts until the next call.
   const RunSummary* summary();
+  struct BothParts {
+    RunSummary run;
+    LatePart late;
+  };
+  /// The same with its late part, which is no older than any gateway has shown.
+  std::optional<BothParts> both_parts();
   /// The run, or the page of runs, that the question asks for.
   std::optional<Json> describe();
 
@@ -33,6 +39,7 @@ class RunQuery {
   const catalogue::Search::Found* search(RunId run, size_t earlier);
   const catalogue::Search::Found* poll(RunId run, size_t earlier);
   const catalogue::Record* record_of_unfinished(RunId run, size_t earlier);
+  RunSummary with_late_tallies(RunSummary run, const catalogue::Record& record) const;
   Json describe(const RunSummary& run, const catalogue::Record& record) const;
   std::optional<Json> describe_page();
 

@@ -14,20 +14,48 @@ constexpr double kChargeTolerance = 1e-9;
 
 class Comparison {
  public:
-  Comparison(const Instrument& instrument, const Run& run, const Sums& sums)
-      : instrument_(instrument), run_(run), sums_(sums) {}
+  Comparison(const Instrument& instrument, const Run& run, const Sums& sums,
+             const Counts& committed)
+      : instrument_(instrument), run_(run), sums_(sums), committed_(committed) {}
 
   Verdict judge() {
-    if (!totals_.add(run_.totals)) verdict_.differences.emplace_back("the totals are malformed");
+    if (!totals_.add(committed_)) verdict_.differences.emplace_back("the totals are malformed");
     if (!verdict_.equal()) return verdict_;
     Tallies all;
     for (const Tallies& source : sums_.tallies) all += source;
     verdict_.events = all.saved;
-    check_tallies("the run", all, run_.totals.tallies);
+    check_tallies("the run", all, committed_.tallies);
     check_exposure("the run", {run_.begin(), run_.end()}, sums_.tallies, run_.summary.exposure);
     check_spans();
     for (size_t index = 0; index < sums_.histograms.size(); ++index) {
-      check_histogram(run_.summary.histograms[index], sums_.histograms[index]);
+      const HistogramSpan& span = run_.summary.histograms[index];
+      check_exposure("histogram " + span.spec.name, {span.begin, span.end},
+                     sums_.histograms[index].tallies, span.exposure);
+      check_histogram("histogram " + span.spec.name, span, sums_.histograms[index]);
+    }
+    return verdict_;
+  }
+
+  Verdict judge_late() {
+    if (!totals_.add(committed_)) verdict_.differences.emplace_back("the late part is malformed");
+    if (!verdict_.equal()) return verdict_;
+    Tallies all;
+    for (SourceIndex source = 0; source < sums_.tallies.size(); ++source) {
+      all += sums_.tallies[source];
+      check_tallies(instrument_.sources[source].name + " in the late part", sums_.tallies[source],
+                    run_.late.of(source).tallies);
+    }
+    verdict_.late_events = all.saved;
+    check_tallies("the late part", all, committed_.tallies);
+    for (size_t index = 0; index < sums_.histograms.size(); ++index) {
+      const HistogramSpan& span = run_.summary.histograms[index];
+      const Histogram& recounted = sums_.histograms[index];
+      const std::string name = "the late part of histogram " + span.spec.name;
+      for (SourceIndex source = 0; source < recounted.tallies.size(); ++source) {
+        check_tallies(fmt::format("{} in {}", instrument_.sources[source].name, name),
+                      recounted.tallies[source], run_.late.of(source).spanned_by(span.spec.id));
+      }
+      check_histogram(name, span, recounted);
     }
     return verdict_;
   }
@@ -118,14 +146,12 @@ class Comparison {
     }
   }
 
-  void check_histogram(const HistogramSpan& span, const Histogram& recounted) {
-    const std::string name = "histogram " + span.spec.name;
-    const auto found =
-        std::ranges::find(run_.totals.histograms, span.spec.id, &HistogramCounts::id);
+  void check_histogram(const std::string& name, const HistogramSpan& span,
+                       const Histogram& recounted) {
+    const auto found = std::ranges::find(committed_.histograms, span.spec.id, &HistogramCounts::id);
     const auto size = static_cast<uint32_t>(recounted.bins.size());
     const HistogramCounts committed =
-        found == run_.totals.histograms.end() ? HistogramCounts{.size = size} : *found;
-    check_exposure(name, {span.begin, span.end}, recounted.tallies, span.exposure);
+        found == committed_.histograms.end() ? HistogramCounts{.size = size} : *found;
     check("binned events of " + name, std::reduce(recounted.bins.begin(), recounted.bins.end()),
           committed.binned);
     check("events outside " + name, recounted.outside, committed.outside);
@@ -147,14 +173,23 @@ class Comparison {
   const Instrument& instrument_;
   const Run& run_;
   const Sums& sums_;
+  const Counts& committed_;
   Totals totals_;
   Verdict verdict_;
 };
 
 }  // namespace
 
-Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums) {
-  return Comparison(instrument, run, sums).judge();
+Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
+                const std::optional<LateSums>& late) {
+  Verdict verdict = Comparison(instrument, run, sums, run.totals).judge();
+  if (!late) return verdict;
+  const Verdict more = Comparison(instrument, run, late->sums, run.late_totals).judge_late();
+  verdict.late_events = more.late_events;
+  if (run.late.at) verdict.bins += more.bins;
+  verdict.different_bins += more.different_bins;
+  std::ranges::copy(more.differences, std::back_inserter(verdict.differences));
+  return verdict;
 }
 
 }  // namespace halvard::recount

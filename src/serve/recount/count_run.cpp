@@ -140,15 +140,7 @@ class RunCount {
 
   void take(SourceIndex source, const Record& record, const Bytes& blocks, Sums& sums,
             ByStream& listed) {
-    const Pulse pulse = record.pulse;
-    const Window& window = run_.window_of(pulse);
-    const PulseFacts facts{pulse,
-                           window.settings_version,
-                           run_.vetoed(pulse),
-                           run_.undeclared(pulse),
-                           run_.is_binned(source, pulse),
-                           !run_.is_live(source, pulse),
-                           window.recent_at(pulse)};
+    const PulseFacts facts = facts_of(run_, source, record.pulse);
     announced_[source] += record.events;
     const std::string stream = instrument_.stream_of(source);
     const auto list = [&](const std::string& under, const ListedPiece& piece) {
@@ -200,6 +192,17 @@ class RunCount {
 };
 
 }  // namespace
+
+PulseFacts facts_of(const Run& run, SourceIndex source, Pulse pulse) {
+  const Window& window = run.window_of(pulse);
+  return {pulse,
+          window.settings_version,
+          run.vetoed(pulse),
+          run.undeclared(pulse),
+          run.is_binned(source, pulse),
+          !run.is_live(source, pulse),
+          window.recent_at(pulse)};
+}
 
 Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
                const Progress& progress) {

@@ -8,11 +8,26 @@
 #include "serve/recount/run_records.hpp"
 
 namespace halvard::recount {
+namespace {
+
+Counts late_totals_of(History& history, const Run& run) {
+  if (!run.late.at) return {};
+  const std::string stream = history.instrument().catalogue_stream();
+  const Bytes body = history.read(stream, *run.late.at, *run.late.at + 1).front().body;
+  if (std::optional<Counts> totals = decode<Counts>(Bytes::copy_of(body.span()))) return *totals;
+  throw Error("the late part of run {}, entry {} of {}, is malformed", run.summary.plan.id,
+              *run.late.at, stream);
+}
+
+}  // namespace
 
 void update_late(const catalogue::Record& record, Run& run) {
   if (record.summary && record.summary->totals_at == run.summary.totals_at) {
     run.summary.late = record.summary->late;
+  } else if (record.summary) {
+    return;
   }
+  if (record.late.at > run.late.at) run.late = record.late;
 }
 
 void update_late(History& history, Run& run) {
@@ -25,12 +40,17 @@ void update_late(History& history, Run& run) {
   }
 }
 
-void await_late(History& history, const Run& run) {
+void await_late(History& history, Run& run) {
   const auto until = std::chrono::steady_clock::now() + kFilesTrailBy;
   while (true) {
     try {
-      for (const auto& [source, tally] : run.summary.late) {
-        read_late(history, run, source, [](Pulse, const Bytes&) {});
+      run.late_totals = late_totals_of(history, run);
+      for (SourceIndex source = 0; source < history.instrument().sources.size(); ++source) {
+        const std::string stream = history.instrument().stream_of(source);
+        // Once the run's events are deleted, too few would pass for deleted ones.
+        if (history.end(stream) < run.late.of(source).end && run.summary.lost.empty())
+          throw Error("{} ends before the late events of run {}", stream, run.summary.plan.id);
+        if (!run.deleted_by) read_late(history, run, source, [](const auto&... /*batch*/) {});
       }
       return;
     } catch (const Error&) {
@@ -41,14 +61,12 @@ void await_late(History& history, const Run& run) {
   }
 }
 
-uint64_t read_late(History& history, const Run& run, SourceIndex source,
-                   const std::function<void(Pulse pulse, const Bytes& blocks)>& visit) {
-  const auto tally = run.summary.late.find(source);
-  if (tally == run.summary.late.end()) return 0;
+uint64_t read_late(History& history, const Run& run, SourceIndex source, const VisitLate& visit) {
+  const KnownLate known = known_late(run, source);
   const std::string stream = history.instrument().stream_of(source);
   uint64_t events = 0;
-  bool deleted = false;
-  for (const PulseRange& came_in : tally->second.came_in) {
+  bool deleted = run.deleted_by.has_value();
+  for (const PulseRange& came_in : known.came_in) {
     const bool may_be_gone = std::ranges::any_of(run.deleted, [&](const PulseRange& range) {
       return range.begin < came_in.end && came_in.begin < range.end;
     });
@@ -73,15 +91,16 @@ uint64_t read_late(History& history, const Run& run, SourceIndex source,
         const auto record = head_of<Record>(entry, stream);
         if (record.closed >= came_in.end) rest.end = rest.begin;
         if (record.gaps.late == 0 || !came_in.contains(record.gaps_at) ||
-            record.pulse < run.begin() || record.pulse >= run.end()) {
+            record.pulse < run.begin() || record.pulse >= run.end() || entry.body.empty() ||
+            !known.reach.covers(entry.offset, record.gaps_at)) {
           continue;
         }
         events += record.gaps.late;
-        visit(record.pulse, entry.body);
+        visit(entry.offset, record, entry.body);
       }
     }
   }
-  const uint64_t tallied = tally->second.events;
+  const uint64_t tallied = known.events;
   if (events > tallied || (events < tallied && !deleted)) {
     throw Error("{} has {} late events of run {}, but its record has {}", stream, events,
                 run.summary.plan.id, tallied);

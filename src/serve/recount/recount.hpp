@@ -21,8 +21,21 @@ inline Sums count_run(History& history, const Run& run, const Progress& progress
   return count_run(history, run, run.summary.histograms, progress);
 }
 
+PulseFacts facts_of(const Run& run, SourceIndex source, Pulse pulse);
+
+struct LateSums {
+  /// Of the late events that the run's late part says that it has.
+  Sums sums;
+  /// How many more it should have.
+  uint64_t awaited = 0;
+};
+
+/// Counts the run's late events on this thread. Nothing if it has none.
+std::optional<LateSums> count_late(History& history, const Run& run);
+
 struct Verdict {
   uint64_t events = 0;
+  uint64_t late_events = 0;
   /// How many bins were compared, and how many of them differ.
   uint64_t bins = 0;
   uint64_t different_bins = 0;
@@ -33,6 +46,7 @@ struct Verdict {
 };
 
 /// Compares every bin and tally, and the pulses and charge, with those that the root committed.
-Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums);
+Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
+                const std::optional<LateSums>& late = {});
 
 }  // namespace halvard::recount

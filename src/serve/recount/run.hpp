@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "formats/frame_commit.hpp"
+#include "formats/late_part.hpp"
 #include "serve/recount/history.hpp"
 #include "storage/log/landmark.hpp"
 #include "storage/store/store.hpp"
@@ -24,6 +25,9 @@ struct Run {
   Counts totals;
   /// The entry of the frame stream that has them.
   log::Landmark landmark;
+  /// From the catalogue, by the functions of late.hpp.
+  LatePart late;
+  Counts late_totals;
 
   // From the timing stream.
   /// They tile the run's pulses, in order, but for those that `summary.lost` has for timing.

@@ -17,6 +17,12 @@ struct ReleasedDeletion {
   MSGPACK_DEFINE(order.run, order.begin, order.end, order.by)
 };
 
+bool spares(const Deletion& order, std::string_view stream, Offset entry, const Record& record) {
+  if (!order.late || record.gaps.late == 0 || record.pulse < order.late->from) return false;
+  const auto reach = order.late->reach.find(stream);
+  return reach == order.late->reach.end() || !reach->second.covers(entry, record.gaps_at);
+}
+
 }  // namespace
 
 bool Deletion::applies_to(std::string_view name) const {
@@ -54,9 +60,11 @@ bool Deletions::covers(std::string_view stream, const log::Entry& entry) const {
   if (all.empty() || entry.body.empty()) return false;
   const std::optional<Record> record = decode<Record>(entry.head);
   if (!record) return false;
-  return std::any_of(
-      std::ranges::upper_bound(all, record->pulse, {}, &Deletion::end), all.end(),
-      [&](const Deletion& one) { return one.begin <= record->pulse && one.applies_to(stream); });
+  return std::any_of(std::ranges::upper_bound(all, record->pulse, {}, &Deletion::end), all.end(),
+                     [&](const Deletion& one) {
+                       return one.begin <= record->pulse && one.applies_to(stream) &&
+                              !spares(one, stream, entry.offset, *record);
+                     });
 }
 
 bool Deletions::strip(std::string_view stream, log::Entry& entry) const {

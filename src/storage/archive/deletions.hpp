@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/pulse_ranges.hpp"
+#include "formats/late_part.hpp"
 #include "storage/archive/chunk.hpp"
 #include "storage/log/landmark.hpp"
 #include "storage/log/ranges.hpp"
@@ -20,6 +21,16 @@ struct Listing {
   uint64_t id = 0;
   std::string detail;
   MSGPACK_DEFINE(id, detail)
+};
+
+/// Which of a run's late events a deletion takes. It spares those that came later.
+struct LateBound {
+  /// The run's first pulse. Late events of earlier ones are in no run, and all go.
+  Pulse from;
+  /// By a source's stream. One that is not here keeps all.
+  std::map<std::string, LateReach, std::less<>> reach;
+  auto operator<=>(const LateBound&) const = default;
+  MSGPACK_DEFINE(from, reach)
 };
 
 /// An order to delete the raw events of pulses that have been counted, or to do without entries
@@ -41,7 +52,9 @@ struct Deletion {
   std::optional<Listing> listing;
   /// If it names a source's stream, the other sources keep their events.
   std::string only;
-  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark, listing, only)
+  /// Without it, late events go whenever they come.
+  std::optional<LateBound> late;
+  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark, listing, only, late)
 
   /// `name` is that of a source's stream, or of one of its stripes.
   bool applies_to(std::string_view name) const;
@@ -50,7 +63,9 @@ struct Deletion {
   bool is_of(RunId id, PulseRange pulses) const {
     return run == id && begin <= pulses.begin && (end > pulses.begin || end == pulses.end);
   }
-  auto key() const { return std::tuple(end, begin, run, stream, entries.begin, entries.end, only); }
+  auto key() const {
+    return std::tuple(end, begin, run, stream, entries.begin, entries.end, only, late);
+  }
 };
 
 /// In the order of their keys, each once.

@@ -1,0 +1,63 @@
+// Reads back what an export holds.
+
+#include <xxhash.h>
+
+#include <fstream>
+
+#include "adapters/nexus/export.hpp"
+#include "base/error.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+constexpr size_t kChecksumStepBytes = size_t{1} << 20;
+
+uint64_t events_in(const Node& root, const std::vector<std::string>& groups) {
+  uint64_t events = 0;
+  for (const std::string& path : groups) {
+    const Node group = root.child(path);
+    const Node times = group.child("event_time_offset");
+    if (times.size() == 0) continue;
+    times.require_stored();
+    if (const std::optional<Node> ids = group.find("event_id")) {
+      ids->require_stored();
+      if (ids->size() != times.size()) group.fail("was not written whole");
+    }
+    events += times.size();
+  }
+  return events;
+}
+
+uint64_t checksum_of_file(const std::filesystem::path& file) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  XXH3_64bits_reset(state.get());
+  std::ifstream in(file, std::ios::binary);
+  for (std::vector<char> step(kChecksumStepBytes); in;) {
+    in.read(step.data(), std::ssize(step));
+    XXH3_64bits_update(state.get(), step.data(), static_cast<size_t>(in.gcount()));
+  }
+  if (!in.eof() || in.bad()) throw Error("{} cannot be read back", file.string());
+  return XXH3_64bits_digest(state.get());
+}
+
+}  // namespace
+
+catalogue::Manifest read_back(const std::filesystem::path& file, const Instrument& instrument,
+                              const WrittenEvents& written) {
+  catalogue::Manifest manifest{.bytes = std::filesystem::file_size(file),
+                               .checksum = checksum_of_file(file)};
+  const Node root = Node::open(file);
+  for (const auto& [source, its] : written) {
+    catalogue::ExportedSource& found = manifest.sources[source] = its.meant;
+    found.events = events_in(root, its.groups);
+    found.late = events_in(root, its.late_groups);
+    if (found.events == its.meant.events && found.late == its.meant.late) continue;
+    throw Error("{} events and {} late ones of '{}' were written, but the file has {} and {}",
+                its.meant.events, its.meant.late, instrument.sources[source].name, found.events,
+                found.late);
+  }
+  return manifest;
+}
+
+}  // namespace halvard::nexus

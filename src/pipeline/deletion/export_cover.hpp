@@ -1,0 +1,33 @@
+#pragma once
+
+// Whether a run's raw events are in a file, and so how far a deletion may go.
+
+#include "model/instrument/instrument.hpp"
+#include "pipeline/catalogue/entry.hpp"
+#include "pipeline/frames/late_events.hpp"
+#include "storage/archive/deletions.hpp"
+
+namespace halvard::deletion {
+
+struct ExportCover {
+  /// Whether a file has all the events of the run's totals.
+  bool on_time = false;
+  /// How many of its late events no file is known to hold.
+  uint64_t late_lacking = 0;
+  /// By source, the late events that files hold, or all that are known if some are lacking.
+  std::map<SourceIndex, LateReach> reach;
+
+  /// Only then may the run be deleted without a person's word.
+  bool whole() const { return on_time && late_lacking == 0; }
+};
+
+/// `run` may tally more late events than the record's own summary.
+ExportCover cover_of(const Instrument& instrument, const RunSummary& run,
+                     const catalogue::Record& record);
+
+/// It spares the late events that came after the cover was judged, and those that have yet to be
+/// counted.
+archive::LateBound late_bound(const Instrument& instrument, const RunPlan& plan,
+                              const ExportCover& cover, const LateBacklog& uncounted);
+
+}  // namespace halvard::deletion

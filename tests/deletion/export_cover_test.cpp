@@ -1,0 +1,76 @@
+#include "pipeline/deletion/export_cover.hpp"
+
+#include <gtest/gtest.h>
+
+#include "model/instrument/load.hpp"
+
+namespace halvard::deletion {
+namespace {
+
+constexpr SourceIndex kBank = 1;
+
+class ExportCoverTest : public testing::Test {
+ protected:
+  void come_late(uint64_t events, Pulse at) {
+    LateEvents{{}, kBank, {at, at + 6}, {{Pulse{15}, events}}, true}.add_to(run);
+  }
+  catalogue::Manifest file(uint64_t events, uint64_t late_deleted = 0) const {
+    const KnownLate late(run, record.late, kBank);
+    return {.landmark = {run.totals_at.value()},
+            .sources = {{kBank, {events, late.events - late_deleted, late_deleted, late.reach}}}};
+  }
+  ExportCover cover() const { return cover_of(instrument, run, record); }
+
+  Instrument instrument = parse_instrument(R"([[instrument]]
+    name = "x"
+    pulse_hz = 60
+    bank = [{ name = "a", width = 8, height = 1, first_id = 1 }])");
+  RunSummary run{.plan = {.id = 1, .begin = {10}, .end = Pulse{20}},
+                 .exposure = {.tallies = {{}, {.saved = 100}}},
+                 .totals_at = Offset{9}};
+  catalogue::Record record;
+};
+
+TEST_F(ExportCoverTest, EndsWithLaterEventsAndReturnsWithASupplement) {
+  EXPECT_FALSE(cover().whole());
+  come_late(3, {30});
+  record.exported = file(100);
+  EXPECT_TRUE(cover().whole());
+  come_late(7, {60});
+  EXPECT_EQ(cover().late_lacking, 7U);
+  record.supplement = file(0, 3);
+  EXPECT_TRUE(cover().whole());
+  record.late.sources[kBank] = {.end = {80}, .tallies = {.saved = 11}};
+  EXPECT_EQ(cover().late_lacking, 1U);
+}
+
+TEST_F(ExportCoverTest, NeedsAWholeFileOfThisVeryRun) {
+  record.supplement = file(0);
+  EXPECT_FALSE(cover().whole());
+  record.exported = file(99);
+  EXPECT_FALSE(cover().whole());
+  record.exported = file(100);
+  run.totals_at = Offset{10};
+  EXPECT_FALSE(cover().whole());
+}
+
+TEST_F(ExportCoverTest, ANoteWithoutAManifestVouchesForNoLateEvent) {
+  record.notes[catalogue::kExportNote] = "{}";
+  EXPECT_TRUE(cover().whole());
+  EXPECT_TRUE(late_bound(instrument, run.plan, cover(), {}).reach.empty());
+  come_late(2, {30});
+  EXPECT_EQ(cover().late_lacking, 2U);
+}
+
+TEST_F(ExportCoverTest, LateEventsAreSparedUntilTheyAreCounted) {
+  come_late(3, {30});
+  come_late(7, {60});
+  record.exported = file(100);
+  const LateBacklog uncounted{{{kBank, {{{60}, {66}}}}}};
+  const LateReach reach = late_bound(instrument, run.plan, cover(), uncounted).reach.at("x/a");
+  EXPECT_TRUE(reach.covers({5}, {35}));
+  EXPECT_FALSE(reach.covers({9}, {60}));
+}
+
+}  // namespace
+}  // namespace halvard::deletion
