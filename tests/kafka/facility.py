@@ -171,6 +171,23 @@ def run_stop(name, stop_ns):
     return _message("6s4t", ("Uint64", stop_ns // 1_000_000), "", f"job of {name}", "service")
 
 
+def vc00(time_ns, mask):
+    return _message("vc00", ("Int64", time_ns), ("Uint32", mask))
+
+
+def un00(source, time_ns, unit):
+    return _message("un00", source, ("Int64", time_ns), unit)
+
+
+def aborted_gps_run(start_ns, stop_ns):
+    """Its start and stop, from a computer whose clock is 2 s ahead of the pulses'."""
+    start, stop = (("Uint64", time_ns // 1_000_000 + 2000) for time_ns in (start_ns, stop_ns))
+    return [
+        _message("pl72", start, None, "a", "small", "{}", "a", *[None] * 7, ("Uint64", start_ns)),
+        _message("6s4t", stop, "", "a", None, None, ("Bool", True), ("Uint64", stop_ns)),
+    ]
+
+
 def read_da00(value):
     """Returns the source's name, the time, and each variable's values, axes and unit."""
     assert value[4:8] == b"da00"

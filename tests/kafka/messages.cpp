@@ -56,7 +56,18 @@ Bytes ep01(const std::string& source, int64_t time_ns, bool connected) {
                 "ep01");
 }
 
-Bytes pu00(int64_t time_ns, float charge_uah, uint32_t veto_bits) {
+Bytes un00(const std::string& source, int64_t time_ns, const std::string& unit) {
+  flatbuffers::FlatBufferBuilder builder;
+  return finish(builder, wire::CreateUnitsDirect(builder, source.c_str(), time_ns, unit.c_str()),
+                "un00");
+}
+
+Bytes vc00(int64_t time_ns, uint32_t mask) {
+  flatbuffers::FlatBufferBuilder builder;
+  return finish(builder, wire::CreateVetoMask(builder, time_ns, mask), "vc00");
+}
+
+Bytes pu00(int64_t time_ns, std::optional<float> charge_uah, uint32_t veto_bits) {
   flatbuffers::FlatBufferBuilder builder;
   return finish(
       builder,
@@ -86,6 +97,25 @@ Bytes run_stop(const std::string& name, uint64_t stop_ms) {
   flatbuffers::FlatBufferBuilder builder;
   return finish(builder, wire::CreateRunStopDirect(builder, stop_ms, name.c_str(), name.c_str()),
                 "6s4t");
+}
+
+Bytes isis_start(const std::string& job, uint64_t start_ms, int64_t gps_ns, uint32_t periods) {
+  flatbuffers::FlatBufferBuilder builder;
+  return finish(builder,
+                wire::CreateRunStartDirect(builder, start_ms, 0, "run", "test", "{}", job.c_str(),
+                                           "", "", "", periods, 0, "", "", gps_ns),
+                "pl72");
+}
+
+Bytes isis_stop(const std::string& job, uint64_t stop_ms, int64_t gps_ns, bool aborts) {
+  flatbuffers::FlatBufferBuilder builder;
+  return finish(
+      builder, wire::CreateRunStopDirect(builder, stop_ms, "", job.c_str(), "", "", aborts, gps_ns),
+      "6s4t");
+}
+
+Bytes as_schema(const char* schema, const Bytes& message) {
+  return Bytes::copy_of(std::string(message.text()).replace(4, 4, schema));
 }
 
 }  // namespace halvard::kafka

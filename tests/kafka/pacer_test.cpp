@@ -199,5 +199,14 @@ TEST_F(Pacing, APartitionThatIsNotBelievedFallsIdle) {
   EXPECT_EQ(open(), 598 - 3);
 }
 
+TEST_F(Pacing, InASilenceClosesNothingThatALaggingPulseClockHasNotReached) {
+  for (int pulse = 0; pulse <= 20; ++pulse) {
+    const int64_t time_ns = kStartNs + (pulse * kPeriodNs);
+    pacer.note(kEventsA, time_ns, time_ns + (360 * kPeriodNs), now, now_ns);
+  }
+  now += 50s;
+  EXPECT_EQ(open(), 20 + 500 - 3);
+}
+
 }  // namespace
 }  // namespace halvard::kafka

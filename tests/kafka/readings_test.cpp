@@ -194,5 +194,62 @@ TEST(Readings, OfTheMostSensorsFitInACursor) {
   EXPECT_LT(encode(assembler.checkpoint()).size(), kMaxCursorBytes * 3 / 4);
 }
 
+TEST(Readings, ComeBackAfterAConnectionThatIsDatedBeforeItsDisconnection) {
+  Rig rig;
+  rig.events(0, 9);
+  rig.put(kMotion, f144("temperature", at(0), 80));
+  rig.put(kMotion, al00("temperature", at(1), 0));
+  rig.put(kMotion, ep01("temperature", at(4), false));
+  rig.put(kMotion, ep01("temperature", at(0), true));
+  rig.put(kMotion, f144("temperature", at(7), 81));
+  EXPECT_THAT(readings(rig.close(at(2))), ElementsAre("0 80"));
+  rig.restart();
+  EXPECT_THAT(readings(rig.close(at(9))), ElementsAre("4 invalid", "4 80", "7 81"));
+}
+
+TEST(Readings, StayAwayAfterADisconnectionThatIsDatedBeforeItsConnection) {
+  Rig rig;
+  rig.events(0, 9);
+  rig.put(kMotion, f144("temperature", at(0), 80));
+  rig.put(kMotion, f144("temperature", at(6), 81));
+  rig.put(kMotion, ep01("temperature", at(6), true));
+  rig.put(kMotion, ep01("temperature", at(2), false));
+  EXPECT_THAT(readings(rig.close(at(3))), ElementsAre("0 80", "2 invalid"));
+  rig.restart();
+  const Yield yield = rig.close(at(9));
+  EXPECT_THAT(readings(yield), IsEmpty());
+  EXPECT_THAT(incidents(yield), ElementsAre(Pair("conflict", 1)));
+}
+
+TEST(Readings, AreConvertedFromTheStatedUnitOrHaveNoValue) {
+  Rig rig;
+  rig.instrument().sources.back().sensors.at(0).unit = "K";
+  rig.restart();
+  rig.events(0, 9);
+  rig.put(kMotion, f144("temperature", at(0), 500));
+  rig.put(kMotion, un00("temperature", at(1), "mK"));
+  EXPECT_THAT(readings(rig.close(at(2))), ElementsAre("0 0.5"));
+  rig.restart();
+  rig.put(kMotion, f144("temperature", at(3), 250));
+  rig.put(kMotion, un00("temperature", at(4), "K"));
+  rig.put(kMotion, f144("temperature", at(5), 2));
+  rig.put(kMotion, f144("temperature", at(6), 9000));
+  rig.put(kMotion, un00("temperature", at(6), "ohm"));
+  const Yield yield = rig.close(at(9));
+  EXPECT_THAT(readings(yield), ElementsAre("3 0.25", "4 invalid", "5 2", "6 invalid"));
+  EXPECT_THAT(incidents(yield), ElementsAre(Pair("unit", 5)));
+}
+
+TEST(Readings, ByKafkasClockAreDoubtedWhileThePulsesLagIt) {
+  for (const int written : {0, 360}) {
+    Rig rig;
+    rig.events(0, 2);
+    for (const int pulse : {0, 1}) rig.put(kMotion, f144("temperature", at(pulse), 1), at(written));
+    const Yield yield =
+        rig.close({.now_ns = kNowNs, .horizon_ns = at(9), .pulse_lag_ns = 360 * kPeriodNs});
+    EXPECT_EQ(std::ranges::count(yield.incidents, "clock", &Incident::kind), written == 0);
+  }
+}
+
 }  // namespace
 }  // namespace halvard::kafka

@@ -23,9 +23,10 @@ inline int64_t at(double pulses) {
 /// An assembler, and the partitions that it reads.
 class Rig {
  public:
-  explicit Rig(bool timing = false, Config config = {})
+  explicit Rig(bool timing = false, Config config = {},
+               const std::vector<Place>& places = test_places())
       : config_(config.topics.empty() ? test_config(timing) : std::move(config)) {
-    assembler_.emplace(instrument_, config_, Checkpoint{test_places(), {.next_pulse = Pulse{1}}});
+    assembler_.emplace(instrument_, config_, Checkpoint{places, {.next_pulse = Pulse{1}}});
   }
 
   void put(size_t lane, const Bytes& value, int64_t written_ns = at(5)) {

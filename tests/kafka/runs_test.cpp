@@ -140,5 +140,63 @@ TEST(Runs, AStopThatOvertakesItsStartStillEndsIt) {
   EXPECT_THAT(orders(rig.close(at(9))), ElementsAre("a 4", "stop 4"));
 }
 
+TEST(Runs, AreCutByThePulsesClockIfTheStartGivesThat) {
+  for (const int64_t gps_stop_ns : {at(5), int64_t{0}}) {
+    Rig rig;
+    rig.events(0, 30);
+    rig.put(kRuns, isis_start("a", kStartMs + 2100, at(1)), at(21));
+    EXPECT_THAT(orders(rig.close(at(2))), ElementsAre("run 2"));
+    rig.restart();
+    rig.put(kRuns, isis_stop("a", kStartMs + 2500, gps_stop_ns), at(25));
+    EXPECT_THAT(orders(rig.close(at(30))), ElementsAre("stop 6"));
+  }
+}
+
+TEST(Runs, AStopFarAheadOfThePulsesClockMakesNoLaterEventsLate) {
+  Rig rig;
+  rig.put(kRuns, pl72("a", kStartMs));
+  rig.put(kRuns, run_stop("a", 0), at(9100));
+  rig.event(kEventsA, at(0), at(9000));
+  const Step step{.now_ns = at(9200), .horizon_ns = at(9200), .pulse_lag_ns = 9000 * kPeriodNs};
+  EXPECT_THAT(orders(rig.close(step)), ElementsAre("a 1", "stop 2"));
+  rig.event(kEventsA, at(200), at(9200));
+  EXPECT_THAT(counts(rig.close(at(200))), testing::Contains(1));
+}
+
+TEST(Runs, AnAbortIsTakenBackByAPromptRecoveryOrElseMarksItsRun) {
+  for (const int closed : {-1, 2, 5}) {
+    Rig rig;
+    rig.events(0, 9);
+    rig.put(kRuns, isis_start("first", kStartMs), at(0));
+    rig.put(kRuns, isis_stop("first", kStartMs + 400, 0, true), at(4));
+    Yield yield = rig.close(at(closed));
+    rig.restart();
+    rig.put(kRuns, isis_start("second", kStartMs), at(6));
+    rig.put(kRuns, isis_stop("second", kStartMs + 800), at(8));
+    std::ranges::copy(rig.close(at(9)).orders, std::back_inserter(yield.orders));
+    EXPECT_EQ(yield.orders.back().command.by, "kafka");
+    if (closed < 4) {
+      EXPECT_THAT(orders(yield), ElementsAre("run 1", "stop 9"));
+    } else {
+      EXPECT_THAT(orders(yield), ElementsAre("run 1", "stop 5", "run 7", "stop 9"));
+      EXPECT_EQ(yield.orders.at(1).command.by, "kafka (abort)");
+    }
+  }
+}
+
+TEST(Runs, AVetoMaskIsOrderedOnceAndSeveralPeriodsAreToldOf) {
+  Rig rig;
+  rig.events(0, 9);
+  rig.put(kRuns, isis_start("a", kStartMs + 500, 0, 2));
+  rig.put(kRuns, vc00(at(2), 6));
+  const Command command = rig.close(at(3)).orders.at(0).command;
+  EXPECT_EQ(std::tuple(command.kind, command.veto_mask, command.at),
+            std::tuple(Command::Kind::kSetVetoMask, 6U, std::optional(Pulse{3})));
+  rig.restart();
+  const Yield yield = rig.close(at(9));
+  EXPECT_THAT(orders(yield), ElementsAre("run 6"));
+  EXPECT_THAT(yield.omissions.at(0).cause, testing::HasSubstr("2 periods"));
+}
+
 }  // namespace
 }  // namespace halvard::kafka

@@ -3,7 +3,19 @@
 from harness import wait_for
 
 from .beam import Beam, bridge_file, plan, said, start, time_of
-from .facility import al00, da00, ep01, ev44, f144, pl72, run_stop
+from .facility import (
+    aborted_gps_run,
+    al00,
+    da00,
+    ep01,
+    ev44,
+    f144,
+    pl72,
+    pu00,
+    run_stop,
+    un00,
+    vc00,
+)
 
 
 def runs(cluster):
@@ -69,6 +81,31 @@ def test_what_is_late_left_out_or_invalid_shows_in_the_runs_record(cluster, kafk
     readings = {r["pulse"]: r["value"] for frame in watch.records() for r in frame["readings"]}
     assert readings == {6: 80, 11: None, 16: 82, 21: None}
     cluster.run("recount", "small", "--run", 1)
+
+
+def test_a_facilitys_own_clock_ids_units_and_vetoes_are_followed(cluster, kafka):
+    for message in [
+        *aborted_gps_run(time_of(10), time_of(50)),
+        vc00(time_of(30) + 1_990_000_000, 1),
+    ]:
+        kafka.send("runs", message)
+    kafka.send("motion", un00("temperature", time_of(20), "mK"))
+    kafka.send("motion", f144("temperature", time_of(20), 250.0))
+    for pulse in range(100):
+        kafka.send("events", pu00(time_of(pulse), 0.25, veto_bits=2))
+        for bank, ids in (("bank1", [1, 2, 3]), ("bank2", [1])):
+            kafka.send("events", ev44(bank, [time_of(pulse)], [0], [5_000_000] * len(ids), ids))
+    kafka.flush()
+    settings = "from_beginning = true\ndisorder_ms = 100\nidle_ms = 1000"
+    watch = cluster.watch("--after", 0)
+    start(cluster, bridge_file(cluster, kafka, settings, True, "[pixel_offsets]\nbank2 = 10000"))
+    run = cluster.audited_run(1)
+    assert [run["sources"][bank]["counts"] for bank in ("bank1", "bank2")] == [60, 20]
+    assert (run["stopped_by"], run["omissions"]) == ("kafka (abort)", [])
+    wait_for(
+        lambda: [r["value"] for frame in watch.records() for r in frame["readings"]][:1] == [0.25],
+        "the reading in kelvin",
+    )
 
 
 def test_a_new_bridge_goes_on_after_timing_is_restarted(cluster, kafka):

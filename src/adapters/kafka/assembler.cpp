@@ -18,12 +18,15 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
     : instrument_(instrument),
       config_(config),
       period_ns_(std::llround(1e9 / instrument.pulse_hz)),
+      compares_topics_(
+          std::ranges::count_if(config.topics,
+                                [](const auto& topic) { return topic.second.detectors; }) > 1),
       state_(std::move(checkpoint)),
       held_(state_.places),
       times_(progress_, period_ns_),
       readings_(instrument, config, state_, held_),
       runs_(instrument, config, state_, held_),
-      splitter_(instrument) {}
+      splitter_(instrument, config) {}
 
 std::optional<int64_t> Assembler::restore(const Record& record) {
   if (record.origin.offset == state_.places[record.origin.partition].last_passed) return {};
@@ -79,31 +82,72 @@ std::optional<int64_t> Assembler::end_of_loss(const Record& record) {
                   std::max(time_ns, record.written_ns) + period_ns_);
 }
 
+/// Topics are shared, by kinds of messages and by instruments' sensors.
+bool Assembler::is_wanted(const Decoded& decoded, const TopicUse& use) const {
+  const auto is_sensor = [&](const std::string& source) {
+    return use.readings && readings_.has(name_of(source));
+  };
+  const bool has_events = use.detectors || use.monitors;
+  if (std::holds_alternative<EventMessage>(decoded)) return has_events;
+  if (std::holds_alternative<PulseMessage>(decoded)) return use.timing;
+  if (std::holds_alternative<RunMessage>(decoded)) return use.runs;
+  if (std::holds_alternative<VetoMaskMessage>(decoded)) return use.runs || use.timing;
+  if (const auto* one = std::get_if<ReadingMessage>(&decoded)) return is_sensor(one->source);
+  if (const auto* one = std::get_if<ValidityMessage>(&decoded)) return is_sensor(one->source);
+  if (const auto* one = std::get_if<BinnedMessage>(&decoded)) {
+    return has_events || is_sensor(one->source);
+  }
+  if (const auto* one = std::get_if<UnreadMessage>(&decoded)) {
+    return one->source.empty() || is_sensor(one->source) ||
+           (!one->of_sensor && (use.has_pulses() || use.runs));
+  }
+  return std::holds_alternative<Malformed>(decoded);
+}
+
 std::optional<int64_t> Assembler::dispatch(const Record& record) {
   const TopicUse& use = use_of(record.origin);
   const Decoded decoded = decoder_.decode(record.value);
-  if (const auto* events = std::get_if<EventMessage>(&decoded)) {
-    if (use.detectors || use.monitors) return take_events(record, *events);
-  } else if (const auto* header = std::get_if<PulseMessage>(&decoded)) {
-    if (use.timing) return take_header(record, *header);
-  } else if (const auto* reading = std::get_if<ReadingMessage>(&decoded)) {
-    if (use.readings) return take_reading(record, *reading);
-  } else if (const auto* validity = std::get_if<ValidityMessage>(&decoded)) {
-    const std::string& sensor = name_of(validity->source);
-    if (use.readings && readings_.has(sensor)) readings_.take(record, sensor, *validity);
+  if (!is_wanted(decoded, use)) return std::nullopt;
+  if (const std::string& schema = decoder_.outgrown_schema(); !schema.empty()) {
+    const auto cause =
+        fmt::format("{} messages have a field that is not known, and is ignored", schema);
+    report(Incident{record.origin, "unknown_field", cause, 0, 0, source_of(record.origin)});
+  }
+  if (const auto* one = std::get_if<EventMessage>(&decoded)) return take_events(record, *one);
+  if (const auto* one = std::get_if<PulseMessage>(&decoded)) return take_header(record, *one);
+  if (const auto* one = std::get_if<ReadingMessage>(&decoded)) return take_reading(record, *one);
+  if (const auto* validity = std::get_if<ValidityMessage>(&decoded)) {
+    readings_.take(record, name_of(validity->source), *validity);
   } else if (const auto* run = std::get_if<RunMessage>(&decoded)) {
-    if (use.runs) report(runs_.take(record, *run, restoring_));
+    report(runs_.take(record, *run, restoring_));
+  } else if (const auto* mask = std::get_if<VetoMaskMessage>(&decoded);
+             mask != nullptr && use.runs) {
+    runs_.take(record, *mask);
+  } else if (mask != nullptr) {
+    report(Incident{record.origin, "unknown_schema",
+                    "a veto mask (vc00) is not applied, as its topic is not listed under runs", 0,
+                    0, kTimingSource});
   } else if (const auto* binned = std::get_if<BinnedMessage>(&decoded)) {
-    if (!use.detectors && !use.monitors) return std::nullopt;
-    const auto monitor = find_monitor(instrument_, name_of(binned->source));
-    const auto cause = fmt::format("'{}' sends histograms (da00), not events", binned->source);
+    const auto cause =
+        fmt::format("'{}' sends histograms (da00), which are not read", binned->source);
     report(Incident{record.origin, "binned", cause, binned->time_ns, 0,
-                    use.monitors && monitor ? *monitor : source_of(record.origin)});
+                    source_named(record.origin, binned->source)});
+  } else if (const auto* unread = std::get_if<UnreadMessage>(&decoded)) {
+    report_unread(record, *unread);
   } else if (const auto* malformed = std::get_if<Malformed>(&decoded)) {
     const auto cause = "a message is malformed: " + malformed->cause;
     report(Incident{record.origin, "malformed", cause, 0, 0, source_of(record.origin)});
   }
   return std::nullopt;
+}
+
+void Assembler::report_unread(const Record& record, const UnreadMessage& message) {
+  const auto cause = fmt::format(
+      "a message {} is left out{}",
+      message.schema.empty() ? "with no schema" : "in the unsupported schema " + message.schema,
+      message.source.empty() ? "" : fmt::format("; it is from '{}'", message.source));
+  report(Incident{record.origin, "unknown_schema", cause, 0, 0,
+                  source_named(record.origin, message.source)});
 }
 
 std::optional<int64_t> Assembler::take_events(const Record& record, const EventMessage& message) {
@@ -129,15 +173,26 @@ std::optional<int64_t> Assembler::take_events(const Record& record, const EventM
     const auto& [time_ns, pixels, tofs_ns] = message.parts[index];
     if (!dated(record, time_ns, tofs_ns.size(), source)) continue;
     latest = std::max(latest.value_or(0), time_ns);
-    if (time_ns < progress_.closed_ns && (restoring_ || tofs_ns.empty())) continue;
-    Part& part = parts_[{time_ns, record.origin, index}];
-    part.written_ns = record.written_ns;
+    if (time_ns < progress_.closed_ns && restoring_) continue;
+    Part part{record.written_ns};
     if (monitor) {
       pack_pieces(*monitor, {}, tofs_ns, part.pieces);
     } else {
-      splitter_.split(pixels, tofs_ns, part.pieces);
+      const std::string& topic = state_.places[record.origin.partition].partition.topic;
+      const size_t foreign = splitter_.split(topic, message.source, pixels, tofs_ns, part.pieces);
+      if (compares_topics_) part.sample = splitter_.sample();
+      if (foreign > 0) {
+        const auto cause = fmt::format(
+            "'{}' sends other banks' pixel ids, which are left out: give it an entry in "
+            "[pixel_offsets]",
+            message.source);
+        report(Incident{record.origin, "pixel_ids", cause, time_ns, foreign,
+                        source_named(record.origin, message.source)});
+      }
     }
+    if (time_ns < progress_.closed_ns && part.pieces.empty()) continue;
     for (const Piece& piece : part.pieces) event_bytes_ += piece.blocks.size();
+    parts_[{time_ns, record.origin, index}] = std::move(part);
   }
   return latest;
 }
@@ -159,9 +214,8 @@ std::optional<int64_t> Assembler::take_reading(const Record& record,
   if (!readings_.has(sensor)) return std::nullopt;
   const SourceIndex source = readings_.source_of(sensor);
   if (!dated(record, message.time_ns, 0, source)) return std::nullopt;
-  if (message.value) {
-    report(readings_.take(record, sensor, message));
-  } else {
+  report(readings_.take(record, sensor, message));
+  if (!message.value) {
     const auto cause = fmt::format("a reading of '{}' is not one number", sensor);
     report(Incident{record.origin, "malformed", cause, message.time_ns, 0, source});
   }
@@ -186,6 +240,20 @@ const TopicUse& Assembler::use_of(Origin origin) const {
 
 SourceIndex Assembler::source_of(Origin origin) const {
   return first_source_of(instrument_, use_of(origin));
+}
+
+SourceIndex Assembler::source_named(Origin origin, const std::string& source) const {
+  const TopicUse& use = use_of(origin);
+  const std::string& name = name_of(source);
+  const auto is_named = [&](uint32_t bank) { return instrument_.banks[bank].name == name; };
+  for (SourceIndex index = 0; index < instrument_.sources.size(); ++index) {
+    const SourceSpec& spec = instrument_.sources[index];
+    if (spec.has_events() && use.feeds(spec.kind) &&
+        (spec.name == name || std::ranges::any_of(spec.banks, is_named))) {
+      return index;
+    }
+  }
+  return use.readings && readings_.has(name) ? readings_.source_of(name) : source_of(origin);
 }
 
 const std::string& Assembler::name_of(const std::string& source) const {

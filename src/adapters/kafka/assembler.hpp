@@ -47,20 +47,26 @@ class Assembler {
     int64_t written_ns = 0;
     std::optional<PulseMessage> header;
     std::vector<Piece> pieces;
+    /// Some of its pixels, if several topics have detectors.
+    std::vector<uint32_t> sample;
   };
   /// A time, a message, and a position in that message.
   using Key = std::tuple<int64_t, Origin, size_t>;
 
   /// The time before which the pulses of all earlier messages lie.
   std::optional<int64_t> end_of_loss(const Record& record);
+  bool is_wanted(const Decoded& decoded, const TopicUse& use) const;
   std::optional<int64_t> dispatch(const Record& record);
   std::optional<int64_t> take_events(const Record& record, const EventMessage& message);
   std::optional<int64_t> take_header(const Record& record, const PulseMessage& message);
   std::optional<int64_t> take_reading(const Record& record, const ReadingMessage& message);
+  void report_unread(const Record& record, const UnreadMessage& message);
   bool dated(const Record& record, int64_t time_ns, uint64_t events, SourceIndex source);
   void report(std::optional<Incident> incident);
   const TopicUse& use_of(Origin origin) const;
   SourceIndex source_of(Origin origin) const;
+  /// The source that a name in Kafka stands for, or else that of the topic.
+  SourceIndex source_named(Origin origin, const std::string& source) const;
   const std::string& name_of(const std::string& source) const;
   /// Of events, pulses and readings, and then of runs as well.
   std::vector<HeldTime> data_times() const;
@@ -74,15 +80,18 @@ class Assembler {
   void number_pulse(const Step& step, int64_t time_ns);
   ByKind<bool> lost_at(int64_t time_ns, bool has_messages) const;
   void check_rate(const NumberedPulse& pulse, bool merged, Origin origin);
+  void check_shared_pixels();
   void drop_wild_times(const Step& step);
   void unpin(const Step& step);
   void drop(const HeldTime& held, const std::string& cause);
+  void drop_repeated_reports();
   void sum_up_omissions();
   Part extract_part(std::map<Key, Part>::iterator entry);
 
   const Instrument& instrument_;
   const Config& config_;
   const int64_t period_ns_;
+  const bool compares_topics_;
   Checkpoint state_;
   Progress& progress_ = state_.progress;
   HeldMessages held_;

@@ -58,7 +58,7 @@ class Bridge {
         assembler_(instrument, config, cursor_.checkpoint),
         pacer_(config, cursor_.checkpoint.places, now(),
                now() + (saw_outage_ ? kProducerBackoff : Duration{}),
-               cursor_.checkpoint.progress.closed_ns) {
+               cursor_.checkpoint.progress.closed_ns, cursor_.pulse_lag_ns) {
     for (const Place& place : cursor_.checkpoint.places) partitions_.push_back(place.partition);
     pacer_.note_absence({}, now(), now() + first_grace());
     note_grace();
@@ -315,6 +315,7 @@ class Bridge {
     step.result = result_of(instrument_, config_, yield, assembler_.progress());
     step.era = bridge_sources_.era();
     step.id = checksum(encode(step).span()) | 1U;
+    cursor_.pulse_lag_ns = step.pulse_lag_ns;
     cursor_.step = std::move(step);
     cursor_.orders_given = 0;
     deliver(yield, Delivery::kAll);

@@ -186,6 +186,7 @@ void BridgeSources::send_timing(std::vector<Batch> batches) {
 /// A stop names the run that its start began, so it cannot end anyone else's.
 std::string BridgeSources::give_next_order(Cursor& cursor, Command command) {
   ++cursor.orders_given;
+  if (command.kind == Command::Kind::kSetVetoMask) return give(command).error;
   if (command.kind == Command::Kind::kStopRun) {
     if (!cursor.started) return "";
     command.run = *cursor.started;

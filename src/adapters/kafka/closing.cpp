@@ -1,6 +1,7 @@
 // Numbering pulses and passing run boundaries, in order of time.
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "adapters/kafka/assembler.hpp"
@@ -10,8 +11,6 @@
 namespace halvard::kafka {
 namespace {
 
-/// A silence up to this long is taken for pulses with no events.
-constexpr int64_t kMaxEmptyNs = Duration(60s).count();
 /// Two pu00s whose times differ by no more than this, and an eighth of a period, are one pulse's.
 constexpr int64_t kMaxRepeatNs = Duration(1ms).count();
 /// The rate is measured over this many pulses, and jitter cannot shorten them by over a period.
@@ -75,6 +74,7 @@ Yield Assembler::close(const Step& step) {
   if (step.format >= 3) unpin(step);
   yield_.open = open_after(step);
   yield_.was_open = std::exchange(progress_.open, yield_.open);
+  drop_repeated_reports();
   sum_up_omissions();
   times_.save();
   return std::exchange(yield_, {});
@@ -169,6 +169,7 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
   NumberedPulse pulse{.info = {.pulse = times_.number(time_ns), .time_ns = time_ns},
                       .declared = step.id == 0 || !config_.uses(&TopicUse::timing)};
   progress_.closed_ns = std::max(progress_.closed_ns, time_ns + (period_ns_ / 2));
+  if (compares_topics_) check_shared_pixels();
   std::optional<Origin> first;
   Charges charges;
   const int64_t repeat_ns = step.format >= 3 ? std::min(kMaxRepeatNs, period_ns_ / 8) : kNeverNs;
@@ -177,12 +178,15 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
     Part part = extract_part(parts_.begin());
     numbered_written_ns_ = std::max(numbered_written_ns_, part.written_ns);
     if (part.header) {
+      pulse.info.veto_bits |= part.header->veto_bits;
+      pulse.info.period = std::max(pulse.info.period, part.header->period);
+    }
+    if (part.header && part.header->charge_uah) {
       // A repeated header must not add its charge again.
       if (charges.empty() || part.header->time_ns - charges.back().first > repeat_ns) {
         charges.emplace_back(part.header->time_ns, 0);
       }
-      charges.back().second = std::max(charges.back().second, part.header->charge_uah);
-      pulse.info.veto_bits |= part.header->veto_bits;
+      charges.back().second = std::max(charges.back().second, *part.header->charge_uah);
       pulse.declared = true;
     }
     std::ranges::move(part.pieces, std::back_inserter(pulse.pieces));
@@ -196,9 +200,11 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
   pulse.lost = lost_at(time_ns, first.has_value());
   if (step.format >= 3) check_rate(pulse, merged, first.value_or(Origin{0, -1}));
   if (first && !pulse.declared) {
-    report(Incident{*first, "no_timing", "its pulse has no pu00, so it is tallied apart", time_ns});
+    report(Incident{*first, "no_timing",
+                    "its pulse has no pu00 with a charge, so it is tallied apart", time_ns});
   }
-  readings_.release(std::min(time_ns + period_ns_, first_time(parts_)), pulse);
+  readings_.release(std::min(time_ns + period_ns_, first_time(parts_)), step, pulse,
+                    yield_.incidents);
   yield_.pulses.push_back(std::move(pulse));
 }
 
@@ -227,6 +233,28 @@ void Assembler::check_rate(const NumberedPulse& pulse, bool merged, Origin origi
       "pulses come faster than pulse_hz, which is {}, so some may be joined and seconds are wrong",
       instrument_.pulse_hz);
   report(Incident{origin, "pulse_rate", cause, info.time_ns, 0, kTimingSource});
+}
+
+/// One pixel in two topics' events of a pulse is a sign of detectors that each number their own.
+void Assembler::check_shared_pixels() {
+  std::map<std::string_view, const Part*> firsts;
+  for (const auto& [key, part] : parts_) {
+    const auto& [time_ns, origin, index] = key;
+    if (time_ns >= progress_.closed_ns) return;
+    const std::string& topic = state_.places[origin.partition].partition.topic;
+    if (part.sample.empty() || firsts.contains(topic)) continue;
+    for (const auto& [other, first] : firsts) {
+      std::vector<uint32_t> shared;
+      std::ranges::set_intersection(part.sample, first->sample, std::back_inserter(shared));
+      if (shared.empty()) continue;
+      const auto cause = fmt::format(
+          "the topics '{}' and '{}' have the same pixel ids, which are added together: if they are "
+          "two detectors, give [pixel_offsets]",
+          other, topic);
+      return report(Incident{origin, "pixel_ids", cause, time_ns, 0, part.pieces.front().source});
+    }
+    firsts[topic] = &part;
+  }
 }
 
 /// A time in the future is held, and not refused, since any clock may be slow. It is wild only once
@@ -275,9 +303,18 @@ void Assembler::drop(const HeldTime& held, const std::string& cause) {
   report(incident);
 }
 
+/// What is true of a whole stream is told once in a step.
+void Assembler::drop_repeated_reports() {
+  std::ranges::stable_sort(yield_.incidents, {}, &Incident::origin);
+  std::set<std::pair<size_t, std::string>> told;
+  std::erase_if(yield_.incidents, [&](const Incident& one) {
+    return (one.kind == "unknown_field" || one.kind == "clock") &&
+           !told.emplace(one.origin.partition, one.cause).second;
+  });
+}
+
 /// One that has no usable time is put where its partition has come to.
 void Assembler::sum_up_omissions() {
-  std::ranges::stable_sort(yield_.incidents, {}, &Incident::origin);
   std::map<std::tuple<SourceIndex, Pulse, std::string>, Omission> sums;
   for (const Incident& incident : yield_.incidents) {
     if (!incident.omitted_from) continue;

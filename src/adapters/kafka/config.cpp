@@ -57,6 +57,19 @@ void read_names(const StrictTable& file, const Instrument& instrument, const Ins
   }
 }
 
+void read_pixel_offsets(const StrictTable& file, Config& config) {
+  constexpr int64_t kMost = UINT32_MAX;
+  for (const auto& [key, node] : file.table("pixel_offsets")) {
+    const auto* offset = node.as_integer();
+    if (offset == nullptr || offset->get() < -kMost || offset->get() > kMost) {
+      fail_at(node, fmt::format(
+                        "expected a whole number from -{0} to {0}; put a name with dots in quotes",
+                        kMost));
+    }
+    config.pixel_offsets[std::string(key.str())] = offset->get();
+  }
+}
+
 void check_sensors(const StrictTable& file, const Instrument& instrument) {
   size_t sensors = 0;
   for (const SourceSpec& source : instrument.sources) sensors += source.sensors.size();
@@ -98,8 +111,9 @@ bool Config::uses(bool TopicUse::*kind) const {
 Config load_config(const std::filesystem::path& file, const Instrument& instrument,
                    const Instrument& first) {
   const toml::table document = parse_toml_file(file);
-  const StrictTable top(document, {"brokers", "disorder_ms", "idle_ms", "from_beginning",
-                                   "instrument_name", "topics", "names", "publish", "librdkafka"});
+  const StrictTable top(
+      document, {"brokers", "disorder_ms", "idle_ms", "from_beginning", "instrument_name", "topics",
+                 "names", "pixel_offsets", "publish", "librdkafka"});
   Config config;
   config.disorder = milliseconds(top, "disorder_ms", kMaxDisorderMs, config.disorder);
   config.idle = milliseconds(top, "idle_ms", kMaxIdleMs, config.idle);
@@ -108,6 +122,7 @@ Config load_config(const std::filesystem::path& file, const Instrument& instrume
   config.from_beginning = top.flag("from_beginning", false);
   read_topics(top, config);
   read_names(top, instrument, first, config);
+  read_pixel_offsets(top, config);
   if (config.uses(&TopicUse::readings)) check_sensors(top, instrument);
   read_properties(top.table("librdkafka"), "", config.properties);
   config.properties["bootstrap.servers"] = top.text("brokers");

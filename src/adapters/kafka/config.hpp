@@ -12,7 +12,7 @@
 
 namespace halvard::kafka {
 
-/// What the bridge takes from a topic. It passes over anything else there.
+/// What the bridge takes from a topic. It passes over the other kinds' messages there.
 struct TopicUse {
   bool detectors = false;
   bool monitors = false;
@@ -33,6 +33,8 @@ struct Config {
   std::map<std::string, TopicUse> topics;
   /// The monitor or sensor of each Kafka source name that is not itself the name of one.
   std::map<std::string, std::string> names;
+  /// What is added to the pixel ids of a Kafka source name, or else of a topic.
+  std::map<std::string, int64_t> pixel_offsets;
   /// How much older a pulse may be than one that came before it on the same partition.
   Duration disorder = 1s;
   /// How long a partition must be empty before pulses are closed without it. A failed replica can

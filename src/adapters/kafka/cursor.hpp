@@ -157,12 +157,19 @@ struct Progress {
   uint64_t described = 0;
   /// The time of the last pu00 in a numbered pulse, or 0.
   int64_t last_header_ns = 0;
+  /// The units that Kafka has stated, and for each of `sensors` a position among them.
+  std::vector<std::string> units;
+  std::vector<uint8_t> unit_of;
+  /// How far the pulses' clock was ahead of the computer's, by the start of `run`.
+  int64_t run_clock_lead_ns = 0;
+  /// Whether its stop is an abort.
+  bool run_aborted = false;
 
   /// No pulse so far takes more events, and when they were is forgotten.
   void close_all();
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
                  open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced,
-                 described, last_header_ns)
+                 described, last_header_ns, units, unit_of, run_clock_lead_ns, run_aborted)
 };
 
 /// The state between two steps.
@@ -204,7 +211,10 @@ struct Step {
   std::optional<StepResult> result;
   /// That of its pulses. Before format 3 it is not known.
   std::optional<Era> era;
-  MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id, format, result, era)
+  /// How far pulses' times are behind Kafka's timestamps.
+  int64_t pulse_lag_ns = 0;
+  MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id, format, result, era,
+                 pulse_lag_ns)
 };
 
 struct Cursor {
@@ -222,8 +232,10 @@ struct Cursor {
   /// given time to reconnect.
   int64_t answered_ns = 0;
   int64_t grace_until_ns = 0;
+  /// That of the last step.
+  int64_t pulse_lag_ns = 0;
   MSGPACK_DEFINE(format, fingerprint, checkpoint, step, orders_given, started, answered_ns,
-                 grace_until_ns)
+                 grace_until_ns, pulse_lag_ns)
 };
 
 /// The cursor of each other source: how much of a step it has saved.

@@ -30,14 +30,16 @@ struct ReadingMessage {
   std::optional<double> value;
 };
 
-/// An al00 or ep01 message. It holds until the next for the same cause.
+/// An al00, ep01 or un00 message. It holds until the next for the same cause.
 struct ValidityMessage {
-  enum Cause : uint8_t { kAlarm = 1, kConnection = 2 };
+  enum Cause : uint8_t { kAlarm = 1, kConnection = 2, kUnit = 4 };
 
   std::string source;
   int64_t time_ns = 0;
   Cause cause = kAlarm;
   bool valid = true;
+  /// Of the sensor's values, or empty if they have none.
+  std::string unit;
 };
 
 /// A da00 message.
@@ -50,7 +52,15 @@ struct BinnedMessage {
 struct PulseMessage {
   int64_t time_ns = 0;
   uint32_t veto_bits = 0;
-  double charge_uah = 0;
+  /// Only one of a pulse's producers may know it.
+  std::optional<double> charge_uah;
+  uint32_t period = 0;
+};
+
+/// A vc00 message.
+struct VetoMaskMessage {
+  int64_t time_ns = 0;
+  uint32_t mask = 0;
 };
 
 /// A pl72 or 6s4t message. A time of 0 means that none is given.
@@ -62,17 +72,33 @@ struct RunMessage {
   std::string job;
   std::string instrument;
   std::string file;
+  /// If it tells its time by both clocks, how far the pulses' is ahead of the computer's. The times
+  /// above are then by the pulses'.
+  std::optional<int64_t> clock_lead_ns;
+  uint32_t periods = 1;
+  bool aborts = false;
 };
 
-/// A message of any other schema, or of none.
+/// An empty message, or one that a facility's services steer each other by. It holds no data.
 struct OtherMessage {};
+
+/// A message of any other schema, or of none.
+struct UnreadMessage {
+  /// Empty if it has no identifier.
+  std::string schema;
+  /// Empty if it has none where most schemas do.
+  std::string source;
+  /// Whether the schema is known to be one for sensors.
+  bool of_sensor = false;
+};
 
 struct Malformed {
   std::string cause;
 };
 
-using Decoded = std::variant<OtherMessage, Malformed, EventMessage, ReadingMessage, ValidityMessage,
-                             BinnedMessage, PulseMessage, RunMessage>;
+using Decoded =
+    std::variant<OtherMessage, Malformed, EventMessage, ReadingMessage, ValidityMessage,
+                 BinnedMessage, PulseMessage, RunMessage, VetoMaskMessage, UnreadMessage>;
 
 /// Cuts it to 256 bytes, between two UTF-8 characters.
 std::string shortened(const std::string& text);
@@ -81,8 +107,14 @@ class Decoder {
  public:
   /// Safe on any input. Texts are `shortened`.
   Decoded decode(std::span<const uint8_t> value);
+  /// The last message's schema, if that message had more fields than are known. Otherwise empty.
+  const std::string& outgrown_schema() const { return outgrown_schema_; }
 
  private:
+  template <class Table>
+  Decoded read(std::span<const uint8_t> value, uint16_t last_field);
+
+  std::string outgrown_schema_;
   /// FlatBuffers needs aligned bytes, and a Kafka message may lie anywhere.
   std::vector<uint64_t> aligned_;
 };

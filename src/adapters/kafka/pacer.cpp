@@ -20,8 +20,8 @@ Duration grace_after(Duration absence) {
 }
 
 Pacer::Pacer(const Config& config, const std::vector<Place>& places, Instant now,
-             Instant quiet_from, int64_t closed_ns)
-    : config_(config), graces_{{quiet_from}} {
+             Instant quiet_from, int64_t closed_ns, int64_t pulse_lag_ns)
+    : config_(config), graces_{{quiet_from}}, pulse_lag_ns_(pulse_lag_ns) {
   for (const Place& place : places) {
     const int64_t last_ns = std::min(place.pulse_ns, place.written_ns);
     lanes_.push_back({.use = config.topics.at(place.partition.topic),
@@ -98,6 +98,11 @@ void Pacer::note(size_t partition, std::optional<int64_t> time_ns, int64_t writt
   lane.last_ns = told_ns;
   lane.told_at = now;
   note_present(told_ns, now);
+  const int64_t sent_ns = std::min(written_ns, now_ns);
+  if (lane.use.has_pulses() && sent_ns >= lag_written_ns_) {
+    lag_written_ns_ = sent_ns;
+    pulse_lag_ns_ = std::max<int64_t>(sent_ns - std::max(told_ns, newest_ns()), 0);
+  }
 }
 
 /// Older times neither bear it out nor contradict it, since sensors repeat those for ever.
@@ -192,11 +197,15 @@ bool Pacer::holds_back(size_t partition, Instant now) const {
 
 Step Pacer::step(Instant now, int64_t now_ns) const {
   // With nothing to wait for, time is what both the bridge's clock and the messages agree on.
+  // The pulses' own clock may be behind that. Runs do not wait for one that is far behind.
   const int64_t told_ns = present_ ? (now.time_since_epoch() + *present_).count() : 0;
-  int64_t present_ns = std::min(now_ns, told_ns) - config_.disorder.count() - 1;
-  present_ns = std::max(present_ns, newest_ns());
+  const auto present_less = [&](int64_t lag_ns) {
+    return std::max(std::min(now_ns, told_ns) - lag_ns - config_.disorder.count() - 1, newest_ns());
+  };
+  const int64_t present_ns = present_less(pulse_lag_ns_ > kMaxEmptyNs ? 0 : pulse_lag_ns_);
   Step step{positions(), now_ns, std::min(present_ns, std::ranges::min(numberable(now)))};
-  step.silent_ns = step.horizon_ns;
+  step.silent_ns = std::min(step.horizon_ns, present_less(pulse_lag_ns_));
+  step.pulse_lag_ns = pulse_lag_ns_;
   const std::vector<Duration> patience = patiences(now);
   for (size_t partition = 0; partition < lanes_.size(); ++partition) {
     const Lane& lane = lanes_[partition];

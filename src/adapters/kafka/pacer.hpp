@@ -23,7 +23,7 @@ class Pacer {
  public:
   /// No partition counts as silent before `quiet_from`. Pulses are numbered up to `closed_ns`.
   Pacer(const Config& config, const std::vector<Place>& places, Instant now, Instant quiet_from,
-        int64_t closed_ns = 0);
+        int64_t closed_ns = 0, int64_t pulse_lag_ns = 0);
 
   /// The bridge has not asked the brokers for this long, which is no silence of the producers'.
   void note_absence(Duration absence, Instant now, Instant quiet_from);
@@ -101,6 +101,9 @@ class Pacer {
   std::vector<Lane> lanes_;
   /// The facility's time as messages tell it, less the steady clock.
   std::optional<Duration> present_;
+  /// How far pulses' times are behind that, by the message that was written last, and when it was.
+  int64_t pulse_lag_ns_;
+  int64_t lag_written_ns_ = 0;
 };
 
 }  // namespace halvard::kafka

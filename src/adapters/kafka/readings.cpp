@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "model/instrument/unit_conversion.hpp"
 #include "pipeline/ingest/checks/admission.hpp"
 
 namespace halvard::kafka {
@@ -14,6 +15,11 @@ constexpr uint64_t kFaultBits = 0xff;
 /// The one of those that stands for `is_refused`.
 constexpr uint64_t kRefusedBit = 0x80;
 constexpr uint64_t kDisplacedBit = 0x40;
+/// A fault: Kafka has stated another unit since the last value.
+constexpr uint8_t kFormerUnitBit = 0x08;
+/// The cursor has room for so many units, of so many bytes. Any other is saved as not convertible.
+constexpr size_t kMaxUnits = 128;
+constexpr size_t kMaxUnitBytes = 24;
 /// The bits between these and the flags also depend on the sensor's names in Kafka.
 constexpr uint64_t kNameBits = ~uint64_t{0xffffff};
 constexpr double kInvalid = std::numeric_limits<double>::quiet_NaN();
@@ -52,11 +58,15 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
     : checkpoint_(checkpoint), held_(held), applied_before_ns_(checkpoint.progress.validity_ns) {
   Progress& progress = checkpoint.progress;
   std::map<uint64_t, PackedSensor> saved;
+  std::map<uint64_t, std::string> units;
   const auto bytes = progress.sensors.span();
   for (size_t at = 0; at + sizeof(PackedSensor) <= bytes.size(); at += sizeof(PackedSensor)) {
     PackedSensor packed;
     std::memcpy(&packed, &bytes[at], sizeof(packed));
     saved[packed.hash_and_faults & kNameBits] = packed;
+    if (progress.unit_of.empty()) continue;
+    units[packed.hash_and_faults & ~kFaultBits] =
+        progress.units.at(progress.unit_of.at(at / sizeof(PackedSensor)));
   }
   std::map<std::string, std::string> kafka_names;
   for (const auto& [theirs, ours] : config.names) kafka_names[ours] += theirs + '\n';
@@ -78,9 +88,13 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
       const LastReading last =
           named == progress.readings_by_name.end() ? LastReading{time_ns, value} : named->second;
       sensors_[sensor.name] = {
-          source, hash, last,
+          source,
+          hash,
+          last,
           static_cast<uint8_t>(flags & kFaultBits & ~kRefusedBit & ~kDisplacedBit),
-          (flags & kRefusedBit) != 0 || (redescribed && last.time_ns != 0)};
+          (flags & kRefusedBit) != 0 || (redescribed && last.time_ns != 0),
+          sensor.unit,
+          had == hash ? units[had] : ""};
       if (all_displaced || (flags & kDisplacedBit) != 0) displaced_.insert(sensor.name);
     }
   }
@@ -116,7 +130,9 @@ void Readings::take(const Record& record, const std::string& sensor,
                     const ValidityMessage& message) {
   const bool dated =
       is_date(message.time_ns) && message.time_ns - kMaxClockLeadNs <= record.written_ns;
-  const int64_t time_ns = dated ? message.time_ns : record.written_ns;
+  int64_t time_ns = dated ? message.time_ns : record.written_ns;
+  const bool of_connection = message.cause == ValidityMessage::kConnection;
+  if (of_connection) time_ns = order_connection(record.origin, sensor, time_ns, message.valid);
   const auto [partition, offset] = record.origin;
   if (held_.is_skipped(record.origin)) {
     // One that was dropped for its time has not taken effect.
@@ -126,7 +142,30 @@ void Readings::take(const Record& record, const std::string& sensor,
   } else if (time_ns >= checkpoint_.progress.validity_ns ||
              offset >= checkpoint_.places[partition].validity_end) {
     waiting_[{time_ns, sensor}].validity[record.origin] = message;
+    if (of_connection) connections_[sensor][record.origin] = time_ns;
   }
+}
+
+/// A forwarder dates a disconnection by its own clock, and a connection by the sensor's last
+/// change. So only their order in a partition says which holds. Where their times contradict it, a
+/// connection waits for the disconnection before it, and a disconnection cancels the connection
+/// before it. Returns when this one takes effect.
+int64_t Readings::order_connection(Origin origin, const std::string& sensor, int64_t time_ns,
+                                   bool connected) {
+  std::vector<HeldTime> cancelled;
+  for (const auto& [earlier, earlier_ns] : connections_[sensor]) {
+    if (earlier.partition != origin.partition || earlier_ns <= time_ns ||
+        waiting_.at({earlier_ns, sensor}).validity.at(earlier).valid == connected) {
+      continue;
+    }
+    if (connected) {
+      time_ns = earlier_ns;
+    } else {
+      cancelled.push_back({earlier, earlier_ns});
+    }
+  }
+  for (const HeldTime& one : cancelled) drop(one);
+  return time_ns;
 }
 
 void Readings::note_applied(Origin origin, int64_t time_ns) {
@@ -146,27 +185,94 @@ void Readings::sum_up_validity() {
   applied_.clear();
 }
 
-void Readings::release(int64_t before_ns, NumberedPulse& pulse) {
-  while (first_ns() < before_ns && pulse.readings.size() < ingest::kMaxPulseReadings) {
+std::optional<double> Readings::State::value() const {
+  const auto convert = conversion(kafka_unit, unit);
+  if (faults != 0 || last.time_ns == 0 || !convert) return std::nullopt;
+  const double converted = (*convert)(last.value);
+  return std::isfinite(converted) ? std::optional(converted) : std::nullopt;
+}
+
+/// A unit that is dated after the last value does not say which unit that value was in.
+void Readings::set_unit(State& state, const std::string& unit, int64_t time_ns) {
+  const bool differs = conversion(unit, state.unit) != conversion(state.kafka_unit, state.unit);
+  if (differs && time_ns > state.last.time_ns) state.faults |= kFormerUnitBit;
+  state.kafka_unit = unit;
+}
+
+/// A sensor's first value may be far older than the statement of its unit that comes with it.
+void Readings::foresee_unit(const std::string& sensor, State& state) const {
+  for (const auto& [key, change] : waiting_) {
+    for (const auto& [origin, message] : change.validity) {
+      if (message.cause != ValidityMessage::kUnit || key.second != sensor) continue;
+      state.kafka_unit = message.unit;
+      return;
+    }
+  }
+}
+
+void Readings::apply(int64_t time_ns, const std::string& sensor, const Change& change,
+                     NumberedPulse& pulse) {
+  State& state = sensors_.at(sensor);
+  std::optional<double> given = state.value();
+  const auto give = [&](Origin origin) {
+    given = state.value();
+    pulse.readings.push_back({pulse.info.pulse, sensor, given.value_or(0),
+                              std::max(time_ns, state.last.time_ns), given.has_value()});
+    pulse.reading_origins.push_back(origin);
+    state.is_refused = false;
+  };
+  for (const auto& [origin, message] : change.validity) {
+    note_applied(origin, time_ns);
+    if (message.cause == ValidityMessage::kUnit) {
+      set_unit(state, message.unit, time_ns);
+      continue;
+    }
+    state.faults = message.valid ? state.faults & ~message.cause : state.faults | message.cause;
+    if (message.cause != ValidityMessage::kConnection) continue;
+    connections_[sensor].erase(origin);
+    // A disconnection shows even if its end has no later time.
+    if (given && !message.valid) give(origin);
+  }
+  if (!change.value) {
+    if (state.value() != given) give(change.validity.rbegin()->first);
+    return;
+  }
+  if (state.last.time_ns == 0 && state.kafka_unit.empty()) foresee_unit(sensor, state);
+  if (time_ns > state.last.time_ns) state.faults &= ~kFormerUnitBit;
+  state.last = {time_ns, change.value->number};
+  if (state.faults == 0 || given) give(change.value->origin);
+}
+
+std::optional<Incident> Readings::find_doubt(int64_t time_ns, const std::string& sensor,
+                                             const Value& value, const Step& step) const {
+  const State& state = sensors_.at(sensor);
+  const auto doubt = [&](const char* kind, const std::string& cause) {
+    return Incident{value.origin, kind, cause, time_ns, 0, state.source};
+  };
+  if (!conversion(state.kafka_unit, state.unit)) {
+    return doubt("unit", fmt::format("'{}' has no value: it is in {:?}, but Kafka has it in {:?}",
+                                     sensor, state.unit, state.kafka_unit));
+  }
+  if ((state.faults & ValidityMessage::kConnection) != 0) {
+    return doubt("conflict",
+                 fmt::format("a reading of '{}' came while it was disconnected", sensor));
+  }
+  if (!is_by_another_clock(time_ns, value.written_ns, step)) return std::nullopt;
+  return doubt("clock", fmt::format("pulse times are {:.0f} s behind Kafka's clock, so readings "
+                                    "may be placed that much too late",
+                                    to_seconds(Duration(step.pulse_lag_ns))));
+}
+
+void Readings::release(int64_t before_ns, const Step& step, NumberedPulse& pulse,
+                       std::vector<Incident>& incidents) {
+  // A change makes up to two readings.
+  while (first_ns() < before_ns && pulse.readings.size() + 2 <= ingest::kMaxPulseReadings) {
     const auto entry = waiting_.extract(waiting_.begin());
     const auto& [time_ns, sensor] = entry.key();
-    const auto& [value, validity] = entry.mapped();
-    State& state = sensors_.at(sensor);
-    const bool was_valid = state.faults == 0;
-    for (const auto& [origin, message] : validity) {
-      state.faults = message.valid ? state.faults & ~message.cause : state.faults | message.cause;
-      note_applied(origin, time_ns);
-    }
-    if (value) state.last = {time_ns, value->number};
-    const bool valid = state.faults == 0;
-    const bool changed = valid ? value || !was_valid : was_valid;
-    if (changed && state.last.time_ns != 0) {
-      const bool usable = valid && !std::isnan(state.last.value);
-      pulse.readings.push_back({pulse.info.pulse, sensor, usable ? state.last.value : 0,
-                                std::max(time_ns, state.last.time_ns), usable});
-      state.is_refused = false;
-      pulse.reading_origins.push_back(value ? value->origin : validity.rbegin()->first);
-    }
+    const Change& change = entry.mapped();
+    apply(time_ns, sensor, change, pulse);
+    if (!change.value) continue;
+    if (auto doubt = find_doubt(time_ns, sensor, *change.value, step)) incidents.push_back(*doubt);
   }
   restate(pulse);
 }
@@ -177,10 +283,9 @@ void Readings::restate(NumberedPulse& pulse) {
   if (pulse.readings.size() + displaced_.size() > ingest::kMaxPulseReadings) return;
   for (const std::string& sensor : std::exchange(displaced_, {})) {
     State& state = sensors_.at(sensor);
-    const bool usable =
-        state.faults == 0 && state.last.time_ns != 0 && !std::isnan(state.last.value);
-    pulse.readings.push_back({pulse.info.pulse, sensor, usable ? state.last.value : 0,
-                              usable ? state.last.time_ns : pulse.info.time_ns, usable});
+    const std::optional<double> value = state.value();
+    pulse.readings.push_back({pulse.info.pulse, sensor, value.value_or(0),
+                              value ? state.last.time_ns : pulse.info.time_ns, value.has_value()});
     pulse.reading_origins.push_back({0, -1});
     state.is_refused = false;
   }
@@ -196,6 +301,7 @@ std::optional<SourceIndex> Readings::drop(const HeldTime& message) {
       continue;
     }
     const SourceIndex source = source_of(entry->first.second);
+    connections_[entry->first.second].erase(message.origin);
     if (!value && validity.empty()) waiting_.erase(entry);
     return source;
   }
@@ -214,12 +320,23 @@ void Readings::list(std::vector<HeldTime>& times) const {
 void Readings::save() const {
   Progress& progress = checkpoint_.progress;
   std::vector<PackedSensor> packed;
+  std::vector<std::string>& units = progress.units = {std::string(), std::string("?")};
+  progress.unit_of.clear();
   for (const auto& [name, state] : sensors_) {
     const uint64_t flags = state.faults | (state.is_refused ? kRefusedBit : 0) |
                            (displaced_.contains(name) ? kDisplacedBit : 0);
-    if (state.last.time_ns == 0 && flags == 0) continue;
+    if (state.last.time_ns == 0 && flags == 0 && state.kafka_unit.empty()) continue;
     packed.push_back({state.hash | flags, state.last.time_ns, state.last.value});
+    const std::string& unit = state.kafka_unit;
+    size_t position = std::ranges::find(units, unit) - units.begin();
+    if (position == units.size() && position < kMaxUnits && unit.size() <= kMaxUnitBytes) {
+      units.push_back(unit);
+    } else if (position == units.size()) {
+      position = unit == state.unit ? 0 : 1;
+    }
+    progress.unit_of.push_back(static_cast<uint8_t>(position));
   }
+  if (std::ranges::count(progress.unit_of, 0) == std::ssize(packed)) progress.unit_of.clear();
   progress.readings_by_name.clear();
   progress.sensors = Bytes::copy_of(std::span(reinterpret_cast<const uint8_t*>(packed.data()),
                                               packed.size() * sizeof(PackedSensor)));

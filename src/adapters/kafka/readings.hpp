@@ -16,7 +16,8 @@ namespace halvard::kafka {
 inline constexpr size_t kMaxSensors = 2000;
 
 /// Puts sensors' values and states in order of time, and passes each on once. While a sensor's
-/// stream says that it is invalid or disconnected, its reading is marked as not valid.
+/// stream says that it is invalid, disconnected or in a unit that cannot be converted, its reading
+/// is marked as not valid.
 class Readings {
  public:
   /// It keeps its state in `checkpoint`, which `save` brings up to date.
@@ -31,7 +32,8 @@ class Readings {
                                const ReadingMessage& message);
   void take(const Record& record, const std::string& sensor, const ValidityMessage& message);
   /// Gives the pulse those before this time, as far as a pulse can hold them.
-  void release(int64_t before_ns, NumberedPulse& pulse);
+  void release(int64_t before_ns, const Step& step, NumberedPulse& pulse,
+               std::vector<Incident>& incidents);
   /// Halvard does not have the sensor's last reading, so a repeat of that is passed on.
   void note_refused(const std::string& sensor) { sensors_.at(sensor).is_refused = true; }
   /// Forgets what this message told, and returns its source.
@@ -51,10 +53,17 @@ class Readings {
     SourceIndex source = 0;
     /// Of its name and its names in Kafka, with the low byte clear.
     uint64_t hash = 0;
+    /// As Kafka gave it.
     LastReading last;
     /// The `ValidityMessage::Cause`s for which it is not valid now.
     uint8_t faults = 0;
     bool is_refused = false;
+    /// The description's unit, and the one that Kafka has stated, if any.
+    std::string unit;
+    std::string kafka_unit;
+
+    /// In the description's unit. Nothing unless it is valid.
+    std::optional<double> value() const;
   };
   struct Value {
     Origin origin;
@@ -67,6 +76,14 @@ class Readings {
     std::map<Origin, ValidityMessage> validity;
   };
 
+  int64_t order_connection(Origin origin, const std::string& sensor, int64_t time_ns,
+                           bool connected);
+  void apply(int64_t time_ns, const std::string& sensor, const Change& change,
+             NumberedPulse& pulse);
+  static void set_unit(State& state, const std::string& unit, int64_t time_ns);
+  void foresee_unit(const std::string& sensor, State& state) const;
+  std::optional<Incident> find_doubt(int64_t time_ns, const std::string& sensor, const Value& value,
+                                     const Step& step) const;
   void restate(NumberedPulse& pulse);
   void note_applied(Origin origin, int64_t time_ns);
 
@@ -80,6 +97,8 @@ class Readings {
   std::set<std::string> displaced_;
   /// By time and sensor.
   std::map<std::pair<int64_t, std::string>, Change> waiting_;
+  /// By sensor, the times in `waiting_` of its connection's states.
+  std::map<std::string, std::map<Origin, int64_t>> connections_;
 };
 
 }  // namespace halvard::kafka

@@ -16,7 +16,9 @@ constexpr int64_t kReadingsLookBack = 10'000;
 uint64_t fingerprint(const Instrument& instrument, const Config& config) {
   const Bytes settings =
       encode(std::pair(std::pair(config.topics, config.names), instrument.pulse_hz));
-  return checksum(settings.span());
+  const uint64_t plain = checksum(settings.span());
+  return config.pixel_offsets.empty() ? plain
+                                      : checksum(encode(config.pixel_offsets).span(), plain);
 }
 
 int64_t present_offset(const Config& config, const Extent& extent) {

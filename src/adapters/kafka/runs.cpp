@@ -25,9 +25,11 @@ uint64_t hash_of(const Job& start) {
 
 /// The newer stop wins, unless the older had taken effect when it was written. That way a backlog
 /// gives the same run as live data does.
-bool replaces(const RunStop& newer, const RunStop& older) {
-  const bool planned_in_hindsight = older.planned && older.time_ns <= older.written_ns;
-  return std::min(newer.time_ns, newer.written_ns) < older.time_ns || planned_in_hindsight;
+bool replaces(const RunStop& newer, const RunStop& older, int64_t clock_lead_ns) {
+  const bool planned_in_hindsight =
+      older.planned && older.time_ns <= older.written_ns + clock_lead_ns;
+  return std::min(newer.time_ns, newer.written_ns + clock_lead_ns) < older.time_ns ||
+         planned_in_hindsight;
 }
 
 Incident of_another_instrument(Origin origin, const std::string& name, int64_t time_ns) {
@@ -54,19 +56,30 @@ std::optional<Incident> Runs::take(const Record& record, const RunMessage& messa
   }
   Job job{message.name, message.job, time_ns, {time_ns, record.written_ns, message.starts}};
   if (!message.starts) {
-    stops_[{record.written_ns, record.origin}] = std::move(job);
+    stops_[{record.written_ns, record.origin}] = {std::move(job), message.clock_lead_ns.has_value(),
+                                                  message.aborts};
     return std::nullopt;
   }
   job.stop.time_ns = message.stop_ns >= time_ns ? message.stop_ns : kNeverNs;
   if (!restoring || time_ns > progress_.closed_ns) {
     const std::string& unnamed = message.file.empty() ? message.job : message.file;
-    starts_[{time_ns, record.origin}] = {job, job.name.empty() ? unnamed : job.name, other,
-                                         names_this};
+    starts_[{time_ns, record.origin}] = {job,
+                                         job.name.empty() ? unnamed : job.name,
+                                         other,
+                                         names_this,
+                                         message.clock_lead_ns,
+                                         message.periods};
   } else if (auto& open = progress_.run; open && open->start_ns == 0 && stops(job, *open)) {
     // Format 1 kept the open run's times in its message.
     open = job;
   }
   return std::nullopt;
+}
+
+void Runs::take(const Record& record, const VetoMaskMessage& message) {
+  const bool dated =
+      is_date(message.time_ns) && message.time_ns - kMaxClockLeadNs <= record.written_ns;
+  masks_[{dated ? message.time_ns : record.written_ns, record.origin}] = message.mask;
 }
 
 bool Runs::is_awaited(const Job& stop) const {
@@ -77,7 +90,7 @@ bool Runs::is_awaited(const Job& stop) const {
 }
 
 bool Runs::is_a_successors(const Job& stop) const {
-  return format_ >= 3 && std::ranges::any_of(starts_, [&](const auto& start) {
+  return step_.format >= 3 && std::ranges::any_of(starts_, [&](const auto& start) {
            const Job& run = start.second.job;
            return stops(stop, run) && run.start_ns < stop.stop.time_ns &&
                   run.stop.written_ns <= stop.stop.written_ns;
@@ -87,7 +100,7 @@ bool Runs::is_a_successors(const Job& stop) const {
 bool Runs::is_repeat(const Job& job) {
   std::vector<uint64_t>& begun = progress_.begun;
   const uint64_t hash = hash_of(job);
-  if (std::ranges::count(begun, hash) > 0) return format_ >= 3;
+  if (std::ranges::count(begun, hash) > 0) return step_.format >= 3;
   if (begun.size() == kRememberedStarts) begun.erase(begun.begin());
   begun.push_back(hash);
   return false;
@@ -104,28 +117,36 @@ void Runs::cancel(const Job& run, int64_t written_ns) {
 }
 
 void Runs::begin(const Step& step) {
-  format_ = step.format;
+  step_ = step;
   match_stops();
 }
 
 void Runs::match_stops() {
   std::optional<Job>& open = progress_.run;
   for (auto entry = stops_.begin(); open && entry != stops_.end();) {
-    const Job& stop = entry->second;
+    auto& [stop, by_pulse_clock, aborts] = entry->second;
     if (!stops(stop, *open) || (have_ids(stop, *open) ? is_a_successors(stop) : is_awaited(stop))) {
       ++entry;
       continue;
     }
-    if (replaces(stop.stop, open->stop)) open->stop = stop.stop;
-    if (format_ >= 3 && stop.stop.time_ns <= open->start_ns) cancel(*open, stop.stop.written_ns);
+    const int64_t lead_ns = progress_.run_clock_lead_ns;
+    if (!by_pulse_clock) stop.stop.time_ns += lead_ns;
+    if (replaces(stop.stop, open->stop, lead_ns)) {
+      open->stop = stop.stop;
+      progress_.run_aborted = aborts;
+    }
+    if (step_.format >= 3 && stop.stop.time_ns <= open->start_ns)
+      cancel(*open, stop.stop.written_ns);
     held_.skip(entry->first.second);
     entry = stops_.erase(entry);
   }
 }
 
 int64_t Runs::next_ns() const {
-  return std::min(progress_.run ? progress_.run->stop.time_ns : kNeverNs,
-                  starts_.empty() ? kNeverNs : starts_.begin()->first.first);
+  return std::min(
+      {progress_.run ? progress_.run->stop.time_ns : kNeverNs,
+       starts_.empty() ? kNeverNs : starts_.begin()->first.first,
+       masks_.empty() ? kNeverNs : masks_.begin()->first.first + progress_.run_clock_lead_ns});
 }
 
 void Runs::pass(Yield& yield) {
@@ -138,9 +159,10 @@ void Runs::pass(Yield& yield) {
          yield);
     return;
   }
+  if (starts_.empty() || starts_.begin()->first.first != time_ns) return set_mask(yield);
   const auto entry = starts_.extract(starts_.begin());
   const Origin origin = entry.key().second;
-  const auto& [job, title, other_instrument, names_this] = entry.mapped();
+  const auto& [job, title, other_instrument, names_this, clock_lead_ns, periods] = entry.mapped();
   // If it is passed over, no pulse is cut here, and so its time does not say that it is done with.
   held_.skip(origin);
   progress_.named = progress_.named || names_this;
@@ -149,25 +171,77 @@ void Runs::pass(Yield& yield) {
     return;
   }
   const bool going_on = open && have_ids(*open, job) && open->id == job.id;
-  if (!going_on && !is_repeat(job)) {
-    if (open) stop(origin, time_ns, yield);
+  if (recovers(job)) {
+    std::ignore = is_repeat(job);
     open = job;
-    order(Command::Kind::kStartRun, origin, time_ns, title, yield);
-  } else if (format_ < 3) {
+    progress_.run_aborted = false;
+  } else if (!going_on && !is_repeat(job)) {
+    if (open) stop(origin, time_ns, yield);
+    start(origin, entry.mapped(), yield);
+  } else if (step_.format < 3) {
     return;
   }
   match_stops();
 }
 
+bool Runs::recovers(const Job& job) const {
+  const std::optional<Job>& open = progress_.run;
+  return open && progress_.run_aborted && job.name == open->name &&
+         job.start_ns == open->start_ns && std::ranges::count(progress_.begun, hash_of(job)) == 0;
+}
+
+void Runs::start(Origin origin, const Start& start, Yield& yield) {
+  const int64_t time_ns = start.job.start_ns;
+  progress_.run = start.job;
+  progress_.run_clock_lead_ns = start.clock_lead_ns.value_or(0);
+  order(Command::Kind::kStartRun, origin, time_ns, start.title, yield);
+  const auto warn = [&](const char* kind, const std::string& cause) {
+    yield.incidents.push_back({origin, kind, cause, time_ns});
+    yield.omissions.push_back({kTimingSource, progress_.next_pulse, 0, cause});
+  };
+  if (start.periods > 1) {
+    warn("run",
+         fmt::format("the run has {} periods, which its totals add together", start.periods));
+  }
+  if (!start.clock_lead_ns && is_by_another_clock(time_ns, start.job.stop.written_ns, step_)) {
+    warn("clock", fmt::format("pulse times are {:.0f} s behind Kafka's clock, so the run may be "
+                              "cut that much too late",
+                              to_seconds(Duration(step_.pulse_lag_ns))));
+  }
+}
+
+void Runs::set_mask(Yield& yield) {
+  const auto entry = masks_.extract(masks_.begin());
+  const auto [time_ns, origin] = entry.key();
+  held_.skip(origin);
+  if (time_ns + progress_.run_clock_lead_ns <= progress_.last_pulse_ns) {
+    yield.incidents.push_back({origin, "late",
+                               "a veto mask came too late to take effect at its time", time_ns, 0,
+                               kTimingSource});
+  }
+  const Bytes identity = encode(std::pair(time_ns, std::pair(origin.offset, entry.mapped())));
+  yield.orders.push_back({origin,
+                          {.kind = Command::Kind::kSetVetoMask,
+                           .id = checksum(identity.span(), progress_.next_pulse.value) | 1U,
+                           .by = "kafka",
+                           .at = progress_.next_pulse,
+                           .veto_mask = entry.mapped()}});
+}
+
 void Runs::stop(Origin origin, int64_t time_ns, Yield& yield) {
   order(Command::Kind::kStopRun, origin, time_ns, "", yield);
+  if (std::exchange(progress_.run_aborted, false)) yield.orders.back().command.by = "kafka (abort)";
   progress_.run.reset();
 }
 
 /// The id follows from the step, so an order that is given again has no second effect.
 void Runs::order(Command::Kind kind, Origin origin, int64_t time_ns, const std::string& title,
                  Yield& yield) {
-  progress_.closed_ns = std::max(progress_.closed_ns, time_ns);
+  // Pulses whose clock is too far behind to be waited for may yet come with earlier times.
+  const int64_t lag_ns = step_.pulse_lag_ns;
+  const int64_t reached_ns =
+      lag_ns > kMaxEmptyNs ? step_.now_ns - lag_ns - config_.disorder.count() : time_ns;
+  progress_.closed_ns = std::max(progress_.closed_ns, std::min(time_ns, reached_ns));
   if (time_ns <= progress_.last_pulse_ns) {
     const auto cause = fmt::format("the run's {} came {:.1f} s too late to take effect at its time",
                                    kind == Command::Kind::kStartRun ? "start" : "stop",
@@ -186,7 +260,7 @@ void Runs::order(Command::Kind kind, Origin origin, int64_t time_ns, const std::
 void Runs::expire_stops(int64_t horizon_ns, Yield& yield) {
   std::erase_if(stops_, [&](const auto& entry) {
     const auto& [written_ns, origin] = entry.first;
-    const Job& stop = entry.second;
+    const Job& stop = entry.second.job;
     if (std::min(written_ns, stop.stop.time_ns) > horizon_ns || is_awaited(stop)) return false;
     const auto cause = fmt::format("'{}' is not running", stop.name.empty() ? stop.id : stop.name);
     yield.incidents.push_back({origin, "run", cause, stop.stop.time_ns});
@@ -198,8 +272,9 @@ void Runs::expire_stops(int64_t horizon_ns, Yield& yield) {
 void Runs::list(std::vector<HeldTime>& times) const {
   for (const auto& [key, start] : starts_) times.push_back({key.second, key.first, key.first});
   for (const auto& [key, stop] : stops_) {
-    times.push_back({key.second, stop.stop.time_ns, stop.stop.time_ns});
+    times.push_back({key.second, stop.job.stop.time_ns, stop.job.stop.time_ns});
   }
+  for (const auto& [key, mask] : masks_) times.push_back({key.second, key.first, key.first});
 }
 
 }  // namespace halvard::kafka

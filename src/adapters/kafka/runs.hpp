@@ -10,8 +10,8 @@
 
 namespace halvard::kafka {
 
-/// Turns Kafka's starts and stops into orders, in order of time. The open run's stop is kept in the
-/// cursor, so that one far ahead holds no message.
+/// Turns Kafka's starts, stops and veto masks into orders, in order of time. The open run's stop is
+/// kept in the cursor, so that one far ahead holds no message.
 class Runs {
  public:
   /// It keeps its state in `checkpoint.progress`.
@@ -25,16 +25,17 @@ class Runs {
 
   /// Returns why it is passed over, if it is.
   std::optional<Incident> take(const Record& record, const RunMessage& message, bool restoring);
+  void take(const Record& record, const VetoMaskMessage& message);
   /// Call it for each step, before `next_ns`.
   void begin(const Step& step);
-  /// The time of the next start or stop, or `kNeverNs`.
+  /// The time of the next order, or `kNeverNs`.
   int64_t next_ns() const;
-  /// Orders that start or stop at the next pulse.
+  /// Gives that order at the next pulse.
   void pass(Yield& yield);
   /// Forgets the stops for which no start has come by this time.
   void expire_stops(int64_t horizon_ns, Yield& yield);
 
-  size_t size() const { return starts_.size() + stops_.size(); }
+  size_t size() const { return starts_.size() + stops_.size() + masks_.size(); }
   void list(std::vector<HeldTime>& times) const;
 
  private:
@@ -44,6 +45,14 @@ class Runs {
     /// Empty unless it is not this instrument's name.
     std::string other_instrument;
     bool names_this = false;
+    std::optional<int64_t> clock_lead_ns;
+    uint32_t periods = 1;
+  };
+  struct Stop {
+    Job job;
+    /// Whether its time is by the pulses' clock.
+    bool by_pulse_clock = false;
+    bool aborts = false;
   };
   /// A time and a message.
   using Key = std::pair<int64_t, Origin>;
@@ -57,6 +66,10 @@ class Runs {
   bool is_repeat(const Job& job);
   /// Drops the copies of a start that were written by then. One that is sent later is no repeat.
   void cancel(const Job& run, int64_t written_ns);
+  /// Whether this start takes back the open run's abort, which has not yet been ordered.
+  bool recovers(const Job& job) const;
+  void start(Origin origin, const Start& start, Yield& yield);
+  void set_mask(Yield& yield);
   void stop(Origin origin, int64_t time_ns, Yield& yield);
   void order(Command::Kind kind, Origin origin, int64_t time_ns, const std::string& title,
              Yield& yield);
@@ -66,12 +79,13 @@ class Runs {
   const std::vector<Place>& places_;
   Progress& progress_;
   HeldMessages& held_;
-  /// Of the step under way.
-  uint32_t format_ = kCursorFormat;
+  /// The step under way.
+  Step step_;
   /// By the time at which they start.
   std::map<Key, Start> starts_;
   /// By the time at which they were written.
-  std::map<Key, Job> stops_;
+  std::map<Key, Stop> stops_;
+  std::map<Key, uint32_t> masks_;
 };
 
 }  // namespace halvard::kafka

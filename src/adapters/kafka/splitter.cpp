@@ -16,11 +16,59 @@ void pack_pieces(SourceIndex source, std::span<const uint32_t> pixels,
   }
 }
 
-Splitter::Splitter(const Instrument& instrument)
-    : event_distributor_(instrument), by_source_(instrument.sources.size()) {}
+Splitter::Splitter(const Instrument& instrument, const Config& config)
+    : instrument_(instrument),
+      offsets_(config.pixel_offsets),
+      event_distributor_(instrument),
+      by_source_(instrument.sources.size()) {}
 
-void Splitter::split(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns,
-                     std::vector<Piece>& pieces) {
+bool Splitter::keep_own(uint32_t bank, std::span<const uint32_t> pixels,
+                        std::span<const int32_t> tofs_ns) {
+  const auto is_own = [&](PixelRange ids) {
+    return std::ranges::all_of(instrument_.banks_by_id.touching(ids),
+                               [&](const auto& stretch) { return stretch.bank == bank; });
+  };
+  PixelRange span{UINT32_MAX, 0};
+  for (const uint32_t id : pixels) span = {std::min(span.first, id), std::max(span.last, id)};
+  if (pixels.empty() || is_own(span)) return false;
+  for (size_t event = 0; event < pixels.size(); ++event) {
+    if (!is_own({pixels[event], pixels[event]})) continue;
+    changed_.ids.push_back(pixels[event]);
+    changed_.tofs_ns.push_back(tofs_ns[event]);
+  }
+  return true;
+}
+
+std::vector<uint32_t> Splitter::sample() const {
+  constexpr size_t kSampled = 128;
+  std::vector<uint32_t> ids;
+  for (const uint32_t id : last_pixels_.first(std::min(last_pixels_.size(), kSampled))) {
+    if (event_distributor_.source_of(id)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+size_t Splitter::split(const std::string& topic, const std::string& producer,
+                       std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns,
+                       std::vector<Piece>& pieces) {
+  const size_t events = pixels.size();
+  changed_.ids.clear();
+  changed_.tofs_ns.clear();
+  const auto offset = offsets_.find(offsets_.contains(producer) ? producer : topic);
+  const auto bank = std::ranges::find(instrument_.banks, producer, &Bank::name);
+  if (offset != offsets_.end()) {
+    changed_.ids.resize(events);
+    std::ranges::transform(pixels, changed_.ids.begin(), [by = offset->second](uint32_t id) {
+      return static_cast<uint32_t>(std::min<uint64_t>(id + by, UINT32_MAX));
+    });
+    pixels = changed_.ids;
+  } else if (bank != instrument_.banks.end() &&
+             keep_own(static_cast<uint32_t>(bank - instrument_.banks.begin()), pixels, tofs_ns)) {
+    pixels = changed_.ids;
+    tofs_ns = changed_.tofs_ns;
+  }
+  last_pixels_ = pixels;
   event_distributor_.deal(pixels, tofs_ns, event_distributor_.first_source(), by_source_);
   for (SourceIndex source = 0; source < by_source_.size(); ++source) {
     auto& [ids, tofs] = by_source_[source];
@@ -28,6 +76,7 @@ void Splitter::split(std::span<const uint32_t> pixels, std::span<const int32_t> 
     ids.clear();
     tofs.clear();
   }
+  return events - pixels.size();
 }
 
 }  // namespace halvard::kafka

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <cctype>
 #include <map>
 #include <set>
@@ -20,11 +21,23 @@ constexpr std::array<std::string_view, 9> kContainers{
     "NXentry", "NXsubentry", "NXinstrument", "NXcollection",    "NXdata",
     "NXData",  "NXroot",     "NXevent_data", "NXdetector_group"};
 
+bool is_private(const std::string& name) {
+  return name.starts_with('_') || name.starts_with('.');
+}
+
+bool has_place(const Node& component) {
+  return component.has("depends_on") || component.has("distance");
+}
+
 class Walk {
  public:
   Walk(const Node& entry, const Note& note)
       : contents_{entry}, note_(note), exported_(is_export(entry)) {
     visit(entry, "", 0);
+    contents_.source = moderators_.empty() ? choose(neutron_sources(), "source")
+                                           : choose(moderators_, "moderator");
+    contents_.sample = choose(samples_, "sample");
+    contents_.sample_is_in_doubt = !contents_.sample && std::ranges::any_of(samples_, has_place);
   }
 
   Contents take() { return std::move(contents_); }
@@ -62,7 +75,8 @@ class Walk {
 
   /// `component` is the class of the nearest group above that is a part of the instrument.
   void visit(const Node& group, std::string component, size_t depth) {
-    if (depth > kMaxDepth) return;
+    if (depth > kMaxDepth)
+      return note_(fmt::format("{} lies too deep, and is left out", group.path()));
     const std::string kind = group.attribute("NX_class");
     // A log among transformations is a motor that moves a component, not a sensor.
     if (kind == "NXtransformations") return;
@@ -70,23 +84,67 @@ class Walk {
     // An export's other groups hold things that users named, maybe as a field of events.
     if (!exported_ || kind == "NXevent_data" || kind == "NXmonitor") add_events(group, component);
     if (!seen_.insert(identity_of(group)).second) return;
-    if (kind == "NXlog" || (kind.empty() && group.find("value"))) contents_.logs.push_back(group);
+    if (kind == "NXlog" || (kind.empty() && group.has("value"))) contents_.logs.push_back(group);
     if (kind == "NXdetector") contents_.detectors.push_back(group);
-    if (kind == "NXmoderator" && find_any(group, {"depends_on", "distance"}))
-      contents_.source = group;
-    if (kind == "NXsource" && !contents_.source) contents_.source = group;
-    if (kind == "NXsample") contents_.sample = group;
+    if (kind == "NXmoderator" && has_place(group)) moderators_.push_back(group);
+    if (kind == "NXsource") sources_.push_back(group);
+    if (kind == "NXsample") samples_.push_back(group);
     if (kind == "NXinstrument") contents_.instrument = group;
     for (const std::string& name : group.names()) {
-      const std::optional<Node> child = group.find(name);
-      if (!child) note_(fmt::format("{}/{} is a broken link, and is left out", group.path(), name));
-      if (child && child->is_group()) visit(*child, component, depth + 1);
+      const std::optional<Node> child = open(group, name);
+      if (!child || !child->is_group()) continue;
+      if (!exported_ && is_private(name)) {
+        note_(fmt::format("{} is private to the file's writer, and is left out", child->path()));
+      } else {
+        visit(*child, component, depth + 1);
+      }
     }
+  }
+
+  /// Whoever needs one that cannot be opened asks for it by name, and fails then.
+  std::optional<Node> open(const Node& group, const std::string& name) try {
+    return group.find(name);
+  } catch (const Unreadable& fault) {
+    note_(fault.what());
+    contents_.unreadable.emplace(name, fault.what());
+    return std::nullopt;
+  }
+
+  /// Those that say so, or else those that name no probe. The others are accelerators and the like.
+  std::vector<Node> neutron_sources() const {
+    std::vector<Node> stated;
+    std::vector<Node> unstated;
+    for (const Node& source : sources_) {
+      const std::optional<Node> field = source.find("probe");
+      const std::string probe = field ? field->text() : "";
+      if (boost::istarts_with(probe, "neutron")) stated.push_back(source);
+      if (probe.empty()) unstated.push_back(source);
+    }
+    const std::vector<Node>& chosen = stated.empty() ? unstated : stated;
+    if (std::ranges::none_of(chosen, has_place) && std::ranges::any_of(sources_, has_place))
+      note_("a position is left out: no NXsource that has one is the source of neutrons");
+    return chosen;
+  }
+
+  /// Of several that have places, only the usual name says which is meant.
+  std::optional<Node> choose(std::vector<Node> groups, std::string_view usual) const {
+    if (groups.size() > 1) std::erase_if(groups, std::not_fn(has_place));
+    if (groups.size() <= 1) return groups.empty() ? std::nullopt : std::optional(groups.front());
+    std::vector<std::string> paths;
+    std::ranges::transform(groups, std::back_inserter(paths), &Node::path);
+    std::erase_if(groups, [&](const Node& group) { return group.name() != usual; });
+    note_(fmt::format(
+        "each of {} may be the {}; {}", fmt::join(paths, ", "), usual,
+        groups.size() == 1 ? groups.front().path() + " is taken" : "its position is left out"));
+    return groups.size() == 1 ? std::optional(groups.front()) : std::nullopt;
   }
 
   Contents contents_;
   const Note& note_;
   bool exported_;
+  std::vector<Node> moderators_;
+  std::vector<Node> sources_;
+  std::vector<Node> samples_;
   std::map<uint64_t, Node> files_;
   std::set<std::pair<uint64_t, uint64_t>> seen_;
   /// Positions in `event_groups`, by the identity of their times of flight.
@@ -94,6 +152,11 @@ class Walk {
 };
 
 }  // namespace
+
+void Contents::require_readable(std::string_view name) const {
+  if (const auto found = unreadable.find(name); found != unreadable.end())
+    throw Unreadable("{}", found->second);
+}
 
 std::optional<Node> find_any(const Node& group, std::initializer_list<const char*> names) {
   for (const char* name : names) {
@@ -163,9 +226,14 @@ Contents list_contents(const std::filesystem::path& file, const std::string& ent
   std::vector<Contents> entries;
   std::vector<std::string> names;
   for (const std::string& name : root.names()) {
-    const std::optional<Node> group = root.find(name);
-    if (!group || !group->is_group() || (!entry.empty() && name != entry && "/" + name != entry))
-      continue;
+    if (entry.empty() ? is_private(name) : name != entry && "/" + name != entry) continue;
+    std::optional<Node> group;
+    try {
+      group = root.find(name);
+    } catch (const Unreadable& fault) {
+      note(fault.what());
+    }
+    if (!group || !group->is_group()) continue;
     Contents contents = Walk(*group, note).take();
     if (contents.event_groups.empty()) continue;
     entries.push_back(std::move(contents));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,10 +28,17 @@ struct Contents {
   std::vector<EventGroupPlace> event_groups;
   std::vector<Node> logs;
   std::vector<Node> detectors;
-  /// The NXmoderator, or else the NXsource.
+  /// The NXmoderator, or else the NXsource of neutrons.
   std::optional<Node> source;
   std::optional<Node> sample;
+  /// Whether there is none because several have places.
+  bool sample_is_in_doubt = false;
   std::optional<Node> instrument;
+  /// What cannot be opened, by its name, and why.
+  std::map<std::string, std::string, std::less<>> unreadable;
+
+  /// Throws `Unreadable` if something of this name is, so that it does not pass for absent.
+  void require_readable(std::string_view name) const;
 };
 
 /// Without a name, the file must have exactly one entry with events.

@@ -334,7 +334,7 @@ class Drafter {
 
 void draft(const ReadOptions& options, const std::string& name, const fs::path& output,
            const Note& note) {
-  const Recording recording = open_recording(options, 0, note);
+  const Recording recording = open_recording(options, nullptr, note);
   for (const std::string& doubt : {recording.charge_doubt, recording.veto_doubt}) {
     if (!doubt.empty()) note(fmt::format("a replay will stop at this: {}", doubt));
   }

@@ -32,9 +32,10 @@ std::optional<DraftBank> bank_of_detector(const Recording& recording, const Node
   const Shape shape = numbers->shape();
   DraftBank bank{name_of(detector), shape.size() > 1 ? static_cast<uint32_t>(shape.back())
                                                      : squarest_width(numbers->size())};
+  const int64_t offset = id_offset_of(recording, *numbers);
   for (const int64_t id : numbers->read<int64_t>()) {
     if (!std::in_range<uint32_t>(id)) numbers->fail(fmt::format("{} cannot be a pixel id", id));
-    bank.ids.push_back(static_cast<uint32_t>(id));
+    bank.ids.push_back(static_cast<uint32_t>(id + offset));
   }
   std::vector<Position> seen;
   try {

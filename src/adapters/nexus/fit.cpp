@@ -9,9 +9,9 @@
 
 #include "adapters/nexus/movement.hpp"
 #include "adapters/nexus/places.hpp"
-#include "adapters/nexus/units.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/pixels.hpp"
+#include "model/instrument/unit_conversion.hpp"
 #include "model/instrument/validate.hpp"
 
 namespace halvard::nexus {
@@ -96,12 +96,12 @@ class PlaceCheck {
   }
 
   /// Places that either of the two does not have, or cannot give, contradict nothing.
-  std::optional<std::string> find_difference(const Node& detector) try {
+  std::optional<std::string> find_difference(const Node& detector, const Note& note) try {
     const std::optional<Node> numbers = pixel_numbers_of(detector);
     if (!numbers || numbers->size() > kMaxPixels) return std::nullopt;
     const std::vector<Position> places =
         pixel_places(recording_, detector, numbers->shape(), frame_);
-    std::vector<uint32_t> ids = numbers->read<uint32_t>();
+    std::vector<uint32_t> ids = listed_ids(recording_, *numbers);
     if (lists_spectra(recording_, *numbers)) map_to_detectors(recording_.spectra, ids);
     for (size_t at = 0; at < places.size(); ++at) {
       const std::optional<PixelPlace> pixel = pixels_.find(ids[at]);
@@ -110,7 +110,8 @@ class PlaceCheck {
         return fmt::format("{}: pixel {} {}", detector.path(), ids[at], *difference);
     }
     return std::nullopt;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    note(fmt::format("the places of {} are not compared: {}", detector.path(), error.what()));
     return std::nullopt;
   }
 
@@ -159,7 +160,7 @@ void check_geometry(const Instrument& instrument, const Recording& recording,
   PlaceCheck places(instrument, recording);
   std::optional<std::string> difference = places.find_moderator_difference(note);
   for (const Node& detector : recording.contents.detectors) {
-    if (!difference) difference = places.find_difference(detector);
+    if (!difference) difference = places.find_difference(detector, note);
   }
   if (difference) {
     throw Error("{}; change the description, or give --ignore-places if it is the right one",

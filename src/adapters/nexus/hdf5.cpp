@@ -14,7 +14,7 @@ namespace {
 
 /// For each dataset. Pulses are read one at a time, and must not unpack a chunk again for each.
 constexpr size_t kChunkCacheBytes = size_t{32} << 20;
-constexpr size_t kMaxTextBytes = size_t{1} << 20;
+constexpr size_t kMaxTextBytes = size_t{64} << 20;
 
 void prepare_library() {
   // Its exit handler crashes on a file that could not be closed.
@@ -63,20 +63,22 @@ hid_t make_text_type() {
 
 /// The strings that `read(buffer)` gives, whether they have a fixed length or not.
 template <class Read>
-std::vector<std::string> read_texts(hid_t type, hid_t space, Read read) {
+std::vector<std::string> read_texts(const Node& node, hid_t type, hid_t space, Read read) {
   const hssize_t count = H5Sget_simple_extent_npoints(space);
   if (H5Tget_class(type) != H5T_STRING || count < 1) return {};
   const size_t size = H5Tget_size(type);
-  if (size == 0 || static_cast<size_t>(count) > kMaxTextBytes / size) return {};
+  if (size == 0) return {};
+  if (static_cast<size_t>(count) > kMaxTextBytes / size)
+    node.fail(fmt::format("it has over {} MiB of text", kMaxTextBytes >> 20U));
   std::vector<std::string> texts;
   if (H5Tis_variable_str(type) > 0) {
     std::vector<char*> held(count);
-    if (read(static_cast<void*>(held.data())) < 0) return {};
+    read(static_cast<void*>(held.data()));
     for (const char* text : held) texts.emplace_back(text != nullptr ? text : "");
     H5Dvlen_reclaim(type, space, H5P_DEFAULT, static_cast<void*>(held.data()));
   } else {
     std::string all(size * count, '\0');
-    if (read(all.data()) < 0) return {};
+    read(all.data());
     for (size_t at = 0; at < all.size(); at += size) texts.push_back(all.substr(at, size));
   }
   for (std::string& text : texts) {
@@ -175,9 +177,25 @@ std::string Node::path_of(const std::string& name) const {
   return name.starts_with('/') ? name : path_ + "/" + name;
 }
 
+bool Node::has(const std::string& name) const {
+  return is_group() && checked(H5Lexists(id(), name.c_str(), H5P_DEFAULT), "list it") > 0;
+}
+
 std::optional<Node> Node::find(const std::string& name) const {
   const hid_t found = H5Oopen(id(), name.c_str(), H5P_DEFAULT);
-  return found < 0 ? std::nullopt : std::optional(Node(found, path_of(name)));
+  if (found >= 0) return Node(found, path_of(name));
+  const std::string cause = last_cause();
+  if (const size_t slash = name.rfind('/'); slash != std::string::npos && name != "/") {
+    const std::optional<Node> above = find(name.substr(0, std::max<size_t>(slash, 1)));
+    return above ? above->find(name.substr(slash + 1)) : std::nullopt;
+  }
+  if (name.empty() || !has(name)) return std::nullopt;
+  H5L_info_t link;
+  checked(H5Lget_info(id(), name.c_str(), &link, H5P_DEFAULT), "list it");
+  if (link.type != H5L_TYPE_HARD && H5Oexists_by_name(id(), name.c_str(), H5P_DEFAULT) <= 0)
+    throw Unreadable("{} is a broken link", path_of(name));
+  throw Unreadable("{} is damaged, or needs a later HDF5 than {}.{} ({})", path_of(name),
+                   H5_VERS_MAJOR, H5_VERS_MINOR, cause);
 }
 
 Node Node::child(const std::string& name) const {
@@ -207,8 +225,9 @@ std::vector<std::string> Node::attribute_texts(const char* name) const {
   if (H5Aexists(id(), name) <= 0) return {};
   const Id found(checked(H5Aopen(id(), name, H5P_DEFAULT), "read an attribute"));
   const Id type(H5Aget_type(found));
-  return read_texts(type, Id(H5Aget_space(found)),
-                    [&](void* to) { return H5Aread(found, type, to); });
+  return read_texts(*this, type, Id(H5Aget_space(found)), [&](void* to) {
+    checked(H5Aread(found, type, to), fmt::format("read '{}'", name));
+  });
 }
 
 std::optional<double> Node::attribute_number(const char* name) const {
@@ -273,8 +292,8 @@ std::string Node::text() const {
 std::vector<std::string> Node::texts() const {
   if (is_group()) return {};
   const Id type(H5Dget_type(id()));
-  return read_texts(type, Id(H5Dget_space(id())), [&](void* to) {
-    return H5Dread(id(), type, H5S_ALL, H5S_ALL, H5P_DEFAULT, to);
+  return read_texts(*this, type, Id(H5Dget_space(id())), [&](void* to) {
+    checked(H5Dread(id(), type, H5S_ALL, H5S_ALL, H5P_DEFAULT, to), "read its text");
   });
 }
 

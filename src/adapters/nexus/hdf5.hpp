@@ -10,6 +10,8 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/error.hpp"
+
 namespace halvard::nexus {
 
 enum class Number : uint8_t { kInt32, kUint32, kInt64, kUint64, kDouble };
@@ -23,6 +25,12 @@ constexpr Number number_of() {
 }
 
 using Shape = std::vector<uint64_t>;
+
+/// Something is in the file, but it is a link to nowhere or the library cannot open it.
+class Unreadable : public Error {
+ public:
+  using Error::Error;
+};
 
 /// A group or a dataset of an HDF5 file, which stays open while any of its nodes exists.
 /// Every failure is an `Error` that names the node. Use a file's nodes on one thread.
@@ -48,7 +56,9 @@ class Node {
   /// stages.
   bool is_being_written() const;
   bool is_group() const;
-  /// By a relative or an absolute path. Nothing if it is absent, or a link to nowhere.
+  /// Whether the group lists this name, whatever it leads to.
+  bool has(const std::string& name) const;
+  /// By a relative or an absolute path. Nothing if it is absent. Throws `Unreadable`.
   std::optional<Node> find(const std::string& name) const;
   /// Throws if it is absent.
   Node child(const std::string& name) const;

@@ -110,6 +110,7 @@ std::optional<Position> by_distance(const Node& component) {
 
 BeamFrame::BeamFrame(const Recording& recording, const Note& note) : recording_(recording) {
   try {
+    if (recording.contents.sample_is_in_doubt) throw Error("the file has several samples");
     if (const std::optional<Node>& sample = recording.contents.sample) {
       const std::optional<Position> first = first_place(recording, *sample);
       sample_ = first ? *first : by_distance(*sample).value_or(Position());

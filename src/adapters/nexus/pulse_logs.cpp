@@ -22,6 +22,7 @@ constexpr double kImpossibleChargeUah = 1000;
 std::optional<Node> find_log(const Recording& recording,
                              std::initializer_list<std::string_view> names) {
   for (const std::string_view name : names) {
+    recording.contents.require_readable(name);
     std::vector<Node> found;
     std::ranges::copy_if(recording.contents.logs, std::back_inserter(found),
                          [&](const Node& log) { return log.name() == name; });
@@ -58,6 +59,7 @@ class PulseLogs {
   /// A pulse whose charge is not known gets NaN.
   void read_charge(const std::string& stated_unit) {
     const std::optional<Node> log = charge_log_of(recording_);
+    if (!log) require_groups_of_logs();
     const Series charge = log ? read_series(*log, recording_.clock) : Series();
     if (charge.values.empty())
       return note_("there is no proton_charge log with values, so every pulse has a charge of 0");
@@ -72,6 +74,7 @@ class PulseLogs {
   }
 
   void read_vetoes() {
+    require_groups_of_logs();
     apply_flags(kVetoBitsLog, false, [&](size_t at, double bits) {
       pulses_[at].veto_bits = static_cast<uint32_t>(std::min(bits, 0x1p32 - 1));
     });
@@ -121,6 +124,11 @@ class PulseLogs {
   }
 
  private:
+  void require_groups_of_logs() const {
+    for (const char* name : {"DASlogs", "framelog", "neutron_prod_info"})
+      contents_.require_readable(name);
+  }
+
   double charge_unit(const Node& log, const Series& charge, const std::string& stated) const {
     const std::string& unit = stated.empty() ? charge.unit : stated;
     if (const std::optional<double> size = microamp_hours_in(unit)) return *size;

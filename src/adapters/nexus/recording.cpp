@@ -1,7 +1,10 @@
 #include "adapters/nexus/recording.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <limits>
 
 #include "adapters/nexus/id_ranges.hpp"
@@ -58,12 +61,21 @@ void find_offset_units(Recording& recording, const ReadOptions& options, const N
 
 /// NeXus masks a pixel that has any of the low 16 bits. The others are only labels.
 std::vector<PixelRange> read_mask(const Recording& recording) {
+  recording.contents.require_readable("instrument");
+  for (const EventStream& stream : recording.streams) {
+    if (stream.name.ends_with("_events"))
+      recording.contents.require_readable(without_events_suffix(stream.name));
+  }
   std::vector<uint32_t> masked;
   for (const Node& detector : recording.contents.detectors) {
     for (const std::string& name : detector.names()) {
       if (!name.starts_with("pixel_mask") || name.ends_with("_applied")) continue;
       const std::optional<Node> field = detector.find(name);
-      if (!field || !field->holds_numbers()) continue;
+      // Others than `pixel_mask` and `pixel_mask_N` may only describe a mask.
+      const bool is_mask =
+          name.find_first_not_of("_0123456789", std::strlen("pixel_mask")) == std::string::npos;
+      if (!field || (!is_mask && !field->holds_numbers())) continue;
+      if (!field->holds_numbers()) throw Unreadable("{} is not a list of numbers", field->path());
       const std::vector<int64_t> bits = field->read<int64_t>();
       const auto masks = [](int64_t pixel) { return (pixel & 0xFFFF) != 0; };
       if (std::ranges::none_of(bits, masks)) continue;
@@ -92,6 +104,47 @@ std::optional<int64_t> lean_to_detectors(const Recording& recording, const Node&
   return detectors > 0 ? std::optional(detectors - count(&MappedPixel::spectrum)) : std::nullopt;
 }
 
+/// One that seems to veto something stops a replay, since its meaning is not known.
+void note_unknown_fields(Recording& recording, const Note& note) {
+  static const std::set<std::string> kKnown{"event_id",
+                                            "event_pixel_id",
+                                            "event_index",
+                                            "event_time_zero",
+                                            "event_time_offset",
+                                            "event_time_of_flight",
+                                            "pulse_time",
+                                            "event_frame_number",
+                                            "frame_number",
+                                            "event_time_bins",
+                                            "event_time_offset_shift",
+                                            "cue_index",
+                                            "cue_timestamp_zero",
+                                            "total_counts",
+                                            "pulse_height",
+                                            "period_number",
+                                            "event_weight",
+                                            "event_weights",
+                                            "weight",
+                                            "weights"};
+  std::set<std::string> unknown;
+  for (const EventStream& stream : recording.streams) {
+    if (stream.group.attribute("NX_class") != "NXevent_data") continue;
+    for (const std::string& name : stream.group.names()) {
+      if (kKnown.contains(name)) continue;
+      unknown.insert(name);
+      if (name.find("veto") == std::string::npos) continue;
+      const Node field = stream.group.child(name);
+      if (field.holds_numbers() &&
+          std::ranges::any_of(field.read<int64_t>(), [](int64_t bits) { return bits != 0; }))
+        recording.veto_doubt =
+            fmt::format("{} seems to veto pulses, in a way that is not known", field.path());
+    }
+  }
+  if (!unknown.empty())
+    note(fmt::format("these fields of events are not known, and are ignored: {}",
+                     fmt::join(unknown, ", ")));
+}
+
 void set_uncharged_apart(Recording& recording) {
   for (PulseInfo& pulse : recording.pulses) {
     if (!std::isnan(pulse.charge_uah)) continue;
@@ -108,7 +161,7 @@ bool lists_spectra(const Recording& recording, const Node& numbers) {
 
 std::vector<uint32_t> carried_ids(const Recording& recording, const Node& numbers,
                                   const std::vector<bool>& chosen) {
-  const std::vector<uint32_t> listed = numbers.read<uint32_t>();
+  const std::vector<uint32_t> listed = listed_ids(recording, numbers);
   std::vector<uint32_t> ids;
   for (size_t at = 0; at < listed.size(); ++at) {
     if (chosen.empty() || chosen[at]) ids.push_back(listed[at]);
@@ -140,23 +193,26 @@ EventList EventStream::read(uint64_t first, uint64_t count) const {
     const auto towards_zero = static_cast<int32_t>(ns);
     return towards_zero - (towards_zero > ns ? 1 : 0);
   });
-  if (only_id) events.ids.assign(count, *only_id);
+  if (only_id) events.ids.assign(count, static_cast<uint32_t>(*only_id + id_offset));
   if (!ids) return events;
   thread_local std::vector<int64_t> wide;
   wide.resize(count);
   ids->read(first, std::span(wide));
   events.ids.resize(count);
-  std::ranges::transform(wide, events.ids.begin(), [](int64_t id) {
-    return static_cast<uint32_t>(std::min<uint64_t>(id, std::numeric_limits<uint32_t>::max()));
+  std::ranges::transform(wide, events.ids.begin(), [own = own_ids, by = id_offset](int64_t id) {
+    return id < own.first || id > own.last ? UINT32_MAX : static_cast<uint32_t>(id + by);
   });
   return events;
 }
 
-Recording open_recording(const ReadOptions& options, double pulse_hz, const Note& note) {
+Recording open_recording(const ReadOptions& options, const Instrument* instrument,
+                         const Note& note) {
+  const double pulse_hz = instrument == nullptr ? 0 : instrument->pulse_hz;
   const Contents contents = list_contents(options.file, options.entry, note);
   Recording recording{contents, FileClock(contents.entry, options)};
   if (!options.spectrum_map.empty()) recording.spectra = read_spectrum_map(options.spectrum_map);
   open_streams(recording, options, note);
+  separate_detectors(recording, instrument, note);
   find_pulses(recording, options, pulse_hz, note);
   if (is_export(contents.entry)) read_exported_gaps(recording, pulse_hz);
   refuse_repeated_events(recording, options);
@@ -169,7 +225,10 @@ Recording open_recording(const ReadOptions& options, double pulse_hz, const Note
     recording.mask = read_mask(recording);
   } catch (const Ambiguous& doubt) {
     recording.veto_doubt = doubt.what();
+  } catch (const Unreadable& fault) {
+    recording.veto_doubt = fault.what();
   }
+  if (!is_export(contents.entry)) note_unknown_fields(recording, note);
   return recording;
 }
 

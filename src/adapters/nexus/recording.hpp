@@ -55,6 +55,9 @@ struct EventStream {
   std::optional<uint32_t> only_id;
   /// Its `event_time_zero`, in the file's order, with any wild time mended.
   std::vector<int64_t> times_ns;
+  /// If its detector's ids are shifted: those that it lists, and what is added to them.
+  PixelRange own_ids{0, UINT32_MAX};
+  int64_t id_offset = 0;
 
   /// An id that no pixel can have becomes the highest one. So does a time of flight that is not a
   /// number, or beyond 2.147 s.
@@ -87,6 +90,8 @@ struct Recording {
   FileClock clock;
   /// In order of spectrum. Empty unless the events carry spectrum numbers, and a map is given.
   std::vector<MappedPixel> spectra;
+  /// By the path of a detector that numbers its pixels by itself, what is added to its ids.
+  std::map<std::string, int64_t> id_offsets;
   /// Their IDs count from 0, and skip those of pulses that the instrument did not get. `vetoed` is
   /// the file's own verdict.
   std::vector<PulseInfo> pulses;
@@ -127,9 +132,15 @@ struct Recording {
 };
 
 /// Throws `Error`, naming what is wrong, or what is ambiguous and the option that settles it.
-/// Pulses are numbered at `pulse_hz`, or with 0 at the file's own rate.
-Recording open_recording(const ReadOptions& options, double pulse_hz, const Note& note);
+/// Pulses and pixels are numbered as the instrument's are, or with none as suits the file.
+Recording open_recording(const ReadOptions& options, const Instrument* instrument,
+                         const Note& note);
 
+/// What is added to a detector's `numbers`, and those with it added.
+int64_t id_offset_of(const Recording& recording, const Node& numbers);
+std::vector<uint32_t> listed_ids(const Recording& recording, const Node& numbers);
+/// Whether the events lie in the detector, or are named after it.
+bool is_of(const EventStream& stream, const Node& detector);
 /// Whether there is a map, and a detector's `numbers` are its spectra.
 bool lists_spectra(const Recording& recording, const Node& numbers);
 /// The ids that the events of a detector's pixels carry. With `chosen`, only of those pixels.
@@ -140,6 +151,8 @@ std::vector<uint32_t> carried_ids(const Recording& recording, const Node& number
 
 /// Decides which groups hold neutrons, and opens them.
 void open_streams(Recording& recording, const ReadOptions& options, const Note& note);
+/// Shifts apart the ids of detectors that each number their pixels by themselves.
+void separate_detectors(Recording& recording, const Instrument* instrument, const Note& note);
 /// Makes one list of pulses, and cuts the streams by it.
 void find_pulses(Recording& recording, const ReadOptions& options, double pulse_hz,
                  const Note& note);

@@ -37,7 +37,7 @@ class Replay {
         note_(note),
         watch_(watch),
         instrument_(present_instrument(cluster, options.instrument, note)),
-        recording_(open_recording(options.read, instrument_.pulse_hz, note)),
+        recording_(open_recording(options.read, &instrument_, note)),
         masks_(has_masks(recording_) && !options.ignore_masks ? options.ask_masks() : Settings()),
         router_(instrument_, recording_, options, masks_.mask, note),
         readings_(fit_readings(instrument_, recording_, note)),

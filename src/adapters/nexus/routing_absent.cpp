@@ -35,9 +35,7 @@ bool Router::mark_stated(const Instrument& instrument, const Recording& recordin
   };
   bool stated = false;
   for (const Node& detector : recording.contents.detectors) {
-    if (!is_for(name_of(detector)) &&
-        !(stream.group.path() + "/").starts_with(detector.path() + "/"))
-      continue;
+    if (!is_of(stream, detector)) continue;
     std::vector<uint32_t> ids = listed_pixels(recording, detector);
     stated |= !ids.empty();
     mark_owners(std::move(ids), present);
@@ -66,7 +64,14 @@ void Router::mark_absent(const Instrument& instrument, const Recording& recordin
     stated |= mark_stated(instrument, recording, stream, present);
   }
   // A lone group is for all the pixels that the file lists, or with no list for every bank.
-  bool all_banks = detectors.size() == 1 && !stated;
+  // One beside a group that cannot be opened is not alone.
+  const auto may_be_events = [&](const auto& fault) {
+    const std::string& name = fault.first;
+    return name.find("event") != std::string::npos ||
+           std::ranges::count(instrument.banks, name, &Bank::name) > 0;
+  };
+  bool all_banks = detectors.size() == 1 && !stated &&
+                   std::ranges::none_of(recording.contents.unreadable, may_be_events);
   if (all_banks) {
     for (const Node& detector : recording.contents.detectors) {
       std::vector<uint32_t> ids = listed_pixels(recording, detector);

@@ -1,6 +1,7 @@
 #include "adapters/nexus/series.hpp"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <cmath>
 #include <map>
@@ -38,14 +39,22 @@ void apply_valid_marks(const Node& log, Series& series) {
 /// From each time on, whether readings mean nothing. ESS logs each change, as a number or a word.
 using Alarms = std::map<int64_t, bool>;
 
+/// A severity that is not known vouches for nothing.
+bool is_harmless(const std::string& severity) {
+  const std::array words{"NO_ALARM", "NO_CHANGE", "NONE", "OK", "MINOR", "MAJOR"};
+  return severity.empty() || std::ranges::any_of(words, [&](const char* word) {
+           return boost::istarts_with(severity, word);
+         });
+}
+
 Alarms read_alarms(const Node& log, const FileClock& clock) {
   const std::optional<Node> severities = log.find("alarm_severity");
   if (!severities) return {};
   std::vector<bool> invalid;
-  for (const std::string& word : severities->texts()) invalid.push_back(word == "INVALID");
+  for (const std::string& word : severities->texts()) invalid.push_back(!is_harmless(word));
   if (severities->holds_numbers()) {
     for (const int64_t code : severities->read<int64_t>())
-      invalid.push_back(code == kInvalidSeverity);
+      invalid.push_back(code < 0 || code >= kInvalidSeverity);
   }
   if (std::ranges::count(invalid, true) == 0) return {};
   const std::vector<int64_t> times = clock.read_log(log.child("alarm_time"));
@@ -77,6 +86,63 @@ void apply_alarms(const Alarms& alarms, Series& series) {
   for (size_t at = 0; at < series.times_ns.size(); ++at) {
     const auto after = alarms.upper_bound(series.times_ns[at]);
     if (after != alarms.begin() && std::prev(after)->second) series.values[at] = NAN;
+  }
+}
+
+struct Disconnection {
+  int64_t begin_ns = 0;
+  int64_t end_ns = INT64_MAX;
+};
+
+/// In order, and apart. A disconnection is dated by the forwarder's clock, and a connection by the
+/// sensor's last change, so where their times contradict the file's order, that order holds.
+std::vector<Disconnection> read_disconnections(const Node& log, const FileClock& clock) {
+  constexpr int64_t kConnected = 2;
+  const std::optional<Node> states = log.find("connection_status");
+  if (!states) return {};
+  std::vector<bool> connected;
+  for (const std::string& word : states->texts())
+    connected.push_back(boost::iequals(word, "CONNECTED"));
+  if (states->holds_numbers()) {
+    for (const int64_t code : states->read<int64_t>()) connected.push_back(code == kConnected);
+  }
+  if (std::ranges::count(connected, false) == 0) return {};
+  const std::vector<int64_t> times = clock.read_log(log.child("connection_status_time"));
+  std::vector<Disconnection> found;
+  for (size_t at = 0; at < std::min(times.size(), connected.size()); ++at) {
+    const bool was_connected = found.empty() || found.back().end_ns != INT64_MAX;
+    if (connected[at] == was_connected) continue;
+    if (connected[at]) {
+      found.back().end_ns = std::max(times[at], found.back().begin_ns);
+      continue;
+    }
+    int64_t begin_ns = times[at];
+    for (; !found.empty() && found.back().end_ns >= begin_ns; found.pop_back())
+      begin_ns = std::min(begin_ns, found.back().begin_ns);
+    found.push_back({begin_ns});
+  }
+  return found;
+}
+
+/// The sensor has no value during each, and has its latest again at the end.
+void apply_disconnections(const std::vector<Disconnection>& disconnections, Series& series) {
+  if (disconnections.empty()) return;
+  std::map<int64_t, double> by_time;
+  for (size_t at = 0; at < series.times_ns.size(); ++at) {
+    const int64_t time_ns = series.times_ns[at];
+    by_time[time_ns] = series.values[at];
+    const auto next = std::ranges::upper_bound(disconnections, time_ns, {}, &Disconnection::end_ns);
+    if (next != disconnections.end() && next->begin_ns <= time_ns) series.values[at] = NAN;
+  }
+  const auto add = [&](int64_t time_ns, double value) {
+    series.times_ns.push_back(time_ns);
+    series.values.push_back(value);
+  };
+  for (const auto& [begin_ns, end_ns] : disconnections) {
+    if (begin_ns > by_time.begin()->first) add(begin_ns, NAN);
+    if (end_ns == INT64_MAX || end_ns <= by_time.begin()->first) continue;
+    const auto [last_ns, value] = *std::prev(by_time.upper_bound(end_ns));
+    if (last_ns < end_ns || begin_ns == end_ns) add(end_ns, value);
   }
 }
 
@@ -145,6 +211,7 @@ Series read_sensor_series(const Node& log, const FileClock& clock) {
   const Alarms alarms = read_alarms(log, clock);
   add_alarm_entries(alarms, series);
   apply_alarms(alarms, series);
+  apply_disconnections(read_disconnections(log, clock), series);
   return series;
 }
 

@@ -1,0 +1,81 @@
+// Topics as facilities write them, and what the bridge cannot read.
+
+#include "kafka/messages_generated.h"
+#include "kafka/rig.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+TEST(Dialects, APulseThatNoProducerGivesAChargeIsNotDeclared) {
+  Rig rig(true);
+  for (const int pulse : {0, 1}) rig.put(kEventsA, pu00(at(pulse), std::nullopt, 4));
+  rig.put(kEventsB, pu00(at(0), 0.5));
+  const Yield yield = rig.close(at(9));
+  EXPECT_EQ(yield.pulses.at(0).info, (PulseInfo{Pulse{1}, at(0), 0.5, 4}));
+  EXPECT_FALSE(yield.pulses.at(1).declared);
+  EXPECT_THAT(incidents(yield), ElementsAre(Pair("no_timing", 1)));
+}
+
+TEST(Dialects, AnUnknownSchemaIsAnOmissionUnlessItIsSurelyNotTheBridges) {
+  Rig rig;
+  const Bytes events = ev44("right", {{at(0), {201}, {5}}});
+  rig.put(kEventsA, as_schema("ev45", events));
+  rig.put(kEventsA, Bytes::copy_of("{\"a\": [1, 2]}"));
+  rig.put(kEventsA, as_schema("x5f2", events));
+  rig.put(kEventsA, as_schema("tdct", f144("chopper", at(0), 1)));
+  rig.put(kMotion, as_schema("se00", f144("another instrument's", at(0), 1)));
+  rig.put(kMotion, as_schema("se00", f144("SIM:T.RBV", at(0), 1)));
+  rig.put(kRuns, as_schema("pl73", pl72("a", kStartMs)));
+  const Yield yield = rig.close(at(9));
+  const auto unknown = [](int offset) { return Pair("unknown_schema", offset); };
+  EXPECT_THAT(incidents(yield), ElementsAre(unknown(0), unknown(1), unknown(1), unknown(0)));
+  const auto of = [](SourceIndex source) { return testing::Field(&Omission::source, source); };
+  EXPECT_THAT(yield.omissions, testing::IsSupersetOf({of(1), of(2), of(4)}));
+}
+
+TEST(Dialects, AnUnknownFieldIsToldOnceAndItsMessageIsUsed) {
+  Rig rig;
+  flatbuffers::FlatBufferBuilder builder;
+  wire::VetoMaskBuilder mask(builder);
+  mask.add_time_ns(at(0));
+  builder.AddElement<int32_t>(wire::VetoMask::VT_NAMES + 4, 1);
+  builder.Finish(mask.Finish(), "vc00");
+  const Bytes message = Bytes::copy_of(std::span(builder.GetBufferPointer(), builder.GetSize()));
+  for (int again = 0; again < 3; ++again) rig.put(kRuns, message);
+  const Yield yield = rig.close(at(9));
+  EXPECT_THAT(incidents(yield), ElementsAre(Pair("unknown_field", 0)));
+  EXPECT_EQ(yield.omissions.size(), 1);
+  EXPECT_EQ(yield.orders.size(), 3);
+}
+
+TEST(Dialects, ABanksProducerFillsNoOtherBankUnlessItHasAnOffset) {
+  for (const auto& [key, offset, left, right] : {std::tuple("other", 0, 0, 1),
+                                                 {"right", 0, 2, 1},
+                                                 {"right", 200, 1, 2},
+                                                 {"events", 200, 1, 2}}) {
+    Rig rig;
+    rig.config().pixel_offsets[key] = offset;
+    rig.put(kEventsA, ev44("right", {{at(0), {1, 100, 201}, {5, 6, 7}}}));
+    const Yield yield = rig.close(at(9));
+    EXPECT_THAT(counts(yield, 1), ElementsAre(left)) << "with the unknown pixel 401";
+    EXPECT_THAT(counts(yield, 2), ElementsAre(right));
+    EXPECT_EQ(yield.omissions.empty() ? 0 : yield.omissions[0].events, 3 - left - right);
+  }
+}
+
+TEST(Dialects, TopicsThatSharePixelIdsAreReported) {
+  for (const int offset : {0, 200}) {
+    Config config = test_config(false);
+    config.topics["second"].detectors = true;
+    config.pixel_offsets["second"] = offset;
+    std::vector<Place> places = test_places();
+    places[kEventsB].partition = {"second", 0};
+    Rig rig(false, config, places);
+    for (const size_t lane : {kEventsA, kEventsB}) rig.event(lane, at(0));
+    EXPECT_EQ(std::ranges::count(rig.close(at(9)).incidents, "pixel_ids", &Incident::kind),
+              offset == 0);
+  }
+}
+
+}  // namespace
+}  // namespace halvard::kafka
