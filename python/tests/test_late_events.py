@@ -6,7 +6,6 @@ import time
 import h5py
 import halvard
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, PROGRAM
 
 FACILITY = """
@@ -82,23 +81,3 @@ def test_late_events_show_with_the_run_of_their_own_pulse(start_cluster, tmp_pat
     assert exported(cluster, 1, tmp_path / "a.nxs") == own[0]
     cluster.start()
     assert tallies() == [3, 1, 1]
-
-
-@open_bug("late-events-in-no-window")
-def test_a_saved_late_event_counts_in_its_runs_totals(start_cluster):
-    cluster = start_cluster(text=FACILITY)
-    instrument = halvard.connect("x", cluster.client_file, patience=PATIENCE)
-    instrument.start_run(at=10)
-    cluster.run("run", "stop", "x", "--at", 20, "--no-wait")
-    with (
-        halvard.Source("x", "timing", cluster.client_file, program=PROGRAM) as timing,
-        halvard.Source("x", "a", cluster.client_file, program=PROGRAM) as bank,
-    ):
-        for pulse in range(10, 22):
-            timing.send_pulse(pulse, None, 1)
-            bank.send_events(pulse, [1], [5], True)
-            if pulse == 14:
-                bank.send_events(11, [2], [5], late=True)
-    cluster.audited_run(1)
-    assert bank.saved_events == 13
-    expect(instrument.run(1).exposure.counts == 11, "the late event is not among the counts")

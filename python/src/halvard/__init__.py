@@ -3,7 +3,7 @@
 from ._errors import HalvardError, RefusedError, UnavailableError
 from ._histogram import Axis, Histogram
 from ._instrument import Instrument, connect
-from ._records import Exposure, Frame, Reading, Region, Run, SourceTally
+from ._records import Exposure, Frame, LatePart, Reading, Region, Run, SourceTally
 from .source import Source, SourceError
 
 __all__ = [
@@ -13,6 +13,7 @@ __all__ = [
     "HalvardError",
     "Histogram",
     "Instrument",
+    "LatePart",
     "Reading",
     "RefusedError",
     "Region",

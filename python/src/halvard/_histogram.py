@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._errors import HalvardError
-from ._records import Exposure, Json, known_fields
+from ._records import Exposure, Json, Part, known_fields
 from ._scipp import guard_exposure, scipp
 
 Quantity = Literal["tof", "wavelength", "d_spacing", "q"]
@@ -94,6 +94,7 @@ class Histogram:
     """One for each bank, or one for all the counts."""
     _refusal: str | None = field(repr=False)
     """Why no divisor is right."""
+    part: Part = "on_time"
 
     @classmethod
     def from_picture(cls, picture: bytes, banks: Mapping[str, Json]) -> Histogram:

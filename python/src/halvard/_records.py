@@ -139,6 +139,23 @@ class Frame:
         return cls(**items)
 
 
+Part = Literal["on_time", "late", "all"]
+
+
+@dataclass(frozen=True)
+class LatePart:
+    """A run's events that were saved after their pulses had closed. It only grows."""
+
+    events: int
+    """All that it has, of detectors and monitors, binned or not."""
+    counts: int
+    """The detectors' events that reach its histograms."""
+    uncounted: int
+    """Saved late events that it lacks, as it does for a moment after they come."""
+    sources: Mapping[str, Mapping[str, int]]
+    """Each source that has any, with its `events`, `counts`, `masked` and other tallies."""
+
+
 @dataclass(frozen=True)
 class Run:
     id: int
@@ -166,6 +183,10 @@ class Run:
     """Each binning that it has had, with its `name`, `id`, `first_pulse` and `last_pulse`."""
     deleted: Json | None = None
     """Once its raw events have been deleted, `by` whom and at which `time_ns`."""
+    export: Json | None = None
+    """The manifest of its last export: the file's `path`, and what it holds of the `sources`."""
+    late: LatePart | None = None
+    """None while the gateway cannot tell. The run's other counts are of its on-time events."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:
@@ -175,6 +196,8 @@ class Run:
             for name, tally in json["sources"].items()
         }
         items["exposure"] = Exposure(**known_fields(Exposure, json["exposure"]))
+        if late := json.get("late"):
+            items["late"] = LatePart(**known_fields(LatePart, late))
         return cls(**items)
 
 

@@ -14,7 +14,7 @@ from ._errors import HalvardError, RefusedError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Histogram
 from ._polls import Polls
-from ._records import Frame, Json, Reading, Run
+from ._records import Frame, Json, Part, Reading, Run
 from ._stream import Deadline, Stream
 from ._windows import Start, final_in_order, first_steady
 
@@ -321,6 +321,7 @@ class Viewer:
         pulses: tuple[int, int] | None = None,
         era: int | None = None,
         binning: int | None = None,
+        part: Part = "on_time",
         stale: bool = False,
     ) -> Histogram:
         """The totals of the newest run, or of what one of these names.
@@ -328,8 +329,9 @@ class Viewer:
         `run` is a run's id, and `last` a number of seconds up to 60. `since` takes the windows
         that begin at or after that pulse, and `pulses` those that begin from the first to the
         last, both in the present `era` unless one is given.
-        `binning` picks an earlier binning of a rebinned histogram. `stale` accepts old
-        counts, as while the log is down.
+        `binning` picks an earlier binning of a rebinned histogram. A run's `part` may also be
+        "late", for the events that came after their pulses had closed, or "all".
+        `stale` accepts old counts, as while the log is down.
         """
         given = {"run": run, "last": last, "since": since}
         spans = [f"{word}:{number}" for word, number in given.items() if number is not None]
@@ -341,6 +343,7 @@ class Viewer:
         # Only a stale answer can be older than a picture that this client has had.
         after = self._pictured if stale else None
         query = {"sum": span, "era": era, "binning": binning, "after": after, "stale": stale}
+        query["part"] = part
         histogram = self._unpack(self._gateways.request(self._path + _histogram_path(name), query))
         if not stale and run is None:
             self._learn_newest(histogram.seq)

@@ -26,6 +26,7 @@ struct HistogramOptions {
   std::optional<uint32_t> binning;
   std::optional<uint32_t> rows;
   std::string normalise;
+  std::string part = "on_time";
   bool stale = false;
 };
 
@@ -112,11 +113,11 @@ void csv(Call& call, const HistogramOptions& options) {
   }
   call.api->set_patience(kCsvPatience);
   const client::Api::File file = call.api->download(
-      fmt::format("/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}", options.name,
-                  options.run ? fmt::format(":{}", *options.run) : "",
+      fmt::format("/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}&part={}",
+                  options.name, options.run ? fmt::format(":{}", *options.run) : "",
                   options.binning ? fmt::format("&binning={}", *options.binning) : "",
                   options.rows ? fmt::format("&rows={}", *options.rows) : "",
-                  by_monitor ? "monitor:" : "", options.normalise, options.stale));
+                  by_monitor ? "monitor:" : "", options.normalise, options.stale, options.part));
   if (file.disposition.ends_with(R"(-partial.csv")")) {
     fmt::print(stderr,
                "halvard: these counts are partial: some events of their pulses are still to come, "
@@ -161,6 +162,9 @@ Action define_histogram(CLI::App& command) {
   add_binning_options(adding, *options);
   add_binning_options(rebinning, *options);
   saving.add_option("--run", options->run, "The run (default: the newest)");
+  saving
+      .add_option("--part", options->part, "The events that came on time (default), late, or both")
+      ->check(CLI::IsMember({"on_time", "late", "all"}));
   saving.add_option("--binning", options->binning, "The id of one from before a rebin");
   saving.add_option("--rows", options->rows, "Sum the groups into this many");
   saving.add_option("--normalise", options->normalise, "`charge`, or a monitor's name");

@@ -10,12 +10,12 @@ size_t held_bytes(const SavedBatch& batch) {
 
 }  // namespace
 
-BatchReader::BatchReader(Context& context, SourceIndex source, PulseRange pulses, size_t max_bytes,
+BatchReader::BatchReader(Context& context, SourceIndex source, PulseRange pulses, ReadingRoom& room,
                          std::function<void()> on_change)
     : context_(context),
       source_(source),
       pulses_(pulses),
-      max_bytes_(max_bytes),
+      room_(room),
       on_change_(std::move(on_change)),
       passed_(pulses.begin) {
   read(pulses.begin);
@@ -47,6 +47,7 @@ void BatchReader::absorb(Offset entry, const Record& record, const std::vector<B
       held_.push_back({source_, entry, record.pulse, record.gaps_at, record.unplaced,
                        Bytes::copy_of(body.front().span())});
       bytes_ += held_bytes(held_.back());
+      room_.taken += held_bytes(held_.back());
       on_change_();
     }
   }
@@ -81,7 +82,9 @@ std::vector<SavedBatch> BatchReader::take(Pulse known, Pulse settled) {
   std::vector<SavedBatch> taken;
   for (SavedBatch& batch : std::exchange(held_, {})) {
     const bool goes = batch.pulse < (held_.empty() ? known : settled);
-    if (goes) bytes_ -= held_bytes(batch);
+    const size_t freed = goes ? held_bytes(batch) : 0;
+    bytes_ -= freed;
+    room_.taken -= freed;
     (goes ? taken : held_).push_back(std::move(batch));
   }
   throttle();

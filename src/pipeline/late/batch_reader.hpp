@@ -6,13 +6,23 @@
 
 namespace halvard::late {
 
+/// The readers of all sources hold about `bytes` between them, and each may always hold its part.
+struct ReadingRoom {
+  size_t bytes = 0;
+  size_t sources = 1;
+  size_t taken = 0;
+};
+
 /// Finds the late batches in a source's stream, in order. It passes over what is deleted or lost.
 class BatchReader {
  public:
-  /// It reads those that came under the watermarks `pulses`, and pauses while it holds over
-  /// `max_bytes`. `on_change` says that it has more, or has passed them, and may not destroy it.
-  BatchReader(Context& context, SourceIndex source, PulseRange pulses, size_t max_bytes,
+  /// It reads those that came under the watermarks `pulses`, and pauses while it lacks room.
+  /// `on_change` says that it has more, or has passed them, and may not destroy it.
+  BatchReader(Context& context, SourceIndex source, PulseRange pulses, ReadingRoom& room,
               std::function<void()> on_change);
+  ~BatchReader() { room_.taken -= bytes_; }
+  BatchReader(const BatchReader&) = delete;
+  BatchReader& operator=(const BatchReader&) = delete;
 
   /// Moves the end of those watermarks.
   void read_until(Pulse end);
@@ -20,7 +30,9 @@ class BatchReader {
   /// before that end are over, this finds whether the stream has no more of them.
   void look_for_end();
 
-  bool is_full() const { return bytes_ >= max_bytes_; }
+  bool is_full() const {
+    return room_.taken >= room_.bytes && bytes_ >= room_.bytes / room_.sources;
+  }
   /// It has found all that came under watermarks before this one.
   Pulse passed() const { return passed_; }
   /// Takes those of pulses before `known`. Once it has left one, it takes only those of pulses
@@ -36,7 +48,7 @@ class BatchReader {
   Context& context_;
   SourceIndex source_;
   PulseRange pulses_;
-  size_t max_bytes_;
+  ReadingRoom& room_;
   std::function<void()> on_change_;
   /// It reads only heads until it meets a late batch.
   bool with_bodies_ = false;

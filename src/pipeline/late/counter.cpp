@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kLeastTick = 400ms;
 /// Each round writes its runs' late bins anew. So a trickle of late events is gathered for as long
 /// as keeps that under this rate, but no longer than `kLongestRest`.
-constexpr Duration kRestPerKilobyte = 2ms;
+constexpr Duration kRestPerKilobyte = 20ms;
 constexpr Duration kLongestRest = 3s;
 /// Late events that have waited for this long are reported.
 constexpr Duration kSlowRound = 15s;
@@ -39,6 +39,7 @@ Counter::Counter(Env& env, const Instrument& instrument, const log::Roster& rost
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (instrument.sources[source].has_events()) frontiers_[source] = {};
   }
+  room_.sources = frontiers_.size();
   tick();
 }
 
@@ -90,8 +91,7 @@ void Counter::steer_reader(SourceIndex source) {
     readers_.erase(reader);
   }
   if (!context_) context_ = std::make_unique<Context>(env_, instrument_, roster_);
-  readers_.try_emplace(source, *context_, source, wanted, kRoundBytes / frontiers_.size(),
-                       [this] { wake(); });
+  readers_.try_emplace(source, *context_, source, wanted, room_, [this] { wake(); });
 }
 
 void Counter::begin_round() {

@@ -60,6 +60,7 @@ class Counter {
   uint64_t backfills_;
   /// By source, its frontier at the last two ticks.
   std::map<SourceIndex, std::pair<Pulse, Pulse>> frontiers_;
+  ReadingRoom room_{kRoundBytes};
   std::map<SourceIndex, BatchReader> readers_;
   std::unique_ptr<Round> round_;
   /// The backlog is out of date until the frame state has come to this.

@@ -40,6 +40,17 @@ Span parse_span(const Instrument& instrument, std::string_view text) {
                 kMaxSlidingSeconds);
 }
 
+RunPart parse_part(const std::string& text, const View& view) {
+  for (const RunPart part : {RunPart::kOnTime, RunPart::kLate, RunPart::kAll}) {
+    if (text != name_of(part)) continue;
+    if (part == RunPart::kOnTime || (view.span.kind == Span::Kind::kRun && !view.region))
+      return part;
+    throw Refusal(Status::kBadRequest,
+                  "late events are in no window, so only a run's sum has the part '{}'", text);
+  }
+  throw Refusal(Status::kBadRequest, "'part' must be on_time, late or all");
+}
+
 uint32_t extent(const Fields& fields, const char* key) {
   const auto value = fields.get<uint32_t>(key, View::kAll);
   if (value == 0) throw Refusal(Status::kBadRequest, "'{}' must be at least 1", key);
@@ -47,6 +58,10 @@ uint32_t extent(const Fields& fields, const char* key) {
 }
 
 }  // namespace
+
+const char* name_of(RunPart part) {
+  return std::array{"on_time", "late", "all"}.at(static_cast<size_t>(part));
+}
 
 void View::place_in_era(Era present) {
   if (span.kind != Span::Kind::kRange) return;
@@ -63,6 +78,7 @@ std::string View::key() const {
                                  span.to.value, binning.value_or(kAll), bank.value_or(kAll), x, y,
                                  width, height, columns, rows, coarse, mask);
   if (map) text += fmt::format(" map {} {}", layer, layers);
+  if (span.part != RunPart::kOnTime) text += fmt::format(" {}", name_of(span.part));
   if (era) text += fmt::format(" era {}", *era);
   if (!region) return text;
   text += fmt::format(" {} {}", windows, region->bank);
@@ -75,8 +91,8 @@ std::string View::key() const {
 View parse_view(const Instrument& instrument, const Json& json) {
   const Fields fields(
       json, "a view",
-      {"histogram", "sum", "era", "binning", "bank", "x", "y", "width", "height", "columns", "rows",
-       "coarse", "region", "mask", "windows", "map", "layer", "layers"});
+      {"histogram", "sum", "part", "era", "binning", "bank", "x", "y", "width", "height", "columns",
+       "rows", "coarse", "region", "mask", "windows", "map", "layer", "layers"});
   View view{.histogram = fields.get<std::string>("histogram"),
             .span = parse_span(instrument, fields.get<std::string>("sum", "window")),
             .era = fields.maybe<Era>("era"),
@@ -103,6 +119,7 @@ View parse_view(const Instrument& instrument, const Json& json) {
   }
   view.windows = fields.get("windows", view.windows);
   if (const Json* region = fields.find("region")) view.region = parse_shape(instrument, *region);
+  view.span.part = parse_part(fields.get<std::string>("part", "on_time"), view);
   return view;
 }
 

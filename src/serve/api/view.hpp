@@ -9,6 +9,10 @@
 
 namespace halvard::gateway {
 
+/// Which of a run's events.
+enum class RunPart : uint8_t { kOnTime, kLate, kAll };
+const char* name_of(RunPart part);
+
 /// Which windows a view sums.
 struct Span {
   enum class Kind : uint8_t {
@@ -23,6 +27,7 @@ struct Span {
   uint64_t number = 1;
   Pulse from;
   Pulse to = Pulse::max();
+  RunPart part = RunPart::kOnTime;
 
   bool bounded() const { return to != Pulse::max(); }
   auto operator<=>(const Span&) const = default;

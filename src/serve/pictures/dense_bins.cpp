@@ -93,6 +93,10 @@ void DenseBins::change(const bins::Page& page, bool subtracting) {
 void DenseBins::assign(const Totals& totals, HistogramId id) {
   std::ranges::fill(low_, 0);
   high_ = {};
+  add(totals, id);
+}
+
+void DenseBins::add(const Totals& totals, HistogramId id) {
   bins::WideCounts counts;
   for (uint32_t first = 0; first < low_.size(); first += kPageBins) {
     totals.read(id, first, counts);

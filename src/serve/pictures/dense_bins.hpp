@@ -19,6 +19,7 @@ class DenseBins {
   void add(const bins::Page& page) { change(page, false); }
   void subtract(const bins::Page& page) { change(page, true); }
   void assign(const Totals& totals, HistogramId id);
+  void add(const Totals& totals, HistogramId id);
   /// Adds the counts from bin `first` on to `sums`.
   void add_to(size_t first, std::span<uint64_t> sums) const;
 

@@ -246,6 +246,7 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
                     {"last_era", empty ? Json() : Json(era_of(extent.end - 1))},
                     {"first_pulse", empty ? Json() : Json(id_of(extent.begin))},
                     {"last_pulse", empty ? Json() : Json(id_of(extent.end - 1))},
+                    {"part", name_of(extent.part)},
                     {"complete", extent.complete},
                     {"exposure", describe(instrument, extent.exposure)},
                     {"divisors", describe_divisors(instrument, summed.spec, extent.exposure)},

@@ -12,6 +12,7 @@ std::string Extent::name() const {
     text = fmt::format("runs-{}-{}-", first_run, last_run);
   }
   text += empty() ? "no-pulses" : fmt::format("pulses-{}-{}", begin, end - 1);
+  if (part != RunPart::kOnTime) text += part == RunPart::kLate ? "-only-late" : "-with-late";
   return complete ? text : text + "-partial";
 }
 

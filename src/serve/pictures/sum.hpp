@@ -21,6 +21,7 @@ struct Extent {
   /// The oldest and newest runs that hold any.
   RunId first_run = run;
   RunId last_run = run;
+  RunPart part = RunPart::kOnTime;
 
   bool empty() const { return begin >= end; }
   /// As a part of a file's name, such as `run-17-pulses-100-125`.

@@ -28,6 +28,7 @@ bool worth_skipping(uint64_t commits, const Delta* before) {
 Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
            const Binnings& binnings, size_t window_bytes, std::function<void()> on_ready)
     : env_(env),
+      log_(log),
       instrument_(instrument),
       follower_(follower),
       frame_state_(follower.frame_state()),
@@ -260,6 +261,60 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
     return nullptr;
   }
   return &summed;
+}
+
+void Sums::read_late(Held& held, const LatePart& part, HistogramId id) {
+  const auto on_gone = [this, &held](const std::string& cause) {
+    held.failure = cause;
+    on_ready_();
+  };
+  const auto on_entry = [this, &held, part, id](const log::Delivery& entry) {
+    std::optional<Counts> counts = decode<Counts>(Bytes::join(entry.parts));
+    if (counts) std::erase_if(counts->histograms, [id](const auto& one) { return one.id != id; });
+    held.late = part;
+    held.late_bins = {};
+    if (!counts || !held.late_bins.add(*counts))
+      held.failure = "the run's late part cannot be decoded";
+    on_ready_();
+    held.reader.reset();
+  };
+  held.reader = log_.read({.stream = instrument_.catalogue_stream(),
+                           .from = part.at.value(),
+                           .slice = {.whole = true},
+                           .on_gone = on_gone},
+                          on_entry);
+}
+
+const Summed* Sums::with_late(const HistogramSpan& histogram, const RunSummary& run,
+                              const LatePart& least, RunPart part) {
+  const Summed* on_time = of_run(histogram, run);
+  Held& held =
+      hold(histogram.spec, {.kind = Span::Kind::kRun, .number = run.plan.id, .part = part});
+  const LatePart& late = held.late;
+  if (late.at < least.at && !held.reader) read_late(held, least, histogram.spec.id);
+  if (on_time == nullptr || late.at < least.at) return nullptr;
+
+  Extent extent = on_time->extent;
+  extent.part = part;
+  if (part == RunPart::kLate) extent.exposure.tallies.clear();
+  extent.exposure.tallies.resize(instrument_.sources.size());
+  for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
+    extent.exposure.tallies[source] += late.of(source).spanned_by(histogram.spec.id);
+    if (KnownLate(run, late, source).events > late.of(source).tallies.saved)
+      extent.complete = false;
+  }
+  // Both only rise.
+  const uint64_t changed = on_time->changed + (late.at ? late.at->value + 1 : 0);
+  if (!held.totals || held.totals->changed != changed) {
+    held.totals =
+        part == RunPart::kAll
+            ? *on_time
+            : Summed{histogram.spec, DenseBins(shape_of(instrument_, histogram.spec).size())};
+    held.totals->bins.add(held.late_bins, histogram.spec.id);
+    held.totals->changed = changed;
+  }
+  held.totals->extent = std::move(extent);
+  return &*held.totals;
 }
 
 const RegionCounts* Sums::of_region(const HistogramSpec& image, const View& view) {

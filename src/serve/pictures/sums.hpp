@@ -30,6 +30,9 @@ class Sums {
   // Null means not yet. A result lasts until the next call. They may throw a `Refusal`.
   const Summed* of_windows(const HistogramSpec& spec, const Span& span);
   const Summed* of_run(const HistogramSpan& histogram, const RunSummary& run);
+  /// The run's late part, as of `least` or later; or that and its totals.
+  const Summed* with_late(const HistogramSpan& histogram, const RunSummary& run,
+                          const LatePart& least, RunPart part);
   /// Of the windows in the view's range if it has an end, and else of those that change from now.
   const RegionCounts* of_region(const HistogramSpec& image, const View& view);
 
@@ -60,6 +63,9 @@ class Sums {
     std::optional<RegionCounts> region;
     /// A run's totals, in place of a sum.
     std::optional<Summed> totals;
+    /// What has been read of a run's late part.
+    LatePart late;
+    Totals late_bins;
     bool served = false;
     std::string failure;
   };
@@ -75,11 +81,13 @@ class Sums {
   Pulse expiry_of(const Span& span) const;
   void fill_from_memory(Held& held, const Span& span);
   void drop_regions_unused_for(Duration time);
+  void read_late(Held& held, const LatePart& part, HistogramId id);
   void make_room(size_t bytes);
   void read(Held& held, std::variant<Offset, Pulse> from,
             std::function<bool(const Commit&, const CommitBody&)> take);
 
   Env& env_;
+  log::Client& log_;
   const Instrument& instrument_;
   const Follower& follower_;
   const FrameState& frame_state_;

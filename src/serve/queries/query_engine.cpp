@@ -171,8 +171,7 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
   }
   const View& view = *question.view;
   if (view.span.kind == Span::Kind::kRun && !view.region) {
-    const RunSummary* run = open.runs->summary();
-    const Summed* summed = run != nullptr ? sum_of_run(view, *run) : nullptr;
+    const Summed* summed = sum_of_run(view, *open.runs);
     return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
   }
   const HistogramSpec* spec = binnings_.find(view);
@@ -198,7 +197,7 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
       version_of({summed.spec.id, extent.run, summed.changed, extent.complete ? 1U : 0U});
   if (version == open.question.known_version) return std::nullopt;
   cells_.tiles = plan_tiles(instrument_, view, summed.spec);
-  if (!view.csv) return Answer{.body = picture_of(view, summed), .version = version};
+  if (!view.csv) return Answer{.body = picture_of(view, summed, version), .version = version};
 
   if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
   const auto divisors = divisors_for(*view.csv, instrument_, summed.spec, extent.exposure);
@@ -229,7 +228,7 @@ std::optional<Answer> QueryEngine::mask_of(const Question& question, const Exten
   return Answer{.body = encode_picture(header), .version = version};
 }
 
-Bytes QueryEngine::picture_of(const View& view, const Summed& summed) {
+Bytes QueryEngine::picture_of(const View& view, const Summed& summed, uint64_t version) {
   const uint64_t seq = follower_.frame_state().next.value;
   if (std::exchange(pictures_seq_, seq) != seq || picture_bytes_ > kMaxSharedBytes) {
     pictures_.clear();
@@ -238,7 +237,7 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed) {
   // The newest run is not known by its span alone: it may change when the catalogue is read.
   Span span = view.span;
   if (span.kind == Span::Kind::kRun) span.number = summed.extent.run;
-  Bytes& picture = pictures_[{summed.spec.id, span, view.coarse, cells_.tiles}];
+  Bytes& picture = pictures_[{version, span, view.coarse, cells_.tiles}];
   if (picture.empty()) {
     reduce(summed, cells_);
     picture =
@@ -248,23 +247,33 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed) {
   return picture;
 }
 
-const Summed* QueryEngine::sum_of_run(const View& view, const RunSummary& run) {
+const Summed* QueryEngine::sum_of_run(const View& view, RunQuery& runs) {
+  if (view.span.part == RunPart::kOnTime) {
+    const RunSummary* run = runs.summary();
+    return run != nullptr ? sums_.of_run(span_in(*run, view), *run) : nullptr;
+  }
+  const std::optional<RunQuery::BothParts> both = runs.both_parts();
+  return both ? sums_.with_late(span_in(both->run, view), both->run, both->late, view.span.part)
+              : nullptr;
+}
+
+HistogramSpan QueryEngine::span_in(const RunSummary& run, const View& view) {
   // A binning that was ordered during the run is the one meant, though no frame has had it yet.
   const HistogramSpec* ordered = binnings_.not_yet_shown(view);
   const auto is_ordered = [&](const HistogramSpan& span) { return span.spec.id == ordered->id; };
   if (ordered != nullptr && run.plan.end.value_or(Pulse::max()) > orders_.at &&
       std::ranges::none_of(run.histograms, is_ordered)) {
-    return sums_.of_run({.spec = *ordered, .begin = orders_.at, .end = orders_.at}, run);
+    return {.spec = *ordered, .begin = orders_.at, .end = orders_.at};
   }
   for (const HistogramSpan& span : run.histograms | std::views::reverse) {
     if (span.spec.name == view.histogram && view.binning.value_or(span.spec.id) == span.spec.id) {
-      return sums_.of_run(span, run);
+      return span;
     }
   }
   if (run.histograms.empty()) {
     // It has had no pulses, so its sum is empty in whichever binning is in force.
     const Pulse begin = run.plan.begin;
-    return sums_.of_run({.spec = *binnings_.find(view), .begin = begin, .end = begin}, run);
+    return {.spec = *binnings_.find(view), .begin = begin, .end = begin};
   }
   throw Refusal(Status::kNotFound, "run {} has no such binning of a histogram '{}'", run.plan.id,
                 view.histogram);

@@ -48,8 +48,9 @@ class QueryEngine {
   std::optional<Answer> answer(QuestionId id, Open& open);
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
   std::optional<Answer> mask_of(const Question& question, const Extent& extent);
-  Bytes picture_of(const View& view, const Summed& summed);
-  const Summed* sum_of_run(const View& view, const RunSummary& run);
+  Bytes picture_of(const View& view, const Summed& summed, uint64_t version);
+  const Summed* sum_of_run(const View& view, RunQuery& runs);
+  HistogramSpan span_in(const RunSummary& run, const View& view);
 
   Env& env_;
   const Instrument& instrument_;
@@ -66,8 +67,9 @@ class QueryEngine {
   std::deque<QuestionId> due_requests_;
   std::deque<QuestionId> due_views_;
   Cells cells_;
-  /// The pictures since the last commit. Views of different sizes often come to the same tiles.
-  std::map<std::tuple<HistogramId, Span, bool, std::vector<Tile>>, Bytes> pictures_;
+  /// The pictures since the last commit, by their sums' versions. Views of different sizes often
+  /// come to the same tiles.
+  std::map<std::tuple<uint64_t, Span, bool, std::vector<Tile>>, Bytes> pictures_;
   uint64_t pictures_seq_ = 0;
   size_t picture_bytes_ = 0;
   /// Each CSV file that is being written in the background holds a copy.

@@ -201,9 +201,12 @@ export interface Report {
   parts: Report[];
 }
 
+export type Part = "on_time" | "late" | "all";
+
 export interface View {
   histogram: string;
   sum?: string;
+  part?: Part;
   era?: number;
   binning?: number;
   bank?: string;
@@ -242,6 +245,7 @@ export interface Extent {
   /** Those of the first and the last pulse. */
   era: number | null;
   last_era: number | null;
+  part?: Part;
   complete: boolean;
 }
 

@@ -1,4 +1,4 @@
-import { adjust, route } from "../model/route";
+import { adjust, route, type Route } from "../model/route";
 import type { Session } from "../model/session";
 import { Switch, type Option } from "../parts/controls";
 
@@ -27,6 +27,8 @@ export function Toolbar({ session }: { session: Session }) {
     `monitor:${name}`,
     `Per ${name}`,
   ]);
+  const sources = Object.values(session.shownRun.record.value?.sources ?? {});
+  const hasLate = sources.some(({ late }) => late > 0);
   const clear = () => {
     const next = session.nextWindow();
     if (next) adjust({ sum: `since:${next.first_pulse}`, era: next.era });
@@ -64,6 +66,18 @@ export function Toolbar({ session }: { session: Session }) {
       >
         Clear my view
       </button>
+      {sum.startsWith("run") && (hasLate || route.value.part) && (
+        <Switch<Route["part"]>
+          label="Events"
+          options={[
+            [undefined, "On time"],
+            ["all", "With late"],
+            ["late", "Only late"],
+          ]}
+          value={route.value.part}
+          onChange={(part) => adjust({ part })}
+        />
+      )}
       <span class="muted apart">Normalise</span>
       <Switch
         label="Normalise"

@@ -6,6 +6,8 @@ import { exact, measured } from "./format";
 import type { Slot } from "./history";
 import { hasGaps } from "./physics";
 
+const PART_WORDS = { on_time: [], late: ["only late"], all: ["with late"] };
+
 export function extentOf(slots: Slot[]): Extent {
   const runs = slots.flatMap(({ run }) => run ?? []);
   const [first_run = null, last_run = null] = [runs[0], runs.at(-1)];
@@ -28,6 +30,7 @@ export function fileWords(extent: Extent): string {
   return [
     run === null ? several : `run-${run}-`,
     first_pulse === null ? "no-pulses" : `pulses-${first_pulse}-${last_pulse}`,
+    ...PART_WORDS[extent.part ?? "on_time"].map((words) => `-${words.replace(" ", "-")}`),
     complete ? "" : "-partial",
   ].join("");
 }
@@ -52,6 +55,7 @@ export function coverage(picture: Picture): string {
   const gaps = tiles.some(({ bank }) => hasGaps(picture, bank));
   const { first_description: first, last_description: last } = exposure;
   return describeExtent(picture, [
+    ...PART_WORDS[picture.part ?? "on_time"].map((words) => `${words} events`),
     `${exact(total)} counts`,
     `${measured(exposure.seconds)} s`,
     `${measured(exposure.charge_uah)} µAh`,

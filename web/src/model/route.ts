@@ -26,6 +26,8 @@ const fields = {
   sum: z.string().check(z.regex(/^(window|run|(last|run|since):\d+|pulses:\d+-\d+)$/)),
   /** That of the pulses in `sum`. */
   era: whole,
+  /** Which of a run's events are shown, in place of those that came on time. */
+  part: z.enum(["all", "late"]),
   /** The run that "Run totals" showed when the address was made. */
   run: whole,
   /** The earlier binnings that are shown in place of a run's newest. */

@@ -3,11 +3,11 @@
 import type { Run, SourceTally } from "../api/types";
 import { calendar, exact, list, plural } from "./format";
 
-const UNCOUNTED: [keyof SourceTally, string][] = [
+const UNCOUNTED: [keyof SourceTally, string, string?][] = [
   ["unknown", "with unknown pixel ids"],
   ["undeclared", "of undeclared pulses"],
   ["not_live", "of pulses with a loss"],
-  ["late", "that came too late"],
+  ["late", "that came late", "Counted apart"],
   ["left_out", "that were never sent"],
 ];
 
@@ -30,11 +30,11 @@ export function shortfallsOf({ sources, gaps, lost, omissions, exposure }: Run):
     const ranges = undeclared.map(({ first_pulse, last_pulse }) => `${first_pulse}–${last_pulse}`);
     sentences.push(`Timing did not declare pulses ${list(ranges)}.`);
   }
-  for (const [kind, words] of UNCOUNTED) {
+  for (const [kind, words, fate = "Not binned"] of UNCOUNTED) {
     const names = Object.keys(sources).filter((name) => sources[name]?.[kind]);
     const events = names.reduce((sum, name) => sum + (sources[name]?.[kind] ?? 0), 0);
     if (events > 0)
-      sentences.push(`Not binned: ${plural(events, "event")} ${words} (${list(names)}).`);
+      sentences.push(`${fate}: ${plural(events, "event")} ${words} (${list(names)}).`);
   }
   for (const { source, count, latest } of omissions) {
     sentences.push(

@@ -6,6 +6,8 @@ import type { Run, State } from "../api/types";
 import { adjust, route } from "./route";
 
 const POLL_MS = 1000;
+/** A finished run can still gain late events. */
+const FINISHED_POLL_MS = 5000;
 
 export class ShownRun {
   private readonly id = computed(() => {
@@ -36,7 +38,7 @@ export class ShownRun {
     for (const stop of this.stops) stop();
   }
 
-  /** Asks for the record until it is final. Returns the function that gives up. */
+  /** Keeps asking for the record. Returns the function that gives up. */
   private fetch(): (() => void) | undefined {
     const id = this.id.value;
     if (id === null || this.inState.value) return undefined;
@@ -46,8 +48,8 @@ export class ShownRun {
       const path = `${instrumentPath(this.instrument)}/runs/${id}`;
       const run = wanted ? await getJson<Run>(path).catch(() => null) : null;
       if (!wanted) return;
-      this.fetched.value = run;
-      if (run?.state !== "finished") setTimeout(() => void poll(), POLL_MS);
+      if (run || this.fetched.value?.state !== "finished") this.fetched.value = run;
+      setTimeout(() => void poll(), run?.state === "finished" ? FINISHED_POLL_MS : POLL_MS);
     };
     void poll();
     return () => (wanted = false);
