@@ -24,6 +24,9 @@ enum class Bug {
   kReleasedUnarchived,
   kLaggingArchiverTrusted,
   kReplacedSourceTrusted,
+  kQuorumInOneRack,
+  kPieceInOneRack,
+  kIdleQuorumKept,
 };
 
 /// Only test programs assign to this; the `halvard` program has no way to.

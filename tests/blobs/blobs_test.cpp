@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "log/log_nodes.hpp"
 #include "storage/blobs/messages.hpp"
 #include "storage/store/faults.hpp"
@@ -98,6 +100,28 @@ class ClientTest : public testing::Test {
   std::unique_ptr<Client> client = blobs::make_client(env, logs.roster());
   Duration took{};
 };
+
+TEST(ClientInRacks, ABlobIsHeldOnlyOnceTwoRacksOfThreeHaveIt) {
+  sim::World world{1};
+  sim::LogNodes logs(world, 9, {},
+                     [](log::Roster& roster) { roster.racks = {0, 0, 0, 1, 1, 1, 2, 2, 2}; });
+  const auto client = blobs::make_client(world.add_client("worker"), logs.roster());
+  for (size_t away = 0; away < 3; ++away) {
+    for (size_t node = 0; node < 3 * away; ++node) world.kill(logs.address(node));
+    for (int share = 0; share < 20; ++share) {
+      const std::string name = fmt::format("share-{}-{}", away, share);
+      std::optional<bool> held;
+      const Pending putting = client->put(name, make_blob(1), [&](bool result) { held = result; });
+      ASSERT_TRUE(world.run_until([&] { return held.has_value(); }, 10s));
+      std::set<size_t> racks;
+      for (size_t node = 0; node < logs.size(); ++node) {
+        if (logs.blob_store(node).blobs.contains(name)) racks.insert(node / 3);
+      }
+      EXPECT_EQ(held, away < 2) << name;
+      EXPECT_EQ(racks.size(), away < 2 ? 2 : 1) << name;
+    }
+  }
+}
 
 TEST_F(ClientTest, PutsTwoCopiesAndGetsTheHighestAllowed) {
   EXPECT_EQ(get(99), 0);

@@ -32,6 +32,11 @@ bool ChangingHosts::toggle(size_t node) {
   return true;
 }
 
+void ChangingHosts::declare_racks(std::vector<size_t> racks) {
+  latest_->roster.racks = std::move(racks);
+  ++latest_->changes;
+}
+
 std::optional<log::Roster> ChangingHosts::after(const std::shared_ptr<Latest>& latest,
                                                 uint64_t known) {
   if (known == latest->changes) return std::nullopt;

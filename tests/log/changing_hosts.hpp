@@ -17,6 +17,7 @@ class ChangingHosts {
   void follow(log::Roster& roster);
   /// Drains a node or gives it work again. False if that would leave under three machines at work.
   bool toggle(size_t node);
+  void declare_racks(std::vector<size_t> racks);
 
  private:
   struct Latest {

@@ -517,7 +517,7 @@ class Simulation {
 
   void check_copies() {
     std::set<uint64_t> excused;
-    if (weak_disk_hurt_) excused.insert(machine_of(logs_.roster(), logs_.address(weak_node_)));
+    if (weak_disk_hurt_) excused.insert(site_of(logs_.roster(), logs_.address(weak_node_)).host);
     if (const auto offset = first_on_fewer_machines_than(kSyncsToCommit, excused)) {
       throw Violation(fmt::format("entry {} is not on two machines", *offset));
     }
@@ -530,7 +530,7 @@ class Simulation {
     std::vector machines(committed.size(), excused);
     for (size_t node = 0; node < logs_.size(); ++node) {
       const sim::Disk& disk = logs_.disk(node);
-      const uint64_t machine = machine_of(logs_.roster(), logs_.address(node));
+      const uint64_t machine = site_of(logs_.roster(), logs_.address(node)).host;
       for (const auto& [segment, entries] : disk.contents.entries) {
         for (const auto& [offset, entry] : entries) {
           const auto known = committed.find(offset);

@@ -5,6 +5,7 @@
 #include "compute/events/blocks.hpp"
 #include "log/log_nodes.hpp"
 #include "runtime/durations.hpp"
+#include "storage/pieces/receipts.hpp"
 
 namespace halvard::pieces {
 namespace {
@@ -247,11 +248,57 @@ TEST_F(PieceSender, ASpareIsInTheRackOfTheKeeperThatItStandsInFor) {
   EXPECT_EQ(both.receipts, (Counts{{"log-0", 60}, {"log-6", 60}, {"log-7", 60}}));
   EXPECT_EQ(both.late(), 0);
 
-  // With two racks away, the third has them all.
+  // With two racks away, the third has no say.
   world.kill("log-6");
   world.kill("log-7");
+  sender.offer(++sequence, blocks);
+  EXPECT_FALSE(
+      world.run_until([&] { return sender.progress(sequence) == Sender::Progress::kStored; }, 5s));
+  EXPECT_EQ(sender.progress(sequence), Sender::Progress::kInline);
+}
+
+TEST_F(PieceSender, OneRackOfTwoTakesAllCopiesWhileTheOtherIsAway) {
+  Layout layout = logs.roster().layouts.at(kStream);
+  layout.racks = {0, 1, 1, 0, 0, 0, 1, 1};
+  sender.set_layout(layout);
+  for (const char* host : {"log-1", "log-2", "log-6", "log-7"}) world.kill(host);
   play(12);
   EXPECT_EQ(play(60).receipts.size(), kCopies);
+}
+
+TEST_F(PieceSender, APieceLeavesARackThatIsSplitOffFromTheOthers) {
+  log::Roster roster = logs.roster();
+  roster.racks = {0, 1, 2, 0, 0, 0, 0, 0};
+  Layout layout = roster.layouts.at(kStream);
+  layout.racks = roster.racks;
+  sender.set_layout(layout);
+  for (const char* inside : {"log-0", "log-3", "log-4", "log-5", "log-6", "log-7"}) {
+    for (const char* outside : {"log-1", "log-2"}) {
+      world.cut(inside, outside);
+      world.cut(outside, inside);
+    }
+  }
+  const uint64_t before = sequence;
+  EXPECT_LT(play(600).longest(), kHedged);
+  for (uint64_t batch = before + 1; batch <= sequence; ++batch) {
+    Manifest manifest = sender.manifest(batch);
+    ASSERT_TRUE(list(manifest, kStream, {7, batch}, roster));
+    ASSERT_TRUE(std::ranges::any_of(manifest.pieces[0].copies, [](const Copy& copy) {
+      return copy.signature != 0 && (copy.host == "log-1" || copy.host == "log-2");
+    }));
+  }
+}
+
+TEST_F(PieceSender, IngestListsNoPieceOnOneRacksReceipts) {
+  log::Roster roster = logs.roster();
+  ASSERT_TRUE(list(sender.manifest(1), kStream, {7, 1}, roster));
+  roster.racks = {0, 0, 0, 1, 1, 1, 2, 2};
+  EXPECT_FALSE(list(sender.manifest(1), kStream, {7, 1}, roster));
+
+  Layout layout = roster.layouts.at(kStream);
+  layout.racks = roster.racks;
+  sender.set_layout(layout);
+  EXPECT_EQ(sender.progress(1), Sender::Progress::kInline);
 }
 
 TEST_F(PieceSender, ARelayThatAnswersButPassesNothingOnCostsOneWait) {

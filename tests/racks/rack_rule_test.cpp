@@ -61,6 +61,18 @@ TEST(RackRule, NamesOnlyAWeaknessThatCouldBeAvoided) {
   EXPECT_EQ(three.weakness(on({0})), std::nullopt);
 }
 
+TEST(RackRule, HostsAndRacksTakeTurns) {
+  EXPECT_EQ(in_turns(on({0, 0, 1, 10, 11, 20})), (std::vector<size_t>{0, 3, 5, 2, 4, 1}));
+}
+
+TEST(RackRule, PartingMovesOneHolderAndOnlyIfThatHelps) {
+  Sites holders = on({0, 1, 1});
+  EXPECT_FALSE(part(holders, cluster_of({3}), std::identity()));
+  EXPECT_TRUE(part(holders, cluster_of({3, 1, 1}), std::identity()));
+  EXPECT_EQ(holders, on({0, 1, 10}));
+  EXPECT_FALSE(part(holders, cluster_of({3, 1, 1}), std::identity()));
+}
+
 TEST(RackRule, TakingTheBestNextIsAsSafeAsAnyPlacement) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 200; ++trial) {

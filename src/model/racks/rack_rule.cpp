@@ -1,5 +1,7 @@
 #include "model/racks/rack_rule.hpp"
 
+#include <map>
+
 namespace halvard::racks {
 namespace {
 
@@ -29,9 +31,32 @@ Crowding crowding(Site site, std::span<const Site> holders) {
           static_cast<size_t>(std::ranges::count(holders, site.rack, &Site::rack))};
 }
 
+std::vector<size_t> in_turns(std::span<const Site> sites) {
+  std::map<uint64_t, size_t> on_host;
+  std::map<uint64_t, size_t> in_rack;
+  std::vector<Crowding> turns;
+  std::vector<size_t> order;
+  for (const Site& site : sites) {
+    order.push_back(turns.size());
+    const size_t earlier = on_host[site.host]++;
+    turns.push_back({earlier, earlier == 0 ? in_rack[site.rack]++ : 0});
+  }
+  std::ranges::stable_sort(order, {}, [&](size_t place) { return turns[place]; });
+  return order;
+}
+
+std::optional<Weakness> weakest_point(std::span<const Site> holders, size_t needed) {
+  if (const auto holder = find_vital(holders, needed, &Site::host))
+    return Weakness{Loss::kHost, *holder};
+  if (const auto holder = find_vital(holders, needed, &Site::rack))
+    return Weakness{Loss::kRack, *holder};
+  return std::nullopt;
+}
+
 Loss outlasted_by(std::span<const Site> holders, size_t needed) {
-  if (holders.empty() || find_vital(holders, needed, &Site::host)) return Loss::kNothing;
-  return find_vital(holders, needed, &Site::rack) ? Loss::kHost : Loss::kRack;
+  const std::optional<Weakness> weakest = weakest_point(holders, needed);
+  if (!weakest) return holders.empty() ? Loss::kNothing : Loss::kRack;
+  return weakest->loss == Loss::kRack ? Loss::kHost : Loss::kNothing;
 }
 
 Rule::Rule(std::span<const Site> sites)
@@ -46,13 +71,9 @@ Loss Rule::best_outlasted(size_t holders, size_t needed) const {
 }
 
 std::optional<Weakness> Rule::weakness(std::span<const Site> holders, size_t needed) const {
-  const Loss best = best_outlasted(holders.size(), needed);
-  for (const auto& [loss, level] :
-       {std::pair(Loss::kHost, &Site::host), {Loss::kRack, &Site::rack}}) {
-    if (loss > best) break;
-    if (const auto holder = find_vital(holders, needed, level)) return Weakness{loss, *holder};
-  }
-  return std::nullopt;
+  const std::optional<Weakness> weakest = weakest_point(holders, needed);
+  return weakest && weakest->loss <= best_outlasted(holders.size(), needed) ? weakest
+                                                                            : std::nullopt;
 }
 
 bool Rule::is_enough(std::span<const Site> holders) const {

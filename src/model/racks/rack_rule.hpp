@@ -39,6 +39,9 @@ auto best_next(Choices& choices, std::span<const Site> holders, SiteOf site_of) 
       choices, {}, [&](const auto& choice) { return crowding(site_of(choice), holders); });
 }
 
+/// The places of `sites`, in an order in which hosts and racks take turns. Otherwise it is theirs.
+std::vector<size_t> in_turns(std::span<const Site> sites);
+
 /// What can be lost at once, from less to more.
 enum class Loss : uint8_t { kNothing, kHost, kRack };
 
@@ -52,6 +55,9 @@ struct Weakness {
   size_t holder = 0;
   bool operator==(const Weakness&) const = default;
 };
+
+/// The smallest such loss, if there is any, whether it could be avoided or not.
+std::optional<Weakness> weakest_point(std::span<const Site> holders, size_t needed = 1);
 
 /// What the hosts and racks of one cluster allow.
 class Rule {
@@ -80,5 +86,21 @@ class Rule {
   size_t racks_ = 0;
   size_t hosts_ = 0;
 };
+
+/// For holders of which any one is enough. If they share a host or a rack that `choices` could
+/// avoid, this moves the last of them, and returns true.
+template <class Place, typename SiteOf>
+bool part(std::vector<Place>& holders, const std::vector<Place>& choices, SiteOf site_of) {
+  if (holders.size() < 2 || choices.empty()) return false;
+  std::vector<Site> sites(holders.size());
+  std::ranges::transform(holders, sites.begin(), site_of);
+  const Loss before = outlasted_by(sites);
+  if (before == Loss::kRack) return false;
+  const Place& best = *best_next(choices, std::span(sites).first(sites.size() - 1), site_of);
+  sites.back() = site_of(best);
+  if (outlasted_by(sites) <= before) return false;
+  holders.back() = best;
+  return true;
+}
 
 }  // namespace halvard::racks

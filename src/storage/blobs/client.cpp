@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <list>
 #include <map>
-#include <set>
 
 #include "storage/blobs/messages.hpp"
 #include "storage/log/placement.hpp"
@@ -51,13 +50,13 @@ class WarmLinks {
 
 class Putting : public Operation {
  public:
-  /// `roster` outlives it.
   Putting(Env& env, WarmLinks& warm, const log::Roster& roster, std::vector<Address> logs,
           const Put& put, std::function<void(bool)> done)
       : env_(env),
         warm_(warm),
-        roster_(roster),
+        rule_(log::rack_rule(roster)),
         logs_(std::move(logs)),
+        sites_(log::sites_of(roster, logs_)),
         packet_(Packet::of(put)),
         done_(std::move(done)) {
     for (size_t copy = 0; copy < kCopies; ++copy) send_to_next();
@@ -65,7 +64,13 @@ class Putting : public Operation {
   }
 
  private:
+  bool would_count(size_t node) const {
+    return holders_.empty() || rule_.witness(sites_[node]) != rule_.witness(holders_.front());
+  }
+
   void send_to_next() {
+    for (; links_.size() < logs_.size() && !would_count(links_.size()); ++settled_)
+      links_.emplace_back();
     const size_t node = links_.size();
     if (node == logs_.size()) return;
     Link& link = *links_.emplace_back(warm_.take(logs_[node]));
@@ -82,26 +87,29 @@ class Putting : public Operation {
 
   void settle(size_t node, bool held) {
     links_[node].reset();
-    if (!held || !machines_.insert(log::machine_of(roster_, logs_[node])).second) send_to_next();
-    if (machines_.size() == kCopies || ++settled_ == logs_.size()) finish();
+    const bool counts = held && would_count(node);
+    if (counts) holders_.push_back(sites_[node]);
+    if (!counts) send_to_next();
+    if (rule_.is_enough(holders_) || ++settled_ == logs_.size()) finish();
   }
 
   void finish() {
     const auto done = std::move(done_);
-    const bool held = machines_.size() >= std::min(kCopies, logs_.size());
+    const bool held = holders_.size() >= std::min(kCopies, logs_.size());
     std::exchange(retire, {})();
     done(held);
   }
 
   Env& env_;
   WarmLinks& warm_;
-  const log::Roster& roster_;
+  racks::Rule rule_;
   std::vector<Address> logs_;
+  std::vector<racks::Site> sites_;
   Packet packet_;
   std::function<void(bool)> done_;
   std::vector<std::unique_ptr<Link>> links_;
-  /// Those that hold it.
-  std::set<uint64_t> machines_;
+  /// One for each witness that holds it.
+  std::vector<racks::Site> holders_;
   size_t settled_ = 0;
   Pending hedge_;
   Pending deadline_;
@@ -184,10 +192,12 @@ class Getting : public Operation {
 
 class LinkClient : public Client {
  public:
-  LinkClient(Env& env, const log::Roster& roster, Search search)
-      : env_(env), roster_{.logs = roster.logs, .machines = roster.machines}, search_(search) {}
+  LinkClient(Env& env, const log::Roster& roster, Search search) : env_(env), search_(search) {
+    follow(roster);
+  }
 
   Pending put(const std::string& name, Blob blob, std::function<void(bool)> done) override {
+    refresh();
     auto [handle, guarded] = Pending::guard(std::move(done));
     const Put put{name, blob.version, blob.data, checksum(blob.data.span())};
     adopt(std::make_unique<Putting>(env_, warm_, roster_, preferred_by(name), put,
@@ -207,30 +217,40 @@ class LinkClient : public Client {
   }
 
  private:
+  void follow(const log::Roster& roster) {
+    roster_.logs = roster.logs;
+    roster_.ring = roster.ring;
+    roster_.racks = roster.racks;
+    roster_.machines = roster.machines;
+    roster_.newer = roster.newer;
+  }
+
+  /// It has no timer for this, since workers are many.
+  void refresh() {
+    if (const auto newer = roster_.newer ? roster_.newer() : std::nullopt) follow(*newer);
+  }
+
   Pending ask(const Get& get, std::function<void(std::optional<Blob>)> done) {
+    refresh();
     auto [handle, guarded] = Pending::guard(std::move(done));
     adopt(std::make_unique<Getting>(env_, warm_, preferred_by(get.name), search_, get,
                                     std::move(guarded)));
     return std::move(handle);
   }
 
-  /// A name always prefers the same nodes, so that its old versions are overwritten. One node of
-  /// each machine comes before any second.
+  /// A name always prefers the same nodes, so that its old versions are overwritten. Machines and
+  /// racks take turns among them.
   std::vector<Address> preferred_by(const std::string& name) const {
     const uint64_t seed = checksum(Bytes::copy_of(name).span());
     std::vector<Address> logs = roster_.logs;
     std::ranges::sort(logs, {}, [seed](const Address& log) {
       return checksum(Bytes::copy_of(log).span(), seed);
     });
-    std::set<uint64_t> machines;
-    std::vector<Address> first;
-    std::vector<Address> later;
-    for (Address& node : logs) {
-      (machines.insert(log::machine_of(roster_, node)).second ? first : later)
-          .push_back(std::move(node));
-    }
-    first.insert(first.end(), later.begin(), later.end());
-    return first;
+    std::vector<Address> order;
+    order.reserve(logs.size());
+    for (const size_t next : racks::in_turns(log::sites_of(roster_, logs)))
+      order.push_back(logs[next]);
+    return order;
   }
 
   void adopt(std::unique_ptr<Operation> operation) {

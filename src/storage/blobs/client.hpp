@@ -24,7 +24,7 @@ class Client {
  public:
   virtual ~Client() = default;
 
-  /// Reports, within a few seconds, whether log nodes of two machines hold it.
+  /// Reports, within a few seconds, whether enough log nodes hold it, by the rule for racks.
   virtual Pending put(const std::string& name, Blob blob, std::function<void(bool)> done) = 0;
   /// Finds the highest intact version up to `at_most`, on the log nodes that answer promptly.
   virtual Pending get(const std::string& name, uint64_t at_most,

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
+#include "base/planted.hpp"
 #include "storage/log/membership.hpp"
 #include "storage/log/writer.hpp"
 
@@ -16,8 +16,8 @@ constexpr uint64_t kLeastTicksToWait = 2;
 
 }  // namespace
 
-AbandonedStreams::AbandonedStreams(Peers& peers, Holder& holder)
-    : Listener(peers, peers.env().random()), holder_(holder) {
+AbandonedStreams::AbandonedStreams(Peers& peers, Holder& holder, CallOwner call_owner)
+    : Listener(peers, peers.env().random()), holder_(holder), call_owner_(std::move(call_owner)) {
   const Peer* self = peers.find(env().address());
   ticks_to_wait_ = kLeastTicksToWait + (self != nullptr ? self->index() % kCopies : 0);
   tick_ = env().after(kTick, [this] { tick(); });
@@ -31,8 +31,7 @@ void AbandonedStreams::tick() {
 bool AbandonedStreams::unfinished(const View& view) const {
   return view.chain.recovering() ||
          contains(holder_.store().held({view.chain.stream, view.chain.open_epoch()}),
-                  view.committed) ||
-         renewable(view.chain);
+                  view.committed);
 }
 
 bool AbandonedStreams::outlived(const Chain& chain) const {
@@ -46,12 +45,22 @@ bool AbandonedStreams::outlived(const Chain& chain) const {
 bool AbandonedStreams::renewable(const Chain& chain) const {
   if (!chain.lists(env().address())) return false;
   if (outlived(chain)) return true;
-  const auto worth = [this](const Quorum& quorum) {
-    return std::pair(quorum.size(), lasting_members(peers().roster(), quorum));
+  if (planted(Bug::kIdleQuorumKept)) return false;
+  const Quorum best = best_quorum(peers(), peers().preferred(chain.stream));
+  const auto is_lost = [this](const Member& member) {
+    const Peer* peer = peers().find(member.address);
+    return peer != nullptr && peer->silence() >= kLostAfter;
   };
-  const auto least = std::ranges::min(chain.quorums | std::views::transform(worth));
-  return least < std::pair(kCopies, kCopies) &&
-         worth(best_quorum(peers(), peers().preferred(chain.stream))) > least;
+  const auto answers = [this](const Member& member) {
+    const Peer* peer = peers().find(member.address);
+    return peer != nullptr && peer->alive() && !peer->status().failed;
+  };
+  return !best.empty() && std::ranges::any_of(chain.quorums, [&](const Quorum& quorum) {
+    // Members that hear different nodes would undo each other's work for ever, so one judges.
+    const auto judge = std::ranges::find_if(quorum, answers);
+    return judge != quorum.end() && judge->address == env().address() &&
+           (std::ranges::any_of(quorum, is_lost) || is_safer(peers().roster(), best, quorum));
+  });
 }
 
 void AbandonedStreams::on_reply(Peer& peer, Reply reply) {
@@ -70,7 +79,9 @@ void AbandonedStreams::check(const View& view) {
   const bool moved = watch.owner != view.chain.owner || watch.committed != view.committed;
   watch.owner = view.chain.owner;
   watch.committed = view.committed;
-  const bool stuck = !moved && unfinished(view);
+  const bool stale = !moved && renewable(view.chain);
+  if (stale) call_owner_(view);
+  const bool stuck = stale || (!moved && unfinished(view));
   watch.quiet_ticks = std::exchange(watch.confirmed, false) && stuck ? watch.quiet_ticks + 1 : 0;
   if (!stuck && !moved) watch.claim_limit.note_finished({});
   if (stuck) peers().broadcast(view.chain, Describe{id(), view.chain.stream});

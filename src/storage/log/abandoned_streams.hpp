@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -14,12 +15,15 @@ namespace halvard::log {
 /// have acknowledged, or half a takeover. Readers would not see those entries until the next writer
 /// came, and none may ever come. So a log node takes such a stream over, and lets it go again.
 ///
-/// It does the same for a quorum that is short of a member, or names a drained node or a boot that
-/// has ended. Only a writer renews it, and until then the loss of one more node could leave the
-/// stream's end unknown.
+/// It does the same for a quorum that could be safer, or that names a lost node or a boot that has
+/// ended. Only a writer renews it, and until then one more loss could leave the stream's end
+/// unknown.
 class AbandonedStreams final : Peers::Listener {
  public:
-  AbandonedStreams(Peers& peers, Holder& holder);
+  /// Has the stream's owner show that it is alive, if it is.
+  using CallOwner = std::function<void(const View&)>;
+
+  AbandonedStreams(Peers& peers, Holder& holder, CallOwner call_owner);
 
   /// The stream's owner is alive, and sees to it itself.
   void heard_from_owner(const std::string& stream) { watches_[stream].quiet_ticks = 0; }
@@ -51,6 +55,7 @@ class AbandonedStreams final : Peers::Listener {
   bool renewable(const Chain& chain) const;
 
   Holder& holder_;
+  CallOwner call_owner_;
   uint64_t ticks_to_wait_;
   std::map<std::string, Watch> watches_;
   Pending tick_;

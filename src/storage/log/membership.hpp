@@ -1,6 +1,7 @@
 #pragma once
 
-// Which log nodes a live writer should use. No machine counts twice.
+// Which log nodes a writer should use. Any two members of a quorum commit, so no two are the same
+// witness: they are on different machines, and in different racks if there are three.
 
 #include <optional>
 #include <set>
@@ -11,20 +12,26 @@
 namespace halvard::log {
 
 /// The present boots of the three best nodes among `preferred` that are alive, or of two if there
-/// are no more. Empty if there are not even two. They are in different racks if they can be.
-/// None is on a drained machine, which may be switched off at any time.
+/// is no third witness. Empty if there are not even two. None is on a drained machine, which may be
+/// switched off at any time.
 Quorum best_quorum(Peers& peers, std::vector<Address> preferred,
                    const std::set<Address>& late = {});
 
-/// How many of its members are not drained.
-size_t lasting_members(const Roster& roster, const Quorum& quorum);
+std::vector<Address> addresses_of(const Quorum& quorum);
+
+/// Whether `one` outlasts greater losses than `other`, or else has more members that are to stay.
+bool is_safer(const Roster& roster, const Quorum& one, const Quorum& other);
 
 /// Where the copies of what `quorum` commits belong: its members, made up to three from `others`.
 std::vector<Address> nodes_for(const Roster& roster, const Quorum& quorum,
                                const std::vector<Address>& others);
 
-/// The first of `choices` that shares a rack with fewest of `taken`, and a machine with none.
+/// The best of `choices` for one more copy, unless all share a machine with one of `taken`.
 std::optional<Address> apart_from(const Roster& roster, const std::vector<Address>& taken,
                                   const std::vector<Address>& choices);
+
+/// How a stream is less safe than the log's hosts and racks allow, as a sentence. Empty if it is
+/// not.
+std::string weakness_of(const Peers& peers, const Chain& chain);
 
 }  // namespace halvard::log

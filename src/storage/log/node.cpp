@@ -11,7 +11,7 @@
 #include "runtime/new_links.hpp"
 #include "storage/log/abandoned_streams.hpp"
 #include "storage/log/boots.hpp"
-#include "storage/log/placement.hpp"
+#include "storage/log/membership.hpp"
 #include "storage/log/repair.hpp"
 #include "storage/log/testimony.hpp"
 
@@ -27,7 +27,7 @@ class Node final : public Role {
         holder_(env, store, [this](const View& view) { on_advance(view); }),
         peers_(env, std::move(roster)),
         repair_(peers_, holder_),
-        abandoned_streams_(peers_, holder_),
+        abandoned_streams_(peers_, holder_, [this](const View& view) { call_owner(view); }),
         new_links_(env, [this](std::unique_ptr<Link> link, const Message& first) {
           admit(std::move(link), first);
         }) {}
@@ -110,8 +110,8 @@ class Node final : public Role {
     if (std::string trouble = abandoned_streams_.trouble(chain.stream); !trouble.empty()) {
       report.problems.push_back(std::move(trouble));
     }
-    if (replica.member() && members < copies_wanted(peers_.roster())) {
-      report.problems.emplace_back("It is written to two log nodes, until a third answers.");
+    if (std::string weakness = weakness_of(peers_, chain); replica.member() && !weakness.empty()) {
+      report.problems.push_back(std::move(weakness));
     }
     return report;
   }
@@ -194,6 +194,12 @@ class Node final : public Role {
     } else if (!planted(Bug::kMissingFence)) {
       reply(number, Described{news.id, view});
     }
+  }
+
+  void call_owner(const View& view) {
+    const auto watcher = watchers_.find(view.chain.stream);
+    if (watcher == watchers_.end()) return;
+    reply(watcher->second.service, Described{watcher->second.id, view});
   }
 
   void on_advance(const View& view) {

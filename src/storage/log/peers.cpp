@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/planted.hpp"
 #include "storage/log/placement.hpp"
 
 namespace halvard::log {
@@ -34,7 +35,11 @@ Peers::Listener::~Listener() {
 }
 
 Peers::Peers(Env& env, Roster roster)
-    : env_(env), roster_(std::move(roster)), roster_watch_(env, roster_, [this] {
+    : env_(env),
+      roster_(std::move(roster)),
+      rule_(rack_rule(roster_)),
+      roster_watch_(env, roster_, [this] {
+        rule_ = rack_rule(roster_);
         ++roster_changes_;
         preferred_.clear();
         add_peers();
@@ -57,17 +62,26 @@ Peer* Peers::find(const Address& address) {
   return found == by_address_.end() ? nullptr : found->second;
 }
 
+uint64_t Peers::witness(const Address& node) const {
+  const racks::Site site = site_of(roster_, node);
+  return planted(Bug::kQuorumInOneRack) ? site.host : rule_.witness(site);
+}
+
 std::vector<Address> Peers::preferred(const std::string& stream) {
   std::vector<const Peer*>& order = preferred_[stream];
   if (order.empty()) {
     for (const Address& node : preferred_nodes(roster_, stream)) order.push_back(find(node));
   }
   std::vector<Address> first;
-  size_t hopeful = 0;
+  std::vector<uint64_t> hopeful;
   for (const Peer* peer : order) {
-    if (first.size() >= kFollowers && hopeful > kCopies) break;
+    const uint64_t own = witness(peer->address());
+    if (first.size() >= kFollowers && hopeful.size() > kCopies) {
+      if (std::ranges::min(hopeful) != std::ranges::max(hopeful)) break;
+      if (own == hopeful.front()) continue;
+    }
     first.push_back(peer->address());
-    if (peer->silence() < kAliveSilence) ++hopeful;
+    if (peer->silence() < kAliveSilence) hopeful.push_back(own);
   }
   return first;
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "model/racks/rack_rule.hpp"
 #include "runtime/durations.hpp"
 #include "runtime/hedge.hpp"
 #include "runtime/peer_delays.hpp"
@@ -17,6 +18,8 @@ namespace halvard::log {
 /// So many log nodes follow a stream: its own three, and spares. No others hear of it unless its
 /// chain names them, so that links and messages grow with the streams, and not with the cluster.
 inline constexpr size_t kFollowers = 8;
+/// A log node that is silent for this long loses its place in old segments and in idle quorums.
+inline constexpr Duration kLostAfter = 30s;
 
 /// A log node or an archiver, as a client sees it.
 class Peer {
@@ -105,6 +108,9 @@ class Peers {
 
   Env& env() const { return env_; }
   const Roster& roster() const { return roster_; }
+  const racks::Rule& rule() const { return rule_; }
+  /// A number that log nodes share if their word counts as one.
+  uint64_t witness(const Address& node) const;
   /// The log nodes, then the archivers, and then those that have joined since.
   std::deque<Peer>& all() { return peers_; }
   /// Null if the roster has no such process.
@@ -122,7 +128,8 @@ class Peers {
   bool port_is_full();
   HedgeBudget& hedge_budget() { return hedge_budget_; }
 
-  /// The first `kFollowers` of `preferred_nodes`, and more if those that are silent leave no spare.
+  /// The first `kFollowers` of `preferred_nodes`, and more if those that are silent leave no spare,
+  /// or no second witness.
   std::vector<Address> preferred(const std::string& stream);
   /// Those, and the nodes that the chain names, in the order of `all`.
   std::vector<Peer*> followers(const Chain& chain);
@@ -156,6 +163,7 @@ class Peers {
 
   Env& env_;
   Roster roster_;
+  racks::Rule rule_;
   RosterWatch roster_watch_;
   uint64_t roster_changes_ = 0;
   std::deque<Peer> peers_;

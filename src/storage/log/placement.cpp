@@ -1,7 +1,6 @@
 #include "storage/log/placement.hpp"
 
 #include <algorithm>
-#include <map>
 #include <numeric>
 #include <set>
 #include <span>
@@ -14,10 +13,9 @@
 namespace halvard::log {
 namespace {
 
-/// A log node that `groups` does not have is in a group of its own.
-uint64_t group_of(const std::vector<size_t>& groups, const Address& node) {
-  const std::optional<uint16_t> number = number_of(node);
-  return number && *number < groups.size() ? groups[*number] : spread(node);
+racks::Site site_at(const Roster& roster, uint64_t log) {
+  const uint64_t host = log < roster.machines.size() ? roster.machines[log] : ~log;
+  return {log < roster.racks.size() ? roster.racks[log] : host, host};
 }
 
 }  // namespace
@@ -68,26 +66,27 @@ bool is_retired(const Roster& roster, const Address& node) {
   return std::ranges::none_of(roster.ring, [&](size_t log) { return roster.logs[log] == node; });
 }
 
-uint64_t machine_of(const Roster& roster, const Address& node) {
-  return group_of(roster.machines, node);
+racks::Site site_of(const Roster& roster, const Address& node) {
+  const std::optional<uint16_t> number = number_of(node);
+  return site_at(roster, number ? *number : spread(node));
 }
 
-uint64_t rack_of(const Roster& roster, const Address& node) {
-  return group_of(roster.racks, node);
+std::vector<racks::Site> sites_of(const Roster& roster, std::span<const Address> nodes) {
+  std::vector<racks::Site> sites;
+  sites.reserve(nodes.size());
+  for (const Address& node : nodes) sites.push_back(site_of(roster, node));
+  return sites;
+}
+
+racks::Rule rack_rule(const Roster& roster) {
+  std::vector<racks::Site> sites;
+  for (const size_t log : ring_of(roster)) sites.push_back(site_at(roster, log));
+  return racks::Rule(sites);
 }
 
 size_t copies_wanted(const Roster& roster) {
   if (roster.machines.empty()) return kCopies;
   return std::min(kCopies, std::set(roster.machines.begin(), roster.machines.end()).size());
-}
-
-std::pair<size_t, size_t> neighbours_of(const Roster& roster, const Address& node,
-                                        std::span<const Address> others) {
-  const auto sharing = [&](const std::vector<size_t>& groups) {
-    const auto group = [&](const Address& one) { return group_of(groups, one); };
-    return static_cast<size_t>(std::ranges::count(others, group(node), group));
-  };
-  return {sharing(roster.machines), sharing(roster.racks)};
 }
 
 std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool forward,
@@ -96,15 +95,12 @@ std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool
   if (!forward) std::ranges::reverse(ring);
   std::ranges::rotate(ring, std::ranges::find(ring, first));
   std::array<size_t, kCopies> copies{first};
+  std::vector<racks::Site> taken;
   for (size_t copy = 1; copy < kCopies; ++copy) {
-    const std::span chosen = std::span(copies).first(copy);
-    const auto sharing = [&](const std::vector<size_t>& groups, size_t log) {
-      const auto group = [&](size_t one) { return groups.empty() ? one : groups[one]; };
-      return std::ranges::count(chosen, group(log), group);
-    };
+    taken.push_back(site_at(roster, copies[copy - 1]));
     const auto cost = [&](size_t log) {
-      return std::tuple(std::ranges::count(chosen, log), sharing(roster.machines, log),
-                        sharing(roster.racks, log));
+      return std::pair(std::ranges::count(std::span(copies).first(copy), log),
+                       racks::crowding(site_at(roster, log), taken));
     };
     std::ranges::rotate(ring,
                         ring.begin() + static_cast<ptrdiff_t>(copy == 1 ? 1 : third_step - 1));
@@ -135,16 +131,14 @@ std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stre
     order[log] = {kFirst, copy++, log};
   }
   std::ranges::sort(order);
+  std::array<std::vector<Address>, kOutsideRing + 1> ranked;
+  for (const auto& [rank, key, log] : order) ranked[rank].push_back(roster.logs[log]);
+  std::vector<Address> nodes = std::move(ranked[kFirst]);
   // The racks take turns, so that the first few spares have one for the place of any node.
-  std::map<size_t, uint64_t> turns;
-  for (auto& [rank, key, log] : order) {
-    if (rank == kSpare) key = turns[roster.racks.empty() ? log : roster.racks[log]]++;
+  for (const size_t spare : racks::in_turns(sites_of(roster, ranked[kSpare]))) {
+    nodes.push_back(ranked[kSpare][spare]);
   }
-  std::ranges::stable_sort(
-      order, {}, [](const auto& node) { return std::pair(std::get<0>(node), std::get<1>(node)); });
-  std::vector<Address> nodes;
-  nodes.reserve(order.size());
-  for (const auto& [rank, key, log] : order) nodes.push_back(roster.logs[log]);
+  std::ranges::copy(ranked[kOutsideRing], std::back_inserter(nodes));
   return nodes;
 }
 

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/racks/rack_rule.hpp"
 #include "storage/log/chain.hpp"
 #include "storage/log/client.hpp"
 
@@ -28,20 +29,18 @@ std::vector<size_t> ring_of(const Roster& roster);
 /// Whether it is a log node outside the ring.
 bool is_retired(const Roster& roster, const Address& node);
 
-/// A number that only those log nodes share that count as one copy.
-uint64_t machine_of(const Roster& roster, const Address& node);
-uint64_t rack_of(const Roster& roster, const Address& node);
+/// A log node that the roster does not place is alone on its host and in its rack.
+racks::Site site_of(const Roster& roster, const Address& node);
+std::vector<racks::Site> sites_of(const Roster& roster, std::span<const Address> nodes);
+
+/// What the log nodes of the ring allow.
+racks::Rule rack_rule(const Roster& roster);
 
 /// How many copies of the same data the machines have room for, up to `kCopies`.
 size_t copies_wanted(const Roster& roster);
 
-/// How many of `others` are on the machine of `node`, and how many in its rack.
-std::pair<size_t, size_t> neighbours_of(const Roster& roster, const Address& node,
-                                        std::span<const Address> others);
-
 /// Three log nodes of the ring, by their places in `logs`: `first`, its next neighbour, and the one
-/// `third_step` along. Each of those gives way to the nearest after it that is in another rack,
-/// or else on another machine.
+/// `third_step` along. Each of those gives way to the nearest after it that is less crowded.
 std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool forward = true,
                                         size_t third_step = 2);
 

@@ -20,8 +20,6 @@ constexpr Duration kMostJobPatience = 30s;
 constexpr size_t kScrubBytesPerTick = size_t{1} << 20;
 /// Repair gives way while the disk is this far behind its writers.
 constexpr size_t kBusyDiskBytes = size_t{2} << 20;
-/// A log node that is silent for this long loses its place in old segments, if there is a spare.
-constexpr Duration kLostAfter = 30s;
 
 }  // namespace
 
@@ -275,7 +273,7 @@ void Repair::replace_lost_nodes() {
   for (const auto& [name, stream] : holder_.streams()) {
     Chain trial = stream.replica.view.chain;
     if (!follows(trial, env().address()) || !replace_lost_nodes(trial)) continue;
-    spdlog::info("stream {} gets new copies in place of a lost or drained log node's", name);
+    spdlog::info("stream {} gets new copies in place of lost, drained or crowded ones", name);
     editor_.emplace(env(), name);
     editor_->learn(stream.replica.view);
     editor_->edit([this](Chain& chain) { return replace_lost_nodes(chain); },
@@ -294,11 +292,17 @@ bool Repair::replace_lost_nodes(Chain& chain) {
     return (peer != nullptr ? peer->silence() : kRepairTick * static_cast<int64_t>(ticks_)) >=
            kLostAfter;
   };
-  const auto retired = [&](const Address& node) { return is_retired(peers().roster(), node); };
+  const Roster& roster = peers().roster();
+  const auto retired = [&](const Address& node) { return is_retired(roster, node); };
   bool changed = false;
   for (Segment& segment : chain.segments) {
     auto gone = std::ranges::find_if(segment.nodes, lost);
     if (gone == segment.nodes.end()) gone = std::ranges::find_if(segment.nodes, retired);
+    const auto weakness = peers().rule().weakness(sites_of(roster, segment.nodes));
+    // The open segment goes with its quorum.
+    const bool only_crowded =
+        gone == segment.nodes.end() && weakness && &segment != &chain.segments.back();
+    if (only_crowded) gone = segment.nodes.begin() + static_cast<ptrdiff_t>(weakness->holder);
     if (gone == segment.nodes.end()) continue;
     // A node that is itself cut off from the others must not judge them.
     if (std::ranges::count_if(segment.nodes, lost) > 1 && peers().find(*gone) != nullptr) continue;
@@ -308,11 +312,13 @@ bool Repair::replace_lost_nodes(Chain& chain) {
     });
     std::vector<Address> staying = segment.nodes;
     std::erase(staying, *gone);
-    if (const std::optional<Address> spare = apart_from(peers().roster(), staying, spares)) {
-      *gone = *spare;
-      std::ranges::sort(segment.nodes);
-      changed = true;
-    }
+    const std::optional<Address> spare = apart_from(roster, staying, spares);
+    if (!spare) continue;
+    staying.push_back(*spare);
+    if (only_crowded && peers().rule().weakness(sites_of(roster, staying))) continue;
+    std::ranges::sort(staying);
+    segment.nodes = std::move(staying);
+    changed = true;
   }
   return changed;
 }

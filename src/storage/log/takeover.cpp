@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "formats/log_slicing.hpp"
-#include "storage/log/placement.hpp"
 #include "storage/log/ranges.hpp"
 
 namespace halvard::log {
@@ -77,7 +76,7 @@ void Takeover::on_reply(Peer& peer, Reply reply) {
   if (holdings != nullptr) editor_.learn(holdings->view);
   if (const auto* described = std::get_if<Described>(&reply)) {
     editor_.learn(described->view);
-    described_.insert(machine_of(peers_.roster(), peer.address()));
+    described_.insert(peers_.witness(peer.address()));
   }
 
   if (phase_ == Phase::kAsking) {
@@ -129,8 +128,7 @@ void Takeover::find_end() {
     }
     std::ranges::sort(runs, std::greater{});
     const auto second = std::ranges::find_if(runs, [&](const auto& run) {
-      return machine_of(peers_.roster(), run.second) !=
-             machine_of(peers_.roster(), runs.front().second);
+      return peers_.witness(run.second) != peers_.witness(runs.front().second);
     });
     if (second != runs.end()) {
       end_ = second->first;

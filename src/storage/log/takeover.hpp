@@ -47,11 +47,11 @@ class Takeover {
   uint64_t owner_;
   Done done_;
   Phase phase_ = Phase::kAsking;
-  /// The machines that have answered.
+  /// The witnesses that have answered.
   std::set<uint64_t> described_;
   bool etcd_asked_ = false;
   Answers answers_;
-  /// Every entry before this is committed, or is now on two machines.
+  /// Every entry before this is committed, or now has two witnesses.
   Offset end_;
   /// The entries before this have been asked for, or are on their way to a second node.
   Offset copying_until_;

@@ -89,6 +89,10 @@ class ChainWriter final : public Writer, Peers::Listener {
     } else if (const auto* described = std::get_if<Described>(&reply)) {
       editor_.learn(described->view);
       if (chain().owner != id()) return give_up();
+      // A member that would like another quorum asks whether this writer is still there.
+      if (described->view.chain.owner == id() && chain().lists(peer.address())) {
+        peer.send(Learn{editor_.view(), id()});
+      }
       if (commit_hedge_ && commit_hedge_->on_described(peer)) review();
     } else if (const auto* stored = std::get_if<Stored>(&reply); stored && replicator_) {
       const bool moved = replicator_->on_stored(peer, *stored);
@@ -123,9 +127,7 @@ class ChainWriter final : public Writer, Peers::Listener {
     }
     // The log nodes take over a stream that is unfinished and whose owner is silent. They may
     // know of this writer's claim before it does.
-    const bool unfinished = !replicator_ || replicator_->uncommitted_bytes() > 0 ||
-                            editor_.busy() ||
-                            lasting_members(peers().roster(), replicator_->quorum()) < kCopies;
+    const bool unfinished = !replicator_ || replicator_->uncommitted_bytes() > 0 || editor_.busy();
     if (unfinished && ticks_ % kTicksPerSignOfLife == 0) {
       peers().broadcast(chain(), Learn{editor_.view(), id()});
     }

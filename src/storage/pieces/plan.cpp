@@ -25,10 +25,10 @@ void add_once(std::vector<T>& list, const T& item) {
 /// A source counts each of its `hosts` as a copy, so those have one log node of a machine. Returns
 /// the one of this node's machine.
 Address add_host(Layout& layout, const log::Roster& roster, const Address& node) {
-  const auto machine = [&](const Address& one) { return log::machine_of(roster, one); };
+  const auto machine = [&](const Address& one) { return log::site_of(roster, one).host; };
   const auto known = std::ranges::find(layout.hosts, machine(node), machine);
   if (known != layout.hosts.end()) return *known;
-  layout.racks.push_back(log::rack_of(roster, node));
+  layout.racks.push_back(log::site_of(roster, node).rack);
   return layout.hosts.emplace_back(node);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/planted.hpp"
 #include "runtime/durations.hpp"
+#include "storage/log/placement.hpp"
 
 namespace halvard::pieces {
 namespace {
@@ -21,12 +22,6 @@ Attempt attempt_of(const Attempts& attempts, const Address& host) {
 
 }  // namespace
 
-size_t receipts(const Attempts& attempts) {
-  const auto count =
-      std::ranges::count_if(attempts, [](const auto& item) { return item.second.signature != 0; });
-  return static_cast<size_t>(count) + (count > 0 && planted(Bug::kListedWithOneReceipt) ? 1 : 0);
-}
-
 bool has_answered(const Attempts& attempts, const Address& host) {
   return attempt_of(attempts, host).answered();
 }
@@ -34,30 +29,44 @@ bool has_answered(const Attempts& attempts, const Address& host) {
 void Ranking::set_layout(const Layout& layout) {
   stripes_.clear();
   keepers_.clear();
-  racks_.clear();
-  for (size_t host = 0; host < std::min(layout.hosts.size(), layout.racks.size()); ++host) {
-    racks_[layout.hosts[host]] = layout.racks[host];
+  sites_.clear();
+  // A stripe's keepers are in three racks if there are so many, so the layout shows the rule.
+  std::vector<racks::Site> sites;
+  for (size_t host = 0; host < layout.hosts.size(); ++host) {
+    sites.push_back({host < layout.racks.size() ? layout.racks[host] : host, host});
+    sites_[layout.hosts[host]] = sites.back();
   }
+  rule_ = planted(Bug::kPieceInOneRack) ? racks::Rule() : racks::Rule(sites);
   for (const Stripe& stripe : layout.stripes) {
     keepers_.insert(stripe.keepers.begin(), stripe.keepers.end());
     std::vector<Host>& hosts = stripes_.emplace_back();
-    for (const Address& keeper : stripe.keepers) hosts.push_back({keeper, hosts.size(), true});
+    for (const Address& keeper : stripe.keepers)
+      hosts.push_back({keeper, site(keeper), hosts.size(), true});
     // Each stripe starts elsewhere among the others, so that a slow host's load falls on many.
     for (size_t step = 0; step < layout.hosts.size(); ++step) {
       const Address& host = layout.hosts[(kCopies * stripes_.size() + step) % layout.hosts.size()];
       if (std::ranges::count(stripe.keepers, host) == 0)
-        hosts.push_back({host, hosts.size(), false});
+        hosts.push_back({host, site(host), hosts.size(), false});
     }
   }
 }
 
-size_t Ranking::sharing_a_rack(const Address& host, const std::vector<Address>& others) const {
-  const auto own = racks_.find(host);
-  if (own == racks_.end()) return 0;
-  return static_cast<size_t>(std::ranges::count_if(others, [&](const Address& other) {
-    const auto rack = racks_.find(other);
-    return rack != racks_.end() && rack->second == own->second;
-  }));
+racks::Site Ranking::site(const Address& host) const {
+  const auto found = sites_.find(host);
+  return found == sites_.end() ? racks::Site{log::spread(host), log::spread(host)} : found->second;
+}
+
+std::vector<racks::Site> Ranking::signers(const Attempts& attempts) const {
+  std::vector<racks::Site> sites;
+  sites.reserve(kCopies);
+  for (const auto& [host, attempt] : attempts) {
+    if (attempt.signature != 0) sites.push_back(site(host));
+  }
+  return sites;
+}
+
+bool Ranking::is_enough(std::span<const racks::Site> sites) const {
+  return planted(Bug::kListedWithOneReceipt) ? !sites.empty() : rule_.is_enough(sites);
 }
 
 bool Ranking::is_behind(const Address& host) const {
@@ -101,24 +110,36 @@ std::vector<Address> Ranking::route(uint32_t stripe, const Attempts& attempts,
   };
   if (!attempts.empty()) std::ranges::stable_sort(hosts, {}, tries);
 
-  std::vector<Address> holders;
+  std::vector<racks::Site> holders = signers(attempts);
+  // A relay that has yet to answer may be cut off with its whole rack, so the next is from another.
+  std::vector<racks::Site> relays = holders;
   for (const auto& [host, attempt] : attempts) {
-    if (attempt.signature != 0) holders.push_back(host);
+    if (attempt.relayed > 0 && !attempt.answered()) relays.push_back(site(host));
   }
-  const size_t copies = kCopies - std::min(receipts(attempts), kQuorum);
+  const size_t copies = holders.empty() ? kCopies : kCopies - 1;
   std::vector<Address> route;
-  while (route.size() < copies && !hosts.empty()) {
-    const Host* const best = hosts.front();
+  std::vector<const Host*> useful;
+  while (route.size() < copies) {
+    useful = hosts;
+    if (!holders.empty() && !rule_.is_enough(holders)) {
+      std::erase_if(useful, [&](const Host* host) {
+        return rule_.witness(host->site) == rule_.witness(holders.front());
+      });
+    }
+    if (useful.empty()) break;
+    const Host* const best = useful.front();
     const auto cost = [&](const Host* host) {
       const bool last_to_keeper =
           route.size() + 1 == copies && host->keeper && tries(host) == std::tuple(0U, false, false);
       const bool less_fit = tries(host) > tries(best) || (host->doubted && !best->doubted);
-      return std::tuple(less_fit && !last_to_keeper, sharing_a_rack(host->address, holders),
+      return std::tuple(less_fit && !last_to_keeper,
+                        racks::crowding(host->site, route.empty() ? relays : holders),
                         !last_to_keeper);
     };
-    const auto next = std::ranges::min_element(hosts, {}, cost);
-    route.push_back(holders.emplace_back((*next)->address));
-    hosts.erase(next);
+    const Host* const next = std::ranges::min(useful, {}, cost);
+    route.push_back(next->address);
+    holders.push_back(next->site);
+    std::erase(hosts, next);
   }
   return route;
 }

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "model/racks/rack_rule.hpp"
 #include "model/shares/stripe_layout.hpp"
 #include "runtime/patience.hpp"
 #include "runtime/peer_delays.hpp"
@@ -24,7 +25,6 @@ struct Attempt {
 };
 using Attempts = std::map<Address, Attempt>;
 
-size_t receipts(const Attempts& attempts);
 bool has_answered(const Attempts& attempts, const Address& host);
 
 /// Each stripe's hosts, the quickest first. Delays count in steps of a little over a quick
@@ -35,10 +35,17 @@ class Ranking {
 
   void set_layout(const Layout& layout);
 
+  racks::Site site(const Address& host) const;
+  /// The sites of the hosts that have given a receipt.
+  std::vector<racks::Site> signers(const Attempts& attempts) const;
+  /// Whether a piece is stored once hosts at these sites have signed for it.
+  bool is_enough(std::span<const racks::Site> sites) const;
+
   /// Where a piece goes next, the relay first. The receipts that it needs are asked of the best
   /// hosts. The last copy is not waited for, so it goes to a keeper, however slow, unless that is
   /// behind: the node and the archiver beside it would have to fetch the piece otherwise. Before
   /// all that, each copy goes to a rack that has fewest, unless its hosts are behind or doubted.
+  /// But no second copy goes where it would not be enough.
   std::vector<Address> route(uint32_t stripe, const Attempts& attempts,
                              const std::function<bool(const Address&)>& reachable);
 
@@ -51,6 +58,7 @@ class Ranking {
  private:
   struct Host {
     Address address;
+    racks::Site site;
     /// In the order of preference, where delays are equal.
     size_t place = 0;
     bool keeper = false;
@@ -62,14 +70,14 @@ class Ranking {
     return std::max(delays_.delay(host), delays_.owing_for(host));
   }
   Duration step() const;
-  size_t sharing_a_rack(const Address& host, const std::vector<Address>& others) const;
   void sort(std::vector<Host>& hosts) const;
 
   const PeerDelays& delays_;
   const Patience& usual_;
   std::vector<std::vector<Host>> stripes_;
   std::set<Address> keepers_;
-  std::map<Address, uint64_t> racks_;
+  std::map<Address, racks::Site> sites_;
+  racks::Rule rule_;
   std::set<Address> doubted_;
 };
 

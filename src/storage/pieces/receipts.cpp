@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <set>
 
 #include "base/check.hpp"
 #include "base/planted.hpp"
@@ -29,24 +28,26 @@ std::optional<Listing> list(const Manifest& manifest, const std::string& stream,
                             const log::Roster& roster) {
   if (manifest.pieces.size() > kMaxStripes) return std::nullopt;
   Listing listing{.phase = manifest.phase};
+  if (manifest.pieces.empty()) return listing;
+  const racks::Rule rule = planted(Bug::kPieceInOneRack) ? racks::Rule() : log::rack_rule(roster);
   for (uint32_t stripe = 0; stripe < manifest.pieces.size(); ++stripe) {
     const Stored& piece = manifest.pieces[stripe];
     if (piece.copies.size() > kCopies) return std::nullopt;
     const Label label{{stream, mark, stripe, piece.hash}, piece.blocks, piece.events};
     Listed& listed = listing.pieces.emplace_back(Listed{piece.hash, piece.blocks});
-    size_t receipts = planted(Bug::kListedWithOneReceipt) ? 1 : 0;
-    std::set<uint64_t> machines;
+    std::vector<racks::Site> signers;
     for (const Copy& copy : piece.copies) {
       // By its name, since this process may not have heard of a host that has just joined.
       const std::optional<uint16_t> number = log::number_of(copy.host);
       if (!number || std::ranges::count(listed.keepers, *number) != 0) return std::nullopt;
       listed.keepers.push_back(*number);
-      if (receipts < kQuorum && copy.signature == sign(roster.secret, copy.host, label) &&
-          machines.insert(log::machine_of(roster, copy.host)).second) {
-        ++receipts;
+      if (!rule.is_enough(signers) && copy.signature == sign(roster.secret, copy.host, label)) {
+        signers.push_back(log::site_of(roster, copy.host));
       }
     }
-    if (receipts < kQuorum) return std::nullopt;
+    if (planted(Bug::kListedWithOneReceipt) ? signers.empty() : !rule.is_enough(signers)) {
+      return std::nullopt;
+    }
   }
   return listing;
 }

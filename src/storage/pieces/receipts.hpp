@@ -14,7 +14,7 @@ namespace halvard::pieces {
 uint64_t sign(std::string_view secret, std::string_view host, const Label& label);
 
 /// The pieces and the phase of a record for that batch. Nothing unless each piece has the receipts
-/// of two log nodes.
+/// of two witnesses, by the rule for racks.
 [[nodiscard]] std::optional<Listing> list(const Manifest& manifest, const std::string& stream,
                                           Mark mark, const log::Roster& roster);
 

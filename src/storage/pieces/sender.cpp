@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/planted.hpp"
 #include "compute/events/blocks.hpp"
@@ -27,12 +28,13 @@ constexpr Duration kDoubtedReceiptsLast = 10s;
 
 }  // namespace
 
-bool Sender::Piece::lacks_hosts() const {
-  const auto awaited = std::ranges::count_if(attempts, [this](const auto& item) {
-    const auto& [host, attempt] = item;
-    return !attempt.answered() && (attempt.relayed > 0 || std::ranges::count(route, host) != 0);
-  });
-  return receipts(attempts) + static_cast<size_t>(awaited) < kQuorum;
+bool Sender::lacks_hosts(const Piece& piece) const {
+  std::vector<racks::Site> hopes = ranking_.signers(piece.attempts);
+  for (const auto& [host, attempt] : piece.attempts) {
+    const bool sent = attempt.relayed > 0 || std::ranges::count(piece.route, host) != 0;
+    if (sent && !attempt.answered()) hopes.push_back(ranking_.site(host));
+  }
+  return !ranking_.is_enough(hopes);
 }
 
 void Sender::Piece::stop_awaiting(const Address& host) {
@@ -157,7 +159,7 @@ void Sender::hedge(Piece& piece) {
     if (!planted(Bug::kNoHedge)) send(piece);
     on_change_();
   };
-  const auto unattended = [&piece] { return piece.lacks_hosts(); };
+  const auto unattended = [this, &piece] { return lacks_hosts(piece); };
   piece.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, send_again, unattended});
 }
 
@@ -203,11 +205,11 @@ void Sender::take(const Address& host, const Receipt& receipt) {
       piece->attempts[other].passed_to = true;
     }
   }
-  const bool was_stored = piece->stored();
   piece->attempts[host].signature = receipt.signature;
   piece->attempts[host].refused = refused;
-  if (was_stored) return;
-  if (piece->stored()) {
+  if (piece->stored) return;
+  piece->stored = ranking_.is_enough(ranking_.signers(piece->attempts));
+  if (piece->stored) {
     // A piece that a duplicate has saved does not say how long the usual one takes.
     const std::vector<Address>& first = piece->first_route;
     if (std::ranges::count(first, host) != 0 && has_answered(piece->attempts, first.front())) {
@@ -226,10 +228,10 @@ void Sender::take(const Address& host, const Receipt& receipt) {
         std::ranges::all_of(cut.pieces, &Piece::stored)) {
       window_.observe(cut.offered_at, env_.now(), cut.waiting);
     }
-  } else if (piece->lacks_hosts()) {
+  } else if (lacks_hosts(*piece)) {
     send(*piece);
   }
-  if (piece->stored() || refused) on_change_();
+  if (piece->stored || refused) on_change_();
 }
 
 void Sender::take(const Address& relay, const NotPassedOn& missed) {
@@ -240,7 +242,7 @@ void Sender::take(const Address& relay, const NotPassedOn& missed) {
   std::erase_if(piece->route, [&](const Address& host) {
     return host != relay && std::ranges::count(missed.hosts, host) != 0;
   });
-  if (piece->lacks_hosts()) send(*piece);
+  if (lacks_hosts(*piece)) send(*piece);
 }
 
 void Sender::leave_flight(const Piece& piece) {
@@ -255,10 +257,10 @@ void Sender::on_link_change(const Address& host) {
   for (auto& [sequence, cut] : cuts_) {
     for (Piece& piece : cut.pieces) {
       cut.doubted = cut.doubted || (!up && has_answered(piece.attempts, host));
-      if (piece.stored()) continue;
+      if (piece.stored) continue;
       const bool lost_relay = !up && piece.relayed_by(host);
       if (!up) piece.stop_awaiting(host);
-      if (lost_relay || piece.lacks_hosts()) send(piece);
+      if (lost_relay || lacks_hosts(piece)) send(piece);
       // The waits that grew while the host was away say nothing of it now.
       if (up) hedge(piece);
     }
@@ -272,23 +274,26 @@ Sender::Progress Sender::progress(uint64_t sequence) const {
   if (cut->second.doubted && env_.now() - cut->second.offered_at > kDoubtedReceiptsLast)
     return Progress::kInline;
   const auto& pieces = cut->second.pieces;
-  // Log nodes of one machine count once as soon as the cluster has other machines.
-  const auto has_former_host = [this](const Piece& piece) {
-    return std::ranges::any_of(piece.attempts, [this](const auto& attempt) {
-      return std::ranges::count(layout_.hosts, attempt.first) == 0;
-    });
+  // Log nodes of one machine or rack count once as soon as the cluster has enough others.
+  const auto is_outdated = [this](const Piece& piece) {
+    return (piece.stored && !ranking_.is_enough(ranking_.signers(piece.attempts))) ||
+           std::ranges::any_of(piece.attempts, [this](const auto& attempt) {
+             return std::ranges::count(layout_.hosts, attempt.first) == 0;
+           });
   };
-  if (cut->second.of_former_layout && std::ranges::any_of(pieces, has_former_host))
+  if (cut->second.of_former_layout && std::ranges::any_of(pieces, is_outdated))
     return Progress::kInline;
   const auto waiting = std::ranges::find_if_not(pieces, &Piece::stored);
   if (waiting == pieces.end()) return Progress::kStored;
-  const auto answering = std::ranges::count_if(layout_.hosts, [&](const Address& host) {
-    return !has_answered(waiting->attempts, host) && links_.up(host) &&
-           delays_.silence(host) < Links::kAliveInterval;
-  });
-  return receipts(waiting->attempts) + static_cast<size_t>(answering) >= kQuorum
-             ? Progress::kWaiting
-             : Progress::kInline;
+  std::vector<racks::Site> hopes = ranking_.signers(waiting->attempts);
+  for (const Address& host : layout_.hosts) {
+    if (!has_answered(waiting->attempts, host) && links_.up(host) &&
+        delays_.silence(host) < Links::kAliveInterval) {
+      hopes.push_back(ranking_.site(host));
+    }
+    if (ranking_.is_enough(hopes)) return Progress::kWaiting;
+  }
+  return Progress::kInline;
 }
 
 Manifest Sender::manifest(uint64_t sequence) const {
@@ -302,6 +307,14 @@ Manifest Sender::manifest(uint64_t sequence) const {
       }
     }
     std::ranges::stable_sort(copies, {}, [](const Copy& copy) { return copy.signature == 0; });
+    // One rack may have given more receipts than there is room for.
+    const auto second = std::ranges::find_if(copies, [&](const Copy& copy) {
+      return ranking_.is_enough(
+          std::array{ranking_.site(copies.front().host), ranking_.site(copy.host)});
+    });
+    if (second != copies.end() && std::cmp_greater_equal(second - copies.begin(), kCopies)) {
+      std::swap(copies[kCopies - 1], *second);
+    }
     copies.resize(std::min(copies.size(), kCopies));
     const Label& label = piece.label;
     manifest.pieces.push_back({label.name.hash, label.blocks, label.events, std::move(copies)});
@@ -314,7 +327,7 @@ void Sender::forget_through(uint64_t sequence) {
     const Cut& cut = cuts_.begin()->second;
     bytes_ -= cut.bytes;
     for (const Piece& piece : cut.pieces) {
-      if (!piece.stored()) leave_flight(piece);
+      if (!piece.stored) leave_flight(piece);
     }
   }
 }
@@ -327,7 +340,7 @@ std::string Sender::trouble() const {
       break;
     for (const Piece& piece : cut.pieces) {
       for (const auto& [host, attempt] : piece.attempts) {
-        if (!piece.stored() && attempt.signature == 0)
+        if (!piece.stored && attempt.signature == 0)
           (attempt.refused ? refusing : awaited).insert(host);
       }
     }

@@ -16,8 +16,8 @@
 namespace halvard::pieces {
 
 /// One life of a source, as far as its pieces go. It cuts each batch into one for each stripe, and
-/// sends them until two hosts have synced each. A piece goes where `Ranking` says, and a late one
-/// goes again, to the next hosts in that order.
+/// sends them until two witnesses have synced each. A piece goes where `Ranking` says, and a late
+/// one goes again, to the next hosts in that order.
 class Sender {
  public:
   /// Hosts keep this much of a source's that its stream has not settled.
@@ -40,8 +40,8 @@ class Sender {
   /// Sends the pieces of a batch, unless it is small or malformed. Sequence numbers rise.
   /// `waiting` is how many batches the source has yet to get saved.
   void offer(uint64_t sequence, const Bytes& blocks, size_t waiting = 1);
-  /// A batch is inline too while fewer than two hosts that answer could take one of its pieces,
-  /// or if one went to a host that the layout no longer has.
+  /// A batch is inline too while the hosts that answer are too few to store one of its pieces,
+  /// or if one's receipts do not count under a new layout.
   Progress progress(uint64_t sequence) const;
   /// Only for a batch that is stored.
   Manifest manifest(uint64_t sequence) const;
@@ -56,6 +56,7 @@ class Sender {
     Label label;
     Bytes blocks;
     bool backlog = false;
+    bool stored = false;
     Attempts attempts;
     /// Where it was last sent. The first passes it on.
     std::vector<Address> route;
@@ -65,9 +66,6 @@ class Sender {
 
     uint64_t sequence() const { return label.name.mark.sequence; }
     bool relayed_by(const Address& host) const { return !route.empty() && route.front() == host; }
-    bool stored() const { return receipts(attempts) >= kQuorum; }
-    /// Whether too few hosts have been sent it, and not refused it, to store it.
-    bool lacks_hosts() const;
     /// The host's link is lost, and with it whatever it was sent.
     void stop_awaiting(const Address& host);
   };
@@ -83,6 +81,8 @@ class Sender {
   };
 
   Piece* find(uint64_t sequence, uint32_t stripe);
+  /// Whether too few hosts have been sent it, and not refused it, to store it.
+  bool lacks_hosts(const Piece& piece) const;
   void send(Piece& piece);
   void hedge(Piece& piece);
   /// Doubts the host until it answers an echo.

@@ -14,8 +14,8 @@ constexpr size_t kNodesAsked = log::kCopies + 1;
 
 LogEcho::LogEcho(Env& env, const log::Roster& roster, const std::string& stream)
     : stream_(stream),
-      links_(env, {.on_message = [this](const Address& /*node*/, const Message& message) {
-               return receive(message);
+      links_(env, {.on_message = [this](const Address& node, const Message& message) {
+               return receive(node, message);
              }}) {
   follow(roster);
 }
@@ -23,7 +23,11 @@ LogEcho::LogEcho(Env& env, const log::Roster& roster, const std::string& stream)
 void LogEcho::follow(const log::Roster& roster) {
   nodes_ = log::preferred_nodes(roster, stream_);
   nodes_.resize(std::min(nodes_.size(), kNodesAsked));
-  for (const Address& node : nodes_) links_.dial(node);
+  rule_ = log::rack_rule(roster);
+  for (const Address& node : nodes_) {
+    sites_[node] = log::site_of(roster, node);
+    links_.dial(node);
+  }
 }
 
 void LogEcho::ask(std::function<void()> done) {
@@ -32,10 +36,12 @@ void LogEcho::ask(std::function<void()> done) {
   for (const Address& node : nodes_) links_.send(node, Packet::of(pieces::Echo{last_number_}));
 }
 
-bool LogEcho::receive(const Message& message) {
-  return dispatch(message, [this](const pieces::Echo& echo) {
+bool LogEcho::receive(const Address& node, const Message& message) {
+  return dispatch(message, [&](const pieces::Echo& echo) {
     const auto found = questions_.find(echo.sequence);
-    if (found == questions_.end() || ++found->second.answers < pieces::kQuorum) return;
+    if (found == questions_.end()) return;
+    found->second.answers.push_back(sites_[node]);
+    if (!rule_.is_enough(found->second.answers)) return;
     questions_.extract(found).mapped().done();
   });
 }

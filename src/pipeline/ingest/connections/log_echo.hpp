@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "model/racks/rack_rule.hpp"
 #include "storage/log/client.hpp"
 #include "storage/pieces/links.hpp"
 
@@ -16,19 +17,21 @@ class LogEcho {
   LogEcho(Env& env, const log::Roster& roster, const std::string& stream);
 
   void follow(const log::Roster& roster);
-  /// Calls `done` once two of them have answered, which may be never.
+  /// Calls `done` once enough of them to save a batch have answered, which may be never.
   void ask(std::function<void()> done);
 
  private:
   struct Question {
     std::function<void()> done;
-    size_t answers = 0;
+    std::vector<racks::Site> answers;
   };
 
-  bool receive(const Message& message);
+  bool receive(const Address& node, const Message& message);
 
   std::string stream_;
   std::vector<Address> nodes_;
+  std::map<Address, racks::Site> sites_;
+  racks::Rule rule_;
   std::map<uint64_t, Question> questions_;
   uint64_t last_number_ = 0;
   pieces::Links links_;
