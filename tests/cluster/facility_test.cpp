@@ -188,7 +188,7 @@ TEST(Facility, PlacesWorkersWithTheirNodesAndInstrumentsApart) {
   EXPECT_EQ(host_of("b/node-01"), "own2");
   EXPECT_EQ(host_of("a/root-0"), "front1");
   EXPECT_EQ(host_of("b/root-0"), "front3");
-  EXPECT_THAT(placement_warnings(facility), IsEmpty());
+  EXPECT_THAT(placement_warnings(facility), ElementsAre(HasSubstr("every gateway is on web")));
 }
 
 TEST(Facility, GrowingMovesNoPortAndPortsAreDistinct) {

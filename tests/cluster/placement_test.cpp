@@ -222,6 +222,13 @@ TEST(Placement, CopiesLieInDifferentRacksAndStillEvenly) {
   }
 }
 
+TEST(Placement, ASmallRackGetsNoMoreThanItsPart) {
+  const Facility facility =
+      on("'h[01-48]'\nracks = { a = 'h[01-02]', b = 'h[03-17]', c = 'h[18-32]', d = 'h[33-48]' }");
+  EXPECT_THAT(placement_warnings(facility), IsEmpty());
+  EXPECT_LE(most_on_a_host(facility, "node"), 13);
+}
+
 TEST(Placement, WarningsNameWhatOneRackOrHostWouldStop) {
   const auto warnings = [](const std::string& hosts) { return placement_warnings(on(hosts)); };
   EXPECT_THAT(warnings("'h[1-6]'\nracks = { a = 'h[1-2]', b = 'h[3-4]', c = 'h[5-6]' }"),

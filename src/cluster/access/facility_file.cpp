@@ -8,6 +8,7 @@
 #include "cluster/facility/archive_plan.hpp"
 #include "cluster/placement/placement.hpp"
 #include "cluster/placement/places.hpp"
+#include "cluster/placement/role_groups.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/names.hpp"
 #include "model/instrument/strict_table.hpp"
@@ -226,6 +227,7 @@ Facility load_facility(const toml::table& file) {
     cluster.fail("first_port", "'first_port' goes with 'hosts'");
   }
   load_racks(cluster, facility);
+  if (named && facility.pool.empty()) part_listed_roles(facility);
   const Places places = load_places(file);
   if (!facility.pool.empty()) {
     put_places(facility, places.empty() ? next_places(facility, {}) : places);

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 
+#include "cluster/placement/role_groups.hpp"
 #include "storage/log/placement.hpp"
 #include "storage/pieces/plan.hpp"
 
@@ -41,20 +41,6 @@ range = [0, 4]
 bins = 2048
 )";
 
-/// The name of a host, or of its rack.
-using PlaceOf = std::function<std::string(const std::string& host)>;
-
-/// The place with most of these processes, and how many it has.
-std::pair<std::string, size_t> busiest(const Facility& facility,
-                                       const std::vector<Address>& addresses,
-                                       const PlaceOf& place_of) {
-  std::map<std::string, size_t> counts;
-  for (const Address& address : addresses) {
-    ++counts[place_of(facility.find(address).value_or(Process()).host)];
-  }
-  return *std::ranges::max_element(counts, {}, &std::pair<const std::string, size_t>::second);
-}
-
 /// Each three log nodes that keep the same data.
 std::vector<std::vector<Address>> log_copies(const Facility& facility) {
   const log::Roster roster = facility.roster();
@@ -72,29 +58,22 @@ std::vector<std::vector<Address>> log_copies(const Facility& facility) {
   return all;
 }
 
-std::vector<std::string> loss_warnings(const Facility& facility, const PlaceOf& place_of) {
+std::vector<std::string> loss_warnings(const Facility& facility) {
   std::vector<std::string> warnings;
-  for (const auto& [role, sets] : {std::pair("etcd", std::vector(1, facility.addresses("etcd"))),
-                                   std::pair("log", log_copies(facility))}) {
-    for (const std::vector<Address>& copies : sets) {
-      const auto [place, count] = busiest(facility, copies, place_of);
-      if (count == 1) continue;
-      warnings.push_back(
-          fmt::format("{} has {} {} processes with the same data, so losing it can "
-                      "cost two of three copies",
-                      place, count, role));
-      break;
-    }
+  const auto warn_of = [&](const RoleGroup& group) {
+    const auto weakest =
+        racks::weakest_point(process_sites(facility, group.processes), group.needed);
+    if (weakest) warnings.push_back(describe_weakness(facility, group, *weakest));
+    return weakest.has_value();
+  };
+  for (const std::vector<Address>& copies : log_copies(facility)) {
+    if (copies.size() < log::kCopies) continue;
+    RoleGroup group{.needed = log::kSyncsToCommit};
+    for (const Address& node : copies)
+      group.processes.push_back(facility.find(node).value_or(Process()));
+    if (warn_of(group)) break;
   }
-  for (const Instrument& instrument : facility.instruments) {
-    for (const char* role : {"ingest", "root", "node"}) {
-      const std::vector<Address> addresses = facility.addresses(role, instrument.name);
-      const auto [place, count] = busiest(facility, addresses, place_of);
-      if (count < addresses.size()) continue;
-      warnings.push_back(fmt::format("every {} of {} is on {}, so losing it stops the instrument",
-                                     role, instrument.name, place));
-    }
-  }
+  std::ranges::for_each(role_groups(facility), warn_of);
   return warnings;
 }
 
@@ -102,11 +81,7 @@ std::vector<std::string> loss_warnings(const Facility& facility, const PlaceOf& 
 
 std::vector<std::string> placement_warnings(const Facility& facility) {
   std::vector<std::string> warnings;
-  if (facility.host_names().size() > 1) warnings = loss_warnings(facility, std::identity());
-  if (warnings.empty() && !facility.racks.empty()) {
-    warnings = loss_warnings(
-        facility, [&](const std::string& host) { return "the rack " + facility.rack_of(host); });
-  }
+  if (facility.host_names().size() > 1) warnings = loss_warnings(facility);
   if (facility.archivers == 0)
     warnings.emplace_back("without an archiver, the log is never trimmed");
   if (facility.host_names().size() == 1) return warnings;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/facility/gateway_order.hpp"
+#include "model/racks/rack_rule.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -55,15 +56,14 @@ void pair_gateways(std::span<Unit> gateways, std::span<const Unit> etcds, HostRi
 void part_gateways(std::span<Unit> gateways, HostRing ring, std::span<const HostRoom> hosts) {
   for (size_t index = 0; index + 1 < gateways.size(); index += kOwnGateways) {
     const size_t first = gateways[index].host.value_or(0);
-    const auto sharing = [&](size_t host) {
-      return std::pair(host == first, hosts[host].rack == hosts[first].rack);
-    };
-    const size_t best = std::ranges::min(ring, {}, [&](size_t host) {
-      return std::tuple(sharing(host), count_near(gateways, ring, host, 0, 0),
-                        host != along(ring, first, 1));
+    std::vector<size_t> choices(ring.begin(), ring.end());
+    const size_t neighbour = along(ring, first, 1);
+    std::ranges::stable_sort(choices, {}, [&](size_t host) {
+      return std::pair(std::ranges::count(gateways, host, &Unit::host), host != neighbour);
     });
-    std::optional<size_t>& second = gateways[index + 1].host;
-    if (sharing(best) < sharing(second.value_or(0))) second = best;
+    std::vector<size_t> pair{first, gateways[index + 1].host.value_or(0)};
+    racks::part(pair, choices, [&](size_t host) { return racks::Site{hosts[host].rack, host}; });
+    gateways[index + 1].host = pair.back();
   }
 }
 

@@ -13,6 +13,7 @@
 #include "cluster/placement/held_archives.hpp"
 #include "cluster/placement/node_hosts.hpp"
 #include "cluster/placement/places.hpp"
+#include "cluster/placement/role_groups.hpp"
 #include "cluster/placement/spread.hpp"
 #include "model/instrument/names.hpp"
 #include "model/shares/tree_plan.hpp"
@@ -83,13 +84,14 @@ class Placer {
                      kGatewayWeight * workers_ * kOwnGateways / facility_.gateways);
     pair_gateways(gateways, etcds, ring_, rooms_);
     std::vector<HostRoom> trial = rooms_;
-    spread_units(gateways, trial, {.moves = false});
+    spread_units(gateways, trial, Moves::kNever);
     part_gateways(gateways, ring_, rooms_);
     place_shared("gateway", gateways);
     place_roots(gateways);
     place_nodes();
     deal_nodes_to_keepers(facility_, before_, next_);
     place_mergers();
+    part_mergers();
     return std::move(next_);
   }
 
@@ -103,6 +105,18 @@ class Placer {
 
   const std::string& name_of(const Unit& unit) const { return names_[unit.host.value_or(0)]; }
 
+  auto site() const { return std::bind_front(host_site, std::cref(facility_)); }
+
+  /// So many hosts, each the best next of `choices`.
+  std::vector<std::string> best_of(const std::vector<std::string>& choices, size_t count) const {
+    std::vector<std::string> hosts;
+    std::vector<racks::Site> taken;
+    while (hosts.size() < count) {
+      taken.push_back(site()(hosts.emplace_back(*racks::best_next(choices, taken, site()))));
+    }
+    return hosts;
+  }
+
   std::vector<Unit> units_before(const std::string& role, size_t count, size_t weight) {
     std::vector<Unit> units;
     for (size_t index = 0; index < count; ++index) {
@@ -112,7 +126,7 @@ class Placer {
   }
 
   void place_shared(const std::string& role, std::span<Unit> units) {
-    spread_units(units, rooms_, {.moves = false});
+    spread_units(units, rooms_, Moves::kNever);
     for (const Unit& unit : units) next_[role].push_back(name_of(unit));
   }
 
@@ -134,18 +148,16 @@ class Placer {
       ++family;
     }
     for (const std::string& host : next_["etcd"]) rooms_[numbers_.at(host)].avoided = true;
-    spread_units(units, rooms_, {});
+    spread_units(units, rooms_, Moves::kIfBetter);
     for (HostRoom& room : rooms_) room.avoided = false;
 
     for (std::span rest(units); const Instrument& instrument : facility_.instruments) {
       const ProcessCounts& counts = instrument.processes;
-      for (const auto& [role, count] :
-           {std::pair{"root", counts.roots}, {"ingest", counts.ingests}}) {
-        for (size_t index = 0; index < count; ++index) {
-          next_[address_in(instrument.name, role)].push_back(
-              name_of(rest[index % hosts_of(counts)]));
-        }
-      }
+      std::vector<std::string> hosts;
+      for (const Unit& unit : rest.first(hosts_of(counts))) hosts.push_back(name_of(unit));
+      next_[address_in(instrument.name, "ingest")] = best_of(hosts, counts.ingests);
+      hosts.resize(counts.roots);
+      next_[address_in(instrument.name, "root")] = std::move(hosts);
       rest = rest.subspan(hosts_of(counts));
     }
   }
@@ -205,10 +217,12 @@ class Placer {
     for (size_t unit = 0; unit < units.size(); ++unit) is_new[unit] = !units[unit].host;
     // Only a change of hosts evens the load out, so that no instrument disturbs another.
     const bool other_hosts = before_[kRing] != next_[kRing] || before_["log"] != next_["log"];
-    spread_units(units, rooms_, {.racks = false, .moves = other_hosts});
+    std::vector<HostRoom> trial = rooms_;
+    spread_units(units, trial, other_hosts ? Moves::kIfBetter : Moves::kNever);
     const log::Roster ring = ring_roster(facility_, next_);
-    even_out_copies(units, is_new, rooms_,
+    even_out_copies(units, is_new, trial,
                     std::bind_front(&Placer::copy_hosts, this, std::cref(ring)));
+    spread_units(units, rooms_, Moves::kIfLessCrowded);
     for (const auto& [key, numbers] : units_of) {
       for (const size_t unit : numbers) next_[key].push_back(name_of(units[unit]));
     }
@@ -231,14 +245,27 @@ class Placer {
         for (size_t index = 0; index < choices.size(); ++index) {
           const std::string& was = before_[key][index];
           if (staying != (std::ranges::count(choices[index], was) > 0)) continue;
+          std::vector<racks::Site> taken;
+          for (const std::string& host : placed) {
+            if (!host.empty()) taken.push_back(site()(host));
+          }
           placed[index] =
               staying ? was : std::ranges::min(choices[index], {}, [&](const auto& host) {
-                return std::tuple(std::ranges::count(placed, host), mergers[host],
+                return std::tuple(racks::crowding(site()(host), taken), mergers[host],
                                   rooms_[numbers_.at(host)].load);
               });
           ++mergers[placed[index]];
         }
       }
+    }
+  }
+
+  /// If it must, the last goes to the host of another merger's node. The nodes are parted already.
+  void part_mergers() {
+    for (const Instrument& instrument : facility_.instruments) {
+      const std::vector<std::string>& nodes = next_[address_in(instrument.name, "node")];
+      racks::part(next_[address_in(instrument.name, "merger")], {nodes.rbegin(), nodes.rend()},
+                  site());
     }
   }
 
@@ -261,16 +288,21 @@ Places next_places(const Facility& facility, const Places& before) {
 }
 
 std::optional<Places> with_etcd_parted(const Facility& facility) {
-  const auto breadth = [&](const std::vector<std::string>& hosts) {
-    std::set<std::string> racks;
-    for (const std::string& host : hosts) racks.insert(facility.rack_of(host));
-    return std::pair(std::set(hosts.begin(), hosts.end()).size(), racks.size());
+  const auto crowding = [&](const std::vector<std::string>& hosts) {
+    std::vector<racks::Site> sites;
+    racks::Crowding worst;
+    for (const std::string& host : hosts) {
+      const racks::Crowding own = racks::crowding(host_site(facility, host), sites);
+      worst = {std::max(worst.on_host, own.on_host), std::max(worst.in_rack, own.in_rack)};
+      sites.push_back(host_site(facility, host));
+    }
+    return worst;
   };
   for (size_t member = facility.etcds; member > 0 && !facility.pool.empty(); --member) {
     Places places = places_of(facility);
     places["etcd"][member - 1].clear();
     places = next_places(facility, places);
-    if (breadth(places["etcd"]) <= breadth(facility.hosts.at("etcd"))) continue;
+    if (crowding(places["etcd"]) >= crowding(facility.hosts.at("etcd"))) continue;
     if (!facility.drained_nodes.empty()) places[kDrainedNodes] = facility.drained_nodes;
     return places;
   }

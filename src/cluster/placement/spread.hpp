@@ -3,6 +3,7 @@
 // Spreads processes over hosts, and moves few of those that already have one.
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
@@ -14,13 +15,14 @@ struct HostRoom {
   size_t rack = 0;
   /// The weight of what it has been given.
   size_t load = 0;
-  /// It is used only where two of a family would otherwise share a host.
+  /// It is used only where a family would otherwise be more crowded.
   bool avoided = false;
 };
 
 /// Processes that run on one host.
 struct Unit {
-  /// Those of one family go to different hosts. Families are numbered from 0.
+  /// Those of one family go to different hosts, and at most half of them to one rack. Families are
+  /// numbered from 0.
   size_t family = 0;
   size_t weight = 1;
   /// Its place among the hosts.
@@ -29,15 +31,11 @@ struct Unit {
   std::optional<size_t> preferred;
 };
 
-struct SpreadRules {
-  /// Whether a family also goes to different racks.
-  bool racks = true;
-  /// Whether a unit that has a host may be given a better one.
-  bool moves = true;
-};
+/// When a unit that has a host is given another.
+enum class Moves : uint8_t { kNever, kIfLessCrowded, kIfBetter };
 
 /// Gives every unit a host, and adds the units' weights to the hosts' loads. A second call with the
 /// same hosts would change no unit.
-void spread_units(std::span<Unit> units, std::span<HostRoom> hosts, SpreadRules rules);
+void spread_units(std::span<Unit> units, std::span<HostRoom> hosts, Moves moves);
 
 }  // namespace halvard::cluster

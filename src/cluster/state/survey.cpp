@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/access/presence.hpp"
+#include "cluster/placement/role_groups.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/slow_hosts.hpp"
 #include "model/instrument/names.hpp"
@@ -173,10 +174,14 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     for (const Process& process : processes_) {
       result.processes.push_back(finding_of(process, process.address()));
     }
+    const std::vector<Misplacement> misplaced = misplacements(cluster_.facility);
     for (const auto& [host, addresses] : hosts_) {
       Finding up = finding_of({.role = "up", .host = host}, supervisor_address(host));
       for (const Report& part : std::exchange(up.report.parts, {})) {
         std::ranges::copy(part.problems, std::back_inserter(up.report.problems));
+      }
+      for (const Misplacement& one : misplaced) {
+        if (one.host == host) up.report.problems.push_back(one.problem);
       }
       result.supervisors.push_back(std::move(up));
     }

@@ -8,6 +8,8 @@
 #include "cluster/access/descriptions.hpp"
 #include "cluster/placement/advice.hpp"
 #include "cluster/placement/load_estimate.hpp"
+#include "cluster/placement/placement.hpp"
+#include "cluster/placement/places.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/strict_table.hpp"
@@ -60,8 +62,8 @@ void print_source_ports(const cluster::Facility& facility) {
   fmt::print("For speed, they must reach the log nodes too: {}.\n", ports("log"));
 }
 
-void print_changes(const CheckArguments& options, const cluster::Facility& file) {
-  const cluster::Cluster running = cluster::load_cluster(options.cluster);
+void print_changes(const CheckArguments& options, const cluster::Facility& file,
+                   const cluster::Cluster& running) {
   if (running.descriptions.empty())
     throw Error("--cluster needs the client.toml in a host's data directory");
   if (const auto objection = cluster::objection_to_dropping(running, file))
@@ -96,12 +98,20 @@ void print_changes(const CheckArguments& options, const cluster::Facility& file)
 }
 
 int check(const CheckArguments& options) {
-  const cluster::Facility facility = cluster::load_facility(options.file);
+  cluster::Facility facility = cluster::load_facility(options.file);
   for (const Instrument& instrument : facility.instruments) check_pixel_files(instrument);
   fmt::print("{} is valid. Instruments: {}. Hosts: {}. Processes: {}.\n", options.file.string(),
              facility.instruments.size(), facility.host_names().size(),
              facility.processes().size());
-  if (!options.cluster.empty()) print_changes(options, facility);
+  std::vector<std::string> present_warnings;
+  if (!options.cluster.empty()) {
+    const cluster::Cluster running = cluster::load_cluster(options.cluster);
+    print_changes(options, facility, running);
+    present_warnings = cluster::placement_warnings(running.facility);
+    cluster::keep_places(facility, cluster::places_of(running.facility));
+    while (const auto parted = cluster::with_etcd_parted(facility))
+      cluster::put_places(facility, *parted);
+  }
   if (facility.first_port != 0) {
     fmt::print(
         "The hosts must reach each other on TCP ports {} to {}.\n", facility.first_port,
@@ -110,6 +120,10 @@ int check(const CheckArguments& options) {
   }
   for (const std::string& warning : cluster::placement_warnings(facility)) {
     fmt::print("warning: {}\n", warning);
+    std::erase(present_warnings, warning);
+  }
+  for (const std::string& warning : present_warnings) {
+    fmt::print("warning: until `halvard reload --all`, {}\n", warning);
   }
   print_load(facility, options.rate);
   return 0;
@@ -124,7 +138,7 @@ Action define_check(CLI::App& command) {
       ->check(CLI::Range(1.0, 1e12));
   command
       .add_option("--cluster", options->cluster,
-                  "Also say what a reload would change in this client.toml's descriptions")
+                  "Go by this client.toml's places, and say what a reload would change")
       ->type_name("FILE");
   return [options] { return check(*options); };
 }

@@ -212,8 +212,13 @@ void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& 
   const SupervisorOrder order{
       .kind = draining ? SupervisorOrder::Kind::kDrainHost : SupervisorOrder::Kind::kUndrainHost,
       .host = host};
+  if (!draining) {
+    order_places(env, cluster, order);
+    env.run_for(kDrainPause);
+    return part_etcd(env, cluster);
+  }
   try {
-    if (!draining || members == 0) return order_places(env, cluster, order);
+    if (members == 0) return order_places(env, cluster, order);
   } catch (const Error& error) {
     if (!is_overtaken(error)) throw;
   }
