@@ -7,11 +7,11 @@
 #include "model/instrument/load.hpp"
 #include "model/instrument/names.hpp"
 #include "model/shares/stripe_names.hpp"
+#include "pieces/disk_blocks.hpp"
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/windows/event_reader.hpp"
 #include "sdk/source/core.hpp"
 #include "storage/archive/archiver.hpp"
-#include "storage/archive/directory.hpp"
 #include "storage/pieces/plan.hpp"
 
 namespace halvard::pieces {
@@ -50,15 +50,6 @@ void plan_site(log::Roster& roster, const Instrument& instrument, uint64_t least
     }
   }
   roster.keepers[stream] = {roster.archivers.end() - kCopies, roster.archivers.end()};
-}
-
-std::vector<uint64_t> checksums_of(const Bytes& blocks) {
-  std::vector<uint64_t> checksums;
-  const std::vector<uint32_t> ends = events::index_blocks(blocks.span()).value().ends;
-  for (uint32_t block = 0; block < ends.size(); ++block) {
-    checksums.push_back(checksum(log::blocks_between(blocks, ends, block, block + 1).span()));
-  }
-  return checksums;
 }
 
 }  // namespace
@@ -274,28 +265,8 @@ void Site::lose_archive(size_t host) {
 }
 
 std::set<uint64_t> Site::blocks_on(size_t host) {
-  std::set<uint64_t> blocks;
-  const auto add = [&](const log::Entry& entry) {
-    for (const uint64_t block : checksums_of(entry.body)) blocks.insert(block);
-  };
-  const sim::Disk& disk = logs_.disk(host);
-  for (const auto& [segment, entries] : disk.contents.entries) {
-    for (const auto& [offset, entry] : entries) {
-      if (segment.stream.starts_with(stream_) && disk.holds(segment, offset)) add(entry);
-    }
-  }
-  const log::Roster& roster = logs_.roster();
-  const auto directory = archive::open_directory(archives_[host]->after_power_cut(0), "archive",
-                                                 roster.keepers, roster.archivers[host], {});
-  for (const auto& [name, files] : directory->streams) {
-    for (const store::OffsetRange& range : files->held()) {
-      for (Offset next = range.begin; next < range.end;) {
-        const std::vector<log::Entry> entries = files->read(next, size_t{1} << 20);
-        std::ranges::for_each(entries, add);
-        next = entries.empty() ? next + 1 : entries.back().end();
-      }
-    }
-  }
+  std::set<uint64_t> blocks = blocks_in_log(logs_.disk(host));
+  blocks.merge(blocks_in_archive(*archives_[host], logs_.roster(), logs_.roster().archivers[host]));
   return blocks;
 }
 

@@ -43,6 +43,8 @@ class Cluster {
 
   const Instrument& instrument() const { return instrument_; }
   Script& script() { return script_; }
+  /// By source.
+  const std::vector<Receipts>& receipts() const { return receipts_; }
   Instant started_at() const { return start_.value(); }
   /// When each frame first reached a viewer.
   const std::vector<std::pair<Instant, Frame>>& arrivals() const { return arrivals_; }

@@ -7,6 +7,7 @@
 #include "system/cluster.hpp"
 #include "system/keeping.hpp"
 #include "system/meddling.hpp"
+#include "system/rack_storm.hpp"
 
 namespace halvard::system {
 namespace {
@@ -267,7 +268,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
 
 StormOutcome run_storm(uint64_t seed, Crowd crowd, bool trace) {
   try {
-    return weather(seed, crowd, trace);
+    return crowd == Crowd::kRacks ? run_rack_storm(seed, trace) : weather(seed, crowd, trace);
   } catch (const std::exception& error) {
     return {.violations = {fmt::format("a role failed: {}", error.what())}};
   }

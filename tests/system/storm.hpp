@@ -33,6 +33,9 @@ enum class Crowd {
   kRestarting,
   /// Three plain storms with calms between, and the deletions, disks and hosts of a `Keeper`.
   kKeeping,
+  /// Hosts in three racks. Racks lose power or are split off while sources see both sides, and then
+  /// a rack or some hosts are lost for good. Each saved event's copies are counted by rack.
+  kRacks,
 };
 
 /// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn

@@ -110,19 +110,33 @@ TEST(Storm, KeepsTwoCopiesThoughRunsAreDeletedAndDisksAndHostsChange) {
   }
 }
 
+TEST(Storm, KeepsEventsInTwoRacksThoughRacksAreSplitOffAndLost) {
+  spdlog::set_level(spdlog::level::off);
+  std::map<std::string, uint64_t> done;
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    const StormOutcome outcome = run_storm(seed, Crowd::kRacks);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --racks`";
+    for (const auto& [kind, count] : outcome.faults) done[kind] += count;
+  }
+  for (const char* deed : {"split rack", "power rack", "power host", "lose rack", "lose host"}) {
+    EXPECT_GT(done[deed], 0U) << deed << " never happened";
+  }
+}
+
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }
 
 /// Whether, with `bug` switched on, some storm ends with a violation that contains `symptom`.
-bool is_caught(Bug bug, std::string_view symptom) {
+bool is_caught(Bug bug, std::string_view symptom, Crowd crowd = Crowd::kPlain) {
   spdlog::set_level(spdlog::level::off);
   planted_bug = bug;
   bool caught = false;
   for (uint64_t seed = 0; seed < 400 && !caught; ++seed) {
-    caught = std::ranges::any_of(run_storm(seed).violations, [&](const std::string& violation) {
-      return violation.find(symptom) != std::string::npos;
-    });
+    caught = std::ranges::any_of(
+        run_storm(seed, crowd).violations,
+        [&](const std::string& violation) { return violation.find(symptom) != std::string::npos; });
   }
   planted_bug = Bug::kNone;
   return caught;
@@ -138,6 +152,18 @@ TEST(PlantedBug, BinsThatAreNotFoldedAgainAreCaught) {
 
 TEST(PlantedBug, ARunFinishedBeforeItsBinsAreSavedIsCaught) {
   EXPECT_TRUE(is_caught(Bug::kRunFinishedBeforeItsBins, "has the wrong bins"));
+}
+
+TEST(PlantedBug, AQuorumWithTwoMembersInARackIsCaught) {
+  EXPECT_TRUE(is_caught(Bug::kQuorumInOneRack, "in fewer than 2 racks", Crowd::kRacks));
+}
+
+TEST(PlantedBug, APieceListedOnOneRacksWordIsCaught) {
+  EXPECT_TRUE(is_caught(Bug::kPieceInOneRack, "in fewer than 2 racks", Crowd::kRacks));
+}
+
+TEST(PlantedBug, AnIdleQuorumThatNeverMovesBackIsCaught) {
+  EXPECT_TRUE(is_caught(Bug::kIdleQuorumKept, "a complaint outlived the storm", Crowd::kRacks));
 }
 
 TEST(PlantedBug, ADeltaAddedTwiceIsCaught) {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/facility/facility.hpp"
+#include "system/cluster.hpp"
+
+namespace halvard::system {
+
+/// Five to nine hosts in three racks, on which the product's own rules place a simulated cluster.
+/// Its sources and viewers are outside the racks.
+class RackedHosts {
+ public:
+  using Hosts = std::set<std::string>;
+
+  explicit RackedHosts(uint64_t seed);
+
+  /// For the cluster's constructor.
+  Cluster::Adjust adjust();
+  Cluster::Plan plan() const;
+
+  const std::vector<Hosts>& racks() const { return racks_; }
+  Hosts all() const { return {facility_.pool.begin(), facility_.pool.end()}; }
+  std::vector<Address> processes_on(const Hosts& hosts) const;
+
+  /// How many blocks of acknowledged events are on the log disks and archives of fewer than
+  /// `wanted` racks, without the hosts that are `lost`.
+  size_t blocks_in_too_few_racks(Cluster& cluster, size_t wanted, const Hosts& lost) const;
+
+ private:
+  std::set<uint64_t> blocks_on(Cluster& cluster, const std::string& host) const;
+
+  cluster::Facility facility_;
+  std::vector<Hosts> racks_;
+};
+
+}  // namespace halvard::system
