@@ -15,6 +15,8 @@
 // This must follow highway.h.
 #include <hwy/contrib/math/math-inl.h>
 
+#include "compute/fold/masks-inl.hpp"
+
 HWY_BEFORE_NAMESPACE();
 namespace halvard::HWY_NAMESPACE {
 namespace {
@@ -193,6 +195,34 @@ void bins_on(const AxisKernel& kernel, EventColumns& events) {
   }
 }
 
+size_t list_on(const EventColumns& events, uint32_t origin, uint32_t* offsets, PixelRange& reach) {
+  const hn::Rebind<int32_t, Doubles> narrow;
+  HWY_ALIGN std::array<int32_t, events::kBlockEvents> numbers{};
+  for (size_t at = 0; at < events.count; at += hn::Lanes(Doubles())) {
+    const V bin = hn::Load(Doubles(), &events.bins[at]);
+    hn::Store(
+        hn::DemoteTo(narrow, hn::IfThenElse(hn::Eq(bin, bin), Sub(bin, all(origin)), all(-1))),
+        narrow, &numbers[at]);
+  }
+  const hn::CappedTag<int32_t, 16> tag;
+  const hn::RebindToUnsigned<decltype(tag)> plain;
+  auto least = hn::Set(tag, INT32_MAX);
+  auto most = hn::Zero(tag);
+  size_t count = 0;
+  for (size_t at = 0; at < events.count; at += hn::Lanes(tag)) {
+    const auto number = hn::Load(tag, &numbers[at]);
+    const auto binned = hn::And(hn::FirstN(tag, std::min(events.count - at, hn::Lanes(tag))),
+                                hn::Gt(number, hn::Set(tag, -1)));
+    least = hn::IfThenElse(binned, hn::Min(least, number), least);
+    most = hn::IfThenElse(binned, hn::Max(most, number), most);
+    count +=
+        append(plain, hn::BitCast(plain, number), hn::RebindMask(plain, binned), offsets + count);
+  }
+  reach = {static_cast<uint32_t>(hn::GetLane(hn::MinOfLanes(tag, least))),
+           static_cast<uint32_t>(hn::GetLane(hn::MaxOfLanes(tag, most)))};
+  return count;
+}
+
 double one_angle(double cosine) {
   return hn::GetLane(degrees_of(all(cosine)));
 }
@@ -207,6 +237,7 @@ namespace {
 
 HWY_EXPORT(values_on);
 HWY_EXPORT(bins_on);
+HWY_EXPORT(list_on);
 HWY_EXPORT(one_angle);
 
 Position row_for(const Instrument& instrument, Quantity quantity) {
@@ -275,6 +306,11 @@ double AxisKernel::step_of(double value) const {
   while (value < (*edges)[bin]) --bin;
   while (value >= (*edges)[bin + 1]) ++bin;
   return bin * stride;
+}
+
+std::span<const uint32_t> list_bins(const EventColumns& events, uint32_t origin, uint32_t* offsets,
+                                    PixelRange& reach) {
+  return {offsets, HWY_DYNAMIC_DISPATCH(list_on)(events, origin, offsets, reach)};
 }
 
 double two_theta_of(double cosine) {

@@ -13,7 +13,8 @@ namespace halvard {
 
 /// By event of a block. What lies beyond the last event means nothing.
 struct alignas(64) EventColumns {
-  using Column = std::array<double, events::kBlockEvents>;
+  /// One cache line more keeps the columns from sharing a set of the cache.
+  using Column = std::array<double, events::kBlockEvents + 8>;
 
   Column flight_ns{};
   /// As in a `PixelGeometry`.
@@ -60,6 +61,11 @@ struct AxisKernel {
   /// What ki - kf is projected on.
   Position row;
 };
+
+/// Writes the bins of the events that have one, less `origin`, and returns them. `offsets` has room
+/// for a block and a vector more.
+std::span<const uint32_t> list_bins(const EventColumns& events, uint32_t origin, uint32_t* offsets,
+                                    PixelRange& reach);
 
 /// The angle from the beam in degrees, from its cosine.
 double two_theta_of(double cosine);

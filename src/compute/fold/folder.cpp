@@ -72,7 +72,7 @@ struct Folder::State {
       binner.count_from(target.collector.emplace(binner.first(), binner.end()).origin());
     } else if (covered && spec.axis) {
       if (!grid_input) grid_input = std::make_unique<GridInput>(layout);
-      target.grid = std::make_unique<GridBinner>(layout, spec, region, tables);
+      target.grid = std::make_unique<GridBinner>(layout, spec, region, *grid_input, tables);
       target.collector.emplace(target.grid->first(), target.grid->end());
     } else if (covered) {
       target.collector.emplace(locator.origin(), locator.origin() + locator.slots());

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/needs.hpp"
 #include "model/instrument/validate.hpp"
 
 namespace halvard {
@@ -19,22 +20,41 @@ void GridInput::gather(const Hits& hits) {
   } else {
     std::copy_n(hits.tofs_ns, count, events.flight_ns.begin());
   }
-  for (size_t at = 0; at < count; ++at) {
-    const uint32_t slot = hits.slots[at];
-    const PixelGeometry& pixel = pixels_.at(slot, [&] { return layout_.pixel_at(slot); });
-    events.x[at] = pixel.position[0];
-    events.y[at] = pixel.position[1];
-    events.z[at] = pixel.position[2];
-    events.l2_m[at] = pixel.l2_m;
-    events.path_m[at] = pixel.flight_path_m;
-    events.difc[at] = pixel.difc;
-    events.difa[at] = pixel.difa;
-    events.tzero[at] = pixel.tzero;
+  const auto copy = [&](auto columns) {
+    for (size_t at = 0; at < count; ++at) {
+      const uint32_t slot = hits.slots[at];
+      columns(at, pixels_.at(slot, [this, slot] { return layout_.pixel_at(slot); }));
+    }
+  };
+  if ((needs_ & kNeedPlace) != 0) {
+    copy([this](size_t at, const PixelGeometry& pixel) {
+      events.x[at] = pixel.position[0];
+      events.y[at] = pixel.position[1];
+      events.z[at] = pixel.position[2];
+    });
+  }
+  if ((needs_ & (kNeedPath | kNeedPeriodDistance)) != 0) {
+    copy([this](size_t at, const PixelGeometry& pixel) {
+      events.l2_m[at] = pixel.l2_m;
+      events.path_m[at] = pixel.flight_path_m;
+    });
+  }
+  if ((needs_ & kNeedDifc) != 0) {
+    copy([this](size_t at, const PixelGeometry& pixel) {
+      events.difc[at] = pixel.difc;
+      events.difa[at] = pixel.difa;
+      events.tzero[at] = pixel.tzero;
+    });
   }
 }
 
+void GridInput::serve(const Axis& axis) {
+  const bool by_place = axis.quantity == Quantity::kQ && layout_.instrument.energy;
+  needs_ |= by_place ? kNeedPath | kNeedPlace : needs_of(axis);
+}
+
 GridBinner::GridBinner(const SourceLayout& layout, HistogramSpec spec,
-                       std::span<const PixelRange> region, LastingTables& tables)
+                       std::span<const PixelRange> region, GridInput& input, LastingTables& tables)
     : layout_(&layout),
       spec_(std::move(spec)),
       region_(normalise({region.begin(), region.end()})),
@@ -46,6 +66,7 @@ GridBinner::GridBinner(const SourceLayout& layout, HistogramSpec spec,
                              (axis.quantity == Quantity::kTwoTheta && !axis.gravity);
     (is_of_pixel ? pixel_axes_ : event_axes_)
         .emplace_back(layout.instrument, layout.source, axis, group_bins_, tables);
+    if (!is_of_pixel) input.serve(axis);
     group_bins_ *= axis.bins;
   }
   end_ = group_bins_;
@@ -80,19 +101,9 @@ void GridBinner::bin(const Hits& hits, EventColumns& events, const RecentPulses&
                                               : kernel.find_values(events);
     kernel.add_to_bins(events);
   }
-  std::array<uint32_t, events::kBlockEvents> offsets;  // NOLINT(*-member-init)
-  size_t count = 0;
-  const uint32_t origin = collector.origin();
-  for (const double bin : std::span(events.bins).first(events.count)) {
-    // This gives -1 for NaN, without a branch.
-    const auto number = static_cast<int32_t>(bin > -1 ? bin : -1);
-    offsets[count] = static_cast<uint32_t>(number) - origin;
-    count += number >= 0 ? 1 : 0;
-  }
-  const auto binned = std::span(offsets).first(count);
-  PixelRange reach{~0U, 0};
-  for (const uint32_t offset : binned)
-    reach = {std::min(reach.first, offset), std::max(reach.last, offset)};
+  std::array<uint32_t, events::kBlockEvents + kEventLanes> offsets;  // NOLINT(*-member-init)
+  PixelRange reach;
+  const auto binned = list_bins(events, collector.origin(), offsets.data(), reach);
   collector.add(binned, reach);
 }
 

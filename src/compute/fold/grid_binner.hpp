@@ -15,6 +15,8 @@ class GridInput {
  public:
   explicit GridInput(const SourceLayout& layout) : layout_(layout), pixels_(layout.slots) {}
 
+  /// It gathers only the columns that the axes given here need.
+  void serve(const Axis& axis);
   void gather(const Hits& hits);
 
   EventColumns events;
@@ -22,6 +24,7 @@ class GridInput {
  private:
   const SourceLayout& layout_;
   SlotTable<PixelGeometry> pixels_;
+  uint32_t needs_ = 0;
 };
 
 /// Applies the bin rule to one source's events, for a histogram with any axes.
@@ -29,7 +32,7 @@ class GridBinner {
  public:
   /// `region` holds the slots that the histogram covers, unless that is all of them.
   GridBinner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region,
-             LastingTables& tables);
+             GridInput& input, LastingTables& tables);
 
   /// The source's events can only reach the bins from `first()` up to `end()`.
   uint32_t first() const { return first_; }
