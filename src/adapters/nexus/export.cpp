@@ -31,10 +31,12 @@ void write_axes(const Node& data, const Instrument& instrument, const HistogramS
     std::iota(groups.begin(), groups.end(), 0);
     data.add(axes.emplace_back("group"), groups);
   }
-  if (spec.axis) {
-    data.add(axes.emplace_back(quantity_name(spec.axis->quantity)), bin_edges(*spec.axis))
-        .set("units", std::string(unit_of(spec.axis->quantity)));
-  } else {
+  for (const Axis& axis : spec.axes()) {
+    const Node edges = data.add(axes.emplace_back(quantity_name(axis.quantity)), bin_edges(axis));
+    if (const std::string unit(unit_of(axis.quantity)); !unit.empty()) edges.set("units", unit);
+    if (axis.gravity) edges.set("note", "it allows for gravity");
+  }
+  if (!spec.axis) {
     std::vector<uint32_t> ids;
     for (const Bank& bank : instrument.banks)
       std::ranges::copy(pixel_ids(bank), std::back_inserter(ids));
@@ -65,9 +67,12 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
       parent,
       rebinned ? fmt::format("{}_histogram_{}", spec.name, spec.id) : spec.name + "_histogram",
       "NXdata");
-  data.add("counts", counts,
-           spec.groups_per_bank > 0 ? Shape{shape.groups, shape.bins} : Shape{shape.bins})
-      .set("units", "counts");
+  Shape dimensions;
+  if (spec.groups_per_bank > 0) dimensions.push_back(shape.groups);
+  for (const Axis& axis : spec.outer_axes.value_or(std::vector<Axis>()))
+    dimensions.push_back(axis.bins);
+  dimensions.push_back(shape.bins);
+  data.add("counts", counts, dimensions).set("units", "counts");
   write_axes(data, instrument, spec);
   data.add_scalar("first_pulse", id_of(span.begin));
   data.add_scalar("end_pulse", id_of(span.end));
@@ -77,9 +82,12 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
   Live live = monitor ? span.exposure.of(*monitor) : span.exposure.whole();
   const std::optional<double> charge = common_amount(
       sources_of(instrument, spec), span.exposure, [](const Live& one) { return one.charge_uah; });
-  live.charge_uah = charge.value_or(std::numeric_limits<double>::quiet_NaN());
+  const bool by_period = has_axis(spec, Quantity::kPeriod);
+  live.charge_uah = charge && !by_period ? *charge : std::numeric_limits<double>::quiet_NaN();
   write_live(data, live);
-  if (!charge) {
+  if (by_period) {
+    data.child("proton_charge").set("note", "each period has its own charge; see DASlogs");
+  } else if (!charge) {
     data.child("proton_charge")
         .set("note", "its banks were live for different charges; see bank_exposures");
   }

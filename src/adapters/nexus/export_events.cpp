@@ -6,8 +6,10 @@
 #include "adapters/nexus/export.hpp"
 #include "adapters/nexus/id_ranges.hpp"
 #include "adapters/nexus/layout.hpp"
+#include "adapters/nexus/origins.hpp"
 #include "base/error.hpp"
 #include "compute/events/blocks.hpp"
+#include "model/instrument/event_distributor.hpp"
 #include "model/instrument/pixels.hpp"
 #include "serve/recount/late.hpp"
 
@@ -188,17 +190,51 @@ class EventWriter {
         std::max<ptrdiff_t>(std::ranges::upper_bound(pulses_, pulse) - pulses_.begin(), 1) - 1;
     const bool binned = run_.is_binned(source, pulse);
     const bool is_monitor = history_.instrument().sources[source].kind == SourceKind::kMonitor;
-    const std::vector<PixelRange>& mask = temporary_masks_[run_.window_of(pulse).settings_version];
-    unpack(pulse, blocks, [&](Ids ids, Times tofs_ns) {
+    const Window& window = run_.window_of(pulse);
+    const std::vector<PixelRange>& mask = temporary_masks_[window.settings_version];
+    const auto take = [&](bool counted, Ids ids, Times tofs_ns) {
       events_ += tofs_ns.size();
-      if (undeclared) {
+      if (tofs_ns.empty()) return;
+      if (undeclared && !counted) {
         add(apart.undeclared, pulse, ids, tofs_ns);
-      } else if (!binned || is_monitor) {
-        (binned ? groups_.begin()->second : apart.rejected).add(position, ids, tofs_ns);
+      } else if (!counted || is_monitor) {
+        (counted ? groups_.begin()->second : apart.rejected).add(position, ids, tofs_ns);
       } else {
         deal(position, ids, tofs_ns, mask, apart.rejected, apart.masked);
       }
+    };
+    const auto rule =
+        origins_.rule_for(run_.settings.at(window.settings_version).revision, source, pulse);
+    if (!rule || !run_.is_live(source, pulse) || pulses_.empty())
+      return unpack(pulse, blocks, std::bind_front(take, binned));
+    const RecentPulses recent = window.recent_at(pulse);
+    const auto moved = static_cast<int64_t>(pulse - pulses_[position]);
+    unpack(pulse, blocks, [&](Ids ids, Times tofs_ns) {
+      sort_by_origin(source, *rule, recent, moved, ids, tofs_ns);
+      take(true, counted_.ids, counted_.tofs_ns);
+      take(false, uncounted_.ids, uncounted_.tofs_ns);
     });
+  }
+
+  /// Fills `counted_` and `uncounted_`. The first are to be listed under the pulse that is `moved`
+  /// IDs before their stamp, since the run lists only declared ones.
+  void sort_by_origin(SourceIndex source, const UnwrapRule& rule, const RecentPulses& recent,
+                      int64_t moved, Ids ids, Times tofs_ns) {
+    for (EventList* list : {&counted_, &uncounted_}) {
+      list->ids.clear();
+      list->tofs_ns.clear();
+    }
+    const int64_t moved_ns = std::llround(static_cast<double>(moved) * rule.period_ns);
+    double path_m = 0;
+    for (size_t at = 0; at < ids.size(); ++at) {
+      if (at == 0 || ids[at] != ids[at - 1]) path_m = origins_.flight_path_m(source, ids[at]);
+      const uint32_t lag = rule(tofs_ns[at], path_m).lag;
+      const bool counted = lag != Unwrapped::kOutOfBand && recent.is_declared(lag) &&
+                           !recent.is_vetoed(lag) && std::in_range<int32_t>(tofs_ns[at] + moved_ns);
+      EventList& list = counted ? counted_ : uncounted_;
+      list.ids.push_back(ids[at]);
+      list.tofs_ns.push_back(static_cast<int32_t>(tofs_ns[at] + (counted ? moved_ns : 0)));
+    }
   }
 
   /// Adds each stretch of events to the bank that they are from.
@@ -221,6 +257,9 @@ class EventWriter {
   const recount::Run& run_;
   const ExportProgress& progress_;
   PixelMap pixels_;
+  Origins origins_{history_.instrument(), pixels_};
+  EventList counted_;
+  EventList uncounted_;
   /// By version of the settings, what it masks that `pixel_mask` does not.
   std::map<uint64_t, std::vector<PixelRange>> temporary_masks_;
   std::vector<Pulse> pulses_;

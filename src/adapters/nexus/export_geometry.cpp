@@ -68,11 +68,23 @@ std::optional<std::array<std::vector<double>, 3>> write_pixel_values(const Node&
   const BankGeometry geometry(instrument, number);
   std::array<std::vector<double>, 3> offsets;
   std::vector<double> difc;
+  std::vector<double> difa;
+  std::vector<double> tzero;
+  std::vector<double> groups;
   for (uint32_t cell = 0; cell < bank.pixels(); ++cell) {
     const PixelGeometry pixel = geometry.at(bank.grid().position_of(cell));
     const Position place = position_of(pixel, bank.placement.distance_m);
     for (size_t axis = 0; axis < place.size(); ++axis) offsets[axis].push_back(place[axis]);
     difc.push_back(pixel.difc);
+    if (bank.groups) groups.push_back(pixel.group);
+    if (!geometry.has_three_terms()) continue;
+    difa.push_back(pixel.difa);
+    tzero.push_back(pixel.tzero);
+  }
+  if (bank.groups) group.add("pixel_group", groups, shape);
+  if (geometry.has_three_terms()) {
+    group.add("difa", difa, shape).set("units", "us/angstrom^2");
+    group.add("tzero", tzero, shape).set("units", "us");
   }
   if (has_difc(instrument, bank)) group.add("difc", difc, shape).set("units", "us/angstrom");
   if (std::isnan(geometry.at(0).position[0]))

@@ -22,7 +22,7 @@ using Kind = Command::Kind;
 struct Form {
   std::string_view name;
   Kind kind;
-  std::array<std::string_view, 7> keys;
+  std::array<std::string_view, 9> keys;
 };
 
 constexpr std::array kForms{
@@ -30,7 +30,8 @@ constexpr std::array kForms{
     Form{"stop_run", Kind::kStopRun, {"run"}},
     Form{"set_histogram",
          Kind::kSetHistogram,
-         {"name", "axis", "groups_per_bank", "monitor", "region", "backfill", "if_version"}},
+         {"name", "axis", "axes", "banks", "groups_per_bank", "monitor", "region", "backfill",
+          "if_version"}},
     Form{"remove_histogram", Kind::kRemoveHistogram, {"name", "if_version"}},
     Form{"set_mask", Kind::kSetMask, {"mask", "shapes", "if_version"}},
     Form{"set_veto_mask", Kind::kSetVetoMask, {"veto_mask", "if_version"}},
@@ -61,27 +62,45 @@ Preset parse_preset(const Json& json) {
 }
 
 Axis parse_axis(const Json& json) {
-  const Fields fields(json, "an axis", {"quantity", "unit", "low", "high", "bins", "logarithmic"});
+  const Fields fields(json, "an axis",
+                      {"quantity", "unit", "low", "high", "bins", "logarithmic", "gravity"});
   const std::optional<Quantity> quantity = parse_quantity(fields.get<std::string>("quantity"));
   if (!quantity) {
-    throw Refusal(Status::kBadRequest, "'quantity' must be tof, wavelength, d_spacing or q");
+    throw Refusal(Status::kBadRequest, "'quantity' must be {}",
+                  fmt::to_string(fmt::join(quantity_names(), ", ")));
   }
   const std::string unit(unit_of(*quantity));
   if (fields.get("unit", unit) != unit) {
-    throw Refusal(Status::kBadRequest, "the unit of {} is {}", quantity_name(*quantity), unit);
+    throw Refusal(Status::kBadRequest, "the unit of {} is {}", quantity_name(*quantity),
+                  unit.empty() ? "none" : unit);
   }
-  return {.quantity = *quantity,
-          .low = fields.get<double>("low"),
-          .high = fields.get<double>("high"),
-          .bins = fields.get<uint32_t>("bins"),
-          .logarithmic = fields.get("logarithmic", false)};
+  Axis axis{.quantity = *quantity,
+            .logarithmic = fields.get("logarithmic", false),
+            .gravity = fields.get("gravity", has_gravity_by_default(*quantity))};
+  const std::optional<double> first = first_number_of(*quantity);
+  axis.low = first ? fields.get("low", *first) : fields.get<double>("low");
+  if (!first) axis.high = fields.get<double>("high");
+  axis.bins = fields.get<uint32_t>("bins");
+  if (first) axis.high = fields.get("high", axis.low + axis.bins);
+  return axis;
 }
 
-HistogramSpec parse_histogram(const Instrument& instrument, const Fields& fields) {
+HistogramSpec parse_histogram(const Instrument& first, const Parts& parts, const Fields& fields) {
+  const Instrument instrument = revised(first, parts);
   HistogramSpec spec{.name = fields.get<std::string>("name"),
                      .groups_per_bank = fields.get<uint32_t>("groups_per_bank", 0),
                      .monitor = fields.get<std::string>("monitor", "")};
   if (const Json* axis = fields.find("axis")) spec.axis = parse_axis(*axis);
+  if (const Json* list = fields.find("axes")) {
+    if (spec.axis) throw Refusal(Status::kBadRequest, "give only one of 'axis' and 'axes'");
+    std::vector<Axis> axes;
+    for (const Json& axis : list_of(*list, "axes", 1, kMaxAxes)) axes.push_back(parse_axis(axis));
+    spec.set_axes(std::move(axes));
+  }
+  if (const Json* list = fields.find("banks")) {
+    for (const Json& bank : list_of(*list, "banks", 0, kMaxBanks))
+      spec.banks.push_back(value_as<std::string>(bank, "each of the banks"));
+  }
   if (const Json* region = fields.find("region")) {
     spec.region = pixels_in(instrument, parse_shape(instrument, *region));
     if (spec.region.empty()) throw Refusal(Status::kBadRequest, "the region holds no pixel");
@@ -89,6 +108,10 @@ HistogramSpec parse_histogram(const Instrument& instrument, const Fields& fields
   std::optional<std::string> cause = check_histogram(instrument, spec);
   try {
     if (!cause) cause = check_reach(instrument, spec);
+    // A release may have taken a description that does not say, and its users carry on as before.
+    if (const auto doubt = cause ? std::nullopt : check_time_origin(instrument, spec);
+        doubt && !check_time_origin(first))
+      cause = doubt;
   } catch (const Error& unreadable) {
     throw Refusal(Status::kUnavailable, "{:.500}", unreadable.what());
   }
@@ -168,7 +191,7 @@ Command parse_command(const Instrument& instrument, const Json& json, const Sett
       command.run = fields.get<RunId>("run", kNoRun);
       break;
     case Kind::kSetHistogram:
-      command.histogram = parse_histogram(revised(instrument, settings.revision.parts), fields);
+      command.histogram = parse_histogram(instrument, settings.revision.parts, fields);
       command.backfill = fields.get("backfill", false);
       break;
     case Kind::kSetMask:

@@ -75,6 +75,7 @@ class Comparison {
     check("masked events of " + whose, recounted.masked, committed.masked);
     check("events in undeclared pulses of " + whose, recounted.undeclared, committed.undeclared);
     check("events in lost pulses of " + whose, recounted.not_live, committed.not_live);
+    check("events out of band of " + whose, recounted.out_of_band, committed.out_of_band);
   }
 
   /// The declared pulses in `span`, other than those in `not_live`.
