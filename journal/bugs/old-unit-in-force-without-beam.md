@@ -17,5 +17,5 @@ reading from before its run, as it does not when timing goes on.
 **Test.** `test_a_reading_from_before_a_new_unit_is_not_in_force_though_timing_stood` in
 `tests/e2e/test_sensor_changes.py`.
 
-**Still open.** One host's clock that is set back between the two does the same harm, as
-`test_a_reading_from_before_a_new_unit_is_not_in_force_though_the_clock_went_back` shows. No fix was tried.
+**Ended.** One host's clock that was set back between the two did the same harm. A reading now [names its sensor's generation](../sensor-generations.md),
+so no clocks are compared, and `test_a_reading_from_before_a_new_unit_is_not_in_force_though_the_clock_went_back` passes.

@@ -21,6 +21,6 @@ takes a reading from before it began only if that is within 60 pulses, which lea
 
 **Test** `tests/e2e/test_removed_sensors.py`. The first two fail without their fixes, and the third holds the room for stamps.
 
-**Still open** The last check of the promises showed what the 60 pulses let through. A reading was sent ahead of timing, for a pulse after a planned removal, and the name was added again
-60 pulses later. Nothing in a reading says which sensor it is of. Judging it by planned edits would end that case, but not a late one's. It was not built.
-`test_a_reading_past_a_planned_removal_is_not_in_force_for_a_prompt_successor` is expected to fail.
+**Ended** The 60 pulses let through a reading that was sent ahead of timing, for a pulse after a planned removal, when the name was added again 60 pulses later.
+A reading now [names its sensor's generation](../sensor-generations.md), and `test_a_reading_past_a_planned_removal_is_not_in_force_for_a_prompt_successor` passes.
+The 60 pulses remain only for a reading that is sent after the new sensor was added, stamps its own pulse and states no unit.

@@ -15,3 +15,5 @@
 **Cost.** None. With fewer than two dated readings, or ones that disagree, the earlier rule holds.
 
 **Test.** `test_an_undated_reading_goes_by_the_clock_of_those_around_it`. Both cases fail without the fix, as does `test_so_does_one_that_a_dated_reading_of_its_pulse_replaces`.
+
+**Replaced.** An undated reading from before the run did it again, so [one global choice](../readings-times-in-exports.md) took the place of these rules.

@@ -16,3 +16,5 @@ which only timing used. `in_force` and the export's units go by the time of savi
 The frame still lists the reading at its pulse, as it does when timing signs off.
 
 **Test.** `test_a_waiting_reading_is_in_force_only_if_taken_after_a_new_unit`. It replaces one that gave the pulse and `time_ns` by hand, and so had no wait in the library.
+
+**Replaced.** [Generations](../sensor-generations.md) took the place of this comparison, except for stored readings.

@@ -22,6 +22,8 @@ def windows(readings, firsts, unlisted):
             readings=own,
             unlisted_readings=int(first == unlisted),
             in_force={"t": in_force},
+            in_force_from={},
+            sensor_gaps=[],
         )
         in_force = own[-1].value if own else in_force
 
@@ -113,3 +115,33 @@ def test_a_correction_of_an_old_window_does_not_end_the_wait_for_a_blank_one():
     )
     assert halvard.Instrument._standing_window(viewer, "t", Deadline(None)) == newest
     assert next(news, None) is None
+
+
+@pytest.mark.parametrize(
+    ("first", "last", "first_pulse"),
+    [
+        ({}, {}, 12),
+        ({"placement": "estimated", "earliest_pulse": 1, "latest_pulse": 3}, {}, 24),
+        ({}, {"placement": "late", "earliest_pulse": 13, "latest_pulse": 13}, 24),
+        ({}, {"placement": "estimated", "latest_pulse": 14}, 24),
+        ({"placement": "unplaced"}, {}, 24),
+        ({}, {"other_sensor": True}, None),
+    ],
+)
+def test_marked_readings_prove_only_the_shortest_hold(first, last, first_pulse):
+    frames = list(windows({26: 300}, range(0, 60, 6), None))
+    frames[0].readings = [halvard.Reading(2, "t", 300, 0, **first)]
+    frames[2].readings = [halvard.Reading(14, "t", 300, 0, **last)]
+    try:
+        found = first_steady(iter(frames), "t", (299, 301), 0.2, 60, False).first_pulse
+    except halvard.HalvardError:
+        found = None
+    assert found == first_pulse
+
+
+@pytest.mark.parametrize(("silence_is_steady", "first_pulse"), [(False, 24), (True, 18)])
+def test_the_hold_begins_anew_after_a_gap(silence_is_steady, first_pulse):
+    frames = list(windows(dict.fromkeys([2, 10, 14, 26], 300), range(0, 60, 6), None))
+    frames[1].sensor_gaps = [{"sensor": "t", "first_pulse": 7, "last_pulse": 9}]
+    found = first_steady(iter(frames), "t", (299, 301), 0.2, 60, silence_is_steady)
+    assert found.first_pulse == first_pulse

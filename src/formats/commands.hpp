@@ -101,9 +101,11 @@ struct Command {
   /// the entry `if_version`.
   std::optional<Settings> settings;
   std::optional<LateBatch> late;
+  /// Ingest's own: that of the sensors which a change of the description begins.
+  uint64_t generation = 0;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
                  if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting,
-                 only_recalls, settings, late)
+                 only_recalls, settings, late, generation)
 };
 
 struct CommandReply {
@@ -128,8 +130,10 @@ struct CommandReply {
   std::optional<int64_t> era_age_ns;
   /// For `kAskForHolder`.
   std::optional<SourceHolder> holder;
+  /// From the timing stream, an entry whose settings follow from the command.
+  Offset settings_at;
   MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision,
-                 era_age_ns, holder)
+                 era_age_ns, holder, settings_at)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.

@@ -64,10 +64,9 @@ struct Frame {
   std::vector<SourceIndex> lost;
   /// It lacks only those, so no correction follows.
   bool given_up = false;
-  /// By name, how old those of `in_force` are at the window's first pulse, where that is known.
-  std::map<std::string, int64_t> ages_ns;
-  /// The sensors whose last reading is too old to be valid.
-  std::vector<std::string> stale;
+  /// By sensor, the pulses for which it has lost its value: it is not valid, has gone stale, or has
+  /// not been read since its source was last not live.
+  std::map<std::string, PulseRanges> sensor_gaps;
 
   bool is_last() const { return complete || given_up; }
   uint64_t events() const {
@@ -76,7 +75,7 @@ struct Frame {
     return sum;
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
-                 in_force, run_events, stamps, unheard, gaps, lost, given_up, ages_ns, stale)
+                 in_force, run_events, stamps, unheard, gaps, lost, given_up, sensor_gaps)
 };
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts
@@ -88,16 +87,15 @@ struct Coverage {
   uint32_t share_count = 1;
   /// What they add to the window.
   Tallies tallies;
+  /// They replace the frame state's. Until the frame is composed, they are as in a `WindowInput`.
   std::vector<Reading> readings;
   /// They are written off, and add nothing.
   bool lost = false;
-  /// The names whose last reading here was saved before its sensor ended, so it is never in force.
+  /// The names whose last reading here is of a sensor that a release has ended.
   std::vector<std::string> outdated;
-  /// By name, when the last of `readings` was saved.
-  std::map<std::string, int64_t> last_saved_ns;
   /// By name, the source's sensors in this window. They are not stored.
   std::shared_ptr<const std::map<std::string, Sensor>> sensors;
-  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated, last_saved_ns)
+  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated)
 };
 
 /// An operator's order to go on without whatever has not been counted of a source in the windows of

@@ -2,6 +2,7 @@
 
 // What sources send besides events.
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -28,6 +29,11 @@ struct PulseInfo {
   MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed, skipped, period)
 };
 
+/// It cannot overflow, though a source may state any time at all.
+inline double ns_between(int64_t from_ns, int64_t to_ns) {
+  return static_cast<double>(static_cast<long double>(to_ns) - from_ns);
+}
+
 /// How well a reading's own pulse is known.
 enum class Placing : uint8_t {
   /// `pulse` is in its own window.
@@ -40,6 +46,8 @@ enum class Placing : uint8_t {
   /// nor the reading before it is in force.
   kUnplaced,
 };
+
+inline constexpr std::array kPlacingNames{"exact", "estimated", "late", "unplaced"};
 
 struct Reading {
   Pulse pulse;
@@ -54,17 +62,27 @@ struct Reading {
   /// cannot tell which sensor was meant.
   std::optional<std::string> unit;
 
-  // A source sets none of the rest.
+  // A source sets these three only to play recorded readings, and none of the rest.
   Placing placement = Placing::kExact;
-  /// If it `has_range`, its own pulse is one of these two or between them.
+  /// If it `has_range`, its own pulse is one of these two or between them. An era's first and
+  /// last IDs stand for no bound.
   Pulse earliest;
   Pulse latest;
   /// That of the `Sensor` which it is of. Releases up to 14da856 stored none.
   std::optional<uint64_t> generation;
   /// Only in a frame: it is not known to be of the sensor that has its name in this window.
   bool of_other_sensor = false;
+  /// Once it is in force, the time on timing's clock from which its age counts. 0 if not known.
+  int64_t read_ns = 0;
 
   bool has_range() const { return placement == Placing::kEstimated || placement == Placing::kLate; }
+  /// The IDs that bound its range, as far as it has one and they are known.
+  std::optional<uint64_t> earliest_id() const {
+    return has_range() && id_of(earliest) != 0 ? std::optional(id_of(earliest)) : std::nullopt;
+  }
+  std::optional<uint64_t> latest_id() const {
+    return has_range() && id_of(latest + 1) != 0 ? std::optional(id_of(latest)) : std::nullopt;
+  }
   /// Compares what was read, and where it is placed.
   bool operator==(const Reading& other) const {
     const auto said = [](const Reading& one) {
@@ -74,7 +92,7 @@ struct Reading {
     return said(*this) == said(other);
   }
   MSGPACK_DEFINE(pulse, name, value, time_ns, valid, unit, placement, earliest, latest, generation,
-                 of_other_sensor)
+                 of_other_sensor, read_ns)
 };
 
 }  // namespace halvard

@@ -241,10 +241,12 @@ struct Record {
   bool unplaced = false;
   /// With late events that a spool had set aside, names their batch, so that it is saved only once.
   uint64_t origin = 0;
+  /// With `settings`, if changes of the description are planned: its sensors after them all.
+  std::optional<Revision> planned_sensors;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
                  orders_end, section, given, given_age_ns, interrupted_at, unwatched, unplaced,
-                 origin)
+                 origin, planned_sensors)
 };
 
 }  // namespace halvard

@@ -4,7 +4,6 @@ import signal
 
 from halvard.source import Source
 from harness.by_hand import ByHand
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
 
@@ -73,7 +72,6 @@ def test_a_reading_stamped_just_before_its_successor_began_is_in_force(cluster):
         assert beam.play(12)["in_force"] == {"field": 3000}
 
 
-@open_bug("restarted-ingest-takes-removed-sensor")
 def test_a_reading_past_a_planned_removal_is_not_in_force_for_a_prompt_successor(cluster):
     with ByHand(cluster, "sample") as beam:
         sample = beam.sources["sample"]
@@ -85,4 +83,4 @@ def test_a_reading_past_a_planned_removal_is_not_in_force_for_a_prompt_successor
         sample.flush(PATIENCE)
         beam.play(78)
         beam.small.add_sensor("field", "mT")
-        expect(beam.play(12)["in_force"] == {}, "the old sensor's reading to have ended")
+        assert beam.play(12)["in_force"] == {}

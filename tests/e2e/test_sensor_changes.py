@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from halvard import HalvardError
 from halvard.source import Source
 from harness.by_hand import ByHand
 from harness.program import PATIENCE
@@ -79,7 +80,7 @@ def test_a_planned_unit_that_a_restart_of_timing_brings_on_ends_the_last_reading
         beam.small.add_sensor("field", "mT", at=100_000)
         for name, value in (("field", 2.5), ("temperature", 300)):
             beam.sources["sample"].send_reading(name, value, pulse=beam.pulse)
-        beam.sources["sample"].flush(PATIENCE)
+        beam.sources["sample"].sign_off()
         beam.small.restart_timing()
     with ByHand(cluster, "sample") as beam:
         beam.pulse = 1200
@@ -89,6 +90,8 @@ def test_a_planned_unit_that_a_restart_of_timing_brings_on_ends_the_last_reading
 def test_no_reading_from_before_a_releases_new_unit_is_in_force(start_cluster):
     with ByHand(unpack_release(start_cluster, STANDSTILLS).start(), "sample") as beam:
         beam.pulse = 648
+        # It goes on from the killed life's first open pulse, and so leaves no gap.
+        beam.sources["sample"].send_reading("behind", None, pulse=636)
         assert beam.play(12)["in_force"] == {"kept": 2, "planned": 2, "renewed": 2}
         beam.sources["sample"].send_reading("standing", 3, pulse=beam.pulse)
         assert beam.play(12)["in_force"]["standing"] == 3
@@ -114,3 +117,30 @@ def test_a_waiting_reading_is_in_force_only_if_taken_after_a_new_unit(cluster, b
         saved = [reading for frame in cluster.frames() for reading in frame["readings"]]
         assert {reading["value"] for reading in saved} == {2.5}
         assert in_force == ({} if before else {"field": 2.5})
+
+
+def test_a_stated_unit_tells_which_sensor_a_reading_is_of(cluster):
+    with ByHand(cluster, "sample") as beam:
+        sample = beam.sources["sample"]
+        beam.play(6)
+        beam.declare(606, 612)
+        beam.count(606, 612)
+        beam.pulse = 612
+        beam.small.add_sensor("field", "mT")
+        sample.send_reading("field", 2, pulse=607, unit="T")
+        sample.send_reading("field", 2500, pulse=611, unit="mT")
+        assert beam.play(6)["in_force"] == {"field": 2500}
+        listed = beam.frame(first_pulse=606, complete=True)["readings"]
+        marks = [(one.get("other_sensor"), one.get("unit")) for one in listed]
+        assert marks == [(None, None), (True, "mT")]
+        with pytest.raises(HalvardError, match='is in "mT", but its reading is in "T"'):
+            sample.send_reading("field", 3, pulse=beam.pulse, unit="T")
+            sample.flush(PATIENCE)
+
+
+def test_a_reading_that_follows_an_edit_is_of_the_new_sensor(cluster):
+    with ByHand(cluster, "sample") as beam:
+        for step in range(20):
+            beam.small.add_sensor("field", f"unit{step}")
+            beam.sources["sample"].send_reading("field", step, pulse=beam.pulse)
+            assert beam.play(12)["in_force"] == {"field": step}

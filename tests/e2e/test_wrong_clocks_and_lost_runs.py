@@ -1,11 +1,10 @@
-"""Open bugs where nothing but a clock, or nothing at all, is left to tell what came first."""
+"""Cases where nothing but a clock, or nothing at all, is left to tell what came first."""
 
 import signal
 import subprocess
 
 from harness import wait_for
 from harness.by_hand import ByHand
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
 SLOW_CLOCK = """
@@ -21,7 +20,6 @@ int clock_gettime(clockid_t id, struct timespec* t) {
 """
 
 
-@open_bug("old-unit-in-force-without-beam")
 def test_a_reading_from_before_a_new_unit_is_not_in_force_though_the_clock_went_back(
     start_cluster, tmp_path
 ):
@@ -36,7 +34,7 @@ def test_a_reading_from_before_a_new_unit_is_not_in_force_though_the_clock_went_
         flag.touch()
         beam.small.add_sensor("temperature", "mK")
         in_force = beam.play(12)["in_force"]
-    expect(in_force == {}, f"300 K is not in force as mK, but there is {in_force}")
+    assert in_force == {}
 
 
 def test_a_run_whose_record_and_last_frame_are_lost_is_deleted(start_cluster):

@@ -31,7 +31,7 @@ def export(stepped, tmp_path, readings):
     ("readings", "times"),
     [
         pytest.param([(300, 90), (None, None), (4.2, 5)], [-90, -5, -5], id="undated in a stop"),
-        pytest.param([(300, 90), (None, None), (4.2, 80)], [-90, 0, 0], id="dated long before"),
+        pytest.param([(300, 90), (None, None), (4.2, 80)], [-90, -80, -80], id="dated long before"),
         pytest.param([(300, -0.01), (4.2, None)], [0.01, 0.01], id="undated within the pulse"),
         pytest.param([(300, 2), (4.2, 3)], [-2, 0], id="dated backwards"),
         pytest.param([(1, -2), (2, -3), (3, 3600), (4, -4)], [2, 3, 3, 4], id="wild in a stop"),
@@ -146,3 +146,28 @@ def test_so_does_one_that_a_dated_reading_of_its_pulse_replaces(stepped, tmp_pat
     stepped.play(12)
     _, times = exported_log(stepped, tmp_path, run)
     np.testing.assert_allclose(times, [-5, -4, -3, *range(-3, 5)], atol=1e-6)
+
+
+def test_an_undated_reading_from_before_the_run_moves_none(stepped, tmp_path):
+    instrument, first = stepped.instrument, stepped.pulse
+    run = instrument.start_run(at=first + 2, seconds=0.2)
+    start_ns = time.time_ns()
+    with stepped.source(instrument.description["sensors"][0]["source"], follow_timing=False) as one:
+        one.send_reading("temperature", 1, pulse=first + 1)
+        for at in range(2, 12):
+            time_ns = start_ns + (at - 5) * SECOND
+            one.send_reading("temperature", at, pulse=first + at, time_ns=time_ns)
+    for at in range(12):
+        stepped.timing.send_pulse(first + at, charge_uah=1, time_ns=start_ns + at * SECOND)
+    stepped.pulse += 12
+    stepped.play(12)
+    values, times = exported_log(stepped, tmp_path, run)
+    np.testing.assert_array_equal(values, range(1, 12))
+    np.testing.assert_allclose(times[1:], np.arange(10) - 5, atol=1e-6)
+
+
+def test_a_log_keeps_the_stated_times_that_it_could_not_use(stepped, tmp_path):
+    export(stepped, tmp_path, [(300, 2), (None, None), (4.2, 3)])
+    with h5py.File(tmp_path / "run.nxs") as root:
+        stated = root["entry/DASlogs/temperature/stated_time"]
+        np.testing.assert_allclose(stated, [-2, np.nan, -3], atol=1e-6)

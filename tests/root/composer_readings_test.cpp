@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "model/instrument/load.hpp"
+#include "model/instrument/sensor_generations.hpp"
 #include "pipeline/root/composer.hpp"
 #include "pipeline/windows/listed_readings.hpp"
 
@@ -51,13 +52,82 @@ TEST(AFrame, ListsNoReadingOfASensorWhoseEndAReleaseDidNotRecord) {
   };
   const auto in_force_at = [&](Pulse begin) {
     Gathered gathered;
-    gathered.covers = {{.source = one, .shares = {Share{0}}}};
+    gathered.covers = {
+        {.source = one, .shares = {Share{0}}, .sensors = sensors_by_name(instrument.sources[one])}};
     return compose(instrument, state, {begin, begin + 6}, gathered, {}).frame.value().in_force;
   };
   state.apply({.sensors = ends()});
   EXPECT_EQ(in_force_at({12}), std::vector{state.readings[one]["kept"]});
   EXPECT_EQ(in_force_at({6}).size(), 3);
   EXPECT_TRUE(ends().empty());
+}
+
+/// One sensor, through windows of six pulses that come 20 ms apart.
+class ASensor : public testing::Test {
+ protected:
+  static constexpr int64_t kPeriodNs = 20'000'000;
+
+  Frame next(std::vector<Reading> readings = {}, bool lost = false) {
+    Window window{state_.published, state_.published + 6};
+    for (Pulse pulse = window.begin; pulse < window.end; ++pulse)
+      window.pulses.push_back({pulse, time_ns += kPeriodNs});
+    const SourceIndex source = instrument_.find_source("sample").value();
+    Gathered gathered;
+    gathered.covers = {{.source = source,
+                        .shares = {Share{0}},
+                        .readings = std::move(readings),
+                        .lost = lost,
+                        .sensors = sensors_by_name(instrument_.sources[source])}};
+    const Commit commit = compose(instrument_, state_, window, gathered, {});
+    state_.apply(decode<Commit>(encode(commit)).value());
+    return commit.frame.value();
+  }
+
+  int64_t time_ns = 1'000'000'000'000;
+
+ private:
+  Instrument instrument_ = parse_instrument(R"(
+    [[instrument]]
+    name = "test"
+    pulse_hz = 50
+    bank = [{ name = "bank", width = 4, height = 4, first_id = 1 }]
+    sensor = [{ name = "t", stale_after_s = 10 }]
+  )");
+  FrameState state_;
+};
+
+TEST_F(ASensor, HasNoValueAfterAnUnplacedReading) {
+  next({{{1}, "t", 300}});
+  const Frame own =
+      next({{.pulse = {8}, .name = "t", .value = 4, .placement = Placing::kUnplaced}});
+  EXPECT_TRUE(own.readings.at(0).valid);
+  EXPECT_EQ(own.sensor_gaps.at("t"), (PulseRanges{{{8}, {12}}}));
+  EXPECT_FALSE(next().in_force.at(0).valid);
+}
+
+TEST_F(ASensor, KeepsALateReadingsMarkAndAge) {
+  const int64_t read_ns = next().window.pulses[2].time_ns;
+  const Reading late{
+      .pulse = {6}, .name = "t", .placement = Placing::kLate, .earliest = {2}, .latest = {3}};
+  next({late});
+  const Frame frame = next();
+  EXPECT_EQ(frame.in_force, std::vector{late});
+  EXPECT_EQ(frame.in_force.at(0).read_ns, read_ns);
+}
+
+TEST_F(ASensor, GoesStaleWithinAStandstill) {
+  for (const int64_t seconds_before : {5, 15}) {
+    const Pulse standing = next().window.end;
+    time_ns += 3600'000'000'000;
+    next({{standing, "t", 300, time_ns - seconds_before * 1'000'000'000}});
+    EXPECT_EQ(next().in_force.at(0).valid, seconds_before == 5);
+  }
+}
+
+TEST_F(ASensor, HasNoValueAfterReadingsThatAreWrittenOff) {
+  next({{{1}, "t", 300}});
+  next({}, /*lost=*/true);
+  EXPECT_FALSE(next().in_force.at(0).valid);
 }
 
 }  // namespace

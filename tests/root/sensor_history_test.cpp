@@ -8,6 +8,7 @@
 #include "log/log_nodes.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/revision.hpp"
+#include "model/instrument/sensor_generations.hpp"
 #include "pipeline/root/composer.hpp"
 #include "pipeline/root/undated_edits.hpp"
 
@@ -71,7 +72,8 @@ TEST(ASensorsHistory, EndsTheReadingsThatAReleaseLeftInForce) {
   ASSERT_TRUE(world.run_until([&found] { return found.has_value(); }, 5s));
   state.apply({.sensors = found.value()});
   Gathered gathered;
-  gathered.covers = {{.source = one, .shares = {Share{0}}}};
+  gathered.covers = {
+      {.source = one, .shares = {Share{0}}, .sensors = sensors_by_name(instrument.sources[one])}};
   EXPECT_EQ(compose(instrument, state, {{99}, {102}}, gathered, {}).frame.value().in_force,
             (std::vector{state.readings[one]["kept"], state.readings[one]["since"]}));
 }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Frame } from "../src/api/types";
-import { History, lastSecondOf } from "../src/model/history";
+import { doubtsIn, History, lastSecondOf } from "../src/model/history";
 
 const IN_KELVIN = { pulse_hz: 60, description_version: 0, sensors: [{ name: "t", unit: "K" }] };
 
@@ -53,4 +53,28 @@ test("readings under a newer description wait until it is known", () => {
     sensors: [{ name: "t", unit: "mK", since }],
   });
   assert.deepEqual(values(), [null, 4000]);
+});
+
+test("a window ends with no value that is not in force, and says what is in doubt", () => {
+  const ending = (fields: Partial<Frame>) => {
+    const history = new History(IN_KELVIN);
+    history.add(frame(6, 11, fields));
+    return history.slots.flatMap((slot) => [slot.sensors[0], doubtsIn(slot)]);
+  };
+  const read = { name: "t", value: 5 };
+  assert.deepEqual(ending({ readings: [read] }), [5, ""]);
+  const range = { placement: "estimated", earliest_pulse: 3, latest_pulse: 9 } as const;
+  const doubt = "t (estimated: read in pulses 3–9)";
+  assert.deepEqual(ending({ readings: [{ ...read, ...range }] }), [5, doubt]);
+  assert.deepEqual(ending({ in_force_from: { t: { age_s: 0, ...range } } }), [4, doubt]);
+  const lacking: Partial<Frame>[] = [
+    { readings: [{ ...read, placement: "unplaced" }] },
+    { readings: [{ ...read, other_sensor: true }] },
+    { sensor_gaps: [{ sensor: "t", first_pulse: 9, last_pulse: 11 }] },
+  ];
+  for (const fields of lacking) {
+    const [value, said] = ending(fields);
+    assert.equal(value, null);
+    assert.notEqual(said, "");
+  }
 });

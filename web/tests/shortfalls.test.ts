@@ -63,3 +63,12 @@ test("deleted raw events say who deleted them, and when", () => {
     "Its raw events were deleted by ana on 2027-01-06 09:30:00.",
   ]);
 });
+
+test("a gap of sensors is not taken for one of timing", () => {
+  const pulses = { first_pulse: 6, last_pulse: 11 };
+  const sensor_gaps = ["t", "b"].map((sensor) => ({ sensor, ...pulses }));
+  assert.deepEqual(shortfallsOf(run({ gaps: [{ source: "sample", ...pulses }], sensor_gaps })), [
+    "Nobody watched the sensors of sample in pulses 6–11.",
+    "t, b had no value in pulses 6–11.",
+  ]);
+});

@@ -184,10 +184,20 @@ class Instrument(Viewer):
         return self.set_description({f"place/{bank}": place}, at=at)
 
     def add_sensor(
-        self, name: str, unit: str = "", *, source: str | None = None, at: int | None = None
+        self,
+        name: str,
+        unit: str = "",
+        *,
+        source: str | None = None,
+        stale_after_s: float | None = None,
+        at: int | None = None,
     ) -> int:
-        """Adds a sensor to one of the instrument's sources of sensors, by default `sample`."""
-        return self.set_description({f"sensor/{name}": {"unit": unit, "source": source}}, at=at)
+        """Adds a sensor to one of the instrument's sources of sensors, by default `sample`.
+
+        A reading that is older than `stale_after_s` is no longer in force.
+        """
+        keys = {"unit": unit, "source": source, "stale_after_s": stale_after_s}
+        return self.set_description({f"sensor/{name}": keys}, at=at)
 
     def remove_sensor(self, name: str, *, at: int | None = None) -> int:
         return self.set_description({f"sensor/{name}": None}, at=at)

@@ -68,10 +68,34 @@ class Reading:
     name: str
     value: float
     time_ns: int
+    placement: Literal["exact", "estimated", "late", "unplaced"] = "exact"
+    """How well its own pulse is known."""
+    earliest_pulse: int | None = None
+    latest_pulse: int | None = None
+    """If it is estimated or late, these bound its own pulse, as far as they are known."""
+    other_sensor: bool = False
+    """It is not known to be of the sensor that has its name in this window."""
+    unit: str | None = None
+    """That of such a reading, if it is known."""
+
+    @property
+    def comes_into_force(self) -> bool:
+        """If not, its sensor has no value from its pulse on."""
+        return not (self.other_sensor or self.placement == "unplaced" or math.isnan(self.value))
 
     @classmethod
     def from_json(cls, json: Json) -> Reading:
-        return cls(json["pulse"], json["name"], _number(json["value"]), json["time_ns"])
+        return cls(
+            json["pulse"],
+            json["name"],
+            _number(json["value"]),
+            json["time_ns"],
+            json.get("placement", "exact"),
+            json.get("earliest_pulse"),
+            json.get("latest_pulse"),
+            json.get("other_sensor", False),
+            json.get("unit"),
+        )
 
 
 @dataclass(frozen=True)
@@ -99,7 +123,7 @@ class Frame:
     late: int
     left_out: int
     absent: Sequence[str]
-    """The detectors and monitors that were not live for all of its pulses."""
+    """The sources that were not live for all of its pulses."""
     time_ns: int | None
     pulses: int
     good_pulses: int
@@ -110,13 +134,17 @@ class Frame:
     unlisted_readings: int
     """How many of those so far a partial frame leaves out, for being too many."""
     in_force: Mapping[str, float]
-    """Each sensor's last reading before the window."""
+    """Each sensor's last reading before the window, or NaN if it has lost its value."""
     histograms: Mapping[str, Histogram] = field(default_factory=dict, repr=False, compare=False)
     """Those that were asked for."""
     description_version: int = 0
     written_off: bool = False
     """It lacks only what has been written off, so no correction follows."""
     mark: str = field(default="", repr=False, compare=False)
+    in_force_from: Mapping[str, Json] = field(default_factory=dict, repr=False)
+    """For each value in force, its reading's `pulse`, `age_s` and any mark of its placement."""
+    sensor_gaps: Sequence[Json] = ()
+    """Each `sensor` that had lost its value from a `first_pulse` to a `last_pulse`."""
 
     @property
     def start(self) -> tuple[int, int]:
@@ -187,6 +215,8 @@ class Run:
     """The manifest of its last export: the file's `path`, and what it holds of the `sources`."""
     late: LatePart | None = None
     """None while the gateway cannot tell. The run's other counts are of its on-time events."""
+    sensor_gaps: Sequence[Json] = ()
+    """Each `sensor` that had lost its value from a `first_pulse` to a `last_pulse`."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from ._errors import HalvardError
 from ._records import Frame, Reading
@@ -68,6 +69,37 @@ def _is_final(frame: Frame) -> bool:
     return frame.complete or frame.written_off
 
 
+class _Sight(NamedTuple):
+    """A sensor had this value at some moment between two others."""
+
+    value: float
+    earliest: float = 0
+    latest: float = 0
+
+    @classmethod
+    def of(cls, reading: Reading, at: int) -> _Sight:
+        """`at` is the moment of the pulse that it is listed under."""
+        if not reading.comes_into_force:
+            return cls(math.nan)
+        if reading.placement == "exact":
+            return cls(reading.value, at, at)
+        first, last, shift = reading.earliest_pulse, reading.latest_pulse, at - reading.pulse
+        # Even with no bound on its pulse, it was read before its frame was published.
+        latest = at if last is None else last + shift
+        return cls(reading.value, -math.inf if first is None else first + shift, latest)
+
+
+def _changes(window: Frame, sensor: str) -> list[tuple[int, Reading | None]]:
+    """The sensor's readings by pulse, with `None` after those at each end of a gap."""
+    changes: list[tuple[int, Reading | None]] = [
+        (one.pulse, one) for one in window.readings if one.name == sensor
+    ]
+    for gap in window.sensor_gaps:
+        if gap["sensor"] == sensor:
+            changes += [(gap["first_pulse"], None), (gap["last_pulse"], None)]
+    return sorted(changes, key=lambda change: change[0])
+
+
 def first_steady(
     windows: Iterator[Frame],
     sensor: str,
@@ -76,39 +108,48 @@ def first_steady(
     pulse_hz: float,
     silence_is_steady: bool,
 ) -> Frame:
-    """The first window by whose end the sensor has been within `band` for `hold` seconds."""
+    """The first window by whose end the sensor has been within `band` for `hold` seconds.
+
+    A reading whose pulse is not known exactly proves only the shortest hold that it allows.
+    """
     # Time is counted in the pulse periods that each window lasts, since IDs may leap.
     passed = 0
-    since = None
+    since = math.inf
     before: tuple[int, Reading] | None = None
     for window in windows:
         end = passed + round(window.seconds * pulse_hz)
-        seen = []
-        for one in (one for one in window.readings if one.name == sensor):
-            at = max(passed, end - (window.last_pulse + 1 - one.pulse))
+        seen: list[_Sight] = []
+        for pulse, one in _changes(window, sensor):
+            at = max(passed, end - (window.last_pulse + 1 - pulse))
+            if one is None:
+                seen.append(_Sight(math.nan))
+                continue
             if before and before[1].time_ns != 0:
                 # Pulses that timing does not declare, as without beam, last no time. They count
                 # as far as both the IDs and the sensor's clock have gone on.
                 by_clock = round((one.time_ns - before[1].time_ns) * pulse_hz / 1e9)
                 at = max(at, before[0] + max(0, min(one.pulse - before[1].pulse, by_clock)))
             before = (at, one)
-            seen.append((at, one.value))
+            seen.append(_Sight.of(one, at))
             end = max(end, at)
         if window.unlisted_readings and seen:
             # Any of those before the last may have been outside the band.
-            seen = [(passed, math.nan), seen[-1]]
+            seen = [_Sight(math.nan), seen[-1]]
         if not window.complete:
             # So may any that were lost.
-            seen = [(end, math.nan)]
+            seen = [_Sight(math.nan)]
         if silence_is_steady:
-            seen.insert(0, (passed, window.in_force.get(sensor, math.nan)))
-            seen.append((end, seen[-1][1]))
+            origin = window.in_force_from.get(sensor, {})
+            # A reading from before a restart of timing may have any pulse.
+            in_era = origin.get("pulse", 0) < window.first_pulse
+            doubt = max(0, origin.get("latest_pulse", 0) - window.first_pulse) if in_era else 0
+            seen.insert(0, _Sight(window.in_force.get(sensor, math.nan), passed, passed + doubt))
+            seen.append(_Sight(seen[-1].value, end, end))
         passed = end
-        for pulse, value in seen:
-            if not band[0] <= value <= band[1]:
-                since = None
-            elif since is None:
-                since = pulse
-        if seen and since is not None and seen[-1][0] - since >= hold * pulse_hz:
+        for sight in seen:
+            since = min(since, sight.latest) if band[0] <= sight.value <= band[1] else math.inf
+        if not seen or since == math.inf:
+            continue
+        if hold == 0 or seen[-1].earliest - since >= hold * pulse_hz:
             return window
     raise HalvardError(f"the frames ended before {sensor} was steady")

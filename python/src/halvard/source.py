@@ -300,9 +300,13 @@ class Source:
         pulse: int | None = None,
         time_ns: int | None = None,
         *,
+        unit: str | None = None,
         cursor: str | None = None,
     ) -> int:
-        """Sends a sensor's reading, by default for the pulse under way. `None` is "not valid"."""
+        """Sends a sensor's reading, by default for the pulse under way. `None` is "not valid".
+
+        With a `unit`, it is refused if the sensor has another.
+        """
         reading = {
             "name": str(name),
             "value": 0 if value is None else _finite("value", value),
@@ -310,6 +314,8 @@ class Source:
             "pulse": _whole("pulse", pulse or 0),
             "time_ns": _whole("time_ns", time_ns or 0),
         }
+        if unit is not None:
+            reading["unit"] = str(unit)
         batch = {"readings": [reading], "monotonic_ns": time.monotonic_ns()}
         return self._send(batch | self._ending(None, cursor))
 

@@ -14,14 +14,14 @@ void write_pulses(const Node& group, const char* name, const PulseRanges& ranges
   group.add(name, rows, {ranges.size(), 2});
 }
 
-void write_not_live(const Node& group, const recount::Run& run, SourceIndex source,
-                    const std::vector<RunGap>& gaps) {
+PulseRanges not_live_of(const recount::Run& run, SourceIndex source,
+                        const std::vector<RunGap>& gaps) {
   PulseRanges ranges = source < run.not_live.size() ? run.not_live[source] : PulseRanges();
   // Those are missing once the events are deleted.
   for (const RunGap& gap : gaps) {
     if (gap.source == source) add_range(ranges, gap.pulses);
   }
-  write_pulses(group, kNotLive, ranges);
+  return ranges;
 }
 
 }  // namespace
@@ -63,7 +63,12 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
     }
     if (run.summary.lost.contains(source))
       write_pulses(group, "lost_pulses", run.summary.lost.at(source));
-    if (spec.kind != SourceKind::kSensors) write_not_live(group, run, source, gaps);
+    const PulseRanges not_live = not_live_of(run, source, gaps);
+    if (spec.kind != SourceKind::kSensors) {
+      write_pulses(group, kNotLive, not_live);
+    } else if (!not_live.empty()) {
+      write_pulses(group, kUnwatched, not_live);
+    }
     if (!spec.has_events()) continue;
     const Live live = exposure.of(source);
     write_live(group, live);

@@ -53,18 +53,25 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
     const auto next = numbers.lower_bound(id);
     return Pulse{next == numbers.end() ? recording.length : next->second};
   };
+  const auto read_pulses = [&](const Node& dataset) {
+    PulseRanges ranges;
+    const std::vector<uint64_t> rows = dataset.read<uint64_t>();
+    for (size_t at = 0; at + 1 < rows.size(); at += 2)
+      add_range(ranges, {renumber(rows[at]), renumber(rows[at + 1])});
+    return ranges;
+  };
   for (const std::string& name : sources->names()) {
     const Node source = sources->child(name);
+    if (const std::optional<Node> unwatched = source.find(kUnwatched))
+      recording.losses.push_back({.source = name, .not_live = read_pulses(*unwatched)});
     if (!source.find(kBankIds)) {
-      // Of the sources without events, only timing has gaps.
+      // Of the sources without events, only timing has these.
       if (const std::optional<Node> gaps = source.find(kNotLive); gaps && gaps->size() > 0)
         recording.begins_with_gap = gaps->read<uint64_t>()[0] <= numbers.begin()->first;
       continue;
     }
     Loss loss{name, source.child(kBankIds).read<uint32_t>()};
-    const std::vector<uint64_t> rows = source.child(kNotLive).read<uint64_t>();
-    for (size_t at = 0; at + 1 < rows.size(); at += 2)
-      add_range(loss.not_live, {renumber(rows[at]), renumber(rows[at + 1])});
+    loss.not_live = read_pulses(source.child(kNotLive));
     for (const char* tally : {"late", "left_out"}) {
       for (const uint64_t events : source.child(tally).read<uint64_t>()) loss.events += events;
     }

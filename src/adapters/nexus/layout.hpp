@@ -28,6 +28,8 @@ inline constexpr const char* kLatePart = "late_part";
 inline constexpr const char* kSources = "sources";
 /// In each: rows of a first pulse ID and one past the last, and a pixel id of each of its banks.
 inline constexpr const char* kNotLive = "not_live_pulses";
+/// The same for a source of sensors, which readers must not take for the timing system.
+inline constexpr const char* kUnwatched = "unwatched_pulses";
 inline constexpr const char* kBankIds = "bank_first_ids";
 /// Holds a group for each histogram of the banks, and in that one for each bank.
 inline constexpr const char* kBankExposures = "bank_exposures";
@@ -39,6 +41,11 @@ inline constexpr const char* kRawChargeLog = "raw_proton_charge";
 inline constexpr const char* kVetoBitsLog = "veto_bits";
 inline constexpr const char* kVetoedLog = "vetoed";
 inline constexpr const char* kPulseIdLog = "pulse_id";
+// A sensor's log has these only if its times or pulses are in doubt.
+inline constexpr const char* kStatedTimeLog = "stated_time";
+inline constexpr const char* kPlacementLog = "placement";
+inline constexpr const char* kEarliestPulseLog = "earliest_pulse_id";
+inline constexpr const char* kLatestPulseLog = "latest_pulse_id";
 /// An attribute with the name of a group's bank, source or sensor, where that name was taken.
 inline constexpr const char* kOwnName = "halvard_name";
 

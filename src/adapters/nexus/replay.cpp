@@ -219,7 +219,7 @@ class Replay {
           send(*sources_[source], std::exchange(batch, {}));
         batch.readings.emplace_back(readings[next]).pulse = pulse;
       }
-      batch.closed = pulse + 1;
+      close(batch, source, pulse);
       send(*sources_[source], std::move(batch));
     }
   }

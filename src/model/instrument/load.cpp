@@ -51,7 +51,7 @@ void load_sensors(const StrictTable& description, Instrument& instrument) {
   std::vector<std::string> names;
   for (const toml::table* entry : description.tables("sensor")) {
     const StrictTable table(*entry, with_part_keys("sensor", {"name"}));
-    Sensor sensor{table.name("name"), table.text("unit", "")};
+    Sensor sensor = load_sensor(table.name("name"), table);
     if (std::ranges::count(names, sensor.name) > 0) {
       table.fail("name", fmt::format("two sensors are named '{}'", sensor.name));
     }

@@ -143,7 +143,7 @@ void apply_sensor(Instrument& instrument, const PartInput& part) {
     const auto old = std::ranges::find(source.sensors, part.name, &Sensor::name);
     if (&source == home) {
       Sensor& sensor = old == source.sensors.end() ? source.sensors.emplace_back() : *old;
-      sensor = {std::string(part.name), part.keys.text("unit", "")};
+      sensor = load_sensor(std::string(part.name), part.keys);
     } else if (old != source.sensors.end()) {
       source.sensors.erase(old);
     }
@@ -199,8 +199,16 @@ std::span<const PartKind> part_kinds() {
        .list = "monitor",
        .keys = {"flight_path", "times_from"},
        .apply = apply_monitor},
-      {.name = "sensor", .list = "sensor", .keys = {"unit", "source"}, .apply = apply_sensor}};
+      {.name = "sensor",
+       .list = "sensor",
+       .keys = {"unit", "source", "stale_after_s"},
+       .apply = apply_sensor}};
   return kKinds;
+}
+
+Sensor load_sensor(std::string name, const StrictTable& keys) {
+  return {std::move(name), keys.text("unit", ""),
+          keys.has("stale_after_s") ? keys.number("stale_after_s", 1e-3, 1e9) : 0};
 }
 
 std::vector<std::string_view> with_part_keys(std::string_view list,

@@ -63,4 +63,6 @@ struct PartName {
 uint32_t bank_named(const Instrument& instrument, std::string_view name);
 SourceSpec& source_named(Instrument& instrument, SourceKind kind, std::string_view name);
 
+Sensor load_sensor(std::string name, const StrictTable& keys);
+
 }  // namespace halvard

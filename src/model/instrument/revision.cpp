@@ -143,22 +143,6 @@ void revise(Revision& revision, const Parts& parts, bool from_file) {
   ++revision.version;
 }
 
-void note_former_sensors(const Instrument& first, const Instrument& before, Pulse until,
-                         int64_t ordered_ns, Revision& revision) {
-  const Instrument now = revised(first, revision.parts);
-  std::vector<FormerSensor>& former = revision.former_sensors;
-  for (SourceIndex source = 0; source < before.sources.size(); ++source) {
-    for (const Sensor& sensor : before.sources[source].sensors) {
-      const auto is_same = [&sensor](const Sensor& one) {
-        return one.name == sensor.name && one.unit == sensor.unit;
-      };
-      if (std::ranges::any_of(now.sources[source].sensors, is_same)) continue;
-      if (former.size() == kMaxSensors) former.erase(former.begin());
-      former.push_back({source, sensor.name, until, ordered_ns});
-    }
-  }
-}
-
 void refile(Parts& filed, const std::vector<std::string>& edited, const Parts& parts) {
   for (const std::string& name : edited) {
     filed.erase(name);

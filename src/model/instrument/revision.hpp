@@ -27,11 +27,6 @@ Instrument revised(Instrument first, const Parts& parts);
 /// so it does not undo what commands have changed since.
 void revise(Revision& revision, const Parts& parts, bool from_file);
 
-/// Notes the sensors that a source has in `before`, and no longer has in that unit under the
-/// revision.
-void note_former_sensors(const Instrument& first, const Instrument& before, Pulse until,
-                         int64_t ordered_ns, Revision& revision);
-
 /// Makes those of `filed` that are named in `edited` as they are in `parts`, or absent.
 void refile(Parts& filed, const std::vector<std::string>& edited, const Parts& parts);
 

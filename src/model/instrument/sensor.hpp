@@ -10,12 +10,14 @@ namespace halvard {
 
 /// A sensor begins when it is added, moved to another source or given another unit.
 struct SensorStart {
-  /// The version of the description that began it. It is 0 for the first description's sensors, and
-  /// for those that a release up to 14da856 began.
+  /// The number of the change that began it, among all that have been ordered. Unlike the version
+  /// that it makes, that is known while it is only planned. It is 0 for the first description's
+  /// sensors, and for those that a release up to 14da856 began.
   uint64_t generation = 0;
   Pulse at;
+  bool planned = false;
   bool operator==(const SensorStart&) const = default;
-  MSGPACK_DEFINE(generation, at)
+  MSGPACK_DEFINE(generation, at, planned)
 };
 
 struct Sensor {
@@ -28,16 +30,20 @@ struct Sensor {
 
 /// A source had this sensor, or had it in another unit, until a pulse.
 struct FormerSensor {
+  static constexpr uint64_t kNotYet = UINT64_MAX;
+
   SourceIndex source = 0;
   std::string name;
   Pulse until;
   /// Only from 14da856: when ingest took the order, if it was to act at once.
   int64_t ordered_ns = 0;
-  /// 14da856 stored neither of these.
+  /// 14da856 stored none of these.
   std::optional<std::string> unit;
   uint64_t generation = 0;
+  /// The version of the description that ended it, or `kNotYet`.
+  uint64_t ended_by = 0;
   bool operator==(const FormerSensor&) const = default;
-  MSGPACK_DEFINE(source, name, until, ordered_ns, unit, generation)
+  MSGPACK_DEFINE(source, name, until, ordered_ns, unit, generation, ended_by)
 };
 
 }  // namespace halvard

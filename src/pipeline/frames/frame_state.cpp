@@ -62,12 +62,14 @@ void extend(RunSummary& run, const Window& window, const Settings& settings) {
   }
 }
 
-void advance(FrameState& frame_state, const Coverage& cover, Pulse end) {
+void advance(FrameState& frame_state, const Coverage& cover, const Window& window) {
   std::vector<Pulse>& frontier = grown_to(frame_state.frontier, cover.source);
   if (frontier.size() != cover.share_count) {
     frontier.assign(cover.share_count, frontier.empty() ? Pulse{} : Pulse(frontier.front()));
   }
-  for (const Share share : cover.shares) grown_to(frontier, share.value) = end;
+  for (const Share share : cover.shares) grown_to(frontier, share.value) = window.end;
+  if (!window.pulses.empty())
+    grown_to(frame_state.last_pulses, cover.source) = window.pulses.back();
   for (const Reading& reading : cover.readings) {
     grown_to(frame_state.readings, cover.source)[reading.name] = reading;
   }
@@ -125,7 +127,7 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   if (first) frame_state.published = window.end;
   if (first && std::ranges::count(frame.lost, kTimingSource) > 0)
     note_lost(frame_state, kTimingSource, {window.begin, window.end});
-  for (const Coverage& cover : commit.covers) advance(frame_state, cover, window.end);
+  for (const Coverage& cover : commit.covers) advance(frame_state, cover, window);
   const std::vector<SourceIndex> heard = newly_heard(frame, frame_state.open.outline(window.begin));
   frame_state.open.update(frame);
   for (const SourceIndex source : heard) tally_late(frame_state, frame, source, commit.late_due);
@@ -135,6 +137,7 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   const Exposure added = added_by(commit, frame, first, heard);
   run.exposure += added;
   for (const SourceIndex source : heard) list_gaps(run, frame, source);
+  list_sensor_gaps(run, frame);
   for (const SourceIndex source : frame.lost)
     add_range(run.lost[source], {window.begin, window.end});
   for (HistogramSpan& span : run.histograms) {

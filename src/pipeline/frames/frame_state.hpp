@@ -37,13 +37,15 @@ struct FrameState {
   std::vector<LateEvents> late;
   /// Those that the frontier has not passed.
   std::vector<WriteOff> write_offs;
-  /// Which of `readings` are in force.
+  /// Which of `readings` a release has ended.
   SensorLives sensors;
   /// That of the last commit.
   uint64_t leap = 0;
   /// Whether a commit has said so.
   bool sensors_known = false;
   LateBacklog late_backlog;
+  /// By source, the last declared pulse of the windows that were covered last.
+  std::vector<PulseInfo> last_pulses;
 
   /// What viewers know the last commit by.
   uint64_t number() const { return next.value + leap; }
@@ -57,7 +59,7 @@ struct FrameState {
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
                  timing_next, window_at, late, write_offs, sensors, leap, sensors_known,
-                 open.shelf(), late_backlog)
+                 open.shelf(), late_backlog, last_pulses)
 };
 
 }  // namespace halvard

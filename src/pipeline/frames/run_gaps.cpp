@@ -20,12 +20,31 @@ void begin_gap(std::vector<RunGap>& gaps, const RunGap& gap, ptrdiff_t most) {
   gaps.insert(std::ranges::upper_bound(gaps, gap.source, {}, &RunGap::source), gap);
 }
 
+void join_nearest(PulseRanges& gaps) {
+  PulseRange least{gaps[0].end, gaps[1].begin};
+  for (size_t index = 2; index < gaps.size(); ++index) {
+    const PulseRange between{gaps[index - 1].end, gaps[index].begin};
+    if (between.end - between.begin < least.end - least.begin) least = between;
+  }
+  add_range(gaps, least);
+}
+
 }  // namespace
 
 void list_gap(RunSummary& run, const RunGap& gap) {
   const auto before = gap_ending_at(run.gaps, gap.source, gap.pulses.begin);
   if (before == run.gaps.end()) return begin_gap(run.gaps, gap, kMaxListedGaps);
   before->pulses.end = gap.pulses.end;
+}
+
+void list_sensor_gaps(RunSummary& run, const Frame& frame, ptrdiff_t most) {
+  for (const auto& [name, ranges] : frame.sensor_gaps) {
+    PulseRanges& gaps = run.sensor_gaps[name];
+    for (const PulseRange& range : ranges) {
+      add_range(gaps, range);
+      if (std::ssize(gaps) > most) join_nearest(gaps);
+    }
+  }
 }
 
 void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source, ptrdiff_t most) {

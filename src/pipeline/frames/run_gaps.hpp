@@ -9,6 +9,9 @@ namespace halvard {
 void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source,
                ptrdiff_t most = kMaxListedGaps);
 
+/// The same for each sensor's own gaps. A frame may be given more than once.
+void list_sensor_gaps(RunSummary& run, const Frame& frame, ptrdiff_t most = kMaxListedGaps);
+
 /// The same for pulses that a source is written off for without a frame.
 void list_gap(RunSummary& run, const RunGap& gap);
 

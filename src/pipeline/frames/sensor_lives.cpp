@@ -5,13 +5,12 @@
 #include <set>
 #include <tuple>
 
+#include "formats/released_readings.hpp"
+#include "formats/sensor_of_reading.hpp"
 #include "model/instrument/revision.hpp"
 
 namespace halvard {
 namespace {
-
-/// By how many pulses a new sensor's first reading may be stamped before it began.
-constexpr uint64_t kEarliestStamp = 60;
 
 /// Each one's source, name and unit.
 using SensorSet = std::set<std::tuple<SourceIndex, std::string, std::string>>;
@@ -33,15 +32,18 @@ std::vector<SensorChange> sensor_changes(const Instrument& first, const Revision
   std::vector<SensorChange> changes;
   if (before.version == now.version) return changes;
   // Several edits at one pulse may end a sensor and add another that is like it.
-  std::set<std::pair<SourceIndex, std::string>> ended;
+  std::map<std::pair<SourceIndex, std::string>, int64_t> ended;
   for (const FormerSensor& former : now.former_sensors) {
-    if (std::ranges::count(before.former_sensors, former) == 0)
-      ended.emplace(former.source, former.name);
+    if (std::ranges::count(before.former_sensors, former) > 0) continue;
+    int64_t& ordered_ns = ended[{former.source, former.name}];
+    ordered_ns = std::max(ordered_ns, former.ordered_ns);
   }
   const auto add = [&](const SensorSet& these, const SensorSet& unless, bool begins) {
     for (const auto& sensor : these) {
-      if (!unless.contains(sensor) || ended.contains({std::get<0>(sensor), std::get<1>(sensor)}))
-        changes.push_back({std::get<0>(sensor), std::get<1>(sensor), at, begins});
+      const auto& [source, name, unit] = sensor;
+      const auto end = ended.find({source, name});
+      if (unless.contains(sensor) && end == ended.end()) continue;
+      changes.push_back({source, name, at, begins, begins || end == ended.end() ? 0 : end->second});
     }
   };
   const SensorSet old = sensors_under(first, before);
@@ -63,26 +65,25 @@ void SensorLives::add(const SensorChange& change, Pulse oldest_open) {
   changes.erase(changes.begin(), first_needed);
 }
 
-bool SensorLives::holds(SourceIndex source, const Reading& reading, Pulse pulse) const {
+bool SensorLives::has_ended(SourceIndex source, const Reading& reading, int64_t given_ns,
+                            Pulse pulse, const Revision& newest) const {
   const auto found = changes_.find({source, reading.name});
-  if (found == changes_.end()) return true;
+  if (found == changes_.end() || !is_of(reading, 0)) return false;
   bool exists = true;
   for (const SensorChange& change : found->second) {
     if (change.at > pulse) break;
-    if (!change.begins && reading.pulse < change.at) return false;
+    if (!change.begins && ended_in_release(reading, given_ns, change.at, change.ordered_ns))
+      return true;
     // An old program's readings from while there was no such sensor are not its successor's.
-    if (!exists && reading.pulse + kEarliestStamp < change.at) return false;
+    if (!exists && reading.pulse + kEarliestStamp < change.at) return true;
     exists = change.begins;
   }
-  return exists;
-}
-
-bool SensorLives::outdates(SourceIndex source, const std::string& name, int64_t saved_ns,
-                           Pulse pulse) const {
-  const auto found = changes_.find({source, name});
-  return found != changes_.end() && std::ranges::any_of(found->second, [&](const auto& change) {
-           return change.at <= pulse && saved_ns < change.ordered_ns;
-         });
+  // 14da856 kept the times of its orders only in the description.
+  const auto ends_it = [&](const FormerSensor& former) {
+    return former.source == source && former.name == reading.name && former.until <= pulse &&
+           ended_in_release(reading, given_ns, former.until, former.ordered_ns);
+  };
+  return !exists || (!reading.generation && std::ranges::any_of(newest.former_sensors, ends_it));
 }
 
 std::vector<SensorChange> SensorLives::unrecorded_ends(

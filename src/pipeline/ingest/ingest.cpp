@@ -10,6 +10,7 @@
 #include "pipeline/ingest/connections/log_echo.hpp"
 #include "pipeline/ingest/connections/stragglers.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
+#include "pipeline/ingest/stream/command_errand.hpp"
 #include "pipeline/ingest/timeline/timing_feed.hpp"
 #include "storage/log/chain.hpp"
 #include "storage/log/roster_watch.hpp"
@@ -65,7 +66,7 @@ class Ingest final : public Role {
   struct Peer {
     std::unique_ptr<Link> link;
     std::unique_ptr<Intake> intake;
-    std::map<uint64_t, std::unique_ptr<WriterFinder::Errand>> commands;
+    std::map<uint64_t, std::unique_ptr<CommandErrand>> commands;
     std::map<uint64_t, Pending> forwards;
   };
 
@@ -160,15 +161,19 @@ class Ingest final : public Role {
     const uint64_t id = command.id;
     if (peer.commands.contains(id)) return;
     const SourceIndex stream = stream_of(command);
-    peer.commands[id] = std::make_unique<WriterFinder::Errand>(
-        writer_finder_, WriterTask{stream, std::move(command)},
-        [&peer, id](const CommandReply& reply) {
-          peer.link->send(reply);
-          peer.commands.erase(id);
-        });
+    peer.commands[id] = std::make_unique<CommandErrand>(writer_finder_, instrument_,
+                                                        WriterTask{stream, std::move(command)},
+                                                        [&peer, id](const CommandReply& reply) {
+                                                          peer.link->send(reply);
+                                                          peer.commands.erase(id);
+                                                        });
   }
 
   bool sound(const WriterTask& order) const {
+    if (order.described) {
+      return !order.join && !order.restart && order.command.kind == Command().kind &&
+             order.stream != kTimingSource && order.stream < streams_.size();
+    }
     if (order.restart) {
       return !order.join && order.stream != kTimingSource && order.stream < streams_.size() &&
              order.restart <= kLastEra;

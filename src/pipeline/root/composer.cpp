@@ -5,7 +5,7 @@
 
 #include "model/instrument/names.hpp"
 #include "model/shares/tree_plan.hpp"
-#include "pipeline/windows/listed_readings.hpp"
+#include "pipeline/root/frame_readings.hpp"
 
 namespace halvard::root {
 namespace {
@@ -81,25 +81,12 @@ Commit compose(const Instrument& instrument, const FrameState& frame_state, cons
   frame.stamps.raise(gathered.stamps);
   std::vector<Coverage> covers = gathered.covers;
   for (Coverage& cover : covers) {
-    if (!cover.readings.empty() &&
-        frame.readings.size() + cover.readings.size() > kMaxWindowReadings) {
-      frame.gaps[cover.source].unlisted += keep_last_readings(cover.readings);
-    }
-    for (const auto& [name, saved_ns] : std::exchange(cover.last_saved_ns, {})) {
-      if (frame_state.sensors.outdates(cover.source, name, saved_ns, window.begin))
-        cover.outdated.push_back(name);
-    }
+    if (instrument.sources[cover.source].kind == SourceKind::kSensors)
+      add_readings(instrument, frame_state, cover, frame);
     frame.tallies[cover.source] += cover.tallies;
     std::erase(frame.unheard, cover.source);
     if (cover.lost) frame.lost.push_back(cover.source);
     if (window.run != kNoRun) frame.run_events += cover.tallies.saved;
-    frame.readings.insert(frame.readings.end(), cover.readings.begin(), cover.readings.end());
-    if (cover.source < frame_state.readings.size()) {
-      for (const auto& [name, reading] : frame_state.readings[cover.source]) {
-        if (frame_state.sensors.holds(cover.source, reading, window.begin))
-          frame.in_force.push_back(reading);
-      }
-    }
   }
   std::ranges::stable_sort(frame.readings, {}, &Reading::pulse);
   name_missing(instrument, progress, frame);

@@ -238,9 +238,7 @@ void Gathering::take_readings() {
               {},
               {input->ingested_ns},
               std::move(input->gaps)},
-             {.readings = std::move(input->readings),
-              .outdated = std::move(input->outdated),
-              .last_saved_ns = std::move(input->last_saved_ns)});
+             {.readings = std::move(input->readings), .sensors = std::move(input->sensors)});
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "formats/released_readings.hpp"
 #include "pipeline/root/undated_edits.hpp"
 #include "storage/log/record_reader.hpp"
 
@@ -92,9 +93,11 @@ void SensorHistory::note_change(const Sight& before) {
   std::vector<SensorChange> found =
       dated_sensor_changes(instrument_, before.revision, before.planned, since_.revision,
                            since_.closed, since_.received_ns);
-  for (const auto& [source, reading, saved_ns] : suspects_) {
-    const auto ends_it = [source, saved_ns, &name = reading.name](const SensorChange& change) {
-      return saved_ns < change.ordered_ns && change.source == source && change.name == name;
+  for (const Suspect& suspect : suspects_) {
+    const auto& [source, reading, saved_ns] = suspect;
+    const auto ends_it = [&suspect](const SensorChange& change) {
+      return change.source == suspect.source && change.name == suspect.reading.name &&
+             ended_in_release(suspect.reading, suspect.saved_ns, change.at, change.ordered_ns);
     };
     if (reading.pulse >= since_.closed && std::ranges::any_of(found, ends_it)) {
       for (const bool begins : {false, true})

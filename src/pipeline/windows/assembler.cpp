@@ -6,7 +6,8 @@
 #include <utility>
 
 #include "base/planted.hpp"
-#include "formats/reading_time.hpp"
+#include "formats/released_readings.hpp"
+#include "model/instrument/sensor_generations.hpp"
 #include "pipeline/windows/listed_readings.hpp"
 #include "pipeline/windows/watermarks.hpp"
 
@@ -90,11 +91,13 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
     PulseData& data = room_in(record.pulse, held_bytes(parts));
     data.entries.push_back(std::move(parts));
   }
+  if (record.interrupted_at)
+    record.readings.insert(record.readings.begin(), Reading{*record.interrupted_at});
   for (Reading& reading : record.readings) {
     if (!wanted(reading.pulse)) continue;
     PulseData& data = room_in(reading.pulse, held_bytes(reading));
+    reading.read_ns = readings_given_ns(record);
     data.readings.push_back(std::move(reading));
-    data.saved_ns.push_back(readings_given_ns(record));
   }
   for (const PulseRange& range : std::exchange(record.gaps.not_live, {})) {
     add_range(not_live_, {std::max(range.begin, from_), range.end});
@@ -109,6 +112,7 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
   }
   closed_ = record.closed;
   signed_off_ = record.signed_off;
+  if (closed_ >= most_closed_ && signed_off_ >= most_signed_off_) unwatched_ = record.unwatched;
   most_closed_ = std::max(most_closed_, closed_);
   most_signed_off_ = std::max(most_signed_off_, signed_off_);
   received_ns_ = record.received_ns;
@@ -200,10 +204,11 @@ void Assembler::finish(WindowInput& input) {
   from_ = input.window.end;
   parts_ = 0;
   input.readings = std::exchange(readings_, {});
-  input.outdated = take_outdated(input.settings->revision);
-  input.last_saved_ns = std::exchange(last_saved_ns_, {});
+  describe_sensors(input.settings->revision);
+  input.sensors = sensors_;
   input.gaps = std::exchange(tallies_, {});
-  input.gaps.unlisted = std::exchange(readings_seen_, 0) - input.readings.size();
+  input.gaps.unlisted = std::exchange(readings_seen_, 0) - input.readings.size() +
+                        std::ranges::count_if(input.readings, is_interruption);
   input.gaps.not_live = take_not_live(input.window);
   if (const auto barrier = barriers_.find(from_); barrier != barriers_.end()) {
     input.barrier = ResumePoint{from_, barrier->second, window_at};
@@ -211,24 +216,19 @@ void Assembler::finish(WindowInput& input) {
   barriers_.erase(barriers_.begin(), barriers_.upper_bound(from_));
 }
 
-// While timing stands, readings from before a change of description have its pulse or a later one.
-std::vector<std::string> Assembler::take_outdated(const Revision& revision) {
-  std::vector<std::string> outdated;
-  for (const FormerSensor& former : revision.former_sensors) {
-    if (former.source != shares_.source) continue;
-    const auto saved = last_saved_ns_.find(former.name);
-    if (saved != last_saved_ns_.end() && saved->second < former.ordered_ns)
-      outdated.push_back(last_saved_ns_.extract(saved).key());
-  }
-  return outdated;
+void Assembler::describe_sensors(const Revision& revision) {
+  if (has_events_ || std::exchange(described_, revision.version) == revision.version) return;
+  sensors_ =
+      sensors_by_name(with_sensors_of(context_.instrument, revision).sources[shares_.source]);
 }
 
 // Pulses beyond the watermark of a source that has signed off are listed by its next join, so the
 // answer is the same whether or not that has been read yet.
 PulseRanges Assembler::take_not_live(const Window& window) {
   PulseRanges not_live = take_before(not_live_, window.end);
-  add_range(not_live, {std::max(most_closed_, window.begin), window.end});
-  if (!window.records_gaps || !has_events_) not_live.clear();
+  if (has_events_ || unwatched_)
+    add_range(not_live, {std::max(most_closed_, window.begin), window.end});
+  if (!window.records_gaps) not_live.clear();
   return not_live;
 }
 
@@ -255,12 +255,10 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
   }
   data.entries.erase(data.entries.begin(), entry);
   input.bytes += moved;
-  const std::vector<int64_t> saved_ns = std::exchange(data.saved_ns, {});
-  for (auto saved = saved_ns.begin(); Reading & reading : std::exchange(data.readings, {})) {
-    last_saved_ns_[reading.name] = *saved++;
+  for (Reading& reading : std::exchange(data.readings, {})) {
+    if (!is_interruption(reading)) ++readings_seen_;
     moved += held_bytes(reading);
     readings_.push_back(std::move(reading));
-    ++readings_seen_;
   }
   data.bytes -= moved;
   buffered_bytes_ -= moved;

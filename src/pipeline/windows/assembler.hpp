@@ -25,6 +25,7 @@ struct WindowInput {
   /// For each share, in the order asked for.
   std::vector<std::vector<PulseBlocks>> blocks;
   size_t bytes = 0;
+  /// In order of pulse and then of saving, with interruptions. `read_ns` is `readings_given_ns`.
   std::vector<Reading> readings;
   /// Present if both streams have a barrier at the window's end.
   std::optional<ResumePoint> barrier;
@@ -34,9 +35,8 @@ struct WindowInput {
   uint32_t part = 0;
   /// Whether another part follows. Only the last has the readings, the barrier and the gaps.
   bool more = false;
-  /// These two are as in a `Coverage`.
-  std::vector<std::string> outdated;
-  std::map<std::string, int64_t> last_saved_ns;
+  /// As in a `Coverage`.
+  std::shared_ptr<const std::map<std::string, Sensor>> sensors;
 };
 
 struct AssemblerOptions {
@@ -71,8 +71,6 @@ class Assembler {
   struct PulseData {
     std::vector<EventReader::Parts> entries;
     std::vector<Reading> readings;
-    /// When ingest saved each of them.
-    std::vector<int64_t> saved_ns;
     /// Only its tallies.
     Gaps gaps;
     size_t bytes = 0;
@@ -89,7 +87,7 @@ class Assembler {
   bool has_part(const Window& window) const;
   void fill(WindowInput& input);
   void finish(WindowInput& input);
-  std::vector<std::string> take_outdated(const Revision& revision);
+  void describe_sensors(const Revision& revision);
   PulseRanges take_not_live(const Window& window);
   void move_pulse(Pulse pulse, PulseData& data, WindowInput& input);
   void thin_readings();
@@ -116,8 +114,9 @@ class Assembler {
   Gaps tallies_;
   std::vector<Reading> readings_;
   size_t readings_seen_ = 0;
-  /// By name, when the last of `readings_` was saved.
-  std::map<std::string, int64_t> last_saved_ns_;
+  /// The source's sensors under this version of the description.
+  std::optional<uint64_t> described_;
+  std::shared_ptr<const std::map<std::string, Sensor>> sensors_;
   std::map<Pulse, Offset> barriers_;
   PulseRanges not_live_;
   /// The marks of the last record read, and the highest of any. They differ after reading again.
@@ -125,6 +124,8 @@ class Assembler {
   uint64_t signed_off_ = 0;
   Pulse most_closed_;
   uint64_t most_signed_off_ = 0;
+  /// As in the record with those highest marks.
+  bool unwatched_ = false;
   /// When the last record read was ingested, and the first to give each watermark that is ahead.
   int64_t received_ns_ = 0;
   std::map<Pulse, int64_t> closed_ns_;

@@ -12,6 +12,11 @@ namespace halvard {
 /// pass that, it lists each sensor's last. The rest are tallied in `Gaps::unlisted`.
 inline constexpr size_t kMaxWindowReadings = size_t{1} << 18;
 
+/// Among a window's readings, one without a name stands for a `Record::interrupted_at`.
+inline bool is_interruption(const Reading& reading) {
+  return reading.name.empty();
+}
+
 /// Keeps only each sensor's last, and returns how many went.
 inline size_t keep_last_readings(std::vector<Reading>& readings) {
   std::set<std::string> names;

@@ -59,13 +59,14 @@ class Fields {
 };
 
 Reading reading_from(const json& object) {
-  const Fields fields(object, {"pulse", "name", "value", "time_ns", "valid"});
+  const Fields fields(object, {"pulse", "name", "value", "time_ns", "valid", "unit"});
   const bool valid = fields.get<bool>("valid", true);
   return {{fields.get<uint64_t>("pulse", 0)},
           fields.get<std::string>("name"),
           valid ? fields.get<double>("value") : 0,
           fields.get<int64_t>("time_ns", 0),
-          valid};
+          valid,
+          fields.has("unit") ? std::optional(fields.get<std::string>("unit")) : std::nullopt};
 }
 
 PulseRange loss_from(const json& object) {
@@ -125,8 +126,9 @@ std::optional<Batch> BatchReader::read() {
     on_flush_();
   }
   static const std::vector<std::string_view> keys{
-      "pulse",    "events", "pixels",   "readings", "pulses", "closed",    "jump",        "cursor",
-      "sign_off", "lost",   "left_out", "omission", "late",   "continued", "monotonic_ns"};
+      "pulse", "events",    "pixels",       "readings",   "pulses",   "closed",
+      "jump",  "cursor",    "sign_off",     "lost",       "left_out", "omission",
+      "late",  "continued", "monotonic_ns", "interrupted"};
   const Fields fields(object, keys);
   const Instant now = std::chrono::steady_clock::now();
   given_at_ =
@@ -150,6 +152,7 @@ std::optional<Batch> BatchReader::read() {
   batch.omission = fields.get<std::string>("omission", "");
   batch.late = fields.get<bool>("late", false);
   batch.continued = fields.get<bool>("continued", false);
+  batch.interrupted = fields.get<bool>("interrupted", false);
   batch.closed = {fields.get<uint64_t>("closed", 0)};
   batch.jump = fields.get<bool>("jump", false);
   batch.sign_off = fields.get<bool>("sign_off", false);

@@ -14,6 +14,7 @@ void add_dropped(Batch& declaration, const Batch& dropped, SpoolOptions::Kind ki
   declaration.closed = replaces ? dropped.closed : std::max(declaration.closed, dropped.closed);
   declaration.jump = declaration.jump || dropped.jump || kind == SpoolOptions::kTiming;
   if (kind != SpoolOptions::kTiming) declaration.omission = cause;
+  declaration.interrupted = kind == SpoolOptions::kReadings;
   if (kind != SpoolOptions::kEvents) return;
   const uint64_t events =
       events::index_blocks(dropped.blocks.span()).value_or(events::BlockIndex{}).events;
@@ -92,6 +93,7 @@ void SpoolLosses::declare_break(Batch& batch) const {
     add_range(lost, {closed_, std::max({told, after_break + disorder_, batch.closed + overhang_})});
     batch.lost = std::move(lost);
   }
+  if (kind_ == SpoolOptions::kReadings) batch.interrupted = true;
   if (kind_ != SpoolOptions::kTiming && batch.omission.empty()) {
     batch.omission = "the source was stopped, or its spool was damaged";
   }

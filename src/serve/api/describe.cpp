@@ -1,6 +1,7 @@
 #include "serve/api/describe.hpp"
 
 #include <array>
+#include <cmath>
 
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/revision.hpp"
@@ -34,7 +35,45 @@ Json value_of(const Reading& reading) {
   return reading.valid ? Json(reading.value) : Json();
 }
 
-/// The detectors and monitors that are known not to be live for one of the frame's pulses.
+/// Adds what is not known of its pulse, if anything.
+void add_placement(const Reading& reading, Json& described) {
+  if (reading.placement == Placing::kExact) return;
+  described["placement"] = kPlacingNames.at(static_cast<size_t>(reading.placement));
+  if (!reading.has_range()) return;
+  described["earliest_pulse"] = or_null(reading.earliest_id());
+  described["latest_pulse"] = or_null(reading.latest_id());
+}
+
+/// Where each value that is in force comes from.
+Json origins_in(const Frame& frame) {
+  Json origins = Json::object();
+  const std::vector<PulseInfo>& pulses = frame.window.pulses;
+  for (const Reading& reading : frame.in_force) {
+    if (!reading.valid) continue;
+    const double age_ns = pulses.empty() || reading.read_ns == 0
+                              ? -1
+                              : ns_between(reading.read_ns, pulses.front().time_ns);
+    Json& origin = origins[reading.name] =
+        json_object({{"pulse", id_of(reading.pulse)},
+                     {"age_s", age_ns < 0 ? Json() : Json(std::round(age_ns / 1e6) / 1e3)}});
+    add_placement(reading, origin);
+  }
+  return origins;
+}
+
+Json describe_sensor_gaps(const std::map<std::string, PulseRanges>& by_sensor) {
+  Json gaps = Json::array();
+  for (const auto& [name, ranges] : by_sensor) {
+    for (const PulseRange& pulses : ranges) {
+      gaps.push_back(json_object({{"sensor", name},
+                                  {"first_pulse", id_of(pulses.begin)},
+                                  {"last_pulse", id_of(pulses.end - 1)}}));
+    }
+  }
+  return gaps;
+}
+
+/// The sources that are known not to be live for one of the frame's pulses.
 Json absent_from(const Instrument& instrument, const Frame& frame, const Exposure& exposure) {
   Json absent = Json::array();
   for (const auto& [source, gaps] : frame.gaps) {
@@ -157,6 +196,7 @@ Json describe(const Instrument& first, const Revision& revision) {
     for (const uint32_t bank : source.banks) banks[bank]["source"] = source.name;
     for (const Sensor& sensor : source.sensors) {
       sensors.push_back({{"name", sensor.name}, {"unit", sensor.unit}, {"source", source.name}});
+      if (sensor.stale_after_s > 0) sensors.back()["stale_after_s"] = sensor.stale_after_s;
       if (const auto from = since.find(sensor.name); from != since.end())
         sensors.back()["since"] = {{"era", era_of(from->second)}, {"pulse", id_of(from->second)}};
     }
@@ -182,6 +222,10 @@ Json describe(const Window& window, const std::vector<Reading>& readings) {
                          {"name", reading.name},
                          {"value", value_of(reading)},
                          {"time_ns", time_ns}});
+    add_placement(reading, described.back());
+    if (!reading.of_other_sensor) continue;
+    described.back()["other_sensor"] = true;
+    described.back()["unit"] = or_null(reading.unit);
   }
   return described;
 }
@@ -233,6 +277,8 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"readings", describe(window, frame.readings)},
           {"unlisted_readings", uncounted.unlisted},
           {"in_force", std::move(in_force)},
+          {"in_force_from", origins_in(frame)},
+          {"sensor_gaps", describe_sensor_gaps(frame.sensor_gaps)},
           {"stamps",
            {{"ingested_ns", frame.stamps.ingested_ns},
             {"read_ns", frame.stamps.read_ns},
@@ -310,6 +356,7 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
                       {"exposure", describe(instrument, run.exposure)},
                       {"sources", describe_sources(instrument, run)},
                       {"gaps", describe_gaps(instrument, run.gaps)},
+                      {"sensor_gaps", describe_sensor_gaps(run.sensor_gaps)},
                       {"lost", describe_gaps(instrument, lost_in(run))},
                       {"omissions", describe_omissions(instrument, run)},
                       {"histograms", std::move(histograms)},

@@ -1,5 +1,7 @@
 #include "serve/gateway/window_readings.hpp"
 
+#include <set>
+
 #include "model/instrument/validate.hpp"
 #include "pipeline/windows/watermarks.hpp"
 #include "serve/api/describe.hpp"
@@ -98,6 +100,12 @@ class ReadingPage {
   }
 
   void finish() {
+    std::set<std::pair<std::string, std::optional<uint64_t>>> others;
+    for (const Reading& listed : frame_.readings) {
+      if (listed.of_other_sensor) others.emplace(listed.name, listed.generation);
+    }
+    for (Reading& one : readings_)
+      one.of_other_sensor = others.contains({one.name, one.generation});
     answer(json_response({{"readings", describe(frame_.window, readings_)},
                           {"next", has_next() ? Json(next_.number()) : Json()}}));
   }

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "formats/commands.hpp"
-#include "formats/reading_time.hpp"
+#include "formats/released_readings.hpp"
 #include "serve/recount/entries.hpp"
 
 namespace halvard::recount {

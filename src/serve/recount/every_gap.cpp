@@ -4,6 +4,21 @@
 #include "serve/recount/entries.hpp"
 
 namespace halvard::recount {
+namespace {
+
+void visit_last_frames(History& history, const Run& run,
+                       const std::function<void(const Frame&)>& visit) {
+  const auto take = [&](Commit& commit, const log::Entry& /*entry*/) {
+    const std::optional<Frame>& frame = commit.frame;
+    if (frame && frame->is_last() && frame->window.run == run.summary.plan.id) visit(*frame);
+    return false;
+  };
+  const std::string stream = history.instrument().frame_stream();
+  const store::OffsetRange frames{history.seek(stream, run.begin()), run.landmark.offset};
+  find_entry_in<Commit>(history, stream, run.readable(stream, frames), take, Detail::kDigest);
+}
+
+}  // namespace
 
 std::vector<RunGap> every_gap(History& history, const Run& run) {
   std::vector<RunGap> gaps = run.summary.gaps;
@@ -15,18 +30,26 @@ std::vector<RunGap> every_gap(History& history, const Run& run) {
   if (cut_short.empty()) return gaps;
 
   RunSummary again;
-  const auto take = [&](Commit& commit, const log::Entry& /*entry*/) {
-    const std::optional<Frame>& frame = commit.frame;
-    if (frame && frame->complete && frame->window.run == run.summary.plan.id) {
-      for (const SourceIndex source : cut_short) list_gaps(again, *frame, source, PTRDIFF_MAX);
-    }
-    return false;
-  };
-  const std::string stream = history.instrument().frame_stream();
-  const store::OffsetRange frames{history.seek(stream, run.begin()), run.landmark.offset};
-  find_entry_in<Commit>(history, stream, run.readable(stream, frames), take, Detail::kDigest);
+  visit_last_frames(history, run, [&](const Frame& frame) {
+    if (!frame.complete) return;
+    for (const SourceIndex source : cut_short) list_gaps(again, frame, source, PTRDIFF_MAX);
+  });
   gaps.insert(gaps.end(), again.gaps.begin(), again.gaps.end());
   return gaps;
+}
+
+std::map<std::string, PulseRanges> every_sensor_gap(History& history, const Run& run) {
+  const auto is_exact = [](const auto& gaps) { return std::ssize(gaps.second) < kMaxListedGaps; };
+  if (std::ranges::all_of(run.summary.sensor_gaps, is_exact)) return run.summary.sensor_gaps;
+  RunSummary again;
+  PulseRanges seen;
+  visit_last_frames(history, run, [&](const Frame& frame) {
+    list_sensor_gaps(again, frame, PTRDIFF_MAX);
+    add_range(seen, {frame.window.begin, frame.window.end});
+  });
+  // If frames are lost, gaps that are too long are the safe answer.
+  return seen == PulseRanges{{run.begin(), run.end()}} ? again.sensor_gaps
+                                                       : run.summary.sensor_gaps;
 }
 
 }  // namespace halvard::recount

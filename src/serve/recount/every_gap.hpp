@@ -8,4 +8,7 @@ namespace halvard::recount {
 /// which outlast its events. They are in no order, and may overlap.
 std::vector<RunGap> every_gap(History& history, const Run& run);
 
+/// By sensor, exactly the pulses for which it had lost its value. The totals join some of them.
+std::map<std::string, PulseRanges> every_sensor_gap(History& history, const Run& run);
+
 }  // namespace halvard::recount

@@ -98,6 +98,20 @@ export interface Preset {
   monitor?: string;
 }
 
+/** Pulses for which a sensor had lost its value. */
+export interface SensorGap {
+  sensor: string;
+  first_pulse: Pulse;
+  last_pulse: Pulse;
+}
+
+/** A reading has these only if its own pulse is not known exactly. */
+export interface Placed {
+  placement?: "estimated" | "late" | "unplaced";
+  earliest_pulse?: Pulse | null;
+  latest_pulse?: Pulse | null;
+}
+
 export interface Run {
   id: number;
   title: string;
@@ -109,6 +123,7 @@ export interface Run {
   sources: Record<string, SourceTally>;
   gaps: { source: string; first_pulse: Pulse; last_pulse: Pulse }[];
   lost: Run["gaps"];
+  sensor_gaps?: SensorGap[];
   omissions: { source: string; count: number; latest: string }[];
   deleted?: { by: string; time_ns: number };
   histograms: Binning[];
@@ -165,8 +180,10 @@ export interface Frame {
   seconds: number;
   charge_uah: number;
   monitors: Record<string, number>;
-  readings: { name: string; value: number | null }[];
+  readings: ({ name: string; value: number | null; other_sensor?: boolean } & Placed)[];
   in_force: Record<string, number | null>;
+  in_force_from?: Record<string, { age_s: number | null } & Placed>;
+  sensor_gaps?: SensorGap[];
 }
 
 export type Message =

@@ -1,6 +1,6 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { clock, exact, list, plural } from "../model/format";
-import { namesIn, type Slot, type Standing } from "../model/history";
+import { doubtsIn, namesIn, type Slot, type Standing } from "../model/history";
 import { useSize } from "../model/hooks";
 import { adjust } from "../model/route";
 import type { Session } from "../model/session";
@@ -34,7 +34,8 @@ function describeWindow(session: Session, slot: Slot): string {
     partial: `partial: missing ${whatWasMissing(session, [slot])}`,
     corrected: `corrected: waited for ${whatWasMissing(session, [slot])}`,
   }[slot.standing];
-  return `${when}pulses ${slot.first}–${slot.last} · ${exact(slot.events)} events · ${state}${notLive(slot)}`;
+  const doubts = doubtsIn(slot);
+  return `${when}pulses ${slot.first}–${slot.last} · ${exact(slot.events)} events · ${state}${notLive(slot)}${doubts && ` · ${doubts}`}`;
 }
 
 function Summary({ session, shown }: { session: Session; shown: Slot[] }) {

@@ -1,7 +1,7 @@
 import { saveTable } from "../model/downloads";
 import { extentOf, fileWords } from "../model/extent";
-import { measured, withUnit } from "../model/format";
-import type { Slot } from "../model/history";
+import { duration, measured, withUnit } from "../model/format";
+import { doubtsIn, type Slot } from "../model/history";
 import { adjust, route } from "../model/route";
 import { eventRate, Grouping, sensorMean } from "../model/series";
 import type { Session } from "../model/session";
@@ -23,17 +23,19 @@ function saveWindows(session: Session): void {
   const { slots, description } = session;
   const { name, monitors, sensors } = description;
   const heading = ["time_s", "first_pulse", "last_pulse", "state", "events", "charge_uah"];
+  const anyDoubts = slots.some(doubtsIn);
   const rows = slots.map((slot) => [
     ...[slot.time, slot.first, slot.last, slot.standing, slot.events, slot.charge_uah],
     ...monitors.map((monitor) =>
       slot.absent.includes(monitor) ? null : (slot.monitors[monitor] ?? null),
     ),
     ...[...slot.sensors, slot.run, slot.absent.join(" ")],
+    ...(anyDoubts ? [doubtsIn(slot)] : []),
   ]);
   const names = [...monitors, ...sensors.map((sensor) => withUnit(sensor.name, sensor.unit))];
   saveTable(
     [name, "windows", fileWords(extentOf(slots))],
-    [[...heading, ...names, "run", "not_live"], ...rows],
+    [[...heading, ...names, "run", "not_live", ...(anyDoubts ? ["doubts"] : [])], ...rows],
   );
 }
 
@@ -48,13 +50,17 @@ function SensorChips({ session, shown }: { session: Session; shown: string[] }) 
       {session.description.sensors.map(({ name, unit }, index) => {
         // A partial window may only lack the value, but a complete one says that there is none.
         const telling = (slot: Slot) => slot.sensors[index] !== null || slot.standing !== "partial";
-        const value = recent.findLast(telling)?.sensors[index];
+        const slot = recent.findLast(telling);
+        const value = slot?.sensors[index];
+        const { doubt, age } = slot?.remarks?.get(name) ?? {};
         return (
-          <button aria-pressed={shown.includes(name)} title={name} onClick={() => toggle(name)}>
+          <button aria-pressed={shown.includes(name)} title={doubt ? `${name}, ${doubt}` : name} onClick={() => toggle(name)}>
             <span style={{ color: seriesColour(index) }}>{name}</span>
             <b>
               {typeof value === "number" ? measured(value, 5) : "–"} <small>{unit}</small>
             </b>
+            {doubt && <small class="warn">{doubt}</small>}
+            {age && <small>{duration(age)} old</small>}
           </button>
         );
       })}

@@ -1,4 +1,5 @@
 import type { Description, Frame, Pulse } from "../api/types";
+import { stateIn, type SensorState } from "./readings";
 
 /** Half an hour at ten windows a second. The oldest are forgotten. */
 export const HISTORY_WINDOWS = 18_000;
@@ -30,6 +31,8 @@ export interface Slot {
   monitors: Record<string, number>;
   /** Each sensor's value at the end of the window, in the order of the description. */
   sensors: (number | null)[];
+  /** By name, the states of those that have a doubt or an age. */
+  remarks?: Map<string, SensorState> | undefined;
 }
 
 const NOTHING: readonly string[] = [];
@@ -53,7 +56,8 @@ export class History {
     this.described = described;
     for (const slot of this.slots) {
       const frame = this.ahead.get(slot);
-      slot.sensors = frame ? this.valuesIn(frame) : places.map((at) => slot.sensors[at] ?? null);
+      if (frame) Object.assign(slot, this.sensorsIn(frame));
+      else slot.sensors = places.map((at) => slot.sensors[at] ?? null);
       if (frame && !this.isAhead(frame)) this.ahead.delete(slot);
     }
   }
@@ -117,14 +121,16 @@ export class History {
     return frame.description_version > this.described.description_version;
   }
 
-  private valuesIn(frame: Frame): (number | null)[] {
-    return this.described.sensors.map(({ name, since }) => {
+  private sensorsIn(frame: Frame): Pick<Slot, "sensors" | "remarks"> {
+    let remarks: Map<string, SensorState> | undefined;
+    const sensors = this.described.sensors.map(({ name, since }) => {
       const earlier = since && (frame.era - since.era || frame.first_pulse - since.pulse) < 0;
       if (earlier || this.isAhead(frame)) return null;
-      const reading = frame.readings.findLast((candidate) => candidate.name === name);
-      const value = reading ? reading.value : frame.in_force[name];
-      return typeof value === "number" ? value : null;
+      const state = stateIn(frame, name);
+      if (state.doubt ?? state.age) (remarks ??= new Map()).set(name, state);
+      return state.value;
     });
+    return { sensors, remarks };
   }
 
   private toSlot(frame: Frame, known: Slot | undefined): Slot {
@@ -149,7 +155,7 @@ export class History {
       seconds: frame.seconds,
       charge_uah: frame.charge_uah,
       monitors: frame.monitors,
-      sensors: this.valuesIn(frame),
+      ...this.sensorsIn(frame),
     };
   }
 }
@@ -158,6 +164,11 @@ export class History {
 export function lastSecondOf(slots: Slot[], pulseHz: number): Slot[] {
   const newest = slots.at(-1);
   return slots.filter(({ era, last }) => era === newest?.era && newest.last - last < pulseHz);
+}
+
+/** What is not known of the window's sensors, in words. */
+export function doubtsIn({ remarks }: Slot): string {
+  return [...(remarks ?? [])].flatMap(([name, { doubt }]) => (doubt ? `${name} (${doubt})` : [])).join(", ");
 }
 
 /** The distinct names that `pick` finds in the slots, sorted. */

@@ -1,6 +1,6 @@
 // What a run's record says that its counts lack, in sentences.
 
-import type { Run, SourceTally } from "../api/types";
+import type { Run, SensorGap, SourceTally } from "../api/types";
 import { calendar, exact, list, plural } from "./format";
 
 const UNCOUNTED: [keyof SourceTally, string, string?][] = [
@@ -11,7 +11,22 @@ const UNCOUNTED: [keyof SourceTally, string, string?][] = [
   ["left_out", "that were never sent"],
 ];
 
-export function shortfallsOf({ sources, gaps, lost, omissions, exposure }: Run): string[] {
+function rangesOf(gaps: Pick<SensorGap, "first_pulse" | "last_pulse">[]): string {
+  return list(gaps.map(({ first_pulse, last_pulse }) => `${first_pulse}–${last_pulse}`));
+}
+
+/** Sensors with the same gaps share a sentence. */
+function withoutValues(gaps: SensorGap[]): string[] {
+  const byPulses = new Map<string, string[]>();
+  for (const sensor of new Set(gaps.map((gap) => gap.sensor))) {
+    const pulses = rangesOf(gaps.filter((gap) => gap.sensor === sensor));
+    byPulses.set(pulses, [...(byPulses.get(pulses) ?? []), sensor]);
+  }
+  return [...byPulses].map(([pulses, names]) => `${list(names)} had no value in pulses ${pulses}.`);
+}
+
+export function shortfallsOf(run: Run): string[] {
+  const { sources, gaps, lost, omissions, exposure } = run;
   const sentences = lost.map(
     ({ source, first_pulse, last_pulse }) =>
       `Saved data of ${source} is lost in pulses ${first_pulse}–${last_pulse}.`,
@@ -25,11 +40,16 @@ export function shortfallsOf({ sources, gaps, lost, omissions, exposure }: Run):
     const part = `${exact(pulses)} of ${plural(exposure.pulses, "pulse")}`;
     sentences.push(`${list(names)} ${were} live for ${part}.`);
   }
-  const undeclared = gaps.filter(({ source }) => !(source in sources));
-  if (undeclared.length > 0) {
-    const ranges = undeclared.map(({ first_pulse, last_pulse }) => `${first_pulse}–${last_pulse}`);
-    sentences.push(`Timing did not declare pulses ${list(ranges)}.`);
+  for (const source of new Set(gaps.map((gap) => gap.source))) {
+    if (Object.hasOwn(sources, source)) continue;
+    const pulses = rangesOf(gaps.filter((gap) => gap.source === source));
+    sentences.push(
+      source === "timing"
+        ? `Timing did not declare pulses ${pulses}.`
+        : `Nobody watched the sensors of ${source} in pulses ${pulses}.`,
+    );
   }
+  sentences.push(...withoutValues(run.sensor_gaps ?? []));
   for (const [kind, words, fate = "Not binned"] of UNCOUNTED) {
     const names = Object.keys(sources).filter((name) => sources[name]?.[kind]);
     const events = names.reduce((sum, name) => sum + (sources[name]?.[kind] ?? 0), 0);

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <map>
 
-#include "model/instrument/spelling.hpp"
+#include "pipeline/ingest/checks/reading_sensors.hpp"
 
 namespace halvard::ingest {
 namespace {
@@ -15,7 +15,11 @@ Cause check_kind(const SourceSpec& spec, const Batch& batch) {
   if (batch.has_events() && !spec.has_events()) {
     return fmt::format("'{}' is not a detector or a monitor, so it cannot send events", spec.name);
   }
-  if ((!batch.lost.empty() || batch.left_out > 0) && !spec.has_events()) {
+  if (batch.interrupted && spec.kind != SourceKind::kSensors) {
+    return fmt::format("'{}' has no sensors, so it cannot be interrupted", spec.name);
+  }
+  if ((!batch.lost.empty() && spec.kind == SourceKind::kTiming) ||
+      (batch.left_out > 0 && !spec.has_events())) {
     return fmt::format("'{}' is not a detector or a monitor, so it cannot lose events", spec.name);
   }
   if (batch.has_events() && batch.without_ids && spec.kind == SourceKind::kDetector) {
@@ -33,26 +37,22 @@ Cause check_kind(const SourceSpec& spec, const Batch& batch) {
   return std::nullopt;
 }
 
-bool has_sensor_for(const SourceSpec& spec, Era era, const Reading& reading) {
-  const auto had_it = [&](const FormerSensor& former) {
-    return former.name == reading.name && in_era(era, reading.pulse) < former.until;
-  };
-  return std::ranges::find(spec.sensors, reading.name, &Sensor::name) != spec.sensors.end() ||
-         std::ranges::any_of(spec.former_sensors, had_it);
+Cause name_sensors(const SourceSpec& spec, Era era, const Batch& batch, bool stamped,
+                   Admission& verdict) {
+  verdict.readings = batch.readings;
+  for (Reading& reading : verdict.readings) {
+    const Taking taking{era, stamped, verdict.least_version};
+    if (Cause cause = name_sensor(spec, taking, reading)) return cause;
+  }
+  return std::nullopt;
 }
 
-Cause check_values(const SourceSpec& spec, Era era, const Batch& batch) {
+Cause check_values(const Batch& batch) {
   for (const Reading& reading : batch.readings) {
-    if (!has_sensor_for(spec, era, reading)) {
-      if (std::ranges::count(spec.former_sensors, reading.name, &FormerSensor::name) > 0) {
-        return fmt::format("'{}' has no sensor '{}' at pulse {}, as it has been removed or moved",
-                           spec.name, reading.name, reading.pulse);
-      }
-      std::vector<std::string_view> names;
-      for (const Sensor& sensor : spec.sensors) names.emplace_back(sensor.name);
-      if (check_name(reading.name)) return "a reading's name is not that of a sensor";
-      return fmt::format("'{}' has no sensor '{}'; {}", spec.name, reading.name,
-                         suggest(reading.name, names));
+    if (reading.placement > Placing::kUnplaced ||
+        (reading.has_range() &&
+         (reading.earliest > reading.latest || reading.latest >= kPulseLimit))) {
+      return fmt::format("the reading of '{}' has an impossible placement", reading.name);
     }
     if (reading.valid && !std::isfinite(reading.value)) {
       return fmt::format("the reading of '{}' is not a finite number", reading.name);
@@ -133,8 +133,8 @@ Cause check_jump(const Instrument& instrument, const StreamState& state, const B
 }  // namespace
 
 Admission judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
-                const Batch& batch) {
-  Admission verdict;
+                const Batch& batch, uint64_t least_version, bool stamped) {
+  Admission verdict{.least_version = least_version};
   Cause cause;
   if (!batch.manifest.pieces.empty()) {
     for (const pieces::Stored& piece : batch.manifest.pieces) verdict.index.events += piece.events;
@@ -155,7 +155,8 @@ Admission judge(const Instrument& instrument, SourceIndex source, const StreamSt
   if (!state.session.ended.empty()) cause = state.session.ended;
   if (!cause) cause = check_size(batch);
   if (!cause) cause = check_kind(instrument.sources[source], batch);
-  if (!cause) cause = check_values(instrument.sources[source], state.era, batch);
+  if (!cause) cause = name_sensors(instrument.sources[source], state.era, batch, stamped, verdict);
+  if (!cause) cause = check_values(batch);
   if (!cause) cause = check_pulses(state, batch);
   if (!cause) cause = check_losses(state, batch);
   if (!cause) cause = check_jump(instrument, state, batch);

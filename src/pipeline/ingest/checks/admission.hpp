@@ -20,12 +20,16 @@ struct Admission {
   pieces::Listing listing;
   /// The batches after it show that its life does not resume from a cursor.
   bool without_cursors = false;
+  /// The batch's, each with its sensor's generation.
+  std::vector<Reading> readings;
+  /// As in a `Taking`.
+  uint64_t least_version = 0;
 };
 
 /// Judges a batch by its stream's state alone. For a source other than the timing system, the
 /// caller must still hold `reach_of` against the timing stream.
 Admission judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
-                const Batch& batch);
+                const Batch& batch, uint64_t least_version = 0, bool stamped = true);
 
 /// Whether the batch's events are to be saved as late ones.
 bool is_late(const StreamState& state, const Batch& batch);

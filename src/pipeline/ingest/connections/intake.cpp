@@ -186,8 +186,9 @@ void Intake::drain() {
   }
   while (!arrivals_.empty()) {
     Arrival& next = arrivals_.front();
-    const bool early =
-        !next.verdict && !context_.sensors.can_judge(source_, next.parcel.batch.readings, next.at);
+    const bool early = !next.verdict && !context_.sensors.can_judge(
+                                            source_, stream_.entry_composer()->state().sensors,
+                                            next.parcel.batch.readings, next.at);
     if (!early && !next.verdict && !judge_arrival(next)) return;
     if (early || (next.verdict->refusal.empty() && hold(next))) {
       if (!retrying_.waiting()) retrying_ = context_.env.after(kHoldPoll, [this] { drain(); });
@@ -214,7 +215,13 @@ bool Intake::judge_arrival(Arrival& arrival) {
     stream_.detach(*this);
     return false;
   }
-  arrival.verdict = judge(context_.sensors.instrument(), source_, state, batch);
+  const Duration waited(arrival.parcel.given_age_ns);
+  const bool follows_timing = waited > Duration{};
+  // Its pulses say nothing of a crash while timing stands.
+  if (follows_timing && state.sensors.crashed) arrival.parcel.batch.interrupted = true;
+  arrival.verdict =
+      judge(context_.sensors.instrument(), source_, state, batch,
+            context_.sensors.least_version(state.sensors, arrival.at, waited), !follows_timing);
   arrival.verdict->listing = std::move(*listing);
   return true;
 }

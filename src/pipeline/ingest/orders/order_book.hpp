@@ -26,7 +26,7 @@ class OrderBook {
   virtual std::optional<int64_t> era_age_ns() const = 0;
 
   /// Ends the source's life in the draft.
-  virtual void sign_off(std::string why) = 0;
+  virtual void dismiss(std::string why) = 0;
   /// Follows a restart of timing, which ends the source's life if it has joined.
   virtual void follow_restart(Era era) = 0;
   /// Writes the draft. `given` is an encoded `GivenOrder`, or empty.

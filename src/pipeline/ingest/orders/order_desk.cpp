@@ -38,6 +38,12 @@ CommandReply OrderDesk::obey(const WriterTask& order) {
         .at = state_.timing->forming.begin, .era = state_.era, .era_age_ns = book_.era_age_ns()};
   }
 
+  if (order.described) {
+    state_.sensors.described = std::max(state_.sensors.described, *order.described);
+    book_.write_order({}, {});
+    return {};
+  }
+
   if (order.restart) {
     // The timing stream may have a join that this one has not.
     state_.joined = state_.joined || (state_.era < *order.restart && state_.session.ended.empty());
@@ -68,6 +74,7 @@ CommandReply OrderDesk::answer(const Command& command) {
   }
   reply.id = command.id;
   book_.write_order(std::move(record), std::move(given));
+  if (timeline_ != nullptr) reply.settings_at = state_.timing->settings_at;
   return reply;
 }
 
@@ -108,7 +115,7 @@ std::optional<CommandReply> OrderDesk::earlier_answer(const Command& command) co
 
 CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
   if (command.kind == Command::Kind::kCloseSource) {
-    book_.sign_off(fmt::format("{} ordered this source closed", command.by));
+    book_.dismiss(fmt::format("{} ordered this source closed", command.by));
     state_.closed_by = command.by;
     return {.at = state_.closed};
   }
@@ -119,7 +126,6 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
   if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
   Command saved =
       command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
-  if (command.at.value_or(state_.closed) == state_.closed) record.received_ns = book_.wall_ns();
   return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
               record);
 }
@@ -137,9 +143,7 @@ CommandReply OrderDesk::restart_timing(const std::string& by, Record& record) {
   if (state_.era >= kLastEra) {
     return {.error = fmt::format("an instrument's timing can be restarted {} times", kLastEra)};
   }
-  book_.sign_off(fmt::format("{} restarted timing", by));
-  // The planned changes now act at once.
-  record.received_ns = book_.wall_ns();
+  book_.dismiss(fmt::format("{} restarted timing", by));
   end_plans(state_.closed, by, *state_.timing, record);
   return {.at = std::exchange(state_.closed, kPulseLimit)};
 }

@@ -231,6 +231,8 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   const bool sets_mask = changes_masks(command);
   const bool sets_histogram = command.kind == Kind::kSetHistogram;
   if (sets_histogram) reply.histogram = command.histogram.id = state.last_histogram + 1;
+  const bool describes = command.kind == Kind::kSetDescription;
+  if (describes) command.generation = ++state.generation;
   std::vector<Command> planned = state.planned;
   withdraw_from_later_edits(command, planned);
   const uint64_t id = command.id;
@@ -272,6 +274,8 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
                   kMaxPlanned, kMaxPlannedRanges);
   }
   state.planned = std::move(planned);
+  // Ingests judge readings of later pulses by what is planned.
+  if (describes && at > closed) state.restate = true;
   // It rises again when the change takes effect.
   if (sets_mask && at > closed) ++state.mask_version;
   state.last_histogram = std::max(state.last_histogram, reply.histogram);

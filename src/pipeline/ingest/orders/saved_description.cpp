@@ -68,8 +68,8 @@ std::shared_ptr<void> fetch_tables(log::Client& log, const std::string& timing_s
   return fetch;
 }
 
-std::shared_ptr<void> fetch_revision(log::Client& log, const std::string& timing_stream,
-                                     std::function<void(const Revision&)> done) {
+std::shared_ptr<void> fetch_settings_record(log::Client& log, const std::string& timing_stream,
+                                            std::function<void(const Record&)> done) {
   struct Fetch {
     std::optional<Ordered> ordered;
     std::optional<log::Tail> tail;
@@ -88,7 +88,7 @@ std::shared_ptr<void> fetch_revision(log::Client& log, const std::string& timing
                               const Record record = decode<Record>(entry.head).value_or(Record());
                               const auto finish = done;
                               fetch.reader.reset();
-                              finish(record.settings.value_or(Settings()).revision);
+                              finish(record);
                             });
   });
   return handle;

@@ -19,9 +19,10 @@ namespace halvard {
                                                  Parts parts, std::function<void(Parts)> done,
                                                  std::function<void(const std::string&)> on_gone);
 
-/// The revision in force, which is at least as new as any that was before this call.
-[[nodiscard]] std::shared_ptr<void> fetch_revision(log::Client& log,
-                                                   const std::string& timing_stream,
-                                                   std::function<void(const Revision&)> done);
+/// The record with the settings in force, which are at least as new as any that were before this
+/// call.
+[[nodiscard]] std::shared_ptr<void> fetch_settings_record(log::Client& log,
+                                                          const std::string& timing_stream,
+                                                          std::function<void(const Record&)> done);
 
 }  // namespace halvard

@@ -19,15 +19,17 @@ struct Join {
   MSGPACK_DEFINE(source, number)
 };
 
-/// Something that only a stream's writer can do: a join or a restart if there is one, or else the
-/// command.
+/// Something that only a stream's writer can do: one of the optional tasks if there is one, or else
+/// the command.
 struct WriterTask {
   SourceIndex stream = kTimingSource;
   Command command;
   std::optional<Join> join;
   /// Timing has begun this era, so a source that is still in an earlier one is signed off.
   std::optional<Era> restart;
-  MSGPACK_DEFINE(stream, command, join, restart)
+  /// A stream of sensors is to record this, as in a `SensorWatch`.
+  std::optional<Offset> described;
+  MSGPACK_DEFINE(stream, command, join, restart, described)
 };
 
 /// Asks another ingest to carry an order out, if it has the stream.

@@ -7,6 +7,8 @@ void note_first(std::optional<Pulse>& first, const Batch& batch, PulseRange clos
   if (batch.has_events() && batch.pulse >= closing.begin) {
     first = std::min(batch.pulse, first.value_or(batch.pulse));
   }
+  for (const Reading& reading : batch.readings)
+    first = std::min(reading.pulse, first.value_or(reading.pulse));
 }
 
 }  // namespace
@@ -34,6 +36,7 @@ void Liveness::begin(std::optional<Pulse> left_open_end) {
 
 PulseRange Liveness::take(const Batch& batch, PulseRange closing) {
   for (const PulseRange& lost : batch.lost) lose(lost);
+  if (batch.interrupted) begin(closing.begin);
   const PulseRange skipped = follow_cursor(batch, closing);
   if (starting_) find_start(batch, closing);
   return skipped;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Which pulses a detector or monitor was live for. It is live for a pulse that it closed itself,
+// Which pulses a source was live for. It is live for a pulse that it closed itself,
 // unless it declared the pulse lost, or no life vouches for it: the pulse lies before the first
 // that its life told about, or a life that died left it open and the next did not take it up.
 //
@@ -32,6 +32,13 @@ class Liveness {
   bool shows_no_cursor(const Batch& batch, PulseRange closing);
   /// The life does not resume from a cursor.
   void stop_presuming();
+  /// Whether it is not yet known from which pulse the life is live.
+  bool is_starting() const { return starting_; }
+  std::optional<Pulse> first_told() const { return first_; }
+  /// It is live for every open pulse that is not lost already.
+  void start_at_once() { starting_ = false; }
+  /// One past the last open pulse that is lost, or 0.
+  Pulse lost_end() const { return lost_.empty() ? Pulse{} : lost_.back().end; }
   /// How many stretches of open pulses are lost.
   size_t open_losses() const { return lost_.size(); }
 

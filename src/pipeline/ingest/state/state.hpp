@@ -12,6 +12,7 @@
 #include "formats/source_record.hpp"
 #include "model/instrument/missing_geometry.hpp"
 #include "pipeline/ingest/state/liveness.hpp"
+#include "pipeline/ingest/state/sensor_watch.hpp"
 #include "pipeline/ingest/state/split_events.hpp"
 
 namespace halvard::ingest {
@@ -65,11 +66,13 @@ struct TimingState {
   std::optional<Offset> last_page;
   /// As in `Ordered`.
   std::vector<RunId> cancelled;
+  /// The last that a `Command` was given.
+  uint64_t generation = 0;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
                  revision, last_order, run_lacked, keeps_run_lacked, era_began_by_ns, last_page,
-                 cancelled)
+                 cancelled, generation)
 };
 
 /// The source's latest life.
@@ -134,6 +137,7 @@ struct StreamState {
   int64_t last_reading_ns = 0;
   /// When timing was last restarted, by the writer's clock. 0 if that is not known.
   int64_t era_began_ns = 0;
+  SensorWatch sensors;
 
   /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
   /// would end the era.
@@ -142,7 +146,7 @@ struct StreamState {
   }
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
                  recorded, blocks, answers, timing, liveness, era, answers_from, life,
-                 pieces_listed, last_reading_ns, era_began_ns)
+                 pieces_listed, last_reading_ns, era_began_ns, sensors)
 };
 
 }  // namespace halvard::ingest

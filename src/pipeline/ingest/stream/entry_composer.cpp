@@ -6,6 +6,7 @@
 #include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/orders/recent_answers.hpp"
 #include "pipeline/ingest/state/saved_state.hpp"
+#include "pipeline/ingest/state/sensor_gaps.hpp"
 #include "pipeline/ingest/timeline/era.hpp"
 
 namespace halvard::ingest {
@@ -22,6 +23,7 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
                              std::optional<StreamState> state, Offset next, Outlet outlet)
     : instrument_(instrument),
       has_events_(instrument.sources[source].has_events()),
+      has_sensors_(instrument.sources[source].kind == SourceKind::kSensors),
       state_(state.value_or(StreamState{})),
       next_(next),
       outlet_(std::move(outlet)) {
@@ -71,6 +73,7 @@ void EntryComposer::begin_session(uint64_t id) {
   const auto clock_us = static_cast<uint64_t>(std::max<int64_t>(outlet_.wall_ns(), 0)) / 1000;
   if (has_events_) state_.life = std::max(state_.life + 1, clock_us);
   state_.liveness.restart(state_.told_end(), !state_.cursor.empty());
+  state_.sensors.crashed = has_sensors_ && state_.joined && state_.liveness.is_starting();
   for (OpenEntry& entry : state_.open) entry.split.begin_life();
   // No window waits for the timing system, so it needs no join.
   state_.joined = state_.joined || timeline_;
@@ -79,9 +82,10 @@ void EntryComposer::begin_session(uint64_t id) {
 
 void EntryComposer::follow_restart(Era era) {
   if (state_.joined && state_.era < era)
-    sign_off("timing was restarted, so every source must connect afresh");
+    dismiss("timing was restarted, so every source must connect afresh");
   while (state_.era < era) {
-    state_.liveness.join({state_.closed, kPulseLimit});
+    if (!has_sensors_ || state_.sensors.unwatched)
+      state_.liveness.join({state_.closed, kPulseLimit});
     state_.closed = kPulseLimit;
     write({}, {.wakes = true});
   }
@@ -101,7 +105,7 @@ void EntryComposer::join(Pulse from, Era era, std::optional<int64_t> era_age_ns)
   // Only a source's first join in an era can bring batches from the one before.
   if (era_age_ns && state_.closed == Pulse{}) state_.era_began_ns = outlet_.wall_ns() - *era_age_ns;
   state_.joined = true;
-  state_.liveness.join({state_.closed, from});
+  has_sensors_ ? join_sensors(state_, from) : state_.liveness.join({state_.closed, from});
   state_.closed = std::max(state_.closed, from);
   write({}, {.wakes = true});
 }
@@ -137,9 +141,13 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
   } else {
     verdict.index = {};
   }
+  if (batch.interrupted) interrupt();
+  state_.sensors.crashed = false;
+  if (batch.sign_off && has_sensors_) sign_sensors_off(state_, batch);
+  state_.sensors.heard = std::max(state_.sensors.heard, verdict.least_version);
   for (const Reading& reading : batch.readings) ++open_entry(reading.pulse).saved.items;
   if (!batch.readings.empty()) state_.last_reading_ns = outlet_.wall_ns();
-  record.readings = std::move(batch.readings);
+  record.readings = std::move(verdict.readings);
   for (const PulseInfo& info : batch.pulses) {
     ++open_entry(info.pulse).saved.items;
     auto& declared = state_.timing->declared;
@@ -189,6 +197,20 @@ bool EntryComposer::note_events(const Batch& batch, uint64_t events) {
   }
   entry.saved.events += events;
   return true;
+}
+
+void EntryComposer::dismiss(std::string why) {
+  if (has_sensors_ && state_.joined) {
+    state_.sensors.unwatched = true;
+    interrupt();
+  }
+  sign_off(std::move(why));
+}
+
+/// It comes after every reading that is saved.
+void EntryComposer::interrupt() {
+  interrupted_at_ = state_.open.empty() ? state_.closed : state_.open.back().saved.pulse;
+  open_entry(*interrupted_at_);
 }
 
 /// The count rises even if no join is recorded here, since the timing stream may have one already.
@@ -265,7 +287,9 @@ void EntryComposer::append(Record record, log::Entry entry) {
 
   if (record.gaps.has_tallies()) state_.reach = std::max(state_.reach, record.gaps_at + 1);
   PulseRanges not_live = state_.liveness.take_closed(state_.closed);
-  if (has_events_) record.gaps.not_live = std::move(not_live);
+  if (!timeline_) record.gaps.not_live = std::move(not_live);
+  record.interrupted_at = std::exchange(interrupted_at_, {});
+  record.unwatched = state_.sensors.unwatched;
   state_.recorded = record.closed;
   state_.reach = std::max(state_.reach, record.closed);
   if (!timeline_ && !state_.open.empty()) {

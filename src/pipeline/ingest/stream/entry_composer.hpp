@@ -49,11 +49,13 @@ class EntryComposer : public OrderBook {
   Timeline* timeline() override { return timeline_ ? &*timeline_ : nullptr; }
   int64_t wall_ns() const override { return outlet_.wall_ns(); }
   std::optional<int64_t> era_age_ns() const final;
-  void sign_off(std::string why) override;
+  void dismiss(std::string why) override;
   void write_order(Record record, Bytes given) override;
   void write_section(TableSection section, Bytes values) override;
 
   void begin_next_era();
+  void sign_off(std::string why);
+  void interrupt();
   OpenEntry& open_entry(Pulse pulse);
   /// Returns false if they only repeat what an earlier life saved.
   bool note_events(const Batch& batch, uint64_t events);
@@ -63,12 +65,14 @@ class EntryComposer : public OrderBook {
 
   const Instrument& instrument_;
   bool has_events_;
+  bool has_sensors_;
   StreamState state_;
   Offset next_;
   /// Whether a record since the last that woke readers lists pieces.
   bool listed_since_wake_ = false;
   /// An order, which is to be the body of the next entry.
   Bytes given_;
+  std::optional<Pulse> interrupted_at_;
   Outlet outlet_;
   std::optional<Timeline> timeline_;
 };

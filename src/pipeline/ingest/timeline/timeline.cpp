@@ -5,6 +5,7 @@
 #include "base/check.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/revision.hpp"
+#include "model/instrument/sensor_generations.hpp"
 #include "model/instrument/spelling.hpp"
 
 namespace halvard::ingest {
@@ -89,6 +90,7 @@ Timeline::Timeline(const Instrument& instrument, TimingState& state)
 }
 
 bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
+  era_ = era;
   Window& forming = state_.forming;
   size_t taken = 0;
   while (true) {
@@ -124,9 +126,24 @@ void Timeline::restate(Offset offset, Record& record) {
   state_.restate = false;
   state_.settings_at = offset;
   record.settings = settings_;
+  record.planned_sensors = planned_sensors();
   for (Window& window : record.windows) {
     if (window.settings_version == state_.settings_version) window.settings_at = offset;
   }
+}
+
+std::optional<Revision> Timeline::planned_sensors() const {
+  std::optional<Settings> planned;
+  for (const Command& step : state_.planned) {
+    if (step.kind != Command::Kind::kSetDescription || step.generation == 0) continue;
+    if (!planned) planned = {.revision = settings_->revision};
+    const Instrument before = with_sensors_of(instrument_, planned->revision);
+    std::ignore = change_settings(*planned, step);
+    note_sensor_changes(instrument_, before,
+                        {step.generation, in_era(era_, *step.at), /*planned=*/true},
+                        planned->revision);
+  }
+  return planned ? std::optional(only_sensors(planned->revision)) : std::nullopt;
 }
 
 Pulse Timeline::next_command(Pulse from) const {
@@ -204,7 +221,10 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
     // The whole plan was tried out when the command was accepted.
     HALVARD_CHECK(!change_settings(*settings_, command));
     if (replaced) {
-      note_former_sensors(instrument_, *replaced, in_era(era, at), record.received_ns,
+      // A change that a release planned has no generation yet.
+      const uint64_t generation =
+          command.generation != 0 ? command.generation : ++state_.generation;
+      note_sensor_changes(instrument_, *replaced, {generation, in_era(era, at)},
                           settings_->revision);
     }
     if (replaced && in_mid_run) state_.run_lacked.add(*replaced);

@@ -32,8 +32,7 @@ class Timeline {
   void set_settings(Settings settings) { settings_ = std::move(settings); }
 
   /// Adds to the record at `offset` what follows from the pulses before `closed`. A record holds
-  /// one set of settings, so this returns true if it needs another record to finish. The
-  /// record has a `received_ns` only if it is for an order that acts at once.
+  /// one set of settings, so this returns true if it needs another record to finish.
   [[nodiscard]] bool advance(Era era, Pulse closed, Offset offset, Record& record);
   /// Writes the settings into the record at `offset`, if that is owed.
   void restate(Offset offset, Record& record);
@@ -47,11 +46,14 @@ class Timeline {
   /// Makes one window of the undeclared IDs up to `end`.
   void skip(Pulse end, Record& record);
   void apply_settings(Era era, Offset offset, Record& record);
+  std::optional<Revision> planned_sensors() const;
   void take_pulse(PulseInfo info, Record& record);
 
   const Instrument& instrument_;
   TimingState& state_;
   std::optional<Settings> settings_;
+  /// That of the last `advance`.
+  Era era_ = 0;
 };
 
 }  // namespace halvard::ingest

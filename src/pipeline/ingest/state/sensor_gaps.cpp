@@ -1,0 +1,27 @@
+#include "pipeline/ingest/state/sensor_gaps.hpp"
+
+#include <utility>
+
+namespace halvard::ingest {
+
+void join_sensors(StreamState& state, Pulse from) {
+  const bool unwatched = std::exchange(state.sensors.unwatched, false);
+  state.liveness.join({unwatched ? state.closed : from, from});
+  state.liveness.start_at_once();
+}
+
+void sign_sensors_off(StreamState& state, Batch& batch) {
+  if (state.liveness.is_starting() || batch.interrupted) {
+    std::optional<Pulse> first = batch.interrupted ? std::nullopt : state.liveness.first_told();
+    for (const Reading& one : batch.readings)
+      first = std::min(one.pulse, first.value_or(one.pulse));
+    // A life that tells of no pulse does not end the gap before it.
+    state.sensors.unwatched = !first && batch.closed <= state.closed;
+    batch.closed = std::max(batch.closed, first.value_or(Pulse{}));
+  }
+  batch.closed = std::max(batch.closed, state.liveness.lost_end());
+  for (const PulseRange& lost : batch.lost) batch.closed = std::max(batch.closed, lost.end);
+  batch.closed = std::min(batch.closed, kPulseLimit - 1);
+}
+
+}  // namespace halvard::ingest

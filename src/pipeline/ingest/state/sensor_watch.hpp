@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/codec.hpp"
+
+namespace halvard::ingest {
+
+/// The part of a stream's state that only a source of sensors has.
+struct SensorWatch {
+  /// Its readings are judged by this entry of the timing stream, or a later one.
+  Offset described;
+  /// The description's version at its last batch that had not waited. Later batches were taken no
+  /// earlier.
+  uint64_t heard = 0;
+  /// As in a `Record`.
+  bool unwatched = false;
+  /// This life follows one that died, does not resume, and has saved no batch yet.
+  bool crashed = false;
+  MSGPACK_DEFINE(described, heard, unwatched, crashed)
+};
+
+}  // namespace halvard::ingest

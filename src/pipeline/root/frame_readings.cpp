@@ -1,0 +1,175 @@
+#include "pipeline/root/frame_readings.hpp"
+
+#include <cmath>
+#include <ranges>
+
+#include "formats/sensor_of_reading.hpp"
+#include "pipeline/windows/listed_readings.hpp"
+
+namespace halvard::root {
+namespace {
+
+/// Timing has stood if a pulse comes this much later than it was due.
+constexpr double kStandstillNs = 1e9;
+
+/// Follows one source's sensors through one window.
+class SensorWalk {
+ public:
+  SensorWalk(const Instrument& instrument, const FrameState& frame_state, Coverage& cover,
+             Frame& frame)
+      : period_ns_(1e9 / instrument.pulse_hz),
+        frame_state_(frame_state),
+        cover_(cover),
+        frame_(frame),
+        window_(frame.window) {
+    if (cover.source < frame_state.last_pulses.size())
+      before_ = frame_state.last_pulses[cover.source];
+    if (const auto gaps = frame.gaps.find(cover.source); gaps != frame.gaps.end())
+      not_live_ = gaps->second.not_live;
+    if (cover.lost) not_live_ = {{window_.begin, window_.end}};
+    if (cover.source >= frame_state.readings.size()) return;
+    for (const auto& [name, reading] : frame_state.readings[cover.source]) {
+      if (was_ended_by_release(reading, INT64_MAX)) continue;
+      Held& held = held_[name] = {reading, sensor_of(reading), window_.begin};
+      if (reading.pulse <= before_.pulse || window_.pulses.empty()) continue;
+      // No pulse has been declared since the reading, so this is the first bound on its time.
+      held.reading.read_ns = std::min(reading.read_ns, window_.pulses.front().time_ns);
+      held.changed = true;
+    }
+  }
+
+  /// `readings` are in order of pulse and then of saving, interruptions included. They are left as
+  /// a frame lists them.
+  void walk(std::vector<Reading>& readings) {
+    const bool opens_interrupted = std::ranges::any_of(readings, [this](const Reading& one) {
+      return is_interruption(one) && one.pulse == window_.begin;
+    });
+    if (opens_interrupted || contains(not_live_, window_.begin)) interrupt(window_.begin);
+    for (Held& held : held_ | std::views::values) {
+      expire(held, window_.begin + 1);
+      if (held.sensor != nullptr) frame_.in_force.push_back(held.reading);
+    }
+    auto gap = not_live_.begin();
+    for (Reading& reading : readings) {
+      for (; gap != not_live_.end() && gap->begin <= reading.pulse; ++gap) interrupt(gap->begin);
+      is_interruption(reading) ? interrupt(reading.pulse) : take(reading);
+    }
+    if (gap != not_live_.end()) interrupt(gap->begin);
+    std::erase_if(readings, is_interruption);
+    for (auto& [name, held] : held_) {
+      leave(held, window_.end);
+      if (held.changed) cover_.readings.push_back(std::move(held.reading));
+      if (held.outdated) cover_.outdated.push_back(name);
+    }
+  }
+
+ private:
+  /// The last reading of a name.
+  struct Held {
+    Reading reading;
+    /// Null unless it is of the sensor that has its name in this window.
+    const Sensor* sensor = nullptr;
+    /// Since when it has been valid, or not, within the window.
+    Pulse since;
+    bool changed = false;
+    bool outdated = false;
+  };
+
+  const Sensor* sensor_of(const Reading& reading) const {
+    if (!cover_.sensors) return nullptr;
+    const auto found = cover_.sensors->find(reading.name);
+    return found != cover_.sensors->end() && is_of(reading, found->second.start.generation)
+               ? &found->second
+               : nullptr;
+  }
+
+  bool was_ended_by_release(const Reading& reading, int64_t given_ns) const {
+    return frame_state_.sensors.has_ended(cover_.source, reading, given_ns, window_.begin,
+                                          frame_state_.settings.revision);
+  }
+
+  void take(Reading& reading) {
+    const int64_t given_ns = std::exchange(reading.read_ns, 0);
+    Held& held = held_[reading.name];
+    leave(held, reading.pulse);
+    const bool outdated = was_ended_by_release(reading, given_ns);
+    held = {reading, outdated ? nullptr : sensor_of(reading), reading.pulse, true, outdated};
+    held.reading.unit.reset();
+    held.reading.read_ns = date(reading, given_ns);
+    held.reading.valid = reading.valid && reading.placement != Placing::kUnplaced &&
+                         !contains(not_live_, reading.pulse);
+    reading.of_other_sensor = held.sensor == nullptr;
+    if (!reading.of_other_sensor) reading.unit.reset();
+  }
+
+  /// When it was read at the earliest, by timing's clock. Another clock counts only within a
+  /// standstill, of which the pulses tell nothing.
+  int64_t date(const Reading& reading, int64_t given_ns) const {
+    const auto next =
+        std::ranges::lower_bound(window_.pulses, reading.pulse, {}, &PulseInfo::pulse);
+    const int64_t after_ns = next == window_.pulses.begin() ? before_.time_ns : next[-1].time_ns;
+    int64_t time_ns = std::max(reading.time_ns != 0 ? reading.time_ns : given_ns, after_ns);
+    if (next != window_.pulses.end()) {
+      const bool stood =
+          after_ns != 0 && ns_between(after_ns, next->time_ns) > period_ns_ + kStandstillNs;
+      time_ns = stood ? std::min(time_ns, next->time_ns) : next->time_ns;
+    }
+    if (!reading.has_range() || reading.earliest >= reading.pulse) return time_ns;
+    const double early_ns = static_cast<double>(reading.pulse - reading.earliest) * period_ns_;
+    return early_ns < static_cast<double>(time_ns) ? time_ns - std::llround(early_ns) : 0;
+  }
+
+  /// Makes the reading invalid if it is too old for a pulse before `end`.
+  void expire(Held& held, Pulse end) const {
+    if (!held.reading.valid || held.sensor == nullptr || held.sensor->stale_after_s == 0) return;
+    auto pulse = std::ranges::lower_bound(window_.pulses, held.since, {}, &PulseInfo::pulse);
+    for (; pulse != window_.pulses.end() && pulse->pulse < end; ++pulse) {
+      // After timing's clock is set back, nobody knows how old it is.
+      const double age_ns = std::abs(ns_between(held.reading.read_ns, pulse->time_ns));
+      if (age_ns > held.sensor->stale_after_s * 1e9) return invalidate(held, pulse->pulse);
+    }
+  }
+
+  static void invalidate(Held& held, Pulse at) {
+    if (!std::exchange(held.reading.valid, false)) return;
+    held.since = at;
+    held.changed = true;
+  }
+
+  void interrupt(Pulse at) {
+    for (Held& held : held_ | std::views::values) {
+      expire(held, at);
+      invalidate(held, at);
+    }
+  }
+
+  /// The reading is replaced at `end`, or the window ends there.
+  void leave(Held& held, Pulse end) {
+    expire(held, end);
+    if (held.sensor != nullptr && !held.reading.valid && held.since < end)
+      add_range(frame_.sensor_gaps[held.reading.name], {held.since, end});
+  }
+
+  double period_ns_;
+  const FrameState& frame_state_;
+  Coverage& cover_;
+  Frame& frame_;
+  const Window& window_;
+  /// The last declared pulse before the window.
+  PulseInfo before_;
+  PulseRanges not_live_;
+  std::map<std::string, Held> held_;
+};
+
+}  // namespace
+
+void add_readings(const Instrument& instrument, const FrameState& frame_state, Coverage& cover,
+                  Frame& frame) {
+  std::vector<Reading> readings = std::exchange(cover.readings, {});
+  SensorWalk(instrument, frame_state, cover, frame).walk(readings);
+  if (!readings.empty() && frame.readings.size() + readings.size() > kMaxWindowReadings)
+    frame.gaps[cover.source].unlisted += keep_last_readings(readings);
+  std::ranges::move(readings, std::back_inserter(frame.readings));
+}
+
+}  // namespace halvard::root

@@ -1,0 +1,41 @@
+// What a frame says of each sensor at the end of its window.
+
+import type { Frame, Placed } from "../api/types";
+
+/** A value that is younger than this many seconds is shown without its age. */
+const FRESH_SECONDS = 10;
+
+export interface SensorState {
+  value: number | null;
+  /** What is not known of the value, or why there is none. */
+  doubt?: string;
+  /** In seconds, unless it is fresh. */
+  age?: number;
+}
+
+function doubtOf({ placement, earliest_pulse: first, latest_pulse: last }: Placed): string {
+  if (typeof first === "number" && typeof last === "number")
+    return `${placement}: read in pulses ${first}–${last}`;
+  if (typeof first === "number") return `${placement}: read in pulse ${first} or later`;
+  if (typeof last === "number") return `${placement}: read by pulse ${last}`;
+  return `${placement}: nobody knows when it was read`;
+}
+
+export function stateIn(frame: Frame, name: string): SensorState {
+  const reading = frame.readings.findLast((candidate) => candidate.name === name);
+  if (reading?.other_sensor)
+    return { value: null, doubt: "the last reading may be of another sensor or unit" };
+  if (reading?.placement === "unplaced") return { value: null, doubt: doubtOf(reading) };
+  if (frame.sensor_gaps?.some((gap) => gap.sensor === name && gap.last_pulse === frame.last_pulse))
+    return { value: null, doubt: "not valid, stale or not watched" };
+  const value = reading ? reading.value : frame.in_force[name];
+  if (typeof value !== "number") return { value: null };
+  const from = frame.in_force_from?.[name];
+  const placed = reading ?? from;
+  const age = reading ? 0 : (from?.age_s ?? 0);
+  return {
+    value,
+    ...(placed?.placement && { doubt: doubtOf(placed) }),
+    ...(age >= FRESH_SECONDS && { age }),
+  };
+}
