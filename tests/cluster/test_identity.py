@@ -10,7 +10,6 @@ import urllib.request
 import pytest
 from harness import halvard, wait_for
 from harness.hosts import SMALL
-from harness.open_bugs import expect, open_bug
 from harness.released import TABLES, unpack_release
 
 
@@ -74,7 +73,6 @@ def test_clusters_on_the_same_credentials_tell_their_disks_apart(start_cluster, 
     other.start().wait_for_health()
 
 
-@open_bug("shared-credentials-share-an-identity")
 def test_a_cluster_that_is_founded_again_has_a_new_identity(start_cluster, tmp_path):
     shared = f'[cluster]\ncredentials = "{tmp_path}/credentials"\n{SMALL}'
     (tmp_path / "facility.toml").write_text(shared)
@@ -84,7 +82,27 @@ def test_a_cluster_that_is_founded_again_has_a_new_identity(start_cluster, tmp_p
     old = (cluster.data / "identity").read_text().split()[1]
     shutil.rmtree(cluster.data)
     cluster.start()
-    expect((cluster.data / "identity").read_text().split()[1] != old, "it has the old identity")
+    assert (cluster.data / "identity").read_text().split()[1] != old
+
+
+def test_old_disks_are_their_cluster_only_if_etcds_are_among_them_or_it_is_ordered(cluster):
+    def keep_only(*roles):
+        cluster.stop()
+        for entry in cluster.data.iterdir():
+            if not entry.name.startswith(roles):
+                shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+
+    ledger = cluster.generate(0.5)
+    keep_only("etcd-", "log-", "archiver-")
+    cluster.start().check_run(1, ledger)
+
+    keep_only("log-", "archiver-")
+    held = contents(cluster.data / "log-0")
+    waiting = cluster.spawn("up", cluster.config, "--data", cluster.data)
+    wait_for(lambda: "--adopt-disks" in waiting.errors(), "the question")
+    waiting.stop()
+    assert contents(cluster.data / "log-0") == held
+    cluster.start("--adopt-disks").check_run(1, ledger)
 
 
 def test_a_log_disk_from_a_history_that_a_restore_undid_is_left_alone(cluster):

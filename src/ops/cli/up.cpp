@@ -40,6 +40,8 @@ Action define_up(CLI::App& command) {
       ->type_name("DIR");
   command.add_option("--host", options->host,
                      "Which of the file's hosts to be (default: the one that is this machine)");
+  command.add_flag("--adopt-disks", options->adopt_disks,
+                   "If no host knows the cluster, carry on the one whose disks some still have");
   return [options] {
     shell::start_logging("up");
     std::signal(SIGPIPE, SIG_IGN);

@@ -271,8 +271,10 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
       std::back_inserter(problems));
   if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.value_or(cluster).ports);
   const bool guessing = is_guessing(cluster);
-  const HostRecord basis =
+  HostRecord basis =
       find_basis(cluster, earlier, identity, guessing ? without_guesses(others()) : HostRecords());
+  if (guessing && without_guesses(others()).empty() && settles_guess(cluster, others()))
+    basis.cluster = founding_identity(cluster, others());
   if (guessing) learn_all_former(cluster, basis.cluster, without_guesses(others()));
   cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis),
                          earlier ? earlier->facility.logs : 0);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <fstream>
+#include <random>
+#include <ranges>
 #include <set>
 
 #include "cluster/access/client_file.hpp"
@@ -23,6 +25,10 @@ constexpr Duration kGuessingPauseForEachHost = 5ms;
 
 fs::path guess_marker(const Cluster& cluster) {
   return cluster.data / "guessing";
+}
+
+fs::path adoption_marker(const fs::path& data) {
+  return data / "adopting";
 }
 
 std::vector<Process> own_disks(const Cluster& cluster) {
@@ -58,25 +64,65 @@ std::vector<std::string> absent_from_founding(const Cluster& cluster, const Host
   return {hosts.begin(), hosts.end()};
 }
 
+/// The identity that most of these have, or `kNoIdentity` if there are none.
+uint64_t commonest(const std::map<std::string, uint64_t>& by_owner) {
+  const auto identities = by_owner | std::views::values;
+  if (by_owner.empty()) return kNoIdentity;
+  return std::ranges::max(identities, {},
+                          [&](uint64_t one) { return std::ranges::count(identities, one); });
+}
+
+uint64_t identity_of_own_disks(const Cluster& cluster) {
+  std::map<std::string, uint64_t> labelled;
+  for (const Process& process : own_disks(cluster)) {
+    if (const std::optional<Label> label = read_label(cluster.data_of(process.address())))
+      labelled[process.name()] = label->cluster;
+  }
+  return commonest(labelled);
+}
+
+/// By host, the cluster whose disks it has. All of `records` are guesses.
+std::map<std::string, uint64_t> old_disks(const Cluster& cluster, const HostRecords& records) {
+  std::map<std::string, uint64_t> found{{cluster.host, identity_of_own_disks(cluster)}};
+  for (const auto& [host, record] : records) found.emplace(host, record.cluster);
+  std::erase_if(found, [](const auto& item) { return item.second == kNoIdentity; });
+  return found;
+}
+
+/// Disks on most of etcd's hosts are their cluster. Fewer may be its remains, or strays.
+bool old_disks_are_doubtful(const Cluster& cluster, const HostRecords& records) {
+  const std::map<std::string, uint64_t> found = old_disks(cluster, records);
+  if (found.empty() || fs::exists(adoption_marker(cluster.data))) return false;
+  const std::set<std::string> members = hosts_of_role(cluster, "etcd");
+  const uint64_t identity = commonest(found);
+  const auto agrees = [&](const auto& item) {
+    return item.second == identity && members.contains(item.first);
+  };
+  return 2 * std::ranges::count_if(found, agrees) <= std::ssize(members);
+}
+
 }  // namespace
 
 uint64_t guess_identity(const Cluster& cluster, bool resumed) {
   if (const std::optional<Label> own = read_label(cluster.data); own && !is_guessing(cluster))
     return own->cluster;
-  const uint64_t released = first_identity(cluster.credentials);
-  std::set<std::optional<uint64_t>> labelled;
-  for (const Process& process : own_disks(cluster)) {
-    const std::optional<Label> label = read_label(cluster.data_of(process.address()));
-    labelled.insert(label ? std::optional(label->cluster) : std::nullopt);
-  }
-  if (resumed) return labelled.size() == 1 ? labelled.begin()->value_or(released) : released;
-  // Credentials that were made in the directory are no other cluster's.
-  if (labelled.contains(released) || cluster.facility.credentials.empty()) return released;
-  const uint16_t port = cluster.facility.first_port;
-  const std::string place =
-      port == 0 ? cluster.data.string()
-                : fmt::format("{} {}", port, fmt::join(hosts_of_role(cluster, "etcd"), " "));
-  return checksum(Bytes::copy_of(place).span(), released);
+  const uint64_t of_disks = identity_of_own_disks(cluster);
+  // c06fc0c labelled nothing.
+  return of_disks == kNoIdentity && resumed && has_disks(cluster)
+             ? first_identity(cluster.credentials)
+             : of_disks;
+}
+
+uint64_t founding_identity(const Cluster& cluster, const HostRecords& records) {
+  if (const uint64_t old = commonest(old_disks(cluster, records)); old != kNoIdentity) return old;
+  std::random_device entropy;
+  return std::uniform_int_distribution<uint64_t>(kNoIdentity + 1)(entropy);
+}
+
+void allow_adoption(const fs::path& data, bool allowed) {
+  if (allowed) return shell::write_private_file(adoption_marker(data), "");
+  std::error_code absent;
+  fs::remove(adoption_marker(data), absent);
 }
 
 bool has_disks(const Cluster& cluster) {
@@ -102,6 +148,7 @@ void forget_guessed_descriptions(const Cluster& cluster) {
 
 void end_guessing(const Cluster& cluster) {
   fs::remove(guess_marker(cluster));
+  allow_adoption(cluster.data, false);
 }
 
 HostRecords without_guesses(HostRecords records) {
@@ -122,7 +169,8 @@ bool settles_guess(const Cluster& cluster, const HostRecords& records) {
     return std::ranges::any_of(knowing, names_it) &&
            count_dropped_hosts(known->places, cluster.facility) < log::kArchiveCopies;
   }
-  return founder_of(cluster) == cluster.host && absent_from_founding(cluster, records).empty();
+  return founder_of(cluster) == cluster.host && absent_from_founding(cluster, records).empty() &&
+         !old_disks_are_doubtful(cluster, records);
 }
 
 Guessing::Guessing(shell::RealEnv& env, const Cluster& cluster,
@@ -154,6 +202,15 @@ void Guessing::ask() {
 
 std::string Guessing::problem() const {
   if (!without_guesses(heard_).empty()) return kAwaitsReload;
+  if (awaited().empty() && old_disks_are_doubtful(cluster_, heard_)) {
+    const std::map<std::string, uint64_t> found = old_disks(cluster_, heard_);
+    return fmt::format(
+        "No host knows the cluster, but an earlier one's disks are on {}. To carry that cluster "
+        "on, "
+        "start this host with `halvard up --adopt-disks`. To found a new one, move those disks' "
+        "directories away, and start their hosts again.",
+        fmt::join(found | std::views::keys, ", "));
+  }
   return fmt::format(
       "Its data directory is new, so its processes wait for `halvard up` on a host that knows the "
       "cluster. A new cluster begins once all hosts of etcd and the log have started with the "

@@ -12,9 +12,15 @@ inline constexpr const char* kAwaitsReload =
     "The other hosts have another facility file, so its processes wait for `halvard reload --all` "
     "with this one.";
 
-/// The hosts of a new cluster all come to the same, and those of another on the same credentials
-/// do not. `resumed` says that the directory has been used before.
+inline constexpr uint64_t kNoIdentity = 0;
+
+/// What the host's label or its disks' say, or else `kNoIdentity`. `resumed` says that the
+/// directory has been used before.
 uint64_t guess_identity(const Cluster& cluster, bool resumed);
+/// For the founder: that of the hosts' old disks, or a random one if they have none.
+uint64_t founding_identity(const Cluster& cluster, const HostRecords& records);
+/// Whether the operator wants old disks' cluster carried on, however few of them there are.
+void allow_adoption(const std::filesystem::path& data, bool allowed);
 
 bool has_disks(const Cluster& cluster);
 
@@ -27,7 +33,8 @@ void end_guessing(const Cluster& cluster);
 HostRecords without_guesses(HostRecords records);
 
 /// Whether a host that knows has this one in its file, or this one is to found the cluster: it has
-/// the first member of etcd, and the hosts of all members and log nodes are as empty as itself.
+/// the first member of etcd, and the hosts of all members and log nodes are as empty as itself. A
+/// few old disks among them hold the founding up.
 bool settles_guess(const Cluster& cluster, const HostRecords& records);
 
 /// Asks the other hosts until their records settle a guess.

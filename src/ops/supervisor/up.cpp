@@ -425,6 +425,7 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
   }
   require_own_protocol(run);
   forget_disks_in_use(run);
+  allow_adoption(options.data, options.adopt_disks);
   const bool first = !fs::exists(options.data / kClientFile);
   const std::optional<Label> label = read_label(options.data);
   PreparedDirectory prepared =

@@ -13,6 +13,7 @@ struct UpOptions {
   std::filesystem::path data;
   /// Which of the file's hosts this is. If empty, it is found by this machine's addresses.
   std::string host;
+  bool adopt_disks = false;
 };
 
 /// Runs this host's processes until SIGINT, SIGTERM or a SIGHUP that is not ignored, and then ends
