@@ -85,24 +85,38 @@ def test_a_cluster_that_is_founded_again_has_a_new_identity(start_cluster, tmp_p
     assert (cluster.data / "identity").read_text().split()[1] != old
 
 
-def test_old_disks_are_their_cluster_only_if_etcds_are_among_them_or_it_is_ordered(cluster):
-    def keep_only(*roles):
-        cluster.stop()
-        for entry in cluster.data.iterdir():
-            if not entry.name.startswith(roles):
-                shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+def test_old_disks_are_their_cluster_only_if_most_hosts_have_them_or_by_order(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
 
-    ledger = cluster.generate(0.5)
-    keep_only("etcd-", "log-", "archiver-")
-    cluster.start().check_run(1, ledger)
+    def reinstall(with_disks):
+        for up in (cluster.up, *hosts.ups.values()):
+            up.stop()
+        shutil.rmtree(cluster.data)
+        for host in hosts.ups:
+            kept = ("etcd-", "log-", "archiver-") if host in with_disks else ()
+            for entry in hosts.data(host).iterdir():
+                if not entry.name.startswith(kept):
+                    shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
 
-    keep_only("log-", "archiver-")
-    held = contents(cluster.data / "log-0")
-    waiting = cluster.spawn("up", cluster.config, "--data", cluster.data)
-    wait_for(lambda: "--adopt-disks" in waiting.errors(), "the question")
-    waiting.stop()
-    assert contents(cluster.data / "log-0") == held
-    cluster.start("--adopt-disks").check_run(1, ledger)
+    def identity():
+        return (hosts.data(1) / "identity").read_text().split()[1]
+
+    hosts.describe([1, 2, 3])
+    hosts.start_all(1, 2, 3)
+    ledger, first = cluster.generate(0.5), identity()
+    reinstall(with_disks=[2, 3])
+    hosts.start_all(1, 2, 3)
+    cluster.check_run(1, ledger)
+
+    reinstall(with_disks=[3])
+    held = contents(hosts.data(3) / "log-2")
+    hosts.ups |= {host: hosts.start(host) for host in (1, 2, 3)}
+    wait_for(lambda: "--adopt-disks" in hosts.status_of(1), "the question")
+    hosts.ups[1].stop()
+    assert contents(hosts.data(3) / "log-2") == held
+    options = ("--data", hosts.data(1), "--host", f"{hosts.stem}1", "--adopt-disks")
+    hosts.ups[1] = cluster.spawn("up", cluster.config, *options)
+    wait_for(lambda: identity() == first, "the old identity")
 
 
 def test_a_log_disk_from_a_history_that_a_restore_undid_is_left_alone(cluster):

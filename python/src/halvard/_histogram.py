@@ -94,6 +94,7 @@ class Histogram:
     """One for each bank, or one for all the counts."""
     _refusal: str | None = field(repr=False)
     """Why no divisor is right."""
+    _partly_masked: Sequence[Sequence[int]] | None = field(repr=False)
     part: Part = "on_time"
 
     @classmethod
@@ -117,7 +118,16 @@ class Histogram:
             _banks=banks,
             _divisors=divisors,
             _refusal=own["refusal"] if own else None,
+            _partly_masked=header["partly_masked_cells"],
         )
+
+    @property
+    def partly_masked(self) -> NDArray[np.bool_]:
+        """True for each count that has, or may have, a pixel which was masked part of the time."""
+        flags = np.full(self.counts.size, self._partly_masked is None)
+        for first, last in self._partly_masked or ():
+            flags[first : last + 1] = True
+        return flags.reshape(self.counts.shape)
 
     @property
     def edges(self) -> NDArray[np.float64]:
@@ -132,13 +142,16 @@ class Histogram:
 
     def bank(self, name: str) -> NDArray[np.int64]:
         """One bank of an image, by row and column. Row 0 is at the bottom."""
+        return self._bank_of(self.counts, name)
+
+    def _bank_of(self, image: NDArray[Any], name: str) -> NDArray[Any]:
         if self.axis is not None:
             raise HalvardError(f"'{self.name}' is not a detector image")
         first = 0
         for bank in self._banks.values():
             pixels = bank["width"] * bank["height"]
             if bank["name"] == name:
-                return self.counts[first : first + pixels].reshape(bank["height"], bank["width"])
+                return image[first : first + pixels].reshape(bank["height"], bank["width"])
             first += pixels
         raise HalvardError(f"there is no bank '{name}'; there are {', '.join(self._banks)}")
 
@@ -146,10 +159,12 @@ class Histogram:
         """The counts for each uAh of proton charge, or for each count of `monitor`.
 
         Each bank is divided by what it was live for, and is NaN if that is nothing. A sum over
-        banks that were live for different charges is refused.
+        banks that were live for different charges is refused. What is `partly_masked` is NaN.
         """
         if self._refusal:
             raise HalvardError(self._refusal)
+        if self._partly_masked is None:
+            raise HalvardError("no rate is known, since the masks of these pulses cannot be read")
         monitors = self.exposure.monitors
         if monitor is not None and monitor not in monitors:
             raise HalvardError(f"there is no monitor '{monitor}'; there are {list(monitors)}")
@@ -157,7 +172,9 @@ class Histogram:
         if not (divisor > 0).any():
             what = "proton charge" if monitor is None else "monitor counts"
             raise HalvardError(f"these pulses have no {what} to normalise by")
-        return np.asarray((self.counts.T / divisor).T, dtype=np.float64)
+        rates = np.asarray((self.counts.T / divisor).T, dtype=np.float64)
+        rates[self.partly_masked] = np.nan
+        return rates
 
     def _divisor(self, pick: Callable[[Json], float], bank: str | None = None) -> NDArray[Any]:
         """One number if that does for all counts, or else one for each group or pixel."""
@@ -226,7 +243,9 @@ class Histogram:
                 if amounts.ndim
                 else sc.scalar(float(amounts), unit=unit)
             )
-        return sc.DataArray(data, coords=coords, name=self.name), variables
+        flags = self.partly_masked if bank is None else self._bank_of(self.partly_masked, bank)
+        masks = {"partly_masked": sc.array(dims=dims, values=flags)} if flags.any() else {}
+        return sc.DataArray(data, coords=coords, masks=masks, name=self.name), variables
 
     def _pixel_ids(self, bank: str | None) -> NDArray[np.int64]:
         banks = self._banks.values() if bank is None else [self._banks[bank]]

@@ -105,7 +105,7 @@ bool old_disks_are_doubtful(const Cluster& cluster, const HostRecords& records) 
 
 uint64_t guess_identity(const Cluster& cluster, bool resumed) {
   if (const std::optional<Label> own = read_label(cluster.data); own && !is_guessing(cluster))
-    return own->cluster;
+    return own->cluster != kNoIdentity ? own->cluster : founding_identity(cluster, {});
   const uint64_t of_disks = identity_of_own_disks(cluster);
   // c06fc0c labelled nothing.
   return of_disks == kNoIdentity && resumed && has_disks(cluster)

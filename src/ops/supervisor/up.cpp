@@ -168,7 +168,7 @@ class Up {
     // The ingests may be among the processes that wait for the other hosts, which order the edits.
     if (!guessed && !left_out_) return edits_.reload(cluster_, std::move(again.edits), at);
     edits_.start(cluster_, std::move(again.edits), false);
-    if (before.identity != cluster_.identity)
+    if (before.identity != cluster_.identity && before.identity != kNoIdentity)
       spdlog::info("joining the other hosts' cluster, since this one has stored nothing");
     if (before.identity != cluster_.identity || before.descriptions != cluster_.descriptions) {
       for (const Process& process : own_) supervisor_.replace(process.address());

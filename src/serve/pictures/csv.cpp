@@ -20,6 +20,12 @@ double divisor_of_row(std::span<const double> divisors, const Tile& tile, uint32
   return std::ranges::min(divisors) == std::ranges::max(divisors) ? divisors.front() : 0;
 }
 
+bool is_partly_masked(const Cells& cells, size_t cell) {
+  if (!cells.partly_masked) return true;
+  const auto run = std::ranges::upper_bound(*cells.partly_masked, cell, {}, &BinRun::end);
+  return run != cells.partly_masked->end() && run->begin <= cell;
+}
+
 /// The columns that say where a cell of a histogram with axes lies.
 class AxisColumns {
  public:
@@ -98,7 +104,7 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
       fmt::format_to(out, ",{},{:.7g}", count, std::sqrt(value));
       if (!divisors.empty()) {
         const double divisor = divisor_of_row(divisors, tile, y);
-        if (divisor > 0) {
+        if (divisor > 0 && !is_partly_masked(cells, tile.offset + cell)) {
           fmt::format_to(out, ",{},{:.7g}", value / divisor, std::sqrt(value) / divisor);
         } else {
           text += ",,";

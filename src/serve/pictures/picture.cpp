@@ -237,6 +237,9 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
   const bool log8 = coarse && bits > 8 && cells.values.size() > kAlwaysExactCells;
   const Extent& extent = summed.extent;
   const bool empty = extent.empty();
+  Json partly_masked = cells.partly_masked ? Json::array() : Json();
+  for (const BinRun& run : cells.partly_masked.value_or(std::vector<BinRun>()))
+    partly_masked.push_back({run.begin, run.end - 1});
   const Json header{{"seq", seq},
                     {"histogram", describe(instrument, summed.spec)},
                     {"run", run_or_null(extent.run)},
@@ -250,6 +253,7 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
                     {"complete", extent.complete},
                     {"exposure", describe(instrument, extent.exposure)},
                     {"divisors", describe_divisors(instrument, summed.spec, extent.exposure)},
+                    {"partly_masked_cells", std::move(partly_masked)},
                     {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
                     {"total", figures.total},
                     {"low", figures.low},

@@ -39,6 +39,9 @@ struct Tile {
 struct Cells {
   std::vector<Tile> tiles;
   std::vector<uint64_t> values;
+  /// Those that count a pixel which was masked for only some of the pulses, so that no divisor is
+  /// right for them. Nothing if that is not known.
+  std::optional<std::vector<BinRun>> partly_masked;
 };
 
 /// Throws a `Refusal` if the view is empty or too large.

@@ -7,6 +7,7 @@
 #include "serve/api/masks.hpp"
 #include "serve/pictures/csv.hpp"
 #include "serve/pictures/divisors.hpp"
+#include "serve/pictures/partly_masked.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -197,6 +198,7 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
       version_of({summed.spec.id, extent.run, summed.changed, extent.complete ? 1U : 0U});
   if (version == open.question.known_version) return std::nullopt;
   cells_.tiles = plan_tiles(instrument_, view, summed.spec);
+  if (!find_partly_masked(open, summed)) return std::nullopt;
   if (!view.csv) return Answer{.body = picture_of(view, summed, version), .version = version};
 
   if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
@@ -212,6 +214,32 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
         open_.extract(id).mapped().done({.body = body, .seq = seq, .extent = name});
       });
   return std::nullopt;
+}
+
+bool QueryEngine::find_partly_masked(const Open& open, const Summed& summed) {
+  const View& view = *open.question.view;
+  const Extent& extent = summed.extent;
+  cells_.partly_masked.reset();
+  if (extent.empty() ||
+      std::ranges::none_of(extent.exposure.tallies, std::identity(), &Tallies::masked)) {
+    cells_.partly_masked.emplace();
+    return true;
+  }
+  if (!view.download) return true;
+  try {
+    const std::vector<const Settings*> in_force = binnings_.in_force(extent.begin, extent.end);
+    if (in_force.empty()) {
+      const bool log_works = !open.question.stale && open.question.doubt.empty();
+      if (log_works || env_.now() - open.asked_at < kRootPatience) return false;
+      throw Refusal(Status::kUnavailable, "the log does not give the masks of these pulses");
+    }
+    cells_.partly_masked =
+        cells_counting(instrument_, summed.spec, cells_.tiles, masked_under(in_force).partly);
+  } catch (const Refusal&) {
+    // Raw counts do not depend on it.
+    if (view.csv && (view.csv->by_charge || view.csv->by_monitor)) throw;
+  }
+  return true;
 }
 
 std::optional<Answer> QueryEngine::mask_of(const Question& question, const Extent& extent) {
@@ -237,7 +265,8 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed, uint64_t v
   // The newest run is not known by its span alone: it may change when the catalogue is read.
   Span span = view.span;
   if (span.kind == Span::Kind::kRun) span.number = summed.extent.run;
-  Bytes& picture = pictures_[{version, span, view.coarse, cells_.tiles}];
+  Bytes& picture =
+      pictures_[{version, span, view.coarse, cells_.partly_masked.has_value(), cells_.tiles}];
   if (picture.empty()) {
     reduce(summed, cells_);
     picture =

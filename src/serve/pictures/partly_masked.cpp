@@ -1,0 +1,83 @@
+#include "serve/pictures/partly_masked.hpp"
+
+#include <algorithm>
+#include <functional>
+
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/pixels.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// Visits those of `pixels` that the histogram counts.
+void visit_counted(const Instrument& instrument, const HistogramSpec& spec,
+                   const std::vector<PixelRange>& pixels,
+                   const std::function<void(const PixelPlace&)>& visit) {
+  const PixelMap map(instrument);
+  const std::vector<PixelRange> region = normalise(spec.region);
+  for (const PixelRange& range : pixels) {
+    for (const PixelMap::Stretch& stretch : map.within(range)) {
+      const std::string& bank = instrument.banks[stretch.first.bank].name;
+      if (!spec.banks.empty() && std::ranges::count(spec.banks, bank) == 0) continue;
+      for (uint64_t id = stretch.ids.first; id <= stretch.ids.last; ++id) {
+        const auto part = std::ranges::lower_bound(region, id, {}, &PixelRange::last);
+        if (region.empty() || (part != region.end() && part->first <= id))
+          visit(stretch.place_of(static_cast<uint32_t>(id)));
+      }
+    }
+  }
+}
+
+void flag_pixel(const Tile& tile, uint32_t position, std::vector<bool>& cells) {
+  const auto [column, row] = tile.grid.cell_of(position);
+  const uint32_t x = column - tile.x;
+  const uint32_t y = row - tile.y;
+  if (x < tile.width && y < tile.height)
+    cells[tile.offset + size_t{y / tile.step_y} * tile.columns + x / tile.step_x] = true;
+}
+
+void flag_rows(const Tile& tile, const HistogramShape& shape, const std::vector<bool>& groups,
+               std::vector<bool>& cells) {
+  const uint32_t origin = tile.origin / shape.bins + tile.y;
+  for (uint32_t row = 0; row < tile.rows; ++row) {
+    const uint32_t first = origin + row * tile.step_y;
+    const uint32_t last = std::min(first + tile.step_y, origin + tile.height) - 1;
+    if (std::any_of(groups.begin() + first / shape.rows_per_group,
+                    groups.begin() + last / shape.rows_per_group + tile.groups, std::identity())) {
+      const size_t begin = tile.offset + size_t{row} * tile.columns;
+      std::fill_n(cells.begin() + static_cast<ptrdiff_t>(begin), tile.columns, true);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<BinRun> cells_counting(const Instrument& instrument, const HistogramSpec& spec,
+                                   const std::vector<Tile>& tiles,
+                                   const std::vector<PixelRange>& pixels) {
+  if (pixels.empty() || !spec.monitor.empty()) return {};
+  std::vector<bool> cells(tiles.back().offset + size_t{tiles.back().rows} * tiles.back().columns);
+  if (spec.axis) {
+    const HistogramShape shape = shape_of(instrument, spec);
+    std::vector<bool> groups(shape.groups);
+    visit_counted(instrument, spec, pixels, [&](const PixelPlace& place) {
+      const uint32_t group = group_of(instrument, spec, place.bank, place.position);
+      if (group < groups.size()) groups[group] = true;
+    });
+    for (const Tile& tile : tiles) flag_rows(tile, shape, groups, cells);
+  } else {
+    visit_counted(instrument, spec, pixels, [&](const PixelPlace& place) {
+      const auto tile = std::ranges::lower_bound(tiles, std::optional(place.bank), {}, &Tile::bank);
+      if (tile != tiles.end() && tile->bank == place.bank) flag_pixel(*tile, place.position, cells);
+    });
+  }
+  std::vector<BinRun> runs;
+  for (uint32_t cell = 0; cell < cells.size(); ++cell) {
+    if (!cells[cell]) continue;
+    if (runs.empty() || runs.back().end != cell) runs.push_back({cell, cell});
+    ++runs.back().end;
+  }
+  return runs;
+}
+
+}  // namespace halvard::gateway
