@@ -66,9 +66,13 @@ struct Batch {
   std::optional<Bytes> cursor_if_refused;
   /// From a source of sensors: nobody watched them between the batch before and this one.
   bool interrupted = false;
+  /// The library's own. Its spool sets it aside if it is refused, so its events are not left out.
+  bool kept_if_refused = false;
+  /// With `late`: the events' pulse is not known. They are saved, and tallied in the present run.
+  bool unplaced = false;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
                  left_out, late, without_ids, omission, manifest, continued, cursor_if_refused,
-                 interrupted)
+                 interrupted, kept_if_refused, unplaced)
 
   bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
 };
@@ -113,7 +117,7 @@ struct Standing {
   Era era = 0;
   /// When its last reading was saved, by the ingest's clock. 0 if that is not known.
   int64_t last_reading_ns = 0;
-  /// How long ago timing was last restarted, if that is known.
+  /// For how long steady clocks have seen that era last. It may be older.
   std::optional<int64_t> era_age_ns;
   MSGPACK_DEFINE(closed, open, cursor, closed_by, era, last_reading_ns, era_age_ns)
 };
@@ -131,6 +135,8 @@ struct Outcome {
     kLost,
     /// The source stopped waiting for it, and it is in the spool for the next life to send.
     kSpooled,
+    /// It cannot be saved as it is, and the spool keeps it for `halvard spool send`.
+    kSetAside,
   };
 
   /// What `send` returned. Batches count from 1. It is 0 for one that an earlier life spooled.

@@ -19,9 +19,11 @@ struct LateBatch {
   /// As in a `Batch`, whose pulse has no era.
   uint64_t checksum = 0;
   bool without_ids = false;
-  /// As in a `Record`.
+  /// As in a `Record`. Its upper half stands for the life that made the batch.
   uint64_t origin = 0;
-  MSGPACK_DEFINE(pulse, blocks, checksum, without_ids, origin)
+  /// It is proved or declared to repeat none of the events that its pulse holds.
+  bool is_new = false;
+  MSGPACK_DEFINE(pulse, blocks, checksum, without_ids, origin, is_new)
 };
 
 /// The life that has a source's stream, and has not ended.
@@ -128,12 +130,14 @@ struct CommandReply {
   std::optional<Revision> revision;
   /// For a source's join, as in a `Standing`.
   std::optional<int64_t> era_age_ns;
-  /// For `kAskForHolder`.
+  /// For `kAskForHolder`, whose `at` is the first pulse that the source has not told about.
   std::optional<SourceHolder> holder;
   /// From the timing stream, an entry whose settings follow from the command.
   Offset settings_at;
+  /// If that source is timing, why no run could start at the command's `at`. Empty if one could.
+  std::string no_start;
   MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision,
-                 era_age_ns, holder, settings_at)
+                 era_age_ns, holder, settings_at, no_start)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.

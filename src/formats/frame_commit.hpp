@@ -181,12 +181,14 @@ struct RunSummary {
   /// By sensor, the pulses for which it had lost its value. Past `kMaxListedGaps`, the two that are
   /// nearest each other become one.
   std::map<std::string, PulseRanges> sensor_gaps;
+  /// By source, as in `Gaps`. Past `kMaxListedGaps`, stretches are joined.
+  std::map<SourceIndex, PulseRanges> presumed;
 
   uint64_t late_of(SourceIndex source) const {
     return late.contains(source) ? late.at(source).events : 0;
   }
   MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions,
-                 late, lost, sensor_gaps)
+                 late, lost, sensor_gaps, presumed)
 };
 
 /// From `at` on, a source has a sensor of this name, or no longer has it. A sensor that gets

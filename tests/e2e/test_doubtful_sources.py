@@ -1,6 +1,5 @@
 """What the cluster cannot yet tell of a source."""
 
-import contextlib
 import time
 
 import halvard
@@ -46,8 +45,7 @@ def test_a_short_wrong_watermark_shuts_no_events_out(stepped):
     assert [one.fate for one in outcomes] == ["refused", "saved"]
 
 
-@open_bug("wrong-watermark-is-believed")
-def test_a_wrong_watermark_that_is_outwaited_shuts_no_events_out(stepped):
+def test_a_source_without_a_spool_is_told_what_its_wrong_watermark_shut_out(stepped):
     stepped.bank.close()
     outcomes = []
     bank = stepped.source("a", on_outcome=outcomes.append)
@@ -58,29 +56,8 @@ def test_a_wrong_watermark_that_is_outwaited_shuts_no_events_out(stepped):
     bank.send_events(first, [1], [500_000], last=True)
     bank.flush(PATIENCE)
     _, events = outcomes
-    assert events.fate == "saved" or "closed" in events.reason
-    expect(events.fate == "saved", events.reason)
-
-
-def test_a_spool_that_has_never_joined_stays_out_of_the_next_era(stepped, tmp_path):
-    cluster = stepped.cluster
-    stepped.bank.close()
-    with cluster.paused(*cluster.status("ingest")):
-        bank = stepped.source("a", spool=tmp_path, timeout=2)
-        bank.send_events(stepped.pulse, [1] * 7, [500_000] * 7, last=True)
-        with contextlib.suppress(halvard.SourceError):
-            bank.close()
-    cluster.run("timing", "restart", "x")
-    run = stepped.instrument.start_run(seconds=0.1)
-    bank = stepped.source("a", spool=tmp_path)
-    wait_for(lambda: "timing was restarted" in bank.trouble(), "its refusal")
-    assert list(tmp_path.glob("*.spool"))
-    stepped.timing, stepped.bank = stepped.source("timing"), stepped.source("a")
-    stepped.leap(0)
-    stepped.play(12, bank=False)
-    stepped.bank.sign_off()
-    counted = stepped.instrument.wait_for_run(run, PATIENCE).exposure.events
-    assert counted == 0
+    assert events.fate == "refused"
+    assert f"pulse {first} is closed" in events.reason
 
 
 def send_too_many_readings(stepped):

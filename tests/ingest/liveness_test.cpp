@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+
+#include <random>
 
 #include "ingest/rig.hpp"
+#include "pipeline/ingest/state/liveness.hpp"
 
 namespace halvard::sim {
 namespace {
@@ -17,16 +19,17 @@ PulseRanges ranges(std::initializer_list<std::pair<uint64_t, uint64_t>> pairs) {
 class Liveness : public testing::Test {
  protected:
   /// One life, which ends as in a crash.
-  void live(std::initializer_list<Batch> batches) {
-    Life& life = rig.connect("left");
+  void live(std::initializer_list<Batch> batches, std::optional<bool> resumes = {}) {
+    Life& life = rig.connect("left", {.follow_timing = false, .resumes = resumes});
     for (const Batch& batch : batches) EXPECT_EQ(rig.send(life, batch).reason, "");
   }
 
-  PulseRanges not_live() {
+  PulseRanges not_live() { return gaps().not_live; }
+  Gaps gaps() {
     rig.world.run_for(500ms);
     Gaps all;
     for (const Seen& seen : rig.stream("left")) all.add(seen.record.gaps);
-    return all.not_live;
+    return all;
   }
 
   static Batch whole(uint64_t pulse) { return tagged_batch(pulse, 1, 1, pulse + 1); }
@@ -82,32 +85,76 @@ TEST_F(Liveness, AnOldCursorHidesNoCrashOfALifeWithoutOne) {
   EXPECT_EQ(not_live(), ranges({{2, 30}, {32, 60}}));
 }
 
-TEST_F(Liveness, ALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped) {
-  live({whole(0), {.cursor = Bytes::copy_of("here")}});
-  Life& life = rig.connect("left");
-  life.core->send({.closed = {30}});
-  rig.world.run_for(500ms);
-  rig.send(life, whole(30));
+TEST_F(Liveness, ALifeThatSaysItDoesNotResumeIsNotLiveForWhatItSkipped) {
+  const Batch cursor{.cursor = Bytes::copy_of("here")};
+  live({whole(0), cursor});
+  live({{.closed = {30}}, whole(30), cursor}, false);
+  live({cursor, whole(60)}, false);
+  EXPECT_EQ(not_live(), ranges({{1, 30}, {31, 60}}));
+  EXPECT_EQ(gaps().presumed, ranges({}));
+}
+
+TEST_F(Liveness, ALifeThatSaysItResumesIsLiveWithNothingPresumed) {
+  live({whole(0), begun(1), {.cursor = Bytes::copy_of("here")}});
+  live({{.closed = {30}}, whole(30)}, true);
+  EXPECT_TRUE(gaps().empty());
+}
+
+TEST_F(Liveness, NoLifeResumesWithoutACursorToResumeFrom) {
+  live({whole(0)});
+  live({whole(30)}, true);
   EXPECT_EQ(not_live(), ranges({{1, 30}}));
 }
 
-TEST_F(Liveness, OpenBugALifeThatProvesLateToHaveNoCursorIsNotLiveForWhatItSkipped) {
+TEST_F(Liveness, WhatALifeSkipsWithoutSayingIsPresumedInTheRecordThatClosesIt) {
   live({whole(0), {.cursor = Bytes::copy_of("here")}});
-  live({{.closed = {30}}, whole(30)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(not_live(), ranges({{1, 30}})), "not_live()");
+  Life& life = rig.connect("left");
+  const Instant sent_at = rig.world.now();
+  rig.send(life, {.closed = {30}});
+  EXPECT_LT(rig.world.now() - sent_at, 250ms);
+  EXPECT_EQ(gaps().presumed, ranges({{1, 30}}));
+  rig.send(life, whole(30));
+  rig.send(life, whole(60));
+  EXPECT_EQ(gaps(), (Gaps{.presumed = ranges({{1, 30}})}));
 }
 
-TEST_F(Liveness, ALifeThatProvesLateToHaveNoCursorIsReportedUnlessItDeclaredItsLoss) {
+TEST_F(Liveness, NoPulseThatIsLostIsPresumed) {
   const Batch cursor{.cursor = Bytes::copy_of("here")};
   live({whole(0), cursor});
-  live({{.closed = {30}}, whole(30), whole(31), cursor});
-  live({{.closed = {60}, .lost = ranges({{32, 60}})}, whole(60), cursor});
-  live({{.closed = {90}}, cursor, whole(90)});
-  rig.world.run_for(500ms);
-  Omissions all;
-  for (const Seen& seen : rig.stream("left")) all.add(seen.record.gaps.omissions);
-  EXPECT_EQ(all.count, 1);
-  EXPECT_THAT(all.latest, HasSubstr("live for pulses 1 to 29"));
+  live({{.closed = {30}, .lost = ranges({{5, 20}})}, cursor});
+  live({whole(60)});
+  EXPECT_EQ(not_live(), ranges({{5, 20}, {30, 60}}));
+  EXPECT_EQ(gaps().presumed, ranges({{1, 5}, {20, 30}}));
+}
+
+TEST(ALifeThatDoesNotSay, HasEveryPulseListedThatItWouldLoseBySayingNo) {
+  std::mt19937 random(1);
+  size_t presumed = 0;
+  for (int round = 0; round < 5000; ++round) {
+    ingest::Liveness silent;
+    ingest::Liveness denying;
+    Gaps listed;
+    Pulse closed{10};
+    const Pulse told_end = closed + random() % 4;
+    silent.restart(told_end, true, std::nullopt);
+    denying.restart(told_end, true, false);
+    for (int step = 0; step < 6; ++step) {
+      Batch batch = random() % 2 == 0 ? tagged_batch(closed.value + random() % 5, 1) : Batch();
+      batch.closed = closed + random() % 4;
+      if (random() % 3 == 0) batch.cursor = Bytes::copy_of("here");
+      listed.add({.presumed = silent.take(batch, {closed, batch.closed})});
+      EXPECT_EQ(denying.take(batch, {closed, batch.closed}), ranges({}));
+      closed = batch.closed;
+    }
+    const PulseRanges lost = silent.take_closed(closed);
+    const PulseRanges denied = denying.take_closed(closed);
+    for (Pulse pulse; pulse < closed; ++pulse) {
+      const bool is_presumed = contains(listed.presumed, pulse);
+      presumed += is_presumed ? 1 : 0;
+      ASSERT_EQ(is_presumed, contains(denied, pulse) && !contains(lost, pulse)) << round;
+    }
+  }
+  EXPECT_GT(presumed, 1000);
 }
 
 TEST_F(Liveness, ALifeThatResumesLosesNothingHoweverLateItsFirstCursorComes) {

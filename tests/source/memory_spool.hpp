@@ -20,6 +20,7 @@ struct SpoolFiles {
   std::map<uint64_t, std::string> segments;
   /// A removal is not synced, so a power cut may undo it.
   std::map<uint64_t, std::string> removed;
+  std::map<source::SpoolPlace, source::AsideRecord> aside;
   uint64_t writes = 0;
   uint64_t most_bytes = 0;
   bool failing = false;
@@ -55,6 +56,10 @@ class MemorySpool final : public source::SpoolDisk {
   }
   void remove(uint64_t segment) override {
     files_.removed.insert(files_.segments.extract(segment));
+  }
+  void set_aside(const std::vector<source::AsideRecord>& records, uint64_t /*limit*/) override {
+    if (files_.failing) throw Error("no space left");
+    for (const source::AsideRecord& record : records) files_.aside[record.spooled.place] = record;
   }
 
  private:

@@ -1,13 +1,4 @@
-#include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
-
-#include <map>
-#include <msgpack/adaptor/cpp11/tuple.hpp>
-
-#include "compute/events/blocks.hpp"
-#include "ingest/rig.hpp"
-#include "sdk/source/spooled_core.hpp"
-#include "source/memory_spool.hpp"
+#include "source/spooling.hpp"
 
 namespace halvard::sim {
 namespace {
@@ -15,159 +6,6 @@ namespace {
 using namespace source;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-/// Each pulse has three packets, of which the last comes after the next pulse's first.
-class Spooling : public testing::TestWithParam<uint64_t> {
- protected:
-  static constexpr size_t kEvents = 40;
-
-  void start() {
-    outcomes.clear();
-    sent = 0;
-    if (std::exchange(started, true)) return rig.world.restart("readout");
-    rig.world.add("readout", [this](Env& env) -> std::shared_ptr<void> {
-      return std::shared_ptr(make_spooled_core(
-          env, std::make_shared<MemorySpool>(files), {limit},
-          {.name = "left", .ingests = rig.ingests, .buffer_bytes = 16 << 10},
-          {.on_outcome = [this](const Outcome& outcome) { note(outcome); },
-           .on_failed = [this](const std::string& reason) { failure = reason; }}));
-    });
-    rig.world.run_for(1us);
-  }
-
-  void note(const Outcome& outcome) {
-    if (outcome.number == 0) return;
-    outcomes.push_back(outcome);
-    EXPECT_EQ(outcome.number, outcomes.size());
-  }
-
-  SpooledCore* core() { return rig.world.find<SpooledCore>("readout"); }
-
-  void set_away(bool away) {
-    for (const Address& ingest : rig.ingests) {
-      if (away) rig.world.cut("readout", ingest);
-      if (!away) rig.world.mend("readout", ingest);
-    }
-  }
-
-  /// The electronics go on whether or not the program is alive.
-  void play(uint64_t packets) {
-    for (const uint64_t end = tag + packets; tag < end; ++tag) {
-      const uint64_t now = tag / 3 + 1;
-      const bool straggler = tag % 3 == 1;
-      const uint64_t pulse = straggler ? now - 1 : now;
-      pulse_of[tag] = pulse;
-      if (core() != nullptr)
-        sent = core()->send(tagged_batch(pulse, tag, kEvents, straggler ? now : 0));
-      rig.world.run_for(5ms);
-    }
-  }
-
-  void settle() {
-    EXPECT_TRUE(rig.world.run_until([&] { return outcomes.size() == sent; }, 60s)) << failure;
-  }
-
-  void close() {
-    core()->abandon("closed");
-    rig.world.kill("readout");
-  }
-
-  void write_as_the_last_release() {
-    const auto identity =
-        std::tuple(files.identity.id, std::string("left"), 1, std::optional<uint64_t>(0));
-    files.identity = decode<SpoolIdentity>(encode(identity)).value();
-    for (; tag < 9; ++tag) {
-      pulse_of[tag] = tag / 3;
-      const Batch batch = tagged_batch(tag / 3, tag, kEvents, (tag + 1) / 3);
-      const auto fields = std::tuple(batch.pulse, batch.blocks, batch.checksum, batch.readings,
-                                     batch.pulses, batch.closed);
-      const auto record = std::tuple(SpoolPlace{1, tag + 1}, 0, true, fields);
-      files.segments[0] += Bytes::join(spool_frame(encode(record), files.identity.id)).text();
-    }
-  }
-
-  /// A life that never joins fills the spool, on a machine whose clock is right.
-  void spool_around_a_restart(bool is_older) {
-    const auto restart = [&] {
-      EXPECT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-      rig.world.run_for(1s);
-    };
-    rig.world.place("readout", machine);
-    start();
-    set_away(true);
-    if (!is_older) restart();
-    play(60);
-    close();
-    if (is_older) restart();
-  }
-
-  /// The simulated clock cannot be set, so the spool's times move instead.
-  void boot_with_a_clock_behind_by(Duration error) {
-    for (auto& [number, text] : files.segments) {
-      auto records = read_spool_records(Bytes::copy_of(text), files.identity.id);
-      text.clear();
-      for (SpoolRecord& record : records) {
-        record.taken_ns += error.count();
-        text += Bytes::join(spool_frame(encode(record), files.identity.id)).text();
-      }
-    }
-    files.identity.clock_offset_ns.reset();
-    start();
-    close();
-  }
-
-  void boot_with_a_slow_clock_and_put_it_right() {
-    boot_with_a_clock_behind_by(0s);
-    files.identity.clock_offset_ns =
-        files.identity.clock_offset_ns.value() - Duration(3600s).count();
-  }
-
-  size_t events_saved_by_the_next_life() {
-    set_away(false);
-    start();
-    rig.world.run_for(10s);
-    size_t events = 0;
-    for (const Seen& seen : rig.stream("left")) events += seen.record.events;
-    return events;
-  }
-
-  /// Requires each packet to be saved once or its pulse declared lost, and returns those pulses.
-  PulseRanges finish() {
-    sent = core()->send({.closed = {tag / 3 + 2}});
-    settle();
-    rig.world.run_for(1s);
-    std::vector<uint32_t> pixels;
-    std::vector<int32_t> tofs_ns;
-    for (const Seen& seen : rig.stream("left")) {
-      EXPECT_TRUE(events::unpack(seen.body.span(), pixels, tofs_ns));
-      gaps.add(seen.record.gaps);
-    }
-    for (const uint32_t packet : pixels) ++saved[packet];
-    for (const auto& [packet, pulse] : pulse_of) {
-      if (saved.contains(packet)) {
-        EXPECT_EQ(saved[packet], kEvents) << packet;
-      } else {
-        EXPECT_TRUE(contains(gaps.not_live, {pulse})) << packet << " of " << pulse;
-      }
-    }
-    EXPECT_THAT(files.segments, IsEmpty());
-    EXPECT_LE(files.most_bytes, limit);
-    return gaps.not_live;
-  }
-
-  SpoolFiles files;
-  Host machine;
-  IngestRig rig{GetParam()};
-  uint64_t limit = 1 << 20;
-  bool started = false;
-  uint32_t tag = 0;
-  uint64_t sent = 0;
-  std::vector<Outcome> outcomes;
-  std::string failure;
-  std::map<uint32_t, uint64_t> pulse_of;
-  std::map<uint32_t, uint64_t> saved;
-  Gaps gaps;
-};
 
 TEST_P(Spooling, WritesNothingWhileTheClusterKeepsUp) {
   start();
@@ -254,31 +92,6 @@ TEST_P(Spooling, WhatItKeptWhenAnOperatorClosedItIsSentByTheNextLife) {
   EXPECT_EQ(saved.size(), 60);
 }
 
-TEST_P(Spooling, ARestartOfTimingRefusesWhatWasOnItsWayAndKeepsWhatWasWritten) {
-  for (const bool written : {false, true}) {
-    start();
-    play(30);
-    rig.world.run_for(2s);
-    ASSERT_EQ(std::exchange(failure, ""), "");
-    // It waits for timing, which is restarted instead.
-    const Batch ahead = tagged_batch(5000, 1, kEvents, 5001);
-    if (written) sent = core()->send(ahead);
-    if (written) rig.world.run_for(200ms);
-    rig.world.set_paused("readout", true);
-    ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-    rig.world.run_for(1s);
-    rig.world.set_paused("readout", false);
-    sent = core()->send(ahead);
-    settle();
-    EXPECT_EQ(outcomes.back().fate, written ? Outcome::kSpooled : Outcome::kRefused);
-    EXPECT_THAT(std::exchange(failure, ""), HasSubstr("timing was restarted"));
-    rig.world.kill("readout");
-  }
-  start();
-  rig.world.run_for(2s);
-  EXPECT_THAT(failure, HasSubstr("move the spool away"));
-}
-
 TEST_P(Spooling, ASpoolThatWasPassedOverIsRefusedAndKept) {
   start();
   play(60);
@@ -350,26 +163,6 @@ TEST_P(Spooling, ABatchThatWasRefusedIsNeverSentAgain) {
   EXPECT_EQ(all.left_out, 2 * kEvents);
 }
 
-TEST_P(Spooling, ASpoolFromBeforeARestartOfTimingIsRefusedAndKept) {
-  rig.play(rig.connect("timing"), 0, 6);
-  start();
-  play(60);
-  set_away(true);
-  play(60);
-  rig.world.kill("readout");
-  set_away(false);
-  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-  const auto segments = files.segments;
-  start();
-  play(3);
-  ASSERT_TRUE(rig.world.run_until([&] { return !failure.empty(); }, 10s));
-  EXPECT_THAT(failure, HasSubstr("timing was restarted"));
-  EXPECT_EQ(files.segments, segments);
-  for (const Seen& seen : rig.stream("left")) {
-    EXPECT_TRUE(seen.record.events == 0 || era_of(seen.record.pulse) == 0);
-  }
-}
-
 TEST_P(Spooling, ASpoolThatWasEmptyAtARestartIsGoodForTheNewIds) {
   start();
   play(30);
@@ -417,14 +210,6 @@ TEST_P(SpoolingBesideAStandby, ASpoolThatWasPassedOverDoesNotEndIt) {
   expect_only_the_spool_refused("has run without this spool");
 }
 
-TEST_P(SpoolingBesideAStandby, ASpoolOfAnEarlierEraDoesNotEndIt) {
-  start();
-  set_away(true);
-  play(60);
-  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-  expect_only_the_spool_refused("timing was restarted");
-}
-
 TEST_P(SpoolingBesideAStandby, AGoodSpoolTakesOverFromABusyOne) {
   Life& standby = rig.connect("left");
   standby.core->send({});
@@ -439,60 +224,6 @@ TEST_P(SpoolingBesideAStandby, AGoodSpoolTakesOverFromABusyOne) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpoolingBesideAStandby, testing::Range<uint64_t>(0, 3));
 
-TEST_P(Spooling, ASpoolThatHasNeverJoinedStaysOutOfTheNextEra) {
-  start();
-  set_away(true);
-  play(60);
-  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-  // Both the life that met the restart and the next are refused.
-  for (int life = 0; life < 2; ++life) {
-    set_away(false);
-    ASSERT_TRUE(rig.world.run_until([&] { return !failure.empty(); }, 10s));
-    EXPECT_THAT(std::exchange(failure, ""), HasSubstr("timing was restarted"));
-    rig.world.kill("readout");
-    start();
-  }
-  EXPECT_GT(files.bytes(), 0);
-  for (const Seen& seen : rig.stream("left")) EXPECT_EQ(seen.record.events, 0);
-}
-
-TEST_P(Spooling, AnOldSpoolStaysOutOfTheNextEraAfterABootWithASlowClock) {
-  spool_around_a_restart(/*is_older=*/true);
-  boot_with_a_clock_behind_by(60s);
-  // The clock soon passes the spool's times, which proves nothing.
-  rig.world.run_for(120s);
-  EXPECT_EQ(events_saved_by_the_next_life(), 0);
-  EXPECT_THAT(failure, HasSubstr("clock has gone back"));
-  EXPECT_GT(files.bytes(), 0);
-}
-
-TEST_P(Spooling, AnOldSpoolStaysOutOfTheNextEraOnceASlowClockIsPutRight) {
-  spool_around_a_restart(/*is_older=*/true);
-  boot_with_a_slow_clock_and_put_it_right();
-  EXPECT_EQ(events_saved_by_the_next_life(), 0);
-  EXPECT_THAT(failure, HasSubstr("timing was restarted since"));
-}
-
-TEST_P(Spooling, ANewSpoolIsSentOnceASlowClockIsPutRight) {
-  spool_around_a_restart(/*is_older=*/false);
-  boot_with_a_slow_clock_and_put_it_right();
-  EXPECT_EQ(events_saved_by_the_next_life(), 60 * kEvents);
-}
-
-TEST_P(Spooling, ANewSpoolIsSentAfterABootWithARightClock) {
-  spool_around_a_restart(/*is_older=*/false);
-  boot_with_a_clock_behind_by(0s);
-  EXPECT_EQ(events_saved_by_the_next_life(), 60 * kEvents);
-}
-
-TEST_P(Spooling, OpenBugAnOldSpoolStaysOutOfTheNextEraThoughTheClockLostLessThanItsTimeOff) {
-  spool_around_a_restart(/*is_older=*/true);
-  rig.world.run_for(120s);
-  boot_with_a_clock_behind_by(60s);
-  const size_t events = events_saved_by_the_next_life();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events, 0), "events");
-}
-
 TEST_P(Spooling, BatchesFromAfterARestartAreSentThoughTheirLifeBeganBefore) {
   start();
   set_away(true);
@@ -504,39 +235,6 @@ TEST_P(Spooling, BatchesFromAfterARestartAreSentThoughTheirLifeBeganBefore) {
   start();
   finish();
   EXPECT_EQ(saved.size(), 60);
-}
-
-TEST_P(Spooling, AnIngestThatHearsLateOfARestartTakesANewerSpool) {
-  rig.play(rig.connect("timing"), 0, 30);
-  const Address writer = rig.serving("timing");
-  const Address other = rig.ingests[rig.ingests[0] == writer ? 1 : 0];
-  rig.world.set_paused(other, true);
-  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-  rig.world.run_for(4s);
-  rig.world.kill(writer);
-  start();
-  play(60);
-  rig.world.set_paused(other, false);
-  finish();
-  EXPECT_EQ(saved.size(), 60);
-}
-
-TEST_P(Spooling, ALifeThatNeverJoinedLeavesNoOldIdsToTheNextEra) {
-  start();
-  play(60);
-  settle();
-  close();
-  start();
-  set_away(true);
-  play(60);
-  close();
-  set_away(false);
-  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-  // The new IDs have passed the spool's first.
-  rig.play(rig.connect("timing"), 0, 90);
-  start();
-  rig.world.run_for(5s);
-  EXPECT_THAT(failure, HasSubstr("timing was restarted"));
 }
 
 TEST_P(Spooling, ASpoolThatWasEmptyWhenItWasPassedOverIsStillGood) {
@@ -620,14 +318,6 @@ TEST_P(Spooling, ASpoolOfTheLastReleaseIsSentWhole) {
   start();
   EXPECT_EQ(finish().front().begin, Pulse{3});
   EXPECT_EQ(saved.size(), 9);
-}
-
-TEST_P(Spooling, ASpoolOfTheLastReleaseStaysOutOfTheNextEra) {
-  write_as_the_last_release();
-  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-  start();
-  ASSERT_TRUE(rig.world.run_until([&] { return !failure.empty(); }, 10s));
-  EXPECT_THAT(failure, HasSubstr("timing was restarted"));
 }
 
 TEST_P(Spooling, EachPacketIsSavedOnceOrDeclaredThroughCrashesOutagesAndTornFiles) {

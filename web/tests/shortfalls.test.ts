@@ -19,6 +19,7 @@ const run = (fields: Partial<Run>) =>
     sources: { bank1: WHOLE },
     gaps: [],
     lost: [],
+    presumed: [],
     omissions: [],
     ...fields,
   }) as Run;
@@ -71,4 +72,9 @@ test("a gap of sensors is not taken for one of timing", () => {
     "Nobody watched the sensors of sample in pulses 6–11.",
     "t, b had no value in pulses 6–11.",
   ]);
+});
+
+test("pulses that are only presumed live are named", () => {
+  const presumed = [{ source: "bank1", first_pulse: 6, last_pulse: 17 }];
+  assert.match(shortfallsOf(run({ presumed })).join(), /bank1 is only presumed live .* 6–17/);
 });

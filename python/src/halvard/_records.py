@@ -217,6 +217,8 @@ class Run:
     """None while the gateway cannot tell. The run's other counts are of its on-time events."""
     sensor_gaps: Sequence[Json] = ()
     """Each `sensor` that had lost its value from a `first_pulse` to a `last_pulse`."""
+    presumed: Sequence[Json] = ()
+    """Like `gaps`, the pulses that count as live only because a source is presumed to resume."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:

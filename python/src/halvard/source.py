@@ -43,7 +43,7 @@ _PIXEL_TYPE = np.dtype("<u4")
 _TOF_TYPE = np.dtype("<i4")
 _tells_of_saving = operator.methodcaller("startswith", b'{"type":"saved"')
 
-Fate = Literal["saved", "refused", "in_doubt", "lost", "spooled"]
+Fate = Literal["saved", "refused", "in_doubt", "lost", "spooled", "set_aside"]
 
 
 class SourceError(HalvardError):
@@ -125,6 +125,9 @@ class Source:
     `buffer_bytes` is the memory for batches that wait. With `spool`, a directory of this source's
     own, they go on to disk, up to `spool_bytes`, and outlast a crash; what does not fit is declared
     lost. It then starts without the cluster, its `standing` is empty, and it takes no cursors.
+
+    `resumes` says whether this life sends all that came after the standing's cursor. If it does not
+    say, the run lists the pulses that it skips as `presumed`. A spool says so itself.
     """
 
     def __init__(
@@ -140,6 +143,7 @@ class Source:
         buffer_bytes: int = 256 << 20,
         spool: str | os.PathLike[str] | None = None,
         spool_bytes: int = 16 << 30,
+        resumes: bool | None = None,
     ) -> None:
         found = shutil.which(os.fspath(program or os.environ.get("HALVARD") or "halvard"))
         if found is None:
@@ -149,6 +153,9 @@ class Source:
         if spool is not None:
             words += [f"--spool={os.fspath(spool)}"]
             words += [f"--spool-size={_whole('spool_bytes', spool_bytes)}"]
+        if resumes not in (None, True, False):
+            raise TypeError(f"resumes must be True, False or None, not {resumes!r}")
+        words += [] if resumes is None else [f"--resumes={'yes' if resumes else 'no'}"]
         words += [] if follow_timing else ["--own-watermarks"]
         words += [] if cluster is None else [f"--cluster={os.fspath(cluster)}"]
         # In a session of its own, so that Ctrl-C does not end it before it has saved its buffer.
@@ -515,7 +522,7 @@ class Source:
                             self._take_status(line)
                         elif line["batch"] > 0:
                             self._settle(line["type"], line["reason"])
-                        elif line["type"] == "refused":
+                        elif line["type"] in ("refused", "set_aside"):
                             self._tell_of_earlier_life(line)
         exit_reason = self._exit_reason()
         with self._changed:
@@ -553,7 +560,7 @@ class Source:
         return None
 
     def _tell_of_earlier_life(self, line: dict[str, Any]) -> None:
-        error = self._call_back(Outcome(0, "refused", line["events"], line["reason"]))
+        error = self._call_back(Outcome(0, line["type"], line["events"], line["reason"]))
         with self._changed:
             self._untold = self._untold or error
 

@@ -51,6 +51,21 @@ std::optional<uint64_t> count_pulses(const Instrument& instrument, const Options
   return std::max<uint64_t>(1, std::llround(*options.seconds * instrument.pulse_hz));
 }
 
+void check_first_pulse(const Options& options, Pulse untouched) {
+  if (options.first_pulse && *options.first_pulse < untouched && !options.start_ns) {
+    throw Error("pulse {} has passed: the next possible one is {}", *options.first_pulse,
+                untouched);
+  }
+}
+
+source::Vacancy find_vacancy(const cluster::Cluster& cluster, const Instrument& instrument,
+                             const std::vector<SourceIndex>& sources, const Options& options) {
+  source::Vacancy vacancy(cluster, instrument,
+                          {sources, options.displace, options.run, options.first_pulse});
+  check_first_pulse(options, vacancy.untouched());
+  return vacancy;
+}
+
 class Play {
  public:
   Play(const cluster::Cluster& cluster, const Options& options,
@@ -62,6 +77,7 @@ class Play {
         sources_(chosen_sources(instrument_, options)),
         pulses_(count_pulses(instrument_, options)),
         scene_(instrument_, options.traffic, pulses_),
+        vacancy_(find_vacancy(cluster, instrument_, sources_, options)),
         ledger_(sources_.size(), options.ledger, options.events_out) {}
 
   Progress run() {
@@ -87,7 +103,7 @@ class Play {
     std::vector<std::future<std::unique_ptr<Player>>> joining;
     for (const SourceIndex source : sources_) {
       joining.push_back(std::async(std::launch::async, [this, source] {
-        return std::make_unique<Player>(cluster_, scene_, source, ledger_);
+        return std::make_unique<Player>(cluster_, scene_, source, ledger_, vacancy_);
       }));
     }
     std::exception_ptr failure;
@@ -109,9 +125,7 @@ class Play {
   void prepare() {
     Pulse& first = progress_.first_pulse;
     for (const auto& player : players_) first = std::max(first, player->untouched());
-    if (options_.first_pulse && *options_.first_pulse < first && !options_.start_ns) {
-      throw Error("pulse {} has passed: the next possible one is {}", *options_.first_pulse, first);
-    }
+    check_first_pulse(options_, first);
     if (first == Pulse{}) first = kFirstPulseEver;
     const uint64_t length = instrument_.window_pulses;
     first = options_.first_pulse.value_or(first + (length - first.value % length) % length);
@@ -210,6 +224,8 @@ class Play {
   const std::vector<SourceIndex> sources_;
   const std::optional<uint64_t> pulses_;
   const Scene scene_;
+  /// It comes before the ledger, which empties its files.
+  const source::Vacancy vacancy_;
   Ledger ledger_;
   std::vector<std::unique_ptr<Player>> players_;
   Progress progress_;

@@ -28,6 +28,8 @@ struct Options {
   std::optional<int64_t> start_ns;
   std::filesystem::path ledger;
   std::filesystem::path events_out;
+  /// Takes the places of sources that have not signed off.
+  bool displace = false;
 };
 
 struct Progress {

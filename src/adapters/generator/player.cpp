@@ -37,16 +37,17 @@ uint64_t Schedule::pulses() const {
 }
 
 Player::Player(const cluster::Cluster& cluster, const Scene& scene, SourceIndex source,
-               Ledger& ledger)
+               Ledger& ledger, const source::Vacancy& vacancy)
     : scene_(scene),
       index_(source),
       ledger_(ledger),
       emitter_(scene, source),
       source_(cluster, scene.instrument().name, scene.instrument().sources[source].name,
-              {.buffer_bytes = kBufferBytes,
-               .follow_timing = false,
-               .on_outcome = [this](const Outcome& outcome) { settle(outcome); },
-               .await_new_token = false}) {}
+              vacancy.for_joining(
+                  source, {.buffer_bytes = kBufferBytes,
+                           .follow_timing = false,
+                           .on_outcome = [this](const Outcome& outcome) { settle(outcome); },
+                           .await_new_token = false})) {}
 
 Pulse Player::untouched() const {
   const Standing& standing = source_.standing();

@@ -8,7 +8,7 @@
 
 #include "adapters/generator/ledger.hpp"
 #include "adapters/generator/pulse_maker.hpp"
-#include "sdk/source/source.hpp"
+#include "sdk/source/vacancy.hpp"
 
 namespace halvard::generator {
 
@@ -41,7 +41,8 @@ class Schedule {
 class Player {
  public:
   /// Joins. The references outlive it.
-  Player(const cluster::Cluster& cluster, const Scene& scene, SourceIndex source, Ledger& ledger);
+  Player(const cluster::Cluster& cluster, const Scene& scene, SourceIndex source, Ledger& ledger,
+         const source::Vacancy& vacancy);
 
   Source& source() { return source_; }
   /// The first pulse of which the log has nothing from this source.

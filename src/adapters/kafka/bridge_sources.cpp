@@ -59,8 +59,9 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
       has_sensors_beside_ = has_sensors_beside_ || spec.kind == SourceKind::kSensors;
       continue;
     }
-    sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name,
-                                               Source::Options{.follow_timing = false});
+    sources_[index] =
+        std::make_unique<Source>(cluster, instrument.name, spec.name,
+                                 Source::Options{.follow_timing = false, .resumes = true});
     const Standing& standing = standings_[index] = sources_[index]->standing();
     if (spec.kind == SourceKind::kSensors && was_played_by_another(standing)) {
       readings_displaced_ = true;

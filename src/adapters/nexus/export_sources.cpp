@@ -61,6 +61,8 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
       group.add_scalar("omissions", said->second.count);
       group.add_text("last_omission", said->second.latest);
     }
+    if (run.summary.presumed.contains(source))
+      write_pulses(group, "presumed_pulses", run.summary.presumed.at(source));
     if (run.summary.lost.contains(source))
       write_pulses(group, "lost_pulses", run.summary.lost.at(source));
     const PulseRanges not_live = not_live_of(run, source, gaps);

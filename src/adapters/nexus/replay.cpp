@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <thread>
 
 #include "adapters/nexus/feed.hpp"
@@ -13,7 +14,7 @@
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
 #include "sdk/client/send_command.hpp"
-#include "sdk/source/source.hpp"
+#include "sdk/source/vacancy.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -69,9 +70,13 @@ class Replay {
  private:
   void join() {
     Pulse& first = progress_.first_pulse;
-    for (const SourceSpec& spec : instrument_.sources) {
-      sources_.push_back(std::make_unique<Source>(cluster_, instrument_.name, spec.name,
-                                                  Source::Options{.follow_timing = false}));
+    std::vector<SourceIndex> all(instrument_.sources.size());
+    std::iota(all.begin(), all.end(), SourceIndex{0});
+    const source::Vacancy vacancy(cluster_, instrument_, {all, options_.displace, options_.run});
+    for (const SourceIndex index : all) {
+      sources_.push_back(
+          std::make_unique<Source>(cluster_, instrument_.name, instrument_.sources[index].name,
+                                   vacancy.for_joining(index, {.follow_timing = false})));
       const Standing& standing = sources_.back()->standing();
       first =
           std::max(first, standing.open.empty() ? standing.closed : standing.open.back().pulse + 1);

@@ -25,6 +25,8 @@ struct ReplayOptions {
   bool ignore_charge = false;
   /// Play it even if it has its pixels elsewhere than the instrument does.
   bool ignore_places = false;
+  /// Take the places of sources that have not signed off.
+  bool displace = false;
   /// Gives the masks that the instrument will apply. It is asked only if the file has any.
   std::function<Settings()> ask_masks;
 };

@@ -128,6 +128,7 @@ Action define_generate(CLI::App& command) {
   command.add_option("--title", options->title, "That run's title")->needs(run);
   command.add_option("--ledger", options->ledger, "Write a JSON line for each acknowledged pulse");
   command.add_option("--events-out", options->events_out, "Write every event as it is sent");
+  command.add_flag("--displace", options->displace, "Take the places of live sources");
   command.add_flag("--progress", *bar, "Show progress even if standard error is no terminal");
 
   const char* sharing = "Sharing an instrument between generators";

@@ -169,6 +169,7 @@ Action define_replay(CLI::App& command) {
       ->type_name("NAME");
   command.add_flag("--run", options->run, "Put exactly these pulses in a new run");
   command.add_flag("--fast", options->fast, "As fast as it is accepted, not at the pulse rate");
+  command.add_flag("--displace", options->displace, "Take the places of live sources");
   command.add_flag("--allow-unknown", options->allow_unknown,
                    "Play it even if most of its pixel ids are unknown");
   command.add_flag("--ignore-masks", options->ignore_masks,

@@ -35,6 +35,7 @@ struct Arguments {
   std::string spool;
   uint64_t spool_bytes = Source::Options().spool_bytes;
   bool status = false;
+  std::optional<bool> resumes;
 };
 
 // Any thread may call these. If nobody listens any more, what is buffered is still worth saving.
@@ -147,7 +148,8 @@ void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
                  .after_outcomes = flush_lines,
                  .spool = arguments.spool,
                  .spool_bytes = arguments.spool_bytes,
-                 .has_input = [&unrelayed] { return unrelayed.any(); }});
+                 .has_input = [&unrelayed] { return unrelayed.any(); },
+                 .resumes = arguments.resumes});
   watch.reset();
   say(source::ready_line(source.standing()));
   std::optional<Repeater> status_writer;
@@ -205,6 +207,11 @@ Action define_send(CLI::App& command) {
       .add_option("--spool-size", arguments->spool_bytes, "The most to keep there (default 16GiB)")
       ->transform(CLI::AsSizeValue(true))
       ->needs(spool);
+  command
+      .add_option_function<std::string>(
+          "--resumes", [arguments](const std::string& word) { arguments->resumes = word == "yes"; },
+          "Whether the input goes on from the saved cursor")
+      ->check(CLI::IsMember({"yes", "no"}));
   command.add_flag("--status", arguments->status,
                    "Also tell of trouble, and how full the buffer is");
   return [arguments, load = cluster_option(command)] {

@@ -54,6 +54,11 @@ void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source, ptrdiff_
   PulseRanges missed;
   if (const auto own = frame.gaps.find(source); own != frame.gaps.end()) {
     missed = own->second.not_live;
+    for (const PulseRange& range : own->second.presumed) {
+      PulseRanges& presumed = run.presumed[source];
+      add_range(presumed, range);
+      if (std::ssize(presumed) > most) join_nearest(presumed);
+    }
     if (own->second.omissions.count > 0) run.omissions[source].add(own->second.omissions);
   } else if (timing && window.pulses.empty() && window.records_gaps) {
     missed = {{window.begin, window.end}};

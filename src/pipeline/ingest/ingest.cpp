@@ -141,8 +141,9 @@ class Ingest final : public Role {
 
   /// The stream that a checked command goes into.
   SourceIndex stream_of(const Command& command) const {
-    return command.kind == Command::Kind::kCloseSource ? *instrument_.find_source(command.name)
-                                                       : kTimingSource;
+    return command.kind == Command::Kind::kCloseSource || is_a_senders(command)
+               ? *instrument_.find_source(command.name)
+               : kTimingSource;
   }
 
   void take_command(Peer& peer, Command command) {
@@ -155,6 +156,7 @@ class Ingest final : public Role {
     auto cause = overrides_sources(command)
                      ? check_right(link, Right::kAdminister, "close a source of")
                      : check_right(link, Right::kSteer, "steer");
+    if (is_a_senders(command)) cause = check_right(link, Right::kSend, "send data to");
     if (!cause) cause = check_command(instrument_, command);
     if (cause) return link.send(CommandReply{.id = command.id, .error = *cause});
 

@@ -102,6 +102,9 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
   for (const PulseRange& range : std::exchange(record.gaps.not_live, {})) {
     add_range(not_live_, {std::max(range.begin, from_), range.end});
   }
+  for (const PulseRange& range : std::exchange(record.gaps.presumed, {})) {
+    add_range(presumed_, {std::max(range.begin, from_), range.end});
+  }
   if (record.gaps.has_tallies() && wanted(record.gaps_at)) {
     if (record.gaps.late > 0) record.gaps.late_by_pulse = {{record.pulse, record.gaps.late}};
     pulses_[record.gaps_at].gaps.add(record.gaps);
@@ -210,6 +213,7 @@ void Assembler::finish(WindowInput& input) {
   input.gaps.unlisted = std::exchange(readings_seen_, 0) - input.readings.size() +
                         std::ranges::count_if(input.readings, is_interruption);
   input.gaps.not_live = take_not_live(input.window);
+  input.gaps.presumed = take_before(presumed_, input.window.end);
   if (const auto barrier = barriers_.find(from_); barrier != barriers_.end()) {
     input.barrier = ResumePoint{from_, barrier->second, window_at};
   }

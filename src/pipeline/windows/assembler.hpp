@@ -119,6 +119,7 @@ class Assembler {
   std::shared_ptr<const std::map<std::string, Sensor>> sensors_;
   std::map<Pulse, Offset> barriers_;
   PulseRanges not_live_;
+  PulseRanges presumed_;
   /// The marks of the last record read, and the highest of any. They differ after reading again.
   Pulse closed_;
   uint64_t signed_off_ = 0;

@@ -228,8 +228,6 @@ class Core final : public SourceCore {
     flight_limit_ = {};
     if (!settle(welcome.settled)) return;
     highest_sent_ = settled_;
-    if (established_ && welcome.standing.era != era_ && events_.on_era_over) events_.on_era_over();
-    era_ = welcome.standing.era;
     if (!welcome.ended.empty()) return fail(welcome.ended, 0);
     attached_ = true;
     if (follower_) follower_->on_welcome(welcome.standing);
@@ -395,7 +393,6 @@ class Core final : public SourceCore {
   /// Whether it has been given pulses to declare.
   bool is_timing_ = false;
   bool established_ = false;
-  Era era_ = 0;
   bool attached_ = false;
   std::optional<std::string> ended_;
   Instant opened_at_;

@@ -40,8 +40,6 @@ struct SourceEvents {
   /// The source can go no further: it is unknown or not allowed, another has taken its name, or an
   /// operator has closed it. Every batch has had its outcome.
   std::function<void(const std::string& reason)> on_failed;
-  /// A restart of timing has ended the life. The batches that it has not saved are refused next.
-  std::function<void()> on_era_over;
   /// Joining would end another life, which has this standing. With false it is asked again later,
   /// unless the callback has abandoned the source.
   std::function<bool(const Standing&)> may_replace;

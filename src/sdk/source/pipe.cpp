@@ -174,7 +174,7 @@ std::string ready_line(const Standing& standing) {
 }
 
 std::string outcome_line(const Outcome& outcome) {
-  constexpr std::array kFates{"saved", "refused", "in_doubt", "lost", "spooled"};
+  constexpr std::array kFates{"saved", "refused", "in_doubt", "lost", "spooled", "set_aside"};
   const std::string reason =
       outcome.fate == Outcome::kSaved ? "" : R"(,"reason":)" + text_of(outcome.reason);
   // Building a JSON object would cost more than all else that a small batch needs.

@@ -63,7 +63,10 @@ struct Source::State {
                       .follow_timing = follows_timing(),
                       .outlasts_refusal = options.await_new_token,
                       .outlasts_first_refusal = options.await_new_token && spools(),
-                      .has_backlog = [this] { return has_input(); }};
+                      .has_backlog = [this] { return has_input(); },
+                      .resumes = options.resumes,
+                      .plays = options.plays,
+                      .only_replaces = options.only_replaces};
     SourceEvents events{[this](const Standing& given) { on_ready(given); },
                         [this](const Outcome& outcome) { on_outcome(outcome); },
                         [this](const std::string& reason) { fail(reason); }};
@@ -176,9 +179,9 @@ struct Source::State {
     } else if (outcome.fate != Outcome::kSpooled) {
       if (totals.lost_batches++ == 0) totals.first_loss = outcome.reason;
       totals.lost_events += outcome.events;
-      // Neither a declared loss nor an earlier life's mistake is a reason to stop this one.
-      const bool silent =
-          !options.on_outcome && outcome.fate != Outcome::kLost && outcome.number > 0;
+      // Nothing that the spool has declared or kept, nor an earlier life's mistake, stops this one.
+      const bool silent = !options.on_outcome && outcome.fate != Outcome::kLost &&
+                          outcome.fate != Outcome::kSetAside && outcome.number > 0;
       if (silent && !untold_loss) untold_loss = outcome.reason;
     }
     totals.switches = core->switches();

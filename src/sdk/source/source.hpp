@@ -19,7 +19,7 @@ struct Cluster;
 struct SourceTotals {
   uint64_t saved_batches = 0;
   uint64_t saved_events = 0;
-  /// Refused, declared lost, or given up in doubt.
+  /// Refused, set aside, declared lost, or given up in doubt.
   uint64_t lost_batches = 0;
   uint64_t lost_events = 0;
   /// Why the first of those was lost.
@@ -62,6 +62,12 @@ class Source {
     /// For a relay of readings: whether some may have been given to it that it has not passed on.
     /// The library closes no pulses meanwhile. It is called on the source's thread.
     std::function<bool()> has_input;
+    /// Whether this life sends all that came after the standing's cursor, and declares any loss. If
+    /// it does not say, the pulses that it skips are listed as presumed. A spool says so itself.
+    std::optional<bool> resumes;
+    /// For Halvard's own tools that play data.
+    bool plays = false;
+    std::optional<uint64_t> only_replaces;
   };
 
   /// Joins as the source `name` of `instrument`. `cluster_file` is a `client.toml`.

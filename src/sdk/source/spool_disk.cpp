@@ -14,6 +14,7 @@
 #include "base/parse_number.hpp"
 #include "base/time.hpp"
 #include "platform/files.hpp"
+#include "sdk/source/aside_files.hpp"
 
 namespace halvard::source {
 namespace {
@@ -121,6 +122,10 @@ class SpoolDirectory final : public SpoolDisk {
   void remove(uint64_t segment) override {
     // One that stays is passed over, and removed, by the next life.
     unlink(path_of(segment).c_str());
+  }
+
+  void set_aside(const std::vector<AsideRecord>& records, uint64_t limit) override {
+    AsideFiles(directory_, found_.identity.id).add(records, limit);
   }
 
  private:

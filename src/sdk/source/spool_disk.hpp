@@ -29,6 +29,8 @@ class SpoolDisk {
   /// Gives less if the segment is shorter.
   virtual Bytes read(uint64_t segment, uint64_t offset, uint64_t size) = 0;
   virtual void remove(uint64_t segment) = 0;
+  /// Keeps them apart from the segments. Throws if over `limit` bytes would then be kept so.
+  virtual void set_aside(const std::vector<AsideRecord>& records, uint64_t limit) = 0;
 };
 
 /// Makes or opens the spool of `source` in `directory`, and locks it for as long as it lives.

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "compute/events/blocks.hpp"
 
 namespace halvard::source {
 namespace {
@@ -37,7 +38,28 @@ std::optional<Bytes> content_at(const Bytes& bytes, size_t start, uint64_t seed)
   return content;
 }
 
+template <typename Content>
+std::vector<Content> read_frames(const Bytes& bytes, uint64_t spool, bool& is_damaged) {
+  std::vector<Content> records;
+  for (size_t start = 0; start < bytes.size();) {
+    if (const std::optional<Bytes> content = content_at(bytes, start, spool)) {
+      std::optional<Content> record = decode<Content>(*content);
+      is_damaged = is_damaged || !record;
+      if (record) records.push_back(std::move(*record));
+      start += sizeof(FrameHead) + content->size();
+    } else {
+      is_damaged = true;
+      start = bytes.text().find(kFrameMark, start + 1);
+    }
+  }
+  return records;
+}
+
 }  // namespace
+
+uint64_t SpoolRecord::events() const {
+  return events::index_blocks(batch.blocks.span()).value_or(events::BlockIndex{}).events;
+}
 
 Rope spool_frame(Bytes content, uint64_t seed) {
   const FrameHead head{.length = static_cast<uint32_t>(content.size()),
@@ -47,16 +69,12 @@ Rope spool_frame(Bytes content, uint64_t seed) {
 }
 
 std::vector<SpoolRecord> read_spool_records(const Bytes& bytes, uint64_t spool) {
-  std::vector<SpoolRecord> records;
-  for (size_t start = 0; start < bytes.size();) {
-    if (const std::optional<Bytes> content = content_at(bytes, start, spool)) {
-      if (auto record = decode<SpoolRecord>(*content)) records.push_back(std::move(*record));
-      start += sizeof(FrameHead) + content->size();
-    } else {
-      start = bytes.text().find(kFrameMark, start + 1);
-    }
-  }
-  return records;
+  bool is_damaged = false;
+  return read_frames<SpoolRecord>(bytes, spool, is_damaged);
+}
+
+std::vector<AsideRecord> read_aside_records(const Bytes& bytes, uint64_t spool, bool& is_damaged) {
+  return read_frames<AsideRecord>(bytes, spool, is_damaged);
 }
 
 SpoolIdentity read_spool_identity(const Bytes& bytes) {

@@ -36,10 +36,14 @@ struct SpoolRecord {
   /// It keeps a place in the format.
   bool unused = false;
   Batch batch;
-  /// When it was taken, by the source's clock. 0 if that is not known.
+  /// When it was taken, by the spool's clock. 0 if that is not known.
   int64_t taken_ns = 0;
   MSGPACK_DEFINE(place, dropped, unused, batch, taken_ns)
 
+  uint64_t events() const;
+  bool has_data() const {
+    return batch.has_events() || !batch.readings.empty() || !batch.pulses.empty();
+  }
   /// Whether no batch lies between `earlier` and this record.
   bool follows(SpoolPlace earlier) const {
     return place == SpoolPlace{earlier.life, earlier.number + std::max<uint64_t>(dropped, 1)};
@@ -56,22 +60,26 @@ struct SpoolIdentity {
   /// Once a batch of its own has an outcome, it is `id`. Nothing if none of its records can have
   /// been sent.
   std::optional<uint64_t> predecessor;
-  /// That of its records. Nothing until a life has joined with them.
+  /// The last that it has heard of. Its records are of that era or a later one.
   std::optional<Era> era;
   /// The end of the last life that left no record without an outcome.
   SpoolPlace drained;
   /// When it was last opened with no such record, by the source's clock.
   int64_t empty_ns = 0;
-  /// What that clock adds to the machine's steady one, which holds until it boots again. So setting
-  /// the time does not move the records.
+  /// What the spool's clock adds to the machine's steady one, which holds until it boots again. So
+  /// setting the time does not move the records.
   std::optional<int64_t> clock_offset_ns;
   std::string boot;
-  /// The life that took that offset from the machine's clock, and the steady time at which it did.
-  /// The records of earlier lives were dated by another clock, and are older than that.
+  /// The life that took that offset. The times of earlier lives' records are only labels.
   uint64_t clock_life = 0;
-  int64_t clock_began_ns = 0;
+  /// It keeps a place in the format.
+  int64_t unused = 0;
+  /// The records up to here were set aside as it heard of `era`.
+  SpoolPlace before_era;
+  /// The last life that joined in `era`. Releases up to 14da856 left it 0.
+  uint64_t era_life = 0;
   MSGPACK_DEFINE(id, source, life, predecessor, era, drained, empty_ns, clock_offset_ns, boot,
-                 clock_life, clock_began_ns)
+                 clock_life, unused, before_era, era_life)
 };
 
 /// The cursor of each batch from a spool. The cluster saves it in one step with the batch, or with
@@ -91,7 +99,28 @@ struct SpoolCursor {
   uint64_t disorder = 0;
   /// The most pulses with events that a watermark has left open.
   uint64_t overhang = 0;
-  MSGPACK_DEFINE(spool, place, state, disorder, overhang)
+  /// The highest watermark that the program itself has given, with its era. 14da856 wrote none.
+  std::optional<Pulse> closed;
+  MSGPACK_DEFINE(spool, place, state, disorder, overhang, closed)
+};
+
+/// A frame of a file in the directory `aside`. After a crash, two files may have the same one.
+struct AsideRecord {
+  enum Cause : uint8_t {
+    /// It may be from before a restart of timing.
+    kDoubtfulEra,
+    /// Its own source had closed its pulse.
+    kShutOut,
+  };
+
+  SpoolRecord spooled;
+  uint8_t cause = kDoubtfulEra;
+  /// It is of one of these eras, or of one between.
+  Era first_era = 0;
+  Era last_era = 0;
+  /// If it is of `first_era`, the spool's order proves that it repeats nothing.
+  bool is_new_in_first_era = false;
+  MSGPACK_DEFINE(spooled, cause, first_era, last_era, is_new_in_first_era)
 };
 
 /// The parts of one frame, to be written one after the other.
@@ -100,6 +129,7 @@ Rope spool_frame(Bytes content, uint64_t seed);
 /// The records of all sound frames, in order. It passes over damage and a torn end, which show as
 /// places that are missing. Safe on any input.
 std::vector<SpoolRecord> read_spool_records(const Bytes& bytes, uint64_t spool);
+std::vector<AsideRecord> read_aside_records(const Bytes& bytes, uint64_t spool, bool& is_damaged);
 
 /// Throws `Error` if it is damaged, or of a version that this program does not know.
 SpoolIdentity read_spool_identity(const Bytes& bytes);

@@ -30,6 +30,7 @@ void add_dropped(Batch& declaration, const Batch& dropped, SpoolOptions::Kind ki
 SpoolLosses::SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint64_t spool)
     : kind_(kind),
       spool_(spool),
+      era_(standing.era),
       closed_at_joining_(standing.closed),
       closed_(standing.closed),
       reach_(standing.open.empty() ? standing.closed : standing.open.back().pulse + 1) {
@@ -38,10 +39,26 @@ SpoolLosses::SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint
   const SpoolCursor cursor = read_spool_cursor(standing.cursor).value_or(SpoolCursor{});
   disorder_ = std::min<uint64_t>(cursor.disorder, kMaxOpenPulses);
   overhang_ = std::min<uint64_t>(cursor.overhang, kMaxOpenPulses);
+  if (cursor.closed && era_of(*cursor.closed) == era_) {
+    own_closed_ = std::min(Pulse{id_of(*cursor.closed)}, closed_);
+  }
   if (cursor.state == SpoolCursor::kSignedOff) return;
   has_begun_ = true;
   last_ = cursor.spool == spool ? cursor.place : SpoolPlace{};
   broken_ = cursor.state == SpoolCursor::kBroken;
+}
+
+bool SpoolLosses::shuts_out(const Batch& batch) const {
+  return kind_ == SpoolOptions::kEvents && batch.has_events() && !batch.late &&
+         batch.pulse < own_closed_;
+}
+
+size_t SpoolLosses::threats_to(const Batch& batch) const {
+  if (kind_ != SpoolOptions::kEvents || !batch.has_events() || batch.late ||
+      batch.pulse < closed_at_joining_)
+    return 0;
+  return static_cast<size_t>(
+      std::distance(watermarks_.upper_bound(batch.pulse), watermarks_.end()));
 }
 
 bool SpoolLosses::prepare(SpoolRecord& record) {
@@ -55,6 +72,14 @@ bool SpoolLosses::prepare(SpoolRecord& record) {
   const bool skips = begins && kind_ == SpoolOptions::kEvents && !batch.has_events();
   const bool declares_loss = mends || skips || record.dropped > 0;
   if (!unsettled_.empty() && (declares_loss || unsettled_.back().declares_loss)) return false;
+  // Such events must reach the ingest, as they are what shows a watermark wrong. But no cursor may
+  // pass them until they are saved or set aside, so only batches that share their fate follow.
+  const size_t threats = threats_to(batch);
+  if (!unsettled_.empty() && unsettled_.back().threats > 0 &&
+      (threats != 1 || unsettled_.back().threats != 1)) {
+    return false;
+  }
+  batch.kept_if_refused = threats > 0;
 
   // The program has no standing, so it cannot know which pulses were closed before it began.
   if (batch.has_events() && batch.pulse < closed_at_joining_) batch.late = true;
@@ -73,14 +98,28 @@ bool SpoolLosses::prepare(SpoolRecord& record) {
   }
   last_ = record.place;
   broken_ = broken && !mends;
-  SpoolCursor::State state = broken_ ? SpoolCursor::kBroken : SpoolCursor::kWhole;
-  if (batch.sign_off) state = SpoolCursor::kSignedOff;
-  batch.cursor = write_spool_cursor({spool_, record.place, state, disorder_, overhang_});
-  state = broken || declares_loss ? SpoolCursor::kBroken : SpoolCursor::kWhole;
-  batch.cursor_if_refused = write_spool_cursor({spool_, record.place, state, disorder_, overhang_});
-  unsettled_.push_back({batch.closed, ingest::reach_of(batch), declares_loss});
+  give_cursors(record, broken || declares_loss);
+  watermarks_.insert(batch.closed);
+  unsettled_.push_back(
+      {batch.closed, ingest::reach_of(batch), declares_loss, std::nullopt, threats});
   if (batch.has_events() && !batch.late) unsettled_.back().pulse = batch.pulse;
   return true;
+}
+
+void SpoolLosses::give_cursors(SpoolRecord& record, bool is_broken_if_refused) const {
+  Batch& batch = record.batch;
+  const Pulse before =
+      watermarks_.empty() ? own_closed_ : std::max(own_closed_, *watermarks_.rbegin());
+  const auto cursor = [&](SpoolCursor::State state, Pulse closed) {
+    return write_spool_cursor({spool_, record.place, state, disorder_, overhang_,
+                               in_era(era_, std::min(closed, kPulseLimit - 1))});
+  };
+  const SpoolCursor::State state = broken_ ? SpoolCursor::kBroken : SpoolCursor::kWhole;
+  batch.cursor =
+      cursor(batch.sign_off ? SpoolCursor::kSignedOff : state, std::max(before, batch.closed));
+  if (batch.kept_if_refused) return;
+  batch.cursor_if_refused =
+      cursor(is_broken_if_refused ? SpoolCursor::kBroken : SpoolCursor::kWhole, before);
 }
 
 /// Pulses that the timing system leaves out show as a gap by themselves.
@@ -102,7 +141,9 @@ void SpoolLosses::declare_break(Batch& batch) const {
 void SpoolLosses::settle(bool saved) {
   const Unsettled batch = unsettled_.front();
   unsettled_.pop_front();
+  watermarks_.erase(watermarks_.find(batch.closed));
   if (saved) {
+    own_closed_ = std::max(own_closed_, batch.closed);
     reach_ = std::max(reach_, batch.reach);
     if (batch.pulse) {
       highest_ = std::max(highest_, *batch.pulse);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <string_view>
 
 #include "sdk/source/spool_format.hpp"
@@ -24,6 +25,8 @@ class SpoolLosses {
  public:
   SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint64_t spool);
 
+  /// Whether the batch has events of a pulse that a saved watermark of the program's has closed.
+  bool shuts_out(const Batch& batch) const;
   /// Gives the next record's batch its cursor, and any loss that it must declare. Returns false,
   /// and changes nothing, if it must wait for earlier outcomes.
   [[nodiscard]] bool prepare(SpoolRecord& record);
@@ -39,13 +42,20 @@ class SpoolLosses {
     bool declares_loss = false;
     /// Of its events, unless they may be late.
     std::optional<Pulse> pulse;
+    /// How many of the watermarks that were on their way would shut its events out.
+    size_t threats = 0;
   };
 
+  size_t threats_to(const Batch& batch) const;
+  void give_cursors(SpoolRecord& record, bool is_broken_if_refused) const;
   void declare_break(Batch& batch) const;
 
   SpoolOptions::Kind kind_;
   uint64_t spool_;
+  Era era_;
   Pulse closed_at_joining_;
+  /// The highest saved watermark of the program's own. A join may have closed more.
+  Pulse own_closed_;
   /// As far as is saved: the watermark, and the end of the pulses that were told about.
   Pulse closed_;
   Pulse reach_;
@@ -59,6 +69,8 @@ class SpoolLosses {
   /// Whether it has told of an open pulse since it joined.
   bool has_begun_ = false;
   std::deque<Unsettled> unsettled_;
+  /// Theirs, in order.
+  std::multiset<Pulse> watermarks_;
 };
 
 }  // namespace halvard::source

@@ -8,6 +8,8 @@
 
 #include "base/check.hpp"
 #include "base/error.hpp"
+#include "sdk/source/aside_writer.hpp"
+#include "sdk/source/era_doubt.hpp"
 #include "sdk/source/spool_losses.hpp"
 #include "sdk/source/spool_queue.hpp"
 
@@ -15,11 +17,6 @@ namespace halvard::source {
 namespace {
 
 constexpr std::string_view kFull = "the source's spool was full";
-constexpr std::string_view kOldEra =
-    "timing was restarted since its spool was written, so the spool's pulse IDs no longer hold";
-constexpr std::string_view kClockWentBack =
-    "this machine's clock has gone back since its spool was written, so nobody knows whether that "
-    "was before timing was restarted. Set the clock and start again, or else";
 constexpr std::string_view kDamaged = "it was damaged in the source's spool";
 
 /// For a note that only guards against misuse, and so is not worth a failure.
@@ -44,14 +41,20 @@ class Spooled final : public SpooledCore {
         clock_offset_(Duration(env.wall_ns()) - env.now().time_since_epoch()),
         // Half of the buffer, so that a full spool drops batches before a full buffer stops them.
         queue_(env, disk_, {spool_.bytes, buffer_bytes_ / 2}, [this] { feed(); }),
+        aside_(
+            env, disk_, spool_.bytes,
+            [this](std::vector<AsideRecord> records, const std::string& error) {
+              finish_setting_aside(std::move(records), error);
+            },
+            [this] { feed(); }),
         core_(make_source_core(
             env, with_backlog(std::move(options)),
-            {[this](const Standing& standing) { join(standing); },
-             [this](const Outcome& outcome) { settle(outcome); },
-             [this](const std::string& reason) { fail(reason); },
-             [this] { gives_up_ = queue_.disk_bytes() == 0; },
-             [this](const Standing& standing) { return may_replace(standing); }})) {
-    queue_.forget_through(identity_.drained);
+            {.on_ready = [this](const Standing& standing) { join(standing); },
+             .on_outcome = [this](const Outcome& outcome) { settle(outcome); },
+             .on_failed = [this](const std::string& reason) { fail(reason); },
+             .may_replace = [this](const Standing& standing) { return may_replace(standing); }})) {
+    queue_.forget_through(std::max(identity_.drained, identity_.before_era));
+    if (identity_.era && identity_.era_life == 0) identity_.era_life = identity_.life - 1;
     inherits_ = !disk_->at_opening().segments.empty() &&
                 (identity_.drained.life == 0 || identity_.drained.life + 1 != identity_.life);
     if (inherits_ && identity_.clock_offset_ns) {
@@ -60,10 +63,8 @@ class Spooled final : public SpooledCore {
     }
     identity_.clock_offset_ns = clock_offset_.count();
     identity_.clock_life = identity_.life;
-    identity_.clock_began_ns = Duration(env.now().time_since_epoch()).count();
     if (!inherits_) {
       identity_.predecessor.reset();
-      identity_.era.reset();
       identity_.empty_ns = env.wall_ns();
     }
     save_if_possible(*disk_, identity_);
@@ -98,7 +99,8 @@ class Spooled final : public SpooledCore {
     if (ended_) return;
     ended_ = reason;
     declare_dropped();
-    if (sent_.empty() && queue_.exhausted()) note_drained();
+    if (is_drained()) note_drained();
+    aside_.stop();
     const SpoolPlace kept = queue_.close();
     core_->abandon(reason);
     const auto tell_unsettled = [&](uint64_t through) {
@@ -127,9 +129,7 @@ class Spooled final : public SpooledCore {
   uint64_t switches() const override { return core_->switches(); }
   size_t memory_bytes() const override { return queue_.memory_bytes(); }
   uint64_t disk_bytes() const override { return queue_.disk_bytes(); }
-  bool backlog_settled() const override {
-    return told_ > 0 || (sent_.empty() && queue_.exhausted());
-  }
+  bool backlog_settled() const override { return told_ > 0 || is_drained(); }
 
  private:
   struct Sent {
@@ -139,16 +139,33 @@ class Spooled final : public SpooledCore {
     bool signs_off = false;
     /// It stands in for the last batches, which could not be read back.
     bool damaged = false;
+    /// The outcome of its events, if they were taken out of it.
+    std::optional<Outcome> of_events;
+    /// A copy, while a refusal would have it set aside.
+    std::optional<SpoolRecord> kept;
+    /// The core's.
+    std::optional<Outcome> outcome;
 
     Outcome loss() const {
       return {.fate = Outcome::kLost, .reason = std::string(kFull), .events = dropped_events};
     }
   };
 
+  /// What is left of a record whose events are set aside.
+  struct Remainder {
+    SpoolRecord record;
+    Outcome of_events;
+  };
+
+  bool is_drained() const {
+    return sent_.empty() && remainders_.empty() && aside_.is_idle() && queue_.exhausted();
+  }
+
   SourceOptions with_backlog(SourceOptions options) {
     options.has_backlog = [this, callers = std::move(options.has_backlog)] {
       return dropped_ || !queue_.exhausted() || (callers && callers());
     };
+    options.resumes = true;
     return options;
   }
 
@@ -162,7 +179,6 @@ class Spooled final : public SpooledCore {
       return "its spool is an old copy";
     }
     if (!inherits_) return std::nullopt;
-    if (identity_.era && identity_.era != standing.era) return kOldEra;
     if (named == identity_.id) return std::nullopt;
     if (identity_.predecessor && identity_.predecessor != named) {
       return "it has run without this spool since the spool was written, so nobody knows which of "
@@ -186,13 +202,9 @@ class Spooled final : public SpooledCore {
 
   /// A life that is going to be refused must not end one that works.
   bool may_replace(const Standing& standing) {
-    if (const auto cause = check_spool(standing)) {
-      refuse_spool(*cause);
-      return false;
-    }
-    const std::optional<SpoolCursor> cursor = read_spool_cursor(standing.cursor);
-    if (identity_.era || !inherits_ || (cursor && cursor->spool == identity_.id)) return true;
-    return !standing.era_age_ns || is_from_after(wall_time() - Duration(*standing.era_age_ns));
+    const auto cause = check_spool(standing);
+    if (cause) refuse_spool(*cause);
+    return !cause;
   }
 
   void join(const Standing& standing) {
@@ -200,42 +212,19 @@ class Spooled final : public SpooledCore {
     const uint64_t named = cursor ? cursor->spool : 0;
     if (const auto cause = check_spool(standing)) return refuse_spool(*cause);
     if (named == identity_.id) queue_.forget_through(cursor->place);
-    if (std::exchange(identity_.predecessor, named) != named) save_if_possible(*disk_, identity_);
+    identity_.predecessor = named;
     era_ = standing.era;
-    if (standing.era_age_ns) era_began_ = wall_time() - Duration(*standing.era_age_ns);
+    doubt_ = EraDoubt::at_joining(identity_, standing, wall_time());
+    doubt_ ? save_if_possible(*disk_, identity_) : enter_era();
     losses_.emplace(spool_.kind, standing, identity_.id);
     if (events_.on_ready) events_.on_ready(standing);
     feed();
   }
 
-  /// Until a life has joined with them, only the time of the oldest record tells their era.
-  /// Returns false if that is being read, or the spool is refused.
-  bool is_from_after(std::optional<Duration> era_began) {
-    const SpoolRecord* const oldest = queue_.next();
-    if (oldest == nullptr && !queue_.exhausted()) return false;
-    if (oldest == nullptr || !era_began) return true;
-    const std::optional<Duration> taken = time_of(*oldest);
-    if (taken && *taken >= *era_began) return true;
-    refuse_spool(taken ? kOldEra : kClockWentBack);
-    return false;
-  }
-
-  /// By this life's clock. Nothing if that has gone back since, as it may at a boot.
-  std::optional<Duration> time_of(const SpoolRecord& record) const {
-    const Duration taken(record.taken_ns != 0 ? record.taken_ns : identity_.empty_ns);
-    if (record.place.life >= identity_.clock_life) return taken;
-    // The machine's clock may have been put right since the offset was taken.
-    const Duration slow_by = std::max(Duration(env_.wall_ns()) - wall_time(), Duration{});
-    if (taken - slow_by > Duration(identity_.clock_began_ns) + clock_offset_) return std::nullopt;
-    return taken - slow_by;
-  }
-
-  bool establish_era() {
-    if (identity_.era) return true;
-    if (!is_from_after(era_began_)) return false;
+  void enter_era() {
+    doubt_.reset();
     identity_.era = era_;
     save_if_possible(*disk_, identity_);
-    return true;
   }
 
   void declare_dropped() {
@@ -245,24 +234,99 @@ class Spooled final : public SpooledCore {
   }
 
   void feed() {
-    while (losses_ && !ended_ && establish_era() && core_->has_room()) {
-      if (dropped_ && queue_.exhausted()) declare_dropped();
-      SpoolRecord* const record = queue_.next();
-      if (record == nullptr) break;
-      // This life carries on where that one meant to stop.
-      if (record->place.life != identity_.life) record->batch.sign_off = false;
-      if (!losses_->prepare(*record)) break;
-      queue_.take_through(record->place);
-      sent_.push_back(
-          {record->place, record->dropped, record->batch.left_out, record->batch.sign_off});
-      const Duration age = wall_time() - Duration(record->taken_ns);
-      core_->send_aged(std::move(record->batch), std::max(age, Duration{}));
+    while (losses_ && !ended_ && core_->has_room() && (send_remainder() || take_record())) {
     }
-    if (losses_ && !ended_ && !dropped_ && sent_.empty() && told_ < last_number_ &&
-        queue_.exhausted()) {
-      declare_damaged_end();
+    if (losses_ && !ended_) {
+      aside_.proceed();
+      if (!dropped_ && is_drained()) {
+        if (doubt_) enter_era();
+        if (told_ < last_number_) declare_damaged_end();
+      }
     }
     if (spool_.on_change) spool_.on_change();
+  }
+
+  /// These two return false if there is none, or it has to wait.
+  bool send_remainder() {
+    if (!sent_.empty() && sent_.back().kept) return false;
+    if (remainders_.empty() || !pass_on(remainders_.front().record)) return false;
+    sent_.back().of_events = std::move(remainders_.front().of_events);
+    remainders_.pop_front();
+    return true;
+  }
+
+  bool take_record() {
+    if (dropped_ && queue_.exhausted()) declare_dropped();
+    SpoolRecord* const record = queue_.next();
+    if (record == nullptr || !remainders_.empty() || !aside_.has_room()) return false;
+    // This life carries on where that one meant to stop.
+    if (record->place.life != identity_.life) record->batch.sign_off = false;
+    const SpoolPlace place = record->place;
+    const bool ends_doubt = doubt_ && doubt_->is_ended_by(*record);
+    if (doubt_ && !ends_doubt && EraDoubt::concerns(*record)) {
+      // Its outcome does not come from the core, and must not overtake those that do.
+      if (!sent_.empty()) return false;
+      aside_.add(doubt_->label(std::move(*record)));
+    } else if (!doubt_ && losses_->shuts_out(record->batch)) {
+      aside_.add({std::move(*record), AsideRecord::kShutOut, era_, era_});
+    } else if (!aside_.is_idle()) {
+      return false;
+    } else if (ends_doubt) {
+      enter_era();
+      return true;
+    } else if (!pass_on(*record)) {
+      return false;
+    }
+    queue_.take_through(place);
+    return true;
+  }
+
+  bool pass_on(SpoolRecord& record) {
+    const bool has_omission = !record.batch.omission.empty();
+    if (!losses_->prepare(record)) return false;
+    sent_.push_back({record.place, record.dropped, record.batch.left_out, record.batch.sign_off});
+    if (record.batch.kept_if_refused) {
+      sent_.back().kept = record;
+    } else if (!has_omission && spool_.kind != SpoolOptions::kTiming) {
+      aside_.report_in(record.batch);
+    }
+    const Duration age = wall_time() - Duration(record.taken_ns);
+    core_->send_aged(std::move(record.batch), std::max(age, Duration{}));
+    return true;
+  }
+
+  void finish_setting_aside(std::vector<AsideRecord> records, const std::string& error) {
+    if (!error.empty() && doubt_) {
+      return fail(
+          fmt::format("timing was restarted, and its spool cannot set the batches from before "
+                      "aside: {}. Make room, or move the spool away",
+                      error));
+    }
+    for (AsideRecord& record : records) {
+      if (ended_) return;
+      Outcome outcome = outcome_of(record, error);
+      go_on_from(std::move(record.spooled), std::move(outcome));
+    }
+    tell_settled();
+  }
+
+  /// The record's data is set aside, or never will be.
+  void go_on_from(SpoolRecord record, Outcome outcome) {
+    if (doubt_) {
+      identity_.before_era = record.place;
+      if (!record.batch.sign_off) {
+        return conclude({record.place, record.dropped, record.batch.left_out}, std::move(outcome));
+      }
+      record.batch = {.sign_off = true};
+    }
+    const auto refused = std::ranges::lower_bound(sent_, record.place, {}, &Sent::place);
+    if (refused != sent_.end()) {
+      refused->kept.reset();
+      refused->of_events = std::move(outcome);
+      return;
+    }
+    record.batch.blocks = {};
+    remainders_.push_back({std::move(record), std::move(outcome)});
   }
 
   /// No later record shows that these are missing, and their outcomes are owed.
@@ -280,16 +344,34 @@ class Spooled final : public SpooledCore {
     save_if_possible(*disk_, identity_);
   }
 
-  void settle(Outcome outcome) {
+  void settle(const Outcome& outcome) {
     // The core gives up on what is left before it says that it has failed, and that must be kept.
-    if (core_->ended() && (!gives_up_ || ended_)) return;
-    const Sent sent = sent_.front();
-    sent_.pop_front();
+    if (core_->ended()) return;
+    Sent& sent = *std::ranges::partition_point(
+        sent_, [](const Sent& one) { return one.outcome.has_value(); });
+    sent.outcome = outcome;
     losses_->settle(outcome.fate == Outcome::kSaved);
-    queue_.forget_through(sent.place);
     if (std::exchange(identity_.predecessor, identity_.id) != identity_.id) {
       save_if_possible(*disk_, identity_);
     }
+    if (outcome.fate == Outcome::kSaved) sent.kept.reset();
+    if (sent.kept) aside_.add({*sent.kept, AsideRecord::kShutOut, era_, era_});
+    tell_settled();
+    feed();
+  }
+
+  void tell_settled() {
+    while (!ended_ && !sent_.empty() && sent_.front().outcome && !sent_.front().kept) {
+      const Sent sent = std::move(sent_.front());
+      sent_.pop_front();
+      conclude(sent, *sent.outcome);
+    }
+  }
+
+  void conclude(const Sent& sent, Outcome outcome) {
+    queue_.forget_through(sent.place);
+    const bool has_signed_off = sent.signs_off && outcome.fate == Outcome::kSaved;
+    if (sent.of_events) outcome = *sent.of_events;
     const Outcome damage{.fate = Outcome::kLost, .reason = std::string(kDamaged)};
     if (sent.dropped > 0) outcome = sent.loss();
     if (sent.damaged) outcome = damage;
@@ -301,13 +383,12 @@ class Spooled final : public SpooledCore {
       outcome.number = 0;
       events_.on_outcome(outcome);
     }
-    if (sent.signs_off && outcome.fate == Outcome::kSaved) {
+    if (has_signed_off) {
       queue_.forget_through({identity_.life, last_number_});
       note_drained();
       ended_ = "the source has signed off";
       tell_through(last_number_, {.fate = Outcome::kRefused, .reason = *ended_});
     }
-    feed();
   }
 
   /// Gives `outcome` to each batch up to `number` that has none. Only the last gets its events.
@@ -330,21 +411,20 @@ class Spooled final : public SpooledCore {
   SpoolIdentity identity_;
   /// Whether earlier lives may have left records that have no outcome.
   bool inherits_ = false;
-  /// Timing was restarted with no backlog on disk, so the few batches on their way are refused.
-  /// Keeping them would only get the spool refused.
-  bool gives_up_ = false;
   SpoolOptions spool_;
   SourceEvents events_;
   size_t buffer_bytes_;
   Duration clock_offset_;
   SpoolQueue queue_;
+  AsideWriter aside_;
   std::unique_ptr<SourceCore> core_;
   /// From joining on.
   std::optional<SpoolLosses> losses_;
   Era era_ = 0;
-  /// By this life's clock, if timing has been restarted.
-  std::optional<Duration> era_began_;
-  /// What the core has been given, and has not settled.
+  std::optional<EraDoubt> doubt_;
+  /// They go before any record that is still in the queue.
+  std::deque<Remainder> remainders_;
+  /// What the core has been given, and the program has not been told of.
   std::deque<Sent> sent_;
   /// Stands for the latest batches, if they did not fit.
   std::optional<SpoolRecord> dropped_;

@@ -109,12 +109,12 @@ Json describe_sources(const Instrument& instrument, const RunSummary& run) {
   return sources;
 }
 
-std::vector<RunGap> lost_in(const RunSummary& run) {
-  std::vector<RunGap> lost;
-  for (const auto& [source, ranges] : run.lost) {
-    for (const PulseRange& pulses : ranges) lost.push_back({source, pulses});
+std::vector<RunGap> in_one_list(const std::map<SourceIndex, PulseRanges>& by_source) {
+  std::vector<RunGap> all;
+  for (const auto& [source, ranges] : by_source) {
+    for (const PulseRange& pulses : ranges) all.push_back({source, pulses});
   }
-  return lost;
+  return all;
 }
 
 Json describe_gaps(const Instrument& instrument, const std::vector<RunGap>& stretches) {
@@ -357,7 +357,8 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
                       {"sources", describe_sources(instrument, run)},
                       {"gaps", describe_gaps(instrument, run.gaps)},
                       {"sensor_gaps", describe_sensor_gaps(run.sensor_gaps)},
-                      {"lost", describe_gaps(instrument, lost_in(run))},
+                      {"lost", describe_gaps(instrument, in_one_list(run.lost))},
+                      {"presumed", describe_gaps(instrument, in_one_list(run.presumed))},
                       {"omissions", describe_omissions(instrument, run)},
                       {"histograms", std::move(histograms)},
                       {"audit", kAudits.at(static_cast<size_t>(run.audit))},

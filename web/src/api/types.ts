@@ -124,6 +124,7 @@ export interface Run {
   gaps: { source: string; first_pulse: Pulse; last_pulse: Pulse }[];
   lost: Run["gaps"];
   sensor_gaps?: SensorGap[];
+  presumed: Run["gaps"];
   omissions: { source: string; count: number; latest: string }[];
   deleted?: { by: string; time_ns: number };
   histograms: Binning[];

@@ -26,7 +26,7 @@ function withoutValues(gaps: SensorGap[]): string[] {
 }
 
 export function shortfallsOf(run: Run): string[] {
-  const { sources, gaps, lost, omissions, exposure } = run;
+  const { sources, gaps, lost, presumed, omissions, exposure } = run;
   const sentences = lost.map(
     ({ source, first_pulse, last_pulse }) =>
       `Saved data of ${source} is lost in pulses ${first_pulse}–${last_pulse}.`,
@@ -39,6 +39,11 @@ export function shortfallsOf(run: Run): string[] {
     const were = names.length === 1 ? "was" : "were";
     const part = `${exact(pulses)} of ${plural(exposure.pulses, "pulse")}`;
     sentences.push(`${list(names)} ${were} live for ${part}.`);
+  }
+  for (const { source, first_pulse, last_pulse } of presumed) {
+    sentences.push(
+      `${source} is only presumed live for pulses ${first_pulse}–${last_pulse}: it restarted without saying whether it resumes.`,
+    );
   }
   for (const source of new Set(gaps.map((gap) => gap.source))) {
     if (Object.hasOwn(sources, source)) continue;

@@ -165,7 +165,7 @@ Admission judge(const Instrument& instrument, SourceIndex source, const StreamSt
 }
 
 bool is_late(const StreamState& state, const Batch& batch) {
-  return batch.late && batch.pulse < state.closed;
+  return batch.late && (batch.unplaced || batch.pulse < state.closed);
 }
 
 Pulse reach_of(const Batch& batch) {

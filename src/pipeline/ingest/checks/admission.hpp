@@ -18,8 +18,6 @@ struct Admission {
   events::BlockIndex index;
   /// For pieces, what their receipts have shown.
   pieces::Listing listing;
-  /// The batches after it show that its life does not resume from a cursor.
-  bool without_cursors = false;
   /// The batch's, each with its sensor's generation.
   std::vector<Reading> readings;
   /// As in a `Taking`.

@@ -100,8 +100,9 @@ struct WatermarkDoubts::Case {
   }
 };
 
-Doubt WatermarkDoubts::judge(const StreamState& state, std::deque<Arrival>& arrivals, Instant now) {
-  Arrival& arrival = arrivals.front();
+Doubt WatermarkDoubts::judge(const StreamState& state, const std::deque<Arrival>& arrivals,
+                             Instant now) {
+  const Arrival& arrival = arrivals.front();
   const Case held{state, arrivals, arrival, arrival.parcel.batch, now};
   if (!pace_ || pace_->at < timing_.moved_at) pace_ = {now, state.closed};
   Doubt doubt = judge_lead(held);
@@ -111,7 +112,6 @@ Doubt WatermarkDoubts::judge(const StreamState& state, std::deque<Arrival>& arri
   if (!has_events_) return doubt;
   if (doubt.cause.empty()) doubt = await_backlog(held);
   if (doubt.cause.empty()) doubt = await_next_pulse(held);
-  if (doubt.cause.empty()) doubt = await_cursor(held, *arrival.verdict);
   return doubt;
 }
 
@@ -210,22 +210,6 @@ Doubt WatermarkDoubts::await_next_pulse(const Case& held) const {
   const Duration span = next_pulse_span(instrument_, leapt, held.arrival.at - reached_at_);
   if (held.waited() >= std::max(span, kHoldPoll)) return {};
   return {"A watermark is waiting for the batches behind it."};
-}
-
-Doubt WatermarkDoubts::await_cursor(const Case& held, Admission& verdict) const {
-  Pulse closed = held.state.closed;
-  if (!held.state.liveness.skips_without_cursor(held.batch, closed)) return {};
-  Liveness ahead = held.state.liveness;
-  for (const Arrival& next : held.arrivals) {
-    const Batch& later = next.parcel.batch;
-    if (later.sign_off || (later.cursor && !later.cursor->empty())) return {};
-    verdict.without_cursors = ahead.shows_no_cursor(later, {closed, later.closed});
-    if (verdict.without_cursors) return {};
-    closed = std::max(closed, later.closed);
-  }
-  if (held.waited() >= doubt_span(instrument_)) return {};
-  return {
-      "Its first watermark is waiting for the next batches, which may show whether it resumes."};
 }
 
 }  // namespace halvard::ingest

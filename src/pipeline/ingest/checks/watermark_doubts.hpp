@@ -33,7 +33,7 @@ class WatermarkDoubts {
         reached_at_(now) {}
 
   /// Judges the first of `arrivals`, whose verdict is no refusal.
-  Doubt judge(const StreamState& state, std::deque<Arrival>& arrivals, Instant now);
+  Doubt judge(const StreamState& state, const std::deque<Arrival>& arrivals, Instant now);
   /// `arrival` is about to be saved, and `state` does not have it yet.
   void note_saved(const StreamState& state, const Arrival& arrival);
 
@@ -50,8 +50,6 @@ class WatermarkDoubts {
   Doubt judge_early_close(const Case& held, Doubt lead) const;
   static Doubt await_backlog(const Case& held);
   Doubt await_next_pulse(const Case& held) const;
-  /// Holds the batch while the next may yet show whether its life resumes from a cursor.
-  Doubt await_cursor(const Case& held, Admission& verdict) const;
 
   const Instrument& instrument_;
   bool has_events_;

@@ -49,9 +49,11 @@ void Intake::confirm() {
   EntryComposer& entry_composer = *stream_.entry_composer();
   if (era_is_over()) entry_composer.follow_restart(context_.timing.era);
   const uint64_t incumbent = entry_composer.state().session.id;
-  if (incumbent != open_.session && !open_.established) {
+  const bool yields = incumbent != 0 && entry_composer.state().session.ended.empty() &&
+                      open_.only_replaces.value_or(incumbent) != incumbent;
+  if (incumbent != open_.session && !open_.established && !yields) {
     if (incumbent != 0 && incumbent != open_.replaces) return challenge();
-    entry_composer.begin_session(open_.session);
+    entry_composer.begin_session(open_);
   } else if (!fresh_writer_) {
     entry_composer.probe();
   }

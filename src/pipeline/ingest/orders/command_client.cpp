@@ -26,7 +26,8 @@ class Attempt {
       : env_(env),
         ingests_(ingests),
         command_(std::move(command)),
-        needs_ticket_(!command_.ticket && !command_.wants_ticket),
+        // A batch is told from a repeat by its origin.
+        needs_ticket_(!command_.ticket && !command_.wants_ticket && !command_.late),
         done_(std::move(done)),
         links_(ingests.size()),
         turn_(first) {
@@ -65,6 +66,12 @@ class Attempt {
     };
     link->on_close = [this, index](const std::string& reason) {
       last_failure_ = fmt::format("{}: {}", ingests_[index], reason);
+      // As for a source: one ingest alone may not have heard of a new token yet.
+      refusals_ = reason.starts_with(kRefusedPrefix) ? refusals_ + 1 : 0;
+      if (refusals_ >= links_.size() && is_a_senders(command_)) {
+        return finish(index,
+                      {.id = command_.id, .error = fmt::format("{} {}", ingests_[index], reason)});
+      }
       const bool all_tried = ++failures_ >= links_.size();
       asking_ = env_.after(all_tried ? kRedialPause : Duration{}, [this] { ask_next(); });
       links_[index].reset();
@@ -99,6 +106,7 @@ class Attempt {
   std::vector<std::unique_ptr<Link>> links_;
   size_t turn_;
   size_t failures_ = 0;
+  size_t refusals_ = 0;
   Duration wait_ = kFirstWait;
   std::string last_failure_;
   Pending asking_;
@@ -137,7 +145,7 @@ class Client final : public CommandClient {
 }  // namespace
 
 Duration carrying_time(const Command& command) {
-  size_t bytes = 0;
+  size_t bytes = command.late ? command.late->blocks.size() : 0;
   for (const auto& [name, part] : command.parts)
     bytes += part.table ? part.table->values.size() : 0;
   return static_cast<int64_t>(bytes) * kTimePerTableByte;

@@ -26,7 +26,12 @@ inline constexpr std::string_view kForgottenCommand =
 
 inline constexpr std::string_view kUnknownCommand = "no command has had this id";
 
-/// What a command's tables add to each wait for it. Sending them again sooner only holds it up.
+/// The error of `kSendLate` until ingest has read what the pulse holds. It is then given again.
+inline constexpr std::string_view kStillLooking = "the source's stream is still being read";
+inline constexpr std::string_view kMayRepeat = "its pulse already holds events of this source";
+
+/// What a command's tables or events add to each wait for it. Sending them again sooner only holds
+/// it up.
 Duration carrying_time(const Command& command);
 
 }  // namespace halvard

@@ -82,6 +82,12 @@ CommandReply OrderDesk::give_ticket(const Command& command) {
   CommandReply reply{.ticket = book_.next()};
   // Anyone who may watch can cause these entries, as often as they like.
   for (Answer& earlier : state_.answers) ++earlier.tickets_since;
+  if (command.kind == Command::Kind::kAskForHolder) {
+    const SessionState& life = state_.session;
+    if (life.id != 0 && life.ended.empty()) reply.holder = SourceHolder{life.id, life.plays};
+    reply.at = state_.told_end();
+    if (state_.timing) reply.no_start = check_start(command.at, *state_.timing).value_or("");
+  }
   if (timeline_ == nullptr) return reply;
   reply.last_order = state_.timing->last_order;
   if (command.from_file) reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);

@@ -37,16 +37,9 @@ std::optional<std::string> check_preset(const Instrument& instrument, const Pres
 }
 
 CommandReply start_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+  if (auto cause = check_start(command.at, state)) return {.error = std::move(*cause)};
   Pulse begin = command.at.value_or(closed);
-  if (!state.runs.empty()) {
-    const RunPlan& last = state.runs.back();
-    if (!last.end) return refuse("run {} has not been stopped", last.id);
-    if (command.at && begin < *last.end) {
-      return refuse("run {} goes on until pulse {}", last.id, *last.end);
-    }
-    begin = std::max(begin, *last.end);
-  }
-  if (state.runs.size() >= kMaxPlanned) return refuse("{} runs are planned already", kMaxPlanned);
+  if (!state.runs.empty()) begin = std::max(begin, *state.runs.back().end);
   state.runs.push_back({.id = ++state.last_run,
                         .title = command.name,
                         .begin = begin,
@@ -324,10 +317,23 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
     case Kind::kNote:
       return std::nullopt;
     case Kind::kAskForHolder:
+      if (!command.wants_ticket) return "a question has no effect, so it must want a ticket";
+      return check_source_name(instrument, command.name);
     case Kind::kSendLate:
-      break;
+      if (!command.late || command.late->origin == 0) return "it has no batch to send";
+      return check_source_name(instrument, command.name);
   }
   return "this kind of command is not known";
+}
+
+std::optional<std::string> check_start(std::optional<Pulse> at, const TimingState& state) {
+  if (state.runs.empty()) return std::nullopt;
+  const RunPlan& last = state.runs.back();
+  if (!last.end) return fmt::format("run {} has not been stopped", last.id);
+  if (at && *at < *last.end)
+    return fmt::format("run {} goes on until pulse {}", last.id, *last.end);
+  if (state.runs.size() < kMaxPlanned) return std::nullopt;
+  return fmt::format("{} runs are planned already", kMaxPlanned);
 }
 
 void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record) {

@@ -21,6 +21,10 @@ bool changes_settings(const Command& command);
 [[nodiscard]] std::optional<std::string> check_command(const Instrument& instrument,
                                                        const Command& command);
 
+/// Why the runs so far leave no room for one that starts at `at`, if they do not.
+[[nodiscard]] std::optional<std::string> check_start(std::optional<Pulse> at,
+                                                     const TimingState& state);
+
 /// Leaves nothing planned beyond `closed`: runs stop or are cancelled there, and changes of
 /// settings take effect there.
 void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record);

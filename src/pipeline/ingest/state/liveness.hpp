@@ -4,7 +4,8 @@
 // unless it declared the pulse lost, or no life vouches for it: the pulse lies before the first
 // that its life told about, or a life that died left it open and the next did not take it up.
 //
-// A life that resumes from a cursor vouches for all that came after that cursor.
+// A life that resumes from a cursor vouches for all that came after that cursor. One that may
+// resume, and does not say, is presumed to: what only that makes it live for is listed.
 
 #include "formats/batch.hpp"
 
@@ -16,22 +17,13 @@ class Liveness {
   /// Windows wait for the source from `away.end` on.
   void join(PulseRange away);
   /// A new life replaces one that did not sign off. The earlier lives told about nothing from
-  /// `told_end` on.
-  void restart(Pulse told_end, bool has_cursor);
-  /// `batch` is saved, and closes the pulses `closing`. Returns the pulses that were closed as live
-  /// only because the life was taken to resume, if the batch shows that it does not.
-  PulseRange take(const Batch& batch, PulseRange closing);
+  /// `told_end` on. `resumes` is what the new one says of itself.
+  void restart(Pulse told_end, bool has_cursor, std::optional<bool> resumes);
+  /// `batch` is saved, and closes the pulses `closing`. Returns those that are only presumed live.
+  PulseRanges take(const Batch& batch, PulseRange closing);
   void lose(PulseRange pulses) { add_range(lost_, pulses); }
   /// Returns the pulses before `closed` that it was not live for, each once.
   PulseRanges take_closed(Pulse closed) { return take_before(lost_, closed); }
-  /// Whether a life that may resume from a cursor has given none, and leaps from where the last
-  /// one stopped. Its next batches may show that nothing vouches for the pulses between.
-  bool skips_without_cursor(const Batch& batch, Pulse closed) const;
-  /// Notes the events of such a life's batch, which has no cursor or an empty one. Returns whether
-  /// the life has thereby shown that it does not resume.
-  bool shows_no_cursor(const Batch& batch, PulseRange closing);
-  /// The life does not resume from a cursor.
-  void stop_presuming();
   /// Whether it is not yet known from which pulse the life is live.
   bool is_starting() const { return starting_; }
   std::optional<Pulse> first_told() const { return first_; }
@@ -43,18 +35,24 @@ class Liveness {
   size_t open_losses() const { return lost_.size(); }
 
  private:
-  /// A life that had a cursor to resume from, and has not shown yet whether it uses cursors.
+  /// A life that had a cursor to resume from, and has not said whether it does.
   struct Presumed {
     Pulse told_end;
     /// The lowest pulse of which it has sent events.
     std::optional<Pulse> first;
-    /// What its first watermark leapt over, with no loss declared.
+    /// It keeps a place in the format.
+    PulseRange unused;
+    /// The open pulses that it would not be live for, had it said that it does not.
     PulseRange skipped;
-    MSGPACK_DEFINE(told_end, first, skipped)
+    /// It has closed the first pulse that it told about, so it skips no more.
+    bool has_started = false;
+    bool gave_cursor = false;
+    MSGPACK_DEFINE(told_end, first, unused, skipped, has_started, gave_cursor)
   };
 
   void begin(std::optional<Pulse> left_open_end);
-  PulseRange follow_cursor(const Batch& batch, PulseRange closing);
+  void follow_cursor(const Batch& batch, PulseRange closing);
+  PulseRanges presume(PulseRange closing);
   void find_start(const Batch& batch, PulseRange closing);
 
   PulseRanges lost_;

@@ -60,8 +60,8 @@ struct TimingState {
   MissingGeometry run_lacked;
   /// False in a stored state from before `run_lacked` was kept.
   bool keeps_run_lacked = false;
-  /// Where a stored state did not say when its era began, the latest that it can have.
-  int64_t era_began_by_ns = 0;
+  /// It keeps a place in the format.
+  int64_t unused = 0;
   /// The entry of the newest `AnswerPage`.
   std::optional<Offset> last_page;
   /// As in `Ordered`.
@@ -71,8 +71,8 @@ struct TimingState {
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
-                 revision, last_order, run_lacked, keeps_run_lacked, era_began_by_ns, last_page,
-                 cancelled, generation)
+                 revision, last_order, run_lacked, keeps_run_lacked, unused, last_page, cancelled,
+                 generation)
 };
 
 /// The source's latest life.
@@ -84,7 +84,9 @@ struct SessionState {
   std::string ended;
   /// Only in the log: bit n is set if the parcel n before the last refused one was refused too.
   std::vector<uint8_t> earlier_refusals;
-  MSGPACK_DEFINE(id, settled, ended, earlier_refusals)
+  /// As in `source::Open`.
+  bool plays = false;
+  MSGPACK_DEFINE(id, settled, ended, earlier_refusals, plays)
 };
 
 struct OpenEntry {
@@ -135,8 +137,10 @@ struct StreamState {
   std::vector<uint64_t> pieces_listed;
   /// As in a `Standing`.
   int64_t last_reading_ns = 0;
-  /// When timing was last restarted, by the writer's clock. 0 if that is not known.
-  int64_t era_began_ns = 0;
+  /// It keeps a place in the format.
+  int64_t unused = 0;
+  /// As in a `Standing`, when the entry was written.
+  int64_t era_age_ns = 0;
   SensorWatch sensors;
 
   /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
@@ -146,7 +150,7 @@ struct StreamState {
   }
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
                  recorded, blocks, answers, timing, liveness, era, answers_from, life,
-                 pieces_listed, last_reading_ns, era_began_ns, sensors)
+                 pieces_listed, last_reading_ns, unused, era_age_ns, sensors)
 };
 
 }  // namespace halvard::ingest

@@ -30,9 +30,6 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
   unpack_refusals(state_.session);
   if (source != kTimingSource) return;
   if (!state) state_.timing = first_timing_state(instrument);
-  if (state_.era > 0 && state_.era_began_ns == 0 && state_.timing->era_began_by_ns == 0) {
-    state_.timing->era_began_by_ns = outlet_.wall_ns();
-  }
   state_.timing->joins.resize(instrument.sources.size());
   timeline_.emplace(instrument, *state_.timing);
   if (!state) {
@@ -56,23 +53,23 @@ Standing EntryComposer::standing() const {
 }
 
 std::optional<int64_t> EntryComposer::era_age_ns() const {
-  const int64_t began_ns = state_.era_began_ns == 0 && state_.timing
-                               ? state_.timing->era_began_by_ns
-                               : state_.era_began_ns;
-  if (began_ns == 0) return std::nullopt;
-  return outlet_.wall_ns() - began_ns;
+  return (outlet_.now() - era_began_by_).count();
+}
+
+void EntryComposer::date_era(Era era, Instant by) {
+  if (era == state_.era) era_began_by_ = std::min(era_began_by_, by);
 }
 
 void EntryComposer::probe() {
   write({}, {});
 }
 
-void EntryComposer::begin_session(uint64_t id) {
-  state_.session = {.id = id};
+void EntryComposer::begin_session(const source::Open& open) {
+  state_.session = {.id = open.session, .plays = open.plays};
   // The clock only keeps a cluster that is restored from a copy from using a number twice.
   const auto clock_us = static_cast<uint64_t>(std::max<int64_t>(outlet_.wall_ns(), 0)) / 1000;
   if (has_events_) state_.life = std::max(state_.life + 1, clock_us);
-  state_.liveness.restart(state_.told_end(), !state_.cursor.empty());
+  state_.liveness.restart(state_.told_end(), !state_.cursor.empty(), open.resumes);
   state_.sensors.crashed = has_sensors_ && state_.joined && state_.liveness.is_starting();
   for (OpenEntry& entry : state_.open) entry.split.begin_life();
   // No window waits for the timing system, so it needs no join.
@@ -93,7 +90,7 @@ void EntryComposer::follow_restart(Era era) {
 
 void EntryComposer::begin_next_era() {
   ++state_.era;
-  state_.era_began_ns = outlet_.wall_ns();
+  era_began_by_ = outlet_.now();
   state_.liveness = {};
   state_.closed = state_.reach = state_.recorded = {};
   state_.open.clear();
@@ -102,8 +99,7 @@ void EntryComposer::begin_next_era() {
 
 void EntryComposer::join(Pulse from, Era era, std::optional<int64_t> era_age_ns) {
   follow_restart(era);
-  // Only a source's first join in an era can bring batches from the one before.
-  if (era_age_ns && state_.closed == Pulse{}) state_.era_began_ns = outlet_.wall_ns() - *era_age_ns;
+  if (era_age_ns) date_era(era, outlet_.now() - Duration(*era_age_ns));
   state_.joined = true;
   has_sensors_ ? join_sensors(state_, from) : state_.liveness.join({state_.closed, from});
   state_.closed = std::max(state_.closed, from);
@@ -125,15 +121,18 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
   if (!verdict.refusal.empty()) {
     settled.refusals.push_back({parcel.sequence, std::move(verdict.refusal)});
     // No window waits for a source that has left.
-    if (state_.joined && has_events_) record.gaps.left_out = verdict.index.events;
+    if (state_.joined && has_events_ && !batch.kept_if_refused)
+      record.gaps.left_out = verdict.index.events;
     return write(std::move(record), {});
   }
 
   record.gaps.left_out = batch.left_out;
   if (!batch.omission.empty()) record.gaps.omissions = {1, std::move(batch.omission)};
   if (is_late(state_, batch)) {
-    record.pulse = batch.pulse;
+    record.pulse = batch.unplaced ? state_.closed : batch.pulse;
+    record.unplaced = batch.unplaced;
     record.gaps.late = verdict.index.events;
+    late_parcels_end_ = next_ + 1;
   } else if (batch.has_events() && note_events(batch, verdict.index.events)) {
     record.pulse = batch.pulse;
     record.events = verdict.index.events;
@@ -155,18 +154,11 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
     state_.timing->idle = false;
   }
   if (batch.sign_off && has_events_) batch.closed = std::max(batch.closed, state_.told_end());
-  if (verdict.without_cursors) state_.liveness.stop_presuming();
-  if (const PulseRange skipped = state_.liveness.take(batch, {state_.closed, batch.closed});
-      !skipped.empty()) {
-    record.gaps.omissions.add(
-        {1, fmt::format("It counts as live for pulses {} to {}, which it skipped at a restart, but "
-                        "has since proved to have no cursor to resume from.",
-                        skipped.begin, skipped.end - 1)});
-  }
   for (const OpenEntry& entry : state_.open) {
     if (entry.saved.pulse >= batch.closed) break;
     if (entry.split.events() > 0) state_.liveness.lose({entry.saved.pulse, entry.saved.pulse + 1});
   }
+  record.gaps.presumed = state_.liveness.take(batch, {state_.closed, batch.closed});
   state_.closed = std::max(state_.closed, batch.closed);
   state_.closed_by.clear();
   if (batch.sign_off) sign_off("the source has signed off");
@@ -231,6 +223,14 @@ std::optional<Offset> EntryComposer::missing_settings() const {
 void EntryComposer::restore_settings(Settings settings) {
   timeline_->set_settings(std::move(settings));
   if (state_.timing->restate || !state_.timing->planned.empty()) write({}, {});
+}
+
+void EntryComposer::save_late(const LateBatch& batch, events::BlockIndex index) {
+  Record record{.pulse = batch.pulse, .gaps_at = state_.closed, .origin = batch.origin};
+  record.gaps.late = index.events;
+  const uint64_t phase = std::exchange(state_.blocks, state_.blocks + index.ends.size());
+  write(std::move(record),
+        {.wakes = true, .body = batch.blocks, .block_ends = std::move(index.ends), .phase = phase});
 }
 
 void EntryComposer::write_order(Record record, Bytes given) {
@@ -314,6 +314,7 @@ void EntryComposer::append(Record record, log::Entry entry) {
   if (state_.recorded == kPulseLimit) begin_next_era();
   if (has_events_) complete_listing(record.listing, entry.reach);
   state_.format = kStateFormat;
+  state_.era_age_ns = (outlet_.now() - era_began_by_).count();
   entry.head = encode(record);
   entry.state = encode_state(state_);
   ++next_;

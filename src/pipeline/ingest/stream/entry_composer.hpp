@@ -20,6 +20,7 @@ class EntryComposer : public OrderBook {
   struct Outlet {
     std::function<void(log::Entry)> append;
     std::function<int64_t()> wall_ns;
+    std::function<Instant()> now = [] { return Instant{}; };
   };
 
   /// `state` is that of the entry before `next`, or nothing for a new stream.
@@ -34,12 +35,19 @@ class EntryComposer : public OrderBook {
 
   /// Writes an entry that changes nothing. If it commits, this writer is not stale.
   void probe();
-  void begin_session(uint64_t id);
+  void begin_session(const source::Open& open);
   /// Records that windows wait for the source from `from` on.
   void join(Pulse from, Era era = 0, std::optional<int64_t> era_age_ns = {});
+  /// If the stream is in that era, it had begun by then.
+  void date_era(Era era, Instant by);
   void follow_restart(Era era) override;
   /// Saves or refuses the session's next parcel.
   void take(source::Parcel parcel, Admission verdict);
+
+  /// Saves a batch that a spool had set aside. The session carries on.
+  void save_late(const LateBatch& batch, events::BlockIndex index);
+  /// No entry from here on has late events from a parcel.
+  Offset late_parcels_end() const { return late_parcels_end_; }
 
   std::optional<Offset> missing_settings() const override;
   void restore_settings(Settings settings);
@@ -68,12 +76,16 @@ class EntryComposer : public OrderBook {
   bool has_sensors_;
   StreamState state_;
   Offset next_;
+  Offset late_parcels_end_ = next_;
   /// Whether a record since the last that woke readers lists pieces.
   bool listed_since_wake_ = false;
   /// An order, which is to be the body of the next entry.
   Bytes given_;
   std::optional<Pulse> interrupted_at_;
   Outlet outlet_;
+  /// The time between two writers is not known, so this may be later than the truth, but not
+  /// earlier.
+  Instant era_began_by_ = outlet_.now() - Duration(state_.era_age_ns);
   std::optional<Timeline> timeline_;
 };
 

@@ -62,6 +62,7 @@ void Stream::attach(Guest& guest) {
 
 void Stream::detach(const Guest& guest) {
   if (guest_ != &guest) return;
+  vacant_since_ = env_.now();
   guest_ = nullptr;
   set_grace(kClosingGrace);
   // The source has gone elsewhere, and finishing this takeover would undo the one there.
@@ -100,25 +101,26 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
                             instrument_.stream_of(source_));
       return;
     }
-    // The last writer's clock may differ from this one's.
-    if (timing_.restarted_at && timing_.era == state->era) {
-      state->era_began_ns = env_.wall_ns() - (env_.now() - *timing_.restarted_at).count();
-    }
   }
   spdlog::debug("{} took over {} at entry {}", env_.address(), instrument_.stream_of(source_),
                 next);
   committed_ = next;
+  vacant_since_ = env_.now();
   const auto append = [this](log::Entry entry) {
     writer_->append(std::move(entry));
+    if (entry_composer_ && timing_.restarted_at)
+      entry_composer_->date_era(timing_.era, *timing_.restarted_at);
     if (source_ == kTimingSource) return;
     offset_.see(entry_composer_->state().closed, entry_composer_->state().era, timing_,
                 instrument_.pulse_hz, env_.now());
   };
   entry_composer_ = std::make_unique<EntryComposer>(
       instrument_, source_, std::move(state), next,
-      EntryComposer::Outlet{append, [this] { return env_.wall_ns(); }});
+      EntryComposer::Outlet{append, [this] { return env_.wall_ns(); },
+                            [this] { return env_.now(); }});
   orders_ = std::make_unique<OrderDesk>(instrument_, *entry_composer_);
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
+  late_gate_ = std::make_unique<LateGate>(log_, instrument_, source_, *entry_composer_);
   read_answers();
   if (const auto page = orders_->kept_answers().missing()) fetch_copy_of_answers(*page);
   obey_queued();
@@ -228,6 +230,19 @@ bool Stream::paces_tables(Queued& queued) {
   return true;
 }
 
+CommandReply Stream::obey(const WriterTask& order) {
+  const Command& command = order.command;
+  if (command.kind == Command::Kind::kSendLate && !command.wants_ticket) {
+    if (has_room()) return {.id = command.id, .error = late_gate_->admit(command.late.value())};
+    entry_composer_->probe();
+    return {.id = command.id, .error = "the log nodes' disks are full"};
+  }
+  CommandReply reply = orders_->obey(order);
+  if (reply.holder && guest_ == nullptr)
+    reply.holder->away_ns = (env_.now() - vacant_since_).count();
+  return reply;
+}
+
 void Stream::obey_queued() {
   if (!entry_composer_ || closing_.waiting()) return;
   for (auto queued = queued_.begin(); queued != queued_.end();) {
@@ -246,7 +261,7 @@ void Stream::obey_queued() {
       return;
     }
     const bool was_open = entry_composer_->state().session.ended.empty();
-    CommandReply reply = orders_->obey(order);
+    CommandReply reply = obey(order);
     obeyed_.push_back({entry_composer_->next(), std::move(reply), std::move(queued->done)});
     // The source learns what has happened when it opens again.
     if (was_open && !entry_composer_->state().session.ended.empty()) drop_guest();
@@ -274,6 +289,7 @@ void Stream::advance(Offset end) {
 void Stream::lose() {
   writer_.reset();
   orders_.reset();
+  late_gate_.reset();
   entry_composer_.reset();
   settings_reader_.reset();
   answers_reader_.reset();

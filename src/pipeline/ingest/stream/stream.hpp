@@ -10,6 +10,7 @@
 #include "pipeline/ingest/checks/pulse_offset.hpp"
 #include "pipeline/ingest/orders/order_desk.hpp"
 #include "pipeline/ingest/stream/entry_composer.hpp"
+#include "pipeline/ingest/stream/late_gate.hpp"
 #include "runtime/role.hpp"
 #include "storage/blobs/client.hpp"
 #include "storage/log/client.hpp"
@@ -108,6 +109,7 @@ class Stream {
   /// Whether the order is to wait while its tables are saved and fetched. It takes the next step.
   bool paces_tables(Queued& queued);
   void obey_queued();
+  CommandReply obey(const WriterTask& order);
   void advance(Offset end);
   void lose();
   void drop_guest();
@@ -128,6 +130,9 @@ class Stream {
   Pending copying_;
   Pending fetching_copy_;
   Offset committed_;
+  std::unique_ptr<LateGate> late_gate_;
+  /// Since when no source can have been connected, if there is no guest.
+  Instant vacant_since_;
   std::string damage_;
   Guest* guest_ = nullptr;
   std::list<Queued> queued_;

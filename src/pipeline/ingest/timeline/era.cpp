@@ -6,7 +6,8 @@ void place_in_era(Record& record, Era era) {
   if (era == 0) return;
   const auto place = [era](Pulse& pulse) { pulse = in_era(era, pulse); };
   place(record.closed);
-  place(record.pulse);
+  // A batch that was set aside comes with its era.
+  if (record.origin == 0) place(record.pulse);
   for (Reading& reading : record.readings) {
     place(reading.pulse);
     if (!reading.has_range()) continue;
@@ -16,9 +17,11 @@ void place_in_era(Record& record, Era era) {
   if (record.interrupted_at) place(*record.interrupted_at);
   if (record.barrier) place(record.barrier->cut);
   place(record.gaps_at);
-  for (PulseRange& range : record.gaps.not_live) {
-    place(range.begin);
-    place(range.end);
+  for (PulseRanges* ranges : {&record.gaps.not_live, &record.gaps.presumed}) {
+    for (PulseRange& range : *ranges) {
+      place(range.begin);
+      place(range.end);
+    }
   }
   for (Window& window : record.windows) {
     place(window.begin);
