@@ -17,6 +17,9 @@ Otherwise a batch is sent only if steady clocks prove it younger than the era. A
 batches in the milliseconds before it joins. So each stream's state keeps for how long its writers have seen the era last. The time between two writers is
 left out, which makes it a lower bound, and a lower bound can only set too much aside. The ingests' wall clocks used to give that age.
 
+At first age alone decided. A test then showed a life that had joined the old era, and made one more batch before it heard of the restart. That batch was young enough, and entered
+the new era with an old ID. So no batch of such a life counts as proved.
+
 The spool used to be refused whole, and its source stayed down until someone moved the directory. Now the source carries on.
 
 ## Which watermark

@@ -63,4 +63,4 @@ At 2191c91, on one machine of 32 cores that other work kept at a load of 45 to 9
 - A missing packet goes undeclared if it was further ahead of the packets after it than any had been before, and no later pulse is
   told of by the next watermark. That needs damage, or a restart within the packets' delay.
 - A batch that was refused just before a crash is judged again, so its events may be tallied twice as `left_out`.
-- The spool does not know when timing was restarted.
+- What it cannot send, it [sets aside](setting-aside.md).

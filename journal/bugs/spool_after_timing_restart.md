@@ -41,10 +41,15 @@ present clock if that is later, so setting it is enough to have a good spool sen
 **Test.** `Spooling.AnOldSpoolStaysOutOfTheNextEraAfterABootWithASlowClock`, `AnOldSpoolStaysOutOfTheNextEraOnceASlowClockIsPutRight`
 and `ANewSpoolIsSent*`. The earlier test of the open bug moved the kept offset, as no boot does. The second of these has that state.
 
-**Still open.** A clock that is still wrong at the join, and had lost less than the oldest batch's age when the spool was opened:
+**What that left.** A clock that is still wrong at the join, and had lost less than the oldest batch's age when the spool was opened:
 `Spooling.OpenBugAnOldSpoolStaysOutOfTheNextEraThoughTheClockLostLessThanItsTimeOff`. The spool, the machine's clock and the standing are then
 the same as for a newer spool, a shorter stop and a right clock. These were weighed, and not built:
 
 - Refusing every such spool after a boot would strand the good ones, in the power cut that a spool is for.
 - Asking an ingest for the time trusts the old boot's clock against another machine's, which is the failed attempt above.
 - The machine's uptime bounds the age more tightly, but not for a spool that was moved, or a container with its own boot ID.
+
+## The end of dating
+
+None of those is needed once the spool may say that it does not know. It now [sets such batches aside](../setting-aside.md), and no wall clock has a say.
+`tests/source/setting_aside_test.cpp` replaces the tests that are named above.

@@ -1,4 +1,4 @@
-# A life that never gave a cursor was credited with the time that it was dead (partly open)
+# A life that never gave a cursor was credited with the time that it was dead
 
 **Found by.** An independent test of recent changes to sources, by a model.
 
@@ -28,5 +28,17 @@ Holding the watermark until then would hang a quiet program that flushes. Noting
 
 Once such a life does prove to have no cursor, ingest now names the pulses in an omission, so the wrong charge is no longer silent.
 
-**Test.** `Liveness.ALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped` and the four after it, in
-`tests/ingest/liveness_test.cpp`. One is expected to fail.
+## A life says whether it resumes
+
+Since only the program knows, it now says so as it joins, and its liveness depends on no arrival time. The wait of 1 s and the omission are gone.
+
+Requiring the statement would have stopped every program with cursors, and taking silence for no would have given them gaps. So silence is still taken for yes.
+But the same rule that finds what a life loses by saying no is run for it, and those pulses are listed as `presumed` in the record that closes them.
+They are listed even if the life gives a cursor at once, since a program can give cursors and still skip to the present.
+
+**Cost.** A silent life without cursors whose events followed its watermark within a second used to get a gap. It now gets presumed pulses.
+
+**Wrong guess.** The field in which a release kept the skipped pulses seemed free for the open ones that are in doubt. But a stored state has closed pulses there, and the guard against that
+left some pulses neither lost nor listed. The property test found that in its 90th round.
+
+**Test.** `ALifeThatDoesNotSay.HasEveryPulseListedThatItWouldLoseBySayingNo` and the five before it, in `tests/ingest/liveness_test.cpp`, and `tests/e2e/test_resuming.py`.

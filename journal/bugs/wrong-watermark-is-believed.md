@@ -1,4 +1,4 @@
-# A wrong watermark was believed if it was short (open if its source is silent long enough)
+# A wrong watermark was believed if it was short
 
 **Found by.** It is what the fix of [a longer leap](near_wrong_watermark.md) left.
 
@@ -23,6 +23,8 @@ pulse too high, which is what every empty pulse sends: to wait for the next puls
 
 Saving such events as `late` unasked was weighed. They would be confirmed and yet be in no window, and a program that sends closed pulses again
 would have them exported twice. So they are refused, which the source is told and the run tallies. A source that sends with `late` keeps them.
+A spool now [sets them aside](../setting-aside.md), so that they can be sent once someone has looked.
 
 **Test.** `Admission.AShortWrongWatermarkIsRefusedHoweverFarItsSourceLagsTiming` and the two after it, and
-`test_a_short_wrong_watermark_shuts_no_events_out`. `test_a_wrong_watermark_that_is_outwaited_shuts_no_events_out` is expected to fail.
+`test_a_short_wrong_watermark_shuts_no_events_out`. The test that asked for an outwaited watermark to shut nothing out asked the impossible.
+`test_a_wrong_watermark_that_is_outwaited_loses_no_spooled_events` and `test_a_source_without_a_spool_is_told_what_its_wrong_watermark_shut_out` replace it.
