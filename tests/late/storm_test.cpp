@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "compute/fold/totals.hpp"
 #include "pipeline/catalogue/entry.hpp"
 #include "system/cluster.hpp"
@@ -214,10 +216,12 @@ class LateStorm {
 
 TEST(LatePart, OnlyGrowsAndEndsExactWhateverFails) {
   std::map<std::string, uint64_t> seen;
-  // With --gtest_random_seed and --gtest_repeat, --gtest_shuffle draws other storms.
-  const uint64_t first =
-      GTEST_FLAG_GET(shuffle) ? 12ULL * testing::UnitTest::GetInstance()->random_seed() : 0;
-  for (uint64_t seed = first; seed < first + 12; ++seed) {
+  // In the last four, a round ends while a backfill is on its way to the frame stream.
+  std::vector<uint64_t> seeds = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 23, 36, 79, 116};
+  // With --gtest_shuffle, each --gtest_random_seed and --gtest_repeat draws other storms.
+  const uint64_t other = testing::UnitTest::GetInstance()->random_seed();
+  if (GTEST_FLAG_GET(shuffle)) std::iota(seeds.begin(), seeds.end(), other * seeds.size());
+  for (const uint64_t seed : seeds) {
     SCOPED_TRACE(seed);
     LateStorm storm(seed);
     storm.play();

@@ -1,16 +1,18 @@
 // Reads back what an export holds.
 
+#include <fcntl.h>
+#include <unistd.h>
 #include <xxhash.h>
-
-#include <fstream>
 
 #include "adapters/nexus/export.hpp"
 #include "base/error.hpp"
+#include "platform/files.hpp"
 
 namespace halvard::nexus {
 namespace {
 
-constexpr size_t kChecksumStepBytes = size_t{1} << 20;
+constexpr off_t kChecksumStepBytes = off_t{1} << 20;
+constexpr off_t kReadAheadBytes = off_t{32} << 20;
 
 uint64_t events_in(const Node& root, const std::vector<std::string>& groups) {
   uint64_t events = 0;
@@ -32,13 +34,19 @@ uint64_t checksum_of_file(const std::filesystem::path& file) {
   const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
                                                                        XXH3_freeState);
   XXH3_64bits_reset(state.get());
-  std::ifstream in(file, std::ios::binary);
-  for (std::vector<char> step(kChecksumStepBytes); in;) {
-    in.read(step.data(), std::ssize(step));
-    XXH3_64bits_update(state.get(), step.data(), static_cast<size_t>(in.gcount()));
+  const shell::Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  std::vector<char> step(kChecksumStepBytes);
+  // Most of the file has left the page cache, and should not fill it again.
+  for (off_t done = 0, asked = 0;;) {
+    for (; asked < done + kReadAheadBytes; asked += kChecksumStepBytes)
+      ::posix_fadvise(in.get(), asked, kChecksumStepBytes, POSIX_FADV_WILLNEED);
+    const ssize_t got = ::read(in.get(), step.data(), step.size());
+    if (got < 0) throw Error("cannot read {} back: {}", file.string(), shell::last_error());
+    if (got == 0) return XXH3_64bits_digest(state.get());
+    XXH3_64bits_update(state.get(), step.data(), static_cast<size_t>(got));
+    if (done >= kReadAheadBytes) ::posix_fadvise(in.get(), done, got, POSIX_FADV_DONTNEED);
+    done += got;
   }
-  if (!in.eof() || in.bad()) throw Error("{} cannot be read back", file.string());
-  return XXH3_64bits_digest(state.get());
 }
 
 }  // namespace

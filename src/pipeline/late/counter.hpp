@@ -18,7 +18,7 @@ class Counter {
   /// About the most of all sources' events that a round takes. The next is read meanwhile.
   static constexpr size_t kRoundBytes = size_t{32} << 20;
 
-  /// Appends a commit, and returns its offset.
+  /// Appends a commit unless it is out of date, and returns the offset of the last one.
   using Append = std::function<Offset(Commit)>;
 
   /// `frame_state` is that of the frame stream. The references outlive it.

@@ -49,8 +49,11 @@ RunController::RunController(Context& context, const log::Roster& roster, Append
       editor_(context.env, *context.log, context.instrument),
       auditor_(context, appender, follower, editor_),
       late_counter_(context.env, context.instrument, roster, editor_, follower.frame_state(),
-                    [&appender](Commit commit) {
-                      appender.append(std::move(commit));
+                    [&appender, &follower](Commit commit) {
+                      // It would undo what a backfill that is not saved yet has put back.
+                      if (appender.frame_state().late_backlog.backfills ==
+                          follower.frame_state().late_backlog.backfills)
+                        appender.append(std::move(commit));
                       return appender.frame_state().next - 1;
                     }) {
   advance();
