@@ -76,6 +76,9 @@ class Rule {
   /// rack. With fewer it is the host, since saving must go on while a rack is away.
   uint64_t witness(Site site) const { return racks_ >= kRacksToSpare ? site.rack : site.host; }
 
+  /// Whether some witness is more than one host.
+  bool goes_by_racks() const { return racks_ >= kRacksToSpare && hosts_ > racks_; }
+
   /// Whether data may be acknowledged, or its other copies dropped, once these have synced it.
   /// That takes two witnesses.
   bool is_enough(std::span<const Site> holders) const;

@@ -111,6 +111,10 @@ class Peers {
   const racks::Rule& rule() const { return rule_; }
   /// A number that log nodes share if their word counts as one.
   uint64_t witness(const Address& node) const;
+  /// What it takes to commit, for messages.
+  const char* two_witnesses() const {
+    return rule_.goes_by_racks() ? "two log nodes of different racks" : "two log nodes";
+  }
   /// The log nodes, then the archivers, and then those that have joined since.
   std::deque<Peer>& all() { return peers_; }
   /// Null if the roster has no such process.

@@ -183,7 +183,7 @@ std::string Replicator::trouble() const {
     if (!peer.connected() || !peer.alive()) reason = "does not answer";
     reasons.push_back(fmt::format("{} {}", peer.address(), reason));
   }
-  return fmt::format("it needs two log nodes, and {}", fmt::join(reasons, " and "));
+  return fmt::format("it needs {}, and {}", peers_.two_witnesses(), fmt::join(reasons, " and "));
 }
 
 }  // namespace halvard::log

@@ -186,7 +186,9 @@ void Takeover::finish(std::optional<Result> result) {
 std::string Takeover::trouble() const {
   switch (phase_) {
     case Phase::kAsking:
-      return described_.size() < kSyncsToCommit ? "fewer than two log nodes answer" : "";
+      return described_.size() < kSyncsToCommit
+                 ? fmt::format("fewer than {} answer", peers_.two_witnesses())
+                 : "";
     case Phase::kClaiming:
       return editor_.trouble();
     case Phase::kFetchingLast:
@@ -196,7 +198,7 @@ std::string Takeover::trouble() const {
   }
   const bool held = std::ranges::any_of(
       answers_, [&](const auto& answer) { return contains(answer.second.held, end_); });
-  if (held) return fmt::format("its entry {} is not yet on two log nodes", end_);
+  if (held) return fmt::format("its entry {} is not yet on {}", end_, peers_.two_witnesses());
   std::vector<std::string> doubts;
   for (const Address& node : undecided_members(chain(), answers_, end_)) {
     doubts.push_back(

@@ -64,7 +64,7 @@ class ChainWriter final : public Writer, Peers::Listener {
       if (!editor_.trouble().empty()) reason += ", and " + editor_.trouble();
       return fmt::format("Stream {} cannot save: {}.", stream, reason);
     }
-    std::string reason = "fewer than two log nodes can take entries";
+    std::string reason = fmt::format("fewer than {} can take entries", peers().two_witnesses());
     if (editor_.busy()) reason = editor_.trouble();
     if (takeover_) reason = takeover_->trouble();
     if (reason.empty() || ticks_ == 0) return fmt::format("Stream {} is being opened.", stream);
