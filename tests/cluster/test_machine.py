@@ -14,7 +14,7 @@ import urllib.parse
 
 import pytest
 from harness import ROOT, Child, halvard, wait_for
-from harness.network import Network
+from harness.network import network_of
 from harness.open_bugs import expect, open_bug
 
 SMALL = (ROOT / "examples" / "small.toml").read_text()
@@ -52,11 +52,7 @@ def private_mounts(start_cluster):
 
 @pytest.fixture
 def machines():
-    with contextlib.closing(Network()) as network:
-        try:
-            network.create(["10.0.0.1", "10.0.0.2"])
-        except OSError as error:
-            pytest.skip(f"it needs `ip`, and the right to make network namespaces: {error}")
+    with network_of(["10.0.0.1", "10.0.0.2"]) as network:
         yield network
 
 

@@ -1,14 +1,13 @@
 """Links between real processes are cut, one way and both, and frames go on meanwhile."""
 
 import contextlib
-import signal
 import time
 
 import pytest
 from halvard import connect
 from harness import ROOT, halvard
 from harness.experiment import Experiment
-from harness.network import Network
+from harness.network import network_of
 from harness.program import PATIENCE
 
 CLIENTS = "10.0.0.100"
@@ -35,11 +34,7 @@ archiver = "{WEBS[0]}"
 
 @pytest.fixture
 def network():
-    with contextlib.closing(Network()) as network:
-        try:
-            network.create([CLIENTS, *HOSTS])
-        except OSError as error:
-            pytest.skip(f"it needs `ip`, and the right to make network namespaces: {error}")
+    with network_of([CLIENTS, *HOSTS]) as network:
         yield network
 
 
@@ -49,15 +44,7 @@ def spread(network, start_cluster):
     text = PLACEMENT + (ROOT / "examples" / "small.toml").read_text()
     cluster = start_cluster(text=text, up=False)
     halvard("init", cluster.config)
-    with contextlib.ExitStack() as stack:
-        for host in set(HOSTS) - {WEBS[0]}:
-            with network.inside(host):
-                data = cluster.directory / host
-                up = cluster.spawn("up", cluster.config, "--data", data, "--host", host)
-            stack.callback(up.stop, signal.SIGKILL)
-        with network.inside(WEBS[0]):
-            cluster.start("--host", WEBS[0])
-        stack.enter_context(network.inside(CLIENTS))
+    with network.running(cluster, HOSTS, WEBS[0]), network.inside(CLIENTS):
         cluster.process("root", state="leader")
         yield cluster
 

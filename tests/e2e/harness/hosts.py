@@ -22,8 +22,10 @@ class Hosts:
         lines = [f"{role} = {[f'{self.stem}{n}' for n in on]}\n" for role, on in lists.items()]
         self._write("archivers = 3\n[cluster.hosts]\n" + "".join(lines))
 
-    def describe_as_one_list(self, numbers):
-        self._write(f"hosts = {[f'{self.stem}{number}' for number in numbers]}\n")
+    def describe_as_one_list(self, numbers, racks=None):
+        lists = {"hosts": numbers} | {f"racks.{rack}": on for rack, on in (racks or {}).items()}
+        lines = [f"{key} = {[f'{self.stem}{n}' for n in on]}\n" for key, on in lists.items()]
+        self._write("".join(lines))
 
     def _write(self, keys):
         self.cluster.config.write_text(f'[cluster]\ncredentials = "credentials"\n{keys}{SMALL}')

@@ -8,8 +8,11 @@ import contextlib
 import ctypes
 import json
 import os
+import signal
 import subprocess
 from pathlib import Path
+
+import pytest
 
 CLONE_NEWNET = 0x40000000
 SINK_TABLE = 9
@@ -90,6 +93,19 @@ class Network:
             yield
 
     @contextlib.contextmanager
+    def running(self, cluster, hosts, own):
+        """Starts `cluster` on these hosts. Its data directory is that of `own`."""
+        with contextlib.ExitStack() as stack:
+            for host in set(hosts) - {own}:
+                with self.inside(host):
+                    data = cluster.directory / host
+                    up = cluster.spawn("up", cluster.config, "--data", data, "--host", host)
+                stack.callback(up.stop, signal.SIGKILL)
+            with self.inside(own):
+                cluster.start("--host", own)
+            yield
+
+    @contextlib.contextmanager
     def cut(self, ways):
         """Silently drops the packets of each (from, to), where either may be `all`.
 
@@ -111,3 +127,14 @@ class Network:
     def _dropped():
         shown = subprocess.check_output(["ip", "-json", "-stats", "link", "show", "sink"])
         return json.loads(shown)[0]["stats64"]["tx"]["packets"]
+
+
+@contextlib.contextmanager
+def network_of(hosts):
+    """Skips the test where namespaces cannot be made."""
+    with contextlib.closing(Network()) as network:
+        try:
+            network.create(hosts)
+        except OSError as error:
+            pytest.skip(f"it needs `ip`, and the right to make network namespaces: {error}")
+        yield network
