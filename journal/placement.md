@@ -41,7 +41,7 @@ walk of hosts coming and going found that. The widest stripe is now halved.
 Sorting the ring by position within the rack needs no state, but one host fewer shifts its whole rack, and
 unequal racks leave a run of one rack whose copies all fall on one host. So the ring is stored, and a log
 node is inserted where it parts most pairs of one rack. Copies skip a neighbour of their own rack, which
-only matters when the racks are too few or too unequal.
+only matters when the racks are too few or too unequal. [One rule](one-rule-for-racks.md) later replaced each role's own.
 
 ## A host that leaves
 

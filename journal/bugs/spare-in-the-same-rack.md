@@ -16,7 +16,8 @@ since only eight nodes follow a stream and none of those might be in the rack th
 **On the way** At first a node that was late always gave way, and on a busy machine the bug showed again. The
 third member is now chosen by rack even if it is late, since no commit waits for it.
 
-**Cost** Two copies share a rack while all of another is away, or two racks are late.
+**Cost** Two members still shared a rack while all of another was away, or two racks were late.
+[One rule for racks](../one-rule-for-racks.md) ended that.
 Pieces had [the same mistake](spare-piece-ignores-racks.md).
 
 **Test** `ThreeRacksTest`.

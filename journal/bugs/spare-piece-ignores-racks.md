@@ -9,7 +9,7 @@
 **Fix.** The layout names each host's rack. Each copy goes to the best host of a rack that has fewest of those signed for or
 chosen, unless that host is doubted, behind or already tried and another is not.
 
-**Cost.** A source waits for a somewhat slower host in another rack. Two copies still share a rack while all of another
-is away or late. A source built with 8c0f843's library ignores the racks.
+**Cost.** A source waits for a somewhat slower host in another rack. Both receipts could still come from one rack, which
+lost events until [one rule for racks](../one-rule-for-racks.md) forbade it. A source built with 8c0f843's library ignores the racks.
 
 **Test.** `PieceSender.ASpareIsInTheRackOfTheKeeperThatItStandsInFor`.
