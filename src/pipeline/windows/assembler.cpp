@@ -9,6 +9,7 @@
 #include "formats/released_readings.hpp"
 #include "model/instrument/sensor_generations.hpp"
 #include "pipeline/windows/listed_readings.hpp"
+#include "pipeline/windows/pulse_blocks.hpp"
 #include "pipeline/windows/watermarks.hpp"
 
 namespace halvard {
@@ -237,14 +238,8 @@ PulseRanges Assembler::take_not_live(const Window& window) {
 }
 
 void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
-  const Window& window = input.window;
-  const auto info = std::ranges::find(window.pulses, pulse, &PulseInfo::pulse);
-  const bool declared = info != window.pulses.end();
-  const bool vetoed = declared && info->vetoed;
-  const bool undeclared = !declared && window.records_gaps;
-  const bool not_live =
-      window.records_gaps && (pulse >= most_closed_ || contains(not_live_, pulse));
-  const RecentPulses recent = window.recent_at(pulse);
+  const PulseBlocks facts =
+      facts_of(input.window, pulse, pulse >= most_closed_ || contains(not_live_, pulse));
   tallies_.add(std::exchange(data.gaps, {}));
   size_t moved = 0;
   auto entry = data.entries.begin();
@@ -252,8 +247,7 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
     moved += held_bytes(*entry);
     for (size_t share = 0; share < input.blocks.size(); ++share) {
       for (Bytes& blocks : (*entry)[share]) {
-        input.blocks[share].push_back(
-            {std::move(blocks), vetoed, undeclared, not_live, pulse, recent});
+        input.blocks[share].emplace_back(facts).blocks = std::move(blocks);
       }
     }
   }
