@@ -59,6 +59,9 @@ Over pvAccess the forwarder dates a disconnection by its own clock, and a reconn
 A reconnection that is dated before its disconnection makes a gap of no length. That is right for the value, since its date says that the value
 did not change meanwhile. Two partitions have no order, so a reading that comes while its sensor counts as disconnected is reported.
 
+Messages that Kafka deleted unread may have held a disconnection, yet every value stayed in force. Now all end there, since nothing says which
+sensors a partition had. A repeat brings a value back.
+
 ## Two clocks
 
 In a silence the bridge's present came from Kafka's timestamps, and it closed 36 s that the pulses' clock had not reached. It now subtracts
@@ -83,6 +86,11 @@ Comparing their spans was rejected, as two topics may well have interleaved ids.
 An omission that says "aborted" was the first plan. It is tallied where a source's watermark stands, which may already be past the run,
 and only a source's latest omission keeps its text. The stop's own `by` is in the run's plan for good, so that carries it. A finished run cannot be
 opened again, so a recovery joins its run only while the abort is still waiting in the bridge.
+
+## Times in the future
+
+The clock still decides whether such a message is held for its pulse or given up, as [kafka-waiting](kafka-waiting.md) found no way without it.
+But its events are now saved either way: with no pulse, in the late part of the run that is going on.
 
 ## Private groups
 

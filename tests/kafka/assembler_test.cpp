@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "adapters/kafka/batches.hpp"
 #include "formats/batch.hpp"
 #include "kafka/rig.hpp"
 
@@ -107,19 +106,27 @@ TEST(Assembler, HoldsAFutureTimeUntilTheStreamContradictsItAndThenForGood) {
   rig.event(kEventsB, at(1), at(1));
   const Yield yield = rig.close(at(1));
   ASSERT_THAT(incidents(yield), ElementsAre(Pair("bad_time", 0)));
-  EXPECT_EQ(yield.omissions.at(0).events, 1);
+  EXPECT_EQ(yield.unplaced.at(0).events, 1);
   rig.restart();
   EXPECT_EQ(rig.assembler().held_bytes(), 0);
 }
 
-TEST(Assembler, OpenBugItsOwnClockDoesNotDecideWhetherAFutureTimeCounts) {
-  const auto left_out = [](int64_t now_ns) {
+TEST(Assembler, ItsOwnClockDoesNotDecideWhetherAFutureTimeCounts) {
+  for (const int64_t now_ns : {at(90'000), at(1)}) {
     Rig rig;
     rig.event(kEventsA, at(90'000), at(0));
     rig.event(kEventsB, at(1), at(1));
-    return rig.close({.now_ns = now_ns, .horizon_ns = at(1)}).omissions.size();
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(left_out(at(90'000)), left_out(at(1))), "left_out");
+    std::vector<bool> unplaced;
+    for (const int64_t horizon_ns : {at(1), at(90'000)}) {
+      const Yield yield = rig.close({.now_ns = now_ns, .horizon_ns = horizon_ns});
+      EXPECT_THAT(yield.omissions, IsEmpty());
+      for (const Batch& batch : batches_for(rig.instrument(), 1, {}, {}, yield)) {
+        if (batch.has_events()) unplaced.push_back(batch.late && batch.unplaced);
+      }
+      rig.restart();
+    }
+    EXPECT_THAT(unplaced, ElementsAre(false, now_ns == at(1)));
+  }
 }
 
 TEST(Assembler, AddsAHeldPartitionsEventsToTheirOwnPulsesWhileThoseAreOpen) {

@@ -221,6 +221,18 @@ TEST(Readings, StayAwayAfterADisconnectionThatIsDatedBeforeItsConnection) {
   EXPECT_THAT(incidents(yield), ElementsAre(Pair("conflict", 1)));
 }
 
+TEST(Readings, AreNotInForceAcrossLostMessagesUntilTheyAreRepeated) {
+  Rig rig;
+  rig.events(0, 9);
+  rig.put(kMotion, f144("temperature", at(0), 80));
+  EXPECT_THAT(readings(rig.close(at(2))), ElementsAre("0 80"));
+  rig.restart(Loss{kMotion, Loss::kDeleted, 5, kNowNs, 5});
+  EXPECT_THAT(readings(rig.close(at(5))), ElementsAre("3 invalid"));
+  rig.restart();
+  for (int again = 0; again < 2; ++again) rig.put(kMotion, f144("temperature", at(0), 80));
+  EXPECT_THAT(readings(rig.close(at(9))), ElementsAre("0 80"));
+}
+
 TEST(Readings, AreConvertedFromTheStatedUnitOrHaveNoValue) {
   Rig rig;
   rig.instrument().sources.back().sensors.at(0).unit = "K";

@@ -108,6 +108,18 @@ def test_a_facilitys_own_clock_ids_units_and_vetoes_are_followed(cluster, kafka)
     )
 
 
+def test_events_with_a_time_far_in_the_future_are_saved_with_no_pulse(cluster, kafka):
+    bridge = start(cluster, bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000"))
+    beam = Beam(kafka)
+    plan(kafka, "run", 0, 100)
+    kafka.send("events", ev44("efu", [4 * 10**18], [0], [1, 2, 3], [1, 2, 3]))
+    beam.play(50)
+    wait_for(lambda: said(bridge, "bad_time"), "the report")
+    beam.play(70)
+    bank = beam.check(cluster, 1, 0, 100)["sources"]["bank1"]
+    assert (bank["late"], bank["left_out"]) == (3, 0)
+
+
 def test_a_new_bridge_goes_on_after_timing_is_restarted(cluster, kafka):
     file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000")
     bridge, beam = start(cluster, file), Beam(kafka)

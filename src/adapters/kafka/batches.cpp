@@ -9,6 +9,14 @@
 namespace halvard::kafka {
 namespace {
 
+std::vector<const Piece*> pieces_of(SourceIndex source, const std::vector<Piece>& pieces) {
+  std::vector<const Piece*> own;
+  for (const Piece& piece : pieces) {
+    if (piece.source == source) own.push_back(&piece);
+  }
+  return own;
+}
+
 void add_events(Pulse pulse, const std::vector<const Piece*>& pieces, bool late,
                 std::vector<Batch>& batches) {
   std::vector<Bytes> blocks;
@@ -76,11 +84,7 @@ std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse
     if (for_kind(spec.kind, pulse.lost, false)) {
       batches.push_back({.lost = {{pulse.info.pulse, pulse.info.pulse + 1}}});
     }
-    std::vector<const Piece*> pieces;
-    for (const Piece& piece : pulse.pieces) {
-      if (piece.source == source) pieces.push_back(&piece);
-    }
-    add_events(pulse.info.pulse, pieces, false, batches);
+    add_events(pulse.info.pulse, pieces_of(source, pulse.pieces), false, batches);
     add_readings(spec, pulse, batches);
     close_before(std::min(pulse.info.pulse + 1, open), batches);
   }
@@ -88,6 +92,9 @@ std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse
     close_before(open, batches);
   }
   add_omissions(Pulse::max());
+  const size_t placed = batches.size();
+  add_events({}, pieces_of(source, yield.unplaced), true, batches);
+  for (Batch& batch : std::span(batches).subspan(placed)) batch.unplaced = true;
   return batches;
 }
 

@@ -89,6 +89,7 @@ void Assembler::note_losses() {
                                    place.partition.topic);
     report(Incident{origin, "lost", cause, 0, 0, source_of(origin)});
     if (place.lost_margin_ns == 0) continue;
+    if (use_of(origin).readings) readings_.interrupt();
     // Pulses may have been kept open for the very messages that are lost.
     const auto last = times_.find_or_earlier(place.lost_until_ns - period_ns_);
     const auto lose = [&](Pulse open, PulseRange& lost) {
@@ -286,20 +287,22 @@ void Assembler::unpin(const Step& step) {
   }
 }
 
+/// Its events are saved with no pulse, so the bridge's clock never decides whether they are kept.
 void Assembler::drop(const HeldTime& held, const std::string& cause) {
   if (held_.is_skipped(held.origin)) return;
   held_.skip(held.origin);
   const SourceIndex source = readings_.drop(held).value_or(source_of(held.origin));
-  Incident incident{held.origin, "bad_time", cause, held.time_ns, 0, source};
+  Incident incident{held.origin, "bad_time", cause, held.time_ns};
   for (auto entry = parts_.begin(); entry != parts_.end();) {
     const auto next = std::next(entry);
     if (std::get<Origin>(entry->first) == held.origin) {
-      const Part part = extract_part(entry);
+      Part part = extract_part(entry);
       incident.events += events_in(part.pieces);
-      if (!part.pieces.empty()) incident.omitted_from = part.pieces.front().source;
+      std::ranges::move(part.pieces, std::back_inserter(yield_.unplaced));
     }
     entry = next;
   }
+  if (incident.events == 0) incident.omitted_from = source;
   report(incident);
 }
 

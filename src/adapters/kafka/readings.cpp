@@ -17,6 +17,8 @@ constexpr uint64_t kRefusedBit = 0x80;
 constexpr uint64_t kDisplacedBit = 0x40;
 /// A fault: Kafka has stated another unit since the last value.
 constexpr uint8_t kFormerUnitBit = 0x08;
+/// A fault: messages have been lost since the last value.
+constexpr uint8_t kUnwatchedBit = 0x10;
 /// The cursor has room for so many units, of so many bytes. Any other is saved as not convertible.
 constexpr size_t kMaxUnits = 128;
 constexpr size_t kMaxUnitBytes = 24;
@@ -116,7 +118,7 @@ std::optional<Incident> Readings::take(const Record& record, const std::string& 
   }
   if (time_ns == state.last.time_ns) {
     if (!same_value(value.number, state.last.value)) return conflict(record.origin);
-    if (!state.is_refused) return std::nullopt;
+    if (!state.is_refused && (state.faults & kUnwatchedBit) == 0) return std::nullopt;
   }
   std::optional<Value>& kept = waiting_[{time_ns, sensor}].value;
   if (!kept) kept = value;
@@ -239,6 +241,7 @@ void Readings::apply(int64_t time_ns, const std::string& sensor, const Change& c
   }
   if (state.last.time_ns == 0 && state.kafka_unit.empty()) foresee_unit(sensor, state);
   if (time_ns > state.last.time_ns) state.faults &= ~kFormerUnitBit;
+  state.faults &= ~kUnwatchedBit;
   state.last = {time_ns, change.value->number};
   if (state.faults == 0 || given) give(change.value->origin);
 }
@@ -275,6 +278,13 @@ void Readings::release(int64_t before_ns, const Step& step, NumberedPulse& pulse
     if (auto doubt = find_doubt(time_ns, sensor, *change.value, step)) incidents.push_back(*doubt);
   }
   restate(pulse);
+}
+
+void Readings::interrupt() {
+  for (auto& [name, state] : sensors_) {
+    if (state.value()) displaced_.insert(name);
+    if (state.last.time_ns != 0) state.faults |= kUnwatchedBit;
+  }
 }
 
 /// A sensor that Kafka has told nothing of has no value.

@@ -36,6 +36,8 @@ class Readings {
                std::vector<Incident>& incidents);
   /// Halvard does not have the sensor's last reading, so a repeat of that is passed on.
   void note_refused(const std::string& sensor) { sensors_.at(sensor).is_refused = true; }
+  /// Messages were lost, so no sensor has a value until its next reading, or a repeat of its last.
+  void interrupt();
   /// Forgets what this message told, and returns its source.
   std::optional<SourceIndex> drop(const HeldTime& message);
 

@@ -16,6 +16,7 @@ StepResult result_of(const Instrument& instrument, const Config& config, const Y
   for (const auto& [pulse, piece, late] : yield.additions) {
     add(pulse.value, piece.source, piece.events, late);
   }
+  for (const Piece& piece : yield.unplaced) add(piece.source, piece.events);
   add(yield.lost_open.detectors.end.value, yield.lost_open.monitors.end.value);
   for (const RunOrder& order : yield.orders) add(order.command.id);
   for (const Omission& omission : yield.omissions) {

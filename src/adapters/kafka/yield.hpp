@@ -106,6 +106,8 @@ struct Yield {
   /// With consecutive IDs.
   std::vector<NumberedPulse> pulses;
   std::vector<Addition> additions;
+  /// Events whose times lie in the future, so that their pulse is not known.
+  std::vector<Piece> unplaced;
   /// The first pulse that still takes events, before the step and after it.
   ByKind<Pulse> was_open;
   ByKind<Pulse> open;
