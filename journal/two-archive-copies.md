@@ -1,6 +1,7 @@
 # Two archive copies
 
-Built in c20c4ca.
+Built in c20c4ca. Its three fixed archivers for a stream proved wrong, as did taking disks to fill together.
+[where-archives-lie.md](where-archives-lie.md) has what replaced them.
 
 ## The problem
 

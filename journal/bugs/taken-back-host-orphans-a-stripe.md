@@ -11,8 +11,12 @@ had made let it fall, though two hosts had been enough to save pieces of the new
 **Fix.** A host never takes places with fewer log nodes than it has worked with. The surplus gets a successor outside the ring, as when any host
 leaves, and the other hosts take that over. No other disk moves.
 
-**Cost.** A new host in one host's file leaves an idle log node and archiver behind, even if it was a slip. If every host that had the change is
-lost, the others do not learn of the stripe, and only a recount or an export shows that it is missing.
+**Cost.** A new host in one host's file leaves an idle log node and archiver behind, even if it was a slip.
 
-**Test.** `test_a_half_added_host_that_is_taken_back_leaves_its_log_node_and_stripes`. For what is open no fix has been tried, and
-`test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported` is expected to fail.
+**If every host that had the change is lost,** the others never learnt of the stripe, and only a recount or an export showed that it
+was missing. But each of the source's records counts the pieces of every stripe. The archivers of its first stripe now open any that
+their plan lacks, and it is an ordinary loss, to restore or write off. They wait until its count has stood still for 3 s, since during
+a reload other hosts may know a stripe a moment earlier. They release nothing of it.
+
+**Tests.** `test_a_half_added_host_that_is_taken_back_leaves_its_log_node_and_stripes` and
+`test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported`.

@@ -269,7 +269,7 @@ TEST(AnArchivesDirectory, LivesUntilItsLockIsGivenUp) {
     bool alive_at_unlock = false;
   };
   const auto disk = std::make_shared<LockingDisk>();
-  std::shared_ptr<Directory> directory = open_directory(disk, "archive", {}, "archiver-0", {});
+  std::shared_ptr<Directory> directory = open_directory(disk, "archive", {}, {});
   disk->life = directory->life;
   directory.reset();
   EXPECT_TRUE(disk->alive_at_unlock);

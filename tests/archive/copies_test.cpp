@@ -103,11 +103,9 @@ TEST_F(CopiesTest, AnArchiverIsNotCleanUntilWhatItSaidWithItsLostDiskIsTrueAgain
 
 TEST_F(CopiesTest, AKeeperWhoseDiskHangsTurnsReadersAwayAndOneThatIsAlwaysSlowServesThem) {
   ASSERT_TRUE(archive_runs({10}));
-  const auto served =
-      make_served_store(*archiver_envs[0],
-                        open_directory(disks[0]->after_power_cut(0), "archive",
-                                       {{kBank, kArchivers}}, kArchivers[0], {}),
-                        [](const std::string& /*stream*/) { return Offset::max(); }, {});
+  const auto served = make_served_store(
+      *archiver_envs[0], open_directory(disks[0]->after_power_cut(0), "archive", {kBank}, {}),
+      [](const std::string& /*stream*/) { return Offset::max(); }, {});
   stall_disk(0);
   std::vector<size_t> answers;
   const auto note = [&](const std::vector<log::Entry>& found) { answers.push_back(found.size()); };

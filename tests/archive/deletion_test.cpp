@@ -166,8 +166,8 @@ TEST_F(DeletionTest, WhileItDeletesAnArchiverStillSaysWhatItLacks) {
 TEST_F(DeletionTest, AnArchiverWhoseDiskHangsSaysThatItIsNotGettingOn) {
   Env& env = world.add_client("hung");
   const auto client = log::make_client(env, logs.roster());
-  Deleter deleter(env, *client, open_directory(empty_disk(), "archive", {}, "hung", {}), instrument,
-                  {}, {});
+  Deleter deleter(env, *client, open_directory(empty_disk(), "archive", {}, {}), instrument, {},
+                  {});
   world.set_slow("hung", 3600s);
   deleter.add({{1, Pulse{100}, Pulse{200}, "ada"}});
   world.run_for(20s);

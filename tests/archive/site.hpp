@@ -48,20 +48,26 @@ class SpoilingDisk : public store::WrappedFileSystem {
   const bool& spoils_;
 };
 
-/// Three log nodes, three archivers, and a client that writes a story's streams.
+/// Three log nodes, three archivers or more, and a client that writes a story's streams.
 class Site {
  public:
   using Disk = std::shared_ptr<sim::MemoryFileSystem>;
 
+  static constexpr size_t kMostArchivers = 48;
+
   static Disk empty_disk() { return std::make_shared<sim::MemoryFileSystem>(); }
 
-  explicit Site(uint64_t seed = 1) : world(seed) {
+  /// `racks` has the rack of each archiver.
+  explicit Site(uint64_t seed = 1, std::vector<uint64_t> racks = {0, 1, 2})
+      : archivers(named(racks.size())), world(seed) {
     spdlog::set_level(spdlog::level::off);
-    for (size_t index = 0; index < kArchivers.size(); ++index) {
-      world.add(kArchivers[index], [this, index](Env& env) -> std::shared_ptr<Role> {
+    for (size_t index = 0; index < archivers.size(); ++index) {
+      world.add(archivers[index], [this, index, racks](Env& env) -> std::shared_ptr<Role> {
         archiver_envs.at(index) = &env;
         log::Roster roster = logs.roster();
         for (const std::string& stream : streams_of(instrument)) roster.keepers[stream] = ranking;
+        for (size_t host = 0; host < racks.size(); ++host)
+          roster.archiver_sites[archivers[host]] = {racks[host], host};
         return make_archiver(env,
                              {.directory = "archive",
                               .instruments = {instrument},
@@ -118,13 +124,16 @@ class Site {
         [&] { return bank_entries_in_log() == 1 && std::ranges::all_of(held, only_last); }, 30s);
   }
 
-  Report report(size_t archiver) { return world.find<Role>(kArchivers.at(archiver))->report(); }
+  Report report(size_t archiver) { return world.find<Role>(archivers.at(archiver))->report(); }
   std::vector<std::string> problems(size_t archiver = 0) { return report(archiver).problems; }
 
-  /// Waits until no archiver has anything to report.
+  /// Waits until no live archiver has anything to report.
   bool calm(Duration limit = 30s) {
     const auto clean = [&] {
-      return problems(0).empty() && problems(1).empty() && problems(2).empty();
+      return std::ranges::all_of(archivers, [&](const Address& archiver) {
+        const Role* const role = world.find<Role>(archiver);
+        return role == nullptr || role->report().problems.empty();
+      });
     };
     for (const Instant end = world.now() + limit; !clean() && world.now() < end;)
       world.run_for(100ms);
@@ -169,15 +178,18 @@ class Site {
     return world.run_until([&] { return delivered == size * story.streams[kBank].size(); }, 5s);
   }
 
-  /// From one archive alone, as a power cut would leave it.
-  bool recounts(RunId id, size_t archiver) {
-    recount::History history(instrument,
-                             {.archives = {{"archive", disks.at(archiver)->after_power_cut(0)}}});
+  /// From those archives alone, as a power cut would leave them.
+  bool recounts_from(RunId id, const std::vector<size_t>& chosen) {
+    recount::Directories directories;
+    for (const size_t archiver : chosen)
+      directories.archives.push_back({"archive", disks.at(archiver)->after_power_cut(0)});
+    recount::History history(instrument, directories);
     const recount::Run run = load_run(history, id, Duration::zero());
     const recount::Verdict verdict =
         compare(instrument, run, count_run(history, run, [](uint64_t) {}));
     return verdict.equal() && verdict.events == story.events.at(id);
   }
+  bool recounts(RunId id, size_t archiver) { return recounts_from(id, {archiver}); }
   bool recounts(RunId id) { return recounts(id, 0) && recounts(id, 1); }
 
   /// Gives one archiver the order, and waits until it is done.
@@ -185,7 +197,7 @@ class Site {
     return give_all({order}, archiver, turns);
   }
   DeleteReply give_all(const std::vector<Deletion>& orders, size_t archiver = 0, int turns = 300) {
-    const std::unique_ptr<Link> link = env_.dial(kArchivers.at(archiver));
+    const std::unique_ptr<Link> link = env_.dial(archivers.at(archiver));
     DeleteReply reply;
     link->on_message = [&](const Message& message) {
       reply = decode<DeleteReply>(message.body).value();
@@ -232,9 +244,9 @@ class Site {
   }
 
   void restart_with(size_t archiver, Disk other) {
-    world.kill(kArchivers.at(archiver));
+    world.kill(archivers.at(archiver));
     disks.at(archiver) = std::move(other);
-    world.restart(kArchivers.at(archiver));
+    world.restart(archivers.at(archiver));
   }
   void restart_all() {
     for (size_t index = 0; index < disks.size(); ++index) restart_with(index, disks.at(index));
@@ -243,16 +255,28 @@ class Site {
   Instrument instrument = recount::story_instrument();
   recount::Story story{instrument, 200};
   std::vector<Address> ranking = kArchivers;
-  std::array<Disk, 3> disks{empty_disk(), empty_disk(), empty_disk()};
-  std::array<store::DiskFault, 3> faults;
+  std::vector<Address> archivers;
+  std::vector<Disk> disks = empty_disks(archivers.size());
+  std::array<store::DiskFault, kMostArchivers> faults;
   uint64_t limit_bytes = 0;
   size_t chunk_entries = 25;
   bool spoil_writes = false;
-  std::array<Env*, 3> archiver_envs{};
+  std::array<Env*, kMostArchivers> archiver_envs{};
   sim::World world;
-  sim::LogNodes logs{world, 3, kArchivers};
+  sim::LogNodes logs{world, 3, archivers};
 
  private:
+  static std::vector<Address> named(size_t count) {
+    std::vector<Address> names;
+    while (names.size() < count) names.push_back(fmt::format("archiver-{}", names.size()));
+    return names;
+  }
+  static std::vector<Disk> empty_disks(size_t count) {
+    std::vector<Disk> all(count);
+    std::ranges::generate(all, empty_disk);
+    return all;
+  }
+
   struct Feed {
     std::unique_ptr<log::Writer> writer;
     bool open = false;

@@ -4,7 +4,6 @@ import time
 
 from harness import wait_for
 from harness.hosts import SMALL
-from harness.open_bugs import expect, open_bug
 
 ONE_BANK = """
 [[instrument]]
@@ -16,7 +15,6 @@ histogram = [{ name = "image" }]
 """
 
 
-@open_bug("taken-back-host-orphans-a-stripe", race=True)
 def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
 
@@ -51,5 +49,11 @@ def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts)
     assert not [copy for n in (1, 2, 5) for copy in hosts.data(n).rglob("stripe-03")]
     # What else is wrong may take longer to pass on a busy machine.
     for _ in range(15):
-        expect("Nothing is wrong" not in hosts.status_of(1), "the status is clean")
+        assert "Nothing is wrong" not in hosts.status_of(1), "the status is clean"
         time.sleep(1)
+
+    checked = cluster.run("archive", "check", "small", *survivor, check=False)
+    assert checked.returncode == 1
+    assert "of small/bank1/stripe-03 are in no archive" in checked.stdout
+    cluster.run("archive", "write-off", "small", "--yes", *survivor)
+    wait_for(lambda: "Nothing is wrong" in hosts.status_of(1), "a clean status")

@@ -96,7 +96,8 @@ def test_recount_needs_only_the_log_when_the_archiver_lags(cluster):
 
 
 def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(start_cluster):
-    cluster = limited(start_cluster, log_limit_gb=LOG_LIMIT_GB, archive_limit_gb=0.18)
+    # The three archivers together have room for two copies of 0.18 GB.
+    cluster = limited(start_cluster, log_limit_gb=LOG_LIMIT_GB, archive_limit_gb=0.12)
     first = cluster.generate(10, rate="4.8M")
     assert_exact(cluster, 1, first)
     totals, _ = cluster.bins("image", "run:1")

@@ -1,5 +1,7 @@
 #include "pieces/disk_blocks.hpp"
 
+#include <ranges>
+
 #include "compute/events/blocks.hpp"
 #include "formats/log_slicing.hpp"
 #include "storage/archive/directory.hpp"
@@ -33,11 +35,11 @@ std::set<uint64_t> blocks_in_log(const sim::Disk& disk) {
   return blocks;
 }
 
-std::set<uint64_t> blocks_in_archive(sim::MemoryFileSystem& disk, const log::Roster& roster,
-                                     const Address& archiver) {
+std::set<uint64_t> blocks_in_archive(sim::MemoryFileSystem& disk, const log::Roster& roster) {
   std::set<uint64_t> blocks;
-  const auto directory =
-      archive::open_directory(disk.after_power_cut(0), "archive", roster.keepers, archiver, {});
+  const auto streams = std::views::keys(roster.keepers);
+  const auto directory = archive::open_directory(disk.after_power_cut(0), "archive",
+                                                 {streams.begin(), streams.end()}, {});
   for (const auto& [name, files] : directory->streams) {
     for (const store::OffsetRange& range : files->held()) {
       for (Offset next = range.begin; next < range.end;) {

@@ -16,7 +16,6 @@ std::vector<uint64_t> checksums_of(const Bytes& blocks);
 std::set<uint64_t> blocks_in_log(const sim::Disk& disk);
 
 /// Those that would outlast a power cut.
-std::set<uint64_t> blocks_in_archive(sim::MemoryFileSystem& disk, const log::Roster& roster,
-                                     const Address& archiver);
+std::set<uint64_t> blocks_in_archive(sim::MemoryFileSystem& disk, const log::Roster& roster);
 
 }  // namespace halvard::pieces

@@ -53,13 +53,17 @@ TEST_F(Releasing, AfterAFullStopTheNotesStillSayWhatWasReleased) {
   world.run_for(2s);
   const std::string stripe = site.stream() + "/stripe-00";
   Offset released;
-  const auto link = world.add_client("asker").dial(site.logs().address(host));
-  link->on_message = [&](const Message& message) {
-    std::ignore =
-        dispatch(message, [&](const Releases& known) { released = known.stripes.at(stripe).end; });
-  };
-  link->send(Releases{{{stripe, {}}}});
-  world.run_for(100ms);
+  world.tamper(site.logs().address(host), [&](const Message& message) {
+    std::ignore = dispatch(
+        message, [&](Releases known) { released = std::max(released, known.stripes[stripe].end); });
+  });
+  // The one archiver that listens tells the log node nothing.
+  const Address archiver = site.processes_on(host).back();
+  world.tamper(archiver, [](Message& message) {
+    if (message.type == Releases::kType) message.body = encode(Releases());
+  });
+  world.restart(archiver);
+  world.run_for(1s);
   EXPECT_GT(released, Offset{50});
 }
 

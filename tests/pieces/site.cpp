@@ -266,7 +266,7 @@ void Site::lose_archive(size_t host) {
 
 std::set<uint64_t> Site::blocks_on(size_t host) {
   std::set<uint64_t> blocks = blocks_in_log(logs_.disk(host));
-  blocks.merge(blocks_in_archive(*archives_[host], logs_.roster(), logs_.roster().archivers[host]));
+  blocks.merge(blocks_in_archive(*archives_[host], logs_.roster()));
   return blocks;
 }
 

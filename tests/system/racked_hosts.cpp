@@ -53,7 +53,7 @@ std::set<uint64_t> RackedHosts::blocks_on(Cluster& cluster, const std::string& h
       blocks.merge(pieces::blocks_in_log(cluster.logs().disk(process.index)));
     if (process.role != "archiver") continue;
     blocks.merge(pieces::blocks_in_archive(*cluster.archive_disks().at(process.address()),
-                                           cluster.logs().roster(), process.address()));
+                                           cluster.logs().roster()));
   }
   return blocks;
 }

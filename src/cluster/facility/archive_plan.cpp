@@ -28,8 +28,15 @@ class Planner {
         first_keeps_all_(facility.archivers_asked == 1 && logs_.size() == log::kCopies),
         turns_(logs_.size()),
         beside_(logs_.size()) {
-    for (const Process& archiver : archivers_)
+    for (const Process& archiver : archivers_) {
       beside_[log_beside(archiver).index].push_back(&archiver);
+      sites_.push_back(site_of(archiver));
+      if (!is_retired(archiver)) in_service_.push_back(&archiver);
+    }
+  }
+
+  bool is_retired(const Process& archiver) const {
+    return log::is_retired(roster_, log_beside(archiver).address());
   }
 
   const Process& log_beside(const Process& archiver) const {
@@ -64,21 +71,13 @@ class Planner {
     for (const size_t log : seats_of(log::preferred_nodes(roster_, stream))) {
       std::ranges::copy(beside_[log], std::back_inserter(ranked));
     }
-    std::erase_if(ranked, [this](const Process* archiver) {
-      return log::is_retired(roster_, log_beside(*archiver).address());
-    });
+    std::erase_if(ranked, [this](const Process* archiver) { return is_retired(*archiver); });
+    return spread_out(std::move(ranked));
+  }
 
-    std::vector<Address> chosen;
-    std::multiset<std::string> racks;
-    while (chosen.size() <= log::kArchiveCopies && !ranked.empty()) {
-      const Process& best = *std::ranges::min(ranked, {}, [&](const Process* archiver) {
-        return racks.count(facility_.rack_of(archiver->host));
-      });
-      chosen.push_back(best.address());
-      racks.insert(facility_.rack_of(best.host));
-      std::erase_if(ranked, [&](const Process* one) { return copy_at(*one) == copy_at(best); });
-    }
-    return chosen;
+  racks::Site site_of(const Process& archiver) const {
+    return {log::spread(facility_.rack_of(archiver.host)),
+            log::spread(spread_ ? archiver.host : archiver.name())};
   }
 
   /// Its source may send no pieces. Its log nodes only remember how far it has been released.
@@ -92,9 +91,18 @@ class Planner {
   }
 
  private:
-  /// Archivers for which this is the same count as one copy.
-  std::string copy_at(const Process& archiver) const {
-    return spread_ ? archiver.host : archiver.name();
+  /// Two keepers and a spare: the first of `ranked` that share no host, and as few racks as can be.
+  std::vector<Address> spread_out(std::vector<const Process*> ranked) const {
+    const auto site = [this](const Process* archiver) { return sites_[archiver->index]; };
+    std::vector<Address> chosen;
+    std::vector<racks::Site> taken;
+    while (chosen.size() <= log::kArchiveCopies && !ranked.empty()) {
+      const Process* const best = *racks::best_next(ranked, taken, site);
+      chosen.push_back(best->address());
+      taken.push_back(site(best));
+      std::erase_if(ranked, [&](const Process* one) { return site(one).host == site(best).host; });
+    }
+    return chosen;
   }
 
   /// The first two `seats` are neighbours.
@@ -105,17 +113,8 @@ class Planner {
     std::vector<const Process*> ranked;
     if (first_keeps_all_) ranked.push_back(&archivers_.front());
     for (const size_t log : seats) ranked.push_back(archiver_for(log));
-    for (const Process& archiver : archivers_) ranked.push_back(&archiver);
-
-    std::vector<Address> chosen;
-    std::set<std::string> taken;
-    for (const Process* archiver : ranked) {
-      if (chosen.size() > log::kArchiveCopies) continue;
-      if (taken.insert(copy_at(*archiver)).second) {
-        chosen.push_back(archiver->address());
-      }
-    }
-    return chosen;
+    std::ranges::copy(in_service_, std::back_inserter(ranked));
+    return spread_out(std::move(ranked));
   }
 
   static std::vector<size_t> seats_of(const std::vector<Address>& nodes) {
@@ -137,6 +136,9 @@ class Planner {
   const log::Roster& roster_;
   std::vector<Process> logs_;
   std::vector<Process> archivers_;
+  std::vector<racks::Site> sites_;
+  std::vector<const Process*> in_service_;
+  /// If they are all on one host, each archiver counts as a host.
   bool spread_;
   /// With three log nodes each holds every stream, so any pair costs no network. A facility that
   /// asks for one archiver then still has one directory with everything, to back up.
@@ -164,6 +166,8 @@ void plan_archive(const Facility& facility, log::Roster& roster) {
   Planner planner(facility, roster);
   for (const Process& archiver : facility.processes("archiver")) {
     roster.beside[archiver.address()] = planner.log_beside(archiver).address();
+    roster.archiver_sites[archiver.address()] = planner.site_of(archiver);
+    if (planner.is_retired(archiver)) roster.retired_archivers.insert(archiver.address());
   }
   for (const Instrument& instrument : facility.instruments) {
     for (const std::string& stream : archive::streams_of(instrument)) {
@@ -186,6 +190,10 @@ void plan_archive(const Facility& facility, log::Roster& roster) {
       stripes.resize(std::max<size_t>(stripes.size(), pieces::stripe_of(stream) + 1));
       stripes[pieces::stripe_of(stream)] = planner.former_stripe(roster.keepers[stream]);
     }
+  }
+  // A log node without an archiver of its own may have been given one of those.
+  for (const auto& [stream, archivers] : roster.keepers) {
+    for (const Address& archiver : archivers) roster.retired_archivers.erase(archiver);
   }
 }
 

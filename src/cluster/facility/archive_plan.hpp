@@ -8,8 +8,8 @@ namespace halvard::cluster {
 /// log node.
 uint32_t count_archivers(const Facility& facility);
 
-/// Sets the `keepers` and `beside` of a roster that has its seats, and adds the layouts of former
-/// instruments.
+/// Fills in all that concerns archivers in a roster that has its seats, and adds the layouts of
+/// former instruments.
 ///
 /// A stream's archivers are beside its own three log nodes, so archiving costs no network, and on
 /// different hosts. Its keepers are neighbours in the ring of log nodes. So of N hosts only N pairs

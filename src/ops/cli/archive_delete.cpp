@@ -309,8 +309,7 @@ class DeleteCommand {
     std::map<Address, archive::DeleteReply> before = ask(roster_.archivers, {});
     std::vector<Address> working;
     for (const auto& [archiver, reply] : before) working.push_back(archiver);
-    require_a_keeper_of_each({working.begin(), working.end()}, "answers",
-                             "nothing more was deleted");
+    require_a_taker_of_each(before, "answers", "nothing more was deleted");
     if (!std::exchange(in_history_, true)) {
       const char* const with_run = options_.lead_in ? "with its lead-in" : "";
       const Deletion whole{
@@ -322,7 +321,7 @@ class DeleteCommand {
       }
     }
 
-    std::set<Address> done;
+    std::map<Address, archive::DeleteReply> done;
     for (FailurePatience patience(kFailurePatience); !working.empty();
          env_.run_for(kProgressPoll)) {
       for (const auto& [archiver, reply] : ask(std::exchange(working, {}), deletions)) {
@@ -330,7 +329,7 @@ class DeleteCommand {
         freed_mb_ +=
             static_cast<double>(reply.freed_bytes - std::min(reply.freed_bytes, earlier)) / 1e6;
         if (reply.done) {
-          done.insert(archiver);
+          done[archiver] = reply;
         } else if (!patience.has_run_out(archiver, !reply.failure.empty(), env_.now())) {
           working.push_back(archiver);
         } else {
@@ -341,21 +340,22 @@ class DeleteCommand {
     if (!done.empty() && has_record_) {
       options_.note(cluster_, catalogue::kDeletedNote, {{"by", user_name()}}, nullptr);
     }
-    require_a_keeper_of_each(done, "has done it", "give the order again");
+    require_a_taker_of_each(done, "has done it", "give the order again");
     for (const Address& archiver : roster_.archivers) {
       if (!done.contains(archiver)) fmt::print(stderr, "{} will follow when it can\n", archiver);
     }
   }
 
-  void require_a_keeper_of_each(const std::set<Address>& present, const char* deed,
-                                const std::string& outcome) const {
+  void require_a_taker_of_each(const std::map<Address, archive::DeleteReply>& replies,
+                               const char* deed, const std::string& outcome) const {
+    std::set<std::string> taken;
+    for (const auto& [archiver, reply] : replies)
+      taken.insert(reply.taken.begin(), reply.taken.end());
     for (const auto& [stream, archivers] : roster_.keepers) {
-      if (!stream.starts_with(instrument_.name + "/")) continue;
-      const auto keepers = std::span(archivers).first(log::kArchiveCopies);
-      if (std::ranges::none_of(keepers,
-                               [&](const Address& one) { return present.contains(one); })) {
-        throw Error("neither {} {} for {}; {}", fmt::join(keepers, " nor "), deed, stream, outcome);
-      }
+      if (!stream.starts_with(instrument_.name + "/") || taken.contains(stream)) continue;
+      throw Error("neither {} {} for {}, and no other archiver has taken it over yet; {}",
+                  fmt::join(std::span(archivers).first(log::kArchiveCopies), " nor "), deed, stream,
+                  outcome);
     }
   }
 

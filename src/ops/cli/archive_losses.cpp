@@ -15,7 +15,9 @@
 #include "serve/recount/ask_archivers.hpp"
 #include "serve/recount/lost_pulses.hpp"
 #include "serve/recount/lost_timing.hpp"
+#include "storage/archive/copy_count.hpp"
 #include "storage/archive/messages.hpp"
+#include "storage/log/archiver_order.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -28,15 +30,14 @@ constexpr Duration kStartPatience = 5s;
 /// What the archivers that answer say of a stream.
 struct Copies {
   log::Ranges once;
-  /// On disks that work: at least one, and two.
-  log::Ranges sound;
-  log::Ranges twice;
+  /// On disks that work.
+  archive::CopyCount sound;
   Offset released;
   /// Whether any has heard from the log, and so `released` means anything.
   bool known = false;
   log::Ranges written_off;
-  /// Those that have looked at all that they hold.
-  std::set<Address> sure;
+  /// Those that do not show all that they hold yet.
+  std::set<Address> hiding;
 };
 
 /// Entries that have left the log, and are in no archive that answers.
@@ -53,11 +54,28 @@ struct Loss {
   }
 };
 
+/// Returns whether there are none.
+bool print_weak_copies(const std::string& stream, const Copies& copies) {
+  const log::Ranges twice = copies.sound.on_two_hosts();
+  const log::Ranges safest = copies.sound.safest();
+  const Offset safest_end = safest.empty() ? Offset::max() : safest.back().end;
+  const log::Ranges due{{Offset{}, std::max(safest_end, copies.released)}};
+  const log::Ranges weak = log::in_both(log::without(copies.once, safest), due);
+  if (const uint64_t single = log::size_of(log::without(weak, twice))) {
+    fmt::print("{} entries of {} are in only one archive.\n", single, stream);
+  }
+  if (const uint64_t crowded = log::size_of(log::in_both(weak, twice))) {
+    fmt::print("{} entries of {} are archived in only one rack.\n", crowded, stream);
+  }
+  return weak.empty();
+}
+
 class Losses {
  public:
   Losses(const cluster::Cluster& cluster, const RunChoice& choice)
       : cluster_(cluster),
         instrument_(cluster.facility.instrument(choice.instrument)),
+        roster_(cluster.facility.roster()),
         env_("archive-check", cluster.network()) {
     count_copies();
     find_losses(choice);
@@ -71,14 +89,8 @@ class Losses {
                  stream);
     }
     bool sound = unseen.empty();
-    for (const auto& [stream, copies] : streams_) {
-      const Offset twice_end = copies.twice.empty() ? Offset::max() : copies.twice.back().end;
-      const log::Ranges due{{Offset{}, std::max(twice_end, copies.released)}};
-      const log::Ranges single = log::in_both(log::without(copies.once, copies.twice), due);
-      if (single.empty()) continue;
-      fmt::print("{} entries of {} are in only one archive.\n", log::size_of(single), stream);
-      sound = false;
-    }
+    for (const auto& [stream, copies] : streams_)
+      sound = print_weak_copies(stream, copies) && sound;
     if (losses_.empty()) {
       if (sound) fmt::print("Nothing of {} is missing from the archives.\n", instrument_.name);
       return sound;
@@ -102,16 +114,15 @@ class Losses {
            (!losses_.empty() && settings().any());
   }
 
-  void require_every_keeper() const {
-    const log::Roster roster = cluster_.facility.roster();
+  /// Why what is missing may not be lost, or nothing. Any archiver may hold any stream.
+  std::string doubt() const {
     for (const Loss& loss : losses_) {
-      for (const Address& archiver : roster.keepers.at(loss.stream)) {
-        if (streams_.at(loss.stream).sure.contains(archiver)) continue;
-        throw Error(
-            "{} may still have {}, so nothing was written off. Start it, or replace its host",
-            archiver, loss.stream);
-      }
+      const std::set<Address>& hiding = streams_.at(loss.stream).hiding;
+      if (silent_.empty() && hiding.empty()) continue;
+      return fmt::format("{} may still have {}",
+                         silent_.empty() ? *hiding.begin() : silent_.front(), loss.stream);
     }
+    return {};
   }
 
   /// A run that had been counted keeps its totals, so only this tells its record of the loss.
@@ -171,51 +182,50 @@ class Losses {
   /// Those of which no archiver that answers knows what has left the log.
   std::vector<std::string> unchecked_streams() const {
     std::vector<std::string> found;
-    const log::Roster roster = cluster_.facility.roster();
-    for (const auto& [stream, archivers] : roster.keepers) {
-      const auto copies = streams_.find(stream);
-      if (stream.starts_with(instrument_.name + "/") &&
-          (copies == streams_.end() || !copies->second.known)) {
-        found.push_back(stream);
-      }
+    for (const auto& [stream, copies] : streams_) {
+      if (!copies.known) found.push_back(stream);
     }
     return found;
   }
 
   void count_copies() {
-    std::vector<Address> silent = ask_for_holdings();
+    ask_for_holdings();
     for (const Instant start = env_.now();
-         !unchecked_streams().empty() && env_.now() - start < kStartPatience;
-         silent = ask_for_holdings()) {
+         !unchecked_streams().empty() && env_.now() - start < kStartPatience; ask_for_holdings()) {
       env_.run_for(kOrderAgainAfter);
     }
-    for (const Address& archiver : silent) {
+    for (const Address& archiver : silent_) {
       fmt::print("{} does not answer, so its copies are not counted.\n", archiver);
     }
   }
 
-  /// Returns the archivers that do not answer.
-  std::vector<Address> ask_for_holdings() {
+  void ask_for_holdings() {
     std::map<Address, Bytes> replies = ask(Packet::of(archive::HoldingsRequest{instrument_.name}));
     if (replies.empty()) throw Error("no archiver answers");
-    std::vector<Address> silent;
+    silent_.clear();
     streams_.clear();
-    for (const Address& archiver : cluster_.facility.addresses("archiver")) {
+    const Copies none{.sound = archive::CopyCount(log::archive_rule(roster_))};
+    for (const auto& [stream, archivers] : roster_.keepers) {
+      if (stream.starts_with(instrument_.name + "/")) streams_[stream] = none;
+    }
+    for (const Address& archiver : roster_.archivers) {
       const auto reply = decode<archive::HoldingsReply>(replies[archiver]);
-      if (!reply) silent.push_back(archiver);
+      if (!reply) silent_.push_back(archiver);
       for (const archive::Holding& holding : reply.value_or(archive::HoldingsReply()).holdings) {
-        Copies& copies = streams_[holding.stream];
-        const log::Ranges sound = holding.unsound ? log::Ranges() : holding.held;
-        copies.twice = log::in_either(copies.twice, log::in_both(copies.sound, sound));
-        copies.sound = log::in_either(copies.sound, sound);
-        copies.once = log::in_either(copies.once, holding.held);
-        copies.released = std::max(copies.released, holding.released);
-        copies.written_off = log::in_either(copies.written_off, holding.written_off);
-        if (holding.deletions) copies.sure.insert(archiver);
-        copies.known = copies.known || holding.knows_log;
+        add(archiver, holding, streams_.try_emplace(holding.stream, none).first->second);
       }
     }
-    return silent;
+  }
+
+  void add(const Address& archiver, const archive::Holding& holding, Copies& copies) const {
+    if (!holding.unsound) copies.sound.add(log::archiver_site(roster_, archiver), holding.held);
+    copies.once = log::in_either(copies.once, holding.held);
+    copies.written_off = log::in_either(copies.written_off, holding.written_off);
+    if (holding.hides) copies.hiding.insert(archiver);
+    // Its host has yet to hear of the stripe.
+    if (holding.unplanned && roster_.keepers.contains(holding.stream)) return;
+    copies.released = std::max(copies.released, holding.released);
+    copies.known = copies.known || holding.knows_log;
   }
 
   void find_losses(const RunChoice& choice) {
@@ -346,7 +356,9 @@ class Losses {
 
   const cluster::Cluster& cluster_;
   const Instrument& instrument_;
+  log::Roster roster_;
   shell::RealEnv env_;
+  std::vector<Address> silent_;
   std::map<std::string, Copies> streams_;
   std::vector<Loss> losses_;
   std::optional<recount::History> history_;
@@ -360,7 +372,10 @@ class Losses {
 int check_copies(const cluster::Cluster& cluster, const RunChoice& choice) {
   Losses losses(cluster, choice);
   if (losses.print()) return 0;
-  if (losses.any_open()) {
+  if (!losses.any_open()) return 1;
+  if (const std::string doubt = losses.doubt(); !doubt.empty()) {
+    fmt::print("They may be safe, since {}. Start it, or replace its host.\n", doubt);
+  } else {
     fmt::print("Restore a copy, or go on without them: halvard archive write-off {}\n",
                choice.instrument);
   }
@@ -374,7 +389,9 @@ int write_off_losses(const cluster::Cluster& cluster, const RunChoice& choice, b
     fmt::print("There is nothing to write off.\n");
     return 0;
   }
-  losses.require_every_keeper();
+  if (const std::string doubt = losses.doubt(); !doubt.empty()) {
+    throw Error("{}, so nothing was written off. Start it, or replace its host", doubt);
+  }
   std::fflush(stdout);
   if (!yes) confirm("Go on without them? What is not counted yet never will be.", "written off");
   losses.note_in_runs(choice);

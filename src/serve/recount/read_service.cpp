@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/shares/stripe_names.hpp"
+
 namespace halvard::recount {
 
 /// An instrument's part of the archive, as of the last survey. Only the disk's thread touches it.
@@ -14,6 +16,7 @@ struct ReadService::View {
     ArchiveSummary found;
     for (const auto& [stream, files] : directory->streams) {
       if (!stream.starts_with(instrument + "/")) continue;
+      if (pieces::is_stripe(stream) && files->bytes() == 0) continue;
       found.held[stream] = (streams[stream] = files->reader())->held();
     }
     found.deletions = archive::load_deletions(*directory->files, directory->path, instrument).all;

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <set>
 
+#include "model/shares/stripe_names.hpp"
 #include "runtime/new_links.hpp"
 #include "storage/archive/frames_feed.hpp"
 #include "storage/archive/repair.hpp"
 #include "storage/archive/served_store.hpp"
 #include "storage/archive/stripe_service.hpp"
+#include "storage/log/archiver_order.hpp"
 #include "storage/log/roster_watch.hpp"
+#include "storage/pieces/plan.hpp"
 #include "storage/store/faults.hpp"
 
 namespace halvard::archive {
@@ -29,6 +32,8 @@ constexpr Duration kTrialInterval = 10s;
 /// The alarm comes when less than this part of the archive is free, or this little time is left.
 constexpr double kLowFraction = 0.2;
 constexpr double kLowSeconds = 120;
+/// A keeper takes entries back while this part is free, and so never raises that alarm by it.
+constexpr double kRoomyFraction = 0.25;
 
 bool is_within(const std::string& stream, const std::string& parent) {
   return stream == parent || stream.starts_with(parent + "/");
@@ -41,6 +46,19 @@ bool has_events(const Instrument& instrument, const std::string& stream) {
     }
   }
   return false;
+}
+
+/// With every stripe that any number of hosts could give a source.
+std::set<std::string> possible_streams(const Options& options) {
+  std::set<std::string> streams;
+  for (const auto& [stream, keepers] : options.roster.keepers) {
+    streams.insert(stream);
+    if (!pieces::is_stripe(stream) || pieces::stripe_of(stream) != 0) continue;
+    for (uint32_t stripe = 0; stripe < pieces::kStripesPerInstrument; ++stripe) {
+      streams.insert(pieces::stripe_stream(pieces::listing_stream(stream), stripe));
+    }
+  }
+  return streams;
 }
 
 std::set<std::string> catalogues_of(const std::vector<Instrument>& instruments) {
@@ -61,8 +79,9 @@ class Archiver : public Role {
   Archiver(Env& env, Options options)
       : env_(env),
         options_(std::move(options)),
-        directory_(open_directory(options_.file_system, options_.directory, options_.roster.keepers,
-                                  env.address(), numbered_from_now(env, options_.chunk_limits))),
+        directory_(open_directory(options_.file_system, options_.directory,
+                                  possible_streams(options_),
+                                  numbered_from_now(env, options_.chunk_limits))),
         served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this),
                                   catalogues_of(options_.instruments))),
         port_(log::make_archive_port(env, *served_, options_.roster)),
@@ -73,7 +92,8 @@ class Archiver : public Role {
     if (options_.make_offline_service)
       offline_ = options_.make_offline_service(env, directory_, options_.instruments);
     set_room(directory_->files->free_bytes(directory_->path));
-    for (const Instrument& instrument : options_.instruments) add_streams(instrument);
+    open_own_streams();
+    stripes_.on_call = [this](const std::string& stripe) { open(stripe); };
     port_->on_other = std::bind_front(&Archiver::on_message, this);
     port_->is_filling = [this](const std::string& stream) {
       const auto keeper = keepers_.find(stream);
@@ -83,17 +103,6 @@ class Archiver : public Role {
     try_disk_later();
   }
 
-  /// Whether it would keep the same streams with the same partners under that roster.
-  bool fits(const log::Roster& roster) const {
-    return std::ranges::all_of(roster.keepers, [&](const auto& item) {
-      const auto& [stream, archivers] = item;
-      return keepers_.contains(stream) ? archivers == options_.roster.keepers.at(stream)
-                                       : std::ranges::count(archivers, env_.address()) == 0;
-    });
-  }
-
-  std::weak_ptr<void> directory() const { return directory_->life; }
-
   Report report() const override {
     Report report{.name = env_.address()};
     const auto room = static_cast<double>(context_.room_bytes);
@@ -101,6 +110,10 @@ class Archiver : public Role {
       report.problems.emplace_back(
           "The archive is full. The log keeps new events until it is full too, and then sources "
           "are held back. Free space, or use `halvard archive delete`.");
+    } else if (context_.room_for(true) == Room::kNone && !takes_events()) {
+      report.problems.emplace_back(
+          "The archive has no room left, so other archivers take its share of new events. Free "
+          "space, or use `halvard archive delete`.");
     } else if (context_.nearly_full || room < kLowSeconds * bytes_per_second_) {
       report.problems.push_back(fmt::format(
           "The archive is nearly full: {:.1f} GB left, filling at {:.1f} MB/s. Free space, or use "
@@ -152,29 +165,78 @@ class Archiver : public Role {
     std::optional<uint64_t> told;
   };
 
-  void add_streams(const Instrument& instrument) {
+  const Instrument* instrument_of(const std::string& stream) const {
+    const auto found = std::ranges::find_if(
+        options_.instruments, [&](const Instrument& one) { return is_within(stream, one.name); });
+    return found == options_.instruments.end() ? nullptr : &*found;
+  }
+
+  bool is_planned_here(const std::string& stream) const {
+    return std::ranges::count(log::planned_archivers(options_.roster, stream), env_.address()) > 0;
+  }
+
+  void open_own_streams() {
+    for (const auto& [name, files] : directory_->streams) {
+      const bool planned = options_.roster.keepers.contains(name) && is_planned_here(name);
+      if (planned || files->bytes() > 0) open(name);
+    }
+  }
+
+  /// Takes part in the stream from now on, unless it does already or does not know it.
+  void open(const std::string& name) {
+    const Instrument* const instrument = instrument_of(name);
+    if (instrument == nullptr || keepers_.contains(name) || !directory_->streams.contains(name))
+      return;
+    Succession succession(options_.roster, name);
+    if (!succession.rank_of(env_.address())) return;
+    if (options_.make_deletions_listener && name == instrument->catalogue_stream()) {
+      listeners_[instrument->name] = {options_.make_deletions_listener(env_, *log_, *instrument)};
+    }
+    keepers_.try_emplace(name, Stream{context_, name, *instrument, has_events(*instrument, name),
+                                      *directory_->streams.at(name), deleter_of(*instrument),
+                                      make_feed(*instrument, name),
+                                      Partners(env_.address(), std::move(succession), env_.now())});
+  }
+
+  void close_streams(const std::function<bool(const StreamKeeper&)>& chosen) {
+    std::erase_if(keepers_, [&](const auto& item) {
+      if (!chosen(item.second)) return false;
+      const Stream& stream = item.second.stream();
+      stripes_.forget(stream.name);
+      repair_.forget(stream.name);
+      if (stream.name == stream.instrument.catalogue_stream())
+        listeners_.erase(stream.instrument.name);
+      return true;
+    });
+  }
+
+  Deleter& deleter_of(const Instrument& instrument) {
+    if (deleters_.contains(instrument.name)) return deleters_.at(instrument.name);
     std::vector<std::string> with_events;
     for (const auto& [name, files] : directory_->streams) {
-      if (has_events(instrument, name)) with_events.push_back(name);
+      if (is_within(name, instrument.name) && has_events(instrument, name))
+        with_events.push_back(name);
     }
-    const auto elsewhere = [this](const std::string& name) {
-      return keepers_.at(name).elsewhere();
+    const auto elsewhere = [this](const std::string& name) -> std::optional<log::Ranges> {
+      if (keepers_.contains(name)) return keepers_.at(name).elsewhere();
+      return log::Ranges{{Offset{}, Offset::max()}};
     };
-    if (options_.make_deletions_listener &&
-        directory_->streams.contains(instrument.catalogue_stream())) {
-      listeners_[instrument.name] = {options_.make_deletions_listener(env_, *log_, instrument)};
+    return deleters_
+        .try_emplace(instrument.name, env_, *log_, directory_, instrument, with_events, elsewhere)
+        .first->second;
+  }
+
+  void follow_roster() {
+    const log::Roster& roster = options_.roster;
+    close_streams([&](const StreamKeeper& keeper) {
+      return !keeper.stream().feed->is_planned() && roster.keepers.contains(keeper.stream().name);
+    });
+    for (auto& [name, keeper] : keepers_) {
+      // It has none if this host has forgotten its instrument.
+      if (log::planned_archivers(roster, name).empty()) continue;
+      keeper.stream().partners.follow({roster, name}, env_.now());
     }
-    for (const auto& [name, files] : directory_->streams) {
-      if (!is_within(name, instrument.name)) continue;
-      Deleter& deleter = deleters_
-                             .try_emplace(instrument.name, env_, *log_, directory_, instrument,
-                                          with_events, elsewhere)
-                             .first->second;
-      keepers_.try_emplace(
-          name, Stream{context_, name, instrument, has_events(instrument, name), *files, deleter,
-                       make_feed(instrument, name),
-                       Partners(env_.address(), options_.roster.keepers.at(name), env_.now())});
-    }
+    open_own_streams();
   }
 
   std::unique_ptr<Feed> make_feed(const Instrument& instrument, const std::string& stream) {
@@ -191,6 +253,12 @@ class Archiver : public Role {
   bool starved() const {
     return std::ranges::any_of(keepers_,
                                [](const auto& keeper) { return keeper.second.starved(); });
+  }
+
+  bool takes_events() const {
+    return std::ranges::any_of(keepers_, [](const auto& keeper) {
+      return keeper.second.stream().has_events && keeper.second.stream().partners.on_duty();
+    });
   }
 
   Offset shown_end(const std::string& stream) const {
@@ -236,7 +304,11 @@ class Archiver : public Role {
         },
         [&](const DeleteRequest& order) {
           DeleteReply reply = add(order.instrument, order.deletions);
-          reply.full = starved() || context_.room_bytes < kMaxWaitingBytes / 2;
+          reply.full = starved() || (context_.room_for(true) == Room::kNone && takes_events());
+          for (const auto& [name, keeper] : keepers_) {
+            if (is_within(name, order.instrument) && keeper.stream().partners.on_duty())
+              reply.taken.push_back(name);
+          }
           link.send(reply);
         });
   }
@@ -254,13 +326,31 @@ class Archiver : public Role {
   }
 
   void hear(Holding holding) {
+    if (holding.calls) open(holding.stream);
     const auto keeper = keepers_.find(holding.stream);
-    if (keeper == keepers_.end()) return;
+    if (keeper == keepers_.end()) return answer_without_part(holding);
     Stream& stream = keeper->second.stream();
+    if (holding.unplanned == stream.feed->is_planned()) {
+      // One of the two hosts has yet to hear of the stripe, so only the entries count.
+      holding.working = false;
+      holding.takers.clear();
+    } else if (holding.knows_log && !stream.partners.is_planned()) {
+      stream.feed->learn_released(holding.released);
+    }
     if (holding.deletions && holding.deletions != stream.deleter.digest()) {
       owed_deletions_.emplace(holding.from, stream.instrument.name);
     }
     stream.partners.hear(std::move(holding), env_.now());
+  }
+
+  void answer_without_part(const Holding& heard) {
+    const Instrument* const instrument = instrument_of(heard.stream);
+    if (instrument == nullptr || !heard.rank) return;
+    const Holding answer{.from = env_.address(),
+                         .stream = heard.stream,
+                         .unsound = context_.unsound,
+                         .room = context_.room_for(has_events(*instrument, heard.stream))};
+    port_->send(heard.from, Packet::of(answer));
   }
 
   void take_turn(size_t turn) {
@@ -274,6 +364,9 @@ class Archiver : public Role {
     for (auto& [name, keeper] : keepers_) {
       keeper.advance(place++ % kTurns == turn, deletions_to_share(keeper.stream().instrument.name));
     }
+    for (const std::string& stripe : stripes_.unplanned()) {
+      if (is_planned_here(stripe)) open(stripe);
+    }
     repair_.advance();
     if (turn + 1 == kTurns) tick();
   }
@@ -284,6 +377,9 @@ class Archiver : public Role {
     move_horizon(env_.now());
     context_.idleness.tick();
     if (!measuring_.waiting()) measure();
+    close_streams(&StreamKeeper::is_over);
+    // A write may have ended after its stream was closed.
+    open_own_streams();
     for (const auto& [archiver, instrument] : std::exchange(owed_deletions_, {})) {
       if (!deletions_to_share(instrument)) continue;
       port_->send(archiver,
@@ -350,8 +446,10 @@ class Archiver : public Role {
     context_.room_bytes = std::min(free_bytes - std::min(free_bytes, kLeftToOthersBytes),
                                    limit - std::min(limit, used));
     context_.reserve_bytes = free_bytes - std::min(free_bytes, kLeftToOthersBytes - kReserveBytes);
-    context_.nearly_full = static_cast<double>(context_.room_bytes) <
-                           kLowFraction * static_cast<double>(used + context_.room_bytes);
+    const auto room = static_cast<double>(context_.room_bytes);
+    const auto size = static_cast<double>(used + context_.room_bytes);
+    context_.nearly_full = room < kLowFraction * size;
+    context_.roomy = room >= kRoomyFraction * size && context_.room_for(true) != Room::kNone;
   }
 
   Env& env_;
@@ -384,47 +482,14 @@ class Archiver : public Role {
   Pending measuring_;
   Pending trial_;
   std::string trial_fault_;
-};
-
-/// Opens the directory afresh when hosts have come or gone, if that changes its streams.
-class ArchiverProcess final : public Role {
- public:
-  ArchiverProcess(Env& env, Options options)
-      : env_(env), options_(std::move(options)), archiver_(std::in_place, env, options_) {}
-
-  Report report() const override {
-    return archiver_ ? archiver_->report() : Report{.name = env_.address(), .state = "starting"};
-  }
-
- private:
-  void follow_roster() {
-    if (!archiver_ || archiver_->fits(options_.roster)) return;
-    const std::weak_ptr<void> directory = archiver_->directory();
-    archiver_.reset();
-    env_.listen([](std::unique_ptr<Link> /*link*/) {});
-    open_after(directory);
-  }
-
-  /// Work in the background may still have it locked.
-  void open_after(const std::weak_ptr<void>& directory) {
-    opening_ = env_.after(kTick / kTurns, [this, directory] {
-      if (!directory.expired()) return open_after(directory);
-      archiver_.emplace(env_, options_);
-    });
-  }
-
-  Env& env_;
-  Options options_;
-  std::optional<Archiver> archiver_;
   log::RosterWatch roster_watch_{env_, options_.roster, [this] { follow_roster(); }};
-  Pending opening_;
 };
 
 }  // namespace
 
 std::unique_ptr<Role> make_archiver(Env& env, Options options) {
   if (!options.file_system) options.file_system = store::file_system_for(options.directory);
-  return std::make_unique<ArchiverProcess>(env, std::move(options));
+  return std::make_unique<Archiver>(env, std::move(options));
 }
 
 }  // namespace halvard::archive

@@ -45,6 +45,9 @@ struct Deleter::Job {
   void advance(const std::optional<log::Ranges>& elsewhere) {
     if (!std::exchange(begun, true)) {
       for (auto& [stream, ground] : *grounds) ground.stripped.clear();
+      // Only this thread knows, since writes may have been queued.
+      std::erase_if(walks,
+                    [](auto& walk) { return walk.second.ground().files->written().empty(); });
       directory->ballast.release();
       try {
         save();

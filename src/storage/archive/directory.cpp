@@ -1,6 +1,5 @@
 #include "storage/archive/directory.hpp"
 
-#include <algorithm>
 #include <system_error>
 
 #include "base/error.hpp"
@@ -13,20 +12,16 @@ uint64_t Directory::bytes() const {
   return sum;
 }
 
-std::shared_ptr<Directory> open_directory(
-    std::shared_ptr<FileSystem> files, const Path& path,
-    const std::map<std::string, std::vector<Address>>& keepers, const Address& own,
-    StreamFiles::Limits limits) {
+std::shared_ptr<Directory> open_directory(std::shared_ptr<FileSystem> files, const Path& path,
+                                          const std::set<std::string>& streams,
+                                          StreamFiles::Limits limits) {
   try {
     files->make_directory(path);
     auto directory = std::make_shared<Directory>(
         Directory{.files = files, .path = path, .lock = files->lock(path)});
-    for (const auto& [stream, archivers] : keepers) {
-      auto opened = std::make_unique<StreamFiles>(files, stream_directory(path, stream),
-                                                  FileSystem::Mode::kWrite, limits);
-      if (std::ranges::count(archivers, own) > 0 || opened->bytes() > 0) {
-        directory->streams[stream] = std::move(opened);
-      }
+    for (const std::string& stream : streams) {
+      directory->streams[stream] = std::make_unique<StreamFiles>(
+          files, stream_directory(path, stream), FileSystem::Mode::kWrite, limits);
     }
     return directory;
   } catch (const std::system_error& error) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "runtime/env.hpp"
 #include "storage/archive/ballast.hpp"
@@ -16,6 +17,7 @@ struct Directory {
   std::shared_ptr<FileSystem> files;
   Path path;
   std::shared_ptr<void> lock;
+  /// All that it may come to hold. The map never changes, so any thread may read it.
   std::map<std::string, std::unique_ptr<StreamFiles>> streams;
   /// Only background work touches it.
   Ballast ballast{files, path};
@@ -25,12 +27,11 @@ struct Directory {
   Path set_aside() const { return path / "set-aside"; }
 };
 
-/// Opens the streams that `keepers` gives to `own`, and any other of them that has entries there.
-/// Blocks, and throws `Error` if the directory cannot be used.
-std::shared_ptr<Directory> open_directory(
-    std::shared_ptr<FileSystem> files, const Path& path,
-    const std::map<std::string, std::vector<Address>>& keepers, const Address& own,
-    StreamFiles::Limits limits);
+/// Blocks, and throws `Error` if the directory cannot be used. A stream takes no file until it has
+/// entries.
+std::shared_ptr<Directory> open_directory(std::shared_ptr<FileSystem> files, const Path& path,
+                                          const std::set<std::string>& streams,
+                                          StreamFiles::Limits limits);
 
 /// Runs `work` in the background, and then `done` with what it threw, or with an empty text.
 Pending attempt(Env& env, std::function<void()> work, std::function<void(const std::string&)> done);

@@ -27,8 +27,13 @@ class Feed {
   /// Two archives durably hold every entry before `end`. Each archiver that has to do with the
   /// stream calls it at its start and then at least once a second, and the highest counts.
   virtual void release(Offset end) = 0;
-  /// Two archives hold every entry before `end` just now. They may be released only later.
-  virtual void set_secured(Offset /*end*/) {}
+  /// This archive and another hold every entry before `secured` just now. They may be released only
+  /// later. `takers` are as in `Holding`.
+  virtual void set_progress(Offset /*secured*/, const std::vector<Address>& /*takers*/) {}
+  /// For an archiver that the log nodes may not turn to: the entries before `end` were released.
+  virtual void learn_released(Offset /*end*/) {}
+  /// Whether the roster has the stream.
+  virtual bool is_planned() const { return true; }
   /// Whether it is short of room, so that all that can be released should be.
   virtual bool full() = 0;
   /// Why it keeps entries that have been released, if that does harm.

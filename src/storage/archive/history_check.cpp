@@ -100,7 +100,8 @@ void HistoryCheck::conclude(OffsetRange kept) {
   const log::Ranges obtainable =
       log::in_either(stream_.partners.held_by_any(), {{kept.begin, Offset::max()}});
   const log::Ranges only_here = log::gaps(obtainable, {proven_, *differs_});
-  needs_partners_ = !only_here.empty() && !stripe && !stream_.partners.all_shown();
+  const auto has_shown = [](const Holding& word) { return !word.checking; };
+  needs_partners_ = !only_here.empty() && !stripe && !stream_.partners.all_but(has_shown).empty();
   if (!needs_partners_) set_aside(only_here.empty() ? proven_ : only_here.back().end);
 }
 

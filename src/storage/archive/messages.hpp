@@ -8,16 +8,19 @@
 
 namespace halvard::archive {
 
-/// Sent each second and after each change, to the stream's keepers, its spare, and any other
-/// archiver that has lately sent one.
+/// How much more of a stream an archiver can take.
+enum class Room : uint8_t { kPlenty, kLittle, kNone };
+
+/// Sent each second and after each change, to `Partners::audience`. An archiver that has no part in
+/// the stream only answers, with its room and soundness.
 struct Holding {
   static constexpr MessageType kType = 0x0212;
   Address from;
   std::string stream;
   /// Durable, and of the log's own history.
   log::Ranges held;
-  /// Whether it takes itself for a keeper, which never gives an entry up.
-  bool keeps = false;
+  /// Its place in the stream's order, as it sees that. Nothing if it has no part in the stream.
+  std::optional<size_t> rank;
   /// False while it cannot take new entries as fast as they come, other than for lack of room.
   bool working = false;
   /// The digest of the instrument's deletions, once it is known to have the log's own history.
@@ -32,8 +35,17 @@ struct Holding {
   bool knows_log = false;
   /// Its disk fails or stalls. What it holds may still be asked for, but counts as no copy.
   bool unsound = false;
-  MSGPACK_DEFINE(from, stream, held, keeps, working, deletions, released, written_off, checking,
-                 knows_log, unsound)
+  Room room = Room::kPlenty;
+  /// Those that take new entries, as it sees it.
+  std::vector<Address> takers;
+  /// The receiver is to take part in the stream.
+  bool calls = false;
+  /// It has entries that it does not show, as they may be another history's.
+  bool hides = false;
+  /// Its roster lacks this stripe, and so `released` is only a guess.
+  bool unplanned = false;
+  MSGPACK_DEFINE(from, stream, held, rank, working, deletions, released, written_off, checking,
+                 knows_log, unsound, room, takers, calls, hides, unplanned)
 };
 
 /// Answers a `Holding` with another digest.
@@ -73,9 +85,13 @@ struct DeleteReply {
   uint64_t freed_bytes = 0;
   /// Why it is not getting on, if it is not. It keeps trying.
   std::string failure;
-  /// Whether its archive is too full to take events.
+  /// Whether it is too full to take events that no other takes in its place.
   bool full = false;
-  MSGPACK_DEFINE(done, freed_bytes, failure, full)
+  /// The instrument's streams whose new entries it takes.
+  std::vector<std::string> taken;
+  MSGPACK_DEFINE(done, freed_bytes, failure, full, taken)
 };
 
 }  // namespace halvard::archive
+
+MSGPACK_ADD_ENUM(halvard::archive::Room)

@@ -28,6 +28,10 @@ void Repair::advance() {
   });
 }
 
+void Repair::forget(const std::string& stream) {
+  if (stream == last_stream_) work_.cancel();
+}
+
 std::string Repair::fault() const {
   return env_.now() < written_at_ + kFaultKeptFor ? fault_ : "";
 }
@@ -43,10 +47,6 @@ bool Repair::start_any() {
 
 bool Repair::start(StreamKeeper& keeper) {
   Stream& stream = keeper.stream();
-  const Context& context = stream.context;
-  if ((stream.has_events ? context.room_bytes : context.reserve_bytes) < kMaxWaitingBytes / 2) {
-    return false;
-  }
   Offset& cursor = cursors_[stream.name];
   const log::Ranges holes = log::without(keeper.repairable(), {{Offset{}, cursor}});
   cursor = {};
@@ -96,10 +96,13 @@ struct Scrubber::Cursor {
 Scrubber::Scrubber(Env& env, std::shared_ptr<Directory> directory)
     : env_(env), cursor_(std::make_shared<Cursor>(Cursor{std::move(directory)})) {
   auto& streams = cursor_->directory->streams;
-  if (streams.empty()) return;
-  cursor_->stream =
-      std::next(streams.begin(), static_cast<ptrdiff_t>(env.random() % streams.size()));
-  cursor_->offset = Offset{env.random() % (cursor_->stream->second->end().value + 1)};
+  cursor_->stream = streams.end();
+  uint64_t seen = 0;
+  for (auto stream = streams.begin(); stream != streams.end(); ++stream) {
+    if (stream->second->bytes() == 0 || env.random() % ++seen != 0) continue;
+    cursor_->stream = stream;
+    cursor_->offset = Offset{env.random() % (stream->second->end().value + 1)};
+  }
   step_ = env_.after(kScrubRest, [this] { step(); });
 }
 

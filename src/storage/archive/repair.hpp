@@ -15,6 +15,8 @@ class Repair {
 
   /// Starts if it is idle and there is work.
   void advance();
+  /// Call it before the stream's keeper goes.
+  void forget(const std::string& stream);
   uint64_t repaired_entries() const { return repaired_entries_; }
   /// The disk fault that its last write met, if that is recent.
   std::string fault() const;

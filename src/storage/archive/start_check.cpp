@@ -23,10 +23,10 @@ void StartCheck::advance() {
   const Offset kept_from = stream_.feed->kept().value_or(OffsetRange()).begin;
   log::Ranges held = stream_.files.held();
   log::Ranges due{{kept_from, Offset::max()}};
-  if (!partners.is_keeper()) {
+  if (!partners.is_keeper() || !partners.on_duty()) {
     // A keeper that it stood in for may not have heard yet what has left the log.
     if (kept_from > Offset{} && !partners.heard_all()) return;
-    held = partners.held_twice(held);
+    held = partners.copies(held).enough();
     due = log::in_either(due, partners.held_by_any());
   }
   done_ = log::without(due, log::in_either(held, {{*end_, Offset::max()}})).empty();

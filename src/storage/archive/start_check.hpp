@@ -6,7 +6,8 @@ namespace halvard::archive {
 
 /// Says when an archiver that has started has made good whatever an earlier process said it held.
 /// That disk may be lost, and a partner may act on that word at any later time, by letting the log
-/// or a spare give their copies up. No word was of an entry that was not committed at this start.
+/// or another archiver give their copies up. No word was of an entry that was not committed at this
+/// start.
 class StartCheck {
  public:
   explicit StartCheck(Stream& stream);

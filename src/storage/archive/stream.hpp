@@ -8,6 +8,9 @@
 
 namespace halvard::archive {
 
+/// With this much waiting for the disk, a stream takes no more, and the feed keeps the rest.
+inline constexpr size_t kMaxWaitingBytes = size_t{16} << 20;
+
 /// What all of an archiver's streams share.
 struct Context {
   Env& env;
@@ -21,6 +24,8 @@ struct Context {
   uint64_t room_bytes = 0;
   uint64_t reserve_bytes = 0;
   bool nearly_full = false;
+  /// It has the room to take back entries that are safe with others.
+  bool roomy = true;
   /// As in `Holding`. The streams share one disk, and an idle one would not notice.
   bool unsound = false;
   uint64_t written_bytes = 0;
@@ -28,6 +33,12 @@ struct Context {
   /// The log has no space for what was archived by this time. It is one moment for all streams,
   /// because they share the log's files.
   Instant horizon = Instant::min();
+
+  /// For a stream with events, or for one without.
+  Room room_for(bool events) const {
+    if ((events ? room_bytes : reserve_bytes) < kMaxWaitingBytes / 2) return Room::kNone;
+    return nearly_full ? Room::kLittle : Room::kPlenty;
+  }
 };
 
 /// One stream in one archiver: its files, and the two ways to get entries for them.
@@ -54,8 +65,5 @@ struct Stream {
 /// Removes the marks of the runs that finish in these entries of a frame stream. Blocks.
 void remove_finish_marks(const Directory& directory, const std::string& instrument,
                          OffsetRange entries);
-
-/// With this much waiting for the disk, a stream takes no more, and the feed keeps the rest.
-inline constexpr size_t kMaxWaitingBytes = size_t{16} << 20;
 
 }  // namespace halvard::archive

@@ -7,6 +7,10 @@ namespace {
 
 constexpr size_t kMaxLossesNamed = 5;
 
+bool hides_nothing(const Holding& word) {
+  return !word.hides;
+}
+
 }  // namespace
 
 StreamKeeper::StreamKeeper(Stream stream) : stream_(std::move(stream)) {
@@ -20,8 +24,12 @@ StreamKeeper::StreamKeeper(Stream stream) : stream_(std::move(stream)) {
 
 void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
   const Instant now = stream_.context.env.now();
-  stream_.partners.review(now);
   const std::optional<OffsetRange> kept = stream_.feed->kept();
+  stream_.partners.review(now, room(), kept.has_value());
+  // It is always safe to take nothing for released.
+  if (!kept && !stream_.partners.is_planned() && stream_.partners.waited()) {
+    stream_.feed->learn_released({});
+  }
   check_.advance(start_check_.find_end());
   const Offset released = released_;
   if (kept && check_.done()) {
@@ -33,17 +41,22 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
     if (on_duty) released_ = std::max(released_, releasable(kept->begin));
     if (secure) judge_pace();
     if (secure) waymarks_.save();
-    if (!on_duty) stream_.feed->set_secured({});
+    if (!on_duty) secured_ = {};
     if (!on_duty && !dropping_.waiting()) drop_surplus();
   }
+  stream_.feed->set_progress(secured_, stream_.partners.takers());
   // The answer also brings what the check waits for.
   if (secure || released_ > released || !check_.done()) stream_.feed->release(released_);
   announce(secure, deletions);
 }
 
+Room StreamKeeper::room() const {
+  return starved() ? Room::kNone : stream_.context.room_for(stream_.has_events);
+}
+
 void StreamKeeper::judge_pace() {
-  // An idle archiver waits on purpose, and a full one has no spare.
-  if (!stream_.partners.is_keeper() || stream_.context.idleness.idle() || follower_.starved()) {
+  // An idle archiver waits on purpose, and a full one says so.
+  if (!stream_.partners.on_duty() || stream_.context.idleness.idle() || follower_.starved()) {
     return lag_.forget();
   }
   const log::Ranges others = stream_.partners.held_by_any();
@@ -62,8 +75,8 @@ Offset StreamKeeper::releasable(Offset kept_from) {
     aged_ = std::max(aged_, marks_.front().end);
   }
   const log::Ranges own = context.unsound ? log::Ranges() : stream_.files.held();
-  const Offset safe = log::run_end(stream_.partners.held_twice(own), kept_from);
-  stream_.feed->set_secured(safe);
+  const Offset safe = log::run_end(stream_.partners.copies(own).enough(), kept_from);
+  secured_ = std::min(safe, log::run_end(own, kept_from));
   return stream_.feed->full() ? safe : std::min(safe, aged_);
 }
 
@@ -80,30 +93,41 @@ Holding StreamKeeper::holding() const {
   return {.from = stream_.context.env.address(),
           .stream = stream_.name,
           .held = log::without(stream_.files.held(), {{check_.shown_end(), Offset::max()}}),
-          .keeps = stream_.partners.is_keeper(),
+          .rank = std::max(stream_.partners.rank(), dropping_.waiting() ? dropping_rank_ : 0),
           .working = check_.done() && stream_.feed->kept() && follower_.failure().empty() &&
-                     !stream_.context.unsound && !lag_.lags() &&
-                     stream_.partners.hears_keepers(stream_.context.env.now()),
+                     !stream_.context.unsound && !lag_.lags(),
           .released = stream_.feed->kept().value_or(OffsetRange()).begin,
           .checking = check_.checking(),
           .knows_log = stream_.feed->kept().has_value(),
-          .unsound = stream_.context.unsound};
+          .unsound = stream_.context.unsound,
+          .room = room(),
+          .takers = stream_.partners.counted_on(),
+          .hides = !check_.done(),
+          .unplanned = !stream_.feed->is_planned()};
+}
+
+bool StreamKeeper::asks_everyone() const {
+  if (check_.needs_partners()) return true;
+  // A deletion's own holes need no search, unless an earlier process left them.
+  if (!stream_.partners.settled() || (deleting() && stream_.partners.waited())) return false;
+  return !log::without(holes(), obtainable()).empty();
 }
 
 void StreamKeeper::announce(bool always, std::optional<uint64_t> deletions) {
   Holding news = holding();
-  const std::pair state(news.held, news.checking);
+  const std::tuple state(news.held, news.checking, news.room);
   if (std::exchange(announced_, state) == state && !always) return;
   news.deletions = deletions;
-  const Packet packet = Packet::of(news);
-  for (const Address& archiver : stream_.partners.audience()) {
-    stream_.context.port.send(archiver, packet);
+  for (const auto& [archiver, called] : stream_.partners.audience(always && asks_everyone())) {
+    news.calls = called;
+    stream_.context.port.send(archiver, Packet::of(news));
   }
 }
 
 void StreamKeeper::drop_surplus() {
-  const log::Ranges safe = stream_.partners.held_by_both_keepers();
+  const log::Ranges safe = stream_.partners.surplus();
   if (log::in_both(stream_.files.held(), safe).empty()) return;
+  dropping_rank_ = stream_.partners.rank();
   dropping_ = attempt(
       stream_.context.env,
       [directory = stream_.context.directory, &files = stream_.files, safe,
@@ -130,9 +154,16 @@ log::Ranges StreamKeeper::missing(const log::Ranges& present) const {
   const std::optional<OffsetRange> kept = stream_.feed->kept();
   const Partners& partners = stream_.partners;
   if (!kept || !check_.done() || !partners.on_duty()) return {};
-  const log::Ranges holes =
-      log::gaps(present, {Offset{}, std::max(kept->begin, stream_.files.end())});
-  return partners.is_keeper() ? holes : log::without(holes, partners.held_twice({}));
+  log::Ranges holes = log::gaps(present, {Offset{}, std::max(kept->begin, stream_.files.end())});
+  if (holes.empty() || (partners.is_keeper() && stream_.context.roomy)) return holes;
+  return log::without(holes, partners.copies({}).safest());
+}
+
+log::Ranges StreamKeeper::holes() const {
+  const log::Ranges all = missing(stream_.files.held());
+  if (all.empty()) return {};
+  const log::Ranges written_off = stream_.deleter.deletions().written_off(stream_.name);
+  return log::without(all, log::without(written_off, obtainable()));
 }
 
 log::Ranges StreamKeeper::obtainable() const {
@@ -142,13 +173,22 @@ log::Ranges StreamKeeper::obtainable() const {
 
 std::optional<log::Ranges> StreamKeeper::elsewhere() const {
   if (!stream_.feed->kept() || !stream_.partners.settled()) return std::nullopt;
-  return obtainable();
+  // Of what has left the log, one archiver that does not speak cannot have both copies.
+  const auto has_shown = [](const Holding& word) { return !word.checking; };
+  if (stream_.partners.all_but(has_shown).size() < log::kArchiveCopies) return obtainable();
+  if (!stream_.partners.waited() && asks_everyone()) return std::nullopt;
+  return log::Ranges{{Offset{}, Offset::max()}};
+}
+
+bool StreamKeeper::has_room_to_copy() const {
+  const Room room = stream_.context.room_for(stream_.has_events);
+  // If the last that can stand in filled up with old entries, saving would stop.
+  const bool is_last = !stream_.partners.is_keeper() && !stream_.partners.has_standby();
+  return room == Room::kPlenty || (room == Room::kLittle && !is_last);
 }
 
 log::Ranges StreamKeeper::repairable() const {
-  if (stream_.has_events && stream_.deleter.busy()) return {};
-  // A spare keeps its room for its own streams.
-  if (!stream_.partners.is_keeper() && stream_.context.nearly_full) return {};
+  if (deleting() || !has_room_to_copy()) return {};
   const log::Ranges holes = log::without(missing(stream_.files.written()), {follower_.unwritten()});
   return log::in_both(holes, obtainable());
 }
@@ -166,8 +206,8 @@ void StreamKeeper::add_to(Report& report) const {
     problems.push_back(fmt::format("It has not heard from the log nodes of {}.", name));
   } else if (check_.needs_partners()) {
     problems.push_back(fmt::format(
-        "It has entries of {} from another history than the log's. It needs all three of that "
-        "stream's archivers to tell where they begin.",
+        "It has entries of {} from another history than the log's. It needs an answer from "
+        "every archiver to tell where they begin.",
         name));
   } else if (!check_.done()) {
     problems.push_back(fmt::format(
@@ -186,37 +226,46 @@ void StreamKeeper::add_to(Report& report) const {
         fmt::format("The archive's disk has stalled. The log keeps {} meanwhile.", name));
   }
   const Partners& partners = stream_.partners;
-  const bool leaves = !partners.on_duty() &&
-                      log::without(stream_.files.held(), partners.held_by_both_keepers()).empty();
+  const bool leaves =
+      !partners.on_duty() && log::without(stream_.files.held(), partners.surplus()).empty();
   report.metrics["archive_streams_needed"] += leaves ? 0 : 1;
   report.metrics["archive_streams_filling"] += filling() || !confirmed() ? 1 : 0;
   report.metrics["archive_damaged_total"] += static_cast<double>(stream_.files.damaged());
 
-  const log::Ranges written_off =
-      log::without(stream_.deleter.deletions().written_off(name), obtainable());
-  const log::Ranges holes = log::without(missing(stream_.files.held()), written_off);
-  const bool deleting = stream_.has_events && stream_.deleter.busy();
+  const log::Ranges holes = this->holes();
   const log::Ranges lost =
-      stream_.partners.heard_all() && !deleting ? log::without(holes, obtainable()) : log::Ranges();
+      partners.heard_all() && !deleting() ? log::without(holes, obtainable()) : log::Ranges();
   report.metrics["archive_missing_entries"] += static_cast<double>(log::size_of(holes));
   report.metrics["archive_lost_entries"] += static_cast<double>(log::size_of(lost));
-  if (deleting && !holes.empty()) {
+  if (deleting() && !holes.empty()) {
     problems.push_back(fmt::format(
         "It lacks {} entries of {}. It is deleting events, and then copies any that are to stay.",
         log::size_of(holes), name));
   } else if (holes != lost) {
-    problems.push_back(fmt::format("It lacks {} entries of {}, and is copying them.",
-                                   log::size_of(holes) - log::size_of(lost), name));
+    problems.push_back(fmt::format("It lacks {} entries of {}, and {} them.",
+                                   log::size_of(holes) - log::size_of(lost), name,
+                                   has_room_to_copy() ? "is copying" : "has no room for"));
   }
+  if (!lost.empty()) add_losses(lost, report);
+}
+
+// One that is cut off cannot tell a loss from its own plight, and so gives no advice.
+void StreamKeeper::add_losses(const log::Ranges& lost, Report& report) const {
+  const std::vector<Address> unheard = stream_.partners.all_but(hides_nothing);
+  const std::string sequel =
+      unheard.empty()
+          ? fmt::format(
+                "`halvard archive check {0}` names the runs. If no copy can be restored, "
+                "`halvard archive write-off {0}` goes on without them.",
+                stream_.instrument.name)
+          : fmt::format("They may be safe: it has no word from {}{}.", unheard.front(),
+                        unheard.size() > 1 ? fmt::format(" and {} more", unheard.size() - 1) : "");
   for (const OffsetRange& range : std::span(lost).first(std::min(lost.size(), kMaxLossesNamed))) {
     const auto [first, last] = stream_.files.reach_around(range);
-    problems.push_back(fmt::format(
-        "Entries {0} to {1} of {2}, from pulse {3}{4}, are in no archive that answers. `halvard "
-        "archive "
-        "check {5}` names the runs. If no copy can be restored, `halvard archive write-off {5}` "
-        "goes on without them.",
-        range.begin, range.end - 1, name, first,
-        last == Pulse::max() ? " on" : fmt::format(" to {}", last), stream_.instrument.name));
+    report.problems.push_back(
+        fmt::format("Entries {} to {} of {}, from pulse {}{}, are in no archive that answers. {}",
+                    range.begin, range.end - 1, stream_.name, first,
+                    last == Pulse::max() ? " on" : fmt::format(" to {}", last), sequel));
   }
 }
 

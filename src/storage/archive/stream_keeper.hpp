@@ -13,9 +13,9 @@ namespace halvard::archive {
 /// Whether a write has failed, and for another cause than a full disk.
 bool is_disk_fault(const std::string& failure);
 
-/// Does this archiver's part in keeping one stream on two disks. As a keeper, it wants every entry.
-/// Standing in, it wants those that two others do not have. Otherwise it gives up what both keepers
-/// have.
+/// Does this archiver's part in keeping one stream on two disks. On duty, it takes the new entries,
+/// and copies the old ones that are not safe without it. A keeper with room copies all. Off duty,
+/// it gives up what two that come before it have.
 class StreamKeeper {
  public:
   explicit StreamKeeper(Stream stream);
@@ -27,6 +27,9 @@ class StreamKeeper {
   void advance(bool secure, std::optional<uint64_t> deletions);
 
   Stream& stream() { return stream_; }
+  const Stream& stream() const { return stream_; }
+  /// Whether it has neither entries nor a part in the stream, and so can go.
+  bool is_over() const { return !stream_.partners.has_part() && stream_.files.written().empty(); }
   const HistoryCheck& check() const { return check_; }
   /// Without its `deletions`.
   Holding holding() const;
@@ -52,19 +55,29 @@ class StreamKeeper {
 
   log::Ranges missing(const log::Ranges& present) const;
   log::Ranges obtainable() const;
+  /// The missing entries that are not written off.
+  log::Ranges holes() const;
+  bool deleting() const { return stream_.has_events && stream_.deleter.busy(); }
+  Room room() const;
+  bool has_room_to_copy() const;
+  /// Whether it has a question that only the word of all archivers settles.
+  bool asks_everyone() const;
   Offset releasable(Offset kept_from);
   void announce(bool always, std::optional<uint64_t> deletions);
   void drop_surplus();
   void judge_pace();
+  void add_losses(const log::Ranges& lost, Report& report) const;
 
   Stream stream_;
   Waymarks waymarks_{stream_};
   Follower follower_{stream_, waymarks_};
   HistoryCheck check_{stream_, waymarks_};
   StartCheck start_check_{stream_};
-  /// The last `held` and `checking`.
-  std::pair<log::Ranges, bool> announced_;
+  /// The last `held`, `checking` and `room`.
+  std::tuple<log::Ranges, bool, Room> announced_;
   Pending dropping_;
+  /// The rank by which it began that. Nobody may count on a better one until it has ended.
+  size_t dropping_rank_ = 0;
   Lag lag_;
 
   /// One for each second that the log still keeps.
@@ -72,6 +85,8 @@ class StreamKeeper {
   /// The log need not keep the entries before this for its readers.
   Offset aged_;
   Offset released_;
+  /// As in `Feed::set_progress`.
+  Offset secured_;
 };
 
 }  // namespace halvard::archive

@@ -176,6 +176,17 @@ void StripeFeed::release(Offset end) {
   start();
 }
 
+void StripeFeed::set_progress(Offset secured, const std::vector<Address>& takers) {
+  secured_ = secured;
+  takers_ = takers;
+}
+
+pieces::Progress StripeFeed::progress() const {
+  pieces::Progress progress = index_.progress(secured_);
+  progress.takers = takers_;
+  return progress;
+}
+
 bool StripeFeed::full() {
   return env_.now() < full_until_;
 }

@@ -24,12 +24,15 @@ class StripeFeed final : public Feed {
   Pending fetch(store::OffsetRange range, log::OnFetched done) override;
   std::optional<bool> recognises(const log::Entry& entry) const override;
   void release(Offset end) override;
-  void set_secured(Offset end) override { secured_ = end; }
+  void set_progress(Offset secured, const std::vector<Address>& takers) override;
+  void learn_released(Offset end) override { exchange({.end = end}, false); }
   bool full() override;
 
   /// Takes what a log node knows, and returns what that may go by.
   pieces::Release exchange(const pieces::Release& known, bool full);
-  pieces::Progress progress() const { return index_.progress(secured_); }
+  pieces::Progress progress() const;
+  /// As `StripeIndex::counts`.
+  const std::vector<uint64_t>& counts() const { return index_.counts(); }
 
  private:
   class Reader;
@@ -46,6 +49,7 @@ class StripeFeed final : public Feed {
   uint32_t stripe_;
   StripeIndex index_;
   Offset secured_;
+  std::vector<Address> takers_;
   bool heard_ = false;
   Instant full_until_;
   Reader* reader_ = nullptr;

@@ -112,6 +112,7 @@ void StripeIndex::take(Offset offset, const Record& record) {
                        record.received_ns});
   }
   read_ = listing.mark;
+  counts_ = listing.counts;
   next_ = offset + 1;
   has_read_on_ = true;
   ready_ = ready_ || next_ >= records_at_start_ || pieces_.size() >= kMaxPieces;

@@ -55,6 +55,8 @@ class StripeIndex {
   void learn(const pieces::Release& known);
   /// How many of the source's records it has read.
   Offset records_read() const { return next_; }
+  /// Of all the source's stripes, as in the last `Listing` that it has read in order.
+  const std::vector<uint64_t>& counts() const { return counts_; }
   const pieces::Release& release() const { return release_; }
   /// Two archives hold the pieces before `secured`.
   pieces::Progress progress(Offset secured) const;
@@ -87,6 +89,7 @@ class StripeIndex {
   Offset end_;
   /// Of the last record that was read in order.
   std::optional<pieces::Mark> read_;
+  std::vector<uint64_t> counts_;
   Offset next_;
   /// The records that it has had to pass since that one.
   std::optional<log::Gap> passed_;

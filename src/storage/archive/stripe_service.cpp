@@ -1,9 +1,8 @@
 #include "storage/archive/stripe_service.hpp"
 
 #include "model/shares/stripe_names.hpp"
-#include "runtime/durations.hpp"
+#include "storage/archive/unplanned_feed.hpp"
 #include "storage/pieces/cutting.hpp"
-#include "storage/pieces/plan.hpp"
 
 namespace halvard::archive {
 namespace {
@@ -16,33 +15,28 @@ constexpr size_t kReadAheadBytes = size_t{1} << 20;
 StripeService::StripeService(Env& env, const log::Roster& roster, log::ArchivePort& port,
                              log::Client& log, store::Store& archive)
     : env_(env),
+      roster_(roster),
       port_(port),
       archive_(archive),
       log_(log),
       fetcher_(env, roster),
-      callers_(env, std::bind_front(&StripeService::handle, this)),
-      log_nodes_(env, {.on_message = [this](const Address&, const Message& message) {
-                   return dispatch(message,
-                                   [this](const pieces::Releases& known) { exchange(known); });
-                 }}) {
-  ask_about_leftovers();
-}
+      callers_(env, std::bind_front(&StripeService::handle, this)) {}
 
-void StripeService::ask_about_leftovers() {
-  asking_ = env_.after(pieces::kReviewInterval, [this] { ask_about_leftovers(); });
-  const log::Roster& roster = fetcher_.roster();
-  for (const auto& [stripe, feed] : feeds_) {
-    // It has none if this host has forgotten its instrument.
-    const std::vector<Address>& archivers = pieces::archivers_of(roster, stripe);
-    if (archivers.empty() || std::ranges::count(archivers, env_.address()) != 0) continue;
-    const pieces::Layout& layout = roster.layouts.find(pieces::listing_stream(stripe))->second;
-    for (const Address& keeper : layout.stripes.at(pieces::stripe_of(stripe)).keepers) {
-      log_nodes_.send(keeper, Packet::of(pieces::Releases{{{stripe, {}}}}));
+std::set<std::string> StripeService::unplanned() const {
+  std::set<std::string> found;
+  for (const auto& [name, feed] : feeds_) {
+    const std::vector<uint64_t>& counts = feed->counts();
+    for (auto stripe = static_cast<uint32_t>(counts.size()); stripe-- > 0;) {
+      std::string stream = pieces::stripe_stream(pieces::listing_stream(name), stripe);
+      if (roster_.keepers.contains(stream)) break;
+      if (counts[stripe] > 0) found.insert(std::move(stream));
     }
   }
+  return found;
 }
 
 pieces::Releases StripeService::exchange(const pieces::Releases& known) {
+  for (const std::string& stripe : known.calls) on_call(stripe);
   pieces::Releases answer;
   for (const auto& [stripe, release] : known.stripes) {
     const auto feed = feeds_.find(stripe);
@@ -55,9 +49,12 @@ pieces::Releases StripeService::exchange(const pieces::Releases& known) {
 
 std::unique_ptr<Feed> StripeService::make_feed(const std::string& stream) {
   if (!pieces::is_stripe(stream)) return nullptr;
-  auto feed = std::make_unique<StripeFeed>(env_, port_, log_, fetcher_,
-                                           std::string(pieces::listing_stream(stream)),
-                                           pieces::stripe_of(stream));
+  const std::string source(pieces::listing_stream(stream));
+  const uint32_t stripe = pieces::stripe_of(stream);
+  if (!roster_.keepers.contains(stream)) {
+    return std::make_unique<UnplannedFeed>(env_, log_, source, stripe);
+  }
+  auto feed = std::make_unique<StripeFeed>(env_, port_, log_, fetcher_, source, stripe);
   feeds_[stream] = feed.get();
   return feed;
 }

@@ -16,27 +16,31 @@ class StripeService {
 
   /// Null if the stream is not a stripe.
   std::unique_ptr<Feed> make_feed(const std::string& stream);
+  /// Call it before the stream's feed goes.
+  void forget(const std::string& stream) { feeds_.erase(stream); }
+  /// The stripes that have pieces by their sources' records, and that the roster lacks.
+  std::set<std::string> unplanned() const;
   /// Takes a link whose first message `is_piece_message`.
   void adopt(std::unique_ptr<Link> link, const Message& first) {
     callers_.adopt(std::move(link), first);
   }
 
+  /// A log node finds no two archivers for this stripe, and calls on this one.
+  std::function<void(const std::string& stripe)> on_call;
+
  private:
   bool handle(pieces::Callers::Id id, Link& link, const Message& message);
-  /// Log nodes turn only to a stripe's own archivers. One that has old pieces left asks them.
-  void ask_about_leftovers();
   pieces::Releases exchange(const pieces::Releases& known);
   Pending fetch(Link& link, pieces::Fetch request);
 
   Env& env_;
+  const log::Roster& roster_;
   log::ArchivePort& port_;
   store::Store& archive_;
   log::Client& log_;
   pieces::Fetcher fetcher_;
   pieces::Callers callers_;
-  pieces::Links log_nodes_;
   std::map<std::string, StripeFeed*> feeds_;
-  Pending asking_;
 };
 
 }  // namespace halvard::archive

@@ -56,7 +56,7 @@ class StorePort final : public ArchivePort, ServedStreams {
   void send(const Address& archiver, const Packet& packet) override {
     Peer* const peer = peers_.find(archiver);
     if (peer == nullptr) return;
-    partners_[archiver] = peers_.hold(*peer);
+    peers_.pin({peer});
     peer->send_packet(packet);
   }
 
@@ -103,7 +103,6 @@ class StorePort final : public ArchivePort, ServedStreams {
   store::Store& archive_;
   uint64_t boot_;
   Peers peers_;
-  std::map<Address, std::shared_ptr<void>> partners_;
   std::map<std::string, Replica> replicas_;
   std::map<std::string, Releaser> releasers_;
   std::list<Fetching> fetches_;

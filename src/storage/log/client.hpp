@@ -4,11 +4,13 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "formats/log_entry.hpp"
+#include "model/racks/rack_rule.hpp"
 #include "model/shares/stripe_layout.hpp"
 #include "runtime/env.hpp"
 
@@ -28,8 +30,8 @@ struct Roster {
   /// For the streams with most bytes, which three neighbours in `ring` hold them, as told by
   /// `deal_seats`. Any other stream is placed by a hash of its name.
   std::map<std::string, size_t, std::less<>> seats;
-  /// For each stream, its two keepers: the archivers where its entries belong. A third stands in
-  /// while one of them is away. Old entries may lie with any other until they have been moved.
+  /// For each stream, the archivers that come first in its `archiver_order`: its two keepers, where
+  /// its entries belong while those work and have room, and a spare.
   std::map<std::string, std::vector<Address>> keepers;
   /// For each archiver, the log node that it reads most cheaply.
   std::map<Address, Address> beside;
@@ -47,6 +49,10 @@ struct Roster {
   /// The same for machines, whose log nodes count as one copy. It is empty if the log is on a
   /// single machine, where each counts.
   std::vector<size_t> machines;
+  /// Where each archiver runs. May be empty.
+  std::map<Address, racks::Site> archiver_sites;
+  /// The archivers that take nothing new, and hand on what they have.
+  std::set<Address> retired_archivers;
   /// If set, gives the roster that has replaced this one, if any has. See `RosterWatch`.
   std::function<std::optional<Roster>()> newer;
 };

@@ -4,6 +4,7 @@
 
 #include "model/shares/stripe_names.hpp"
 #include "runtime/durations.hpp"
+#include "storage/log/archiver_order.hpp"
 #include "storage/pieces/plan.hpp"
 
 namespace halvard::pieces {
@@ -104,13 +105,23 @@ std::optional<Address> Fetcher::next_host(Job& job) const {
     }
     return std::nullopt;
   };
-  const auto own_archiver = [&] { return first_of(archivers_of(roster_, stripe_of(job))); };
+  const auto own_archiver = [&] {
+    const std::string stripe = stripe_of(job);
+    std::vector<Address> likely = archivers_of(roster_, stripe);
+    const auto last = last_archiver_.find(stripe);
+    if (last != last_archiver_.end() && std::ranges::count(likely, last->second) == 0)
+      likely.insert(likely.begin(), last->second);
+    return first_of(likely);
+  };
   if (auto own = job.archives_first ? own_archiver() : std::nullopt) return own;
   if (auto keeper = first_of(keepers_in_order(job)); keeper || job.request.keepers_only)
     return keeper;
   if (auto own = own_archiver()) return own;
   // Other archivers have only what was stood in for, or has not been moved yet.
-  return job.asked.empty() ? first_of(roster_.archivers) : std::nullopt;
+  if (!job.asked.empty()) return std::nullopt;
+  if (job.archivers.size() != roster_.archivers.size())
+    job.archivers = log::archiver_order(roster_, stripe_of(job));
+  return first_of(job.archivers);
 }
 
 void Fetcher::ask_next(uint64_t id, Job& job) {
@@ -165,6 +176,7 @@ void Fetcher::take(const Address& host, Fetched answer) {
     job.hedge->finish();
     if (std::ranges::count(roster_.archivers, host) != 0) {
       archived_[stripe_of(job)] = {job.request.reader_from, job.request.fetch.number};
+      last_archiver_[stripe_of(job)] = host;
     } else if (job.archives_first) {
       archived_.erase(stripe_of(job));
     }

@@ -56,6 +56,8 @@ class Fetcher {
     /// all.
     std::set<Address> lacking;
     std::set<Address> unsure;
+    /// The stripe's `log::archiver_order`, once it is needed.
+    std::vector<Address> archivers;
     bool archives_first = false;
     std::optional<Hedge> hedge;
     Pending again;
@@ -84,6 +86,8 @@ class Fetcher {
   std::map<uint64_t, Job> jobs_;
   /// By stripe, the last piece that came from an archive, after its `reader_from`.
   std::map<std::string, std::pair<Pulse, Offset>> archived_;
+  /// By stripe, the archiver that gave it.
+  std::map<std::string, Address> last_archiver_;
   uint64_t last_id_ = 0;
   Patience usual_;
   HedgeBudget budget_;

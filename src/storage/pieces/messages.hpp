@@ -178,11 +178,13 @@ struct Progress {
   Offset records;
   /// As `Release::through`, but without the wait that keeps pieces at hand for replays.
   Mark secured;
-  MSGPACK_DEFINE(records, secured)
+  /// The archivers that take the stripe's new pieces, as it sees it.
+  std::vector<std::string> takers;
+  MSGPACK_DEFINE(records, secured, takers)
 };
 
 /// A log node tells an archiver what it knows of some stripes, and is answered in kind for those
-/// that the archiver follows. An archiver may ask a log node likewise.
+/// that the archiver follows.
 struct Releases {
   static constexpr MessageType kType = 0x0704;
 
@@ -191,7 +193,10 @@ struct Releases {
   bool full = false;
   /// From an archiver, for each of the stripes.
   std::map<std::string, Progress> progress;
-  MSGPACK_DEFINE(stripes, full, progress)
+  /// From a log node: the stripes for which it finds no two archivers. The receiver is to take
+  /// part.
+  std::vector<std::string> calls;
+  MSGPACK_DEFINE(stripes, full, progress, calls)
 };
 
 }  // namespace halvard::pieces

@@ -23,7 +23,7 @@ RememberedReleases::RememberedReleases(Env& env, const log::Roster& roster, stor
   const auto note = store.notes().find(kReleasesNote);
   if (note == store.notes().end()) return;
   for (const auto& [stripe, found] : decode<decltype(known_)>(note->second).value_or(known_)) {
-    if (known_.contains(stripe) && found.records.count > Offset{}) verify(stripe, found);
+    if (roster.keepers.contains(stripe) && found.records.count > Offset{}) verify(stripe, found);
   }
 }
 
@@ -45,18 +45,17 @@ void RememberedReleases::note_own_stripes() {
   for (const auto& [stream, layout] : roster_.layouts) {
     for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
       if (std::ranges::count(layout.stripes[stripe].keepers, env_.address()) == 0) continue;
-      known_[stripe_stream(stream, stripe)];
+      own_.insert(stripe_stream(stream, stripe));
     }
   }
 }
 
 void RememberedReleases::raise(const std::string& stripe, const Release& release) {
-  const auto known = known_.find(stripe);
-  if (known == known_.end()) return;
-  const Release before = known->second;
-  known->second.raise(release);
+  Release& known = known_[stripe];
+  const Release before = known;
+  known.raise(release);
   // Older records may be deleted, so the note keeps up with them too.
-  unsaved_ = unsaved_ || known->second != before;
+  unsaved_ = unsaved_ || known != before;
 }
 
 void RememberedReleases::save() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "storage/log/client.hpp"
 #include "storage/pieces/messages.hpp"
@@ -8,7 +9,8 @@
 
 namespace halvard::pieces {
 
-/// What a log node remembers of its own stripes, for an archiver that starts afresh.
+/// What a log node remembers of the stripes that it asks about, for an archiver that starts afresh.
+/// Those include others than its own, whose log nodes may all be lost.
 ///
 /// Its disk may come from a later backup than the source's stream. That stream would then list
 /// other pieces under numbers that the disk takes for archived. So what is found on the disk counts
@@ -19,9 +21,11 @@ class RememberedReleases {
   RememberedReleases(Env& env, const log::Roster& roster, store::Store& store);
 
   const std::map<std::string, Release>& all() const { return known_; }
+  /// Those whose pieces are meant to come here.
+  const std::set<std::string>& own() const { return own_; }
   /// For when the roster has changed.
   void note_own_stripes();
-  /// Takes an archiver's word, if the stripe is one of its own.
+  /// Takes an archiver's word.
   void raise(const std::string& stripe, const Release& release);
   /// Call it now and then.
   void save();
@@ -33,6 +37,7 @@ class RememberedReleases {
   const log::Roster& roster_;
   store::Store& store_;
   std::map<std::string, Release> known_;
+  std::set<std::string> own_;
   bool unsaved_ = false;
   std::unique_ptr<log::Client> log_;
   /// By stripe.

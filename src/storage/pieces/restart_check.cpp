@@ -48,10 +48,7 @@ void RestartCheck::hear_archiver(const Address& archiver, const std::string& str
   const auto left = stream.stripes.find(stripe);
   if (left == stream.stripes.end() || progress.secured < *stream.last) return;
   left->second.insert(archiver);
-  if (std::ranges::all_of(archivers_of(roster_, stripe) | std::views::take(log::kArchiveCopies),
-                          [&](const Address& keeper) { return left->second.contains(keeper); })) {
-    stream.stripes.erase(left);
-  }
+  if (left->second.size() >= log::kArchiveCopies) stream.stripes.erase(left);
   if (stream.stripes.empty()) streams_.erase(found);
   if (streams_.empty()) log_.reset();
 }

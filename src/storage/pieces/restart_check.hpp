@@ -17,7 +17,7 @@ namespace halvard::pieces {
 ///
 /// Those batches are of the life that the source's stream had when this process started, or of
 /// earlier ones. Only a survey of the log shows which that is: an archiver may lag, and a source
-/// may have been replaced without knowing it. Both of a stripe's archivers must speak, since one
+/// may have been replaced without knowing it. Two archivers must speak for a stripe, since one
 /// may have lost its disk too, and the other may not have heard.
 class RestartCheck {
  public:

@@ -34,10 +34,6 @@ bool Server::handle(Callers::Id id, Link& link, const Message& message) {
         accepted = may_send(link, request.label.name.stream) && put(link, std::move(request));
       },
       [&](Fetch request) { accepted = callers_.keep(id, fetch(link, std::move(request))); },
-      [&](const Releases& request) {
-        accepted = true;
-        link.send(trimmer_.known(request));
-      },
       [&](const Echo& request) {
         accepted = true;
         link.send(request);

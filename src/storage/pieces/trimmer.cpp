@@ -25,28 +25,23 @@ Trimmer::Trimmer(Env& env, const log::Roster& roster, store::Store& store, Journ
   asking_ = env.after({}, [this] { ask(); });
 }
 
-Releases Trimmer::known(const Releases& asked) const {
-  Releases answer;
-  for (const auto& [stripe, release] : asked.stripes) {
-    if (const auto found = remembered_.all().find(stripe); found != remembered_.all().end())
-      answer.stripes.insert(*found);
-  }
-  return answer;
-}
-
 void Trimmer::ask() {
   asking_ = env_.after(kReviewInterval, [this] { ask(); });
   remembered_.save();
   std::erase_if(leftovers_, [this](const auto& item) {
     return takes_pieces(roster_, listing_stream(item.first));
   });
-  std::map<std::string, Release> stripes = remembered_.all();
-  for (const std::string& stripe : journal_.stripes()) stripes[stripe];
-  for (const std::string& stripe : restart_.stripes()) stripes[stripe];
+  std::set<std::string> stripes = remembered_.own();
+  for (const std::string& stripe : journal_.stripes()) stripes.insert(stripe);
+  for (const std::string& stripe : restart_.stripes()) stripes.insert(stripe);
+  std::erase_if(searches_, [&](const auto& item) { return !stripes.contains(item.first); });
   std::map<Address, Releases> requests;
-  for (const auto& [stripe, release] : stripes) {
-    for (const Address& archiver : archivers_of(roster_, stripe)) {
-      requests[archiver].stripes[stripe] = release;
+  for (const std::string& stripe : stripes) {
+    const auto known = remembered_.all().find(stripe);
+    for (const auto& [archiver, called] : searches_[stripe].next_round(roster_, stripe)) {
+      Releases& request = requests[archiver];
+      request.stripes[stripe] = known == remembered_.all().end() ? Release() : known->second;
+      if (called) request.calls.push_back(stripe);
     }
   }
   for (auto& [archiver, request] : requests) {
@@ -62,6 +57,7 @@ void Trimmer::take(const Address& archiver, const Releases& answer) {
                                                             : release.through);
     remembered_.raise(stripe, release);
     if (const auto progress = answer.progress.find(stripe); progress != answer.progress.end()) {
+      searches_[stripe].hear(progress->second.takers);
       restart_.hear_archiver(archiver, stripe, release.settled, progress->second);
       unbegun_.hear_archiver(stripe, release.settled.life, progress->second.records);
       if (!takes_pieces(roster_, listing_stream(stripe)))

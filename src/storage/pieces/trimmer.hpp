@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/log/client.hpp"
+#include "storage/pieces/archiver_search.hpp"
 #include "storage/pieces/journal.hpp"
 #include "storage/pieces/links.hpp"
 #include "storage/pieces/remembered_releases.hpp"
@@ -16,8 +17,6 @@ class Trimmer {
   Trimmer(Env& env, const log::Roster& roster, store::Store& store, Journal& journal,
           RestartCheck& restart);
 
-  /// For those of the stripes that are its own.
-  Releases known(const Releases& asked) const;
   /// For when the roster has changed.
   void note_own_stripes() { remembered_.note_own_stripes(); }
   void add_to(Report& report) const;
@@ -49,6 +48,7 @@ class Trimmer {
   std::unique_ptr<log::Client> log_;
   /// By stripe.
   std::map<std::string, Leftovers> leftovers_;
+  std::map<std::string, ArchiverSearch> searches_;
   Links archivers_;
   Pending asking_;
 };
