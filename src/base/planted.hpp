@@ -27,6 +27,7 @@ enum class Bug {
   kQuorumInOneRack,
   kPieceInOneRack,
   kIdleQuorumKept,
+  kArchivedInOneRack,
 };
 
 /// Only test programs assign to this; the `halvard` program has no way to.

@@ -110,12 +110,13 @@ void Cluster::add_archivers() {
     world_.add(address, [this, roster, kept](Env& env) {
       std::shared_ptr<sim::MemoryFileSystem>& disk = archive_disks_.at(env.address());
       disk = disk->after_power_cut(env.random());
+      const auto fault = [&now = archive_fault(env.address())] { return now; };
       return std::shared_ptr<Role>(
           archive::make_archiver(env, {.directory = "archive",
                                        .instruments = {instrument_},
                                        .roster = roster,
                                        .kept_in_log_bytes = kept,
-                                       .file_system = disk,
+                                       .file_system = store::with_faults(disk, fault),
                                        .checkpoint_of = checkpoint_name,
                                        .keep_checkpointing = keep_checkpointing}));
     });

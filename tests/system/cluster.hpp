@@ -5,6 +5,7 @@
 #include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/root/root.hpp"
 #include "sim/world.hpp"
+#include "storage/store/faults.hpp"
 #include "store/memory_file_system.hpp"
 #include "system/judge.hpp"
 #include "system/player.hpp"
@@ -64,6 +65,7 @@ class Cluster {
   void lose_archive(const Address& archiver);
   void replace_archive(const Address& archiver, std::shared_ptr<sim::MemoryFileSystem> disk);
   const auto& archive_disks() const { return archive_disks_; }
+  store::DiskFault& archive_fault(const Address& archiver) { return archive_faults_[archiver]; }
   /// What the mergers and roots say is wrong.
   std::vector<std::string> tree_problems();
   /// Prints what the roles of the tree say is wrong.
@@ -101,6 +103,7 @@ class Cluster {
   std::map<std::string, std::vector<Address>> processes_;
   std::map<RunId, RunSummary> retired_;
   std::map<Address, std::shared_ptr<sim::MemoryFileSystem>> archive_disks_;
+  std::map<Address, store::DiskFault> archive_faults_;
   sim::World world_;
   sim::LogNodes logs_;
   Env& operator_;

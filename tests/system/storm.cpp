@@ -6,6 +6,7 @@
 #include "storage/pieces/messages.hpp"
 #include "system/cluster.hpp"
 #include "system/keeping.hpp"
+#include "system/lasting_storm.hpp"
 #include "system/meddling.hpp"
 #include "system/rack_storm.hpp"
 
@@ -268,6 +269,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
 
 StormOutcome run_storm(uint64_t seed, Crowd crowd, bool trace) {
   try {
+    if (crowd == Crowd::kLasting) return run_lasting_storm(seed, trace);
     return crowd == Crowd::kRacks ? run_rack_storm(seed, trace) : weather(seed, crowd, trace);
   } catch (const std::exception& error) {
     return {.violations = {fmt::format("a role failed: {}", error.what())}};

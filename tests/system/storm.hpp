@@ -36,6 +36,9 @@ enum class Crowd {
   /// Hosts in three racks. Racks lose power or are split off while sources see both sides, and then
   /// a rack or some hosts are lost for good. Each saved event's copies are counted by rack.
   kRacks,
+  /// The same hosts. One after another is lost or fills up for good, and nobody acts. Saved events
+  /// must come to be in two racks again, and each run must recount without any one rack.
+  kLasting,
 };
 
 /// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn

@@ -14,12 +14,13 @@ int main(int argc, char** argv) {
   if (option == "--restarting") crowd = Crowd::kRestarting;
   if (option == "--keeping") crowd = Crowd::kKeeping;
   if (option == "--racks") crowd = Crowd::kRacks;
+  if (option == "--lasting") crowd = Crowd::kLasting;
   if (crowd != Crowd::kPlain) --argc;
   if (argc < 2) {
     fmt::print(
         stderr,
         "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting | "
-        "--keeping | --racks]\n");
+        "--keeping | --racks | --lasting]\n");
     return 2;
   }
   const bool trace = argc == 2;

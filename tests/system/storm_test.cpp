@@ -124,6 +124,21 @@ TEST(Storm, KeepsEventsInTwoRacksThoughRacksAreSplitOffAndLost) {
   }
 }
 
+TEST(Storm, MakesSecondCopiesWhileHostsAreLostOrFillUpForGood) {
+  spdlog::set_level(spdlog::level::off);
+  std::map<std::string, uint64_t> done;
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    const StormOutcome outcome = run_storm(seed, Crowd::kLasting);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --lasting`";
+    for (const auto& [kind, count] : outcome.faults) done[kind] += count;
+  }
+  for (const char* deed : {"room in one rack", "lose host", "full archive", "full host",
+                           "restart archiver", "recount"}) {
+    EXPECT_GT(done[deed], 0U) << deed << " never happened";
+  }
+}
+
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }
@@ -164,6 +179,10 @@ TEST(PlantedBug, APieceListedOnOneRacksWordIsCaught) {
 
 TEST(PlantedBug, AnIdleQuorumThatNeverMovesBackIsCaught) {
   EXPECT_TRUE(is_caught(Bug::kIdleQuorumKept, "a complaint outlived the storm", Crowd::kRacks));
+}
+
+TEST(PlantedBug, ALogTrimmedOnTheWordOfOneRacksArchivesIsCaught) {
+  EXPECT_TRUE(is_caught(Bug::kArchivedInOneRack, "in fewer than 2 racks", Crowd::kLasting));
 }
 
 TEST(PlantedBug, ADeltaAddedTwiceIsCaught) {

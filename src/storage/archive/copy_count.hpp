@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 
+#include "base/planted.hpp"
 #include "model/racks/rack_rule.hpp"
 #include "storage/log/ranges.hpp"
 
@@ -19,6 +20,7 @@ class CopyCount {
 
   /// What the log may give up.
   log::Ranges enough() const {
+    if (planted(Bug::kArchivedInOneRack)) return on_two_hosts();
     return held_by_a_pair([this](const auto& pair) { return rule_.is_enough(pair); });
   }
   /// What is as safe as two copies can be in this cluster.

@@ -1,0 +1,184 @@
+#include "system/lasting_storm.hpp"
+
+#include "model/shares/stripe_names.hpp"
+#include "serve/recount/recount.hpp"
+#include "storage/log/placement.hpp"
+#include "system/racked_hosts.hpp"
+
+namespace halvard::system {
+namespace {
+
+using Hosts = RackedHosts::Hosts;
+
+constexpr int kLastingFaults = 4;
+/// Long enough for other hosts to step in and to copy.
+constexpr Duration kRepairedWithin = 20s;
+constexpr size_t kLastingPulses = 4200;
+
+class LastingStorm {
+ public:
+  LastingStorm(uint64_t seed, bool trace)
+      : trace_(trace),
+        hosts_(seed),
+        cluster_(seed, kLastingPulses, hosts_.adjust(), OpenWindows::kMaxHeld, kWindowPartBytes,
+                 hosts_.plan()) {}
+
+  StormOutcome run() && {
+    if (!cluster_.start()) return {.violations = {"the cluster did not start"}};
+    cluster_.command({.kind = Command::Kind::kStartRun});
+    world_.run_for(world_.between(2s, 4s));
+    fill_all_racks_but_one();
+    for (int fault = 0; fault < kLastingFaults && outcome_.violations.empty(); ++fault) {
+      strike();
+      const Duration early = world_.between(0s, kRepairedWithin / 2);
+      world_.run_for(early);
+      restart_an_archiver();
+      cluster_.command({.kind = Command::Kind::kStopRun});
+      cluster_.command({.kind = Command::Kind::kStartRun});
+      world_.run_for(kRepairedWithin - early);
+      count_copies();
+    }
+    if (outcome_.violations.empty()) judge();
+    outcome_.fingerprint = world_.fingerprint();
+    return std::move(outcome_);
+  }
+
+ private:
+  void note(const std::string& text) const {
+    if (trace_) fmt::print("{:8.3f} {}\n", to_seconds(world_.now() - cluster_.started_at()), text);
+  }
+
+  void fail(const std::string& violation) {
+    note(outcome_.violations.emplace_back(violation));
+    for (const std::string& host : hosts_.all()) {
+      if (lost_.contains(host)) continue;
+      for (const std::string& problem : world_.find<Role>(archiver_on(host))->report().problems)
+        note(fmt::format("{}: {}", archiver_on(host), problem));
+    }
+  }
+
+  void fired(const std::string& kind, const std::string& host) {
+    ++outcome_.faults[kind];
+    note(fmt::format("{}: {} with {}", kind, host, archiver_on(host)));
+  }
+
+  template <class Items>
+  auto pick(const Items& items) {
+    return *std::next(items.begin(), static_cast<ptrdiff_t>(world_.below(items.size())));
+  }
+
+  Address process_on(const std::string& host, std::string_view role) const {
+    const std::vector<Address> all = hosts_.processes_on({host});
+    return *std::ranges::find_if(all, [&](const Address& one) { return one.starts_with(role); });
+  }
+  Address archiver_on(const std::string& host) const { return process_on(host, "archiver"); }
+  sim::Disk& log_disk_on(const std::string& host) {
+    return cluster_.logs().disk(log::number_of(process_on(host, "log")).value());
+  }
+  bool& archive_is_full(const std::string& host) {
+    return cluster_.archive_fault(archiver_on(host)).full;
+  }
+
+  /// The log must then keep what that rack's archivers take.
+  void fill_all_racks_but_one() {
+    const Hosts rack = std::ranges::max(hosts_.racks(), {}, &Hosts::size);
+    fired("room in one rack", *rack.begin());
+    for (const std::string& host : hosts_.all()) archive_is_full(host) = !rack.contains(host);
+    world_.run_for(world_.between(6s, 12s));
+    count_copies();
+    for (const std::string& host : hosts_.all()) archive_is_full(host) = false;
+    world_.run_for(5s);
+  }
+
+  /// It aims at the sound host that has archived most, but leaves two racks a sound host each. Of a
+  /// lost host, only the roles with disks go, since nothing moves the others.
+  void strike() {
+    std::vector<std::string> targets;
+    for (const std::string& host : sound_) {
+      const auto has_another = [&](const Hosts& rack) {
+        return std::ranges::any_of(
+            rack, [&](const std::string& one) { return one != host && sound_.contains(one); });
+      };
+      if (std::ranges::count_if(hosts_.racks(), has_another) >= 2) targets.push_back(host);
+    }
+    if (targets.empty()) return;
+    const std::string host = std::ranges::max(targets, {}, [this](const std::string& one) {
+      return cluster_.archive_disks().at(archiver_on(one))->total_bytes();
+    });
+    sound_.erase(host);
+    if (world_.below(2) == 0) {
+      fired("lose host", *lost_.insert(host).first);
+      for (const char* role : {"log", "archiver"}) world_.kill(process_on(host, role), true);
+      return;
+    }
+    archive_is_full(host) = true;
+    if (world_.below(2) == 0) return fired("full archive", host);
+    fired("full host", host);
+    log_disk_on(host).space = store::Space::kFull;
+  }
+
+  void restart_an_archiver() {
+    const std::string host = pick(hosts_.all());
+    if (lost_.contains(host)) return;
+    fired("restart archiver", host);
+    world_.kill(archiver_on(host));
+    world_.restart(archiver_on(host));
+  }
+
+  void count_copies() {
+    if (const size_t blocks = hosts_.blocks_in_too_few_racks(cluster_, 2, lost_)) {
+      fail(fmt::format("{} blocks of acknowledged events are in fewer than 2 racks", blocks));
+    }
+  }
+
+  bool log_has_pieces() {
+    return std::ranges::any_of(sound_, [this](const std::string& host) {
+      return std::ranges::any_of(log_disk_on(host).contents.entries, [](const auto& segment) {
+        return pieces::is_stripe(segment.first.stream) && !segment.second.empty();
+      });
+    });
+  }
+
+  void judge() {
+    if (!cluster_.finish(60s)) fail("windows stayed incomplete");
+    if (!world_.run_until([this] { return !log_has_pieces(); }, kRepairedWithin))
+      fail("the log keeps pieces for good");
+    world_.run_for(5s);
+    std::ranges::copy(cluster_.verdict(), std::back_inserter(outcome_.violations));
+    for (const Hosts& rack : hosts_.racks()) recount_without(rack);
+  }
+
+  void recount_without(const Hosts& rack) {
+    recount::Directories others;
+    for (const std::string& host : hosts_.all()) {
+      if (rack.contains(host) || lost_.contains(host)) continue;
+      others.archives.push_back(
+          {"archive", cluster_.archive_disks().at(archiver_on(host))->after_power_cut(0)});
+    }
+    recount::History history(cluster_.instrument(), others);
+    for (const auto& [id, summary] : cluster_.retired()) {
+      const recount::Run run = load_run(history, id, Duration::zero());
+      const recount::Verdict verdict =
+          compare(cluster_.instrument(), run, count_run(history, run, [](uint64_t /*events*/) {}));
+      ++outcome_.faults["recount"];
+      if (!verdict.equal()) fail(fmt::format("run {}: {}", id, verdict.differences.front()));
+    }
+  }
+
+  bool trace_;
+  StormOutcome outcome_;
+  RackedHosts hosts_;
+  Cluster cluster_;
+  sim::World& world_ = cluster_.world();
+  /// Neither lost nor full.
+  Hosts sound_ = hosts_.all();
+  Hosts lost_;
+};
+
+}  // namespace
+
+StormOutcome run_lasting_storm(uint64_t seed, bool trace) {
+  return LastingStorm(seed, trace).run();
+}
+
+}  // namespace halvard::system

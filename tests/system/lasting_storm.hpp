@@ -1,0 +1,10 @@
+#pragma once
+
+#include "system/storm.hpp"
+
+namespace halvard::system {
+
+/// The storm of `Crowd::kLasting`.
+StormOutcome run_lasting_storm(uint64_t seed, bool trace);
+
+}  // namespace halvard::system
