@@ -46,7 +46,12 @@ inline int64_t time_between(int64_t earlier_ns, int64_t later_ns) {
   return later_ns > earlier_ns ? INT64_MAX : -INT64_MAX;
 }
 
-/// The same for marks that have a `time_ns` on the clock of the time that is sought.
+/// `time_ns + step_ns`, in the same way.
+inline int64_t time_after(int64_t time_ns, int64_t step_ns) {
+  return time_between(-std::max(step_ns, -INT64_MAX), time_ns);
+}
+
+/// `find_pulse` for marks that have a `time_ns` on the clock of the time that is sought.
 template <std::ranges::random_access_range Marks>
 auto find_pulse_at(const Marks& marks, int64_t time_ns, double period_ns = 0) {
   return find_pulse(

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/pulse_ranges.hpp"
+#include "formats/moment.hpp"
 #include "formats/piece_listing.hpp"
 #include "formats/readings.hpp"
 
@@ -70,11 +71,16 @@ struct Batch {
   bool kept_if_refused = false;
   /// With `late`: the events' pulse is not known. They are saved, and tallied in the present run.
   bool unplaced = false;
+  /// The library's own, for timing and the sensors that follow it: when the last of `pulses` was
+  /// given, or the readings were taken. A batch that holds nothing else is a watermark in time.
+  std::optional<Moment> taken;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
                  left_out, late, without_ids, omission, manifest, continued, cursor_if_refused,
-                 interrupted, kept_if_refused, unplaced)
+                 interrupted, kept_if_refused, unplaced, taken)
 
   bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
+  /// Whether one of its readings is to be placed by its time.
+  bool lacks_pulse(const Reading& reading) const { return taken && reading.pulse == Pulse{}; }
 };
 
 /// Sorts and packs events, so their order is not kept. `pixels` is as long as `tofs_ns`, or empty

@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "formats/batch.hpp"
-#include "formats/transit.hpp"
 #include "model/shares/stripe_layout.hpp"
 #include "runtime/message.hpp"
 
@@ -23,6 +22,9 @@ namespace halvard::source {
 /// flow control: an ingest always reads, so that a `Ping` tells a busy ingest from a paused one.
 inline constexpr size_t kMaxFlightBytes = size_t{32} << 20;
 inline constexpr size_t kMaxFlightParcels = 512;
+
+/// An ingest turns away a library that speaks another.
+inline constexpr uint32_t kProtocol = 1;
 
 /// Asks an ingest to take the source's stream over.
 struct Open {
@@ -40,8 +42,8 @@ struct Open {
   /// A new life replaces only the one that a `Challenge` has named to it. So the delayed `Open` of
   /// a dead life cannot evict its successor, of which it never heard.
   uint64_t replaces = 0;
-  /// It has readings to stamp that it may have taken while it got no ticks.
-  bool wants_history = false;
+  /// It answers each `Tick`.
+  bool follows_timing = false;
   /// It may be unable to go on from the standing, and would then leave the incumbent alone.
   bool wants_preview = false;
   /// Whether this life goes on from the saved cursor, if it says.
@@ -50,8 +52,10 @@ struct Open {
   bool plays = false;
   /// It is rejected if any life but this one has the stream and has not ended.
   std::optional<uint64_t> only_replaces;
-  MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces, wants_history,
-                 wants_preview, resumes, plays, only_replaces)
+  /// A library that does not say speaks 0.
+  uint32_t protocol = 0;
+  MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces, follows_timing,
+                 wants_preview, resumes, plays, only_replaces, protocol)
 };
 
 struct Challenge {
@@ -107,12 +111,11 @@ struct Parcel {
   Batch batch;
   /// The longest time of flight among some of its events, which ingest may not get to see.
   std::optional<int32_t> sampled_flight_ns;
-  /// Answers a `closing` tick: no reading waits behind it.
-  bool placed = false;
-  /// From the timing system: when its library got the batch, and how late that is known to be.
-  std::optional<HostTime> given;
-  int64_t given_age_ns = 0;  ///< With readings: how long they had waited when it was sent.
-  MSGPACK_DEFINE(sequence, settled, batch, sampled_flight_ns, placed, given, given_age_ns)
+  /// From timing and the sensors that follow it, if they have changed.
+  ClockMeetings meetings;
+  /// With readings: how long they had waited when it was sent.
+  int64_t given_age_ns = 0;
+  MSGPACK_DEFINE(sequence, settled, batch, sampled_flight_ns, meetings, given_age_ns)
 };
 
 /// Is answered at once with a `Pong`, and with `LogReached` after a round trip to the log.
@@ -153,37 +156,33 @@ struct Rejected {
   MSGPACK_DEFINE(reason)
 };
 
-/// When a pulse began, as the timing system declared it.
-struct PulseTime {
-  Pulse pulse;
-  int64_t time_ns = 0;
-  MSGPACK_DEFINE(pulse, time_ns)
-};
-
-/// Sent to a source of sensors each time that the timing system has closed a window.
+/// Asks a source that follows timing for a watermark, as when timing has closed a window.
 struct Tick {
   static constexpr MessageType kType = 0x030a;
 
-  Pulse closed;
-  /// Where the window under way is due to end. The same as `closed` while timing is idle.
-  Pulse next;
-  int64_t period_ns = 0;
-  /// How long the ingest has known it.
-  int64_t age_ns = 0;
-  /// The timing system's time for the last pulse before `closed`, or 0 if it gave none.
-  int64_t time_ns = 0;
-  /// In the first tick after `Open::wants_history`, what timing did since the source's watermark,
-  /// in order of both pulse and time. From each, pulses came steadily for as long as the next
-  /// allows.
-  std::vector<PulseTime> history;
-  /// It is no news of timing. The source is about to be closed, so its readings are waited for.
-  bool closing = false;
-  /// How long it was held up between the timing system's program and the ingest.
-  int64_t delay_ns = 0;
-  std::optional<HostTime> sent;
-  /// It is no news of timing either, and only keeps `sent` fresh while timing is idle.
-  bool repeat = false;
-  MSGPACK_DEFINE(closed, next, period_ns, age_ns, time_ns, history, closing, delay_ns, sent, repeat)
+  /// By the source's steady clock. An earlier watermark would not close that window.
+  int64_t not_before_ns = 0;
+  /// When the next tick is due, or 0 while timing is idle.
+  int64_t next_in_ns = 0;
+  MSGPACK_DEFINE(not_before_ns, next_in_ns)
+};
+
+/// Is answered at once, on any link. It has the source's steady clock.
+struct AskTime {
+  static constexpr MessageType kType = 0x030c;
+
+  ClockName clock = 0;
+  int64_t steady_ns = 0;
+  MSGPACK_DEFINE(clock, steady_ns)
+};
+
+struct ToldTime {
+  static constexpr MessageType kType = 0x030d;
+
+  AskTime question;
+  ClockName clock = 0;
+  int64_t steady_ns = 0;
+  MSGPACK_DEFINE(question, clock, steady_ns)
 };
 
 }  // namespace halvard::source

@@ -12,8 +12,8 @@
 #include "base/pulse_ranges.hpp"
 #include "base/recent_pulses.hpp"
 #include "formats/piece_listing.hpp"
+#include "formats/placing.hpp"
 #include "formats/readings.hpp"
-#include "formats/transit.hpp"
 #include "model/instrument/settings.hpp"
 
 namespace halvard {
@@ -228,8 +228,9 @@ struct Record {
   std::optional<Offset> orders_end;
   /// In the timing stream, if the body is of a table. 8c0f843 wrote none.
   std::optional<TableSection> section;
+  /// Only 14da856 wrote it.
+  std::optional<Moment> given;
   /// As in the `Parcel` that it was made from.
-  std::optional<HostTime> given;
   int64_t given_age_ns = 0;
   /// In a stream of sensors: from this pulse on, no reading of an earlier record is in force.
   std::optional<Pulse> interrupted_at;
@@ -243,10 +244,20 @@ struct Record {
   uint64_t origin = 0;
   /// With `settings`, if changes of the description are planned: its sensors after them all.
   std::optional<Revision> planned_sensors;
+  /// In a stream of sensors: a batch that is saved here, and placed by a later record.
+  std::optional<WaitingBatch> waiting;
+  /// Whether any such batch is still to be placed.
+  bool has_waiting = false;
+  /// With `windows`: when their pulses began, and the one before and any closed ones after them.
+  std::vector<PulseDate> dates;
+  /// With an era's first window: the last date of the eras before.
+  std::optional<PulseDate> date_before_era;
+  /// Those of the timing program, which relate the dates to other clocks.
+  ClockMeetings meetings;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
                  orders_end, section, given, given_age_ns, interrupted_at, unwatched, unplaced,
-                 origin, planned_sensors)
+                 origin, planned_sensors, waiting, has_waiting, dates, date_before_era, meetings)
 };
 
 }  // namespace halvard

@@ -15,6 +15,7 @@
 
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
+#include "platform/clock_name.hpp"
 #include "platform/etcd_store.hpp"
 #include "platform/link_threads.hpp"
 #include "platform/listener.hpp"
@@ -164,6 +165,10 @@ const Address& RealEnv::address() const {
 
 Instant RealEnv::now() const {
   return Loop::now();
+}
+
+uint64_t RealEnv::clock() const {
+  return steady_clock_name();
 }
 
 int64_t RealEnv::wall_ns() const {

@@ -67,6 +67,7 @@ class RealEnv final : public Env {
 
   const Address& address() const override;
   Instant now() const override;
+  uint64_t clock() const override;
   int64_t wall_ns() const override;
   uint64_t random() override;
   Pending after(Duration delay, std::function<void()> callback) override;

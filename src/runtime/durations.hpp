@@ -14,7 +14,8 @@ inline constexpr Duration kLeastWait = 10ms;
 /// No ingest is given longer to say anything, nor at first to get a step further, since frames are
 /// promised within 5 s of a recovery. Pings and retries are at most a tenth of it apart.
 inline constexpr Duration kLongestWait = 2500ms;
-/// How often a source that follows timing tries its ingest while timing stands still.
+/// How often clocks are compared, and a source that follows timing tries its ingest while timing
+/// stands still.
 inline constexpr Duration kNudgeInterval = 1s;
 /// What each byte on its way adds to a wait. A ping stands behind it, and a move sends it again.
 inline constexpr Duration kWaitForByte{40};

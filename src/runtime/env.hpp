@@ -24,6 +24,9 @@ class Env {
 
   virtual const Address& address() const = 0;
   virtual Instant now() const = 0;
+  /// Names the steady clock that `now` reads. Processes share one on a machine until it boots or
+  /// sleeps. It is never 0.
+  virtual uint64_t clock() const = 0;
   /// Nanoseconds since 1970. It may be wrong, so it only labels and measures.
   virtual int64_t wall_ns() const = 0;
   virtual uint64_t random() = 0;

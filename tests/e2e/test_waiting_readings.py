@@ -4,7 +4,6 @@ import signal
 import time
 
 import pytest
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 
 
@@ -19,9 +18,7 @@ def play_in_real_time(stepped, pulses):
         stepped.play(1)
 
 
-@pytest.mark.parametrize(
-    "end", [pytest.param("killed", marks=open_bug("waiting-readings-are-lost")), "closed"]
-)
+@pytest.mark.parametrize("end", ["killed", "closed"])
 def test_a_reading_that_waits_for_silent_timing_outlasts_its_source(stepped, end):
     cluster = stepped.cluster
     outcomes = []
@@ -39,11 +36,10 @@ def test_a_reading_that_waits_for_silent_timing_outlasts_its_source(stepped, end
         play_in_real_time(stepped, 30)
     stepped.shown()
     saved = [one["value"] for one in readings_in(cluster)]
-    assert saved or outcome.fate != "saved"
-    expect(saved == [4], f"the reading in a frame, but it is {outcome}")
+    assert (outcome.fate, saved) == ("saved", [4])
 
 
-def lateness_of_a_reading_in_a_pause(stepped, give):
+def reading_in_a_pause(stepped, give):
     with stepped.source("sample", timeout=PATIENCE) as sample:
         play_in_real_time(stepped, 60)
         sample._process.send_signal(signal.SIGSTOP)
@@ -56,19 +52,19 @@ def lateness_of_a_reading_in_a_pause(stepped, give):
         play_in_real_time(stepped, 60)
     stepped.play(12)
     (reading,) = wait_for(lambda: readings_in(stepped.cluster), "the reading")
-    return reading["pulse"] - given_in
+    return reading, given_in
 
 
 def test_a_reading_that_is_given_to_a_paused_send_keeps_its_pulse(stepped):
-    late = lateness_of_a_reading_in_a_pause(stepped, lambda it: it.send_reading("temperature", 4))
-    assert abs(late) < 30
+    reading, given_in = reading_in_a_pause(stepped, lambda it: it.send_reading("temperature", 4))
+    assert abs(reading["pulse"] - given_in) <= 1
 
 
-@open_bug("paused-send-stamps-late")
-def test_a_line_without_a_time_that_is_given_to_a_paused_send_keeps_its_pulse(stepped):
+def test_a_line_without_a_time_that_is_given_to_a_paused_send_is_marked(stepped):
     def give(sample):
         sample._send({"readings": [{"name": "temperature", "value": 4}]})
 
-    late = lateness_of_a_reading_in_a_pause(stepped, give)
-    assert late > -30
-    expect(late < 30, f"its own pulse, but it is {late} late")
+    reading, given_in = reading_in_a_pause(stepped, give)
+    assert reading["placement"] == "estimated"
+    assert given_in - 30 < reading["earliest_pulse"] <= given_in
+    assert given_in + 119 <= reading["latest_pulse"] == reading["pulse"]

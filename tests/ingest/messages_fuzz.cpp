@@ -21,7 +21,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const char* name : {"timing", "left", "sensors"}) {
     links.push_back(env.dial(rig.ingests[0]));
     const int64_t now = rig.world.now().time_since_epoch().count();
-    links.back()->send(source::Open{name, 1, false, now, Duration(1s).count()});
+    links.back()->send(source::Open{.source = name,
+                                    .session = 1,
+                                    .stamp = now,
+                                    .patience_ns = Duration(1s).count(),
+                                    .follows_timing = true,
+                                    .protocol = source::kProtocol});
   }
   rig.world.run_for(50ms);
 

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import halvard
 import pytest
 from harness import PROGRAM, wait_for
-from harness.open_bugs import expect, open_bug
 
 from .beam import start, time_of
 from .facility import ev44
@@ -90,8 +89,7 @@ def test_a_run_can_be_stopped_while_the_bridge_is_cleanly_stopped(cluster, kafka
     assert cluster.audited_run(run)["audit"] == "equal"
 
 
-@open_bug("producers-delay-stamps-early")
 def test_a_sensor_keeps_its_pulses_though_producers_linger(cluster, kafka):
     start(cluster, detectors_file(cluster, kafka, 500))
     off = seconds_off(cluster, kafka, 0, linger_ns=4 * 10**9)
-    expect(off < 2, f"the reading is {off} s from its pulse")
+    assert off < 2

@@ -76,6 +76,7 @@ struct World::State {
   std::map<std::string, std::vector<MetaValue>> etcd_past;
   std::map<std::string, MetaValue> etcd;
   std::map<Address, Host*> hosts;
+  std::map<Address, std::optional<World::Clocks>> clocks;
   std::map<Address, Process> processes;
   std::list<std::weak_ptr<Connection>> connections;
   std::multimap<Instant, std::function<void()>> agenda;

@@ -11,13 +11,22 @@ class SimEnv : public Env {
   SimEnv(World::State& world, Process& process)
       : world_(world),
         process_(process),
+        clocks_(world.clocks[process.address]),
         etcd_(make_etcd_client(world, process)),
         clock_error_(process.host != nullptr ? Duration{} : world.between(-3600s, 3600s)) {}
 
   const Address& address() const override { return process_.address; }
-  Instant now() const override { return world_.now; }
+  Instant now() const override {
+    if (!clocks_) return world_.now;
+    const Duration drift = world_.now.time_since_epoch() / 1000 * clocks_->drift_ppm / 1000;
+    return world_.now + clocks_->steady_offset + drift;
+  }
+  uint64_t clock() const override {
+    return clocks_ ? clocks_->name : std::hash<Address>()(address()) | 1;
+  }
   int64_t wall_ns() const override {
-    return (world_.now.time_since_epoch() + World::kWallOffset + clock_error_).count();
+    const Duration error = clocks_ ? clocks_->wall_error : clock_error_;
+    return (world_.now.time_since_epoch() + World::kWallOffset + error).count();
   }
   uint64_t random() override { return world_.random(); }
 
@@ -55,6 +64,7 @@ class SimEnv : public Env {
  private:
   World::State& world_;
   Process& process_;
+  const std::optional<World::Clocks>& clocks_;
   std::unique_ptr<MetaStore> etcd_;
   /// The wall clock of a process without a host is wrong, by its own amount.
   Duration clock_error_;
@@ -87,6 +97,10 @@ World::~World() {
 
 void World::place(const Address& address, Host& host) {
   state_->hosts[address] = &host;
+}
+
+void World::set_clocks(const Address& address, const Clocks& clocks) {
+  state_->clocks[address] = clocks;
 }
 
 void World::set_cut_off(Host& host, bool cut_off) {

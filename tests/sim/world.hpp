@@ -21,6 +21,16 @@ class World {
   /// What a right wall clock adds to `now`.
   static constexpr Duration kWallOffset = 1'800'000'000s;
 
+  /// A machine's two clocks, against the world's time.
+  struct Clocks {
+    /// As `Env::clock`.
+    uint64_t name = 0;
+    Duration wall_error{};
+    Duration steady_offset{};
+    /// By how many parts in a million the steady one runs fast.
+    int64_t drift_ppm = 0;
+  };
+
   explicit World(uint64_t seed);
   ~World();
 
@@ -42,6 +52,8 @@ class World {
   /// Starts a dead process again. Does nothing to a live one.
   void restart(const Address& address);
   void set_paused(const Address& address, bool paused);
+  /// They hold at once, and for its later lives. Only the wall clock of a live process may change.
+  void set_clocks(const Address& address, const Clocks& clocks);
   /// Everything that the process does happens up to this much later.
   void set_slow(const Address& address, Duration delay);
   /// From now on `change` sees, and may alter, every message that the process sends.

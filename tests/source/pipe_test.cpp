@@ -56,11 +56,10 @@ TEST(Pipe, ReadsAFileAsAWindowsEditorSavesIt) {
 TEST(Pipe, SaysWhenABatchWasGiven) {
   std::istringstream input("{\"monotonic_ns\": 5}\n{}");
   BatchReader reader(input);
-  const Instant began = std::chrono::steady_clock::now();
   ASSERT_TRUE(reader.next());
   EXPECT_EQ(reader.given_at(), Instant(Duration(5)));
   ASSERT_TRUE(reader.next());
-  EXPECT_GE(reader.given_at(), began);
+  EXPECT_EQ(reader.given_at(), std::nullopt);
 }
 
 TEST(Pipe, NamesWhatIsWrong) {

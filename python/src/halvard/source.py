@@ -14,7 +14,6 @@ import math
 import operator
 import os
 import queue
-import select
 import shutil
 import subprocess
 import threading
@@ -38,7 +37,6 @@ MAX_CURSOR_BYTES = 64 << 10
 # More than a batch, and each of its events, take of the buffer once they are packed.
 _BATCH_BYTES = 512
 _EVENT_BYTES = 9
-_FLUSH_STEP = 0.25
 _PIXEL_TYPE = np.dtype("<u4")
 _TOF_TYPE = np.dtype("<i4")
 _tells_of_saving = operator.methodcaller("startswith", b'{"type":"saved"')
@@ -120,7 +118,7 @@ class Source:
 
     `cluster` is a `client.toml` (default: `$HALVARD_CLUSTER`), and `program` is `halvard` itself
     (default: `$HALVARD`, or else the one on the PATH). For sensors, `follow_timing` has the library
-    stamp readings and send the watermarks. `timeout` is in seconds, for joining and for closing.
+    time readings and send the watermarks. `timeout` is in seconds, for joining and for closing.
 
     `buffer_bytes` is the memory for batches that wait. With `spool`, a directory of this source's
     own, they go on to disk, up to `spool_bytes`, and outlast a crash; what does not fit is declared
@@ -345,17 +343,9 @@ class Source:
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits for the outcome of every batch so far, or raises `TimeoutError`."""
-        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         with self._changed:
             last = self._settled + len(self._unsettled)
-        while True:
-            with self._changed:
-                step = min(deadline - time.monotonic(), _FLUSH_STEP)
-                done = self._changed.wait_for(lambda: self._settled >= last, step)
-            if done or time.monotonic() >= deadline:
-                break
-            self._tell_of_waiting()
-        with self._changed:
+            done = self._changed.wait_for(lambda: self._settled >= last, timeout)
             self._raise_untold()
             if self._ended is not None and not self._closing:
                 raise SourceError(self._ended)
@@ -400,19 +390,6 @@ class Source:
             self.sign_off()
         else:
             self.close()
-
-    def _tell_of_waiting(self) -> None:
-        """Readings then wait no longer for a timing system that stands. This never blocks."""
-        if not self._sending.acquire(blocking=False):
-            return
-        try:
-            with contextlib.suppress(OSError, ValueError):
-                pipe = select.poll()
-                pipe.register(self._input, select.POLLOUT)
-                if pipe.poll(0):
-                    os.write(self._input.fileno(), b'{"flush":true}\n')
-        finally:
-            self._sending.release()
 
     def _wait_for_room(self, timeout: float) -> bool:
         def has_room() -> bool:

@@ -24,9 +24,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// They say how the work is spread.
-constexpr std::array<std::string_view, 5> kProcessKeys{"processes", "hosts", "shares", "stand_in",
-                                                       "snapshots"};
+/// They decide no bins.
+constexpr std::array<std::string_view, 6> kProcessKeys{
+    "processes", "hosts", "shares", "stand_in", "snapshots", "shares_timing_clock"};
 
 void for_each_pixel_file(toml::table& instrument, const std::function<void(std::string&)>& visit) {
   for (toml::node& bank : *instrument["bank"].as_array()) {

@@ -126,6 +126,8 @@ struct SourceSpec {
   std::vector<FormerSensor> former_sensors;
   /// A monitor's times count from the pulse that made each neutron, though there is a band.
   bool whole_times = false;
+  /// For sensors: their machine's clock, and their readings' times, are the timing system's.
+  bool shares_timing_clock = false;
 
   bool has_events() const { return kind == SourceKind::kDetector || kind == SourceKind::kMonitor; }
 };
@@ -140,8 +142,9 @@ struct ProcessCounts {
   uint32_t ingests = 2;
 };
 
-/// The timing system is always the first source, and is named `timing`.
+/// The timing system is always the first source.
 inline constexpr SourceIndex kTimingSource = 0;
+inline constexpr const char* kTimingName = "timing";
 
 /// A checked description. It is cheap to load: per-pixel tables are made on demand, by bank.
 struct Instrument {

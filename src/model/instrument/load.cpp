@@ -47,6 +47,21 @@ void load_monitors(const StrictTable& description, Instrument& instrument) {
   }
 }
 
+void load_shared_clocks(const StrictTable& description, Instrument& instrument) {
+  constexpr std::string_view kKey = "shares_timing_clock";
+  std::vector<std::string_view> names;
+  for (const SourceSpec& source : instrument.sources) {
+    if (source.kind == SourceKind::kSensors) names.emplace_back(source.name);
+  }
+  for (const std::string& name : description.texts(kKey)) {
+    if (std::ranges::count(names, name) == 0) {
+      description.fail(
+          kKey, fmt::format("'{}' is not a source of sensors; {}", name, suggest(name, names)));
+    }
+    instrument.sources[*instrument.find_source(name)].shares_timing_clock = true;
+  }
+}
+
 void load_sensors(const StrictTable& description, Instrument& instrument) {
   std::vector<std::string> names;
   for (const toml::table* entry : description.tables("sensor")) {
@@ -193,10 +208,10 @@ std::vector<Instrument> load_all(const toml::table& facility, std::string_view o
 
 Instrument load_instrument(const toml::table& table) {
   const StrictTable description(
-      table, with_part_keys(
-                 "", {"name", "pulse_hz", "window_pulses", "barrier_pulses",
-                      "longest_flight_time_ms", "mask", "veto_mask", "stand_in", "snapshots",
-                      "processes", "shares", "hosts", "bank", "monitor", "sensor", "histogram"}));
+      table, with_part_keys("", {"name", "pulse_hz", "window_pulses", "barrier_pulses",
+                                 "longest_flight_time_ms", "mask", "veto_mask", "stand_in",
+                                 "snapshots", "processes", "shares", "hosts", "bank", "monitor",
+                                 "sensor", "histogram", "shares_timing_clock"}));
   Instrument instrument;
   instrument.name = description.name("name");
   load_timing(description, instrument);
@@ -205,11 +220,12 @@ Instrument load_instrument(const toml::table& table) {
   }
   instrument.stand_in = description.flag("stand_in", true);
   instrument.snapshots = description.flag("snapshots", true);
-  instrument.sources.push_back({"timing", SourceKind::kTiming});
+  instrument.sources.push_back({kTimingName, SourceKind::kTiming});
   load_banks(description, instrument);
   load_monitors(description, instrument);
   if (const auto cause = check_band(instrument)) description.fail("wavelength_start", *cause);
   load_sensors(description, instrument);
+  load_shared_clocks(description, instrument);
   instrument.processes = load_processes(description);
   load_shares(description, instrument);
   instrument.settings = load_settings(description, instrument);

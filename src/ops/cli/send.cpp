@@ -16,6 +16,7 @@
 #include "platform/process_setup.hpp"
 #include "sdk/source/pipe.hpp"
 #include "sdk/source/source.hpp"
+#include "sdk/source/time_watermarks.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -92,24 +93,47 @@ class Unrelayed {
 /// Standard input, which ends early if the source fails while it has nothing to read.
 class InputWhileAlive final : public __gnu_cxx::stdio_filebuf<char> {
  public:
-  InputWhileAlive(const Source& source, Unrelayed& unrelayed)
+  /// What is there at the first look counts as written since `began`.
+  InputWhileAlive(const Source& source, Unrelayed& unrelayed, Instant began)
       : stdio_filebuf(dup(STDIN_FILENO), std::ios::in, kInputBytes),
         source_(source),
-        unrelayed_(unrelayed) {}
+        unrelayed_(unrelayed),
+        empty_at_(began) {}
+
+  /// The bytes that were read last had been written between these two times.
+  Instant written_after() const { return written_after_; }
+  Instant written_by() const { return written_by_; }
+  /// It must look often while readings come that do not say their time.
+  void look_often(bool often) { interval_ = often ? source::kInputPoll : kLookInterval; }
 
  private:
   int_type underflow() override {
+    if (gptr() != egptr()) return stdio_filebuf::underflow();
     pollfd input{STDIN_FILENO, POLLIN};
-    if (gptr() == egptr()) unrelayed_.set(Unrelayed::kAwaitingInput);
-    while (gptr() == egptr() && poll(&input, 1, kLookInterval / 1ms) <= 0) {
+    unrelayed_.set(Unrelayed::kAwaitingInput);
+    while (true) {
+      const Instant asked_at = std::chrono::steady_clock::now();
+      const int ready = poll(&input, 1, static_cast<int>(interval_ / 1ms));
+      if (ready > 0) break;
+      if (ready == 0) empty_at_ = asked_at + interval_;
       if (source_.failed()) return traits_type::eof();
     }
     unrelayed_.set(Unrelayed::kRelaying);
-    return stdio_filebuf::underflow();
+    written_after_ = empty_at_;
+    const Instant read_at = std::chrono::steady_clock::now();
+    const int_type first = stdio_filebuf::underflow();
+    written_by_ = std::chrono::steady_clock::now();
+    // A short read has taken all that there was.
+    if (std::cmp_less(egptr() - gptr(), kInputBytes / 2)) empty_at_ = read_at;
+    return first;
   }
 
   const Source& source_;
   Unrelayed& unrelayed_;
+  Duration interval_ = kLookInterval;
+  Instant empty_at_;
+  Instant written_after_;
+  Instant written_by_;
 };
 
 /// Whether the program at the other end of both pipes has gone, and has left nothing to read.
@@ -129,6 +153,7 @@ bool flush_at_end(Source& source, Duration limit, bool spools) {
 }
 
 void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
+  const Instant began = std::chrono::steady_clock::now();
   const std::chrono::seconds wait(arguments.wait_seconds);
   // An orphan that went on to join would displace the source that was started in its place.
   std::optional<Repeater> watch(std::in_place, [] {
@@ -164,13 +189,21 @@ void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
     });
   }
 
-  InputWhileAlive buffer(source, unrelayed);
+  const Instrument& instrument = cluster.facility.instrument(arguments.instrument);
+  const bool is_placed =
+      !arguments.own_watermarks &&
+      instrument.sources[*instrument.find_source(arguments.source)].kind == SourceKind::kSensors;
+  InputWhileAlive buffer(source, unrelayed, began);
+  buffer.look_often(is_placed);
   std::istream input(&buffer);
-  source::BatchReader reader(input, [&source] { std::ignore = source.flush({}); });
+  source::BatchReader reader(input);
   std::optional<std::string> failure;
   try {
     while (std::optional<Batch> batch = reader.next()) {
-      source.send(std::move(*batch), reader.given_at());
+      const std::optional<Instant> given_at = reader.given_at();
+      if (!batch->readings.empty()) buffer.look_often(is_placed && !given_at);
+      source.send(std::move(*batch), given_at.value_or(buffer.written_by()),
+                  given_at ? Duration{} : buffer.written_by() - buffer.written_after());
     }
   } catch (const Error& error) {
     failure = error.what();

@@ -34,6 +34,11 @@ uint32_t StartDigests::of(const Process& process) const {
   if (process.role != "etcd") text += common_;
   if (const auto route = cluster_.route(process.address())) text += std::to_string(route->port);
   if (!process.instrument.empty()) text += instruments_.at(process.instrument);
+  if (process.role == "ingest") {
+    for (const SourceSpec& source : cluster_.facility.instrument(process.instrument).sources) {
+      if (source.shares_timing_clock) text += " shares the clock: " + source.name;
+    }
+  }
   if (process.role == "gateway" || process.role == "archiver") {
     for (const auto& [name, recipe] : instruments_)
       text += process.role == "gateway" ? recipe : name;

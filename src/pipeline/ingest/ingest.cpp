@@ -8,6 +8,7 @@
 #include "pipeline/ingest/connections/etcd_echo.hpp"
 #include "pipeline/ingest/connections/intake.hpp"
 #include "pipeline/ingest/connections/log_echo.hpp"
+#include "pipeline/ingest/connections/orphaned_readings.hpp"
 #include "pipeline/ingest/connections/stragglers.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/stream/command_errand.hpp"
@@ -37,10 +38,10 @@ class Ingest final : public Role {
         roster_(std::move(roster)),
         log_(log::make_client(env, roster_)),
         writer_finder_(env, other_ingests(instrument_, env.address()), streams_),
-        context_{env, *log_, instrument_, roster_, writer_finder_, timing_, sensors_} {
+        context_{env, instrument_, roster_, writer_finder_, timing_, sensors_} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(
-          std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_));
+          std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_, dates_));
       log_->prepare_to_write(instrument_.stream_of(source));
     }
     timing_feed_.emplace(
@@ -95,6 +96,10 @@ class Ingest final : public Role {
           if (peer.intake) peer.intake->take(std::move(parcel));
         },
         [&](const source::Ping& ping) { answer(id, ping); },
+        [&](const source::AskTime& question) {
+          peer.link->send(
+              source::ToldTime{question, env_.clock(), env_.now().time_since_epoch().count()});
+        },
         [&](const source::Open& open) { open_source(peer, open); },
         [&](Command command) { take_command(peer, std::move(command)); },
         [&](Forward forward) { take_forward(peer, std::move(forward)); });
@@ -128,6 +133,11 @@ class Ingest final : public Role {
     auto cause = check_right(*peer.link, Right::kSend, "send data to");
     if (!cause) cause = check_source_name(instrument_, open.source);
     if (!cause && open.session == 0) cause = "a source needs a session";
+    if (!cause && open.protocol != source::kProtocol) {
+      cause =
+          "this source was built with another release of the library: rebuild it with the "
+          "cluster's";
+    }
     if (cause) return peer.link->send(source::Rejected{*cause});
 
     const int64_t now = env_.now().time_since_epoch().count();
@@ -203,20 +213,22 @@ class Ingest final : public Role {
   }
 
   void follow_timing(const log::Delivery& entry, bool after_skip) {
-    if (after_skip) {
-      timing_ = {};
-      for (auto& [id, peer] : peers_) {
-        if (peer.intake) peer.intake->on_timing_skipped();
-      }
-    }
+    if (after_skip) timing_ = {};
     const std::optional<Record> record = decode<Record>(entry.head);
     if (!record) return;
     sensors_.follow(*record, after_skip);
+    if (after_skip || era_of(record->closed) != dates_.era()) {
+      dates_ = PulseDates(instrument_.pulse_hz, era_of(record->closed));
+    }
+    dates_.follow(*record);
+    dates_.keep_last(kKeptDates);
     stragglers_.follow(era_of(record->closed));
     if (!timing_.follow(instrument_, *record, env_.now())) return;
     for (auto& [id, peer] : peers_) {
       if (peer.intake) peer.intake->on_timing();
     }
+    for (const auto& stream : streams_) stream->on_timing();
+    orphans_.look_later();
   }
 
   Env& env_;
@@ -227,10 +239,12 @@ class Ingest final : public Role {
   std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, roster_);
   LogEcho echo_{env_, roster_, instrument_.stream_of(kTimingSource)};
   EtcdEcho etcd_echo_{env_, log::chain_key(instrument_.stream_of(kTimingSource))};
+  PulseDates dates_{instrument_.pulse_hz, 0};
   std::vector<std::unique_ptr<Stream>> streams_;
   WriterFinder writer_finder_;
   Stragglers stragglers_{env_, *log_, instrument_, writer_finder_};
   TimingView timing_;
+  OrphanedReadings orphans_{env_, *log_, instrument_, timing_, writer_finder_};
   KnownSensors sensors_{env_, *log_, instrument_};
   Context context_;
   std::optional<TimingFeed> timing_feed_;

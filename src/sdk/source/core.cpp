@@ -5,12 +5,15 @@
 #include <numeric>
 #include <utility>
 
+#include "base/find_pulse.hpp"
 #include "compute/events/blocks.hpp"
 #include "formats/source_messages.hpp"
+#include "model/instrument/instrument.hpp"
+#include "sdk/source/clock_watch.hpp"
 #include "sdk/source/flight_limit.hpp"
 #include "sdk/source/ingest_selector.hpp"
 #include "sdk/source/joiner.hpp"
-#include "sdk/source/timing_follower.hpp"
+#include "sdk/source/time_watermarks.hpp"
 #include "storage/pieces/sender.hpp"
 
 namespace halvard {
@@ -43,42 +46,44 @@ class Core final : public SourceCore {
             [this] {
               return established_ ? options_.outlasts_refusal : options_.outlasts_first_refusal;
             }});
+    if (options_.follow_timing || options_.name == kTimingName)
+      clocks_.emplace(env, options_.ingests);
     if (!options_.follow_timing) return;
-    follower_.emplace(
-        env, options_.buffer_bytes / 2,
-        TimingFollower::Outlet{[this](Batch batch, Duration age) { accept(std::move(batch), age); },
-                               [this](Pulse closed) { send_watermark(closed); },
+    watermarks_.emplace(
+        env,
+        TimeWatermarks::Outlet{[this](std::optional<Moment> now) { send_watermark(now); },
                                [this] { return waiting_.size(); },
                                [this] { return ingest_selector_->least_stay(); },
-                               options_.has_backlog, [this] { send_placed(); }});
+                               [this] { return options_.has_backlog && options_.has_backlog(); }});
   }
 
   bool has_room() const override {
-    const size_t held = joiner_.weight() + (follower_ ? follower_->weight() : 0);
-    return buffered_bytes_ + held < options_.buffer_bytes;
+    return buffered_bytes_ + joiner_.weight() < options_.buffer_bytes;
   }
 
-  uint64_t send_aged(Batch batch, Duration age) override {
-    is_timing_ = is_timing_ || !batch.pulses.empty();
-    if (follower_ && !ended_) {
-      follower_->take(std::move(batch), env_.now() - age);
-    } else {
-      accept(std::move(batch), age);
+  /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
+  uint64_t send(Batch batch) override {
+    if (!clocks_) {
+      batch.taken.reset();
+    } else if (!batch.taken && (!batch.readings.empty() || options_.name == kTimingName)) {
+      batch.taken = moment_at(env_);
     }
-    return ++last_number_;
-  }
-
-  void hurry() override {
-    if (follower_ && !ended_) follower_->hurry();
+    bool joined = joiner_.add(batch);
+    const bool released = !joined && release_joined();
+    if (released) joined = joiner_.add(batch);
+    const uint64_t number = ++last_number_;
+    if (!joined) push(number, std::move(batch));
+    if (joined && (joiner_.finished() || waiting_.empty())) joined = !release_joined();
+    if (!joined || released) proceed();
+    return number;
   }
 
   void abandon(const std::string& reason) override { end(reason, highest_sent_); }
 
   bool ended() const override { return ended_.has_value(); }
   std::string trouble() const override {
-    std::string cause = ingest_selector_ ? ingest_selector_->trouble() : "";
-    if (cause.empty() && sender_) cause = sender_->trouble();
-    return cause.empty() && follower_ ? follower_->trouble() : cause;
+    const std::string cause = ingest_selector_ ? ingest_selector_->trouble() : "";
+    return cause.empty() && sender_ ? sender_->trouble() : cause;
   }
   uint64_t switches() const override {
     return ingest_selector_ ? ingest_selector_->switches() : final_switches_;
@@ -98,32 +103,7 @@ class Core final : public SourceCore {
     Instant sent_at;
     /// Of its parcel, which is light if its events went as pieces.
     size_t sent_weight = 0;
-    /// As in a `Parcel`.
-    bool placed = false;
-    std::optional<HostTime> given;
-    Duration given_age{};
-    /// When its readings were taken, if it follows timing.
-    std::optional<Instant> taken_at;
   };
-
-  /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
-  void accept(Batch batch, Duration age = {}) {
-    bool joined = joiner_.add(batch);
-    const bool released = !joined && release_joined();
-    if (released) joined = joiner_.add(batch);
-    const uint64_t number = ++last_accepted_;
-    if (!joined) {
-      push(number, std::move(batch));
-      if (is_timing_) {
-        waiting_.back().given = host_time(env_.wall_ns(), env_.now());
-        waiting_.back().given_age = age;
-      } else if (follower_ && !waiting_.back().batch.readings.empty()) {
-        waiting_.back().taken_at = env_.now() - age;
-      }
-    }
-    if (joined && (joiner_.finished() || waiting_.empty())) joined = !release_joined();
-    if (!joined || released) proceed();
-  }
 
   void push(uint64_t number, Batch batch, std::vector<uint64_t> events = {}) {
     if (events.empty()) {
@@ -143,7 +123,7 @@ class Core final : public SourceCore {
   bool release_joined() {
     if (joiner_.empty()) return false;
     auto [batch, events] = joiner_.take();
-    const uint64_t first = last_accepted_ + 1 - events.size();
+    const uint64_t first = last_number_ + 1 - events.size();
     push(first, std::move(batch), std::move(events));
     return true;
   }
@@ -159,17 +139,18 @@ class Core final : public SourceCore {
   /// Ingest would refuse a batch of the library's own behind it, and tell the operator.
   bool is_signing_off() const { return !waiting_.empty() && waiting_.back().batch.sign_off; }
 
-  void send_watermark(Pulse closed) {
-    if (is_signing_off()) return;
-    push(0, Batch{.closed = closed});
+  void send_watermark(std::optional<Moment> now) {
+    if (ended_ || is_signing_off()) return;
+    push(0, Batch{.taken = now});
     proceed();
   }
 
-  void send_placed() {
-    if (is_signing_off()) return;
-    push(0, {});
-    waiting_.back().placed = true;
-    proceed();
+  /// What is from before a reboot is at least as old as that.
+  int64_t age_of(const Moment& taken) const {
+    const Moment now = moment_at(env_);
+    return now.clock == taken.clock
+               ? time_after(time_between(taken.steady_ns, now.steady_ns), taken.leeway_ns)
+               : std::max<int64_t>(time_between(taken.wall_ns, now.wall_ns), now.steady_ns);
   }
 
   void open() {
@@ -177,6 +158,8 @@ class Core final : public SourceCore {
     attached_ = false;
     ingest_selector_->expect(0);
     round_trip_ = {};
+    // So the first parcel is sure to bring a meeting.
+    if (clocks_) ingest_selector_->send(clocks_->question());
     send_open(std::nullopt);
   }
 
@@ -185,9 +168,9 @@ class Core final : public SourceCore {
     const Duration patience =
         std::min(ingest_selector_->least_stay() + 2 * round_trip_, kLongestWait);
     ingest_selector_->send(Open{options_.name, session_, established_, stamp, patience.count(),
-                                replaces_, follower_ && follower_->has_waiting(),
-                                events_.may_replace != nullptr, options_.resumes, options_.plays,
-                                options_.only_replaces});
+                                replaces_, watermarks_.has_value(), events_.may_replace != nullptr,
+                                options_.resumes, options_.plays, options_.only_replaces,
+                                kProtocol});
   }
 
   void receive(const Message& message) {
@@ -195,8 +178,10 @@ class Core final : public SourceCore {
     const bool understood = dispatch(
         message, [&](const Ack& ack) { acknowledged(ack); },
         [&](const Tick& tick) {
-          if (follower_) return follower_->on_tick(tick);
-          if (tick.closing) send_placed();
+          if (watermarks_) watermarks_->on_tick(tick);
+        },
+        [&](const ToldTime& answer) {
+          if (clocks_) clocks_->take(answer);
         },
         [&](const Challenge& challenge) { challenged(challenge); },
         [&](const Welcome& welcome) { welcomed(welcome); },
@@ -230,7 +215,7 @@ class Core final : public SourceCore {
     highest_sent_ = settled_;
     if (!welcome.ended.empty()) return fail(welcome.ended, 0);
     attached_ = true;
-    if (follower_) follower_->on_welcome(welcome.standing);
+    if (clocks_) clocks_->repeat_news();
     least_piece_bytes_ = welcome.layout.least_piece_bytes;
     if (welcome.life == 0 || welcome.layout.stripes.empty()) {
       sender_.reset();
@@ -245,11 +230,7 @@ class Core final : public SourceCore {
   }
 
   void acknowledged(const Ack& ack) {
-    if (in_flight_ > 0) {
-      const Duration took = env_.now() - waiting_.front().sent_at;
-      ingest_selector_->satisfied(took);
-      if (follower_) follower_->on_answer(took);
-    }
+    if (in_flight_ > 0) ingest_selector_->satisfied(env_.now() - waiting_.front().sent_at);
     if (settle(ack)) transmit();
   }
 
@@ -346,9 +327,10 @@ class Core final : public SourceCore {
       const uint64_t sequence = settled_ + in_flight_ + 1;
       std::optional<Parcel> parcel = parcel_for(sequence, next.batch);
       if (!parcel || (sender_ && sequence > offered_)) break;
-      parcel->placed = next.placed;
-      parcel->given = next.given;
-      parcel->given_age_ns = (next.taken_at ? env_.now() - *next.taken_at : next.given_age).count();
+      if (clocks_) parcel->meetings = clocks_->take_news();
+      if (next.batch.taken && !next.batch.readings.empty()) {
+        parcel->given_age_ns = age_of(*next.batch.taken);
+      }
       ++in_flight_;
       next.sent_at = env_.now();
       next.sent_weight = weight_of(parcel->batch);
@@ -367,11 +349,12 @@ class Core final : public SourceCore {
       final_switches_ = ingest_selector_->switches();
       // The line may be making this call.
       hanging_up_ = env_.after({}, [this] {
+        watermarks_.reset();
+        clocks_.reset();
         ingest_selector_.reset();
         sender_.reset();
       });
     }
-    if (follower_) follower_->stop();
     timer_.cancel();
     tell_outcomes();
     while (!waiting_.empty() || release_joined()) {
@@ -390,8 +373,9 @@ class Core final : public SourceCore {
   uint64_t session_;
   uint64_t replaces_ = 0;
   std::unique_ptr<IngestSelector> ingest_selector_;
-  /// Whether it has been given pulses to declare.
-  bool is_timing_ = false;
+  /// For timing and the sensors that follow it.
+  std::optional<ClockWatch> clocks_;
+  std::optional<TimeWatermarks> watermarks_;
   bool established_ = false;
   bool attached_ = false;
   std::optional<std::string> ended_;
@@ -404,13 +388,10 @@ class Core final : public SourceCore {
   std::deque<Waiting> waiting_;
   /// The batches after those.
   Joiner joiner_;
-  /// It holds the batches after those.
-  std::optional<TimingFollower> follower_;
   std::deque<Outcome> untold_;
   uint64_t settled_ = 0;
   uint64_t highest_sent_ = 0;
   uint64_t last_number_ = 0;
-  uint64_t last_accepted_ = 0;
   size_t buffered_bytes_ = 0;
   size_t in_flight_ = 0;
   size_t in_flight_bytes_ = 0;

@@ -54,12 +54,9 @@ class SourceCore {
 
   /// The caller holds back while this is false. Room comes with an outcome.
   virtual bool has_room() const = 0;
-  /// Returns the batch's number. Once the life is over, it is refused.
-  uint64_t send(Batch batch) { return send_aged(std::move(batch), {}); }
-  /// The same for a batch whose readings were taken `age` ago.
-  virtual uint64_t send_aged(Batch batch, Duration age) = 0;
-  /// Someone waits for the outcomes so far, so readings wait no longer for timing that stands.
-  virtual void hurry() = 0;
+  /// Returns the batch's number. Once the life is over, it is refused. Readings and pulses
+  /// are of this moment, unless the batch says when they were `taken`.
+  virtual uint64_t send(Batch batch) = 0;
   /// Stops for good. Every batch that is still waiting gets its outcome from inside this call.
   virtual void abandon(const std::string& reason) = 0;
 

@@ -114,6 +114,7 @@ std::optional<Batch> BatchReader::next() {
 }
 
 std::optional<Batch> BatchReader::read() {
+  // It is no batch, and has no effect.
   static const json flush{{"flush", true}};
   json object;
   while (true) {
@@ -123,17 +124,16 @@ std::optional<Batch> BatchReader::read() {
     }
     object = json::parse(line_.data(), line_.data() + input_.gcount() - (input_.eof() ? 0 : 1));
     if (object != flush) break;
-    on_flush_();
   }
   static const std::vector<std::string_view> keys{
       "pulse", "events",    "pixels",       "readings",   "pulses",   "closed",
       "jump",  "cursor",    "sign_off",     "lost",       "left_out", "omission",
       "late",  "continued", "monotonic_ns", "interrupted"};
   const Fields fields(object, keys);
-  const Instant now = std::chrono::steady_clock::now();
-  given_at_ =
-      Instant(Duration(fields.get<int64_t>("monotonic_ns", now.time_since_epoch().count())));
-  if (given_at_ > now) {
+  given_at_.reset();
+  if (fields.has("monotonic_ns"))
+    given_at_ = Instant(Duration(fields.get<int64_t>("monotonic_ns")));
+  if (given_at_ > std::chrono::steady_clock::now()) {
     throw Error("'monotonic_ns' is in the future: it must be by this machine's CLOCK_MONOTONIC");
   }
   Batch batch;

@@ -4,7 +4,6 @@
 // little-endian arrays. Each answer is a line of JSON.
 
 #include <cstdint>
-#include <functional>
 #include <istream>
 #include <optional>
 #include <string>
@@ -19,23 +18,20 @@ inline constexpr size_t kMaxLineBytes = size_t{2} << 20;
 
 class BatchReader {
  public:
-  /// `input` outlives it. `on_flush` is called for each line that says its writer is waiting.
-  explicit BatchReader(
-      std::istream& input, std::function<void()> on_flush = [] {})
-      : input_(input), on_flush_(std::move(on_flush)), line_(kMaxLineBytes) {}
+  /// `input` outlives it.
+  explicit BatchReader(std::istream& input) : input_(input), line_(kMaxLineBytes) {}
 
   /// Nothing at the end of the input. Throws `Error`, naming the batch and the cause.
   std::optional<Batch> next();
-  /// When the last batch was given: as its line says, or else when that was read.
-  Instant given_at() const { return given_at_; }
+  /// When the last batch was given, if its line says.
+  std::optional<Instant> given_at() const { return given_at_; }
 
  private:
   std::optional<Batch> read();
 
   std::istream& input_;
-  std::function<void()> on_flush_;
   uint64_t number_ = 0;
-  Instant given_at_;
+  std::optional<Instant> given_at_;
   std::vector<char> line_;
   std::vector<uint32_t> pixels_;
   std::vector<int32_t> tofs_ns_;

@@ -17,6 +17,7 @@
 #include "platform/real_env.hpp"
 #include "sdk/source/core.hpp"
 #include "sdk/source/spooled_core.hpp"
+#include "sdk/source/time_watermarks.hpp"
 
 namespace halvard {
 namespace {
@@ -34,10 +35,6 @@ source::SpoolOptions::Kind kind_of(const Instrument& instrument, const std::stri
 
 struct Source::State {
   using Lock = std::unique_lock<std::mutex>;
-  struct Given {
-    Batch batch;
-    Instant at;
-  };
 
   State(const cluster::Cluster& cluster, const Instrument& instrument, const std::string& name,
         Options given)
@@ -116,11 +113,11 @@ struct Source::State {
 
   void hand_over() {
     Lock lock(mutex);
-    std::vector<Given> batches = std::exchange(sent, {});
+    std::vector<Batch> batches = std::exchange(sent, {});
     lock.unlock();
-    for (auto& [batch, given_at] : batches) {
+    for (Batch& batch : batches) {
       if (spool != nullptr) handed_bytes += weight_of(batch);
-      core->send_aged(std::move(batch), env.now() - given_at);
+      core->send(std::move(batch));
     }
   }
 
@@ -228,7 +225,7 @@ struct Source::State {
   /// keeps its own count.
   std::deque<size_t> weights;
   /// Those that the thread does not have yet. It is woken once for all of them.
-  std::vector<Given> sent;
+  std::vector<Batch> sent;
   /// How many calls wait to add to those.
   size_t awaiting_room = 0;
   uint64_t settled = 0;
@@ -277,15 +274,15 @@ uint64_t Source::send(Batch batch) {
   return try_send(batch, Duration::max());
 }
 
-uint64_t Source::send(Batch batch, Instant given_at) {
-  return try_send(batch, Duration::max(), given_at);
+uint64_t Source::send(Batch batch, Instant given_at, Duration leeway) {
+  return try_send(batch, Duration::max(), given_at, leeway);
 }
 
 uint64_t Source::try_send(Batch& batch, Duration limit) {
-  return try_send(batch, limit, std::chrono::steady_clock::now());
+  return try_send(batch, limit, Instant::max());
 }
 
-uint64_t Source::try_send(Batch& batch, Duration limit, Instant given_at) {
+uint64_t Source::try_send(Batch& batch, Duration limit, Instant given_at, Duration leeway) {
   State& state = *state_;
   if (batch.cursor && state.spools()) {
     throw Error("{}: a source with a spool has no cursors: it resumes from the spool", state.label);
@@ -299,14 +296,21 @@ uint64_t Source::try_send(Batch& batch, Duration limit, Instant given_at) {
   // A call that throws ends the wait too.
   const auto leave = [](size_t* count) { --*count; };
   const std::unique_ptr<size_t, decltype(leave)> waiting(&++state.awaiting_room, leave);
+  // Under the lock, so that no watermark can pass it.
+  std::optional<Moment> taken;
+  if (state.follows_timing() || state.kind == source::SpoolOptions::kTiming) {
+    taken = source::moment_at(state.env, given_at);
+    taken->leeway_ns = leeway.count();
+  }
   if (!state.wait(lock, limit, has_room)) return 0;
+  batch.taken = taken;
   state.succeed_spool(batch);
   state.signing_off = state.signing_off || batch.sign_off;
   const size_t weight = weight_of(batch);
   buffered_bytes += weight;
   if (!state.spools()) state.weights.push_back(weight);
   if (state.sent.empty()) state.env.post([&state] { state.hand_over(); });
-  state.sent.push_back({std::move(batch), given_at});
+  state.sent.push_back(std::move(batch));
   return ++state.totals.sent_batches;
 }
 
@@ -339,14 +343,6 @@ bool Source::flush(Duration limit) {
   State::Lock lock(state_->mutex);
   const uint64_t last = state_->totals.sent_batches;
   const auto done = [&] { return state_->settled >= last && state_->backlog_settled; };
-  if (!state_->follows_timing() || done()) return state_->wait(lock, limit, done);
-  if (state_->signing_off) {
-    // Readings wait for silent timing for half of the time, or in their spool for the next life.
-    if (state_->spools() || limit == Duration::max()) return state_->wait(lock, limit, done);
-    limit /= 2;
-    if (state_->wait(lock, limit, done)) return true;
-  }
-  state_->env.post([state = state_.get()] { state->core->hurry(); });
   return state_->wait(lock, limit, done);
 }
 

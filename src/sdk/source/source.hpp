@@ -39,9 +39,9 @@ class Source {
   struct Options {
     /// There is no room while this much is unacknowledged.
     size_t buffer_bytes = kDefaultBufferBytes;
-    /// Only for sensors. The library follows the timing system: it sends the watermarks, and stamps
-    /// readings whose pulse is 0 with the pulse under way. Turn it off to stamp and close pulses
-    /// yourself, as a player of recorded data must.
+    /// Only for sensors. The library sends the watermarks, and readings whose pulse is 0 are placed
+    /// by when they were given. Turn it off to state and close pulses yourself, as a player of
+    /// recorded data must.
     bool follow_timing = true;
     /// How long the constructor waits to join.
     Duration connect_limit = 20s;
@@ -86,11 +86,13 @@ class Source {
 
   /// Waits while the buffer is full, and returns the batch's number.
   uint64_t send(Batch batch);
-  /// For a relay: the batch's readings are stamped as of `given_at`, and its last pulse was then.
-  uint64_t send(Batch batch, Instant given_at);
+  /// For a relay: the batch's readings were taken, or its last pulse was given, at `given_at`.
+  /// Readings may also be from up to `leeway` before.
+  uint64_t send(Batch batch, Instant given_at, Duration leeway = {});
   /// Waits for at most `limit`. Returns 0, and leaves `batch` as it is, if there is still no room.
   [[nodiscard]] uint64_t try_send(Batch& batch, Duration limit = {});
-  [[nodiscard]] uint64_t try_send(Batch& batch, Duration limit, Instant given_at);
+  [[nodiscard]] uint64_t try_send(Batch& batch, Duration limit, Instant given_at,
+                                  Duration leeway = {});
 
   // Shorthands for `send`. Each returns the number of its last batch.
 

@@ -12,6 +12,7 @@
 #include "sdk/source/era_doubt.hpp"
 #include "sdk/source/spool_losses.hpp"
 #include "sdk/source/spool_queue.hpp"
+#include "sdk/source/time_watermarks.hpp"
 
 namespace halvard::source {
 namespace {
@@ -38,6 +39,8 @@ class Spooled final : public SpooledCore {
         spool_(std::move(spool)),
         events_(std::move(events)),
         buffer_bytes_(options.buffer_bytes),
+        is_timed_(spool_.kind == SpoolOptions::kTiming ||
+                  (spool_.kind == SpoolOptions::kReadings && options.follow_timing)),
         clock_offset_(Duration(env.wall_ns()) - env.now().time_since_epoch()),
         // Half of the buffer, so that a full spool drops batches before a full buffer stops them.
         queue_(env, disk_, {spool_.bytes, buffer_bytes_ / 2}, [this] { feed(); }),
@@ -74,7 +77,10 @@ class Spooled final : public SpooledCore {
     return queue_.memory_bytes() < buffer_bytes_ || queue_.writes_fail();
   }
 
-  uint64_t send_aged(Batch batch, Duration age) override {
+  uint64_t send(Batch batch) override {
+    if (is_timed_ && !batch.taken) batch.taken = moment_at(env_);
+    const Duration age =
+        batch.taken ? env_.now().time_since_epoch() - Duration(batch.taken->steady_ns) : Duration{};
     const SpoolPlace place{identity_.life, ++last_number_};
     if (ended_) {
       tell_through(place.number, {.fate = Outcome::kRefused, .reason = *ended_});
@@ -87,13 +93,12 @@ class Spooled final : public SpooledCore {
       if (!dropped_) dropped_.emplace();
       dropped_->place = place;
       ++dropped_->dropped;
+      dropped_->batch.taken = batch.taken;
       add_dropped(dropped_->batch, batch, spool_.kind, kFull);
     }
     feed();
     return place.number;
   }
-
-  void hurry() override { core_->hurry(); }
 
   void abandon(const std::string& reason) override {
     if (ended_) return;
@@ -221,6 +226,14 @@ class Spooled final : public SpooledCore {
     feed();
   }
 
+  /// Releases up to 14da856 kept only a wall time, which is a steady one within its boot.
+  Moment moment_of(const SpoolRecord& record) const {
+    if (record.taken_ns == 0 || record.place.life < identity_.clock_life) {
+      return {.wall_ns = record.taken_ns};
+    }
+    return {record.taken_ns - clock_offset_.count(), record.taken_ns, env_.clock()};
+  }
+
   void enter_era() {
     doubt_.reset();
     identity_.era = era_;
@@ -290,8 +303,8 @@ class Spooled final : public SpooledCore {
     } else if (!has_omission && spool_.kind != SpoolOptions::kTiming) {
       aside_.report_in(record.batch);
     }
-    const Duration age = wall_time() - Duration(record.taken_ns);
-    core_->send_aged(std::move(record.batch), std::max(age, Duration{}));
+    if (is_timed_ && !record.batch.taken) record.batch.taken = moment_of(record);
+    core_->send(std::move(record.batch));
     return true;
   }
 
@@ -332,6 +345,7 @@ class Spooled final : public SpooledCore {
   /// No later record shows that these are missing, and their outcomes are owed.
   void declare_damaged_end() {
     SpoolRecord record{.place = {identity_.life, last_number_}};
+    if (is_timed_) record.batch.taken = moment_at(env_);
     losses_->note_break();
     HALVARD_CHECK(losses_->prepare(record));
     sent_.push_back({.place = record.place, .damaged = true});
@@ -414,6 +428,8 @@ class Spooled final : public SpooledCore {
   SpoolOptions spool_;
   SourceEvents events_;
   size_t buffer_bytes_;
+  /// Whether its batches say when they were taken.
+  bool is_timed_;
   Duration clock_offset_;
   SpoolQueue queue_;
   AsideWriter aside_;

@@ -37,11 +37,10 @@ Cause check_kind(const SourceSpec& spec, const Batch& batch) {
   return std::nullopt;
 }
 
-Cause name_sensors(const SourceSpec& spec, Era era, const Batch& batch, bool stamped,
-                   Admission& verdict) {
+Cause name_sensors(const SourceSpec& spec, Era era, const Batch& batch, Admission& verdict) {
   verdict.readings = batch.readings;
   for (Reading& reading : verdict.readings) {
-    const Taking taking{era, stamped, verdict.least_version};
+    const Taking taking{era, !batch.lacks_pulse(reading), verdict.least_version};
     if (Cause cause = name_sensor(spec, taking, reading)) return cause;
   }
   return std::nullopt;
@@ -87,7 +86,9 @@ Cause check_losses(const StreamState& state, const Batch& batch) {
 Cause check_pulses(const StreamState& state, const Batch& batch) {
   std::map<Pulse, uint64_t> items;
   if (batch.has_events() && !is_late(state, batch)) items[batch.pulse];
-  for (const Reading& reading : batch.readings) ++items[reading.pulse];
+  for (const Reading& reading : batch.readings) {
+    if (!batch.lacks_pulse(reading)) ++items[reading.pulse];
+  }
   for (const PulseInfo& info : batch.pulses) ++items[info.pulse];
 
   const Pulse highest = std::max(batch.closed, items.empty() ? Pulse{} : items.rbegin()->first);
@@ -99,7 +100,10 @@ Cause check_pulses(const StreamState& state, const Batch& batch) {
     return fmt::format("pulse {} is closed: this source's first open pulse is {}",
                        items.begin()->first, state.closed);
   }
-  for (const OpenEntry& open : state.open) items[open.saved.pulse] += open.saved.items;
+  for (const OpenEntry& open : state.open) {
+    // Placing may have put any number into a pulse that this batch does not add to.
+    if (uint64_t& count = items[open.saved.pulse]; count > 0) count += open.saved.items;
+  }
   for (const auto& [pulse, count] : items) {
     if (state.timing && count > 1) return fmt::format("pulse {} is declared twice", pulse);
     if (count > kMaxPulseReadings) {
@@ -133,7 +137,7 @@ Cause check_jump(const Instrument& instrument, const StreamState& state, const B
 }  // namespace
 
 Admission judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
-                const Batch& batch, uint64_t least_version, bool stamped) {
+                const Batch& batch, uint64_t least_version) {
   Admission verdict{.least_version = least_version};
   Cause cause;
   if (!batch.manifest.pieces.empty()) {
@@ -155,7 +159,7 @@ Admission judge(const Instrument& instrument, SourceIndex source, const StreamSt
   if (!state.session.ended.empty()) cause = state.session.ended;
   if (!cause) cause = check_size(batch);
   if (!cause) cause = check_kind(instrument.sources[source], batch);
-  if (!cause) cause = name_sensors(instrument.sources[source], state.era, batch, stamped, verdict);
+  if (!cause) cause = name_sensors(instrument.sources[source], state.era, batch, verdict);
   if (!cause) cause = check_values(batch);
   if (!cause) cause = check_pulses(state, batch);
   if (!cause) cause = check_losses(state, batch);
@@ -171,7 +175,9 @@ bool is_late(const StreamState& state, const Batch& batch) {
 Pulse reach_of(const Batch& batch) {
   Pulse reach = batch.closed;
   if (batch.has_events()) reach = std::max(reach, batch.pulse + 1);
-  for (const Reading& reading : batch.readings) reach = std::max(reach, reading.pulse + 1);
+  for (const Reading& reading : batch.readings) {
+    if (!batch.lacks_pulse(reading)) reach = std::max(reach, reading.pulse + 1);
+  }
   for (const PulseInfo& info : batch.pulses) reach = std::max(reach, info.pulse + 1);
   for (const PulseRange& lost : batch.lost) reach = std::max(reach, lost.end);
   return reach;

@@ -27,7 +27,7 @@ struct Admission {
 /// Judges a batch by its stream's state alone. For a source other than the timing system, the
 /// caller must still hold `reach_of` against the timing stream.
 Admission judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
-                const Batch& batch, uint64_t least_version = 0, bool stamped = true);
+                const Batch& batch, uint64_t least_version = 0);
 
 /// Whether the batch's events are to be saved as late ones.
 bool is_late(const StreamState& state, const Batch& batch);

@@ -3,8 +3,6 @@
 #include <ranges>
 #include <utility>
 
-#include "pipeline/ingest/connections/stragglers.hpp"
-#include "runtime/durations.hpp"
 #include "storage/pieces/receipts.hpp"
 
 namespace halvard::ingest {
@@ -12,10 +10,6 @@ namespace {
 
 /// A source that has left this much unread gets no more ticks.
 constexpr size_t kMaxTickBacklog = size_t{64} << 10;
-/// Timing is silent once a tick is overdue by this.
-constexpr Duration kTickSlack = 200ms;
-/// A pulse's time may be old, as in a backlog. One this far in the future means a wrong clock.
-constexpr Duration kClockTolerance = 60s;
 
 }  // namespace
 
@@ -48,6 +42,8 @@ void Intake::confirm() {
   if (stream_.congested()) return;
   EntryComposer& entry_composer = *stream_.entry_composer();
   if (era_is_over()) entry_composer.follow_restart(context_.timing.era);
+  // The readings that waited in it are still being placed.
+  if (era_is_over()) return;
   const uint64_t incumbent = entry_composer.state().session.id;
   const bool yields = incumbent != 0 && entry_composer.state().session.ended.empty() &&
                       open_.only_replaces.value_or(incumbent) != incumbent;
@@ -91,9 +87,7 @@ void Intake::admit() {
     phase_ = Phase::kSending;
     last_sequence_ = state.session.settled.through;
     welcome();
-    send_tick();
-    if (stream_.closing()) on_closing();
-    return;
+    return stream_.prompt_guest();
   }
   phase_ = Phase::kJoining;
   joining_ = std::make_unique<WriterFinder::Errand>(
@@ -139,7 +133,6 @@ void Intake::take(source::Parcel parcel) {
       arrivals_.size() + written_.size() >= source::kMaxFlightParcels) {
     return reject("too much was sent without waiting for acknowledgements");
   }
-  if (std::exchange(closing_, false)) stream_.set_grace(kPlacingTime);
   const size_t weight = weight_of(parcel.batch);
   unacknowledged_bytes_ += weight;
   arrivals_.push_back({std::move(parcel), context_.env.now(), weight, context_.timing.closed});
@@ -150,42 +143,14 @@ bool Intake::era_is_over() const {
   return source_ != kTimingSource && stream_.entry_composer()->state().era < context_.timing.era;
 }
 
-bool Intake::timing_is_silent() const {
-  return tick_.next != tick_.closed && context_.env.now() >= next_tick_due_ + kTickSlack;
-}
-
-void Intake::on_closing() {
-  if (phase_ != Phase::kSending) return;
-  source::Tick tick = tick_;
-  tick.closing = true;
-  link_.send(tick);
-  closing_ = true;
-}
-
-/// An idle tick makes the source send the readings that waited.
-bool Intake::in_last_call() {
-  const Instant now = context_.env.now();
-  if (last_call_ends_) return now < *last_call_ends_;
-  if (!timing_is_silent()) return false;
-  last_call_ends_ = now + kLastCall;
-  last_call_ = context_.env.after(kLastCall, [this] { drain(); });
-  link_.send(source::Tick{tick_.closed, tick_.closed, tick_.period_ns, 0, tick_.time_ns});
-  return true;
-}
-
 void Intake::drain() {
-  if (era_is_over() && !in_last_call()) {
+  if (era_is_over()) {
     // The source learns what has happened when it opens again.
     stream_.entry_composer()->follow_restart(context_.timing.era);
     on_dropped();
     return stream_.detach(*this);
   }
   holding_.clear();
-  // Answers without ticks would tell the source that timing stands.
-  if (history_ && !last_call_ends_) {
-    holding_ = "The timing of the readings that waited is being read from the log.";
-    return;
-  }
   while (!arrivals_.empty()) {
     Arrival& next = arrivals_.front();
     const bool early = !next.verdict && !context_.sensors.can_judge(
@@ -218,12 +183,8 @@ bool Intake::judge_arrival(Arrival& arrival) {
     return false;
   }
   const Duration waited(arrival.parcel.given_age_ns);
-  const bool follows_timing = waited > Duration{};
-  // Its pulses say nothing of a crash while timing stands.
-  if (follows_timing && state.sensors.crashed) arrival.parcel.batch.interrupted = true;
-  arrival.verdict =
-      judge(context_.sensors.instrument(), source_, state, batch,
-            context_.sensors.least_version(state.sensors, arrival.at, waited), !follows_timing);
+  arrival.verdict = judge(context_.sensors.instrument(), source_, state, batch,
+                          context_.sensors.least_version(state.sensors, arrival.at, waited));
   arrival.verdict->listing = std::move(*listing);
   return true;
 }
@@ -278,10 +239,9 @@ void Intake::write(Arrival arrival) {
           info.pulse));
     }
   }
-  if (arrival.parcel.placed) stream_.set_grace({});
   if (verdict.refusal.empty()) doubts_.note_saved(stream_.entry_composer()->state(), arrival);
   const uint64_t sequence = arrival.parcel.sequence;
-  stream_.entry_composer()->take(std::move(arrival.parcel), std::move(*arrival.verdict));
+  stream_.take(std::move(arrival.parcel), std::move(*arrival.verdict));
   written_.push_back({stream_.entry_composer()->next(), sequence, arrival.at, arrival.weight});
 }
 
@@ -296,12 +256,6 @@ void Intake::acknowledge() {
   if (ack.through == 0) return;
   ack.refusals = stream_.entry_composer()->state().session.settled.refusals;
   link_.send(ack);
-  if (tick_.period_ns > 0 && tick_.next == tick_.closed &&
-      context_.env.now() - tick_sent_at_ >= source::kNudgeInterval) {
-    source::Tick tick = tick_;
-    tick.repeat = true;
-    send_dated(std::move(tick));
-  }
 }
 
 source::Pong Intake::pong() const {
@@ -311,67 +265,17 @@ source::Pong Intake::pong() const {
 }
 
 void Intake::on_timing() {
-  if (phase_ != Phase::kSending) return;
-  drain();
-  if (phase_ == Phase::kSending) send_tick();
+  if (phase_ == Phase::kSending) drain();
 }
 
-void Intake::on_timing_skipped() {
-  if (phase_ != Phase::kSending ||
-      context_.instrument.sources[source_].kind != SourceKind::kSensors)
-    return;
-  on_dropped();
-  stream_.detach(*this);
-}
-
-bool Intake::read_history(Pulse closed) {
-  if (history_ || closed == Pulse{} || !std::exchange(open_.wants_history, false)) {
-    return history_ != nullptr;
+bool Intake::prompt(source::Tick tick) {
+  if (phase_ != Phase::kSending || !open_.follows_timing ||
+      link_.backlog_bytes() > kMaxTickBacklog) {
+    return false;
   }
-  const StreamState& state = stream_.entry_composer()->state();
-  if (closed <= state.closed) return false;
-  history_ = std::make_unique<TimingHistory>(context_.log, context_.instrument, context_.timing,
-                                             in_era(state.era, state.closed),
-                                             [this](TimingHistory::Found found) {
-                                               history_.reset();
-                                               send_tick(std::move(found));
-                                               drain();
-                                             });
-  return true;
-}
-
-void Intake::send_tick(TimingHistory::Found found) {
-  const Instrument& instrument = context_.instrument;
-  if (instrument.sources[source_].kind != SourceKind::kSensors || last_call_ends_ ||
-      link_.backlog_bytes() > kMaxTickBacklog)
-    return;
-  const TimingView& timing = context_.timing;
-  const Pulse closed = timing.closed_in(stream_.entry_composer()->state().era);
-  if (read_history(closed)) return;
-  const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
-  tick_ = {closed, closed + (timing.idle ? 0 : left),
-           static_cast<int64_t>(1e9 / instrument.pulse_hz),
-           (context_.env.now() - timing.moved_at).count(), timing.time_ns};
-  next_tick_due_ = timing.moved_at + instrument.window_period();
-  source::Tick tick = tick_;
-  tick.delay_ns = timing.delay.count();
-  tick.history = std::move(found.pulses);
-  if (!tick.history.empty() && tick.history.back().pulse + 1 == closed) {
-    if (tick.time_ns == 0) tick.time_ns = tick.history.back().time_ns;
-    // This ingest may have heard of it long after, and no later tick will correct that.
-    if (timing.idle) {
-      const Duration age = timing.age_of(found.due_ns, context_.env.now(), context_.env.wall_ns());
-      tick.age_ns = std::max(tick.age_ns, age.count());
-      tick.delay_ns = std::max<int64_t>(tick.delay_ns - (tick.age_ns - tick_.age_ns), 0);
-    }
-  }
-  send_dated(std::move(tick));
-}
-
-void Intake::send_dated(source::Tick tick) {
-  tick_sent_at_ = context_.env.now();
-  tick.sent = host_time(context_.env.wall_ns(), tick_sent_at_);
+  if (!context_.timing.idle) tick.next_in_ns = context_.instrument.window_period().count();
   link_.send(tick);
+  return true;
 }
 
 void Intake::on_dropped() {
@@ -389,9 +293,7 @@ void Intake::reject(std::string reason) {
 void Intake::leave() {
   phase_ = Phase::kOver;
   joining_.reset();
-  history_.reset();
   retrying_.cancel();
-  last_call_.cancel();
   arrivals_.clear();
   written_.clear();
   holding_.clear();

@@ -9,14 +9,12 @@
 #include "pipeline/ingest/checks/watermark_doubts.hpp"
 #include "pipeline/ingest/stream/stream.hpp"
 #include "pipeline/ingest/stream/writer_finder.hpp"
-#include "pipeline/ingest/timeline/timing_history.hpp"
 
 namespace halvard::ingest {
 
 /// What all of an ingest's connections share.
 struct Context {
   Env& env;
-  log::Client& log;
   const Instrument& instrument;
   const log::Roster& roster;
   WriterFinder& writer_finder;
@@ -38,14 +36,12 @@ class Intake final : public Stream::Guest {
   void take(source::Parcel parcel);
   source::Pong pong() const;
   void on_timing();
-  /// A source of sensors is made to open again, and so can ask for the ticks that it has missed.
-  void on_timing_skipped();
   /// A source whose stripes have changed is made to open again, and so learns of them.
   void on_roster_change();
 
   void on_progress() override;
   void on_dropped() override;
-  void on_closing() override;
+  bool prompt(source::Tick tick) override;
 
  private:
   enum class Phase { kOpening, kConfirming, kJoining, kSending, kOver };
@@ -63,10 +59,6 @@ class Intake final : public Stream::Guest {
   void admit();
   /// Whether timing has been restarted since the stream's era began.
   bool era_is_over() const;
-  /// As the source knows it. Its readings then wait.
-  bool timing_is_silent() const;
-  /// Whether the source may still add to an era that is over.
-  bool in_last_call();
   void welcome();
   void drain();
   /// Returns false if the connection has been dropped.
@@ -75,10 +67,6 @@ class Intake final : public Stream::Guest {
   bool hold(Arrival& arrival);
   void write(Arrival arrival);
   void acknowledge();
-  /// Returns whether the first tick has to wait for what the source has missed.
-  bool read_history(Pulse closed);
-  void send_tick(TimingHistory::Found found = {});
-  void send_dated(source::Tick tick);
   void reject(std::string reason);
   void leave();
 
@@ -105,15 +93,6 @@ class Intake final : public Stream::Guest {
   /// The one that the source was given.
   std::optional<pieces::Layout> layout_;
   Pending retrying_;
-  /// The last that was sent.
-  source::Tick tick_;
-  Instant next_tick_due_;
-  Instant tick_sent_at_;
-  /// It has been told that it is about to be closed, and has sent nothing since.
-  bool closing_ = false;
-  std::unique_ptr<TimingHistory> history_;
-  std::optional<Instant> last_call_ends_;
-  Pending last_call_;
 };
 
 }  // namespace halvard::ingest

@@ -1,23 +1,15 @@
 #include "pipeline/ingest/connections/stragglers.hpp"
 
 namespace halvard::ingest {
-namespace {
-
-/// A connected source's own ingest sees to it well within this, and without a takeover.
-constexpr Duration kStragglerGrace = 500ms;
-
-}  // namespace
 
 void Stragglers::follow(Era era) {
   if (era <= era_) return;
   era_ = era;
-  const auto look_at_all = [this](bool sensors) {
+  grace_ = env_.after(kStragglerGrace, [this] {
     for (SourceIndex source = kTimingSource + 1; source < instrument_.sources.size(); ++source) {
-      if ((instrument_.sources[source].kind == SourceKind::kSensors) == sensors) look_at(source);
+      look_at(source);
     }
-  };
-  grace_ = env_.after(kStragglerGrace, [look_at_all] { look_at_all(false); });
-  sensors_grace_ = env_.after(kLastCall + kStragglerGrace, [look_at_all] { look_at_all(true); });
+  });
 }
 
 void Stragglers::look_at(SourceIndex source) {

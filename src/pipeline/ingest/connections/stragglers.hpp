@@ -7,8 +7,8 @@
 
 namespace halvard::ingest {
 
-/// How long after a restart of silent timing a source of sensors may send the readings that waited.
-inline constexpr Duration kLastCall = 2s;
+/// A connected source's own ingest sees to its stream well within this, and without a takeover.
+inline constexpr Duration kStragglerGrace = 500ms;
 
 /// Signs off the sources that a restart of timing has left behind, because they were not connected.
 /// Every ingest does so, also when it starts, so none that fails halfway leaves one waited for.
@@ -30,7 +30,6 @@ class Stragglers {
   WriterFinder& writer_finder_;
   Era era_ = 0;
   Pending grace_;
-  Pending sensors_grace_;
   std::map<SourceIndex, std::unique_ptr<log::Reader>> readers_;
   std::map<SourceIndex, std::unique_ptr<WriterFinder::Errand>> errands_;
 };

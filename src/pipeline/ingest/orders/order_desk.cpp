@@ -23,6 +23,7 @@ OrderDesk::OrderDesk(const Instrument& instrument, OrderBook& book)
 
 bool OrderDesk::can_obey(const WriterTask& order) const {
   if (order.command.lasting && kept_.missing()) return false;
+  if (order.restart > state_.era && !state_.waiting.empty()) return false;
   if (order.join || order.command.settings || !book_.missing_settings()) return true;
   // Pulses that wait for the settings have not been held against the run's preset yet.
   return !changes_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&

@@ -19,6 +19,27 @@ namespace halvard::ingest {
 
 inline constexpr uint32_t kStateFormat = 2;
 
+struct DatingState {
+  /// In order, from that of the last pulse that is in a window.
+  std::vector<PulseDate> dates;
+  /// Of the pulse that was declared last, and the earliest that it can be shown to have been due.
+  PulseDate last;
+  int64_t last_due_ns = 0;
+  /// As in a `Record`.
+  std::optional<PulseDate> before_era;
+  MSGPACK_DEFINE(dates, last, last_due_ns, before_era)
+};
+
+/// The entries from the first up to and including the last that holds a `WaitingBatch`.
+struct WaitingEntries {
+  Offset begin;
+  Offset end;
+
+  bool empty() const { return begin >= end; }
+  bool operator==(const WaitingEntries&) const = default;
+  MSGPACK_DEFINE(begin, end)
+};
+
 struct TimingState {
   /// The closed pulses that are in no window yet. It has only `begin`, `end`, `pulses` and
   /// `earlier`.
@@ -142,6 +163,16 @@ struct StreamState {
   /// As in a `Standing`, when the entry was written.
   int64_t era_age_ns = 0;
   SensorWatch sensors;
+  /// Of this and earlier lives of the source.
+  ClockMeetings meetings;
+  /// In the timing stream.
+  std::optional<DatingState> dating;
+  /// Those that are still to be placed.
+  WaitingEntries waiting;
+  /// The life has ended, and its sign-off counts once those are placed.
+  bool is_leaving = false;
+  /// It was others that ended it.
+  bool is_dismissed = false;
 
   /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
   /// would end the era.
@@ -150,7 +181,8 @@ struct StreamState {
   }
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
                  recorded, blocks, answers, timing, liveness, era, answers_from, life,
-                 pieces_listed, last_reading_ns, unused, era_age_ns, sensors)
+                 pieces_listed, last_reading_ns, unused, era_age_ns, sensors, meetings, dating,
+                 waiting, is_leaving, is_dismissed)
 };
 
 }  // namespace halvard::ingest

@@ -7,6 +7,7 @@
 #include "pipeline/ingest/orders/recent_answers.hpp"
 #include "pipeline/ingest/state/saved_state.hpp"
 #include "pipeline/ingest/state/sensor_gaps.hpp"
+#include "pipeline/ingest/timeline/dating.hpp"
 #include "pipeline/ingest/timeline/era.hpp"
 
 namespace halvard::ingest {
@@ -30,6 +31,7 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
   unpack_refusals(state_.session);
   if (source != kTimingSource) return;
   if (!state) state_.timing = first_timing_state(instrument);
+  if (!state_.dating) state_.dating.emplace();
   state_.timing->joins.resize(instrument.sources.size());
   timeline_.emplace(instrument, *state_.timing);
   if (!state) {
@@ -71,6 +73,11 @@ void EntryComposer::begin_session(const source::Open& open) {
   if (has_events_) state_.life = std::max(state_.life + 1, clock_us);
   state_.liveness.restart(state_.told_end(), !state_.cursor.empty(), open.resumes);
   state_.sensors.crashed = has_sensors_ && state_.joined && state_.liveness.is_starting();
+  // Windows still wait for the source, so this life carries that join on.
+  if (std::exchange(state_.is_leaving, false)) {
+    state_.sensors.crashed = std::exchange(state_.is_dismissed, false);
+    if (!state_.sensors.crashed) join_sensors(state_, state_.closed);
+  }
   for (OpenEntry& entry : state_.open) entry.split.begin_life();
   // No window waits for the timing system, so it needs no join.
   state_.joined = state_.joined || timeline_;
@@ -78,9 +85,11 @@ void EntryComposer::begin_session(const source::Open& open) {
 }
 
 void EntryComposer::follow_restart(Era era) {
-  if (state_.joined && state_.era < era)
+  if (state_.joined && !state_.is_leaving && state_.era < era) {
     dismiss("timing was restarted, so every source must connect afresh");
-  while (state_.era < era) {
+    if (state_.is_leaving) write({}, {});
+  }
+  while (state_.era < era && !state_.is_leaving) {
     if (!has_sensors_ || state_.sensors.unwatched)
       state_.liveness.join({state_.closed, kPulseLimit});
     state_.closed = kPulseLimit;
@@ -95,6 +104,7 @@ void EntryComposer::begin_next_era() {
   state_.closed = state_.reach = state_.recorded = {};
   state_.open.clear();
   if (state_.timing) state_.timing->forming = {};
+  if (state_.dating) state_.dating = dating_after(*state_.dating);
 }
 
 void EntryComposer::join(Pulse from, Era era, std::optional<int64_t> era_age_ns) {
@@ -106,13 +116,16 @@ void EntryComposer::join(Pulse from, Era era, std::optional<int64_t> era_age_ns)
   write({}, {.wakes = true});
 }
 
-void EntryComposer::take(source::Parcel parcel, Admission verdict) {
+void EntryComposer::note_meetings(const ClockMeetings& meetings) {
+  for (const ClockMeeting& meeting : meetings) add_meeting(state_.meetings, meeting);
+}
+
+void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional<Placed> placed) {
   source::Ack& settled = state_.session.settled;
   settled.through = parcel.sequence;
   std::erase_if(settled.refusals,
                 [&](const source::Refusal& refusal) { return refusal.sequence <= parcel.settled; });
-  Record record{
-      .gaps_at = state_.closed, .given = parcel.given, .given_age_ns = parcel.given_age_ns};
+  Record record{.gaps_at = state_.closed, .given_age_ns = parcel.given_age_ns};
   Batch& batch = parcel.batch;
   // A copy, because a slice would keep the whole message alive.
   const std::optional<Bytes>& cursor =
@@ -140,13 +153,18 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
   } else {
     verdict.index = {};
   }
+  if (!verdict.readings.empty()) batch.readings = std::move(verdict.readings);
+  if (!batch.readings.empty() || (placed && placed->saves_readings))
+    state_.last_reading_ns = outlet_.wall_ns();
   if (batch.interrupted) interrupt();
-  state_.sensors.crashed = false;
+  // The placer says where its gap ends.
+  if (placed && placed->saves_interruption) state_.liveness.start_at_once();
+  if (placed ? placed->saves_interruption : reach_of(batch) != Pulse{})
+    state_.sensors.crashed = false;
+  if (placed) add_placed(std::move(*placed), batch, record);
   if (batch.sign_off && has_sensors_) sign_sensors_off(state_, batch);
   state_.sensors.heard = std::max(state_.sensors.heard, verdict.least_version);
-  for (const Reading& reading : batch.readings) ++open_entry(reading.pulse).saved.items;
-  if (!batch.readings.empty()) state_.last_reading_ns = outlet_.wall_ns();
-  record.readings = std::move(verdict.readings);
+  if (timeline_) date_pulses(*state_.dating, batch, state_.closed, instrument_.pulse_hz);
   for (const PulseInfo& info : batch.pulses) {
     ++open_entry(info.pulse).saved.items;
     auto& declared = state_.timing->declared;
@@ -154,12 +172,7 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
     state_.timing->idle = false;
   }
   if (batch.sign_off && has_events_) batch.closed = std::max(batch.closed, state_.told_end());
-  for (const OpenEntry& entry : state_.open) {
-    if (entry.saved.pulse >= batch.closed) break;
-    if (entry.split.events() > 0) state_.liveness.lose({entry.saved.pulse, entry.saved.pulse + 1});
-  }
-  record.gaps.presumed = state_.liveness.take(batch, {state_.closed, batch.closed});
-  state_.closed = std::max(state_.closed, batch.closed);
+  advance(batch, record);
   state_.closed_by.clear();
   if (batch.sign_off) sign_off("the source has signed off");
 
@@ -170,6 +183,42 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
                             .phase = phase});
   // Only a record without pieces can say that the life is over.
   if (batch.sign_off && !batch.manifest.pieces.empty()) write({}, {});
+}
+
+void EntryComposer::advance(Batch& batch, Record& record) {
+  for (const Reading& reading : batch.readings) ++open_entry(reading.pulse).saved.items;
+  for (const OpenEntry& entry : state_.open) {
+    if (entry.saved.pulse >= batch.closed) break;
+    if (entry.split.events() > 0) state_.liveness.lose({entry.saved.pulse, entry.saved.pulse + 1});
+  }
+  record.gaps.presumed = state_.liveness.take(batch, {state_.closed, batch.closed});
+  state_.closed = std::max(state_.closed, batch.closed);
+  record.readings = std::move(batch.readings);
+}
+
+void EntryComposer::place(Placed placed) {
+  Record record{.gaps_at = state_.closed};
+  Batch batch;
+  add_placed(std::move(placed), batch, record);
+  advance(batch, record);
+  write(std::move(record), {});
+  // A dismissal ends only the readings of earlier records.
+  if (leave_if_placed()) write({}, {.wakes = true});
+}
+
+void EntryComposer::add_placed(Placed placed, Batch& batch, Record& record) {
+  batch.readings = std::move(placed.readings);
+  batch.closed = placed.closed;
+  record.waiting = std::move(placed.saved);
+  state_.waiting = placed.waiting;
+  if (placed.unwatched) {
+    state_.liveness.lose(*placed.unwatched);
+    interrupt();
+  }
+  if (placed.has_loss) {
+    record.gaps.omissions.add(
+        {1, "Readings were deleted while they waited for the timing system."});
+  }
 }
 
 OpenEntry& EntryComposer::open_entry(Pulse pulse) {
@@ -192,10 +241,7 @@ bool EntryComposer::note_events(const Batch& batch, uint64_t events) {
 }
 
 void EntryComposer::dismiss(std::string why) {
-  if (has_sensors_ && state_.joined) {
-    state_.sensors.unwatched = true;
-    interrupt();
-  }
+  if (!state_.is_leaving) state_.is_dismissed = has_sensors_ && state_.joined;
   sign_off(std::move(why));
 }
 
@@ -206,9 +252,23 @@ void EntryComposer::interrupt() {
 }
 
 /// The count rises even if no join is recorded here, since the timing stream may have one already.
-void EntryComposer::sign_off(std::string why) {
+bool EntryComposer::leave_if_placed() {
+  if (!state_.is_leaving || !state_.waiting.empty()) return false;
   ++state_.signed_off;
-  state_.joined = false;
+  state_.joined = state_.is_leaving = false;
+  if (std::exchange(state_.is_dismissed, false)) {
+    state_.sensors.unwatched = true;
+    interrupt();
+  } else if (has_sensors_) {
+    // Only closed pulses are recorded as lost.
+    state_.closed = std::max(state_.closed, std::min(state_.liveness.lost_end(), kPulseLimit - 1));
+  }
+  return true;
+}
+
+void EntryComposer::sign_off(std::string why) {
+  state_.is_leaving = true;
+  leave_if_placed();
   state_.session.ended = std::move(why);
   if (!state_.timing) return;
   state_.timing->idle = true;
@@ -278,6 +338,13 @@ void EntryComposer::append(Record record, log::Entry entry) {
     record.barrier = barrier;
   }
   if (timeline_) timeline_->restate(next_, record);
+  if (!record.windows.empty()) {
+    record_dates(*state_.dating, state_.closed, record);
+    record.meetings = state_.meetings;
+  }
+  record.has_waiting = !state_.waiting.empty();
+  // So that deleting the closed pulses leaves them.
+  if (record.has_waiting) state_.reach = std::max(state_.reach, state_.closed + 1);
   // Nodes then fetch most of a window's pieces before it closes, and only the last pulse's after.
   listed_since_wake_ = listed_since_wake_ || !record.listing.pieces.empty();
   const bool nearly_closed = listed_since_wake_ && passes(instrument_.window_pulses, 1);

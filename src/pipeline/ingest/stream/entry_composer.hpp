@@ -7,6 +7,7 @@
 #include "formats/log_entry.hpp"
 #include "pipeline/ingest/checks/admission.hpp"
 #include "pipeline/ingest/orders/order_book.hpp"
+#include "pipeline/ingest/state/placed.hpp"
 #include "pipeline/ingest/state/state.hpp"
 #include "pipeline/ingest/timeline/timeline.hpp"
 
@@ -40,9 +41,13 @@ class EntryComposer : public OrderBook {
   void join(Pulse from, Era era = 0, std::optional<int64_t> era_age_ns = {});
   /// If the stream is in that era, it had begun by then.
   void date_era(Era era, Instant by);
+  /// It only ends the life while readings wait, and must be called again once they are placed.
   void follow_restart(Era era) override;
-  /// Saves or refuses the session's next parcel.
-  void take(source::Parcel parcel, Admission verdict);
+  /// They are saved with the next entry.
+  void note_meetings(const ClockMeetings& meetings);
+  /// Saves or refuses the session's next parcel. `placed` goes into the same entry.
+  void take(source::Parcel parcel, Admission verdict, std::optional<Placed> placed = {});
+  void place(Placed placed);
 
   /// Saves a batch that a spool had set aside. The session carries on.
   void save_late(const LateBatch& batch, events::BlockIndex index);
@@ -64,6 +69,12 @@ class EntryComposer : public OrderBook {
   void begin_next_era();
   void sign_off(std::string why);
   void interrupt();
+  /// Puts the readings and the watermark into `batch`, as if the source had stated them.
+  void add_placed(Placed placed, Batch& batch, Record& record);
+  /// Takes the batch's readings and its watermark.
+  void advance(Batch& batch, Record& record);
+  /// Counts the sign-off, unless readings wait. Returns whether it did.
+  bool leave_if_placed();
   OpenEntry& open_entry(Pulse pulse);
   /// Returns false if they only repeat what an earlier life saved.
   bool note_events(const Batch& batch, uint64_t events);

@@ -14,8 +14,6 @@ constexpr Duration kComplaintMemory = 30s;
 /// More would make each command write megabytes.
 constexpr size_t kMaxCopiedAnswers = 65'536;
 constexpr Duration kCopyRetryWait = 1s;
-/// How long a source that is being closed has to show that it is alive.
-constexpr Duration kClosingGrace = 1s;
 /// Large tables are saved at one section in this time, which is a third of their carrying time.
 constexpr Duration kSectionPace = 30ms;
 /// Nodes then get a pace for every so many sections, to catch up before the change acts.
@@ -24,13 +22,14 @@ constexpr size_t kSectionsPerRest = 4;
 }  // namespace
 
 Stream::Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-               SourceIndex source, const TimingView& timing)
+               SourceIndex source, const TimingView& timing, const PulseDates& dates)
     : env_(env),
       log_(log),
       blobs_(blobs),
       instrument_(instrument),
       source_(source),
-      timing_(timing) {}
+      timing_(timing),
+      dates_(dates) {}
 
 bool Stream::congested() const {
   return (entry_composer_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||
@@ -64,13 +63,14 @@ void Stream::detach(const Guest& guest) {
   if (guest_ != &guest) return;
   vacant_since_ = env_.now();
   guest_ = nullptr;
-  set_grace(kClosingGrace);
   // The source has gone elsewhere, and finishing this takeover would undo the one there.
   if (!entry_composer_) lose();
 }
 
 void Stream::drop_guest() {
   if (guest_ != nullptr) std::exchange(guest_, nullptr)->on_dropped();
+  // No answer to a tick will come.
+  if (placer_) placer_->proceed_soon();
 }
 
 Pending Stream::submit(WriterTask order, Done done) {
@@ -119,12 +119,40 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
       EntryComposer::Outlet{append, [this] { return env_.wall_ns(); },
                             [this] { return env_.now(); }});
   orders_ = std::make_unique<OrderDesk>(instrument_, *entry_composer_);
+  if (instrument_.sources[source_].kind == SourceKind::kSensors) begin_placing();
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
   late_gate_ = std::make_unique<LateGate>(log_, instrument_, source_, *entry_composer_);
   read_answers();
   if (const auto page = orders_->kept_answers().missing()) fetch_copy_of_answers(*page);
   obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
+}
+
+void Stream::begin_placing() {
+  placer_ = std::make_unique<Placer>(
+      env_, log_, instrument_, source_, entry_composer_->state(), dates_,
+      Placer::Outlet{
+          [this](Placed placed) { entry_composer_->place(std::move(placed)); },
+          [this] { return writer_->uncommitted_bytes() < source::kMaxFlightBytes; },
+          [this](const source::Tick& tick) { return guest_ != nullptr && guest_->prompt(tick); }});
+}
+
+void Stream::take(source::Parcel parcel, Admission verdict) {
+  entry_composer_->note_meetings(parcel.meetings);
+  std::optional<Placed> placed;
+  if (placer_ && verdict.refusal.empty()) {
+    parcel.batch.readings = std::exchange(verdict.readings, {});
+    placed = placer_->take(parcel.batch, entry_composer_->next());
+  }
+  entry_composer_->take(std::move(parcel), std::move(verdict), std::move(placed));
+}
+
+void Stream::prompt_guest() {
+  if (placer_) placer_->prompt();
+}
+
+void Stream::on_timing() {
+  if (placer_) placer_->on_timing();
 }
 
 void Stream::read_settings(Offset at) {
@@ -202,12 +230,6 @@ void Stream::fetch_copy_of_answers(Offset page) {
   });
 }
 
-void Stream::set_grace(Duration left) {
-  if (!closing()) return;
-  closing_ =
-      env_.after(std::clamp(closes_by_ - env_.now(), Duration{}, left), [this] { obey_queued(); });
-}
-
 bool Stream::paces_tables(Queued& queued) {
   const Command& command = queued.order.command;
   const size_t unsaved = orders_->unsaved_table_bytes(command);
@@ -244,21 +266,12 @@ CommandReply Stream::obey(const WriterTask& order) {
 }
 
 void Stream::obey_queued() {
-  if (!entry_composer_ || closing_.waiting()) return;
+  if (!entry_composer_) return;
   for (auto queued = queued_.begin(); queued != queued_.end();) {
     const WriterTask& order = queued->order;
     if (!orders_->can_obey(order) || paces_tables(*queued)) {
       ++queued;
       continue;
-    }
-    if (order.command.kind == Command::Kind::kCloseSource && !order.command.wants_ticket &&
-        instrument_.sources[source_].kind == SourceKind::kSensors &&
-        entry_composer_->state().joined && !std::exchange(queued->announced, true)) {
-      // With no guest, the source may be on its way here from an ingest that has failed.
-      if (guest_ != nullptr) guest_->on_closing();
-      closes_by_ = env_.now() + kClosingGrace + kPlacingTime;
-      closing_ = env_.after(kClosingGrace, [this] { obey_queued(); });
-      return;
     }
     const bool was_open = entry_composer_->state().session.ended.empty();
     CommandReply reply = obey(order);
@@ -278,6 +291,11 @@ void Stream::obey_queued() {
 void Stream::advance(Offset end) {
   committed_ = end;
   copy_answers();
+  if (placer_) {
+    placer_->on_commit();
+    // A restart of timing waits for the placing.
+    obey_queued();
+  }
   if (guest_ != nullptr) guest_->on_progress();
   while (!obeyed_.empty() && committed(obeyed_.front().end)) {
     const Obeyed obeyed = std::move(obeyed_.front());
@@ -288,13 +306,13 @@ void Stream::advance(Offset end) {
 
 void Stream::lose() {
   writer_.reset();
+  placer_.reset();
   orders_.reset();
   late_gate_.reset();
   entry_composer_.reset();
   settings_reader_.reset();
   answers_reader_.reset();
   fetching_copy_.cancel();
-  closing_.cancel();
   damage_.clear();
   const auto queued = std::exchange(queued_, {});
   const auto obeyed = std::exchange(obeyed_, {});

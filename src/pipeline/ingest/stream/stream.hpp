@@ -9,6 +9,7 @@
 #include "pipeline/ingest/checks/flight_watch.hpp"
 #include "pipeline/ingest/checks/pulse_offset.hpp"
 #include "pipeline/ingest/orders/order_desk.hpp"
+#include "pipeline/ingest/placing/placer.hpp"
 #include "pipeline/ingest/stream/entry_composer.hpp"
 #include "pipeline/ingest/stream/late_gate.hpp"
 #include "runtime/role.hpp"
@@ -20,9 +21,6 @@ namespace halvard::ingest {
 /// Nothing more is taken on while a stream has this much uncommitted. Parcels alone stay below it.
 inline constexpr size_t kMaxUncommittedBytes = size_t{96} << 20;
 inline constexpr size_t kMaxWaitingOrders = 256;
-/// A source that is being closed takes silent timing to stand within this. The command's giver
-/// waits longer.
-inline constexpr Duration kPlacingTime = 6500ms;
 
 /// What has happened to one stream at this ingest, for its report.
 struct StreamCounts {
@@ -52,14 +50,14 @@ class Stream {
     virtual void on_progress() = 0;
     /// It is no longer the guest.
     virtual void on_dropped() = 0;
-    /// It is about to be closed, and may have readings to send first.
-    virtual void on_closing() = 0;
+    /// Returns false unless it follows timing, and was sent the tick.
+    virtual bool prompt(source::Tick tick) = 0;
   };
   /// Gets nothing if the stream was lost before the answer was safe.
   using Done = std::function<void(std::optional<CommandReply>)>;
 
   Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-         SourceIndex source, const TimingView& timing);
+         SourceIndex source, const TimingView& timing, const PulseDates& dates);
 
   /// Whether it has a writer, open or opening. That writer may be stale without knowing it.
   bool held() const { return writer_ != nullptr; }
@@ -74,9 +72,12 @@ class Stream {
   void attach(Guest& guest);
   Pending submit(WriterTask order, Done done);
   void detach(const Guest& guest);
-  bool closing() const { return closing_.waiting(); }
-  /// If the source is about to be closed, that happens after `left`, or when its time is up.
-  void set_grace(Duration left);
+  /// Saves or refuses the guest's next parcel.
+  void take(source::Parcel parcel, Admission verdict);
+  /// Has a guest that follows timing send a watermark.
+  void prompt_guest();
+  /// Timing has moved, started or stopped.
+  void on_timing();
 
   StreamCounts& counts() { return counts_; }
   FlightWatch& flights() { return flights_; }
@@ -87,8 +88,6 @@ class Stream {
   struct Queued {
     WriterTask order;
     Done done;
-    /// Whether the source that this closes has had its grace.
-    bool announced = false;
     /// Once its tables are being saved ahead, how many paces it has yet to rest after the last.
     std::optional<size_t> rests;
   };
@@ -100,6 +99,7 @@ class Stream {
 
   void take_over();
   void opened(Offset next, const std::optional<log::Entry>& last);
+  void begin_placing();
   void read_settings(Offset at);
   void read_answers();
   /// Their pages leave the log, so a copy stays with the log nodes, for when no archive answers.
@@ -120,9 +120,12 @@ class Stream {
   const Instrument& instrument_;
   SourceIndex source_;
   const TimingView& timing_;
+  const PulseDates& dates_;
   std::unique_ptr<log::Writer> writer_;
   std::unique_ptr<EntryComposer> entry_composer_;
   std::unique_ptr<OrderDesk> orders_;
+  /// Only for sensors.
+  std::unique_ptr<Placer> placer_;
   std::unique_ptr<log::Reader> settings_reader_;
   std::unique_ptr<log::Reader> answers_reader_;
   /// The entry of the newest page that it has copied, or is copying.
@@ -136,9 +139,6 @@ class Stream {
   std::string damage_;
   Guest* guest_ = nullptr;
   std::list<Queued> queued_;
-  /// They wait for it.
-  Pending closing_;
-  Instant closes_by_;
   Pending pacing_;
   std::deque<Obeyed> obeyed_;
   StreamCounts counts_;

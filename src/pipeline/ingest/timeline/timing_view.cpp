@@ -10,8 +10,6 @@ namespace {
 constexpr double kRateTolerance = 1.01;
 /// Timing that loses or gains less on the clock is running steadily.
 constexpr Duration kUsualDrift = 500ms;
-/// How long after its end a prompt timing system may give a pulse.
-constexpr Duration kGivingSlack = 100ms;
 constexpr Duration kOffsetMemory = 60s;
 /// Keeps sums of durations from overflowing after a leap of IDs.
 constexpr Duration kLongestStep = std::chrono::years(50);
@@ -26,19 +24,7 @@ uint64_t pulses_in(const Instrument& instrument, Duration time) {
 bool TimingView::follow(const Instrument& instrument, const Record& record, Instant now) {
   const bool first = !std::exchange(read_, true);
   const Instant written_at = date(record, now);
-  // The first record may be of any age, and would make a backlog behind it look steady.
-  const Duration held_up = first ? Duration{} : transit_.delay(record.given, now);
   if (record.closed == in_era(era, closed) && record.idle == idle) return false;
-  const bool timed = !record.windows.empty() && !record.windows.back().pulses.empty();
-  time_ns = timed ? record.windows.back().pulses.back().time_ns : 0;
-  if (first && record.given) {
-    found_closed_ = {id_of(record.closed)};
-    found_given_ns_ = record.given->wall_ns;
-  }
-  if (time_ns > 0) last_time_ns_ = time_ns;
-  found_running_ = (first || found_running_) && !(first ? record.idle : idle);
-  const Duration age = std::max(Duration(record.given_age_ns), undated_backlog(instrument, record));
-  delay = held_up + std::min(age, kLongestStep);
   const Pulse reached{id_of(record.closed)};
   if (era_of(record.closed) == era && closed != Pulse{}) {
     keep_pace(instrument, reached - closed, now);
@@ -53,28 +39,7 @@ bool TimingView::follow(const Instrument& instrument, const Record& record, Inst
   era = era_of(record.closed);
   idle = record.idle;
   moved_at = now;
-  seen_moving = !first;
   return true;
-}
-
-/// An ingest that has yet to see timing run steadily cannot tell whether these were a backlog, and
-/// no later tick will.
-Duration TimingView::undated_backlog(const Instrument& instrument, const Record& record) const {
-  if (!record.idle || !found_running_ || lag_ || !record.given || last_time_ns_ == 0 ||
-      record.given->wall_ns <= last_time_ns_) {
-    return {};
-  }
-  const Duration period = instrument.window_period() / instrument.window_pulses;
-  // The pulses since the first record took time. Times that allow less are by another clock.
-  const Pulse reached{id_of(record.closed)};
-  if (found_given_ns_ <= 0 || reached < found_closed_) return {};
-  const double least_seconds = static_cast<double>(reached - found_closed_) / instrument.pulse_hz;
-  const double told_seconds = to_seconds(Duration(last_time_ns_ - found_given_ns_));
-  if (told_seconds <
-      least_seconds - to_seconds(instrument.window_period() + 2 * period + kGivingSlack)) {
-    return {};
-  }
-  return std::max(Duration(record.given->wall_ns - last_time_ns_) - period, Duration{});
 }
 
 /// A record may be read late, and its writer's clock may be wrong. The promptest of the recent
@@ -87,11 +52,6 @@ Instant TimingView::date(const Record& record, Instant now) {
   }
   least_offset_ = std::min(least_offset_, offset);
   return Instant(Duration(record.received_ns) + std::min(least_offset_, earlier_offset_));
-}
-
-Duration TimingView::age_of(int64_t received_ns, Instant now, int64_t wall_ns) const {
-  if (!seen_moving) return Duration(wall_ns - received_ns);
-  return now - Instant(Duration(received_ns) + std::min(least_offset_, earlier_offset_));
 }
 
 void TimingView::keep_pace(const Instrument& instrument, uint64_t step, Instant now) {

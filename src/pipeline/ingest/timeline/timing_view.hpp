@@ -10,6 +10,8 @@ namespace halvard::ingest {
 
 /// Timing that has not moved for this long stands still.
 inline constexpr Duration kTimingSilence = 3s;
+/// A pulse's time that is this far from when the pulse was due is by a wrong clock.
+inline constexpr Duration kClockTolerance = 60s;
 
 /// How many pulses can come in `time`, which may be negative.
 uint64_t pulses_in(const Instrument& instrument, Duration time);
@@ -25,9 +27,6 @@ class TimingView {
   /// Whether timing may have passed `pulse` by `moment`, and be yet to tell of it, as after an
   /// outage.
   bool may_hide(const Instrument& instrument, Pulse pulse, Instant moment, Instant now) const;
-  /// How long ago it was that the clock of timing's ingest showed `received_ns`. `wall_ns` is this
-  /// host's, which serves until timing has been seen moving.
-  Duration age_of(int64_t received_ns, Instant now, int64_t wall_ns) const;
 
   Pulse closed;
   Era era = 0;
@@ -35,27 +34,13 @@ class TimingView {
   std::optional<Instant> restarted_at;
   bool idle = true;
   Instant moved_at;
-  /// Until then, `moved_at` is only when this ingest started.
-  bool seen_moving = false;
-  /// As in a `Tick`.
-  int64_t time_ns = 0;
-  Duration delay{};
 
  private:
   /// When the record was written.
   Instant date(const Record& record, Instant now);
-  /// How long after its last pulse timing signed off, if only its own host can tell.
-  Duration undated_backlog(const Instrument& instrument, const Record& record) const;
   void keep_pace(const Instrument& instrument, uint64_t step, Instant now);
 
   bool read_ = false;
-  Transit transit_;
-  /// Whether timing was under way by the first record, which may be of any age.
-  bool found_running_ = false;
-  int64_t last_time_ns_ = 0;
-  /// That record's watermark, and when it was given by the clock of timing's host, or 0.
-  Pulse found_closed_;
-  int64_t found_given_ns_ = 0;
   /// The time since it last ran steadily that its pulses do not account for. Nothing if unknown.
   std::optional<Duration> lag_ = Duration{};
   /// How much it has lately gained on the clock.

@@ -1,10 +1,11 @@
-// Which pulses the library gives to readings, against when they were really taken.
+// Which pulses readings are given, against when they were really taken.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "ingest/rig.hpp"
 #include "sdk/source/spooled_core.hpp"
+#include "sdk/source/time_watermarks.hpp"
 #include "source/memory_spool.hpp"
 
 namespace halvard::sim {
@@ -18,17 +19,18 @@ constexpr uint64_t kFirst = 960'000;
 class Thermometer {
  public:
   explicit Thermometer(double pulse_hz = 60, uint32_t window_pulses = 6, uint64_t seed = 1,
-                       Host* ingest_host = nullptr, Host* timing_host = nullptr)
+                       bool shares_clock = false)
       : rig(seed, 2,
             [&](Instrument& instrument) {
               instrument.pulse_hz = pulse_hz;
               instrument.window_pulses = window_pulses;
               instrument.barrier_pulses = 10 * window_pulses;
-            },
-            {.ingest_host = ingest_host}),
+              instrument.sources.back().shares_timing_clock = shares_clock;
+            }),
         period_(static_cast<int64_t>(1e9 / pulse_hz)),
         timing_([&] {
-          if (timing_host != nullptr) rig.world.place("timing-0", *timing_host);
+          for (const char* life : {"timing-0", "timing-1"}) rig.world.set_clocks(life, {.name = 2});
+          if (shares_clock) rig.world.set_clocks("thermometer", {.name = 4});
           return &rig.connect("timing");
         }()),
         began_(rig.world.now()) {
@@ -40,11 +42,15 @@ class Thermometer {
     spooled_ = spooled;
     if (std::exchange(started_, true)) return rig.world.restart("thermometer");
     rig.world.add("thermometer", [this](Env& env) -> std::shared_ptr<void> {
+      env_ = &env;
       SourceOptions options{
           .name = "sensors", .ingests = rig.ingests, .has_backlog = [this] { return has_input; }};
-      SourceEvents events{
-          .on_outcome = [](const Outcome& outcome) { EXPECT_EQ(outcome.reason, ""); },
-          .on_failed = [this](const std::string& reason) { failure = reason; }};
+      SourceEvents events{.on_outcome =
+                              [this](const Outcome& outcome) {
+                                EXPECT_EQ(outcome.reason, "");
+                                ++outcomes;
+                              },
+                          .on_failed = [this](const std::string& reason) { failure = reason; }};
       if (!spooled_) return std::shared_ptr(make_source_core(env, options, events));
       return std::shared_ptr<SourceCore>(
           source::make_spooled_core(env, std::make_shared<MemorySpool>(files),
@@ -76,7 +82,7 @@ class Thermometer {
   }
 
   void give(const Reading& reading, Duration age) {
-    core().send_aged({.readings = {reading}}, age);
+    core().send({.readings = {reading}, .taken = source::moment_at(*env_, env_->now() - age)});
     ++taken_;
   }
 
@@ -107,8 +113,8 @@ class Thermometer {
     rig.world.run_for((wanted + window - (rig.world.now() - began_) % window) % window);
   }
 
-  /// Requires every reading to be saved, within `error` pulses.
-  void expect_saved_within(double error) {
+  /// Requires every reading to be placed, within `error` pulses.
+  void expect_placed_within(double error) {
     rig.world.run_for(4s + rig.instrument.window_period());
     size_t saved = 0;
     for (const Seen& seen : rig.stream("sensors")) {
@@ -120,9 +126,37 @@ class Thermometer {
     EXPECT_EQ(saved, taken_);
   }
 
+  /// Requires every reading to be placed: in its own window, or with a range that holds its pulse.
+  /// Returns how many are marked.
+  size_t expect_honest() {
+    rig.world.run_for(4s + rig.instrument.window_period());
+    size_t marked = 0;
+    for (const Reading& reading : readings()) {
+      const Pulse truth{static_cast<uint64_t>(reading.value)};
+      if (reading.placement == Placing::kExact) {
+        const uint32_t window = rig.instrument.window_pulses;
+        EXPECT_EQ(round_down(reading.pulse, window).value, round_down(truth, window).value);
+      } else {
+        ++marked;
+        EXPECT_LE(reading.earliest.value, truth.value);
+        EXPECT_GE(reading.latest.value, truth.value);
+      }
+    }
+    EXPECT_EQ(unplaced(), 0);
+    return marked;
+  }
+
+  std::vector<Reading> readings() const {
+    std::vector<Reading> all;
+    for (const Seen& seen : rig.stream("sensors")) {
+      all.insert(all.end(), seen.record.readings.begin(), seen.record.readings.end());
+    }
+    return all;
+  }
+
   /// Also requires every window to be closed.
-  void expect_stamps_within(double error) {
-    expect_saved_within(error);
+  void expect_pulses_within(double error) {
+    expect_placed_within(error);
     EXPECT_GE(rig.stream("sensors").back().record.closed, rig.windows().back().begin);
   }
 
@@ -133,13 +167,13 @@ class Thermometer {
     timing_ = &rig.connect("timing");
   }
 
-  size_t saved() const {
+  size_t placed() const {
     size_t count = 0;
     for (const Seen& seen : rig.stream("sensors")) count += seen.record.readings.size();
     return count;
   }
 
-  size_t unsaved() const { return taken_ - saved(); }
+  size_t unplaced() const { return taken_ - placed(); }
 
   void set_log_paused(bool paused) {
     for (size_t node = 0; node < rig.logs.size(); ++node) {
@@ -149,6 +183,7 @@ class Thermometer {
 
   SpoolFiles files;
   std::string failure;
+  size_t outcomes = 0;
   IngestRig rig;
   bool timing_runs = true;
   bool tells_time = true;
@@ -175,7 +210,10 @@ class Thermometer {
         if (late == Duration{}) timing_->core->send(batch);
         if (late > Duration{}) {
           rig.world.after(late, [this, batch, late] {
-            timing_->core->send_aged(batch, tells_delay ? late : Duration{});
+            Batch given = batch;
+            const Duration at = (rig.world.now() - late).time_since_epoch();
+            if (tells_delay) given.taken = {at.count(), (at + World::kWallOffset).count(), 2};
+            timing_->core->send(given);
           });
         }
       }
@@ -184,6 +222,7 @@ class Thermometer {
   }
 
   Duration period_;
+  Env* env_ = nullptr;
   Life* timing_;
   Instant began_;
   uint64_t stop_from_ = 0;
@@ -195,7 +234,7 @@ class Thermometer {
   std::vector<std::pair<Reading, Instant>> queued_;
 };
 
-TEST(Stamps, HoldThroughAPauseOfTheLog) {
+TEST(Places, HoldThroughAPauseOfTheLog) {
   for (const bool tells_time : {true, false}) {
     Thermometer beam;
     beam.tells_time = tells_time;
@@ -205,11 +244,11 @@ TEST(Stamps, HoldThroughAPauseOfTheLog) {
     beam.read(60, 103ms);
     beam.set_log_paused(false);
     beam.read(40, 103ms);
-    beam.expect_stamps_within(1);
+    beam.expect_pulses_within(1);
   }
 }
 
-TEST(Stamps, HoldWhileTimingAloneIsCutOffOrDead) {
+TEST(Places, HoldWhileTimingAloneIsCutOffOrDead) {
   for (const bool dead : {false, true}) {
     Thermometer beam;
     beam.start();
@@ -217,15 +256,16 @@ TEST(Stamps, HoldWhileTimingAloneIsCutOffOrDead) {
     if (!dead) beam.rig.world.cut("timing-0", "*");
     beam.timing_runs = !dead;
     beam.read(120, 103ms);
-    EXPECT_THAT(beam.core().trouble(), HasSubstr("waiting for the timing system"));
+    EXPECT_EQ(beam.outcomes, 140);
+    EXPECT_GE(beam.unplaced(), 120);
     beam.rig.world.heal();
     beam.timing_runs = true;
     beam.read(40, 103ms);
-    beam.expect_stamps_within(1);
+    beam.expect_pulses_within(1);
   }
 }
 
-TEST(Stamps, HoldThroughOneFaultAfterAnother) {
+TEST(Places, HoldThroughOneFaultAfterAnother) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Thermometer beam(60, 6, seed);
@@ -247,16 +287,16 @@ TEST(Stamps, HoldThroughOneFaultAfterAnother) {
       beam.read(static_cast<int>(world.below(40)), 103ms);
     }
     world.run_for(10s);
-    beam.expect_stamps_within(2);
+    beam.expect_pulses_within(2);
   }
 }
 
 enum class Outage : uint8_t { kCut, kCutAndNewIngests, kCutAndNewLife, kOfTiming, kNone };
 
-class StampsOverABreakInTiming
+class PlacesOverABreakInTiming
     : public testing::TestWithParam<std::tuple<Outage, uint64_t, uint64_t>> {};
 
-TEST_P(StampsOverABreakInTiming, HoldThoughItComesInAnOutage) {
+TEST_P(PlacesOverABreakInTiming, HoldThoughItComesInAnOutage) {
   const auto [outage, periods, jump] = GetParam();
   Thermometer beam;
   World& world = beam.rig.world;
@@ -279,20 +319,20 @@ TEST_P(StampsOverABreakInTiming, HoldThoughItComesInAnOutage) {
   }
   beam.read(30, 103ms);
   // Of the 80 that were taken in the outage.
-  EXPECT_EQ(beam.unsaved() >= 75, outage != Outage::kNone) << beam.unsaved();
+  EXPECT_EQ(beam.unplaced() >= 75, outage != Outage::kNone) << beam.unplaced();
   world.heal();
   beam.read(40, 103ms);
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, StampsOverABreakInTiming,
+INSTANTIATE_TEST_SUITE_P(Each, PlacesOverABreakInTiming,
                          testing::Combine(testing::Values(Outage::kCut, Outage::kCutAndNewIngests,
                                                           Outage::kCutAndNewLife, Outage::kOfTiming,
                                                           Outage::kNone),
                                           testing::Values(0, 10, 360),
                                           testing::Values(0, 100, 600'000)));
 
-TEST(Stamps, HoldThoughOnePulseOfAnOutageHasAWrongTime) {
+TEST(Places, HoldThoughOnePulseOfAnOutageHasAWrongTime) {
   for (const Duration error : {-3600s, 3600s}) {
     Thermometer beam;
     beam.start();
@@ -304,14 +344,14 @@ TEST(Stamps, HoldThoughOnePulseOfAnOutageHasAWrongTime) {
     beam.rig.world.run_for(17ms);
     beam.clock_error = {};
     beam.read(30, 103ms);
-    EXPECT_GE(beam.unsaved(), 60U);
+    EXPECT_GE(beam.unplaced(), 60U);
     beam.rig.world.heal();
     beam.read(30, 103ms);
-    beam.expect_stamps_within(1);
+    beam.expect_pulses_within(1);
   }
 }
 
-TEST(Stamps, HoldThoughTimingsClockIsSetBackInAnOutage) {
+TEST(Places, HoldThoughTimingsClockIsSetBackInAnOutage) {
   for (const int readings_in_it : {0, 1}) {
     Thermometer beam;
     beam.start();
@@ -324,16 +364,16 @@ TEST(Stamps, HoldThoughTimingsClockIsSetBackInAnOutage) {
       beam.rig.world.run_for(1500ms);
       beam.read(readings_in_it, 1500ms);
     }
-    EXPECT_EQ(beam.unsaved(), 2U * readings_in_it);
+    EXPECT_EQ(beam.unplaced(), 2U * readings_in_it);
     EXPECT_NE(beam.core().trouble(), "") << "it was not cut off";
     beam.rig.world.heal();
     beam.rig.world.run_for(3s);
     beam.read(60, 103ms);
-    beam.expect_stamps_within(1);
+    beam.expect_pulses_within(1);
   }
 }
 
-TEST(Stamps, HoldThoughTimingsClockIsSetBackByLessThanAWindow) {
+TEST(Places, HoldThoughTimingsClockIsSetBackByLessThanAWindow) {
   for (const Duration error : {-40ms, -80ms}) {
     Host host;
     Thermometer beam;
@@ -342,11 +382,11 @@ TEST(Stamps, HoldThoughTimingsClockIsSetBackByLessThanAWindow) {
     beam.read(20, 103ms);
     beam.clock_error = error;
     beam.read(80, 103ms);
-    beam.expect_stamps_within(1);
+    beam.expect_pulses_within(1);
   }
 }
 
-TEST(Stamps, HoldThoughTimingSignsOffInAnOutage) {
+TEST(Places, HoldThoughTimingSignsOffInAnOutage) {
   Thermometer beam;
   beam.start();
   beam.read(20, 103ms);
@@ -355,12 +395,12 @@ TEST(Stamps, HoldThoughTimingSignsOffInAnOutage) {
   beam.read(50, 103ms);
   beam.idle_timing();
   beam.rig.world.run_for(4s);
-  ASSERT_LE(beam.saved(), 20);
+  ASSERT_LE(beam.placed(), 20);
   beam.rig.world.heal();
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, OfAStopInAnOutageComeAfterItsLastPulse) {
+TEST(Places, OfAStopInAnOutageComeAfterItsLastPulse) {
   Thermometer beam;
   beam.start();
   beam.read(20, 103ms);
@@ -372,7 +412,7 @@ TEST(Stamps, OfAStopInAnOutageComeAfterItsLastPulse) {
   const Pulse last{beam.now()};
   beam.read(1, 4s);
   beam.rig.world.heal();
-  ASSERT_TRUE(beam.rig.world.run_until([&] { return beam.saved() == 21; }, 10s));
+  ASSERT_TRUE(beam.rig.world.run_until([&] { return beam.placed() == 21; }, 10s));
   Pulse stamp;
   for (const Seen& seen : beam.rig.stream("sensors")) {
     if (!seen.record.readings.empty()) stamp = seen.record.readings.back().pulse;
@@ -409,12 +449,12 @@ TEST_P(AStormOfReadings, KeepsTheirPulsesThroughOutagesKillsAndABreakInTiming) {
       beam.start(true);
       beam.read(static_cast<int>(world.below(20)), 103ms);
     }
-    EXPECT_GE(beam.unsaved(), 2U) << "no readings waited in round " << round;
+    EXPECT_GE(beam.unplaced(), 2U) << "no readings waited in round " << round;
     world.heal();
     beam.read(static_cast<int>(world.below(60)), 103ms);
   }
   world.run_for(10s);
-  beam.expect_stamps_within(2);
+  beam.expect_pulses_within(2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AStormOfReadings, testing::Range<uint64_t>(0, 24));
@@ -438,17 +478,17 @@ TEST(ASensorSource, SendsNothingBehindItsSignOff) {
   }
 }
 
-TEST(Stamps, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
+TEST(Places, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
   Thermometer beam;
   beam.start();
   beam.read(10, 100ms, 1000);
   beam.set_log_paused(true);
   beam.read(100, 100ms, 1000);
   beam.set_log_paused(false);
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, HoldThroughAnOutageOfMorePulsesThanCanBeOpen) {
+TEST(Places, HoldThroughAnOutageOfMorePulsesThanCanBeOpen) {
   Thermometer beam;
   beam.start();
   beam.read(60, 17ms);
@@ -456,35 +496,35 @@ TEST(Stamps, HoldThroughAnOutageOfMorePulsesThanCanBeOpen) {
   beam.read(kMaxOpenPulses + 500, 17ms);
   beam.set_log_paused(false);
   beam.rig.world.run_for(10s);
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, InTheLastPulseOfAWindowStayInIt) {
+TEST(Places, InTheLastPulseOfAWindowStayInIt) {
   Thermometer beam(5, 2);
   beam.start();
   beam.rig.world.run_for(2s);
   beam.wait_for_phase(0.875);
   beam.read(16, 400ms);
-  beam.expect_stamps_within(0);
+  beam.expect_pulses_within(0);
 }
 
-TEST(Stamps, AreRightJustAfterJoiningInTheMiddleOfAWindow) {
+TEST(Places, AreRightJustAfterJoiningInTheMiddleOfAWindow) {
   Thermometer beam(60, 60);
   beam.wait_for_phase(0.55);
   beam.start();
   beam.read(5, 20ms);
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, AreNotWildInWindowsOfOverTenSeconds) {
+TEST(Places, AreNotWildInWindowsOfOverTenSeconds) {
   Thermometer beam(60, 960);
   beam.rig.world.run_for(16s);
   beam.start();
   beam.read(34, 1s);
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, WaitThroughAFlushForALongWindowsTickThatIsOnlyALittleLate) {
+TEST(Places, AreRightThoughALongWindowIsLate) {
   Thermometer beam(60, 600);
   beam.start();
   beam.rig.world.run_for(10s);
@@ -493,14 +533,13 @@ TEST(Stamps, WaitThroughAFlushForALongWindowsTickThatIsOnlyALittleLate) {
   beam.rig.world.cut("timing-0", "*");
   beam.rig.world.run_for(1s);
   beam.read(1, 1ms);
-  beam.core().hurry();
   beam.rig.world.run_for(1500ms);
-  EXPECT_EQ(beam.unsaved(), 1);
+  EXPECT_EQ(beam.outcomes, 46);
   beam.rig.world.heal();
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, FromASpoolAreThoseOfWhenTheyWereTaken) {
+TEST(Places, FromASpoolAreThoseOfWhenTheyWereTaken) {
   Thermometer beam;
   beam.start(true);
   beam.read(10, 103ms);
@@ -515,28 +554,10 @@ TEST(Stamps, FromASpoolAreThoseOfWhenTheyWereTaken) {
   beam.rig.world.run_for(6s);
   beam.start(true);
   beam.read(10, 103ms);
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, AreGivenWhileTimingStandsIfSomeoneWaitsForThem) {
-  Thermometer beam;
-  beam.start();
-  beam.read(10, 103ms);
-  beam.timing_runs = false;
-  const uint64_t stopped_at = beam.now();
-  beam.rig.world.run_for(1s);
-  beam.read(1, 1ms);
-  beam.core().hurry();
-  beam.rig.world.run_for(8s);
-  const std::vector<Seen>& stream = beam.rig.stream("sensors");
-  const auto last = std::ranges::find_if(stream.rbegin(), stream.rend(), [](const Seen& seen) {
-    return !seen.record.readings.empty();
-  });
-  EXPECT_GT(last->record.readings[0].value, stopped_at + 50);
-  EXPECT_NEAR(last->record.readings[0].pulse.value, stopped_at, 6);
-}
-
-TEST(Stamps, AreGivenWhenTimingComesInBunchesFromAnotherClock) {
+TEST(Places, AreGivenWhenTimingComesInBunchesFromAnotherClock) {
   for (const int64_t bunch : {12, 60}) {
     SCOPED_TRACE(bunch);
     Thermometer beam;
@@ -545,11 +566,11 @@ TEST(Stamps, AreGivenWhenTimingComesInBunchesFromAnotherClock) {
     beam.rig.world.run_for(2s);
     beam.start();
     beam.read(40, 203ms);
-    beam.expect_stamps_within(1);
+    beam.expect_pulses_within(1);
   }
 }
 
-TEST(Stamps, HoldWhileTimingCatchesUpSlowly) {
+TEST(Places, HoldWhileTimingCatchesUpSlowly) {
   for (const bool tells_time : {true, false}) {
     Thermometer beam;
     beam.tells_time = tells_time;
@@ -558,13 +579,15 @@ TEST(Stamps, HoldWhileTimingCatchesUpSlowly) {
     };
     beam.start();
     beam.read(320, 103ms);
-    beam.expect_stamps_within(2);
+    beam.expect_honest();
+    // Without times, a backlog looks just like a stop of the beam.
+    if (tells_time) beam.expect_pulses_within(2);
   }
 }
 
-class StampsUnderOverload : public testing::TestWithParam<std::tuple<std::string, bool>> {};
+class PlacesUnderOverload : public testing::TestWithParam<std::tuple<std::string, bool>> {};
 
-TEST_P(StampsUnderOverload, HoldWhileTicksAreSteadilyLate) {
+TEST_P(PlacesUnderOverload, HoldWhileTicksAreSteadilyLate) {
   const auto [slow, tells_time] = GetParam();
   Thermometer beam;
   World& world = beam.rig.world;
@@ -579,17 +602,17 @@ TEST_P(StampsUnderOverload, HoldWhileTicksAreSteadilyLate) {
   for (const Duration delay : {50ms, 100ms, 200ms, 300ms, 300ms, 300ms, 100ms, 0ms}) {
     for (const Address& victim : victims) world.set_slow(victim, delay);
     beam.read(20, 103ms);
-    most_waiting = std::max(most_waiting, beam.unsaved());
+    most_waiting = std::max(most_waiting, beam.unplaced());
   }
   EXPECT_GE(most_waiting, 1U) << "nothing was slow";
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, StampsUnderOverload,
+INSTANTIATE_TEST_SUITE_P(Each, PlacesUnderOverload,
                          testing::Combine(testing::Values("ingests", "log", "thermometer"),
                                           testing::Bool()));
 
-TEST(Stamps, HoldWhenTimingBeginsInAnOutage) {
+TEST(Places, HoldWhenTimingBeginsInAnOutage) {
   Thermometer beam;
   beam.start();
   beam.idle_timing();
@@ -599,106 +622,133 @@ TEST(Stamps, HoldWhenTimingBeginsInAnOutage) {
   beam.read(60, 103ms);
   beam.set_log_paused(false);
   beam.read(20, 103ms);
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, AreGivenAfterAnOutageInWhichTimingStayedIdle) {
+TEST(WaitingReadings, AreSavedWhileTimingIsIdleAndPlacedWhenItBegins) {
   Thermometer beam;
   beam.start();
   beam.idle_timing();
   beam.read(5, 103ms);
-  EXPECT_EQ(beam.saved(), 5);
+  EXPECT_EQ(beam.outcomes, 5);
   beam.set_log_paused(true);
   beam.read(60, 103ms);
   beam.set_log_paused(false);
-  EXPECT_TRUE(beam.rig.world.run_until([&] { return beam.saved() == 65; }, 12s));
+  EXPECT_TRUE(beam.rig.world.run_until([&] { return beam.outcomes == 65; }, 5s));
+  EXPECT_EQ(beam.placed(), 0);
+  beam.timing_runs = true;
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, AreGivenBeforeARestartOfDeadTimingEndsTheLife) {
+TEST(WaitingReadings, AreMarkedIfDeadTimingIsRestarted) {
   for (const bool spooled : {false, true}) {
-    Thermometer beam;
-    beam.start(spooled);
-    beam.read(10, 103ms);
-    beam.timing_runs = false;
-    beam.read(80, 103ms);
-    ASSERT_LT(beam.saved(), 20);
-    ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
-    beam.rig.world.run_for(4s);
-    EXPECT_EQ(beam.saved(), 90);
-    EXPECT_THAT(beam.failure, HasSubstr("timing was restarted"));
+    for (const bool is_cut_off : {false, true}) {
+      Thermometer beam;
+      beam.start(spooled);
+      beam.read(10, 103ms);
+      beam.timing_runs = false;
+      beam.read(80, 103ms);
+      ASSERT_LT(beam.placed(), 20);
+      if (is_cut_off) beam.rig.world.cut("thermometer", "*");
+      ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+      EXPECT_GE(beam.expect_honest(), 80);
+      EXPECT_EQ(era_of(beam.rig.stream("sensors").back().record.closed), 1);
+      beam.rig.world.heal();
+      beam.rig.world.run_for(4s);
+      EXPECT_THAT(beam.failure, HasSubstr("timing was restarted"));
+    }
   }
 }
 
-TEST(Stamps, AreGivenBeforeAnOperatorClosesTheirSourceWhileTimingStands) {
-  for (const bool spooled : {false, true}) {
-    Thermometer beam;
-    beam.start(spooled);
-    beam.read(10, 103ms);
-    beam.timing_runs = false;
-    beam.read(80, 103ms);
-    ASSERT_LT(beam.saved(), 20);
+enum class Ending : uint8_t { kKilled, kSignsOff, kIsClosed };
+
+class WaitingReadingsOfALife : public testing::TestWithParam<std::tuple<Ending, int, bool>> {};
+
+TEST_P(WaitingReadingsOfALife, OutlastItAndTheirIngest) {
+  const auto [ending, readings, kills_ingests] = GetParam();
+  Thermometer beam;
+  World& world = beam.rig.world;
+  beam.start();
+  beam.read(10, 103ms);
+  world.cut("timing-0", "*");
+  beam.read(readings, 103ms);
+  const Instant ended_at = world.now();
+  if (ending == Ending::kSignsOff) {
+    beam.core().send({.sign_off = true});
+    ASSERT_TRUE(world.run_until([&] { return beam.core().ended(); }, 1s));
+  }
+  if (ending == Ending::kIsClosed) {
     ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error, "");
-    beam.rig.world.run_for(1s);
-    EXPECT_EQ(beam.saved(), 90);
+    ASSERT_TRUE(world.run_until([&] { return !beam.failure.empty(); }, 1s));
     EXPECT_THAT(beam.failure, HasSubstr("ordered this source closed"));
   }
-}
-
-TEST(Stamps, AreGivenBeforeTheirSourceIsClosedHoweverSoonAfterTimingFellSilent) {
-  for (const int readings : {2, 10, 40}) {
-    Thermometer beam;
-    beam.start();
-    beam.read(10, 103ms);
-    beam.timing_runs = false;
-    beam.read(readings, 103ms);
-    ASSERT_GT(beam.unsaved(), 0);
-    ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error, "");
-    beam.rig.world.run_for(1s);
-    EXPECT_EQ(beam.unsaved(), 0);
-    EXPECT_THAT(beam.failure, HasSubstr("ordered this source closed"));
+  EXPECT_LT(world.now() - ended_at, 100ms);
+  world.kill("thermometer");
+  for (const Address& ingest : beam.rig.ingests) {
+    if (kills_ingests) world.kill(ingest);
   }
+  world.run_for(10s);
+  ASSERT_GE(beam.unplaced(), readings);
+  EXPECT_EQ(beam.rig.stream("sensors").back().record.signed_off, 0) << "windows must wait";
+  for (const Address& ingest : beam.rig.ingests) world.restart(ingest);
+  world.mend("timing-0", "*");
+  beam.expect_placed_within(1);
+  EXPECT_EQ(beam.rig.stream("sensors").back().record.signed_off, ending == Ending::kKilled ? 0 : 1);
 }
 
-TEST(Stamps, AreTrueIfTimingReturnsWhileTheirSourceIsBeingClosed) {
+INSTANTIATE_TEST_SUITE_P(Each, WaitingReadingsOfALife,
+                         testing::Combine(testing::Values(Ending::kKilled, Ending::kSignsOff,
+                                                          Ending::kIsClosed),
+                                          testing::Values(2, 80), testing::Bool()));
+
+TEST(WaitingReadings, KeepTheirOrderThoughTheyAreMoreThanAnIngestHolds) {
+  Thermometer beam;
+  beam.start();
+  beam.read(10, 103ms);
+  beam.rig.world.cut("timing-0", "*");
+  beam.read(200, 53ms, 1000);
+  EXPECT_EQ(beam.outcomes, 210);
+  beam.rig.world.heal();
+  beam.read(50, 53ms, 10);
+  beam.expect_pulses_within(1);
+  EXPECT_TRUE(std::ranges::is_sorted(beam.readings(), {}, &Reading::value));
+}
+
+TEST(WaitingReadings, AreNotOvertakenByALifeThatStatesItsPulses) {
+  Thermometer beam;
+  beam.start();
+  beam.read(10, 103ms);
+  beam.rig.world.cut("timing-0", "*");
+  beam.read(10, 103ms);
+  beam.rig.world.kill("thermometer");
+  const Pulse pulse{beam.now()};
+  const Batch stated{.readings = {{pulse, "temperature", 1e9}}, .closed = pulse + 1, .jump = true};
+  EXPECT_EQ(beam.rig.send(beam.rig.connect("sensors"), stated).reason, "");
+  beam.rig.world.mend("timing-0", "*");
+  beam.rig.world.run_for(5s);
+  ASSERT_EQ(beam.placed(), 21);
+  EXPECT_TRUE(std::ranges::is_sorted(beam.readings(), {}, &Reading::value));
+  EXPECT_EQ(beam.readings().back().pulse, pulse);
+  for (const Reading& reading : beam.readings()) EXPECT_NE(reading.placement, Placing::kLate);
+  EXPECT_EQ(beam.rig.stream("sensors").back().record.closed, pulse + 1);
+}
+
+TEST(Places, AreTrueIfTimingReturnsWhileTheirSourceIsBeingClosed) {
   Thermometer beam;
   World& world = beam.rig.world;
   beam.start();
   beam.read(10, 103ms);
   world.cut("timing-0", "*");
   beam.read(10, 103ms);
-  ASSERT_GE(beam.unsaved(), 8);
+  ASSERT_GE(beam.unplaced(), 8);
   const Instant ordered_at = world.now();
   world.after(1s, [&] { world.heal(); });
   ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error, "");
   EXPECT_LT(world.now() - ordered_at, 5s);
-  beam.expect_saved_within(1);
+  beam.expect_placed_within(1);
 }
 
-TEST(Stamps, AreGivenBeforeTheirSourceIsClosedThoughBothIngestsAreKilled) {
-  for (const Duration killed_after : {0ms, 500ms}) {
-    for (uint64_t seed = 0; seed < 8; ++seed) {
-      SCOPED_TRACE(fmt::format("seed {}, killed after {} s", seed, to_seconds(killed_after)));
-      Thermometer beam(60, 6, seed);
-      World& world = beam.rig.world;
-      beam.start();
-      beam.read(10, 103ms);
-      beam.timing_runs = false;
-      beam.read(10, 103ms);
-      ASSERT_GE(beam.unsaved(), 8);
-      world.after(killed_after, [&] {
-        for (const Address& ingest : beam.rig.ingests) world.kill(ingest);
-      });
-      world.after(killed_after + 700ms, [&] { world.heal(); });
-      ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error,
-                "");
-      world.run_for(1s);
-      EXPECT_EQ(beam.unsaved(), 0);
-      EXPECT_THAT(beam.failure, HasSubstr("ordered this source closed"));
-    }
-  }
-}
-
-TEST(Stamps, OfAReadingThatIsGivenAfterItsPulseWasClosedComeWithItsTime) {
+TEST(Places, OfAReadingThatIsGivenAfterItsPulseWasClosedComeWithItsTime) {
   Thermometer beam;
   beam.start();
   beam.read(30, 103ms);
@@ -713,7 +763,7 @@ TEST(Stamps, OfAReadingThatIsGivenAfterItsPulseWasClosedComeWithItsTime) {
   EXPECT_EQ(Duration(saved[31].time_ns - saved[30].time_ns), 1s);
 }
 
-TEST(Stamps, StayInTheirWindowWhenTimingStopsInIt) {
+TEST(Places, StayInTheirWindowWhenTimingStopsInIt) {
   for (const double phase : {0.1, 0.3, 0.6, 0.95}) {
     Thermometer beam;
     beam.start();
@@ -724,7 +774,7 @@ TEST(Stamps, StayInTheirWindowWhenTimingStopsInIt) {
     beam.rig.world.run_for(300ms);
     beam.read(5, 103ms);
     beam.rig.world.run_for(3s);
-    ASSERT_EQ(beam.unsaved(), 0);
+    ASSERT_EQ(beam.unplaced(), 0);
     for (const Seen& seen : beam.rig.stream("sensors")) {
       for (const Reading& reading : seen.record.readings) {
         if (reading.value + 1 < static_cast<double>(to_come)) continue;
@@ -734,7 +784,7 @@ TEST(Stamps, StayInTheirWindowWhenTimingStopsInIt) {
   }
 }
 
-TEST(Stamps, HoldWhenTimingBeginsInAShortPause) {
+TEST(Places, HoldWhenTimingBeginsInAShortPause) {
   for (const Duration idle : {1s, 600s}) {
     Thermometer beam;
     beam.start();
@@ -746,11 +796,11 @@ TEST(Stamps, HoldWhenTimingBeginsInAShortPause) {
       beam.queue(6, 103ms);
     });
     beam.read(20, 103ms);
-    beam.expect_stamps_within(1);
+    beam.expect_pulses_within(1);
   }
 }
 
-TEST(Stamps, HoldWhileTimingsOwnProgramFallsBehindByAClockThatAgrees) {
+TEST(Places, HoldWhileTimingsOwnProgramFallsBehindByAClockThatAgrees) {
   Host host;
   Thermometer beam;
   beam.rig.world.place("thermometer", host);
@@ -759,10 +809,10 @@ TEST(Stamps, HoldWhileTimingsOwnProgramFallsBehindByAClockThatAgrees) {
   };
   beam.start();
   beam.read(300, 103ms);
-  beam.expect_stamps_within(2);
+  beam.expect_pulses_within(2);
 }
 
-TEST(Stamps, HoldThoughTimingIsAlwaysLateIfItSaysSo) {
+TEST(Places, HoldThoughTimingIsAlwaysLateIfItSaysSo) {
   for (const Duration late : {1s, 20s}) {
     Thermometer beam;
     beam.tells_delay = true;
@@ -771,11 +821,11 @@ TEST(Stamps, HoldThoughTimingIsAlwaysLateIfItSaysSo) {
     beam.start();
     beam.read(100, 103ms);
     beam.rig.world.run_for(late);
-    beam.expect_stamps_within(1);
+    beam.expect_pulses_within(1);
   }
 }
 
-TEST(Stamps, DoNotHoldUpTheCloseOfAPausedSource) {
+TEST(Places, DoNotHoldUpTheCloseOfAPausedSource) {
   Thermometer beam;
   beam.start();
   beam.read(10, 103ms);
@@ -787,7 +837,7 @@ TEST(Stamps, DoNotHoldUpTheCloseOfAPausedSource) {
   EXPECT_LT(beam.rig.world.now() - ordered_at, 2s);
 }
 
-TEST(Stamps, OfARelayAreThoseOfWhenItWasGivenThem) {
+TEST(Places, OfARelayAreThoseOfWhenItWasGivenThem) {
   for (const bool spooled : {false, true}) {
     Thermometer beam;
     beam.start(spooled);
@@ -797,13 +847,13 @@ TEST(Stamps, OfARelayAreThoseOfWhenItWasGivenThem) {
     beam.rig.world.run_for(2s);
     beam.give(reading, 2s);
     beam.has_input = false;
-    beam.expect_stamps_within(1);
+    beam.expect_pulses_within(1);
   }
 }
 
-class StampsOfAPausedRelay : public testing::TestWithParam<std::tuple<uint64_t, uint64_t, bool>> {};
+class PlacesOfAPausedRelay : public testing::TestWithParam<std::tuple<uint64_t, uint64_t, bool>> {};
 
-TEST_P(StampsOfAPausedRelay, HoldThoughTimingSignsOffAndReturns) {
+TEST_P(PlacesOfAPausedRelay, HoldThoughTimingSignsOffAndReturns) {
   const auto [periods, jump, spooled] = GetParam();
   Thermometer beam;
   beam.start(spooled);
@@ -818,17 +868,17 @@ TEST_P(StampsOfAPausedRelay, HoldThoughTimingSignsOffAndReturns) {
     beam.queue(40, 103ms);
   });
   beam.read(40, 103ms);
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, StampsOfAPausedRelay,
+INSTANTIATE_TEST_SUITE_P(Each, PlacesOfAPausedRelay,
                          testing::Combine(testing::Values(10, 60), testing::Values(0, 600'000),
                                           testing::Bool()));
 
 /// A new life has heard no ticks, and a new ingest does not know how old its first one is.
-class StampsOfANewLifeAtNewIngests : public testing::Test {
+class PlacesOfANewLifeAtNewIngests : public testing::Test {
  protected:
-  StampsOfANewLifeAtNewIngests() {
+  PlacesOfANewLifeAtNewIngests() {
     beam.start(true);
     beam.read(20, 103ms);
   }
@@ -844,38 +894,37 @@ class StampsOfANewLifeAtNewIngests : public testing::Test {
     for (const Address& ingest : beam.rig.ingests) world.restart(ingest);
   }
 
-  Host host;
-  Thermometer beam{60, 6, 1, &host};
+  Thermometer beam;
   World& world = beam.rig.world;
 };
 
-TEST_F(StampsOfANewLifeAtNewIngests, WaitForTimingThatIsCutOff) {
+TEST_F(PlacesOfANewLifeAtNewIngests, WaitForTimingThatIsCutOff) {
   kill_ingests();
   beam.read(30, 103ms);
   world.cut("timing-0", "*");
   restart_all();
   world.run_for(10s);
-  EXPECT_GE(beam.unsaved(), 29);
+  EXPECT_GE(beam.unplaced(), 29);
   world.heal();
   world.run_for(10s);
-  beam.expect_stamps_within(2);
+  beam.expect_pulses_within(2);
 }
 
-TEST_F(StampsOfANewLifeAtNewIngests, HoldThoughTimingSignedOffLongBefore) {
+TEST_F(PlacesOfANewLifeAtNewIngests, HoldThoughTimingSignedOffLongBefore) {
   world.cut("thermometer", "*");
   world.cut("*", "thermometer");
   beam.read(50, 103ms);
   beam.idle_timing();
   world.run_for(4s);
-  ASSERT_GE(beam.unsaved(), 50);
+  ASSERT_GE(beam.unplaced(), 50);
   kill_ingests();
   restart_all();
   world.heal();
   world.run_for(10s);
-  beam.expect_stamps_within(2);
+  beam.expect_pulses_within(2);
 }
 
-TEST(Stamps, FromBeforeAJoinKeepTheTimeAtWhichTheyWereTaken) {
+TEST(Places, FromBeforeAJoinKeepTheTimeAtWhichTheyWereTaken) {
   Thermometer beam;
   beam.start(true);
   beam.rig.world.cut("thermometer", "*");
@@ -891,47 +940,30 @@ TEST(Stamps, FromBeforeAJoinKeepTheTimeAtWhichTheyWereTaken) {
   EXPECT_EQ(Duration(saved[1].time_ns - saved[0].time_ns), 10s);
 }
 
-TEST(Stamps, ThatWaitForTimingOutliveAKillInTheirSpool) {
+TEST(Places, ThatWaitForTimingOutliveAKillInTheirSpool) {
   Thermometer beam;
   beam.start(true);
   beam.read(10, 103ms);
   beam.rig.world.cut("timing-0", "*");
   beam.read(80, 103ms);
-  ASSERT_LT(beam.saved(), 20);
+  ASSERT_LT(beam.placed(), 20);
   beam.rig.world.kill("thermometer");
   beam.start(true);
   beam.read(10, 103ms);
   beam.rig.world.heal();
   beam.read(40, 103ms);
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, AreGivenAtOnceToASignOffThatIsOutOfTime) {
-  Thermometer beam;
-  beam.timing_runs = false;
-  beam.rig.world.run_for(1s);
-  beam.start();
-  beam.read(1, 1ms);
-  beam.core().send({.sign_off = true});
-  beam.rig.world.run_for(1500ms);
-  ASSERT_EQ(beam.saved(), 0);
-  beam.core().hurry();
-  beam.rig.world.run_for(500ms);
-  EXPECT_EQ(beam.saved(), 1);
-}
-
-/// Nothing that the source or the cluster knows in time tells these readings' pulses.
-class DoubtfulStamps : public testing::Test {
+/// Nothing that is known when these readings are saved tells their pulses.
+class DoubtfulPlaces : public testing::Test {
  protected:
-  /// Requires all readings to be saved, and expects the last to be outside the window of `pulse`.
-  void expect_last_to_miss(uint64_t pulse) {
-    world.run_for(10s);
-    ASSERT_EQ(beam.unsaved(), 0);
-    Pulse stamp;
-    for (const Seen& seen : beam.rig.stream("sensors")) {
-      if (!seen.record.readings.empty()) stamp = seen.record.readings.back().pulse;
-    }
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stamp.value / 6, pulse / 6), "stamp");
+  void expect_last(Placing placement, uint64_t pulse) {
+    world.run_for(6s);
+    beam.expect_honest();
+    const Reading last = beam.readings().back();
+    EXPECT_EQ(last.placement, placement);
+    EXPECT_NEAR((placement == Placing::kLate ? last.earliest : last.pulse).value, pulse, 1);
   }
 
   /// Returns the pulse under way, which is in the middle of its window.
@@ -946,19 +978,20 @@ class DoubtfulStamps : public testing::Test {
   World& world = beam.rig.world;
 };
 
-TEST_F(DoubtfulStamps, OpenBugHoldForAFlushWhileTimingIsCutOffForLong) {
+TEST_F(DoubtfulPlaces, HoldForAFlushWhileTimingIsCutOffForLong) {
   beam.start();
   beam.read(20, 103ms);
   world.cut("timing-0", "*");
   world.run_for(2s);
   const uint64_t pulse = read_one();
-  beam.core().hurry();
+  world.run_for(100ms);
+  EXPECT_EQ(beam.outcomes, 21);
   world.run_for(8s);
   world.heal();
-  expect_last_to_miss(pulse);
+  expect_last(Placing::kExact, pulse);
 }
 
-TEST_F(DoubtfulStamps, OpenBugHoldWhenTimingBeginsWhileItAloneIsCutOff) {
+TEST_F(DoubtfulPlaces, HoldWhenTimingBeginsWhileItAloneIsCutOff) {
   beam.start();
   beam.idle_timing();
   world.cut("timing-1", "*");
@@ -967,26 +1000,26 @@ TEST_F(DoubtfulStamps, OpenBugHoldWhenTimingBeginsWhileItAloneIsCutOff) {
   const uint64_t pulse = read_one();
   world.run_for(1s);
   world.heal();
-  expect_last_to_miss(pulse);
+  expect_last(Placing::kExact, pulse);
 }
 
-TEST_F(DoubtfulStamps, OpenBugHoldWhileTimingsBacklogBarelyShrinks) {
+TEST_F(DoubtfulPlaces, HoldWhileTimingsBacklogBarelyShrinks) {
   beam.delay = [](int64_t index) { return index < 300 ? Duration{} : 1s - (index - 300) * 10us; };
   beam.start();
   world.run_for(20s);
-  expect_last_to_miss(read_one());
+  expect_last(Placing::kExact, read_one());
 }
 
-TEST_F(DoubtfulStamps, OpenBugHoldFromBeforeAFirstJoin) {
+TEST_F(DoubtfulPlaces, FromBeforeAFirstJoinAreLateAndNameTheirPulse) {
   world.cut("thermometer", "*");
   beam.start(true);
   const uint64_t pulse = read_one();
   world.run_for(2s);
   world.heal();
-  expect_last_to_miss(pulse);
+  expect_last(Placing::kLate, pulse);
 }
 
-TEST_F(DoubtfulStamps, OpenBugHoldAtNewIngestsWithWrongClocksOnceTimingHasSignedOff) {
+TEST_F(DoubtfulPlaces, HoldAtNewIngestsWithWrongClocksOnceTimingHasSignedOff) {
   beam.start(true);
   beam.read(20, 103ms);
   world.cut("thermometer", "*");
@@ -1000,12 +1033,11 @@ TEST_F(DoubtfulStamps, OpenBugHoldAtNewIngestsWithWrongClocksOnceTimingHasSigned
   for (const Address& ingest : beam.rig.ingests) world.kill(ingest);
   beam.start(true);
   world.heal();
-  expect_last_to_miss(pulse);
+  expect_last(Placing::kExact, pulse);
 }
 
-TEST(Stamps, HoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog) {
-  Host host;
-  Thermometer beam(60, 6, 1, nullptr, &host);
+TEST(Places, HoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog) {
+  Thermometer beam;
   World& world = beam.rig.world;
   // From now on, pulses are told of only 6 s from now, and all together.
   beam.delay = [until = world.now() + 6s, &world](int64_t index) {
@@ -1021,14 +1053,13 @@ TEST(Stamps, HoldAtNewIngestsWhenTimingSignsOffBehindItsOwnBacklog) {
   beam.timing_runs = false;
   const size_t before = beam.rig.windows().size();
   ASSERT_TRUE(world.run_until([&] { return beam.rig.windows().size() > before + 30; }, 5s));
-  ASSERT_EQ(beam.saved(), 0);
+  ASSERT_EQ(beam.placed(), 0);
   beam.idle_timing();
-  beam.expect_stamps_within(1);
+  beam.expect_pulses_within(1);
 }
 
-TEST(Stamps, HoldAtNewIngestsWhenTimingSignsOffPromptlyByAClockThatIsBehind) {
-  Host host;
-  Thermometer beam(60, 6, 1, &host, &host);
+TEST(Places, HoldAtNewIngestsWhenTimingSignsOffPromptlyByAClockThatIsBehind) {
+  Thermometer beam;
   World& world = beam.rig.world;
   beam.clock_error = -3600s;
   beam.start(true);
@@ -1042,21 +1073,125 @@ TEST(Stamps, HoldAtNewIngestsWhenTimingSignsOffPromptlyByAClockThatIsBehind) {
   for (const Address& ingest : beam.rig.ingests) world.restart(ingest);
   world.run_for(2s);
   beam.idle_timing();
-  ASSERT_LE(beam.saved(), 20);
+  ASSERT_LE(beam.placed(), 20);
   beam.start(true);
   world.heal();
   world.run_for(10s);
-  beam.expect_stamps_within(2);
+  beam.expect_pulses_within(2);
 }
 
-TEST_F(DoubtfulStamps, OpenBugHoldWhenTimingThatIsAlwaysLateBegins) {
+TEST_F(DoubtfulPlaces, HoldWhenTimingThatIsAlwaysLateBegins) {
   beam.start();
   beam.idle_timing();
   beam.tells_delay = true;
   beam.delay = [](int64_t /*index*/) { return 1s; };
   beam.timing_runs = true;
   world.run_for(500ms);
-  expect_last_to_miss(read_one());
+  expect_last(Placing::kExact, read_one());
+}
+
+TEST(Marks, NameALateReadingsPulseThoughItIsLongPastAndBeforeAJump) {
+  Thermometer beam;
+  const Reading old{.name = "temperature", .value = static_cast<double>(beam.now())};
+  beam.rig.world.run_for(10s);
+  beam.stop_timing(60, 600'000);
+  beam.rig.world.run_for(200s);
+  beam.start();
+  beam.give(old, 210s);
+  beam.read(10, 103ms);
+  EXPECT_GE(beam.expect_honest(), 1);
+  const Reading late = beam.readings().front();
+  EXPECT_EQ(late.placement, Placing::kLate);
+  EXPECT_LE(late.latest - late.earliest, 12);
+}
+
+TEST(Marks, SpanADelayOfTimingThatItDoesNotStateUnlessTheClockIsShared) {
+  for (const bool shares_clock : {false, true}) {
+    Thermometer beam(60, 6, 1, shares_clock);
+    beam.stop_timing(100, 0);
+    beam.rig.world.run_for(100ms);
+    beam.delay = [](int64_t /*index*/) { return 500ms; };
+    beam.start();
+    beam.rig.world.run_for(3s);
+    beam.read(50, 103ms);
+    EXPECT_EQ(beam.expect_honest(), shares_clock ? 0 : 50);
+    beam.expect_pulses_within(shares_clock ? 0 : 1);
+    for (const Reading& reading : beam.readings()) EXPECT_LE(reading.latest - reading.earliest, 33);
+  }
+}
+
+TEST(Marks, AreGivenIfASharedClockIsFarWrongAndNoWindowWaitsForIt) {
+  for (const Duration error : {-3600s, 3600s}) {
+    Thermometer beam(60, 6, 1, true);
+    beam.start();
+    beam.read(10, 103ms);
+    beam.rig.world.set_clocks("thermometer", {.name = 4, .wall_error = error});
+    beam.read(10, 103ms);
+    EXPECT_EQ(beam.expect_honest(), 10);
+    beam.expect_pulses_within(1);
+  }
+}
+
+TEST(Marks, SayUnplacedForAClockThatNeverMetTheCluster) {
+  Thermometer beam;
+  World& world = beam.rig.world;
+  world.cut("thermometer", "*");
+  beam.start(true);
+  beam.read(3, 203ms);
+  world.kill("thermometer");
+  world.set_clocks("thermometer", {.name = 4});
+  world.heal();
+  beam.read(3, 203ms);
+  world.run_for(3s);
+  ASSERT_EQ(beam.unplaced(), 0);
+  for (size_t index = 0; const Reading& reading : beam.readings()) {
+    EXPECT_EQ(reading.placement == Placing::kUnplaced, index < 3);
+    EXPECT_TRUE(index++ >= 3 || reading.time_ns != 0);
+  }
+}
+
+TEST(ASharedClock, PlacesReadingsByTheirOwnTimesInAnyOrder) {
+  Thermometer beam(60, 6, 1, true);
+  World& world = beam.rig.world;
+  beam.start();
+  world.run_for(1s);
+  beam.has_input = true;
+  std::vector<Reading> taken;
+  for (int count = 0; count < 20; ++count) {
+    world.run_for(31ms);
+    const Duration time = world.now().time_since_epoch() + World::kWallOffset;
+    taken.push_back({{}, "temperature", static_cast<double>(beam.now()), time.count()});
+  }
+  std::ranges::shuffle(taken, world.random());
+  beam.core().send({.readings = taken});
+  beam.has_input = false;
+  world.run_for(1s);
+  ASSERT_EQ(beam.placed(), 20);
+  for (const Reading& reading : beam.readings()) {
+    EXPECT_EQ(reading.placement, Placing::kExact);
+    EXPECT_EQ(reading.pulse.value, reading.value);
+  }
+}
+
+TEST(ASensorSource, ClosesEachWindowWithOneEntrySoonAfterTiming) {
+  Thermometer beam;
+  beam.start();
+  beam.rig.world.run_for(1s);
+  const size_t entries = beam.rig.stream("sensors").size();
+  beam.read(200, 103ms);
+  const std::vector<Seen>& sensors = beam.rig.stream("sensors");
+  EXPECT_LE(sensors.size() - entries, 200 + 210);
+  const auto closed_at = [](const std::vector<Seen>& stream, Pulse end) {
+    return std::ranges::find_if(stream, [&](const Seen& one) { return one.record.closed >= end; })
+        ->at;
+  };
+  std::vector<Duration> waits;
+  for (Pulse end = sensors.back().record.closed; waits.size() < 190; end = end - 6) {
+    waits.push_back(closed_at(sensors, end) - closed_at(beam.rig.stream("timing"), end));
+  }
+  std::ranges::sort(waits);
+  fmt::print("median {} s, worst {} s\n", to_seconds(waits[95]), to_seconds(waits.back()));
+  EXPECT_LT(waits.back(), 6ms);
 }
 
 TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {

@@ -1,0 +1,88 @@
+#include "pipeline/ingest/placing/pulse_dates.hpp"
+
+#include <algorithm>
+
+#include "base/find_pulse.hpp"
+
+namespace halvard::ingest {
+
+void PulseDates::follow(const Record& record) {
+  const auto add = [this](const PulseDate& date) {
+    if (dates_.empty() || dates_.back().pulse < date.pulse) dates_.push_back(date);
+  };
+  if (era_of(record.closed) == era_) horizon_ = {id_of(record.closed)};
+  has_ended_ = era_of(record.closed) > era_;
+  if (record.windows.empty() || era_of(record.windows.front().begin) != era_) return;
+  for (const PulseDate& date : record.dates) add(date);
+  if (record.date_before_era) before_era_ = record.date_before_era;
+  for (const ClockMeeting& meeting : record.meetings) add_meeting(meetings_, meeting);
+  for (const Window& window : record.windows) {
+    const Pulse begin{id_of(window.begin)};
+    is_whole_ = is_whole_ || begin == Pulse{};
+    cuts_.push_back(begin);
+    if (has_ended_) horizon_ = begin;
+    // Releases up to 14da856 recorded no dates.
+    for (const PulseInfo& info : window.pulses) add({{id_of(info.pulse)}, info.time_ns});
+  }
+}
+
+void PulseDates::keep_last(size_t count) {
+  while (dates_.size() > count && dates_[count].pulse < horizon_) {
+    dates_.pop_front();
+    is_whole_ = false;
+    while (cuts_.size() > 1 && cuts_[1] <= dates_.front().pulse) cuts_.pop_front();
+  }
+}
+
+Pulse PulseDates::origin() const {
+  const Pulse cut = cuts_.empty() ? horizon_ : cuts_.front();
+  return dates_.empty() ? cut : std::min(cut, dates_.front().pulse);
+}
+
+Position PulseDates::at(Pulse pulse, bool is_sure) const {
+  if (pulse >= horizon_) return {Position::kLater, horizon_, horizon_, is_sure};
+  const auto after = std::ranges::upper_bound(cuts_, pulse);
+  return {Position::kKnown, pulse, after == cuts_.begin() ? pulse : *std::prev(after), is_sure};
+}
+
+Position PulseDates::find(const ReadingTime& time, Bound bound) const {
+  if (dates_.empty()) return at(horizon_, false);
+  const auto [last, next, periods] = find_pulse(
+      dates_, [&](const PulseDate& date) { return time.since(date, bound).ns; }, period_ns_);
+  const auto is_sure = [&](const PulseDate* date) {
+    return date == nullptr || time.since(*date, bound).is_sure;
+  };
+  if (last == nullptr) {
+    if (!is_whole_) return {Position::kEarlier, next->pulse, next->pulse, is_sure(next)};
+    if (bound != Bound::kEarliest) return at({}, is_sure(next));
+    if (!before_era_) return at({}, true);
+    const ReadingTime::Since since = time.since(*before_era_, bound);
+    return at({}, since.is_sure && static_cast<double>(since.ns) >= period_ns_);
+  }
+  Pulse pulse = last->pulse + (periods > 0 ? 1 : 0);
+  if (next != nullptr) pulse = std::max(pulse, std::min(last->pulse + periods, next->pulse - 1));
+  return at(pulse, is_sure(last) && (bound == Bound::kEarliest || is_sure(next)));
+}
+
+Pulse PulseDates::count_back(const ReadingTime& time, Bound bound) const {
+  constexpr double kMargin = 1.01;
+  const double since_ns =
+      dates_.empty() ? 0 : static_cast<double>(time.since(dates_.front(), bound).ns);
+  const double pulses = 1 + std::max(-since_ns / period_ns_ * kMargin, 0.0);
+  return origin() - static_cast<uint64_t>(std::min(pulses, static_cast<double>(origin().value)));
+}
+
+Duration PulseDates::shortfall(const ReadingTime& time) const {
+  if (horizon_ == Pulse{}) return {};
+  const auto date = std::ranges::lower_bound(dates_, horizon_ - 1, {}, &PulseDate::pulse);
+  if (date == dates_.end()) return {};
+  const int64_t needed_ns = date->pulse < horizon_ ? static_cast<int64_t>(period_ns_) + 1 : 0;
+  return std::max(Duration(time_between(time.since(*date, Bound::kClosing).ns, needed_ns)), {});
+}
+
+bool PulseDates::can_date(const ReadingTime& time) const {
+  return dates_.empty() || time.is_related_to(dates_.back()) ||
+         time.since(dates_.back(), Bound::kLatest).is_sure;
+}
+
+}  // namespace halvard::ingest
