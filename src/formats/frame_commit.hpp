@@ -67,6 +67,8 @@ struct Frame {
   /// By sensor, the pulses for which it has lost its value: it is not valid, has gone stale, or has
   /// not been read since its source was last not live.
   std::map<std::string, PulseRanges> sensor_gaps;
+  /// Those of them that end the window so, though they are meant to be read regularly.
+  std::vector<std::string> overdue;
 
   bool is_last() const { return complete || given_up; }
   uint64_t events() const {
@@ -75,7 +77,7 @@ struct Frame {
     return sum;
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
-                 in_force, run_events, stamps, unheard, gaps, lost, given_up, sensor_gaps)
+                 in_force, run_events, stamps, unheard, gaps, lost, given_up, sensor_gaps, overdue)
 };
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts

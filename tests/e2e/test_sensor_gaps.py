@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from halvard.source import Source
 from harness.by_hand import ByHand
-from harness.program import PATIENCE
+from harness.program import PATIENCE, wait_for
 
 
 def connect(beam, **options):
@@ -155,6 +155,10 @@ def test_a_reading_goes_stale_at_its_sensors_age(cluster, tmp_path):
         assert in_force == {"temperature": None, "field": 601}
         assert pulses_of(beam.small.wait_for_run(run, PATIENCE).sensor_gaps) == [(614, 639)]
         assert export(beam, run, tmp_path / "run.nxs") == ([(601, 601), (614, None), (640, 640)], [])
+        beam.pulse = 654
+        beam.play(6)
+        said = "no fresh, valid reading: temperature"
+        wait_for(lambda: said in cluster.run("status", check=False).stdout, "the status to tell")
 
 
 def test_a_file_has_each_gap_though_the_record_joins_them(cluster, tmp_path):

@@ -158,3 +158,36 @@ def test_a_run_that_ends_in_skipped_ids_finishes_while_timing_stands(start_clust
         # They prove to be the start of a gap.
         timing.send_pulse(FIRST + 200, true_time(200), charge_uah=1)
     assert cluster.audited_run(1)["exposure"]["seconds"] == 55 / 20
+
+
+def test_marks_reach_frames_and_the_next_export(start_cluster):
+    trip = Trip(start_cluster)
+    trip.record()
+    # By place in the run: the placement, and how far the bounds are from the reading's pulse.
+    marks = {1: (1, -4, 3), 20: (2, -9, -8), 30: (1, None, None), 41: (3, None, None)}
+    with h5py.File(trip.file, "r+") as root:
+        log = root["entry/DASlogs/t"]
+        rows = [(at, *marks.get(at, (0, None, None))) for at in log["value"][:].astype(int)]
+        log["placement"] = [row[1] for row in rows]
+        for name, column in (("earliest_pulse_id", 2), ("latest_pulse_id", 3)):
+            log[name] = [-1 if row[column] is None else FIRST + row[0] + row[column] for row in rows]
+
+    names = ["exact", "estimated", "late", "unplaced"]
+    for run in (2, 3):
+        trip.replay()
+        frames = [one for one in trip.cluster.frames() if one["run"] == run and one["complete"]]
+        shown = {
+            one["value"]: (
+                names.index(one["placement"]),
+                *(one.get(end) and one[end] - one["pulse"] for end in ("earliest_pulse", "latest_pulse")),
+            )
+            for frame in frames
+            for one in frame["readings"]
+            if "placement" in one
+        }
+        assert shown == marks
+        record = trip.cluster.audited_run(run)
+        unplaced = record["first_pulse"] + 41
+        gap = {"sensor": "t", "first_pulse": unplaced, "last_pulse": unplaced}
+        assert record["sensor_gaps"] == [gap]
+        trip.cluster.run("export", "x", "--run", run, "--output", trip.file)

@@ -121,7 +121,7 @@ class Replay {
       if (standing.era == 0 && standing.closed == Pulse{} && standing.open.empty())
         std::erase_if(batch.readings, std::not_fn(&Reading::valid));
       for (Reading& reading : batch.readings)
-        reading.pulse = Pulse{progress_.first_pulse.value - 1};
+        place(reading, Pulse{progress_.first_pulse.value - 1});
       send(*sources_[source], std::move(batch));
     }
     flush();
@@ -212,6 +212,16 @@ class Replay {
     }
   }
 
+  /// The bounds of its range are signed distances from the first pulse.
+  void place(Reading& reading, Pulse pulse) const {
+    reading.pulse = pulse;
+    if (!reading.has_range()) return;
+    for (Pulse* bound : {&reading.earliest, &reading.latest}) {
+      const auto id = static_cast<int64_t>(progress_.first_pulse.value + bound->value);
+      *bound = std::min(Pulse{static_cast<uint64_t>(std::max<int64_t>(id, 0))}, kPulseLimit - 1);
+    }
+  }
+
   void play_readings(uint64_t index) {
     const Pulse pulse = progress_.first_pulse + index;
     for (SourceIndex source = 0; source < readings_.size(); ++source) {
@@ -222,7 +232,7 @@ class Replay {
            next < readings.size() && readings[next].pulse.value == index; ++next) {
         if (batch.readings.size() == kMaxBatchItems)
           send(*sources_[source], std::exchange(batch, {}));
-        batch.readings.emplace_back(readings[next]).pulse = pulse;
+        place(batch.readings.emplace_back(readings[next]), pulse);
       }
       close(batch, source, pulse);
       send(*sources_[source], std::move(batch));

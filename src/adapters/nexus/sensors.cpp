@@ -8,6 +8,7 @@
 #include "adapters/nexus/pulse_finder.hpp"
 #include "adapters/nexus/recording.hpp"
 #include "adapters/nexus/series.hpp"
+#include "formats/batch.hpp"
 #include "model/instrument/spelling.hpp"
 
 namespace halvard::nexus {
@@ -20,17 +21,57 @@ bool is_about_pulses(const Node& log, bool exported) {
          (!exported && (log.name() == "pulse_charge" || log.parent().name() == "framelog"));
 }
 
-/// The pulse ID of each of a log's readings. Empty unless it is an export's that states them all.
-std::vector<int64_t> stated_ids(const Recording& recording, const Node& log, size_t readings) {
-  const std::optional<Node> ids =
-      recording.renumbering.empty() ? std::nullopt : log.find(kPulseIdLog);
-  return ids && ids->size() == readings ? ids->read<int64_t>() : std::vector<int64_t>();
+/// What an export's log states of its readings' pulses. Each is empty unless it has them all.
+struct StatedPulses {
+  std::vector<int64_t> ids;
+  std::vector<int64_t> placements;
+  std::vector<int64_t> earliest;
+  std::vector<int64_t> latest;
+};
+
+StatedPulses stated_pulses(const Recording& recording, const Node& log, size_t readings) {
+  const auto read = [&](const char* name) {
+    const std::optional<Node> found = recording.renumbering.empty() ? std::nullopt : log.find(name);
+    return found && found->size() == readings ? found->read<int64_t>() : std::vector<int64_t>();
+  };
+  StatedPulses stated{read(kPulseIdLog), read(kPlacementLog), read(kEarliestPulseLog),
+                      read(kLatestPulseLog)};
+  if (recording.renumbering.empty() || !log.find(kPlacementLog)) return stated;
+  bool sound =
+      stated.placements.size() + stated.earliest.size() + stated.latest.size() == 3 * readings;
+  for (size_t at = 0; sound && at < readings; ++at) {
+    sound = stated.placements[at] >= 0 && stated.placements[at] < std::ssize(kPlacingNames) &&
+            (stated.latest[at] < 0 || stated.earliest[at] <= stated.latest[at]);
+  }
+  if (!sound) log.fail("it needs a known placement and a range of pulses for each reading");
+  return stated;
+}
+
+/// An export's ID, counted from the recording's first pulse, which it may lie before.
+Pulse bound_of(const Recording& recording, int64_t id) {
+  const auto own = std::min(static_cast<uint64_t>(id), kPulseLimit.value);
+  const auto [first_id, first] = *recording.renumbering.begin();
+  const auto [last_id, last] = *recording.renumbering.rbegin();
+  if (own < first_id) return {first - (first_id - own) * recording.stride};
+  return {static_cast<uint64_t>(
+      renumbered(recording, id).value_or(last + (own - last_id) * recording.stride))};
+}
+
+void add_placement(const Recording& recording, const StatedPulses& stated, size_t at,
+                   Reading& reading) {
+  if (stated.placements.empty()) return;
+  reading.placement = static_cast<Placing>(stated.placements[at]);
+  if (!reading.has_range()) return;
+  reading.earliest = stated.earliest[at] < 0 ? Pulse{-kPulseLimit.value}
+                                             : bound_of(recording, stated.earliest[at]);
+  reading.latest = stated.latest[at] < 0 ? kPulseLimit : bound_of(recording, stated.latest[at]);
 }
 
 /// Of the readings before the first pulse, only the one in force is kept. Returns
 /// how many others had no place.
 size_t place_readings(const Recording& recording, const PulseFinder& finder, const Series& series,
-                      const std::vector<int64_t>& ids, SensorLog& sensor) {
+                      const StatedPulses& stated, SensorLog& sensor) {
+  const std::vector<int64_t>& ids = stated.ids;
   std::optional<Reading>& in_force = sensor.in_force;
   size_t unplaced = 0;
   for (size_t at = 0; at < series.times_ns.size(); ++at) {
@@ -40,6 +81,7 @@ size_t place_readings(const Recording& recording, const PulseFinder& finder, con
     if (reading.time_ns == kBadTime) reading.time_ns = 0;
     reading.valid = std::isfinite(reading.value);
     if (!reading.valid) reading.value = 0;
+    add_placement(recording, stated, at, reading);
     if (!pulse) {
       ++unplaced;
     } else if (*pulse >= 0) {
@@ -134,9 +176,9 @@ void read_sensors(Recording& recording, const Note& note) {
       skipped.push_back(names[at]);
     } else {
       SensorLog& sensor = recording.sensors.emplace_back(SensorLog{names[at], series->unit});
-      const std::vector<int64_t> ids = stated_ids(recording, logs[at].owner, series->values.size());
-      unplaced += place_readings(recording, finder, *series, ids, sensor);
-      any_by_time = any_by_time || (ids.empty() && !sensor.readings.empty());
+      const StatedPulses stated = stated_pulses(recording, logs[at].owner, series->values.size());
+      unplaced += place_readings(recording, finder, *series, stated, sensor);
+      any_by_time = any_by_time || (stated.ids.empty() && !sensor.readings.empty());
     }
   }
   if (finder.strays() > 0 && any_by_time) {

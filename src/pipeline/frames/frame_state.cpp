@@ -113,6 +113,8 @@ void apply_passed(FrameState& frame_state, const PassedWindows& passed) {
   std::vector<Pulse>& frontier = grown_to(frame_state.frontier, passed.source);
   if (frontier.empty()) frontier.emplace_back();
   for (Pulse& next : frontier) next = std::max(next, passed.pulses.end);
+  for (Reading& last : grown_to(frame_state.readings, passed.source) | std::views::values)
+    last.valid = false;
   frame_state.open.pass(passed);
   note_lost(frame_state, passed.source, passed.pulses);
   for (RunSummary& run : frame_state.runs | std::views::values) {

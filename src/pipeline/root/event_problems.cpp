@@ -12,6 +12,7 @@ constexpr uint64_t kLeastUnknown = 100;
 
 void EventProblems::see(const Frame& frame, Instant now) {
   unknown_ids_.see(frame);
+  overdue_ = frame.overdue;
   for (SourceIndex source = 0; source < frame.tallies.size(); ++source) {
     const Tallies& tallies = frame.tallies[source];
     if (tallies.unknown > tallies.counted() + tallies.masked) {
@@ -36,6 +37,10 @@ void EventProblems::note(SourceIndex source, Kind kind, uint64_t count, Instant 
 
 void EventProblems::add_to(Report& report, Instant now) const {
   unknown_ids_.add_to(report, instrument_);
+  if (!overdue_.empty()) {
+    report.problems.push_back(fmt::format("these sensors have no fresh, valid reading: {:.500}",
+                                          fmt::format("{}", fmt::join(overdue_, ", "))));
+  }
   for (const auto& [key, recent] : recent_) {
     if (now - recent.last_at > kProblemMemory) continue;
     const auto& [source, kind] = key;

@@ -9,7 +9,8 @@
 
 namespace halvard::root {
 
-/// Tells `status` of events that no histogram got, though nobody masked or vetoed them.
+/// Tells `status` of events that no histogram got, though nobody masked or vetoed them, and of
+/// sensors that are overdue.
 class EventProblems {
  public:
   /// `instrument` outlives it.
@@ -34,6 +35,7 @@ class EventProblems {
   const Instrument& instrument_;
   std::map<std::pair<SourceIndex, Kind>, Recent> recent_;
   UnknownIds unknown_ids_;
+  std::vector<std::string> overdue_;
 };
 
 }  // namespace halvard::root

@@ -58,6 +58,8 @@ class SensorWalk {
     std::erase_if(readings, is_interruption);
     for (auto& [name, held] : held_) {
       leave(held, window_.end);
+      if (!held.reading.valid && held.sensor != nullptr && held.sensor->stale_after_s > 0)
+        frame_.overdue.push_back(name);
       if (held.changed) cover_.readings.push_back(std::move(held.reading));
       if (held.outdated) cover_.outdated.push_back(name);
     }

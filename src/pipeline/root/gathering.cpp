@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "model/instrument/sensor_generations.hpp"
+
 namespace halvard::root {
 namespace {
 
@@ -246,6 +248,8 @@ void Gathering::take_readings() {
 void Gathering::write_off(SourceIndex source, const std::function<const Window*()>& next_window) {
   if (sources_[source].received.empty()) resume(source);
   const std::vector<Pulse>& frontier = progress_[source].frontier;
+  const auto sensors = sensors_by_name(
+      with_sensors_of(context_.instrument, frame_state_.settings.revision).sources[source]);
   while (const Window* window = next_window()) {
     tree::Delta nothing{window->begin, window->end};
     for (Share share; share.value < frontier.size(); ++share) {
@@ -255,7 +259,7 @@ void Gathering::write_off(SourceIndex source, const std::function<const Window*(
     if (nothing.shares.size() == frontier.size() && sources_[source].events) {
       nothing.gaps.not_live = {{window->begin, window->end}};
     }
-    gather(source, std::move(nothing), {.lost = true});
+    gather(source, std::move(nothing), {.lost = true, .sensors = sensors});
   }
   subscribe(source);
 }
