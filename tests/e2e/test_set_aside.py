@@ -3,9 +3,11 @@
 import contextlib
 import json
 import shutil
+from pathlib import Path
 
 import halvard
 from harness.program import PATIENCE, wait_for
+from harness.released import unpack_release
 
 
 def groups_in(cluster, spool):
@@ -14,9 +16,9 @@ def groups_in(cluster, spool):
     return [tuple(group[key] for key in keys) for group in listed["groups"]]
 
 
-def wait_for_late(stepped, run, events):
+def wait_for_late(cluster, run, events):
     def late():
-        return stepped.cluster.api(f"runs/{run}")["sources"]["a"]["late"]
+        return cluster.api(f"runs/{run}")["sources"]["a"]["late"]
 
     wait_for(lambda: late() >= events, "the late events to reach their run")
     assert late() == events
@@ -53,7 +55,7 @@ def test_a_wrong_watermark_that_is_outwaited_loses_no_spooled_events(stepped, tm
     bank.close_through(stepped.pulse - 1)
     bank.flush(PATIENCE)
     assert outcomes[-1].fate == "saved"
-    wait_for_late(stepped, run, 6)
+    wait_for_late(cluster, run, 6)
     cluster.run("recount", "x", "--run", run)
 
 
@@ -81,6 +83,20 @@ def test_a_spool_from_before_a_restart_reaches_its_own_era_alone(stepped, tmp_pa
     cluster.run("spool", "discard", tmp_path, "--from", first + 1, "--yes")
     cluster.run("spool", "send", tmp_path, "--era", 0)
     stepped.play(12, bank=False)
-    wait_for_late(stepped, old, 7)
+    wait_for_late(cluster, old, 7)
     assert cluster.api(f"runs/{new.id}")["sources"]["a"]["late"] == 0
     cluster.run("recount", "x", "--run", old)
+
+
+def test_the_spools_of_14da856_open_whole(start_cluster):
+    cluster = unpack_release(start_cluster, Path(__file__).parent / "released/spools").start()
+    spools = {name: cluster.data / f"spool-{name}" for name in "ab"}
+    for name, spool in spools.items():
+        options = {"program": cluster.program, "spool": spool}
+        with halvard.Source("x", name, cluster.client_file, **options) as bank:
+            bank.flush(PATIENCE)
+    assert cluster.audited_run(2)["sources"]["b"]["counts"] == 7
+    assert groups_in(cluster, spools["b"]) == []
+    assert groups_in(cluster, spools["a"]) == [("doubtful era", 0, 1, 600, 6)]
+    cluster.run("spool", "send", spools["a"], "--era", 0, "--new")
+    wait_for_late(cluster, 1, 6)

@@ -201,6 +201,10 @@ TEST_P(SettingAside, TheBacklogOfALifeThatARestartEndedIsProvedNew) {
 }
 
 TEST_P(SettingAside, ABatchThatWasOnItsWayAtARestartIsKeptToo) {
+  for (uint64_t life = 0; life < GetParam() % 4; ++life) {
+    start_again();
+    close();
+  }
   start_again();
   rig.world.set_paused("readout", true);
   restart_timing();

@@ -237,6 +237,7 @@ class Spooled final : public SpooledCore {
   void enter_era() {
     doubt_.reset();
     identity_.era = era_;
+    identity_.era_life = identity_.life;
     save_if_possible(*disk_, identity_);
   }
 
