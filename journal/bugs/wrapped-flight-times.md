@@ -14,7 +14,7 @@ flights of a quarter more than a period, and a detector's times stay within one,
 While that lasts, ingest also adds an omission to one batch of each window. So the run's record, the page and the export
 say that the times contradict the description, long after `status` has forgotten.
 
-**Why the false peak stays.** A neutron that flew for a period and 3.5 ms, stamped from the latest pulse, is the same event as
+**Why the false peak stayed.** A neutron that flew for a period and 3.5 ms, stamped from the latest pulse, is the same event as
 one that flew for 3.5 ms. The bin rule must count the second at 3.5 ms, so it counts both there. Only the choppers' band tells them
 apart, and using it is unwrapping. Without `longest_flight_time_ms` such data contradicts nothing, and cannot even be reported.
 Refusing a detector that seems to wrap was weighed: it would lose the events of a right one whose description only overstates its flights.
@@ -25,4 +25,8 @@ Sources built on an older library send no sample.
 
 **Test.** `LongFlights.ADetectorWhoseTimesStayWithinOnePeriodIsReported`, in
 `tests/ingest/admission_test.cpp`, and `test_a_run_says_that_its_times_of_flight_contradict_the_description`.
-The false peak is shown by `test_a_wrapped_time_of_flight_makes_no_false_peak`, which is expected to fail.
+`test_a_wrapped_time_of_flight_makes_no_false_peak` was expected to fail. It stated no band, so it could never pass. It now states one,
+and checks every bin.
+
+**Ended by** [unwrapping](../unwrapping.md), and by refusing a new description of a long instrument that does not say what its times count from.
+The report stays, for a description that says `own_pulse` wrongly.

@@ -126,17 +126,18 @@ def test_a_run_says_that_its_times_of_flight_contradict_the_description(start_cl
     assert not stepped.count(12).omissions
 
 
-@open_bug("wrapped-flight-times")
 def test_a_wrapped_time_of_flight_makes_no_false_peak(start_cluster, request):
-    text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nlongest_flight_time_ms = 33")
-    stepped = Stepped(start_cluster(text=text))
+    # Over 10 m, the band's neutrons fly from 5 ms to a period more.
+    text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nwavelength_start = 2")
+    stepped = Stepped(
+        start_cluster(text=text.replace("first_id = 1", "first_id = 1, distance = 2"))
+    )
     request.addfinalizer(stepped.close)
-    stepped.instrument.set_histogram("tof", halvard.Axis("tof", 0, 16_000, 16))
+    stepped.instrument.set_histogram("tof", halvard.Axis("tof", 0, 32_000, 32))
     run = stepped.instrument.start_run(seconds=0.1)
     # It flew for a period and 3.5 ms, and its readout counts from the latest pulse.
     stepped.bank.send_events(stepped.pulse, [1], [3_500_000])
     stepped.play(18)
     stepped.instrument.wait_for_run(run, PATIENCE)
     counts = stepped.instrument.histogram("tof", run=run).counts[0]
-    assert counts[0] == 60
-    expect(counts[3] == 0, "no count at 3.5 ms")
+    assert {ms: count for ms, count in enumerate(counts) if count} == {17: 60, 20: 1}

@@ -35,6 +35,22 @@ TEST(Assembler, InventsNoPulsesForALongSilence) {
   EXPECT_THAT(counts(rig.close(kNowNs)), ElementsAre(1, 1));
 }
 
+TEST(Assembler, GivesThePulsesInUseTheBandsPhaseWhereverItBeginsAndAfterASilence) {
+  for (const int first : {0, 1, 2}) {
+    Rig rig;
+    rig.instrument().band = Band{.stride = 3, .phase = 2};
+    rig.config().used_pulse_ns = at(1);
+    for (const int pulse : {first, 4, 5000 + first, 5005}) rig.event(kEventsA, at(pulse));
+    size_t declared = 0;
+    for (const NumberedPulse& pulse : rig.close(kNowNs).pulses) {
+      if (!pulse.declared) continue;
+      ++declared;
+      EXPECT_EQ(pulse.info.pulse.value % 3, ((pulse.info.time_ns - at(0)) / kPeriodNs + 1) % 3);
+    }
+    EXPECT_EQ(declared, 11 - 2 * first);
+  }
+}
+
 TEST(Assembler, TakesChargeAndVetoesOnceFromTheTimingTopic) {
   Rig rig(true);
   rig.put(kEventsA, pu00(at(0), 0.5, 4));

@@ -123,7 +123,7 @@ def test_places_are_measured_from_a_sloping_beam(tmp_path):
     assert instrument["bank"][0]["first_pixel"] == pytest.approx(place)
 
 
-@pytest.mark.parametrize("metres", [20, 300])
+@pytest.mark.parametrize("metres", [20, 90])
 def test_the_drafts_axes_end_where_the_flights_do(tmp_path, metres):
     def add(entry):
         add_panel(entry)["place"].attrs["vector"] = [1, 0, 0]

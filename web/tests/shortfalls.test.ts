@@ -10,6 +10,7 @@ const WHOLE: SourceTally = {
   unknown: 0,
   undeclared: 0,
   not_live: 0,
+  out_of_band: 0,
   late: 0,
   left_out: 0,
 };
@@ -37,7 +38,7 @@ test("every kind of shortfall is named, with its sources and its size", () => {
   const lacking = run({
     sources: {
       bank1: { ...WHOLE, unknown: 1000, undeclared: 5400, late: 1 },
-      bank2: { ...WHOLE, pulses: 60, unknown: 7, not_live: 3 },
+      bank2: { ...WHOLE, pulses: 60, unknown: 7, not_live: 3, out_of_band: 2 },
       monitor: { ...WHOLE, pulses: 60, left_out: 9 },
     },
     gaps: [
@@ -52,6 +53,7 @@ test("every kind of shortfall is named, with its sources and its size", () => {
     "Not binned: 1,007 events with unknown pixel ids (bank1, bank2).",
     "Not binned: 5,400 events of undeclared pulses (bank1).",
     "Not binned: 3 events of pulses with a loss (bank2).",
+    "Not binned: 2 events outside the choppers' band (bank2).",
     "Counted apart: 1 event that came late (bank1).",
     "Not binned: 9 events that were never sent (monitor).",
     "monitor left input out 2 times: A message could not be read.",

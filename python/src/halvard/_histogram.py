@@ -15,11 +15,37 @@ from ._errors import HalvardError
 from ._records import Exposure, Json, Part, known_fields
 from ._scipp import guard_exposure, scipp
 
-Quantity = Literal["tof", "wavelength", "d_spacing", "q"]
+Quantity = Literal[
+    "tof",
+    "wavelength",
+    "d_spacing",
+    "q",
+    "energy",
+    "energy_transfer",
+    "two_theta",
+    "qx",
+    "qy",
+    "qz",
+    "q_lab_x",
+    "q_lab_y",
+    "q_lab_z",
+    "h",
+    "k",
+    "l",
+    "group",
+    "period",
+]
 
-_UNITS = {"tof": "us", "wavelength": "angstrom", "d_spacing": "angstrom", "q": "1/angstrom"}
+_UNITS = {
+    "tof": "us",
+    "two_theta": "deg",
+    **dict.fromkeys(("wavelength", "d_spacing"), "angstrom"),
+    **dict.fromkeys(("energy", "energy_transfer"), "meV"),
+    **dict.fromkeys(("q", "qx", "qy", "qz", "q_lab_x", "q_lab_y", "q_lab_z"), "1/angstrom"),
+    **dict.fromkeys(("h", "k", "l", "group", "period"), ""),
+}
 # The names that scippneutron and its relatives give these coordinates.
-_SCIPP_NAMES = {"tof": "tof", "wavelength": "wavelength", "d_spacing": "dspacing", "q": "Q"}
+_SCIPP_NAMES = {"d_spacing": "dspacing", "q": "Q", "qx": "Qx", "qy": "Qy", "qz": "Qz"}
 
 
 def _charge(divisor: Json) -> float:
@@ -52,6 +78,12 @@ class Axis:
     high: float
     bins: int
     logarithmic: bool = False
+    gravity: bool | None = None
+    """Whether it allows for the neutron's fall. By default only qx, qy and qz do."""
+
+    def __post_init__(self) -> None:
+        if self.gravity is None:
+            object.__setattr__(self, "gravity", self.quantity in ("qx", "qy", "qz"))
 
     @property
     def unit(self) -> str:
@@ -73,9 +105,13 @@ class Histogram:
     binning: int
     """It changes when the histogram is rebinned."""
     axis: Axis | None
-    """None for a detector image."""
+    """The last axis, or None for a detector image."""
+    axes: Sequence[Axis]
     counts: NDArray[np.int64] = field(repr=False)
-    """By group and bin; or for an image by pixel, bank after bank and row after row."""
+    """By group and bin; or for an image by pixel, bank after bank and row after row.
+
+    If it was given `axes`, it has a dimension for each, after one for its groups if it has any.
+    """
     exposure: Exposure
     era: int | None
     last_era: int | None
@@ -109,12 +145,16 @@ class Histogram:
         if own := header["divisors"]:
             by_bank = axis is None or spec["groups_per_bank"] > 0
             divisors = [own["banks"][bank] for bank in banks] if by_bank else [own["summed"]]
+        axes = [Axis(**known_fields(Axis, one)) for one in spec["axes"] or []]
+        shape = [] if axes and spec["groups_per_bank"] == 0 else [-1]
+        axes = axes or ([axis] if axis else [])
         return cls(
             **known_fields(cls, header | {"exposure": exposure}),
             name=spec["name"],
             binning=spec["id"],
             axis=axis,
-            counts=cells.astype(np.int64).reshape((-1, axis.bins) if axis else (-1,)),
+            axes=tuple(axes),
+            counts=cells.astype(np.int64).reshape(shape + [one.bins for one in axes]),
             _banks=banks,
             _divisors=divisors,
             _refusal=own["refusal"] if own else None,
@@ -223,9 +263,12 @@ class Histogram:
         }
         coords = {}
         if self.axis is not None:
-            dims = ["group", _SCIPP_NAMES[self.axis.quantity]]
-            coords["group"] = sc.arange("group", len(counts), unit=None)
-            coords[dims[1]] = sc.array(dims=dims[1:], values=self.edges, unit=self.axis.unit)
+            if counts.ndim > len(self.axes):
+                coords["group"] = sc.arange("group", len(counts), unit=None)
+            for axis in self.axes:
+                dim = _SCIPP_NAMES.get(axis.quantity, axis.quantity)
+                coords[dim] = sc.array(dims=[dim], values=axis.edges, unit=axis.unit)
+            dims = list(coords)
         else:
             dims = ["detector_number"] if bank is None else ["y", "x"]
             ids = self._pixel_ids(bank).reshape(counts.shape)

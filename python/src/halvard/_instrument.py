@@ -6,13 +6,13 @@ import json
 import math
 import os
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import asdict
 from typing import Any
 
 from numpy.typing import ArrayLike
 
-from ._calibration import calibration_parts
+from ._calibration import calibration_parts, grouping_parts
 from ._errors import log
 from ._gateways import Gateways
 from ._histogram import Axis
@@ -105,8 +105,10 @@ class Instrument(Viewer):
     def set_histogram(
         self,
         name: str,
-        axis: Axis | None,
+        axis: Axis | None = None,
         *,
+        axes: Sequence[Axis] | None = None,
+        banks: Sequence[str] | None = None,
         groups_per_bank: int = 0,
         monitor: str | None = None,
         region: Region | None = None,
@@ -116,12 +118,15 @@ class Instrument(Viewer):
     ) -> int:
         """Adds a histogram, or rebins the one with this name. Without an axis it is an image.
 
+        `axes` gives it up to three instead of `axis`, and `banks` leaves the other banks out.
         `backfill` also fills it from the start of the run.
         """
         reply = self._command(
             "set_histogram",
             name=name,
             axis=axis and asdict(axis),
+            axes=None if axes is None else [asdict(one) for one in axes],
+            banks=banks,
             groups_per_bank=groups_per_bank,
             monitor=monitor,
             region=region and asdict(region),
@@ -175,9 +180,42 @@ class Instrument(Viewer):
         self.changes()
         return pulse
 
-    def load_calibration(self, ids: ArrayLike, difc: ArrayLike, *, at: int | None = None) -> int:
+    def set_band(
+        self,
+        wavelength_start: float,
+        wavelength_end: float | None = None,
+        *,
+        pulse_stride: int = 1,
+        pulse_phase: int | None = None,
+        period_distance: float | None = None,
+        at: int | None = None,
+    ) -> int:
+        """Gives the choppers' whole band, by a facility file's keys. Times are unwrapped by it."""
+        band = {
+            "wavelength_start": wavelength_start,
+            "wavelength_end": wavelength_end,
+            "pulse_stride": pulse_stride,
+            "pulse_phase": pulse_phase,
+            "period_distance": period_distance,
+        }
+        return self.set_description({"band": band}, at=at)
+
+    def load_calibration(
+        self,
+        ids: ArrayLike,
+        difc: ArrayLike,
+        *,
+        difa: ArrayLike = 0,
+        tzero: ArrayLike = 0,
+        at: int | None = None,
+    ) -> int:
         """Gives each pixel id its DIFC. A bank that has any of the ids must have all of its own."""
-        return self.set_description(calibration_parts(self._banks.values(), ids, difc), at=at)
+        parts = calibration_parts(self._banks.values(), ids, difc, difa, tzero)
+        return self.set_description(parts, at=at)
+
+    def load_grouping(self, ids: ArrayLike, groups: ArrayLike, *, at: int | None = None) -> int:
+        """Gives each pixel id its number on a `group` axis: from 1, or 0 for none."""
+        return self.set_description(grouping_parts(self._banks.values(), ids, groups), at=at)
 
     def move_bank(self, bank: str, *, at: int | None = None, **place: Any) -> int:
         """Gives a bank its whole place, by a facility file's keys, and ends its calibration."""

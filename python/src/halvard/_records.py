@@ -60,6 +60,7 @@ class SourceTally:
     not_live: int
     late: int
     left_out: int
+    out_of_band: int = 0
 
 
 @dataclass(frozen=True)
@@ -140,6 +141,7 @@ class Frame:
     description_version: int = 0
     written_off: bool = False
     """It lacks only what has been written off, so no correction follows."""
+    out_of_band: int = 0
     mark: str = field(default="", repr=False, compare=False)
     in_force_from: Mapping[str, Json] = field(default_factory=dict, repr=False)
     """For each value in force, its reading's `pulse`, `age_s` and any mark of its placement."""

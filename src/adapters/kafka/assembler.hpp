@@ -77,6 +77,7 @@ class Assembler {
   std::optional<int64_t> next_pulse_time(const Step& step) const;
   ByKind<Pulse> open_after(const Step& step) const;
   bool has_room(const Step& step, int64_t time_ns) const;
+  void skip_into_phase(int64_t time_ns);
   void number_pulse(const Step& step, int64_t time_ns);
   ByKind<bool> lost_at(int64_t time_ns, bool has_messages) const;
   void check_rate(const NumberedPulse& pulse, bool merged, Origin origin);

@@ -1,6 +1,7 @@
 // Numbering pulses and passing run boundaries, in order of time.
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
 
@@ -165,8 +166,25 @@ bool Assembler::has_room(const Step& step, int64_t time_ns) const {
   return progress_.next_pulse - std::min(detectors, monitors) < kMaxOpenPulses;
 }
 
+/// While pulses follow each other, their IDs stay in phase however the period drifts. Where
+/// numbering begins anew, only the time can tell.
+void Assembler::skip_into_phase(int64_t time_ns) {
+  const uint64_t phasing = phasing_of(instrument_, config_);
+  const bool follows = std::exchange(progress_.phasing, phasing) == phasing &&
+                       time_ns - progress_.last_pulse_ns <= kMaxEmptyNs;
+  const std::optional<Band>& band = instrument_.band;
+  if (follows || !band) return;
+  const int64_t periods = std::llround(static_cast<double>(time_ns - config_.used_pulse_ns) *
+                                       instrument_.pulse_hz / 1e9);
+  const auto wanted = static_cast<uint64_t>(periods % band->stride + band->stride + band->phase);
+  for (Pulse& next = progress_.next_pulse; id_of(next) % band->stride != wanted % band->stride;
+       ++next)
+    yield_.pulses.push_back({.info = {.pulse = next, .time_ns = time_ns}, .declared = false});
+}
+
 /// Producers' times for one pulse may differ, so it takes all within half a period.
 void Assembler::number_pulse(const Step& step, int64_t time_ns) {
+  skip_into_phase(time_ns);
   NumberedPulse pulse{.info = {.pulse = times_.number(time_ns), .time_ns = time_ns},
                       .declared = step.id == 0 || !config_.uses(&TopicUse::timing)};
   progress_.closed_ns = std::max(progress_.closed_ns, time_ns + (period_ns_ / 2));

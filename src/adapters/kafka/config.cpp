@@ -108,18 +108,32 @@ bool Config::uses(bool TopicUse::*kind) const {
   return std::ranges::any_of(topics, [&](const auto& topic) { return topic.second.*kind; });
 }
 
+uint64_t phasing_of(const Instrument& instrument, const Config& config) {
+  const std::optional<Band>& band = instrument.band;
+  if (!band || band->stride == 1) return 0;
+  return checksum(
+      encode(std::vector<int64_t>{band->stride, band->phase, config.used_pulse_ns}).span());
+}
+
 Config load_config(const std::filesystem::path& file, const Instrument& instrument,
                    const Instrument& first) {
   const toml::table document = parse_toml_file(file);
   const StrictTable top(
-      document, {"brokers", "disorder_ms", "idle_ms", "from_beginning", "instrument_name", "topics",
-                 "names", "pixel_offsets", "publish", "librdkafka"});
+      document, {"brokers", "disorder_ms", "idle_ms", "from_beginning", "instrument_name",
+                 "used_pulse_ns", "topics", "names", "pixel_offsets", "publish", "librdkafka"});
   Config config;
   config.disorder = milliseconds(top, "disorder_ms", kMaxDisorderMs, config.disorder);
   config.idle = milliseconds(top, "idle_ms", kMaxIdleMs, config.idle);
   if (top.has("idle_ms")) config.partial_after = config.shared_idle = config.idle;
   if (top.has("instrument_name")) config.instrument_name = top.text("instrument_name");
   config.from_beginning = top.flag("from_beginning", false);
+  if (phasing_of(instrument, config) != 0 && !top.has("used_pulse_ns")) {
+    top.fail("used_pulse_ns",
+             fmt::format("{} skips pulses, and Kafka's have no IDs; state 'used_pulse_ns', the "
+                         "time of any pulse that its choppers let through",
+                         instrument.name));
+  }
+  config.used_pulse_ns = top.integer("used_pulse_ns", 0, INT64_MAX, 0);
   read_topics(top, config);
   read_names(top, instrument, first, config);
   read_pixel_offsets(top, config);

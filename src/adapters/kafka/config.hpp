@@ -47,6 +47,8 @@ struct Config {
   Duration partial_after = 2s;
   /// If set, a run's start that names another instrument is passed over.
   std::optional<std::string> instrument_name;
+  /// With pulse skipping, the time of any one pulse that the choppers let through.
+  int64_t used_pulse_ns = 0;
   /// Where a topic is read from the first time.
   bool from_beginning = false;
   std::string publish_topic;
@@ -64,6 +66,8 @@ Config load_config(const std::filesystem::path& file, const Instrument& instrume
 
 /// The source in whose record a loss from this topic is noted, if the message does not say whose.
 SourceIndex first_source_of(const Instrument& instrument, const TopicUse& use);
+/// A hash of what decides which IDs the pulses in use get, or 0 without pulse skipping.
+uint64_t phasing_of(const Instrument& instrument, const Config& config);
 /// Whether the bridge is this kind of source.
 bool plays(const Config& config, SourceKind kind);
 /// The first source other than timing that it plays, which notes what concerns no one source.

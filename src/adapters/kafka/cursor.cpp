@@ -35,6 +35,7 @@ void Progress::close_all() {
   anchors.clear();
   earlier_anchors.clear();
   rate_from = {};
+  phasing = 0;
 }
 
 }  // namespace halvard::kafka

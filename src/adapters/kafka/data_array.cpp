@@ -62,18 +62,26 @@ std::vector<int64_t> counts_of(const json& header, const json& tile, std::string
   return counts;
 }
 
-void add_spectra(DataArray& array, const json& axis, int64_t groups,
-                 const std::vector<int64_t>& counts) {
-  const std::string name = axis.at("quantity");
-  const Axis spec{parse_quantity(name).value_or(Quantity::kTimeOfFlight), axis.at("low"),
-                  axis.at("high"), axis.at("bins"), axis.at("logarithmic")};
-  if (groups == 1) {
-    array.add("signal", "counts", {name}, {spec.bins}, counts);
-  } else {
-    array.add("signal", "counts", {"group", name}, {groups, spec.bins}, counts);
+void add_spectra(DataArray& array, const json& axes, const std::vector<int64_t>& counts) {
+  std::vector<std::string> names;
+  std::vector<int64_t> shape;
+  int64_t groups = std::ssize(counts);
+  for (const json& axis : axes) {
+    names.push_back(axis.at("quantity"));
+    groups /= std::max<int64_t>(shape.emplace_back(axis.at("bins")), 1);
   }
-  array.add(name.c_str(), std::string(unit_of(spec.quantity)).c_str(), {name}, {spec.bins + 1},
-            bin_edges(spec));
+  if (groups > 1) {
+    names.insert(names.begin(), "group");
+    shape.insert(shape.begin(), groups);
+  }
+  array.add("signal", "counts", names, shape, counts);
+  for (const json& axis : axes) {
+    const std::string name = axis.at("quantity");
+    const Axis spec{parse_quantity(name).value_or(Quantity::kTimeOfFlight), axis.at("low"),
+                    axis.at("high"), axis.at("bins"), axis.at("logarithmic")};
+    array.add(name.c_str(), std::string(unit_of(spec.quantity)).c_str(), {name}, {spec.bins + 1},
+              bin_edges(spec));
+  }
 }
 
 /// What the tile's counts are normalised by: one charge for all, or one for each group.
@@ -112,7 +120,8 @@ std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view
       source += "/" + tile.at("bank").get<std::string>();
       array.add("signal", "counts", {"y", "x"}, {tile.at("rows"), tile.at("columns")}, counts);
     } else {
-      add_spectra(array, histogram.at("axis"), tile.at("rows"), counts);
+      const json axes = histogram.value("axes", json());
+      add_spectra(array, axes.is_null() ? json::array({histogram.at("axis")}) : axes, counts);
     }
     array.add_scalar<int64_t>("start_time", "datetime64[ns]", time_ns);
     array.add_scalar<int64_t>("first_pulse", nullptr, header.at("first_pulse"));

@@ -16,7 +16,7 @@ constexpr int64_t kReadingsLookBack = 10'000;
 uint64_t fingerprint(const Instrument& instrument, const Config& config) {
   const Bytes settings =
       encode(std::pair(std::pair(config.topics, config.names), instrument.pulse_hz));
-  const uint64_t plain = checksum(settings.span());
+  const uint64_t plain = checksum(settings.span()) ^ phasing_of(instrument, config);
   return config.pixel_offsets.empty() ? plain
                                       : checksum(encode(config.pixel_offsets).span(), plain);
 }

@@ -9,13 +9,16 @@
 #include <set>
 #include <sstream>
 
+#include "adapters/nexus/beam.hpp"
 #include "adapters/nexus/id_ranges.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/movement.hpp"
 #include "base/error.hpp"
+#include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/load.hpp"
+#include "model/instrument/reach.hpp"
 #include "model/instrument/spelling.hpp"
 
 namespace halvard::nexus {
@@ -123,6 +126,7 @@ class Drafter {
   std::map<fs::path, std::string> write(const ReadOptions& options, const std::string& name) {
     const std::vector<DraftBank> banks = draft_banks(recording_, frame_, note_);
     find_monitors();
+    find_longest_path(banks);
     add_head(name.empty() ? file_name(options) : name);
     add_masks();
     add_banks(banks);
@@ -156,6 +160,17 @@ class Drafter {
 
   double moderator_distance() const { return frame_.moderator_distance(); }
 
+  void find_longest_path(const std::vector<DraftBank>& banks) {
+    longest_path_m_ = moderator_distance();
+    for (const DraftBank& bank : banks) {
+      for (const Position& place : bank.places)
+        longest_path_m_ =
+            std::max(longest_path_m_, moderator_distance() + distance_between(place, {}));
+      for (const double difc : bank.difc)
+        longest_path_m_ = std::max(longest_path_m_, difc / kDifcFactor);
+    }
+  }
+
   void add_head(const std::string& name) {
     if (const auto cause = check_name(name)) throw Error("{}", *cause);
     if (recording_.period_ns == 0 || !recording_.keeps_beat)
@@ -171,7 +186,17 @@ class Drafter {
         if (tof_ns < 2'147'000'000) longest_ns_ = std::max(longest_ns_, tof_ns + 1.0);
       }
     }
-    if (longest_ns_ > period_ns) add("longest_flight_time_ms = {}\n", std::ceil(longest_ns_ / 1e6));
+    const std::string beam_keys = beam_keys_of(recording_);
+    add("{}", beam_keys);
+    states_origin_ = beam_keys.starts_with("times_from");
+    // A readout that counts from the latest pulse may overshoot by its jitter.
+    if (longest_ns_ > 1.02 * period_ns && !band_) {
+      if (!std::exchange(states_origin_, true)) add("times_from = \"own_pulse\"\n");
+      add("longest_flight_time_ms = {}\n", std::ceil(longest_ns_ / 1e6));
+    }
+    if (band_)
+      longest_ns_ = slowness_of(band_->start) * longest_path_m_ + band_->stride * period_ns;
+    span_ = value_of(Quantity::kWavelength, period_ns, longest_path_m_, NAN);
     if (moderator_distance() > 0) add("moderator_distance = {}\n", moderator_distance());
     add("processes = {{ workers = 4, nodes = 2 }}\n");
   }
@@ -195,13 +220,18 @@ class Drafter {
     const fs::path file =
         output_.parent_path() / fmt::format("{}-{}.csv", output_.stem().string(), name);
     std::string& text = files_[file];
-    text = fmt::format("id{}{}\n", with_places ? ",x (m),y (m),z (m)" : "",
+    text = fmt::format("id{}{}", with_places ? ",x (m),y (m),z (m)" : "",
                        bank.difc.empty() ? "" : ",difc");
+    for (const auto& [heading, values] : bank.columns) text += "," + heading;
+    text += '\n';
     for (size_t at = 0; at < bank.ids.size(); ++at) {
       text += std::to_string(bank.ids[at]);
       if (with_places) text += fmt::format(",{}", fmt::join(bank.places[at], ","));
-      text += bank.difc.empty() ? "\n" : fmt::format(",{}\n", bank.difc[at]);
+      if (!bank.difc.empty()) text += fmt::format(",{}", bank.difc[at]);
+      for (const auto& [heading, values] : bank.columns) text += fmt::format(",{}", values[at]);
+      text += '\n';
     }
+    if (bank.columns.contains("group")) add("group_file = {}\n", toml_text(file.filename()));
     if (with_places) add("position_file = {}\n", toml_text(file.filename()));
     if (!bank.difc.empty()) add("difc_file = {}\n", toml_text(file.filename()));
   }
@@ -263,6 +293,7 @@ class Drafter {
   void add_monitors() {
     for (const EventStream* monitor : monitors_) {
       add("\n[[instrument.monitor]]\nname = \"{}\"\n", monitor->name);
+      if (has_whole_times(recording_, monitor->name)) add("times_from = \"own_pulse\"\n");
       if (const auto movement = find_monitor_movement(recording_, monitor->name)) {
         note_(fmt::format("a position is left out: {}", *movement));
         continue;
@@ -293,6 +324,12 @@ class Drafter {
 
   /// Each axis ends where the longest flight does, in the pixel that reaches furthest.
   void add_converted_histograms(const std::vector<DraftBank>& banks) {
+    if (!states_origin_ && span_ < kLeastPlainBand) {
+      return note_(
+          fmt::format("one period spans only {:.3g} angstrom, so the draft has no wavelength or "
+                      "d-spacing; state the choppers' wavelength_start, and add them",
+                      span_));
+    }
     double least_path_m = INFINITY;
     double least_difc = INFINITY;
     bool placed = true;
@@ -324,7 +361,12 @@ class Drafter {
   const fs::path& output_;
   const Note& note_;
   BeamFrame frame_;
+  const std::optional<Band> band_ = exported_band(recording_);
+  bool states_origin_ = false;
   double longest_ns_ = 0;
+  double longest_path_m_ = 0;
+  /// The wavelengths in one period there.
+  double span_ = 0;
   std::set<std::string> sources_{"timing", "frames"};
   std::vector<const EventStream*> monitors_;
   std::map<fs::path, std::string> files_;

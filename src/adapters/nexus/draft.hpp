@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct DraftBank {
   std::vector<uint32_t> ids;
   std::vector<Position> places;
   std::vector<double> difc;
+  /// The further columns of an export's table, by their headings.
+  std::map<std::string, std::vector<double>> columns;
 };
 
 /// From the spectrum map if there is one, or else the detectors, or else the events' own ids.

@@ -54,7 +54,15 @@ std::optional<DraftBank> bank_of_detector(const Recording& recording, const Node
       !find_movement(recording, detector)) {
     bank.difc = difc->read<double>();
   }
-  if (is_export(recording.contents.entry)) return bank;
+  if (is_export(recording.contents.entry)) {
+    for (const auto& [field, heading] :
+         {std::pair("difa", "difa"), {"tzero", "tzero"}, {"pixel_group", "group"}}) {
+      const std::optional<Node> column = detector.find(field);
+      if (column && column->shape() == shape && !bank.difc.empty())
+        bank.columns[heading] = column->read<double>();
+    }
+    return bank;
+  }
   if (!bank.places.empty()) seen = bank.places;
   if (seen.empty()) return with_rising_rows(std::move(bank));
   return as_seen_from_sample(std::move(bank), seen, shape.size() > 1);

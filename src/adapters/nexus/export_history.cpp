@@ -38,7 +38,7 @@ bool changes_bank(const Parts& before, const Parts& now, const std::string& bank
     return parts.contains(name) ? std::optional(parts.at(name)) : std::nullopt;
   };
   return std::ranges::any_of(part_kinds(), [&](const PartKind& kind) {
-    if (!kind.list.empty() && kind.list != "bank") return false;
+    if (kind.name != "instrument" && kind.list != "bank") return false;
     const std::string name =
         kind.list.empty() ? std::string(kind.name) : fmt::format("{}/{}", kind.name, bank);
     return part(before, name) != part(now, name);
@@ -62,6 +62,40 @@ void write_geometry_changes(const Node& group, const Instrument& instrument, con
         .add_scalar("flight_path", source.flight_path_m)
         .set("units", "m");
   }
+}
+
+/// Under the description's own keys.
+void write_beam(const Node& group, const Instrument& instrument) {
+  if (instrument.band || instrument.whole_times)
+    group.add_text("times_from", instrument.band ? "latest_pulse" : "own_pulse");
+  if (const std::optional<Band>& band = instrument.band) {
+    group.add_scalar("wavelength_start", band->start).set("units", "angstrom");
+    if (band->end) group.add_scalar("wavelength_end", *band->end).set("units", "angstrom");
+    group.add_scalar("pulse_stride", int64_t{band->stride});
+    group.add_scalar("pulse_phase", int64_t{band->phase});
+    if (band->period_distance_m)
+      group.add_scalar("period_distance", *band->period_distance_m).set("units", "m");
+    const Node whole = group.add_group(kWholeTimeMonitors, "NXcollection");
+    for (const SourceSpec& source : instrument.sources) {
+      if (source.whole_times) whole.add_text(source.name, "own_pulse");
+    }
+  }
+  const auto [incident, final] = instrument.energy;
+  if (incident > 0) group.add_scalar("incident_energy", incident).set("units", "meV");
+  if (final > 0) group.add_scalar("final_energy", final).set("units", "meV");
+  if (instrument.ub.empty()) return;
+  group.add("ub", instrument.ub, {3, 3}).set("units", "1/angstrom");
+  group.add("goniometer", instrument.goniometer).set("units", "deg");
+}
+
+/// The pulses just before the run, which may have made some of its first events.
+void write_earlier_pulses(const Node& group, const RecentPulses& earlier) {
+  std::vector<int64_t> rows;
+  for (uint32_t lag = RecentPulses::kLags; lag-- > 0;) {
+    if (earlier.is_declared(lag))
+      rows.insert(rows.end(), {lag + 1, earlier.is_vetoed(lag) ? 1 : 0, earlier.period(lag)});
+  }
+  group.add(kEarlierPulses, rows, {rows.size() / 3, 3});
 }
 
 }  // namespace
@@ -94,6 +128,7 @@ void write_history(const Node& history, const Instrument& first, const recount::
                                          "is lost. This file has the geometry of version {}.",
                                          run.summary.exposure.first_revision, described));
   }
+  Instrument instrument;
   for (size_t index = 0; index < periods.size(); ++index) {
     const auto& [begin, end, settings] = periods[index];
     const Node group = history.add_group(fmt::format("period_{}", index), "NXcollection");
@@ -106,9 +141,11 @@ void write_history(const Node& history, const Instrument& first, const recount::
       mask.insert(mask.end(), {range.first, range.last});
     group.add("mask", mask, {mask.size() / 2, 2});
     const Revision& before = periods[index == 0 ? 0 : index - 1].settings->revision;
-    if (before.version == settings->revision.version) continue;
-    write_geometry_changes(group, revised(first, settings->revision.parts), before.parts,
-                           settings->revision.parts);
+    const bool changed = before.version != settings->revision.version;
+    if (index == 0 || changed) instrument = revised(first, settings->revision.parts);
+    write_beam(group, instrument);
+    if (index == 0 && instrument.band) write_earlier_pulses(group, run.windows.front().earlier);
+    if (changed) write_geometry_changes(group, instrument, before.parts, settings->revision.parts);
   }
 }
 

@@ -35,6 +35,10 @@ void write_pulse_logs(const Node& logs, const recount::Run& run) {
   add(kRawChargeLog, for_pulses<double>(run, &PulseInfo::charge_uah)).set("units", "uAh");
   add(kVetoBitsLog, for_pulses<int64_t>(run, &PulseInfo::veto_bits));
   add(kVetoedLog, for_pulses<int32_t>(run, &PulseInfo::vetoed));
+  const auto periods =
+      for_pulses<int64_t>(run, [](const PulseInfo& pulse) { return int64_t{pulse.period} + 1; });
+  if (std::ranges::any_of(periods, [](int64_t period) { return period > 1; }))
+    add(kPeriodLog, periods).parent().set("note", "periods count from 1 here");
   add(kPulseIdLog,
       for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return id_of(pulse.pulse); }));
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "adapters/nexus/beam.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/recording.hpp"
 
@@ -104,8 +105,14 @@ void read_exported_gaps(Recording& recording, double pulse_hz) {
   add_ends_of_run(recording.contents.entry, numbers);
   const auto longest = static_cast<uint64_t>(
       2 + std::ceil(kLongestSilenceNs / (recording.period_ns > 0 ? recording.period_ns : 1e7)));
-  for (auto last = numbers.begin(), next = std::next(last); next != numbers.end(); last = next++)
-    next->second = last->second + std::min(next->first - last->first, longest) * stride;
+  // Under a band, a gap that is cut keeps the pulses' phase, and stays longer than any flight.
+  const std::optional<Band> band = exported_band(recording);
+  const uint64_t kept = band ? std::max<uint64_t>(longest, RecentPulses::kLags) : longest;
+  for (auto last = numbers.begin(), next = std::next(last); next != numbers.end(); last = next++) {
+    uint64_t step = next->first - last->first;
+    if (step > kept) step = kept + (step - kept) % (band ? band->stride : 1);
+    next->second = last->second + step * stride;
+  }
   recording.length = numbers.rbegin()->second + 1;
   for (size_t at = 0; at < declared.size(); ++at)
     recording.pulses[at].pulse.value = numbers[declared[at]];

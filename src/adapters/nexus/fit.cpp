@@ -7,6 +7,7 @@
 #include <numbers>
 #include <ranges>
 
+#include "adapters/nexus/beam.hpp"
 #include "adapters/nexus/movement.hpp"
 #include "adapters/nexus/places.hpp"
 #include "model/instrument/geometry.hpp"
@@ -42,9 +43,10 @@ void check_pulses(const Instrument& instrument, const Recording& recording,
                   const ReplayOptions& options, uint32_t veto_mask, const Note& note) {
   if (options.read.period && options.ignore_masks)
     throw Error("--period vetoes the other periods' pulses, so it cannot go with --ignore-masks");
-  if (recording.periods.size() > 1) {
+  if (recording.periods.size() > 1 && !options.all_periods) {
     throw Error(
-        "the file has the periods {}, which a run would add together; choose one with --period",
+        "the file has the periods {}, which a run would add together; choose one with --period, or "
+        "give --all-periods if its histograms have a period axis",
         fmt::join(recording.periods, ", "));
   }
   if (!options.ignore_masks && !recording.veto_doubt.empty())
@@ -194,6 +196,7 @@ void check_fit(const Instrument& instrument, const Recording& recording,
   check_rate(instrument, recording);
   check_pulses(instrument, recording, options, veto_mask, note);
   check_geometry(instrument, recording, options, note);
+  check_beam(instrument, recording, options);
 }
 
 std::vector<SourceReadings> fit_readings(const Instrument& instrument, const Recording& recording,

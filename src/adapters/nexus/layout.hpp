@@ -35,6 +35,13 @@ inline constexpr const char* kBankIds = "bank_first_ids";
 inline constexpr const char* kBankExposures = "bank_exposures";
 /// Holds a group for each stretch of the run with one description and one pair of masks.
 inline constexpr const char* kHistory = "description_history";
+/// In the first of those, under a band: for each declared pulse just before the run, a row of how
+/// many IDs before it was, whether it was vetoed, and its period.
+inline constexpr const char* kEarlierPulses = "earlier_pulses";
+/// In each, under a band: a field for each monitor whose times are not unwrapped.
+inline constexpr const char* kWholeTimeMonitors = "monitor_times_from";
+/// It counts from 1, as NeXus does.
+inline constexpr const char* kPeriodLog = "period_log";
 /// 0 in vetoed pulses, so that its sum normalises the banks' events.
 inline constexpr const char* kChargeLog = "proton_charge";
 inline constexpr const char* kRawChargeLog = "raw_proton_charge";
@@ -52,6 +59,12 @@ inline constexpr const char* kOwnName = "halvard_name";
 /// Whether Halvard wrote the entry.
 inline bool is_export(const Node& entry) {
   return entry.find(std::string("DASlogs/") + kPulseIdLog) && entry.find(kRejectedEvents);
+}
+
+/// An export's log of periods, unless a sensor has that name.
+inline std::optional<Node> own_period_log(const Node& entry) {
+  const std::optional<Node> log = entry.find(std::string("DASlogs/") + kPeriodLog);
+  return log && !log->attribute("note").empty() ? log : std::nullopt;
 }
 
 /// Adds a group for something that a user named, lengthening the name until it is free.

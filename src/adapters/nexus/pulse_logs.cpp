@@ -112,6 +112,13 @@ class PulseLogs {
     if (found.empty() && stated && stated->size() == 1 && stated->read<int64_t>()[0] > 1)
       stated->fail(
           "the file has several periods, but no period_log to say which pulse is in which");
+    // NeXus counts periods from 1, but some files do from 0.
+    const double first = std::ranges::count(periods, 0) > 0 ? 0 : 1;
+    for (size_t at = 0; at < pulses_.size() && !found.empty(); ++at) {
+      const double period = std::round(periods[at]) - first;
+      pulses_[at].period =
+          period >= 0 && period < UINT32_MAX ? static_cast<uint32_t>(period) : UINT32_MAX;
+    }
     if (!chosen) return;
     if (!found.contains(*chosen))
       throw Error("the file has no period {}; its periods are [{}]", *chosen,
@@ -191,7 +198,7 @@ class PulseLogs {
       }
     };
     if (const std::optional<Node> log =
-            exported_ ? std::nullopt : find_log(recording_, {"period_log"})) {
+            exported_ ? own_period_log(contents_.entry) : find_log(recording_, {"period_log"})) {
       const Series series = read_series(*log, recording_.clock);
       if (std::ranges::adjacent_find(series.values, std::not_equal_to()) != series.values.end()) {
         take(*log, series);

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <thread>
 
+#include "adapters/nexus/beam.hpp"
 #include "adapters/nexus/feed.hpp"
 #include "adapters/nexus/fit.hpp"
 #include "adapters/nexus/present_instrument.hpp"
@@ -84,31 +85,51 @@ class Replay {
     // Or the skipped IDs could count as time, by following an earlier pulse closely.
     if (recording_.begins_with_gap) first = first + std::llround(std::ceil(instrument_.pulse_hz));
     first = Pulse{(first.value / instrument_.window_pulses + 1) * instrument_.window_pulses};
+    const std::optional<Band>& band = instrument_.band;
+    if (band) {
+      first = first_pulse_under(*band, first, recording_, options_);
+      declare_earlier_pulses();
+    }
     jump();
     if (!options_.run) return;
     Command start{.kind = Command::Kind::kStartRun, .name = options_.read.file.filename()};
     // A run with no stated start would wait for the first pulse that is declared.
     const bool begins_skipped = recording_.pulses.front().pulse.value > 0;
     if (begins_skipped) start.at = first + instrument_.window_pulses;
+    if (band) start.at = first;
     const CommandReply started = command(std::move(start));
     if (!started.error.empty()) throw Error("cannot start a run: {}", started.error);
     progress_.run = started.run;
     const bool moved = std::exchange(first, started.at) != started.at;
-    if (begins_skipped && !recording_.begins_with_gap) declare_pulse_before();
+    if (begins_skipped && !band && !recording_.begins_with_gap) declare_pulse_before();
     if (moved) jump();
     stop_run(progress_.planned_pulses);
+  }
+
+  void declare_earlier_pulses() {
+    Batch batch{.closed = progress_.first_pulse, .jump = true};
+    for (const PulseInfo& info : pulses_before(progress_.first_pulse, recording_)) {
+      PulseInfo& declared = batch.pulses.emplace_back(declaration(info, 0));
+      declared.pulse = info.pulse;
+      declared.time_ns = time_before(progress_.first_pulse - info.pulse);
+    }
+    send(*sources_[kTimingSource], std::move(batch));
+  }
+
+  /// That of the pulse this many IDs before the file's first.
+  int64_t time_before(uint64_t ids) const {
+    const PulseInfo& next = recording_.pulses.front();
+    const int64_t earlier_ns =
+        std::llround(static_cast<double>(next.pulse.value + ids) * 1e9 / instrument_.pulse_hz);
+    return next.time_ns > earlier_ns ? next.time_ns - earlier_ns : system_ns();
   }
 
   /// Skipped IDs count as time only after a pulse, as the exported run had. This one is in no run,
   /// and has no charge.
   void declare_pulse_before() {
-    const PulseInfo& next = recording_.pulses.front();
     const Pulse pulse{progress_.first_pulse.value - 1};
-    const int64_t earlier_ns =
-        std::llround(static_cast<double>(next.pulse.value + 1) * 1e9 / instrument_.pulse_hz);
-    const int64_t time_ns = next.time_ns > earlier_ns ? next.time_ns - earlier_ns : system_ns();
     send(*sources_[kTimingSource],
-         {.pulses = {{pulse, time_ns}}, .closed = pulse + 1, .jump = true});
+         {.pulses = {{pulse, time_before(1)}}, .closed = pulse + 1, .jump = true});
   }
 
   /// The sensors are set just before the first pulse, so that no earlier reading is in force at it.

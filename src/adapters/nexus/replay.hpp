@@ -27,6 +27,10 @@ struct ReplayOptions {
   bool ignore_places = false;
   /// Take the places of sources that have not signed off.
   bool displace = false;
+  /// Play a file of several periods whole.
+  bool all_periods = false;
+  /// With pulse skipping, how many periods after the file's first pulse one that is in use comes.
+  std::optional<uint64_t> used_pulse;
   /// Gives the masks that the instrument will apply. It is asked only if the file has any.
   std::function<Settings()> ask_masks;
 };

@@ -18,6 +18,7 @@ namespace {
 bool is_about_pulses(const Node& log, bool exported) {
   const std::array names{kChargeLog, kRawChargeLog, kVetoBitsLog, kVetoedLog, kPulseIdLog};
   return std::ranges::count(names, log.name()) > 0 ||
+         (exported && log.name() == kPeriodLog && own_period_log(log.parent().parent())) ||
          (!exported && (log.name() == "pulse_charge" || log.parent().name() == "framelog"));
 }
 

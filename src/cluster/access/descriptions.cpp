@@ -137,8 +137,7 @@ Edit compare_description(const toml::table& instrument, const fs::path& data) {
   if (const auto cause = check_parts(as_first, edit.unlike_first)) {
     fail_at(instrument, fmt::format("{}: {}", edit.instrument, *cause));
   }
-  // Data of c06fc0c may have been recorded with an axis out of reach.
-  if (const auto cause = check_reach(load_instrument(instrument)); cause && !check_reach(as_first))
+  if (const auto cause = check_changed_description(as_first, load_instrument(instrument)))
     fail_at(instrument, *cause);
   return edit;
 }

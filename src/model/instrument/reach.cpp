@@ -14,9 +14,6 @@
 namespace halvard {
 namespace {
 
-/// In angstrom. Few instruments use only wavelengths below this.
-constexpr double kLeastPlainBand = 2;
-
 /// Whether `holds` for the histogram's monitor, or for any pixel of its banks.
 template <class Holds>
 bool any_pixel(const Instrument& instrument, const HistogramSpec& spec, Holds holds) {
@@ -139,10 +136,6 @@ std::optional<std::string> check_time_origin(const Instrument& instrument,
       kTimeAdvice);
 }
 
-std::optional<std::string> check_reach(const Instrument& instrument) {
-  return check_each(instrument, check_reach);
-}
-
 std::optional<std::string> check_time_origin(const Instrument& instrument) {
   return check_each(instrument, check_time_origin);
 }
@@ -169,7 +162,8 @@ std::optional<std::string> check_lags(const Instrument& instrument) {
 }
 
 std::optional<std::string> check_new_description(const Instrument& instrument) {
-  if (auto cause = check_reach(instrument)) return cause;
+  if (auto cause = check_each(instrument, check_reach)) return cause;
+  if (auto cause = check_time_origin(instrument)) return cause;
   return check_lags(instrument);
 }
 

@@ -10,12 +10,13 @@
 
 namespace halvard {
 
+/// In angstrom. Few instruments use only wavelengths below this.
+inline constexpr double kLeastPlainBand = 2;
+
 /// Without a band, times of flight are binned as they are sent. So if most of an axis needs longer
 /// ones than the instrument has, its neutrons come in a later pulse's period.
 [[nodiscard]] std::optional<std::string> check_reach(const Instrument& instrument,
                                                      const HistogramSpec& spec);
-/// The same for the histograms that the instrument starts with.
-[[nodiscard]] std::optional<std::string> check_reach(const Instrument& instrument);
 
 /// Where flights are likely to outlast a period, the description must say what its times count
 /// from. Releases took descriptions that do not.

@@ -1,6 +1,7 @@
 #include <cstdio>
 
 #include "base/error.hpp"
+#include "base/parse_number.hpp"
 #include "model/instrument/spelling.hpp"
 #include "ops/cli/pending_changes.hpp"
 #include "ops/cli/verbs.hpp"
@@ -17,6 +18,9 @@ struct HistogramOptions {
   std::optional<double> high;
   std::optional<uint32_t> bins;
   std::optional<bool> logarithmic;
+  std::optional<bool> gravity;
+  std::vector<std::string> axes;
+  std::vector<std::string> banks;
   std::optional<uint32_t> groups_per_bank;
   std::optional<std::string> monitor;
   std::string bank;
@@ -25,6 +29,7 @@ struct HistogramOptions {
   std::optional<uint64_t> run;
   std::optional<uint32_t> binning;
   std::optional<uint32_t> rows;
+  bool map = false;
   std::string normalise;
   std::string part = "on_time";
   bool stale = false;
@@ -39,13 +44,50 @@ json find(Call& call, const std::string& name) {
   return nullptr;
 }
 
+json axis_from(const std::string& text) {
+  const std::vector<std::string> words = CLI::detail::split(text, ':');
+  json axis{{"quantity", words.front()}};
+  std::vector<json> numbers;
+  for (const std::string& word : std::span(words).subspan(1)) {
+    if (word == "log") {
+      axis["logarithmic"] = true;
+    } else if (word == "gravity" || word == "no-gravity") {
+      axis["gravity"] = word == "gravity";
+    } else if (const auto whole = parse_number<uint64_t>(word)) {
+      numbers.emplace_back(*whole);
+    } else if (const auto number = parse_number<double>(word)) {
+      numbers.emplace_back(*number);
+    } else {
+      throw Error("in the axis '{}', '{}' is not a number, log, gravity or no-gravity", text, word);
+    }
+  }
+  if (numbers.size() != 1 && numbers.size() != 3)
+    throw Error("the axis '{}' is not QUANTITY:LOW:HIGH:BINS, period:BINS or group:BINS", text);
+  if (numbers.size() == 3) axis.update({{"low", numbers[0]}, {"high", numbers[1]}});
+  axis["bins"] = numbers.back();
+  return axis;
+}
+
 /// Sets the histogram to `body`, with the options that were given on top.
 void set(Call& call, const HistogramOptions& options, json body) {
-  if (options.quantity) body["axis"]["quantity"] = *options.quantity;
-  if (options.low) body["axis"]["low"] = *options.low;
-  if (options.high) body["axis"]["high"] = *options.high;
-  if (options.bins) body["axis"]["bins"] = *options.bins;
-  if (options.logarithmic) body["axis"]["logarithmic"] = *options.logarithmic;
+  json given = json::object();
+  if (options.quantity) given = {{"quantity", *options.quantity}, {"gravity", nullptr}};
+  if (options.low) given["low"] = *options.low;
+  if (options.high) given["high"] = *options.high;
+  if (options.bins) given["bins"] = *options.bins;
+  if (options.logarithmic) given["logarithmic"] = *options.logarithmic;
+  if (options.gravity) given["gravity"] = *options.gravity;
+  json& axes = body["axes"];
+  if (!given.empty()) {
+    if (!options.axes.empty() || axes.size() > 1)
+      throw Error("give each of the axes of '{}' whole, with --axis", options.name);
+    (axes.empty() ? body["axis"] : axes[0]).update(given);
+  } else if (!options.axes.empty()) {
+    axes = json::array();
+    for (const std::string& text : options.axes) axes.push_back(axis_from(text));
+    body.erase("axis");
+  }
+  if (!options.banks.empty()) body["banks"] = options.banks;
   if (options.groups_per_bank) body["groups_per_bank"] = *options.groups_per_bank;
   if (options.monitor) body["monitor"] = *options.monitor;
   if (!options.bank.empty()) {
@@ -73,6 +115,8 @@ void rebin(Call& call, const HistogramOptions& options) {
     throw Error("'{}' is of a region: give its --bank and --rectangle again", options.name);
   }
   if (old["axis"].is_object()) old["axis"].erase("unit");
+  for (json& axis : old["axes"]) axis.erase("unit");
+  if (old["axes"].is_array()) old.erase("axis");
   old["if_version"] = old["id"];
   for (const char* key : {"id", "groups", "region_pixels"}) old.erase(key);
   set(call, options, old);
@@ -83,19 +127,24 @@ void remove(Call& call, const HistogramOptions& options) {
   call.print(reply, fmt::format("{} ends before pulse {}", options.name, reply["at"].dump()));
 }
 
+std::string axis_text(const json& axis) {
+  const std::string unit = axis["unit"];
+  return fmt::format(" x {} {} bins of {} from {} to {}{}{}", axis["bins"].dump(),
+                     axis["logarithmic"] == true ? "log" : "linear",
+                     axis["quantity"].get<std::string>(), axis["low"].get<double>(),
+                     axis["high"].get<double>(), unit.empty() ? "" : " " + unit,
+                     axis.value("gravity", false) ? " with gravity" : "");
+}
+
 void list(Call& call) {
   const json state = call.api->state(call.stale);
   const json& histograms = state["histograms"];
   std::vector<std::string> lines;
   for (const json& histogram : histograms) {
-    const json& axis = histogram["axis"];
-    const std::string shape =
-        axis.is_null()
-            ? "detector image"
-            : fmt::format("{} x {} {} bins of {} from {} to {} {}", histogram["groups"].dump(),
-                          axis["bins"].dump(), axis["logarithmic"] == true ? "log" : "linear",
-                          axis["quantity"].get<std::string>(), axis["low"].get<double>(),
-                          axis["high"].get<double>(), axis["unit"].get<std::string>());
+    const json& last = histogram["axis"];
+    std::string shape = last.is_null() ? "detector image" : histogram["groups"].dump();
+    for (const json& axis : histogram["axes"]) shape += axis_text(axis);
+    if (!last.is_null() && histogram["axes"].is_null()) shape += axis_text(last);
     lines.push_back(fmt::format("{:<20} {}", histogram["name"].get<std::string>(), shape));
   }
   const PendingChanges pending = pending_changes(state, "histogram");
@@ -112,12 +161,12 @@ void csv(Call& call, const HistogramOptions& options) {
     if (const auto cause = check_name(name)) throw Error("{}", *cause);
   }
   call.api->set_patience(kCsvPatience);
-  const client::Api::File file = call.api->download(
-      fmt::format("/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}&part={}",
-                  options.name, options.run ? fmt::format(":{}", *options.run) : "",
-                  options.binning ? fmt::format("&binning={}", *options.binning) : "",
-                  options.rows ? fmt::format("&rows={}", *options.rows) : "",
-                  by_monitor ? "monitor:" : "", options.normalise, options.stale, options.part));
+  const client::Api::File file = call.api->download(fmt::format(
+      "/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}&part={}&map={}",
+      options.name, options.run ? fmt::format(":{}", *options.run) : "",
+      options.binning ? fmt::format("&binning={}", *options.binning) : "",
+      options.rows ? fmt::format("&rows={}", *options.rows) : "", by_monitor ? "monitor:" : "",
+      options.normalise, options.stale, options.part, options.map));
   if (file.disposition.ends_with(R"(-partial.csv")")) {
     fmt::print(stderr,
                "halvard: these counts are partial: some events of their pulses are still to come, "
@@ -128,14 +177,25 @@ void csv(Call& call, const HistogramOptions& options) {
 }
 
 void add_binning_options(CLI::App& verb, HistogramOptions& options) {
-  verb.add_option("--quantity", options.quantity, "tof, wavelength, d_spacing or q");
-  verb.add_option("--low", options.low, "The first edge, in us, angstrom or 1/angstrom");
+  verb.add_option("--quantity", options.quantity,
+                  "Such as tof, wavelength, d_spacing, q or energy_transfer");
+  verb.add_option("--low", options.low, "The first edge, in the quantity's unit");
   verb.add_option("--high", options.high, "The last edge");
   verb.add_option("--bins", options.bins, "How many bins");
   // Bound to the variable itself, CLI11 would set it to false when neither is given.
   verb.add_flag_function(
       "--log,!--linear", [&spacing = options.logarithmic](int64_t count) { spacing = count > 0; },
       "Logarithmic or linear bins");
+  verb.add_flag_function(
+      "--gravity,!--no-gravity",
+      [&gravity = options.gravity](int64_t count) { gravity = count > 0; },
+      "Allow for the neutron's fall (default: only for qx, qy and qz)");
+  verb.add_option("--axis", options.axes, "Instead of those, for each of up to three axes")
+      ->type_name("QUANTITY:LOW:HIGH:BINS[:log][:gravity]")
+      ->allow_extra_args(false);
+  verb.add_option("--banks", options.banks, "Count only these, such as left,right")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   verb.add_option("--groups-per-bank", options.groups_per_bank, "0 makes one group of all banks");
   verb.add_option("--monitor", options.monitor, "Count this monitor instead of the banks");
   CLI::Option* bank = verb.add_option("--bank", options.bank, "The bank of a region");
@@ -167,6 +227,7 @@ Action define_histogram(CLI::App& command) {
       ->check(CLI::IsMember({"on_time", "late", "all"}));
   saving.add_option("--binning", options->binning, "The id of one from before a rebin");
   saving.add_option("--rows", options->rows, "Sum the groups into this many");
+  saving.add_flag("--map", options->map, "Keep only the last two axes, and sum over the rest");
   saving.add_option("--normalise", options->normalise, "`charge`, or a monitor's name");
   saving.add_flag("--stale", options->stale, "Accept old totals, as while the log is down");
   return verbs.action();

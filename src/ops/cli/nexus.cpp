@@ -175,6 +175,12 @@ Action define_replay(CLI::App& command) {
   command.add_flag("--ignore-masks", options->ignore_masks,
                    "Count the pixels and pulses that the file masks, pauses or vetoes");
   command.add_flag("--ignore-charge", options->ignore_charge, "Give every pulse a charge of 0");
+  command.add_flag("--all-periods", options->all_periods,
+                   "Play every period, for histograms with a period axis");
+  command
+      .add_option("--used-pulse", options->used_pulse,
+                  "With pulse skipping, one of the file's pulses that is in use, from 0")
+      ->check(CLI::Range(0, 1'000'000'000));
   command.add_flag("--ignore-places", options->ignore_places,
                    "Play it even if it has its pixels elsewhere than the instrument does");
   return [options, load = cluster_option(command)] { return replay(load(), *options); };

@@ -103,6 +103,7 @@ Json describe_sources(const Instrument& instrument, const RunSummary& run) {
                      {"unknown", tallies.unknown},
                      {"undeclared", tallies.undeclared},
                      {"not_live", tallies.not_live},
+                     {"out_of_band", tallies.out_of_band},
                      {"late", run.late_of(source)},
                      {"left_out", live.left_out}});
   }
@@ -263,6 +264,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"unknown", all.unknown},
           {"undeclared", all.undeclared},
           {"not_live", all.not_live},
+          {"out_of_band", all.out_of_band},
           {"late", uncounted.late},
           {"left_out", uncounted.left_out},
           {"absent", absent_from(instrument, frame, exposure)},
@@ -288,14 +290,16 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
 }
 
 Json describe(const Instrument& instrument, const HistogramSpec& spec) {
-  Json axis;
-  if (spec.axis) {
-    axis = {{"quantity", quantity_name(spec.axis->quantity)},
-            {"unit", unit_of(spec.axis->quantity)},
-            {"low", spec.axis->low},
-            {"high", spec.axis->high},
-            {"bins", spec.axis->bins},
-            {"logarithmic", spec.axis->logarithmic}};
+  Json axes = Json::array();
+  for (const Axis& axis : spec.axes()) {
+    axes.push_back({{"quantity", quantity_name(axis.quantity)},
+                    {"unit", unit_of(axis.quantity)},
+                    {"low", axis.low},
+                    {"high", axis.high},
+                    {"bins", axis.bins},
+                    {"logarithmic", axis.logarithmic}});
+    if (axis.gravity || has_gravity_by_default(axis.quantity))
+      axes.back()["gravity"] = axis.gravity;
   }
   uint64_t region_pixels = 0;
   for (const PixelRange& range : spec.region) region_pixels += 1ULL + range.last - range.first;
@@ -305,7 +309,9 @@ Json describe(const Instrument& instrument, const HistogramSpec& spec) {
                       {"groups_per_bank", spec.groups_per_bank},
                       {"monitor", spec.monitor.empty() ? Json() : Json(spec.monitor)},
                       {"region_pixels", region_pixels},
-                      {"axis", std::move(axis)}});
+                      {"banks", spec.banks},
+                      {"axis", axes.empty() ? Json() : axes.back()},
+                      {"axes", spec.outer_axes ? axes : Json()}});
 }
 
 Json describe(const Instrument& instrument, const Exposure& exposure) {

@@ -7,7 +7,25 @@ export type IdRange = [number, number];
 export type Point = [x: number, y: number];
 export type Rectangle = [x: number, y: number, width: number, height: number];
 export type Shape = { bank: string; rectangle: Rectangle } | { bank: string; polygon: Point[] };
-export type Quantity = "tof" | "wavelength" | "d_spacing" | "q";
+export type Quantity =
+  | "tof"
+  | "wavelength"
+  | "d_spacing"
+  | "q"
+  | "energy"
+  | "energy_transfer"
+  | "two_theta"
+  | "qx"
+  | "qy"
+  | "qz"
+  | "q_lab_x"
+  | "q_lab_y"
+  | "q_lab_z"
+  | "h"
+  | "k"
+  | "l"
+  | "group"
+  | "period";
 
 export interface Axis {
   quantity: Quantity;
@@ -15,6 +33,7 @@ export interface Axis {
   high: number;
   bins: number;
   logarithmic: boolean;
+  gravity?: boolean;
 }
 
 export interface Histogram {
@@ -24,7 +43,12 @@ export interface Histogram {
   groups_per_bank: number;
   monitor: string | null;
   region_pixels: number;
+  /** All of them if it names none. */
+  banks: string[];
+  /** The last axis. */
   axis: Axis | null;
+  /** All its axes, if they were given as a list. */
+  axes: Axis[] | null;
 }
 
 /** The stretch of a run that one binning of a histogram covers. */
@@ -87,7 +111,7 @@ export interface Exposure extends Divisor {
 
 /** A detector's or monitor's part in a run: the pulses that it was live for, and events. */
 export type SourceTally = Record<
-  "pulses" | "unknown" | "undeclared" | "not_live" | "late" | "left_out",
+  "pulses" | "unknown" | "undeclared" | "not_live" | "out_of_band" | "late" | "left_out",
   number
 >;
 
@@ -235,6 +259,9 @@ export interface View {
   columns?: number;
   rows?: number;
   coarse?: boolean;
+  map?: boolean;
+  layer?: number;
+  layers?: number;
   region?: Shape;
   windows?: number;
   mask?: boolean;
@@ -304,7 +331,9 @@ export type Command =
   | {
       command: "set_histogram";
       name: string;
-      axis: Axis;
+      axis?: Axis;
+      axes?: Axis[];
+      banks?: string[];
       groups_per_bank?: number;
       monitor?: string;
       region?: Shape;

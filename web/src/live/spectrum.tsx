@@ -4,7 +4,7 @@ import type { Axis, Bank, Histogram, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { withUnit } from "../model/format";
 import { usePicture, type Loading } from "../model/hooks";
-import { binsWithin, countsUnit, edge, QUANTITIES, toSpectrum } from "../model/physics";
+import { axesOf, binsWithin, countsUnit, edge, QUANTITIES, toSpectrum } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
@@ -89,7 +89,7 @@ export function chosenSpectrum(session: Session): (Histogram & { axis: Axis }) |
 function spectraOf(session: Session) {
   return (session.histograms.value ?? []).filter(
     (histogram): histogram is Histogram & { axis: Axis } =>
-      histogram.axis !== null && histogram.monitor === null,
+      axesOf(histogram).length === 1 && histogram.monitor === null,
   );
 }
 
@@ -99,6 +99,12 @@ function useShownAxis(session: Session, histogram: Histogram | undefined): Axis 
   const cell = past ? { ...session.viewOf(histogram.name), width: 1, height: 1 } : null;
   const { value, error } = usePicture(session, cell);
   return (past && error === null ? value?.histogram : histogram)?.axis ?? undefined;
+}
+
+/** Whose events a view of the histogram shows, in words. */
+export function pixelsOf({ monitor, region_pixels, banks }: Histogram, bank?: string): string {
+  if (region_pixels > 0) return "a region";
+  return monitor ?? bank ?? (banks.join(", ") || "all banks");
 }
 
 export function Spectrum({ session }: { session: Session }) {
@@ -120,7 +126,7 @@ export function Spectrum({ session }: { session: Session }) {
       <BinningMenu session={session} name={histogram.name} />
       <ScaleSwitch value={counts} onChange={(scale) => adjust({ counts: scale })} />
       {range && <button onClick={() => adjust({ range: undefined })}>Zoom out</button>}
-      <span class="muted">{histogram.region_pixels > 0 ? "a region" : (bank ?? "all banks")}</span>
+      <span class="muted">{pixelsOf(histogram, bank)}</span>
     </>
   );
   return (

@@ -54,7 +54,11 @@ function SensorChips({ session, shown }: { session: Session; shown: string[] }) 
         const value = slot?.sensors[index];
         const { doubt, age } = slot?.remarks?.get(name) ?? {};
         return (
-          <button aria-pressed={shown.includes(name)} title={doubt ? `${name}, ${doubt}` : name} onClick={() => toggle(name)}>
+          <button
+            aria-pressed={shown.includes(name)}
+            title={doubt ? `${name}, ${doubt}` : name}
+            onClick={() => toggle(name)}
+          >
             <span style={{ color: seriesColour(index) }}>{name}</span>
             <b>
               {typeof value === "number" ? measured(value, 5) : "–"} <small>{unit}</small>

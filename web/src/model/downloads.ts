@@ -24,6 +24,7 @@ export function saveHistogram(instrument: string, view: View, per?: string): voi
   const query = new URLSearchParams({ format: "csv" });
   for (const [key, value] of Object.entries({ ...options, normalise: per })) {
     if (typeof value === "string" || typeof value === "number") query.set(key, String(value));
+    else if (key === "map" && value === true) query.set(key, "true");
   }
   const path = `${instrumentPath(instrument)}/histograms/${encodeURIComponent(histogram)}`;
   request(`${path}?${query.toString()}`, PATIENCE_MS).then(

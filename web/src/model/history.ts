@@ -168,7 +168,9 @@ export function lastSecondOf(slots: Slot[], pulseHz: number): Slot[] {
 
 /** What is not known of the window's sensors, in words. */
 export function doubtsIn({ remarks }: Slot): string {
-  return [...(remarks ?? [])].flatMap(([name, { doubt }]) => (doubt ? `${name} (${doubt})` : [])).join(", ");
+  return [...(remarks ?? [])]
+    .flatMap(([name, { doubt }]) => (doubt ? `${name} (${doubt})` : []))
+    .join(", ");
 }
 
 /** The distinct names that `pick` finds in the slots, sorted. */

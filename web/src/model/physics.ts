@@ -1,12 +1,31 @@
 import type { Picture } from "../api/decode";
-import type { Axis, Bank, Divisor, Quantity } from "../api/types";
+import type { Axis, Bank, Divisor, Histogram, Quantity } from "../api/types";
 
-export const QUANTITIES: Record<Quantity, { label: string; unit: string }> = {
+/** Those with `gravity` can allow for it, and that says whether they do by default. */
+export const QUANTITIES: Record<Quantity, { label: string; unit: string; gravity?: boolean }> = {
   tof: { label: "Time of flight", unit: "µs" },
   wavelength: { label: "Wavelength", unit: "Å" },
   d_spacing: { label: "d-spacing", unit: "Å" },
-  q: { label: "Q", unit: "1/Å" },
+  q: { label: "Q", unit: "1/Å", gravity: false },
+  energy: { label: "Energy", unit: "meV" },
+  energy_transfer: { label: "Energy transfer", unit: "meV" },
+  two_theta: { label: "Scattering angle", unit: "°", gravity: false },
+  qx: { label: "Qx", unit: "1/Å", gravity: true },
+  qy: { label: "Qy", unit: "1/Å", gravity: true },
+  qz: { label: "Qz", unit: "1/Å", gravity: true },
+  q_lab_x: { label: "ki − kf along x", unit: "1/Å", gravity: false },
+  q_lab_y: { label: "ki − kf along y", unit: "1/Å", gravity: false },
+  q_lab_z: { label: "ki − kf along z", unit: "1/Å", gravity: false },
+  h: { label: "h", unit: "", gravity: false },
+  k: { label: "k", unit: "", gravity: false },
+  l: { label: "l", unit: "", gravity: false },
+  group: { label: "Group", unit: "" },
+  period: { label: "Period", unit: "" },
 };
+
+export function axesOf({ axis, axes }: Partial<Histogram>): Axis[] {
+  return axes ?? (axis ? [axis] : []);
+}
 
 export function edge({ low, high, bins, logarithmic }: Axis, index: number): number {
   return logarithmic ? low * (high / low) ** (index / bins) : low + ((high - low) * index) / bins;

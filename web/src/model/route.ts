@@ -41,6 +41,10 @@ const fields = {
   spectrum: z.string(),
   range: z.tuple([z.number(), z.number()]),
   counts: z.enum(["log", "linear"]),
+  map: z.string(),
+  /** The part of the map that is shown and cut, and the first and last layer of a third axis, in bins. */
+  area: rectangle,
+  layers: z.tuple([whole, whole]),
   monitor: z.string(),
   minutes: z.literal([1, 5, 30]),
   sensors: z.array(z.string()),

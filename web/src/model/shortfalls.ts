@@ -7,6 +7,7 @@ const UNCOUNTED: [keyof SourceTally, string, string?][] = [
   ["unknown", "with unknown pixel ids"],
   ["undeclared", "of undeclared pulses"],
   ["not_live", "of pulses with a loss"],
+  ["out_of_band", "outside the choppers' band"],
   ["late", "that came late", "Counted apart"],
   ["left_out", "that were never sent"],
 ];

@@ -2,7 +2,7 @@ import { useMemo, useState } from "preact/hooks";
 import type { Axis, Histogram, Quantity, Shape } from "../api/types";
 import { withUnit } from "../model/format";
 import { notify } from "../model/notices";
-import { QUANTITIES } from "../model/physics";
+import { axesOf, QUANTITIES } from "../model/physics";
 import type { Session } from "../model/session";
 import { Dialog, Field, type Answers } from "../parts/controls";
 
@@ -15,24 +15,43 @@ interface Props {
   onClose: () => void;
 }
 
+const MAX_AXES = 3;
+
 /** A range to begin with: that of a histogram in the same quantity, or a pulse's period. */
-function usualRange(session: Session, quantity: Quantity): Pick<Axis, "low" | "high"> | undefined {
-  const like = session.state.value?.histograms.find(({ axis }) => axis?.quantity === quantity);
-  const period = { low: 0, high: Math.round(1e6 / session.description.pulse_hz) };
-  return quantity === "tof" ? period : (like?.axis ?? undefined);
+function usualRange(session: Session, quantity: Quantity): Partial<Axis> | undefined {
+  if (quantity === "tof") return { low: 0, high: Math.round(1e6 / session.description.pulse_hz) };
+  if (quantity === "period") return { low: 0, high: 2, bins: 2 };
+  const all = session.state.value?.histograms.flatMap(axesOf);
+  const like = all?.find((axis) => axis.quantity === quantity);
+  return like && { low: like.low, high: like.high };
 }
 
-function AxisFields({ session, axis }: { session: Session; axis: Partial<Axis> }) {
+/** The first axis's fields have plain names. */
+const fieldOf = (key: keyof Axis, index: number) => (index === 0 ? key : `${key}${index}`);
+
+function AxisFields({
+  session,
+  axis,
+  index,
+}: {
+  session: Session;
+  axis: Partial<Axis>;
+  index: number;
+}) {
+  const name = (key: keyof Axis) => fieldOf(key, index);
   const followQuantity = ({ form, value }: HTMLSelectElement) => {
-    const range = value === axis.quantity ? axis : usualRange(session, value as Quantity);
-    for (const end of ["low", "high"] as const) {
-      (form?.elements.namedItem(end) as HTMLInputElement).value = String(range?.[end] ?? "");
-    }
+    const input = (key: keyof Axis) => form?.elements.namedItem(name(key)) as HTMLInputElement;
+    const { gravity } = QUANTITIES[value as Quantity];
+    const usual = value === axis.quantity ? axis : usualRange(session, value as Quantity);
+    for (const end of ["low", "high"] as const) input(end).value = String(usual?.[end] ?? "");
+    if (value === "period") input("bins").value = String(usual?.bins);
+    input("gravity").checked = usual?.gravity ?? gravity ?? false;
+    input("gravity").disabled = gravity === undefined;
   };
   return (
     <>
-      <Field label="Quantity">
-        <select name="quantity" onChange={(event) => followQuantity(event.currentTarget)}>
+      <Field label={index === 0 ? "Quantity" : `Axis ${index + 1}`}>
+        <select name={name("quantity")} onChange={(event) => followQuantity(event.currentTarget)}>
           {Object.entries(QUANTITIES).map(([quantity, { label, unit }]) => (
             <option value={quantity} selected={quantity === axis.quantity}>
               {withUnit(label, unit)}
@@ -42,71 +61,101 @@ function AxisFields({ session, axis }: { session: Session; axis: Partial<Axis> }
       </Field>
       <div class="row">
         <Field label="From">
-          <input name="low" type="number" step="any" required defaultValue={axis.low} />
+          <input name={name("low")} type="number" step="any" required defaultValue={axis.low} />
         </Field>
         <Field label="To">
-          <input name="high" type="number" step="any" required defaultValue={axis.high} />
+          <input name={name("high")} type="number" step="any" required defaultValue={axis.high} />
         </Field>
         <Field label="Bins">
-          <input name="bins" type="number" min={1} required defaultValue={axis.bins} />
+          <input name={name("bins")} type="number" min={1} required defaultValue={axis.bins} />
         </Field>
       </div>
-      <label>
-        <input name="logarithmic" type="checkbox" defaultChecked={axis.logarithmic} /> Logarithmic
-        bins
-      </label>
+      <div class="row">
+        <label>
+          <input name={name("logarithmic")} type="checkbox" defaultChecked={axis.logarithmic} />{" "}
+          Logarithmic bins
+        </label>
+        <label>
+          <input
+            name={name("gravity")}
+            type="checkbox"
+            defaultChecked={axis.gravity}
+            disabled={QUANTITIES[axis.quantity ?? "tof"].gravity === undefined}
+          />{" "}
+          Gravity
+        </label>
+      </div>
     </>
   );
 }
 
 function SourceFields({ session, start }: Pick<Props, "session" | "start">) {
   return (
-    <div class="row">
-      <Field label="Counts events of">
-        <select name="monitor">
-          <option value="">the detector</option>
-          {session.description.monitors.map((monitor) => (
-            <option selected={monitor === start.monitor}>{monitor}</option>
-          ))}
-        </select>
+    <>
+      <div class="row">
+        <Field label="Counts events of">
+          <select name="monitor">
+            <option value="">the detector</option>
+            {session.description.monitors.map((monitor) => (
+              <option selected={monitor === start.monitor}>{monitor}</option>
+            ))}
+          </select>
+        </Field>
+        <Field label="Groups in each bank">
+          <input name="groups" type="number" min={0} defaultValue={start.groups_per_bank ?? 0} />
+        </Field>
+      </div>
+      <Field label="Only these banks">
+        <input name="banks" placeholder="all banks" defaultValue={start.banks?.join(", ")} />
       </Field>
-      <Field label="Groups in each bank">
-        <input name="groups" type="number" min={0} defaultValue={start.groups_per_bank ?? 0} />
-      </Field>
-    </div>
+    </>
   );
 }
 
-function axisFrom(answers: Answers): Axis {
+function axisFrom(answers: Answers, index: number): Axis {
+  const answer = (key: keyof Axis) => answers(fieldOf(key, index));
   return {
-    quantity: answers("quantity") as Quantity,
-    low: Number(answers("low")),
-    high: Number(answers("high")),
-    bins: Number(answers("bins")),
-    logarithmic: answers("logarithmic") !== "",
+    quantity: answer("quantity") as Quantity,
+    low: Number(answer("low")),
+    high: Number(answer("high")),
+    bins: Number(answer("bins")),
+    logarithmic: answer("logarithmic") !== "",
+    gravity: answer("gravity") !== "",
   };
 }
 
-/** Adds or rebins a histogram that has an axis. */
+/** The page renders often. Fields that are made once keep what is being typed into them. */
+function useFields({ session, start, region }: Pick<Props, "session" | "start" | "region">) {
+  return useMemo(() => {
+    const usual = { quantity: "tof", ...usualRange(session, "tof"), bins: 1000 } as const;
+    return {
+      name: (
+        <Field label="Name">
+          <input name="name" required readOnly={start.id !== undefined} defaultValue={start.name} />
+        </Field>
+      ),
+      axes: Array.from({ length: MAX_AXES }, (_, index) => (
+        <AxisFields
+          key={index}
+          session={session}
+          axis={axesOf(start)[index] ?? usual}
+          index={index}
+        />
+      )),
+      source: !region && <SourceFields session={session} start={start} />,
+    };
+  }, []);
+}
+
+/** Adds or rebins a histogram that has axes. */
 export function HistogramDialog({ session, start, region, onSaved, onClose }: Props) {
   const rebinning = start.id !== undefined;
   const run = session.state.value?.run;
   const running = run?.state === "stopping" ? undefined : run?.id;
   // The run that was going on when a backfill was asked for.
   const [filling, setFilling] = useState<number>();
-  // The page renders often. Fields that are made once keep what is being typed into them.
-  const fields = useMemo(() => {
-    const axis = { quantity: "tof", ...usualRange(session, "tof"), bins: 1000 } as const;
-    return (
-      <>
-        <Field label="Name">
-          <input name="name" required readOnly={rebinning} defaultValue={start.name} />
-        </Field>
-        <AxisFields session={session} axis={start.axis ?? axis} />
-        {!region && <SourceFields session={session} start={start} />}
-      </>
-    );
-  }, []);
+  const [count, setCount] = useState(Math.max(axesOf(start).length, 1));
+  const fields = useFields({ session, start, region });
   const save = async (answers: Answers) => {
     const name = answers("name");
     if (!rebinning && session.state.value?.histograms.some((one) => one.name === name)) {
@@ -120,7 +169,14 @@ export function HistogramDialog({ session, start, region, onSaved, onClose }: Pr
       notify("bad", `Run ${filling} has ended, so it cannot be filled. Untick that to go on.`);
       return false;
     }
-    const spec = { name, axis: axisFrom(answers), groups_per_bank, monitor, region, backfill };
+    const axes = Array.from({ length: count }, (_, index) => axisFrom(answers, index));
+    const binning = count > 1 || start.axes ? { axes } : { axis: axes[0] };
+    const banks = monitor
+      ? []
+      : answers("banks")
+          .split(/[\s,]+/)
+          .filter(Boolean);
+    const spec = { name, ...binning, banks, groups_per_bank, monitor, region, backfill };
     const effect = `The histogram ${name} ${rebinning ? "is rebinned" : "starts"}`;
     const saved = await session.command(
       { command: "set_histogram", ...spec, if_version: start.id ?? 0 },
@@ -132,7 +188,17 @@ export function HistogramDialog({ session, start, region, onSaved, onClose }: Pr
   const action = rebinning ? "Rebin" : "Add";
   return (
     <Dialog title={`${action} a histogram`} action={action} onSubmit={save} onClose={onClose}>
-      {fields}
+      {fields.name}
+      {fields.axes.slice(0, count)}
+      <div class="row">
+        <button type="button" disabled={count === MAX_AXES} onClick={() => setCount(count + 1)}>
+          One more axis
+        </button>
+        <button type="button" disabled={count === 1} onClick={() => setCount(count - 1)}>
+          One axis fewer
+        </button>
+      </div>
+      {fields.source}
       {(filling ?? running) !== undefined && (
         <label>
           <input

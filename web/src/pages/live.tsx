@@ -1,4 +1,5 @@
 import { Detector } from "../live/detector";
+import { Maps } from "../live/maps";
 import { Monitors } from "../live/monitors";
 import type { CountedRegion } from "../live/region-counts";
 import { Regions } from "../live/regions";
@@ -29,6 +30,7 @@ export function LivePage({ session, regions }: { session: Session; regions: Coun
         <Toolbar session={session} />
         <Detector session={session} />
         <Spectrum session={session} />
+        <Maps session={session} />
         {regions.length > 0 && <Regions session={session} regions={regions} />}
         <Trends session={session} />
         <Monitors session={session} />

@@ -1,8 +1,8 @@
 import { useMemo, useState } from "preact/hooks";
-import type { Histogram, IdRange, PendingChange, State } from "../api/types";
+import type { Axis, Histogram, IdRange, PendingChange, State } from "../api/types";
 import { exact, measured, plural } from "../model/format";
 import { notify } from "../model/notices";
-import { QUANTITIES } from "../model/physics";
+import { axesOf, QUANTITIES } from "../model/physics";
 import type { Session } from "../model/session";
 import { Dialog, Field, NEEDS_STEER, type Answers } from "../parts/controls";
 import { Panel } from "../parts/panel";
@@ -14,17 +14,19 @@ interface Props {
   state: State;
 }
 
-function describeAxis({ axis }: Histogram): string {
-  if (!axis) return "Detector image";
+function describeAxis(axis: Axis): string {
   const { label, unit } = QUANTITIES[axis.quantity];
   const bins = plural(axis.bins, axis.logarithmic ? "logarithmic bin" : "bin");
-  return `${label}, ${measured(axis.low, 8)} to ${measured(axis.high, 8)} ${unit}, ${bins}`;
+  const range = `${measured(axis.low, 8)} to ${measured(axis.high, 8)} ${unit}`.trim();
+  return `${label}${axis.gravity ? " with gravity" : ""}, ${range}, ${bins}`;
 }
 
-function describeSource({ monitor, region_pixels, groups_per_bank }: Histogram): string {
+function describeSource({ monitor, region_pixels, groups_per_bank, banks }: Histogram): string {
   if (monitor !== null) return monitor;
   if (region_pixels > 0) return `A region of ${plural(region_pixels, "pixel")}`;
-  return groups_per_bank > 0 ? `Each bank in ${plural(groups_per_bank, "group")}` : "All banks";
+  const named = banks.join(", ");
+  if (groups_per_bank === 0) return named || "All banks";
+  return `${named ? `${named}, each` : "Each bank"} in ${plural(groups_per_bank, "group")}`;
 }
 
 function Histograms({ session, state }: Props) {
@@ -52,7 +54,7 @@ function Histograms({ session, state }: Props) {
         {state.histograms.map((histogram) => (
           <tr key={histogram.name}>
             <td>{histogram.name}</td>
-            <td>{describeAxis(histogram)}</td>
+            <td>{axesOf(histogram).map(describeAxis).join("; ") || "Detector image"}</td>
             <td>{describeSource(histogram)}</td>
             <td class="actions">
               {histogram.axis && histogram.region_pixels === 0 && (

@@ -1,12 +1,16 @@
 import type { Binning } from "../api/types";
 import { plural } from "../model/format";
-import { QUANTITIES } from "../model/physics";
+import { axesOf, QUANTITIES } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
 import { Menu } from "./controls";
 
-function describeBinning({ axis, first_pulse, last_pulse }: Binning, newest: boolean): string {
-  const what = axis ? `${plural(axis.bins, "bin")} of ${QUANTITIES[axis.quantity].label}` : "Image";
+function describeBinning(binning: Binning, newest: boolean): string {
+  const { first_pulse, last_pulse } = binning;
+  const each = axesOf(binning).map(
+    ({ bins, quantity }) => `${plural(bins, "bin")} of ${QUANTITIES[quantity].label}`,
+  );
+  const what = each.join(" by ") || "Image";
   // The newest may still be growing, and an open menu must not change.
   return `${what}, ${newest ? `from pulse ${first_pulse}` : `pulses ${first_pulse}–${last_pulse}`}`;
 }

@@ -119,7 +119,12 @@ function drawPixelAxes(context: Context, pane: Pane): void {
   }
 }
 
-function drawColourBar(context: Context, size: Size, scale: ColourScale, unit: string): void {
+export function drawColourBar(
+  context: Context,
+  size: Size,
+  scale: ColourScale,
+  unit: string,
+): void {
   const left = size.width - COLOUR_BAR_WIDTH + 8;
   const top = 20;
   const height = size.height - top - 14;

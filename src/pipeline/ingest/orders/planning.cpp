@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/error.hpp"
+#include "model/instrument/band.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/joining.hpp"
 #include "model/instrument/revision.hpp"
@@ -177,6 +178,7 @@ std::optional<std::string> try_step(const Instrument& first, const Command& step
   } catch (const Error& error) {
     return error.what();
   }
+  if (auto cause = check_band(described)) return cause;
   for (const HistogramSpec& spec : settings.histograms) {
     if (auto cause = check_histogram_geometry(described, spec)) return cause;
   }

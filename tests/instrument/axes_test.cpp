@@ -1,0 +1,105 @@
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/missing_geometry.hpp"
+#include "model/instrument/reach.hpp"
+#include "model/instrument/revision.hpp"
+
+namespace halvard {
+namespace {
+
+Instrument beamline(std::string_view keys, std::string_view histogram, double metres = 10) {
+  return parse_instrument(fmt::format(R"([[instrument]]
+    name = "x"
+    pulse_hz = 60
+    moderator_distance = {}
+    bank = [{{ name = "a", width = 4, height = 4, first_id = 1, distance = 2, two_theta = [10, 90] }},
+            {{ name = "b", width = 4, height = 4, first_id = 20, distance = 2, difc = [900, 990] }}]
+    histogram = [{{ name = "h", {} }}]
+    {})",
+                                      metres, histogram, keys));
+}
+
+std::string refusal(std::string_view keys, std::string_view histogram, double metres = 10) try {
+  check_pixel_files(beamline(keys, histogram, metres));
+  return "";
+} catch (const Error& error) {
+  return error.what();
+}
+
+constexpr const char* kShort = "axis = 'wavelength', range = [0, 1], bins = 9";
+
+std::string axes(std::initializer_list<const char*> quantities, int bins = 9) {
+  std::string text = "axes = [";
+  for (const char* one : quantities)
+    text += fmt::format("{{ quantity = '{}', range = [0, 99], bins = {} }},", one, bins);
+  return text + "]";
+}
+
+TEST(TimeOrigin, MustBeStatedWhereAPeriodSpansLittleOrFlightsAreLong) {
+  EXPECT_EQ(refusal("", kShort, 30), "");
+  EXPECT_THAT(refusal("", kShort, 60), testing::HasSubstr("one period spans only 1.06 angstrom"));
+  EXPECT_THAT(refusal("longest_flight_time_ms = 30", kShort),
+              testing::HasSubstr("state 'wavelength_start'"));
+  for (const char* keys : {"wavelength_start = 0", "times_from = 'own_pulse'"})
+    EXPECT_EQ(refusal(keys, kShort, 60), "");
+  EXPECT_EQ(refusal("", axes({"tof"}), 60), "");
+}
+
+TEST(TimeOrigin, IsNotAskedOfADescriptionThatAlreadyLackedIt) {
+  EXPECT_EQ(check_changed_description(beamline("", kShort, 60), beamline("", kShort, 61)),
+            std::nullopt);
+  EXPECT_NE(check_changed_description(beamline("", kShort, 20), beamline("", kShort, 61)),
+            std::nullopt);
+  EXPECT_NE(check_changed_description(beamline("wavelength_start = 2", kShort, 60),
+                                      beamline("", kShort, 60)),
+            std::nullopt);
+}
+
+TEST(Axes, AndBandsThatCannotWorkAreRefusedWithTheirCause) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"times_from = 'latest_pulse'", kShort, "need 'wavelength_start'"},
+      {"times_from = 'own_pulse'\nwavelength_start = 1", kShort,
+       "and 'times_from' that they do not"},
+      {"wavelength_end = 3", kShort, "'wavelength_end' needs 'wavelength_start'"},
+      {"wavelength_start = 3\nwavelength_end = 3", kShort, "must be above"},
+      {"wavelength_start = 3\npulse_stride = 2", kShort, "needs 'pulse_phase'"},
+      {"wavelength_start = 3\npulse_stride = 2\npulse_phase = 2", kShort, "'pulse_phase' must be"},
+      {"wavelength_start = 900", kShort, "periods, and the limit is 64"},
+      {"wavelength_start = 1\nmonitor = [{ name = 'm' }]", kShort, "'flight_path' of monitor 'm'"},
+      {"wavelength_start = 1", "axis = 'period', bins = 2", "period needs 'period_distance'"},
+      {"incident_energy = 1\nfinal_energy = 1", kShort, "only one of"},
+      {"ub = [1, 2, 3, 2, 4, 6, 0, 0, 1]", kShort, "has no inverse"},
+      {"", axes({"energy_transfer"}), "needs 'incident_energy' or 'final_energy'"},
+      {"incident_energy = 9", "axis = 'energy_transfer', range = [9, 20], bins = 2",
+       "no neutron can lose more"},
+      {"incident_energy = 1", axes({"energy_transfer"}), "its elastic line is out of reach"},
+      {"incident_energy = 25", axes({"q"}), "the place of bank 'b'"},
+      {"incident_energy = 25", axes({"qx"}) + ", banks = ['a']", "needs elastic scattering"},
+      {"", axes({"two_theta"}), "two_theta needs the place of bank 'b'"},
+      {"", axes({"h"}) + ", banks = ['a']", "needs the crystal's 'ub'"},
+      {"", axes({"group"}), "needs the 'group_file' of bank 'a'"},
+      {"", axes({"tof"}) + ", banks = ['c']", "there is no bank"},
+      {"", axes({"tof", "q", "tof"}), "two of its axes are tof"},
+      {"", axes({"tof", "q", "energy", "period"}), "it has 4 axes"},
+      {"", axes({"tof", "q"}, 65536), "it would have 4294967296 bins"},
+      {"", axes({"tof"}) + ", bins = 3", "does not go with 'axes'"},
+      {"", axes({}), "'axes' is empty"},
+      {"", "axis = 'tof', range = [0, 1], bins = 1, gravity = true", "does not apply to tof"}};
+  for (const auto& [keys, histogram, cause] : cases)
+    EXPECT_THAT(refusal(keys, histogram), testing::HasSubstr(cause));
+  EXPECT_EQ(refusal("", axes({"two_theta", "tof"}) + ", banks = ['a']"), "");
+}
+
+TEST(Axes, AreNotBackfilledOverPulsesThatLackedWhatTheyNeed) {
+  const Instrument now = beamline("incident_energy = 25", axes({"tof", "energy_transfer"}));
+  MissingGeometry missing;
+  missing.add(now);
+  EXPECT_FALSE(missing.hinders(now, now.settings.histograms[0]));
+  missing.add(revised(now, {{"energy", {}}}));
+  EXPECT_TRUE(missing.hinders(now, now.settings.histograms[0]));
+}
+
+}  // namespace
+}  // namespace halvard
