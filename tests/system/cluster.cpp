@@ -364,6 +364,8 @@ std::vector<std::string> Cluster::verdict() {
   for (SourceIndex source = 0; source < receipts_.size(); ++source) {
     std::ranges::copy(receipts_[source].violations, std::back_inserter(all));
     for (const size_t batch : receipts_[source].missed) leave_out(sent, source, batch);
+    if (instrument_.sources[source].kind == SourceKind::kSensors)
+      sent.dismissals = receipts_[source].dismissals;
     for (auto& [pulse, truth] : sent.pulses) {
       if (contains(receipts_[source].away, pulse)) truth.away.insert(source);
     }

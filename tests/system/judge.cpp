@@ -157,6 +157,13 @@ class Judge {
     each_pulse({}, window.begin, [&](Pulse /*pulse*/, const PulseTruth& truth) {
       if (!truth.readings.empty()) in_force = truth.readings;
     });
+    // A reading loses its value if and only if an order has closed its source since.
+    for (const auto& [pulses, certain] : script_.dismissals) {
+      if (in_force.empty() || in_force[0].pulse >= pulses.begin || window.begin < pulses.begin)
+        continue;
+      const bool shown_so = !frame.in_force.empty() && !frame.in_force[0].valid;
+      if (shown_so || (certain && window.begin >= pulses.end)) in_force[0].valid = false;
+    }
     expect(frame.in_force == in_force, name + " has the wrong reading in force");
   }
 

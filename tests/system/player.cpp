@@ -39,12 +39,23 @@ void Player::resume(const Standing& standing) {
   }
   receipts_.joined = true;
   if (first_ > 0 && closed_ < kFirstEraPulse && batches_.back().era > 0) receipts_.era = 1;
+  note_dismissal(standing);
   // Opening joined it again, so it has to sign off again even if that was saved.
   if (first_ == batches_.size()) first_ = --next_;
   receipts_.saved = std::max(receipts_.saved, first_);
   open_ = {closed_, standing.open.empty() ? closed_ : standing.open.back().pulse + 1};
   if (receipts_.has_left) note_absence();
   play();
+}
+
+void Player::note_dismissal(const Standing& standing) {
+  if (first_ == 0 || (standing.closed_by.empty() && standing.era == batches_[first_ - 1].era))
+    return;
+  Pulse own;
+  for (size_t index = 0; index < first_; ++index)
+    own = std::max(own, in_era(batches_[index].era, batches_[index].batch.closed));
+  const bool certain = first_ < batches_.size() && !receipts_.breaks.contains(first_);
+  receipts_.dismissals.push_back({{own, in_era(standing.era, standing.closed)}, certain});
 }
 
 void Player::note_absence() {
@@ -91,6 +102,7 @@ void Player::take_a_break() {
   if (!playing_.waiting()) return;
   playing_.cancel();
   receipts_.has_left = true;
+  receipts_.breaks.insert(next_);
   Batch last{.sign_off = true};
   if (has_events_ && !open_.empty()) last.lost = {open_};
   core_->send(std::move(last));

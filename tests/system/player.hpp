@@ -22,6 +22,9 @@ struct Receipts {
   std::set<size_t> missed;
   /// From the last pulse that it closed before leaving, to its first events after returning.
   PulseRanges away;
+  /// How many batches it had sent each time that it signed off early.
+  std::set<size_t> breaks;
+  std::vector<Dismissal> dismissals;
   std::vector<std::string> violations;
 };
 
@@ -40,6 +43,7 @@ class Player {
   void open();
   void resume(const Standing& standing);
   void note_absence();
+  void note_dismissal(const Standing& standing);
   void play();
   void settle(const Outcome& outcome);
   void fail(const std::string& reason);

@@ -37,12 +37,22 @@ struct TimedBatch {
 /// Pulse IDs begin a little above this, and stay far below it after a restart of timing.
 inline constexpr Pulse kFirstEraPulse{9'100'000'000};
 
+/// A source found on joining that an order had ended its last life.
+struct Dismissal {
+  /// From its own last watermark to the one that it joined at.
+  PulseRange pulses;
+  /// Otherwise it may have signed off first.
+  bool certain = false;
+};
+
 /// What an instrument's sources will send. It has vetoed and empty pulses, unknown pixels, a jump
 /// in pulse IDs, and pulses that stay open while later ones are sent.
 struct Script {
   std::map<Pulse, PulseTruth> pulses;
   /// By source. Each batch's cursor is the number of batches up to and including it.
   std::vector<std::vector<TimedBatch>> batches;
+  /// Those of the source of sensors, once the script has been played.
+  std::vector<Dismissal> dismissals;
 };
 
 /// Two banks of 64 pixels with ids from 1 and from 101, a monitor and a sensor.

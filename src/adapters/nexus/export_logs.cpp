@@ -109,15 +109,15 @@ void write_doubts(const Node& log, const recount::Run& run, const std::vector<Ro
 }
 
 /// It has the readings in this unit, and no value from where one ends or the sensor goes on in
-/// another. With `from_start`, it also says so if the sensor begins the run without its value.
+/// another.
 void write_sensor_log(const Node& log, const recount::Run& run, const std::vector<Row>& all,
-                      const std::string& unit, bool from_start) {
+                      const std::string& unit) {
   std::vector<Row> rows;
   std::vector<double> times;
   std::vector<double> values;
   std::vector<int32_t> valid;
   std::vector<int64_t> ids;
-  bool was_own = from_start && !all.empty() && all.front().reading == nullptr;
+  bool was_own = false;
   for (const auto& [time, reading, pulse] : all) {
     const bool own = reading != nullptr && reading->unit == unit;
     if (!std::exchange(was_own, own) && !own) continue;
@@ -147,14 +147,14 @@ void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::
         if (unit != sensor.unit) other_units.emplace(sensor.name, unit);
       }
       write_sensor_log(add_named_group(logs, sensor.name, "NXlog"), run,
-                       rows_of(instrument, run, points), sensor.unit, /*from_start=*/true);
+                       rows_of(instrument, run, points), sensor.unit);
     }
   }
   // These come last, so that none takes a sensor's name.
   for (const auto& [sensor, unit] : other_units) {
     const std::string name = plain_name(fmt::format("{}_in_{}", sensor, unit));
     write_sensor_log(add_named_group(logs, name, "NXlog"), run,
-                     rows_of(instrument, run, series[sensor]), unit, /*from_start=*/false);
+                     rows_of(instrument, run, series[sensor]), unit);
   }
 }
 

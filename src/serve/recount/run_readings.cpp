@@ -145,8 +145,6 @@ std::vector<SensorPoint> with_ends(std::vector<SensorPoint> readings,
                                    const PulseRanges& gaps) {
   std::ranges::stable_sort(readings, {}, [](const SensorPoint& one) { return one.reading.pulse; });
   std::vector<SensorPoint> points;
-  if (!gaps.empty() && (readings.empty() || gaps.front().begin < readings.front().reading.pulse))
-    points.push_back(end_at(gaps.front().begin));
   for (auto point = readings.begin(); point != readings.end(); ++point) {
     const Pulse end = point->reading.valid ? end_of(*point, ended, gaps) : Pulse::max();
     const auto next = std::next(point);
@@ -168,7 +166,6 @@ Series sensor_points(History& history, const Run& run) {
   read_own(history, run, units, series);
   std::map<std::string, std::vector<FormerSensor>> ended = former_sensors(run);
   std::map<std::string, PulseRanges> gaps = every_sensor_gap(history, run);
-  for (const auto& [name, pulses] : gaps) series.try_emplace(name);
   for (auto& [name, points] : series)
     points = with_ends(std::move(points), ended[name], gaps[name]);
   return series;
