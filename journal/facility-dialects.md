@@ -97,6 +97,11 @@ But its events are now saved either way: with no pulse, in the late part of the 
 Neither the NeXus manual nor the documents of ESS's and ISIS's writers were found to define a mark for them. Groups whose names begin with `_` or `.`
 are taken as private, and each within the entry is named in a note.
 
+## Cost
+
+`draft` of 8 detectors of 262,144 pixels with 9.6 M events, three times in turn on a busy machine: 0.33 to 0.41 s in 14da856, and 0.39 s now.
+With all eight numbered from 1, which 14da856 refuses, it takes 0.36 to 0.46 s. The bridge's rate was not measured again.
+
 ## Tests
 
 `tests/kafka/dialects_test.cpp`, the last tests of `readings_test.cpp`, `runs_test.cpp` and `pacer_test.cpp`, two in `tests/kafka/test_runs.py`, and

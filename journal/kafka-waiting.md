@@ -62,6 +62,8 @@ the step before it allowed, which costs 20 ms. And after an outage the topic of 
 | Drop it when later messages have earlier times | One stale message would condemn the good ones before it. |
 | Drop it only when both clocks and the later messages agree | Chosen. |
 
+A dropped message's events have since been [saved without a pulse](facility-dialects.md#times-in-the-future).
+
 A fast clock was a fault too: with silent producers it passed a planned stop early. The present is now the
 earlier of the bridge's clock and the newest message's time plus the steady time since.
 

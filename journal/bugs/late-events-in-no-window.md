@@ -17,4 +17,4 @@ with a time far in the future is held or left out, though the manual of 8c0f843 
 
 Without the clock, a slow broker's timestamps would have right messages left out.
 
-**Tests.** `test_a_saved_late_event_counts_in_its_runs_totals` and `Assembler.OpenBugItsOwnClockDoesNotDecideWhetherAFutureTimeCounts`.
+**Tests.** `test_a_saved_late_event_counts_in_its_runs_totals`. The bridge's clock [no longer leaves events out](../facility-dialects.md#times-in-the-future).
