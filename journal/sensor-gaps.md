@@ -30,8 +30,14 @@ wild time would then have added to every age for good. A plain difference is wro
 ## On the way
 
 - The page took every gap of a source without events for one of timing, and so did `replay` for every `not_live_pulses`. The second is in released programs, so a sensor's pulses have another name in files.
+- The first form began an export's log with a NaN if the sensor had lost its value before the run. Thirteen old tests of replays expected no entry there, as users' scripts may, so it was taken out.
+- The storms' judge demanded a value after an operator's close. It now learns of each close from the player's own standing, and demands that there be none.
 - Commits used to hold each reading twice, in the frame and in the cover. The cover now has only each sensor's last.
 - In 14da856 a written-off stretch of a sensor's stream left its old value in force. It now ends it.
+
+## What is left
+
+A marked reading is listed where it comes into force. A run that ended within its range has the earlier value, with no mark, since that run's frames were complete before the doubt was known.
 
 ## Tests
 

@@ -38,7 +38,7 @@ inline double ns_between(int64_t from_ns, int64_t to_ns) {
 enum class Placing : uint8_t {
   /// `pulse` is in its own window.
   kExact,
-  /// `pulse` is the best guess, and it is in force from there.
+  /// `pulse` is the latest that it can be, or else the best guess, and it is in force from there.
   kEstimated,
   /// Its own pulse had closed. `pulse` was the first open one, and it is in force from there.
   kLate,

@@ -109,7 +109,7 @@ def test_a_crash_is_a_gap_unless_the_next_life_resumes(cluster, next_life):
     }.get(next_life, ({"temperature": None, "field": 2}, [(606, 619)]))
 
 
-@pytest.mark.parametrize("spool", [True])
+@pytest.mark.parametrize("spool", [False, True])
 def test_a_crash_ends_values_though_timing_stands(cluster, tmp_path, spool):
     with ByHand(cluster) as beam:
         beam.play(6)
