@@ -10,7 +10,7 @@ import h5py
 import halvard
 import numpy as np
 import pytest
-from harness.program import PATIENCE, ROOT
+from harness.program import PATIENCE, ROOT, wait_for
 from harness.reduction import RULE, Reduction, edges_of
 
 FACILITY = """
@@ -21,7 +21,7 @@ moderator_distance = 60
 wavelength_start = 2.4
 wavelength_end = 3.4
 period_distance = 56
-ub = [0.2, 0.01, 0, -0.03, 0.18, 0.05, 0.02, 0, 0.3]
+ub = [[0.2, 0.01, 0], [-0.03, 0.18, 0.05], [0.02, 0, 0.3]]
 goniometer = [20, -110, 75]
 processes = { workers = 4, nodes = 2 }
 bank = [
@@ -197,6 +197,8 @@ def test_maps_and_csv_files_keep_each_axis_apart(stormy):
         ("wavelength from (angstrom)", "3"),
     ]
     assert [int(row["counts"]) for row in table("--map")] == spin.sum(axis=(0, 1)).ravel().tolist()
+    layer = [int(row["counts"]) for row in table("--map", "--layer", 1)]
+    assert layer == spin[:, 1].sum(axis=0).ravel().tolist()
 
     focus = stormy.view.histogram("focus", run=1)
     assert np.allclose(focus.normalised(), focus.counts / stormy.record["exposure"]["charge_uah"])
@@ -274,6 +276,17 @@ def test_a_neutron_has_the_veto_of_its_own_pulse_and_the_period_at_the_flipper(
         assert lab.view.histogram("states", run=run).counts.tolist() == truth.tolist()
         assert truth[0] / truth[1] == pytest.approx(10, rel=0.03)
 
+        # Each flew for over two periods, so pulse 648 made the first and pulse 650 the second.
+        for stamp in (650, 652):
+            lab.sources["a"].send_events(stamp, [0], [10_000_000], late=True)
+
+        def late_counts():
+            late = lab.view.histogram("states", run=run, part="late")
+            return late.exposure.events == 2 and late.counts.tolist()
+
+        assert wait_for(late_counts, "both late events") == [1, 0]
+    lab.cluster.run("recount", "x", "--run", run)
+
 
 @pytest.mark.parametrize(
     ("name", "histogram", "peaks", "width"),
@@ -297,3 +310,25 @@ def test_the_generators_wrapped_events_fall_in_the_samples_peaks(
     ]
     assert sum(shares) > 0.3
     assert found.exposure.undeclared == 0
+
+
+def test_python_loads_the_same_calibration_and_groups_as_a_table(start_cluster, tmp_path):
+    random = np.random.default_rng(5)
+    events = {"a": (random.integers(0, 800, 3000), random.integers(0, 16_666_667, 3000))}
+    with open_lab(start_cluster, tmp_path) as lab:
+        ids, tables = np.arange(800)[::-1], lab.tables
+        difc, difa, tzero, group = (tables[name][ids] for name in ("difc", "difa", "tzero", "group"))
+        lab.view.load_calibration(ids, difc, at=618)
+        lab.view.load_calibration(ids, difc, difa=difa, tzero=tzero, at=624)
+        lab.view.load_grouping(ids, (4 - group) % 4, at=624)
+        for pulse in range(600, 636):
+            lab.play(pulse, events)
+
+        def window(first):
+            def complete():
+                found = lab.view.histogram("focus", pulses=(first, first + 5))
+                return found.complete and found.exposure.pulses == 6 and found.counts.tolist()
+
+            return wait_for(complete, f"the window of pulse {first}")
+
+        assert window(624)[::-1] == window(612) != window(618)

@@ -81,7 +81,16 @@ void apply_energy(Instrument& instrument, const PartInput& part) {
 void apply_crystal(Instrument& instrument, const PartInput& part) {
   instrument.ub.clear();
   if (!part.keys.has("ub")) return;
-  instrument.ub = part.keys.numbers("ub", 9, -1000, 1000);
+  toml::array rows = part.keys.array("ub");
+  const auto is_row = [](const toml::node& row) {
+    return row.is_array() && row.as_array()->size() == 3;
+  };
+  if (std::all_of(rows.begin(), rows.end(), is_row)) rows.flatten();
+  for (const toml::node& number : rows)
+    instrument.ub.push_back(number.value<double>().value_or(NAN));
+  if (instrument.ub.size() != 9 ||
+      !std::ranges::all_of(instrument.ub, [](double one) { return std::abs(one) <= 1000; }))
+    part.keys.fail("ub", "'ub' must be three rows of three numbers, in 1/angstrom");
   for (size_t index = 0; index < 3; ++index) {
     const auto [x, y, z] = hkl_row(instrument, index);
     if (!(std::hypot(x, y, z) < kMaxCellEdge)) part.keys.fail("ub", "'ub' has no inverse");

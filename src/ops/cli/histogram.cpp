@@ -1,3 +1,4 @@
+#include <cmath>
 #include <cstdio>
 
 #include "base/error.hpp"
@@ -30,6 +31,7 @@ struct HistogramOptions {
   std::optional<uint32_t> binning;
   std::optional<uint32_t> rows;
   bool map = false;
+  std::optional<uint32_t> layer;
   std::string normalise;
   std::string part = "on_time";
   bool stale = false;
@@ -55,7 +57,7 @@ json axis_from(const std::string& text) {
       axis["gravity"] = word == "gravity";
     } else if (const auto whole = parse_number<uint64_t>(word)) {
       numbers.emplace_back(*whole);
-    } else if (const auto number = parse_number<double>(word)) {
+    } else if (const auto number = parse_number<double>(word); number && std::isfinite(*number)) {
       numbers.emplace_back(*number);
     } else {
       throw Error("in the axis '{}', '{}' is not a number, log, gravity or no-gravity", text, word);
@@ -162,11 +164,12 @@ void csv(Call& call, const HistogramOptions& options) {
   }
   call.api->set_patience(kCsvPatience);
   const client::Api::File file = call.api->download(fmt::format(
-      "/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}&part={}&map={}",
+      "/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}&part={}&map={}{}",
       options.name, options.run ? fmt::format(":{}", *options.run) : "",
       options.binning ? fmt::format("&binning={}", *options.binning) : "",
       options.rows ? fmt::format("&rows={}", *options.rows) : "", by_monitor ? "monitor:" : "",
-      options.normalise, options.stale, options.part, options.map));
+      options.normalise, options.stale, options.part, options.map,
+      options.layer ? fmt::format("&layer={}&layers=1", *options.layer) : ""));
   if (file.disposition.ends_with(R"(-partial.csv")")) {
     fmt::print(stderr,
                "halvard: these counts are partial: some events of their pulses are still to come, "
@@ -227,7 +230,10 @@ Action define_histogram(CLI::App& command) {
       ->check(CLI::IsMember({"on_time", "late", "all"}));
   saving.add_option("--binning", options->binning, "The id of one from before a rebin");
   saving.add_option("--rows", options->rows, "Sum the groups into this many");
-  saving.add_flag("--map", options->map, "Keep only the last two axes, and sum over the rest");
+  CLI::Option* map =
+      saving.add_flag("--map", options->map, "Keep only the last two axes, and sum over the rest");
+  saving.add_option("--layer", options->layer, "Only this bin of the first of three axes")
+      ->needs(map);
   saving.add_option("--normalise", options->normalise, "`charge`, or a monitor's name");
   saving.add_flag("--stale", options->stale, "Accept old totals, as while the log is down");
   return verbs.action();

@@ -29,13 +29,14 @@ bool is_partly_masked(const Cells& cells, size_t cell) {
 /// The columns that say where a cell of a histogram with axes lies.
 class AxisColumns {
  public:
-  AxisColumns(std::vector<Axis> axes, bool is_map) : axes_(std::move(axes)), is_map_(is_map) {
+  AxisColumns(const HistogramSpec& spec, bool is_map)
+      : axes_(spec.axes()), has_group_(!is_map && (!spec.outer_axes || spec.groups_per_bank > 0)) {
     if (is_map) axes_.erase(axes_.begin(), axes_.end() - 2);
     for (const Axis& axis : axes_) edges_.push_back(bin_edges(axis));
   }
 
   std::string headings() const {
-    std::string text = is_map_ ? "" : ",group";
+    std::string text = has_group_ ? ",group" : "";
     for (const Axis& axis : axes_) {
       const std::string_view unit = unit_of(axis.quantity);
       text += fmt::format(",{0} from{1},{0} to{1}", quantity_name(axis.quantity),
@@ -55,14 +56,14 @@ class AxisColumns {
       first /= bins;
       last /= bins;
     }
-    return is_map_ ? text : fmt::format("{},{}", first, text);
+    return has_group_ ? fmt::format("{},{}", first, text) : text;
   }
 
   const std::vector<double>& last_edges() const { return edges_.back(); }
 
  private:
   std::vector<Axis> axes_;
-  bool is_map_;
+  bool has_group_;
   std::vector<std::vector<double>> edges_;
 };
 
@@ -78,7 +79,7 @@ std::string csv_text(std::string_view text) {
 
 std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, const Cells& cells,
                        std::span<const double> divisors) {
-  const AxisColumns columns(spec.axes(), !cells.tiles.empty() && cells.tiles.front().is_map);
+  const AxisColumns columns(spec, !cells.tiles.empty() && cells.tiles.front().is_map);
   std::string text = spec.axis ? columns.headings() : "bank,x,y";
   std::string row_text;
   text += !divisors.empty() ? ",counts,error,normalised,normalised_error\r\n" : ",counts,error\r\n";
