@@ -51,7 +51,7 @@ Exposure& Exposure::operator+=(const Exposure& more) {
 }
 
 Exposure exposure_of(const Frame& frame) {
-  Live whole;
+  Live whole{.skipped = frame.window.skipped};
   for (const PulseInfo& pulse : frame.window.pulses) whole.add(pulse);
   std::vector<Live> live(frame.tallies.size(), whole);
   for (const SourceIndex source : frame.unheard) {
@@ -60,6 +60,7 @@ Exposure exposure_of(const Frame& frame) {
   for (const auto& [source, gaps] : frame.gaps) {
     if (source >= live.size()) continue;
     live[source] = {.left_out = gaps.left_out};
+    if (!contains(gaps.not_live, frame.window.end - 1)) live[source].skipped = frame.window.skipped;
     for (const PulseInfo& pulse : frame.window.pulses) {
       if (!contains(gaps.not_live, pulse.pulse)) live[source].add(pulse);
     }

@@ -44,6 +44,8 @@ struct Window {
   uint64_t revision = 0;
   /// As of the pulse before `begin`. 14da856 recorded none.
   RecentPulses earlier;
+  /// If it has no pulses and ends a run: how many of the run's last IDs count as time.
+  uint32_t skipped = 0;
 
   /// As of one of its pulses, declared or not.
   RecentPulses recent_at(Pulse pulse) const {
@@ -60,7 +62,7 @@ struct Window {
   }
   bool operator==(const Window&) const = default;
   MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses,
-                 records_gaps, revision, earlier)
+                 records_gaps, revision, earlier, skipped)
 };
 
 /// A run stops by itself once it reaches any of these that is not 0.

@@ -140,10 +140,9 @@ def test_skipped_ids_at_the_ends_are_kept(start_cluster, since, periods):
     assert trip.replay() == first
 
 
-@open_bug("skipped-ids-at-a-runs-end-are-no-time")
 def test_a_few_skipped_ids_at_a_runs_end_count_as_time(start_cluster):
     seconds = Trip(start_cluster).record(skipped=range(55, 60))["seconds"]
-    expect(seconds == PULSES / 20, f"{seconds} s")
+    assert seconds == PULSES / 20
 
 
 def test_a_run_that_ends_in_skipped_ids_finishes_while_timing_stands(start_cluster):

@@ -181,6 +181,15 @@ class Judge {
                fmt::format("{} is wrong on whether source {} was live at {}", name, source, pulse));
       }
     });
+    if (window.skipped > 0) {
+      const auto next = std::find_if(script_.pulses.lower_bound(window.end), script_.pulses.end(),
+                                     [](const auto& item) { return item.second.declared; });
+      expect(next != script_.pulses.end() && next->first - last_declared_ - 1 < kPulseHz &&
+                 window.run != kNoRun &&
+                 window.skipped == window.end - std::max(window.run_begin, last_declared_ + 1),
+             name + " has the wrong length");
+      last_declared_ = window.end - 1;
+    }
     for (const PulseInfo& info : window.pulses) {
       const uint64_t skipped = info.pulse - std::exchange(last_declared_, info.pulse) - 1;
       // After the timing system has signed off, no skipped ID counts as time.
@@ -267,7 +276,8 @@ class Judge {
       before_last = periods;
       periods += 1 + window->pulses.at(pulse - window->begin).skipped;
     });
-    expect(run.exposure.periods() == periods,
+    const Window* last = run.plan.end > run.plan.begin ? window_of(*run.plan.end - 1) : nullptr;
+    expect(run.exposure.periods() == periods + (last != nullptr ? last->skipped : 0),
            fmt::format("run {} has the wrong length", run.plan.id));
     const auto wanted = static_cast<uint64_t>(preset.seconds * kPulseHz);
     const bool reached = (wanted > 0 && periods >= wanted) ||

@@ -67,8 +67,11 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
       recording.losses.push_back({.source = name, .not_live = read_pulses(*unwatched)});
     if (!source.find(kBankIds)) {
       // Of the sources without events, only timing has these.
-      if (const std::optional<Node> gaps = source.find(kNotLive); gaps && gaps->size() > 0)
-        recording.begins_with_gap = gaps->read<uint64_t>()[0] <= numbers.begin()->first;
+      if (const std::optional<Node> gaps = source.find(kNotLive); gaps && gaps->size() > 0) {
+        const std::vector<uint64_t> rows = gaps->read<uint64_t>();
+        recording.begins_with_gap = rows.front() <= numbers.begin()->first;
+        recording.ends_with_gap = rows.back() > numbers.rbegin()->first;
+      }
       continue;
     }
     Loss loss{name, source.child(kBankIds).read<uint32_t>()};

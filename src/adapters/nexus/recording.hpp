@@ -129,6 +129,7 @@ struct Recording {
   std::map<uint64_t, uint64_t> renumbering;
   /// Whether an export begins with skipped IDs that its run did not count as time.
   bool begins_with_gap = false;
+  bool ends_with_gap = false;
 };
 
 /// Throws `Error`, naming what is wrong, or what is ambiguous and the option that settles it.

@@ -187,10 +187,20 @@ class Replay {
       Batch timing{.closed = pulse + 1};
       if (declared != recording_.pulses.end() && declared->pulse.value == index)
         timing.pulses = {declaration(*declared++, (start_wall + since_start(index)).count())};
+      // The run's last IDs count as time only if a pulse follows. This one has no run or charge.
+      if (timing.pulses.empty() && index + 1 == recording_.length && !recording_.ends_with_gap)
+        timing = {.pulses = {{pulse + 1, time_after_end()}}, .closed = pulse + 2};
       play_events(feed, pulse);
       play_readings(index);
       send(*sources_[kTimingSource], std::move(timing));
     }
+  }
+
+  int64_t time_after_end() const {
+    const PulseInfo& last = recording_.pulses.back();
+    if (last.time_ns == kBadTime) return system_ns();
+    const auto periods = static_cast<double>(recording_.length - last.pulse.value);
+    return last.time_ns + std::llround(periods * 1e9 / instrument_.pulse_hz);
   }
 
   /// A pulse that the file vetoes gets a bit that the instrument vetoes, if it has none.

@@ -127,7 +127,7 @@ void define_reading(CLI::App& command, nexus::ReadOptions& options) {
 
 Settings masks_of(const cluster::Cluster& cluster, const std::string& instrument) {
   const nlohmann::json state =
-      client::Api(client::access_to(cluster, instrument), instrument).get("/state");
+      client::Api(client::access_to(cluster, instrument), instrument).state();
   Settings settings{.veto_mask = state["veto_mask"]};
   for (const nlohmann::json& range : state["mask"]) settings.mask.push_back({range[0], range[1]});
   return settings;

@@ -82,6 +82,8 @@ class Comparison {
   Live pulses_in(PulseRange span, const PulseRanges& not_live) const {
     Live live;
     for (const Window& window : run_.windows) {
+      if (span.contains(window.end - 1) && !contains(not_live, window.end - 1))
+        live.skipped += window.skipped;
       for (const PulseInfo& pulse : window.pulses) {
         if (!span.contains(pulse.pulse) || contains(not_live, pulse.pulse)) continue;
         ++live.pulses;

@@ -112,7 +112,8 @@ bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
       if (forming.end.value % instrument_.window_pulses == 0) cut(record);
     } else {
       cut(record);
-      skip(std::min({closed, declared, next_command(forming.end + 1)}), record);
+      skip(std::min({closed, declared, next_command(forming.end + 1)}),
+           taken < state_.declared.size() && follows_briefly(declared), record);
     }
   }
   state_.declared.erase(state_.declared.begin(), state_.declared.begin() + taken);
@@ -194,12 +195,23 @@ void Timeline::cut(Record& record) {
   }
 }
 
-void Timeline::skip(Pulse end, Record& record) {
+bool Timeline::follows_briefly(Pulse pulse) const {
+  return state_.last_pulse &&
+         static_cast<double>(pulse - *state_.last_pulse - 1) < instrument_.pulse_hz;
+}
+
+void Timeline::skip(Pulse end, bool brief, Record& record) {
   if (!state_.runs.empty()) {
     RunPlan& run = state_.runs.front();
     if (run.waits_for_pulse && run.begin == state_.forming.begin) {
       run.begin = end;
       record.runs.push_back(run);
+    }
+    // The next pulse, which would have brought these IDs' time, is outside the run.
+    if (brief && run.begin < end && run.end == end) {
+      const Pulse first = std::max(run.begin, *state_.last_pulse + 1);
+      state_.forming.skipped = static_cast<uint32_t>(end - first);
+      state_.last_pulse = end - 1;
     }
   }
   state_.forming.end = end;
@@ -253,10 +265,9 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
 void Timeline::take_pulse(PulseInfo info, Record& record) {
   info.vetoed = (info.veto_bits & state_.veto_mask) != 0;
   const uint64_t skipped = state_.last_pulse ? info.pulse - *state_.last_pulse - 1 : 0;
-  const bool brief = static_cast<double>(skipped) < instrument_.pulse_hz;
   const RunPlan* within = run_at(info.pulse);
   const uint64_t own = within != nullptr ? std::min(skipped, info.pulse - within->begin) : skipped;
-  info.skipped = brief ? static_cast<uint32_t>(own) : 0;
+  info.skipped = follows_briefly(info.pulse) ? static_cast<uint32_t>(own) : 0;
   state_.last_pulse = info.pulse;
   state_.forming.pulses.push_back(info);
   ++state_.forming.end;

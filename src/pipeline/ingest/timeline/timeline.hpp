@@ -44,7 +44,9 @@ class Timeline {
   const RunPlan* run_at(Pulse pulse) const;
   void cut(Record& record);
   /// Makes one window of the undeclared IDs up to `end`.
-  void skip(Pulse end, Record& record);
+  void skip(Pulse end, bool brief, Record& record);
+  /// Whether the IDs between the last pulse and this one are few enough to count as time.
+  bool follows_briefly(Pulse pulse) const;
   void apply_settings(Era era, Offset offset, Record& record);
   std::optional<Revision> planned_sensors() const;
   void take_pulse(PulseInfo info, Record& record);
