@@ -7,8 +7,6 @@ namespace {
 
 /// The oldest is forgotten when there are more.
 constexpr size_t kMaxQuestions = 1024;
-/// A stream's own nodes, and a spare.
-constexpr size_t kNodesAsked = log::kCopies + 1;
 
 }  // namespace
 
@@ -22,8 +20,10 @@ LogEcho::LogEcho(Env& env, const log::Roster& roster, const std::string& stream)
 
 void LogEcho::follow(const log::Roster& roster) {
   nodes_ = log::preferred_nodes(roster, stream_);
-  nodes_.resize(std::min(nodes_.size(), kNodesAsked));
   rule_ = log::rack_rule(roster);
+  // The stream's own nodes, and a spare that could stand in for any one of them.
+  const size_t spares = rule_.goes_by_racks() ? log::kCopies : 1;
+  nodes_.resize(std::min(nodes_.size(), log::kCopies + spares));
   for (const Address& node : nodes_) {
     sites_[node] = log::site_of(roster, node);
     links_.dial(node);
