@@ -6,13 +6,14 @@
 
 namespace halvard::sim {
 
-void ChangingHosts::plan(World& world, log::Roster& roster) {
+void ChangingHosts::plan(World& world, log::Roster& roster, bool three_racks) {
   for (size_t node = 0; node < roster.logs.size(); ++node) {
     const bool shares = node >= log::kCopies && world.below(2) == 0;
     roster.machines.push_back(shares ? roster.machines[world.below(node)] : node);
     roster.ring.push_back(node);
   }
-  roster.racks = roster.machines;
+  for (const size_t machine : roster.machines)
+    roster.racks.push_back(three_racks ? machine % 3 : machine);
   follow(roster);
 }
 
@@ -24,9 +25,9 @@ void ChangingHosts::follow(log::Roster& roster) {
 bool ChangingHosts::toggle(size_t node) {
   std::vector<size_t> ring = latest_->roster.ring;
   if (std::erase(ring, node) == 0) ring.push_back(node);
-  std::set<size_t> machines;
-  for (const size_t member : ring) machines.insert(latest_->roster.machines[member]);
-  if (machines.size() < log::kCopies) return false;
+  std::set<size_t> racks;
+  for (const size_t member : ring) racks.insert(latest_->roster.racks[member]);
+  if (racks.size() < log::kCopies) return false;
   latest_->roster.ring = std::move(ring);
   ++latest_->changes;
   return true;

@@ -11,11 +11,12 @@ namespace halvard::sim {
 /// with the first roster, as on a host that was off, and hears of later ones in its own time.
 class ChangingHosts {
  public:
-  /// The first three nodes get a machine each, and every other may share one.
-  void plan(World& world, log::Roster& roster);
+  /// The first three nodes get a machine each, and every other may share one. Each machine is a
+  /// rack, unless they are dealt over three.
+  void plan(World& world, log::Roster& roster, bool three_racks);
   /// For a roster that is planned already.
   void follow(log::Roster& roster);
-  /// Drains a node or gives it work again. False if that would leave under three machines at work.
+  /// Drains a node or gives it work again. False if that would leave under three racks at work.
   bool toggle(size_t node);
   void declare_racks(std::vector<size_t> racks);
 

@@ -29,7 +29,7 @@ class Simulation {
       : seed_(seed),
         world_(seed),
         logs_(world_, draw_node_count(), draw_archivers(), [this](Roster& roster) {
-          if (changes_hosts()) hosts_.plan(world_, roster);
+          if (changes_hosts()) hosts_.plan(world_, roster, has_racks());
         }) {
     if (seed_ >= kFirstMixUpSeed) logs_.check_disks();
     const Roster& roster = logs_.roster();
@@ -85,10 +85,12 @@ class Simulation {
   using Fault = void (Simulation::*)();
 
   bool mixes_up() const { return seed_ >= kFirstMixUpSeed && !changes_hosts(); }
+  bool has_racks() const { return seed_ >= kFirstRacksSeed; }
   bool changes_hosts() const { return seed_ >= kFirstHostsSeed; }
 
   size_t draw_node_count() {
     if (changes_hosts()) return 3 + world_.below(5);
+    if (has_racks()) return 5 + world_.below(5);
     return world_.below(3) == 0 ? 4 + world_.below(seed_ < kFirstWideSeed ? 2 : 5) : 3;
   }
 
@@ -513,36 +515,37 @@ class Simulation {
     return true;
   }
 
-  bool repaired() { return !first_on_fewer_machines_than(kCopies, {}); }
+  bool repaired() { return !first_in_too_few(&racks::Site::host, kCopies, {}); }
 
   void check_copies() {
     std::set<uint64_t> excused;
-    if (weak_disk_hurt_) excused.insert(site_of(logs_.roster(), logs_.address(weak_node_)).host);
-    if (const auto offset = first_on_fewer_machines_than(kSyncsToCommit, excused)) {
-      throw Violation(fmt::format("entry {} is not on two machines", *offset));
+    if (weak_disk_hurt_) excused.insert(site_of(logs_.roster(), logs_.address(weak_node_)).rack);
+    if (const auto offset = first_in_too_few(&racks::Site::rack, kSyncsToCommit, excused)) {
+      throw Violation(fmt::format("entry {} is not in two racks", *offset));
     }
   }
 
-  /// Of the committed entries that are in no archive. The `excused` machines count for each.
-  std::optional<Offset> first_on_fewer_machines_than(size_t wanted,
-                                                     const std::set<uint64_t>& excused) {
+  /// Of the committed entries that are in no archive. The `excused` places count for each. Where
+  /// there are no racks, each machine is one.
+  std::optional<Offset> first_in_too_few(uint64_t racks::Site::*level, size_t wanted,
+                                         const std::set<uint64_t>& excused) {
     const std::map<Offset, uint64_t>& committed = subject_.history.committed();
-    std::vector machines(committed.size(), excused);
+    std::vector places(committed.size(), excused);
     for (size_t node = 0; node < logs_.size(); ++node) {
       const sim::Disk& disk = logs_.disk(node);
-      const uint64_t machine = site_of(logs_.roster(), logs_.address(node)).host;
+      const uint64_t place = site_of(logs_.roster(), logs_.address(node)).*level;
       for (const auto& [segment, entries] : disk.contents.entries) {
         for (const auto& [offset, entry] : entries) {
           const auto known = committed.find(offset);
           if (known == committed.end() || !disk.holds(segment, offset)) continue;
           if (History::number_of(entry.head) == known->second) {
-            machines[offset.value].insert(machine);
+            places[offset.value].insert(place);
           }
         }
       }
     }
     const auto short_one = std::ranges::find_if(committed, [&](const auto& known) {
-      return machines[known.first.value].size() < wanted &&
+      return places[known.first.value].size() < wanted &&
              std::ranges::none_of(archives_, [&](const sim::Disk& archive) {
                return archive.holds(archive_segment(subject_.stream), known.first);
              });

@@ -23,6 +23,9 @@ inline constexpr uint64_t kFirstMixUpSeed = 2'000'000;
 /// drained and given work again, and all may stop and start in any order around an emptied etcd.
 /// Each committed entry must be on two machines at every step.
 inline constexpr uint64_t kFirstHostsSeed = 3'000'000;
+/// From this seed on, there are five to nine log nodes in three racks, and each committed entry
+/// must be in two racks.
+inline constexpr uint64_t kFirstRacksSeed = 4'000'000;
 
 /// Runs rival writers, readers and up to two archivers on three to five log nodes, through two
 /// storms of faults. The seed picks everything, the kinds of fault and their rate too. In each

@@ -82,6 +82,26 @@ TEST_F(LogSimulation, KeepsItsPromisesWhileHostsChangeAndEtcdIsEmptied) {
     EXPECT_GE(totals[kind], kSeeds / 15) << kind;
 }
 
+TEST_F(LogSimulation, KeepsEachEntryInTwoRacks) {
+  uint64_t takeovers = 0;
+  for (uint64_t seed = kFirstRacksSeed; seed < kFirstRacksSeed + kSeeds / 5; ++seed) {
+    Outcome outcome = simulate(seed);
+    ASSERT_EQ(outcome.failure, "") << "Repeat it with: log_seeds_main --count 1 --first " << seed;
+    takeovers += outcome.counts["takeovers"];
+  }
+  EXPECT_GE(takeovers, kSeeds / 5);
+}
+
+TEST_F(LogSimulation, CatchesAQuorumWithTwoMembersInARack) {
+  planted_bug = Bug::kQuorumInOneRack;
+  bool caught = false;
+  for (uint64_t seed = kFirstRacksSeed; seed < kFirstRacksSeed + kSeeds && !caught; ++seed) {
+    caught = simulate(seed).failure.find("is not in two racks") != std::string::npos;
+  }
+  planted_bug = Bug::kNone;
+  EXPECT_TRUE(caught);
+}
+
 TEST_F(LogSimulation, ASeedRepeatsItsRun) {
   EXPECT_EQ(simulate(7).fingerprint, simulate(7).fingerprint);
   EXPECT_NE(simulate(7).fingerprint, simulate(8).fingerprint);

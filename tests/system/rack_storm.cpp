@@ -12,7 +12,7 @@ constexpr int kPassingFaults = 2;
 /// While one rack is away, the other two complete each window within this time.
 constexpr Duration kCompleteWithin = 1500ms;
 constexpr Duration kLogCleanWithin = 15s;
-/// Longer than the log takes to give a silent node's place to another.
+/// Longer than the log and the archive take to give a silent host's place to another.
 constexpr Duration kBetweenLosses = 45s;
 constexpr const char* kIdleStream = "sim/idle";
 
@@ -124,14 +124,20 @@ class RackStorm {
     switch_off("lose rack", lost_ = rack);
   }
 
-  /// They are of different racks, and may be two of a stream's three log nodes.
+  /// Each rack that can spare one loses a host. They may be all of a stream's log nodes.
   void lose_hosts_in_turn() {
     for (const Hosts& rack : hosts_.racks()) {
-      if (rack.size() == 1 || lost_.size() == kMostLostHosts) continue;
+      if (rack.size() == 1) continue;
       const std::string host = pick(rack);
       lost_.insert(host);
+      // Only a change of the facility file moves a process.
+      if (!hosts_.can_do_without(lost_)) {
+        lost_.erase(host);
+        continue;
+      }
       switch_off("lose host", {host});
       world_.run_for(kBetweenLosses);
+      count_copies(2);
     }
   }
 
@@ -200,8 +206,6 @@ class RackStorm {
         return fail("a complaint outlived the storm: " + log_problem());
     }
   }
-
-  static constexpr size_t kMostLostHosts = 1;
 
   uint64_t seed_;
   bool trace_;

@@ -1,6 +1,7 @@
 #include "system/racked_hosts.hpp"
 
 #include "cluster/placement/places.hpp"
+#include "cluster/placement/role_groups.hpp"
 #include "pieces/disk_blocks.hpp"
 
 namespace halvard::system {
@@ -43,6 +44,14 @@ std::vector<Address> RackedHosts::processes_on(const Hosts& hosts) const {
     if (hosts.contains(process.host)) addresses.push_back(process.address());
   }
   return addresses;
+}
+
+bool RackedHosts::can_do_without(const Hosts& hosts) const {
+  return std::ranges::all_of(cluster::role_groups(facility_), [&](const cluster::RoleGroup& group) {
+    return std::ranges::any_of(group.processes, [&](const cluster::Process& process) {
+      return process.instrument.empty() || !hosts.contains(process.host);
+    });
+  });
 }
 
 std::set<uint64_t> RackedHosts::blocks_on(Cluster& cluster, const std::string& host) const {

@@ -22,6 +22,8 @@ class RackedHosts {
   const std::vector<Hosts>& racks() const { return racks_; }
   Hosts all() const { return {facility_.pool.begin(), facility_.pool.end()}; }
   std::vector<Address> processes_on(const Hosts& hosts) const;
+  /// Whether each of the instrument's roles has a process on some other host.
+  bool can_do_without(const Hosts& hosts) const;
 
   /// How many blocks of acknowledged events are on the log disks and archives of fewer than
   /// `wanted` racks, without the hosts that are `lost`.
