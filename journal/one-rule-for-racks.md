@@ -46,15 +46,27 @@ An idle quorum is renewed if a safer one answers, or if a member has been silent
 - A member could displace a writer that is alive, idle, and hears other nodes. Such writers used to guess when a log node might want
   their stream, and spoke up. Now the node asks.
 
+When a file first declares three racks, a crowded quorum goes on committing until its writer has swapped it, which needs etcd.
+The status has a problem for that time.
+
 ## Pieces
 
 The layout already named the hosts' racks, and a stripe's keepers span three if there are three. So a source derives the rule, and no
-message changed. Ingest checks it again, which also makes 14da856's library safe: its list is turned down, and it sends whole batches.
+message changed. Ingest checks it again, and has a source that breaks it send whole batches.
 
 Any two racks of three include one on the majority's side, so what is listed can be read there. That is why frames go on.
 
 A relay in the cut-off rack signs at once and passes nothing on. If the hosts were simply tried in turn, a large rack would cost a
 doubling wait for each of its hosts. So a second copy is never sent where it would not count.
+
+Nine hosts on one machine took 600,000 events a second, while each rack in turn was cut off for 21 s. Both runs were exact, and no
+window stayed incomplete. The load average was 28 to 62 on 32 cores, so the peaks say little, and the cause of the 1.16 s was not found.
+
+| from a window's close to its complete frame | medians, ms | the longest wait in each span, ms |
+| --- | --- | --- |
+| Before any cut | 10, 10 | 40, 50 |
+| The first 6 s of a cut | 7 to 17 | 70, 70, 440, 50, 480, 650 |
+| The next 15 s | 9 to 17 | 1,160, 150, 160, 270, 30, 40 |
 
 With four racks or more, two that are cut off together can still take both copies. No single rack's loss then loses them, but
 their windows wait for the split to heal.
@@ -67,7 +79,9 @@ their windows wait for the split to heal.
 | Equal parts for each rack. | Not built. With racks of 2, 15, 15 and 16 hosts, each host of the small one would get a stripe of every instrument: 12, against a mean of 4. |
 | **At most half in one rack, if the hosts allow.** | It binds only where a rack is large or a group is small. |
 
-Stored places change only where a group is crowded, since a stripe's archive moves with its first node.
+Stored places change only where a group is crowded, since a stripe's archive moves with its first node. Two crowded clusters of 14da856,
+on six hosts, were upgraded. One merger moved in the first and one node in the second. Without the rack that had been crowded,
+the old runs and a new one then recounted exactly.
 
 etcd's members still move only by an order, since one that moves starts empty. `reload --all` gave that order already, and `drain --undo`
 now does. The status reports the need.
@@ -76,10 +90,12 @@ now does. The status reports the need.
 
 `storm_main --racks` places a cluster by the product's own code, and counts the racks whose disks hold each acknowledged block.
 It catches three planted bugs, which are the old rules. `model/racks.pml` checks the choice of nodes in 37,684 states.
+The log's own simulation has racks from seed 4,000,000 on, and its first 3,000 such seeds pass.
 
-Two things that its first version asked for were beyond the promises:
+Three things that the first storms asked for were beyond the promises:
 
 - It took a rack away half a second after another host had restarted, while the status still said so. An idle stream then waits,
   [as after a power loss](../README.md#known-issues). It now strikes at the moment when the log stops complaining.
 - It took the leader's rack away before the very first window. A takeover waits longer while no window is due, and the tree then sees
   a backlog, so complete frames came after 2 s. It now strikes once frames flow, and allows 1.5 s.
+- It lost both ingests' hosts for good, one after the other. Only a change of the file moves a process, so it now spares each role's last.
