@@ -123,7 +123,22 @@ def test_commands_pass_over_a_gateway_that_has_lost_the_other_hosts(spread, netw
     spread.run("mask", "set", "small", 17)
     with network.cut(ways):
         spread.run("mask", "set", "small", "100-199")
-        spread.run(*"histogram add small fine --quantity tof --low 1 --high 2 --bins 9".split())
+        spread.run(
+            *[
+                "histogram",
+                "add",
+                "small",
+                "fine",
+                "--quantity",
+                "tof",
+                "--low",
+                "1",
+                "--high",
+                "2",
+                "--bins",
+                "9",
+            ]
+        )
         assert "100-199" in spread.run("mask", "show", "small").stdout
         assert "fine" in spread.run("histogram", "list", "small").stdout
         spread.run("histogram", "rebin", "small", "fine", "--bins", 5)
