@@ -14,7 +14,7 @@ A spool keeps the last era that it heard of. If it joins in that one, there is n
 opened empty, which is why clocks decided so often.
 
 Otherwise a batch is sent only if steady clocks prove it younger than the era. Ages cannot go altogether: every new spool in an era above 0 takes
-batches in the milliseconds before it joins. So each stream's state keeps for how long its writers have seen the era last. The time between two writers is
+batches in the milliseconds before it joins. So each stream's state keeps for how long its writers have seen the era last. The time between writers on two machines is
 left out, which makes it a lower bound, and a lower bound can only set too much aside. The ingests' wall clocks used to give that age.
 
 At first age alone decided. A test then showed a life that had joined the old era, and made one more batch before it heard of the restart. That batch was young enough, and entered
@@ -55,10 +55,11 @@ and the program had not closed the pulse. Comparing contents was weighed. A moni
 
 ## Costs and limits
 
-- A good spool needs a command if a reboot meets a restart of timing, or if the whole cluster was down for longer than it had seen the era last.
+- A good spool needs a command if a reboot meets a restart of timing, or if the ingests' machines were off for longer than it had seen the era last.
 - Before the first batch, the writer reads every head from that pulse to the stream's end, since late events may lie anywhere.
 - Events of a doubtful era are mostly of pulses that their source was not live for. They are then tallied and exported, but have no charge, and so no bins.
 - Timing's pulses, and readings that state their pulses, are kept and listed, but cannot be sent late.
-- Whether a sensors' spool that never joined was overtaken by a life without it is still judged by wall clocks.
+- Wall clocks can still get a sensors' spool refused and kept, if they say that a life without it came later. They cannot clear it: unless one steady clock shows its readings to be
+  the newer, those go without their clock's name, and are saved as `unplaced`. A source that shares timing's clock is still placed by that.
 
 **Tests.** `tests/source/setting_aside_test.cpp` and `tests/e2e/test_set_aside.py`.

@@ -125,7 +125,9 @@ struct Standing {
   int64_t last_reading_ns = 0;
   /// For how long steady clocks have seen that era last. It may be older.
   std::optional<int64_t> era_age_ns;
-  MSGPACK_DEFINE(closed, open, cursor, closed_by, era, last_reading_ns, era_age_ns)
+  /// When its last reading was taken. The clock is 0 if that is not known.
+  Moment last_reading;
+  MSGPACK_DEFINE(closed, open, cursor, closed_by, era, last_reading_ns, era_age_ns, last_reading)
 };
 
 /// What became of a batch. Each batch gets exactly one, in the order of sending.

@@ -219,6 +219,8 @@ class Spooled final : public SpooledCore {
     if (named == identity_.id) queue_.forget_through(cursor->place);
     identity_.predecessor = named;
     era_ = standing.era;
+    if (named != identity_.id && standing.last_reading_ns != 0)
+      rival_reading_ = standing.last_reading;
     doubt_ = EraDoubt::at_joining(identity_, standing, wall_time());
     doubt_ ? save_if_possible(*disk_, identity_) : enter_era();
     losses_.emplace(spool_.kind, standing, identity_.id);
@@ -232,6 +234,13 @@ class Spooled final : public SpooledCore {
       return {.wall_ns = record.taken_ns};
     }
     return {record.taken_ns - clock_offset_.count(), record.taken_ns, env_.clock()};
+  }
+
+  /// Such readings go without their clock's name, so that they are saved but never in force.
+  bool may_be_overtaken(const SpoolRecord& record) const {
+    const std::optional<Moment>& taken = record.batch.taken;
+    return rival_reading_ && taken && record.place.life < identity_.life &&
+           (taken->clock != rival_reading_->clock || taken->steady_ns < rival_reading_->steady_ns);
   }
 
   void enter_era() {
@@ -305,6 +314,7 @@ class Spooled final : public SpooledCore {
       aside_.report_in(record.batch);
     }
     if (is_timed_ && !record.batch.taken) record.batch.taken = moment_of(record);
+    if (record.batch.taken && may_be_overtaken(record)) record.batch.taken->clock = 0;
     core_->send(std::move(record.batch));
     return true;
   }
@@ -439,6 +449,8 @@ class Spooled final : public SpooledCore {
   std::optional<SpoolLosses> losses_;
   Era era_ = 0;
   std::optional<EraDoubt> doubt_;
+  /// When the last saved reading was taken, if it did not come through this spool.
+  std::optional<Moment> rival_reading_;
   /// They go before any record that is still in the queue.
   std::deque<Remainder> remainders_;
   /// What the core has been given, and the program has not been told of.

@@ -173,6 +173,10 @@ struct StreamState {
   bool is_leaving = false;
   /// It was others that ended it.
   bool is_dismissed = false;
+  /// When the entry was written. It has no wall time.
+  Moment written;
+  /// As in a `Standing`.
+  Moment last_reading;
 
   /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
   /// would end the era.
@@ -182,7 +186,7 @@ struct StreamState {
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
                  recorded, blocks, answers, timing, liveness, era, answers_from, life,
                  pieces_listed, last_reading_ns, unused, era_age_ns, sensors, meetings, dating,
-                 waiting, is_leaving, is_dismissed)
+                 waiting, is_leaving, is_dismissed, written, last_reading)
 };
 
 }  // namespace halvard::ingest

@@ -29,6 +29,9 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
       next_(next),
       outlet_(std::move(outlet)) {
   unpack_refusals(state_.session);
+  if (state_.written.clock == outlet_.clock()) {
+    date_era(state_.era, Instant(Duration(state_.written.steady_ns - state_.era_age_ns)));
+  }
   if (source != kTimingSource) return;
   if (!state) state_.timing = first_timing_state(instrument);
   if (!state_.dating) state_.dating.emplace();
@@ -47,7 +50,8 @@ Standing EntryComposer::standing() const {
                     .closed_by = state_.closed_by,
                     .era = state_.era,
                     .last_reading_ns = state_.last_reading_ns,
-                    .era_age_ns = era_age_ns()};
+                    .era_age_ns = era_age_ns(),
+                    .last_reading = state_.last_reading};
   for (const OpenEntry& entry : state_.open) {
     standing.open.emplace_back(entry.saved).events -= entry.split.events();
   }
@@ -154,8 +158,10 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
     verdict.index = {};
   }
   if (!verdict.readings.empty()) batch.readings = std::move(verdict.readings);
-  if (!batch.readings.empty() || (placed && placed->saves_readings))
+  if (!batch.readings.empty() || (placed && placed->saves_readings)) {
     state_.last_reading_ns = outlet_.wall_ns();
+    state_.last_reading = batch.taken.value_or(Moment());
+  }
   if (batch.interrupted) interrupt();
   // The placer says where its gap ends.
   if (placed && placed->saves_interruption) state_.liveness.start_at_once();
@@ -381,7 +387,9 @@ void EntryComposer::append(Record record, log::Entry entry) {
   if (state_.recorded == kPulseLimit) begin_next_era();
   if (has_events_) complete_listing(record.listing, entry.reach);
   state_.format = kStateFormat;
-  state_.era_age_ns = (outlet_.now() - era_began_by_).count();
+  const Instant now = outlet_.now();
+  state_.era_age_ns = (now - era_began_by_).count();
+  state_.written = {.steady_ns = now.time_since_epoch().count(), .clock = outlet_.clock()};
   entry.head = encode(record);
   entry.state = encode_state(state_);
   ++next_;

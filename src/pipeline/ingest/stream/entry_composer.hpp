@@ -22,6 +22,7 @@ class EntryComposer : public OrderBook {
     std::function<void(log::Entry)> append;
     std::function<int64_t()> wall_ns;
     std::function<Instant()> now = [] { return Instant{}; };
+    std::function<ClockName()> clock = [] { return ClockName{1}; };
   };
 
   /// `state` is that of the entry before `next`, or nothing for a new stream.
@@ -94,8 +95,7 @@ class EntryComposer : public OrderBook {
   Bytes given_;
   std::optional<Pulse> interrupted_at_;
   Outlet outlet_;
-  /// The time between two writers is not known, so this may be later than the truth, but not
-  /// earlier.
+  /// The time between writers on two machines is not known, so this may be later than the truth.
   Instant era_began_by_ = outlet_.now() - Duration(state_.era_age_ns);
   std::optional<Timeline> timeline_;
 };

@@ -108,8 +108,8 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   vacant_since_ = env_.now();
   const auto append = [this](log::Entry entry) {
     writer_->append(std::move(entry));
-    if (entry_composer_ && timing_.restarted_at)
-      entry_composer_->date_era(timing_.era, *timing_.restarted_at);
+    if (entry_composer_ && timing_.era_seen_at)
+      entry_composer_->date_era(timing_.era, *timing_.era_seen_at);
     if (source_ == kTimingSource) return;
     offset_.see(entry_composer_->state().closed, entry_composer_->state().era, timing_,
                 instrument_.pulse_hz, env_.now());
@@ -117,7 +117,7 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   entry_composer_ = std::make_unique<EntryComposer>(
       instrument_, source_, std::move(state), next,
       EntryComposer::Outlet{append, [this] { return env_.wall_ns(); },
-                            [this] { return env_.now(); }});
+                            [this] { return env_.now(); }, [this] { return env_.clock(); }});
   orders_ = std::make_unique<OrderDesk>(instrument_, *entry_composer_);
   if (instrument_.sources[source_].kind == SourceKind::kSensors) begin_placing();
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);

@@ -10,7 +10,6 @@ namespace {
 constexpr double kRateTolerance = 1.01;
 /// Timing that loses or gains less on the clock is running steadily.
 constexpr Duration kUsualDrift = 500ms;
-constexpr Duration kOffsetMemory = 60s;
 /// Keeps sums of durations from overflowing after a leap of IDs.
 constexpr Duration kLongestStep = std::chrono::years(50);
 
@@ -23,7 +22,6 @@ uint64_t pulses_in(const Instrument& instrument, Duration time) {
 
 bool TimingView::follow(const Instrument& instrument, const Record& record, Instant now) {
   const bool first = !std::exchange(read_, true);
-  const Instant written_at = date(record, now);
   if (record.closed == in_era(era, closed) && record.idle == idle) return false;
   const Pulse reached{id_of(record.closed)};
   if (era_of(record.closed) == era && closed != Pulse{}) {
@@ -34,24 +32,12 @@ bool TimingView::follow(const Instrument& instrument, const Record& record, Inst
     // This ingest has just started. Timing's clock may be ahead, so nothing tells how old that is.
     if (first) lag_.reset();
   }
-  if (!first && era_of(record.closed) != era) restarted_at = written_at;
+  if (first || era_of(record.closed) != era) era_seen_at = now;
   closed = reached;
   era = era_of(record.closed);
   idle = record.idle;
   moved_at = now;
   return true;
-}
-
-/// A record may be read late, and its writer's clock may be wrong. The promptest of the recent
-/// records tells by how much. A pause of any length leaves those from before it among them.
-Instant TimingView::date(const Record& record, Instant now) {
-  const Duration offset = now.time_since_epoch() - Duration(record.received_ns);
-  if (now - offsets_since_ >= kOffsetMemory) {
-    offsets_since_ = now;
-    earlier_offset_ = std::exchange(least_offset_, offset);
-  }
-  least_offset_ = std::min(least_offset_, offset);
-  return Instant(Duration(record.received_ns) + std::min(least_offset_, earlier_offset_));
 }
 
 void TimingView::keep_pace(const Instrument& instrument, uint64_t step, Instant now) {

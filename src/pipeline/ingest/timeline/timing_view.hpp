@@ -30,14 +30,12 @@ class TimingView {
 
   Pulse closed;
   Era era = 0;
-  /// When that began, if this ingest was there.
-  std::optional<Instant> restarted_at;
+  /// When this ingest first read of that era.
+  std::optional<Instant> era_seen_at;
   bool idle = true;
   Instant moved_at;
 
  private:
-  /// When the record was written.
-  Instant date(const Record& record, Instant now);
   void keep_pace(const Instrument& instrument, uint64_t step, Instant now);
 
   bool read_ = false;
@@ -47,11 +45,6 @@ class TimingView {
   Duration gain_{};
   std::optional<Instant> hurried_at_;
   Instant steady_since_;
-  /// The least by which a record's time has been behind this ingest's steady clock, since
-  /// `offsets_since_` and in the span before.
-  Duration least_offset_ = Duration::max();
-  Duration earlier_offset_ = Duration::max();
-  Instant offsets_since_;
 };
 
 }  // namespace halvard::ingest
