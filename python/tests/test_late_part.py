@@ -119,8 +119,9 @@ def test_a_saved_late_event_counts_in_its_runs_totals(lab, tmp_path):
     assert lab.counts("all", "tof") == [11, 1]
     both = instrument.histogram("image", part="all")
     assert both.complete
-    assert np.allclose(both.normalised(), np.array([9, 1, 0, 2]) / 9)
-    assert np.allclose(both.normalised("m"), np.array([9, 1, 0, 2]) / 10)
+    # A pixel that was masked part of the time has no rate.
+    np.testing.assert_allclose(both.normalised(), np.array([9, np.nan, 0, 2]) / 9)
+    np.testing.assert_allclose(both.normalised("m"), np.array([9, np.nan, 0, 2]) / 10)
     with pytest.raises(halvard.HalvardError, match="only a run's sum"):
         instrument.histogram("image", last=1, part="all")
 
@@ -160,7 +161,9 @@ def test_a_deletion_takes_only_the_late_events_that_were_exported_or_named(lab, 
     assert lab.counts("late") == [1, 1, 2, 3]
 
     def kept():
-        archives = [part for one in lab.cluster.data.glob("archiver*") for part in ("--archive", one)]
+        archives = [
+            part for one in lab.cluster.data.glob("archiver*") for part in ("--archive", one)
+        ]
         with lab.export(tmp_path / "kept.nxs", "--only-late", *archives) as root:
             return sorted(root.get("entry/late_events/a/event_id", []))
 

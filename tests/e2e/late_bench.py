@@ -69,7 +69,9 @@ def measure(cluster, millions):
     def report_waits(what, since_ns):
         stamps = [frame["stamps"] for frame in cluster.frames() if frame["complete"]]
         waits = [s["served_ns"] - s["ingested_ns"] for s in stamps if s["ingested_ns"] > since_ns]
-        print(f"frames {what}: median {np.median(waits) / 1e6:.0f} ms, worst {max(waits) / 1e6:.0f}")
+        print(
+            f"frames {what}: median {np.median(waits) / 1e6:.0f} ms, worst {max(waits) / 1e6:.0f}"
+        )
 
     for _ in range(3):
         send_late(1, 10)

@@ -70,7 +70,9 @@ void Replayer::note_live_window(Duration interval) {
   const Duration period = context_.instrument.window_period();
   if (std::chrono::abs(interval - period) > period / 2) credit_.give_way();
   usual_interval_ += (std::min(interval, kStallTime) - usual_interval_) / 8;
-  catching_up_ = usual_interval_ < period * 3 / 4;
+  // The next window may take a whole period, or a little more, without the beam being off.
+  const bool catching_up = usual_interval_ < period * 3 / 4;
+  catching_up_until_ = catching_up ? context_.env.now() + 2 * period : Instant();
 }
 
 void Replayer::wake() {
@@ -87,8 +89,7 @@ void Replayer::wake() {
 // Beginning a pass reads megabytes, so it waits a while for live windows to catch up.
 void Replayer::gather(Instant since) {
   next_ = context_.env.after(kGatherTime, [this, since] {
-    const bool waits =
-        std::exchange(catching_up_, false) && context_.env.now() - since < kStallTime;
+    const bool waits = context_.env.now() < std::min(catching_up_until_, since + kStallTime);
     waits ? gather(since) : begin_pass();
   });
 }

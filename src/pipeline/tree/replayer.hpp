@@ -66,9 +66,9 @@ class Replayer {
 
   Context& context_;
   BackgroundCredit credit_{context_.env, 1, 1};
-  /// Between live windows, and whether the last of them came faster than real time.
+  /// Between live windows, and until when they count as coming faster than real time.
   Duration usual_interval_ = context_.instrument.window_period();
-  bool catching_up_ = false;
+  Instant catching_up_until_;
   /// The first has waited longest for a pass.
   std::list<Want> wants_;
   std::unique_ptr<Pass> pass_;
