@@ -317,7 +317,9 @@ def test_python_loads_the_same_calibration_and_groups_as_a_table(start_cluster, 
     events = {"a": (random.integers(0, 800, 3000), random.integers(0, 16_666_667, 3000))}
     with open_lab(start_cluster, tmp_path) as lab:
         ids, tables = np.arange(800)[::-1], lab.tables
-        difc, difa, tzero, group = (tables[name][ids] for name in ("difc", "difa", "tzero", "group"))
+        difc, difa, tzero, group = (
+            tables[name][ids] for name in ("difc", "difa", "tzero", "group")
+        )
         lab.view.load_calibration(ids, difc, at=618)
         lab.view.load_calibration(ids, difc, difa=difa, tzero=tzero, at=624)
         lab.view.load_grouping(ids, (4 - group) % 4, at=624)

@@ -45,7 +45,8 @@ TEST(Reach, ADescriptionMustStateItsLongerTimes) {
       R"(histogram = [{ name = "cold", axis = "wavelength", range = [2.4, 4.1], bins = 10 }])";
   EXPECT_THAT([&] { check_pixel_files(long_instrument(histogram)); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("histogram 'cold': most of its")));
-  check_pixel_files(long_instrument("times_from = 'own_pulse'\nlongest_flight_time_ms = 170\n" + histogram));
+  check_pixel_files(
+      long_instrument("times_from = 'own_pulse'\nlongest_flight_time_ms = 170\n" + histogram));
 }
 
 }  // namespace
