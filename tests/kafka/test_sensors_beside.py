@@ -1,4 +1,4 @@
-"""Sensors that the library stamps, while the bridge plays timing."""
+"""Sensors that send through the library, while the bridge plays timing."""
 
 import threading
 import time
@@ -26,8 +26,16 @@ def send_pulse(kafka, time_ns):
         kafka.send("events", ev44("efu", [time_ns], [0], [5], [1]), partition)
 
 
-def seconds_off(cluster, kafka, lead_ns, before=lambda: time.sleep(9), after=None, linger_ns=0):
-    """Gives a reading between two steps, while the beam is on. Returns how far off its frame is."""
+def seconds_off(cluster, kafka, lead_ns, *steps):
+    frame, before_ns, after_ns = frame_of_a_reading(cluster, kafka, lead_ns, *steps)
+    time_ns = frame["time_ns"] - lead_ns
+    return max(before_ns - time_ns, time_ns - after_ns) / 1e9
+
+
+def frame_of_a_reading(
+    cluster, kafka, lead_ns, before=lambda: time.sleep(9), after=None, linger_ns=0
+):
+    """Gives a reading between two steps, while the beam is on. Also returns when that was."""
     done = threading.Event()
 
     def play():
@@ -55,8 +63,7 @@ def seconds_off(cluster, kafka, lead_ns, before=lambda: time.sleep(9), after=Non
         finally:
             done.set()
         beam.result()
-    time_ns = frame["time_ns"] - lead_ns
-    return max(before_ns - time_ns, time_ns - after_ns) / 1e9
+    return frame, before_ns, after_ns
 
 
 @pytest.mark.parametrize(("disorder_ms", "lead_ns"), [(4000, 0), (500, 4 * 10**9)])
@@ -89,7 +96,15 @@ def test_a_run_can_be_stopped_while_the_bridge_is_cleanly_stopped(cluster, kafka
     assert cluster.audited_run(run)["audit"] == "equal"
 
 
-def test_a_sensor_keeps_its_pulses_though_producers_linger(cluster, kafka):
+@pytest.mark.parametrize("shares_clock", [False, True])
+def test_a_sensor_keeps_its_pulses_though_producers_linger(start_cluster, kafka, shares_clock):
+    shared = {"pulse_hz = 60": 'pulse_hz = 60\nshares_timing_clock = ["sample"]'}
+    cluster = start_cluster(edit=shared if shares_clock else {})
     start(cluster, detectors_file(cluster, kafka, 500))
-    off = seconds_off(cluster, kafka, 0, linger_ns=4 * 10**9)
-    assert off < 2
+    frame, *given_ns = frame_of_a_reading(cluster, kafka, 0, linger_ns=4 * 10**9)
+    first, last = (frame["first_pulse"] + (ns - frame["time_ns"]) // PERIOD_NS for ns in given_ns)
+    (reading,) = frame["readings"]
+    assert first <= reading["pulse"] <= last
+    assert reading.get("placement") == (None if shares_clock else "estimated")
+    if not shares_clock:
+        assert 230 < reading["latest_pulse"] - reading["earliest_pulse"] < 600

@@ -16,8 +16,6 @@ namespace halvard::kafka {
 namespace {
 
 constexpr Duration kLongWait = 5s;
-/// What a pulse usually takes from its producer to its batch, beyond the wait for disorder.
-constexpr Duration kUsualPassage = 50ms;
 /// Beyond so many, the furthest times are forgotten, as they may be wild.
 constexpr size_t kMostReadTimes = size_t{1} << 18;
 
@@ -48,17 +46,13 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
                              const Config& config, const std::atomic<bool>& stop)
     : instrument_(instrument),
       notes_in_(first_played(instrument, config)),
-      disorder_(config.disorder),
       stop_(stop),
       env_("bridge", cluster::network_following_credentials(cluster)),
       commands_(make_command_client(env_, ingest_addresses(instrument))) {
   // Timing is first. Once it has joined, no earlier bridge can save another step.
   for (SourceIndex index = 0; index < instrument.sources.size(); ++index) {
     const SourceSpec& spec = instrument.sources[index];
-    if (!plays(config, spec.kind)) {
-      has_sensors_beside_ = has_sensors_beside_ || spec.kind == SourceKind::kSensors;
-      continue;
-    }
+    if (!plays(config, spec.kind)) continue;
     sources_[index] =
         std::make_unique<Source>(cluster, instrument.name, spec.name,
                                  Source::Options{.follow_timing = false, .resumes = true});
@@ -230,7 +224,6 @@ void BridgeSources::sign_off(const Progress& progress) {
     if (open_for(instrument_.sources[index].kind, progress.open) < progress.next_pulse) {
       continue;
     }
-    if (index == kTimingSource && has_sensors_beside_) continue;
     send(index, {.sign_off = true});
     flush(*source);
   }
@@ -269,14 +262,12 @@ void BridgeSources::note_read(int64_t time_ns) {
   if (first_read_.size() > kMostReadTimes) first_read_.erase(std::prev(first_read_.end()));
 }
 
-/// A pulse is at least as old as its first message. This host's wall clock may differ from the
-/// producer's, so it cannot add more than the wait that is known.
+/// A pulse is at least as old as its first message. Only a clock could say by how much more.
 Duration BridgeSources::age_of(const Batch& batch) const {
   if (batch.pulses.empty() || batch.pulses.back().time_ns <= 0) return {};
   const int64_t time_ns = batch.pulses.back().time_ns;
   const auto read = first_read_.find(time_ns);
-  const Duration held = read == first_read_.end() ? Duration{} : env_.now() - read->second;
-  return std::max(held, std::min(Duration(env_.wall_ns() - time_ns), disorder_ + kUsualPassage));
+  return read == first_read_.end() ? Duration{} : env_.now() - read->second;
 }
 
 void BridgeSources::flush(Source& source) {

@@ -74,14 +74,11 @@ class BridgeSources {
 
   const Instrument& instrument_;
   const SourceIndex notes_in_;
-  const Duration disorder_;
   const std::atomic<bool>& stop_;
   std::map<SourceIndex, std::unique_ptr<Source>> sources_;
   /// Where each will stand once all that was sent is saved.
   std::map<SourceIndex, Standing> standings_;
   bool readings_displaced_ = false;
-  /// Whether the instrument has a source of sensors that is left to another program.
-  bool has_sensors_beside_ = false;
   /// When each time after the last declared pulse was first read.
   std::map<int64_t, Instant> first_read_;
   shell::RealEnv env_;

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/wall_clock_uses.hpp"
+
 namespace halvard::catalogue {
 namespace {
 
@@ -59,7 +61,7 @@ void DeletionNotes::advance() {
 }
 
 void DeletionNotes::write(const std::optional<RunPlan>& begun) {
-  const nlohmann::json note{{"by", next_->by}, {"time_ns", env_.wall_ns()}};
+  const nlohmann::json note{{"by", next_->by}, {"time_ns", label_ns(env_)}};
   const auto add = [deletion = *next_, begun,
                     text = note.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)](
                        Record& record, bool /*lost*/) {

@@ -5,8 +5,8 @@
 
 #include "model/instrument/joining.hpp"
 #include "model/instrument/names.hpp"
+#include "pipeline/ingest/connections/connection.hpp"
 #include "pipeline/ingest/connections/etcd_echo.hpp"
-#include "pipeline/ingest/connections/intake.hpp"
 #include "pipeline/ingest/connections/log_echo.hpp"
 #include "pipeline/ingest/connections/orphaned_readings.hpp"
 #include "pipeline/ingest/connections/stragglers.hpp"
@@ -66,7 +66,7 @@ class Ingest final : public Role {
   /// A source, a giver of commands, or another ingest.
   struct Peer {
     std::unique_ptr<Link> link;
-    std::unique_ptr<Intake> intake;
+    std::unique_ptr<Connection> connection;
     std::map<uint64_t, std::unique_ptr<CommandErrand>> commands;
     std::map<uint64_t, Pending> forwards;
   };
@@ -74,7 +74,7 @@ class Ingest final : public Role {
   void follow_roster() {
     echo_.follow(roster_);
     for (auto& [id, peer] : peers_) {
-      if (peer.intake) peer.intake->on_roster_change();
+      if (peer.connection) peer.connection->on_roster_change();
     }
   }
 
@@ -93,7 +93,7 @@ class Ingest final : public Role {
     const bool understood = dispatch(
         message,
         [&](source::Parcel parcel) {
-          if (peer.intake) peer.intake->take(std::move(parcel));
+          if (peer.connection) peer.connection->take(std::move(parcel));
         },
         [&](const source::Ping& ping) { answer(id, ping); },
         [&](const source::AskTime& question) {
@@ -113,13 +113,13 @@ class Ingest final : public Role {
 
   void answer(uint64_t id, const source::Ping& ping) {
     const Peer& peer = peers_.at(id);
-    peer.link->send(peer.intake ? peer.intake->pong() : source::Pong{});
+    peer.link->send(peer.connection ? peer.connection->pong() : source::Pong{});
     if (!ping.stamp || !peer.link->peer_may(Right::kSend, instrument_.name)) return;
     const auto reply = [this, id, answer = source::LogReached{*ping.stamp}] {
       if (const auto found = peers_.find(id); found != peers_.end())
         found->second.link->send(answer);
     };
-    if (peer.intake) return echo_.ask(reply);
+    if (peer.connection) return echo_.ask(reply);
     // A standby is of use only if it could take the stream over.
     echo_.ask([this, reply] { etcd_echo_.ask(reply); });
   }
@@ -145,8 +145,9 @@ class Ingest final : public Role {
       return peer.link->send(source::Challenge{now});
     }
     const SourceIndex source = *instrument_.find_source(open.source);
-    peer.intake.reset();
-    peer.intake = std::make_unique<Intake>(context_, *peer.link, *streams_[source], source, open);
+    peer.connection.reset();
+    peer.connection =
+        std::make_unique<Connection>(context_, *peer.link, *streams_[source], source, open);
   }
 
   /// The stream that a checked command goes into.
@@ -225,7 +226,7 @@ class Ingest final : public Role {
     stragglers_.follow(era_of(record->closed));
     if (!timing_.follow(instrument_, *record, env_.now())) return;
     for (auto& [id, peer] : peers_) {
-      if (peer.intake) peer.intake->on_timing();
+      if (peer.connection) peer.connection->on_timing();
     }
     for (const auto& stream : streams_) stream->on_timing();
     orphans_.look_later();

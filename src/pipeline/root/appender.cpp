@@ -1,5 +1,7 @@
 #include "pipeline/root/appender.hpp"
 
+#include "runtime/wall_clock_uses.hpp"
+
 namespace halvard::root {
 namespace {
 
@@ -11,9 +13,7 @@ bool has_bins(const Counts& counts) {
 }  // namespace
 
 uint64_t next_leap(Env& env, const FrameState& frame_state) {
-  // Whatever a clock says, JavaScript must hold the numbers exactly.
-  const auto clock_us =
-      static_cast<uint64_t>(std::clamp<int64_t>(env.wall_ns() / 1000, 0, 1LL << 52));
+  const uint64_t clock_us = floor_across_restores(env);
   if (clock_us >= frame_state.number()) return clock_us - frame_state.next.value;
   // Some clock is or was wrong, so only chance can keep two histories apart.
   return frame_state.leap + env.random() % (uint64_t{1} << 32);

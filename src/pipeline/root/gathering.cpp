@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "model/instrument/sensor_generations.hpp"
+#include "runtime/wall_clock_uses.hpp"
 
 namespace halvard::root {
 namespace {
@@ -200,7 +201,7 @@ void Gathering::gather(SourceIndex source, tree::Delta delta, Coverage cover) {
   Source& from = sources_[source];
   if (from.received.empty()) return;
   std::vector<Pulse>& frontier = progress_[source].frontier;
-  delta.stamps.gathered_ns = context_.env.wall_ns();
+  delta.stamps.gathered_ns = label_ns(context_.env);
   cover.source = source;
   cover.shares = std::move(delta.shares);
   cover.share_count = static_cast<uint32_t>(frontier.size());

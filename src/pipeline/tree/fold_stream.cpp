@@ -2,6 +2,7 @@
 
 #include "model/shares/tree_plan.hpp"
 #include "runtime/durations.hpp"
+#include "runtime/wall_clock_uses.hpp"
 
 namespace halvard::tree {
 
@@ -83,7 +84,7 @@ void FoldStream::hand_out_part(WindowInput input) {
 void FoldStream::hand_out(WindowInput input) {
   const Pulse begin = input.window.begin;
   next_ = input.window.end;
-  const Stamps stamps{.ingested_ns = input.ingested_ns, .read_ns = context_.env.wall_ns()};
+  const Stamps stamps{.ingested_ns = input.ingested_ns, .read_ns = label_ns(context_.env)};
   Folding& window = windows_[begin] = {.bytes = input.bytes, .available_at = context_.env.now()};
   unfinished_bytes_ += input.bytes;
   ++unstarted_;
@@ -105,7 +106,7 @@ void FoldStream::finish(Delta delta) {
       replayer_.note_live_window(now - std::exchange(finished_at_, now));
     }
   }
-  delta.stamps.folded_ns = context_.env.wall_ns();
+  delta.stamps.folded_ns = label_ns(context_.env);
   for (Subscriber* subscriber : subscribers_) subscriber->take(delta, window.available_at);
   window.deltas.push_back(std::move(delta));
   while (windows_.size() > kNearWindows && windows_.begin()->second.tickets.empty()) {

@@ -21,7 +21,7 @@ class OrderBook {
   /// Where the timing stream's settings are, while they still have to be read back.
   virtual std::optional<Offset> missing_settings() const = 0;
   /// For labels only.
-  virtual int64_t wall_ns() const = 0;
+  virtual int64_t label_ns() const = 0;
   /// As in a `Standing`.
   virtual std::optional<int64_t> era_age_ns() const = 0;
 

@@ -96,7 +96,7 @@ CommandReply OrderDesk::give_ticket(const Command& command) {
 }
 
 Bytes OrderDesk::add_to_history(const Command& command, const CommandReply& reply) {
-  GivenOrder given = summarise_order(command, reply, book_.wall_ns());
+  GivenOrder given = summarise_order(command, reply, book_.label_ns());
   given.entry = book_.next();
   given.previous = std::exchange(state_.timing->last_order, given.entry);
   if (command.lasting) {

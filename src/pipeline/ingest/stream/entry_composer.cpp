@@ -72,9 +72,7 @@ void EntryComposer::probe() {
 
 void EntryComposer::begin_session(const source::Open& open) {
   state_.session = {.id = open.session, .plays = open.plays};
-  // The clock only keeps a cluster that is restored from a copy from using a number twice.
-  const auto clock_us = static_cast<uint64_t>(std::max<int64_t>(outlet_.wall_ns(), 0)) / 1000;
-  if (has_events_) state_.life = std::max(state_.life + 1, clock_us);
+  if (has_events_) state_.life = std::max(state_.life + 1, outlet_.floor_across_restores());
   state_.liveness.restart(state_.told_end(), !state_.cursor.empty(), open.resumes);
   state_.sensors.crashed = has_sensors_ && state_.joined && state_.liveness.is_starting();
   // Windows still wait for the source, so this life carries that join on.
@@ -159,7 +157,7 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
   }
   if (!verdict.readings.empty()) batch.readings = std::move(verdict.readings);
   if (!batch.readings.empty() || (placed && placed->saves_readings)) {
-    state_.last_reading_ns = outlet_.wall_ns();
+    state_.last_reading_ns = outlet_.label_ns();
     state_.last_reading = batch.taken.value_or(Moment());
   }
   if (batch.interrupted) interrupt();
@@ -370,7 +368,7 @@ void EntryComposer::append(Record record, log::Entry entry) {
   }
   state_.open.erase(state_.open.begin(), first_from(state_.open, state_.closed));
   record.signed_off = state_.signed_off;
-  record.received_ns = outlet_.wall_ns();
+  record.received_ns = outlet_.label_ns();
   forget_old_answers(state_, next_);
   if (timeline_) {
     if (!record.runs.empty()) state_.timing->runs_end = next_ + 1;

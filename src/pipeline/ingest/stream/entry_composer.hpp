@@ -20,9 +20,10 @@ class EntryComposer : public OrderBook {
  public:
   struct Outlet {
     std::function<void(log::Entry)> append;
-    std::function<int64_t()> wall_ns;
+    std::function<int64_t()> label_ns;
     std::function<Instant()> now = [] { return Instant{}; };
     std::function<ClockName()> clock = [] { return ClockName{1}; };
+    std::function<uint64_t()> floor_across_restores = [] { return uint64_t{0}; };
   };
 
   /// `state` is that of the entry before `next`, or nothing for a new stream.
@@ -61,7 +62,7 @@ class EntryComposer : public OrderBook {
  private:
   StreamState& draft() override { return state_; }
   Timeline* timeline() override { return timeline_ ? &*timeline_ : nullptr; }
-  int64_t wall_ns() const override { return outlet_.wall_ns(); }
+  int64_t label_ns() const override { return outlet_.label_ns(); }
   std::optional<int64_t> era_age_ns() const final;
   void dismiss(std::string why) override;
   void write_order(Record record, Bytes given) override;

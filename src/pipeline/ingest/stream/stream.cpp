@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "pipeline/ingest/orders/given_order.hpp"
+#include "runtime/wall_clock_uses.hpp"
 
 namespace halvard::ingest {
 namespace {
@@ -116,8 +117,9 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   };
   entry_composer_ = std::make_unique<EntryComposer>(
       instrument_, source_, std::move(state), next,
-      EntryComposer::Outlet{append, [this] { return env_.wall_ns(); },
-                            [this] { return env_.now(); }, [this] { return env_.clock(); }});
+      EntryComposer::Outlet{append, [this] { return label_ns(env_); },
+                            [this] { return env_.now(); }, [this] { return env_.clock(); },
+                            [this] { return floor_across_restores(env_); }});
   orders_ = std::make_unique<OrderDesk>(instrument_, *entry_composer_);
   if (instrument_.sources[source_].kind == SourceKind::kSensors) begin_placing();
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);

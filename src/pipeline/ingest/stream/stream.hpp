@@ -66,6 +66,10 @@ class Stream {
   bool committed(Offset end) const { return committed_ >= end; }
   bool has_room() const { return writer_->has_room(); }
   bool congested() const;
+  /// Whether timing has been restarted since its era began. Only once the writer has opened.
+  bool era_is_over() const {
+    return source_ != kTimingSource && entry_composer_->state().era < timing_.era;
+  }
   std::string trouble() const;
 
   /// Both take the stream over, unless it is held.

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "pipeline/ingest/checks/known_sensors.hpp"
+#include "pipeline/ingest/stream/writer_finder.hpp"
+
+namespace halvard::ingest {
+
+/// What all of an ingest's connections share.
+struct Context {
+  Env& env;
+  const Instrument& instrument;
+  const log::Roster& roster;
+  WriterFinder& writer_finder;
+  const TimingView& timing;
+  KnownSensors& sensors;
+};
+
+}  // namespace halvard::ingest
