@@ -84,7 +84,9 @@ def test_a_spool_from_before_a_restart_reaches_its_own_era_alone(stepped, tmp_pa
     cluster.run("spool", "send", tmp_path, "--era", 0)
     stepped.play(12, bank=False)
     wait_for_late(cluster, old, 7)
-    wait_for(lambda: cluster.api(f"runs/{old}", stale="true")["late"]["events"] == 7, "its late part")
+    wait_for(
+        lambda: cluster.api(f"runs/{old}", stale="true")["late"]["events"] == 7, "its late part"
+    )
     assert cluster.api(f"runs/{new.id}")["sources"]["a"]["late"] == 0
     cluster.run("recount", "x", "--run", old)
 

@@ -3,7 +3,6 @@
 import h5py
 import pytest
 from halvard import Source
-from harness.open_bugs import expect, open_bug
 
 INSTRUMENT = """
 [[instrument]]
@@ -169,7 +168,9 @@ def test_marks_reach_frames_and_the_next_export(start_cluster):
         rows = [(at, *marks.get(at, (0, None, None))) for at in log["value"][:].astype(int)]
         log["placement"] = [row[1] for row in rows]
         for name, column in (("earliest_pulse_id", 2), ("latest_pulse_id", 3)):
-            log[name] = [-1 if row[column] is None else FIRST + row[0] + row[column] for row in rows]
+            log[name] = [
+                -1 if row[column] is None else FIRST + row[0] + row[column] for row in rows
+            ]
 
     names = ["exact", "estimated", "late", "unplaced"]
     for run in (2, 3):
@@ -178,7 +179,10 @@ def test_marks_reach_frames_and_the_next_export(start_cluster):
         shown = {
             one["value"]: (
                 names.index(one["placement"]),
-                *(one.get(end) and one[end] - one["pulse"] for end in ("earliest_pulse", "latest_pulse")),
+                *(
+                    one.get(end) and one[end] - one["pulse"]
+                    for end in ("earliest_pulse", "latest_pulse")
+                ),
             )
             for frame in frames
             for one in frame["readings"]

@@ -12,7 +12,7 @@
 namespace halvard::cluster {
 
 /// A release raises it if its processes send each other what those of the last would not take.
-inline constexpr uint32_t kProtocol = 1;
+inline constexpr uint32_t kProtocol = 2;
 /// `halvard up` reports it. One that does not is older than the first number.
 inline constexpr const char* kProtocolMetric = "protocol";
 

@@ -62,7 +62,8 @@ void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source, ptrdiff_
     if (own->second.omissions.count > 0) run.omissions[source].add(own->second.omissions);
   } else if (timing && window.pulses.empty() && window.skipped == 0 && window.records_gaps) {
     missed = {{window.begin, window.end}};
-  } else if (timing && (window.pulses.empty() ? window.skipped : window.pulses.front().skipped) > 0) {
+  } else if (timing &&
+             (window.pulses.empty() ? window.skipped : window.pulses.front().skipped) > 0) {
     const auto brief = gap_ending_at(gaps, source, window.begin);
     if (brief != gaps.end()) gaps.erase(brief);
   }

@@ -143,7 +143,8 @@ std::optional<std::string> check_version(const Settings& settings, const Command
   const HistogramId id = binning_named(name, settings);
   if (command.if_version == (changes_masks(command) ? state.mask_version : id)) return {};
   return fmt::format(
-      "{} has been changed since this edit began; look at it again, and repeat the edit", changes_masks(command) ? "the mask or the veto mask" : subject);
+      "{} has been changed since this edit began; look at it again, and repeat the edit",
+      changes_masks(command) ? "the mask or the veto mask" : subject);
 }
 
 /// The newest file has the last word, so what it changes leaves the edits planned for later.
