@@ -80,6 +80,24 @@ TEST_F(ManyArchivers, HoldersAreLostInTurnAndTheLogGoesOnBeingTrimmed) {
   EXPECT_EQ(replay(Offset{}), Offset{});
 }
 
+TEST_F(ManyArchivers, OnlyTheFirstReaderWaitsForLostArchivers) {
+  ASSERT_TRUE(archive_runs({2}));
+  for (const size_t planned : {0, 1, 2}) {
+    lose(planned);
+    ASSERT_TRUE(archive_runs({2}) && calm());
+  }
+  log::Roster roster = logs.roster();
+  roster.keepers[kBank] = ranking;
+  const auto client = log::make_client(world.add_client("reader"), roster);
+  const Instant began = world.now();
+  for (int readers = 0; readers < 10; ++readers) {
+    bool served = false;
+    const auto reader = client->read({kBank, Offset{}}, [&](const auto&) { served = true; });
+    ASSERT_TRUE(world.run_until([&] { return served; }, 10s));
+  }
+  EXPECT_LT(to_seconds(world.now() - began), 3);
+}
+
 TEST_F(ManyArchivers, CopiesGoHomeWhenTheKeepersReturnEmpty) {
   ASSERT_TRUE(archive_runs({10}));
   for (const size_t planned : {0, 1, 2}) {

@@ -13,12 +13,13 @@ using Hosts = RackedHosts::Hosts;
 constexpr int kLastingFaults = 4;
 /// Long enough for other hosts to step in and to copy.
 constexpr Duration kRepairedWithin = 20s;
-constexpr size_t kLastingPulses = 4200;
+constexpr size_t kLastingPulses = 4800;
 
 class LastingStorm {
  public:
   LastingStorm(uint64_t seed, bool trace)
       : trace_(trace),
+        random_(seed),
         hosts_(seed),
         cluster_(seed, kLastingPulses, hosts_.adjust(), OpenWindows::kMaxHeld, kWindowPartBytes,
                  hosts_.plan()) {}
@@ -26,11 +27,11 @@ class LastingStorm {
   StormOutcome run() && {
     if (!cluster_.start()) return {.violations = {"the cluster did not start"}};
     cluster_.command({.kind = Command::Kind::kStartRun});
-    world_.run_for(world_.between(2s, 4s));
+    world_.run_for(between(2s, 4s));
     fill_all_racks_but_one();
     for (int fault = 0; fault < kLastingFaults && outcome_.violations.empty(); ++fault) {
       strike();
-      const Duration early = world_.between(0s, kRepairedWithin / 2);
+      const Duration early = between(0s, kRepairedWithin / 2);
       world_.run_for(early);
       restart_an_archiver();
       cluster_.command({.kind = Command::Kind::kStopRun});
@@ -62,9 +63,13 @@ class LastingStorm {
     note(fmt::format("{}: {} with {}", kind, host, archiver_on(host)));
   }
 
+  Duration between(Duration least, Duration most) {
+    return least + Duration(random_() % (most - least).count());
+  }
+
   template <class Items>
   auto pick(const Items& items) {
-    return *std::next(items.begin(), static_cast<ptrdiff_t>(world_.below(items.size())));
+    return *std::next(items.begin(), static_cast<ptrdiff_t>(random_() % items.size()));
   }
 
   Address process_on(const std::string& host, std::string_view role) const {
@@ -84,7 +89,7 @@ class LastingStorm {
     const Hosts rack = std::ranges::max(hosts_.racks(), {}, &Hosts::size);
     fired("room in one rack", *rack.begin());
     for (const std::string& host : hosts_.all()) archive_is_full(host) = !rack.contains(host);
-    world_.run_for(world_.between(6s, 12s));
+    world_.run_for(between(12s, 18s));
     count_copies();
     for (const std::string& host : hosts_.all()) archive_is_full(host) = false;
     world_.run_for(5s);
@@ -106,13 +111,13 @@ class LastingStorm {
       return cluster_.archive_disks().at(archiver_on(one))->total_bytes();
     });
     sound_.erase(host);
-    if (world_.below(2) == 0) {
+    if (random_() % 2 == 0) {
       fired("lose host", *lost_.insert(host).first);
       for (const char* role : {"log", "archiver"}) world_.kill(process_on(host, role), true);
       return;
     }
     archive_is_full(host) = true;
-    if (world_.below(2) == 0) return fired("full archive", host);
+    if (random_() % 2 == 0) return fired("full archive", host);
     fired("full host", host);
     log_disk_on(host).space = store::Space::kFull;
   }
@@ -143,6 +148,7 @@ class LastingStorm {
     if (!cluster_.finish(60s)) fail("windows stayed incomplete");
     if (!world_.run_until([this] { return !log_has_pieces(); }, kRepairedWithin))
       fail("the log keeps pieces for good");
+    count_copies();
     world_.run_for(5s);
     std::ranges::copy(cluster_.verdict(), std::back_inserter(outcome_.violations));
     for (const Hosts& rack : hosts_.racks()) recount_without(rack);
@@ -166,6 +172,8 @@ class LastingStorm {
   }
 
   bool trace_;
+  /// Not the world's, so that changes to the protocols do not shift the faults.
+  std::mt19937_64 random_;
   StormOutcome outcome_;
   RackedHosts hosts_;
   Cluster cluster_;

@@ -9,15 +9,12 @@
 namespace halvard::log {
 namespace {
 
-/// Few streams outlast more archivers than this before their hosts are replaced.
-constexpr size_t kRanksInTurns = 12;
-
 /// Puts each of `order` from `first` on in another rack than the two before it. The one that stands
 /// by is then also the next in the order, and so keeps the stream once it has stepped in.
 void let_racks_take_turns(const Roster& roster, std::span<Address> order, size_t first) {
   const auto site = [&](const Address& archiver) { return archiver_site(roster, archiver); };
-  for (size_t rank = std::max(first, kArchiveCopies); rank < std::min(order.size(), kRanksInTurns);
-       ++rank) {
+  for (size_t rank = std::max(first, kArchiveCopies);
+       rank < std::min(order.size(), kLikelyArchivers); ++rank) {
     const std::span rest = order.subspan(rank);
     const auto best =
         racks::best_next(rest, std::array{site(order[rank - 2]), site(order[rank - 1])}, site);

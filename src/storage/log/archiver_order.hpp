@@ -7,6 +7,9 @@
 
 namespace halvard::log {
 
+/// Few streams get further in their order than this before their hosts are replaced.
+inline constexpr size_t kLikelyArchivers = 12;
+
 /// The stream's `Roster::keepers`. A stripe that the roster lacks has those of its source's first.
 const std::vector<Address>& planned_archivers(const Roster& roster, const std::string& stream);
 

@@ -25,6 +25,10 @@ bool Peer::alive() const {
   return status_.boot != 0 && silence_ < kAliveSilence;
 }
 
+bool Peer::silent() const {
+  return silence_ >= kAliveSilence;
+}
+
 Peers::Listener::Listener(Peers& peers, uint64_t id) : peers_(peers), id_(id) {
   const bool is_new = peers_.listeners_.emplace(id, this).second;
   HALVARD_CHECK(is_new);
@@ -81,7 +85,7 @@ std::vector<Address> Peers::preferred(const std::string& stream) {
       if (own == hopeful.front()) continue;
     }
     first.push_back(peer->address());
-    if (peer->silence() < kAliveSilence) hopeful.push_back(own);
+    if (!peer->silent()) hopeful.push_back(own);
   }
   return first;
 }

@@ -40,6 +40,8 @@ class Peer {
   Duration silence() const { return silence_; }
   /// Whether it has been heard from lately. A short pause or a lost link does not change this.
   bool alive() const;
+  /// Whether it has been asked for a while, and has not answered.
+  bool silent() const;
   /// On the present link.
   uint64_t received_bytes() const { return link_ ? link_->received_bytes() : 0; }
 

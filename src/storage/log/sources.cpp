@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "storage/log/archiver_order.hpp"
 #include "storage/log/placement.hpp"
 
 namespace halvard::log {
@@ -43,6 +44,7 @@ void Sources::follow_roster() {
         keepers_.push_back(peer);
     }
   }
+  archivers_.clear();
   lacking_.clear();
 }
 
@@ -76,8 +78,24 @@ bool Sources::may_have_archived(const Peer& peer) const {
 void Sources::add_archivers() {
   const bool all = lacking_.size() == keepers_.size() || stuck_ticks_ > kTicksUntilAllArchivers;
   for (Peer* keeper : keepers_) add(*keeper);
+  if (std::ranges::any_of(keepers_, &Peer::silent)) add_stand_ins();
   for (Peer& peer : peers_.all()) {
     if (all && may_have_archived(peer)) add(peer);
+  }
+}
+
+void Sources::add_stand_ins() {
+  if (archivers_.empty()) {
+    for (const Address& address : archiver_order(peers_.roster(), stream_)) {
+      Peer* const peer = peers_.find(address);
+      if (archivers_.size() < kLikelyArchivers && may_have_archived(*peer))
+        archivers_.push_back(peer);
+    }
+  }
+  size_t hopeful = 0;
+  for (Peer* archiver : archivers_) {
+    add(*archiver);
+    if (!archiver->silent() && ++hopeful == keepers_.size()) return;
   }
 }
 

@@ -79,6 +79,8 @@ class Sources {
   void follow_roster();
   size_t rank_of(const Peer& peer) const;
   void add(Peer& peer);
+  /// For each archiver that this process has found silent, the next in the stream's order.
+  void add_stand_ins();
   std::set<Address> slow() const;
   static bool better(const Source& one, const Source& other, const std::set<Address>& slow);
   bool may_have_archived(const Peer& peer) const;
@@ -92,6 +94,8 @@ class Sources {
   uint64_t roster_changes_ = 0;
   std::vector<Peer*> preferred_;
   std::vector<Peer*> keepers_;
+  /// The first `kLikelyArchivers` of the stream's `archiver_order`, once they are needed.
+  std::vector<Peer*> archivers_;
   size_t home_;
   std::list<Source> sources_;
   /// What has been said of the next entry.
