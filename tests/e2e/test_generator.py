@@ -56,6 +56,17 @@ def test_each_invocation_fills_a_run_of_its_own(cluster):
     assert_run_is(cluster, 2, second)
 
 
+def test_packets_hold_the_same_events_as_whole_pulses(cluster):
+    uneven = ["--hot-bank", "0.8", "--hot-bank-seconds", "0.2"]
+    totals = []
+    for number, packets in enumerate([[], ["--packets", "20,300"]], 1):
+        generator = cluster.start_generator(0.5, *uneven, *packets)
+        generator.wait()
+        assert_run_is(cluster, number, generator.ledger())
+        totals.append([line["events"] for line in generator.ledger()])
+    assert totals[0] == totals[1]
+
+
 @pytest.mark.sanitized
 def test_an_interrupt_ends_the_run_at_the_last_pulse_played(cluster):
     generator = cluster.start_generator(600)

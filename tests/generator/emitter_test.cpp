@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 
+#include "adapters/generator/packets.hpp"
 #include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/load.hpp"
@@ -36,6 +37,12 @@ Events play(const Scene& scene, uint64_t first, uint64_t pulses,
 
 double share(size_t part, const Events& events) {
   return static_cast<double>(part) / static_cast<double>(events.tofs_ns.size());
+}
+
+std::vector<size_t> by_bank(const Events& events) {
+  std::vector<size_t> counts(8);
+  for (const uint32_t pixel : events.pixels) ++counts.at(pixel / 65536);
+  return counts;
 }
 
 TEST(Generator, PlaysWrappedEventsOfTheChoppersBandThatUnwrapToSiliconsPeaks) {
@@ -101,17 +108,50 @@ TEST(Generator, ShapesItsTrafficAsAsked) {
   const Scene scene(instrument, {.hot_bank = 0.8, .hot_pixel = 0.1, .prompt = 0.5}, 12);
   const Events events = play(scene, 0, 12);
   std::map<uint32_t, size_t> by_pixel;
-  std::vector<size_t> by_bank(8);
-  for (const uint32_t pixel : events.pixels) {
-    ++by_pixel[pixel];
-    ++by_bank.at(pixel / 65536);
-  }
+  for (const uint32_t pixel : events.pixels) ++by_pixel[pixel];
   const auto hottest =
       *std::ranges::max_element(by_pixel, {}, [](auto& each) { return each.second; });
-  EXPECT_NEAR(share(std::ranges::max(by_bank), events), 0.8, 0.01);
+  EXPECT_NEAR(share(std::ranges::max(by_bank(events)), events), 0.8, 0.01);
   EXPECT_NEAR(share(hottest.second, events), 0.1, 0.01);
   const auto prompt = std::ranges::count_if(events.tofs_ns, [](int t) { return t < 50'000; });
   EXPECT_NEAR(share(prompt, events), 0.5, 0.01);
+}
+
+TEST(Generator, MovesTheHotBankAmongUnequalOnes) {
+  const Instrument instrument = example("powder");
+  const Scene scene(instrument, {.hot_bank = 0.8, .hot_bank_seconds = 3, .skew = 1}, 400);
+  for (const auto& [first, hot] : {std::pair{174, 2}, {180, 5}}) {
+    const Events events = play(scene, first, 6);
+    const std::vector<size_t> counts = by_bank(events);
+    EXPECT_NEAR(share(counts[hot], events), 0.8, 0.01);
+    EXPECT_NEAR(share(counts[0], events) / share(counts[3], events), 4, 0.5);
+  }
+}
+
+TEST(Generator, LightsOneStripWithCountsThatSpreadAsByChance) {
+  const Instrument instrument = example("powder");
+  const Events events = play(Scene(instrument, {.rate = 4e6, .hot_strip = 0.9}, 12), 0, 12);
+  std::map<uint32_t, double> strip;
+  for (const uint32_t pixel : events.pixels) {
+    if (pixel / 256 >= 2 * 256 + 85 && pixel / 256 < 2 * 256 + 89) ++strip[pixel];
+  }
+  ASSERT_EQ(strip.size(), 1024U);
+  const double mean = 0.9 * static_cast<double>(events.pixels.size()) / 1024;
+  double squares = 0;
+  for (const auto& [pixel, count] : strip) squares += (count - mean) * (count - mean);
+  EXPECT_NEAR(squares / 1024 / mean, 1, 0.2);
+}
+
+TEST(Generator, CutsAPulseIntoPacketsThatComeThroughoutItsPeriod) {
+  const std::vector<PlannedPacket> packets = plan_packets(700, 90'000, {}, PulseRandom({1}));
+  size_t next = 700;
+  for (const PlannedPacket& packet : packets) {
+    EXPECT_EQ(packet.first, std::exchange(next, next + packet.events));
+    EXPECT_TRUE(packet.events <= 12'000 && (packet.events >= 1000 || next == 90'000));
+    EXPECT_NEAR(packet.due, static_cast<double>(next) / 90'000 + 0.0625, 0.0626);
+  }
+  EXPECT_EQ(next, 90'000U);
+  EXPECT_EQ(plan_packets(0, 0, {}, PulseRandom({1})).size(), 1U);
 }
 
 TEST(Generator, HitsOnlyRealPixelsWithinTheLongestFlightTime) {

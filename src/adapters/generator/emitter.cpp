@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "adapters/generator/picture.hpp"
 #include "model/instrument/band.hpp"
@@ -19,7 +20,8 @@ constexpr size_t kQuantiles = size_t{1} << kQuantileBits;
 constexpr size_t kSpectrumSteps = 32768;
 /// The far end of the powder pattern.
 constexpr double kPatternReach = 3.94;
-constexpr size_t kScoutLead = 32;
+/// So many events come from slots that follow each other.
+constexpr size_t kRunEvents = 48;
 constexpr double kLineWidthNs = 15'000;
 /// The energy of the sample's level, as a part of a spectrometer's fixed energy.
 constexpr double kLevel = 0.4;
@@ -165,6 +167,10 @@ std::vector<Emitter::Slot> Emitter::make_slots(std::span<const Pixel> pixels,
       light.push_back(giver);
     }
   }
+  // Slots are read in runs, whose pixels must lie anywhere.
+  PulseRandom order({kEventPurpose});
+  for (size_t left = slots.size(); left > 1; --left)
+    std::swap(slots[left - 1], slots[order.next() % left]);
   return slots;
 }
 
@@ -235,9 +241,9 @@ void Emitter::add_arrivals(uint64_t index, uint32_t lag, double strength, Events
   const double stretch = monitor_ ? 1 : scene_.stretch(index);
   PulseRandom pulse_random({scene_.traffic().seed, kEventPurpose, source_, index});
   for (const Target& target : targets_) {
-    const double mean = monitor_
-                            ? scene_.monitor_events(index)
-                            : scene_.detector_events(index) * scene_.share_of_bank(target.bank);
+    const double mean =
+        monitor_ ? scene_.monitor_events(index)
+                 : scene_.detector_events(index) * scene_.share_of_bank(target.bank, index);
     for (size_t left = draw_count(strength * mean, pulse_random); left > 0; --left) {
       const uint64_t where = pulse_random.next();
       const Slot& slot = target.slots[((where >> 32) * target.slots.size()) >> 32];
@@ -268,10 +274,10 @@ void Emitter::draw(uint64_t index, Events& events, Pulse first) const {
   PulseRandom pulse_random({scene_.traffic().seed, kEventPurpose, source_, index});
   std::vector<size_t> counts;
   for (const Target& target : targets_) {
-    counts.push_back(
-        draw_count(monitor_ ? scene_.monitor_events(index)
-                            : scene_.detector_events(index) * scene_.share_of_bank(target.bank),
-                   pulse_random));
+    counts.push_back(draw_count(
+        monitor_ ? scene_.monitor_events(index)
+                 : scene_.detector_events(index) * scene_.share_of_bank(target.bank, index),
+        pulse_random));
   }
   events.tofs_ns.resize(std::accumulate(counts.begin(), counts.end(), size_t{0}));
   events.pixels.resize(events.tofs_ns.size());
@@ -289,25 +295,27 @@ void Emitter::fill(const Target& target, float stretch, PulseRandom pulse_random
   const Slot* const slots = target.slots.data();
   const uint64_t slot_count = target.slots.size();
   const float* const quantiles = target.quantiles.data();
-  const auto slot_at = [&](uint64_t where) { return slots + (((where >> 32) * slot_count) >> 32); };
-  // A large bank's slots do not fit the cache, so a copy of the dice runs ahead and fetches them.
-  PulseRandom where_pulse_random({pulse_random.next()});
-  PulseRandom scout = where_pulse_random;
-  for (size_t step = 0; step < kScoutLead; ++step) scout.next();
-  for (size_t event = 0; event < pixels.size(); ++event) {
-    // A slot may lie across two cache lines.
-    const Slot* const soon = slot_at(scout.next());
-    __builtin_prefetch(&soon->split);
-    __builtin_prefetch(&soon->pixels[1].longest_ns);
-    const uint64_t where = where_pulse_random.next();
-    const Slot& slot = *slot_at(where);
-    const Pixel pixel = slot.pixels[static_cast<uint32_t>(where) >= slot.split ? 1 : 0];
-    const uint64_t when = pulse_random.next();
-    const float* const quantile = quantiles + (when >> (64 - kQuantileBits));
-    const float between = static_cast<float>(static_cast<uint16_t>(when)) * 0x1p-16F;
-    const float place = quantile[0] + between * (quantile[1] - quantile[0]);
-    pixels[event] = pixel.id;
-    tofs_ns[event] = static_cast<int32_t>(place * stretch * pixel.longest_ns);
+  const auto draw_start = [&] { return ((pulse_random.next() >> 32) * slot_count) >> 32; };
+  // A large bank's slots do not fit the cache. A run from a random start gives each slot the same
+  // chance as drawing them one by one, and the next run is fetched meanwhile.
+  // It is a small part of the bank, or counts would spread less than they do by chance.
+  const size_t run = std::clamp<size_t>(slot_count / 64, 1, kRunEvents);
+  uint64_t next_start = draw_start();
+  for (size_t event = 0; event < pixels.size();) {
+    uint64_t at = std::exchange(next_start, draw_start());
+    const Slot* soon = slots + std::min(next_start, slot_count - run);
+    for (const size_t end = std::min(event + run, pixels.size()); event < end; ++event) {
+      __builtin_prefetch(soon++);
+      const uint64_t dice = pulse_random.next();
+      const Slot& slot = slots[at];
+      if (++at == slot_count) at = 0;
+      const Pixel pixel = slot.pixels[static_cast<uint32_t>(dice) >= slot.split ? 1 : 0];
+      const float* const quantile = quantiles + (dice >> (64 - kQuantileBits));
+      const float between = static_cast<float>(static_cast<uint16_t>(dice >> 32)) * 0x1p-16F;
+      const float place = quantile[0] + between * (quantile[1] - quantile[0]);
+      pixels[event] = pixel.id;
+      tofs_ns[event] = static_cast<int32_t>(place * stretch * pixel.longest_ns);
+    }
   }
   // The flash comes first, as it does in time.
   const double prompt = scene_.traffic().prompt * static_cast<double>(pixels.size());

@@ -47,6 +47,9 @@ std::optional<uint64_t> count_pulses(const Instrument& instrument, const Options
   if (!(options.traffic.rate * options.traffic.burst / instrument.pulse_hz <= kMaxPulseEvents)) {
     throw Error("that rate would put over {:g} events in one pulse", kMaxPulseEvents);
   }
+  if (options.traffic.hot_pixel + options.traffic.hot_strip > 1) {
+    throw Error("the hot pixel and the hot strip would have more than all the events");
+  }
   if (!options.seconds) return std::nullopt;
   return std::max<uint64_t>(1, std::llround(*options.seconds * instrument.pulse_hz));
 }
@@ -103,7 +106,8 @@ class Play {
     std::vector<std::future<std::unique_ptr<Player>>> joining;
     for (const SourceIndex source : sources_) {
       joining.push_back(std::async(std::launch::async, [this, source] {
-        return std::make_unique<Player>(cluster_, scene_, source, ledger_, vacancy_);
+        return std::make_unique<Player>(cluster_, scene_, source, ledger_, vacancy_,
+                                        options_.packets);
       }));
     }
     std::exception_ptr failure;

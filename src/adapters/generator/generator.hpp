@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "adapters/generator/ledger.hpp"
+#include "adapters/generator/packets.hpp"
 #include "adapters/generator/scene.hpp"
 #include "cluster/access/cluster.hpp"
 
@@ -30,6 +31,8 @@ struct Options {
   std::filesystem::path events_out;
   /// Takes the places of sources that have not signed off.
   bool displace = false;
+  /// Without them, each pulse is sent whole.
+  std::optional<PacketSizes> packets;
 };
 
 struct Progress {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <numeric>
+#include <span>
 
 #include "adapters/generator/pulse_random.hpp"
 
@@ -14,6 +15,8 @@ constexpr uint64_t kPicturePurpose = 100;
 /// A thousandth of the pixels get this share of the events: spots from coarse grains.
 constexpr double kSpotShare = 0.3;
 constexpr uint32_t kPixelsPerSpot = 5000;
+/// A hot strip has one in so many of its bank's rows.
+constexpr uint32_t kStrips = 64;
 
 /// Silicon: the edge of its cell, and h² + k² + l² with the multiplicity of its first 30 lines.
 constexpr double kCellEdge = 5.4309;
@@ -82,10 +85,18 @@ std::vector<double> pixel_weights(const Scene& scene, uint32_t bank) {
   scale_to(bright, kSpotShare);
   std::ranges::transform(weights, bright, weights.begin(), std::plus());
 
-  const double noisy = bank == scene.hot_bank() ? scene.traffic().hot_pixel : 0;
-  const double share = noisy > 0 ? noisy / scene.share_of_bank(bank) : 0;
-  scale_to(weights, 1 - share);
-  weights[pulse_random.next() % weights.size()] += share;
+  const Traffic& traffic = scene.traffic();
+  const bool is_ever_hot = bank == scene.hot_bank() || traffic.hot_bank_seconds > 0;
+  const auto within_bank = [&](double share) {
+    return is_ever_hot && share > 0 ? share / scene.share_of_bank(scene.hot_bank()) : 0;
+  };
+  scale_to(weights, 1 - within_bank(traffic.hot_pixel + traffic.hot_strip));
+  weights[pulse_random.next() % weights.size()] += within_bank(traffic.hot_pixel);
+  const std::span strip = std::span(weights).subspan(
+      size_t{described.height / 3} * described.width,
+      size_t{std::max(described.height / kStrips, 1U)} * described.width);
+  for (double& weight : strip)
+    weight += within_bank(traffic.hot_strip) / static_cast<double>(strip.size());
   return described.grid().by_position(weights);
 }
 

@@ -37,11 +37,12 @@ uint64_t Schedule::pulses() const {
 }
 
 Player::Player(const cluster::Cluster& cluster, const Scene& scene, SourceIndex source,
-               Ledger& ledger, const source::Vacancy& vacancy)
+               Ledger& ledger, const source::Vacancy& vacancy, std::optional<PacketSizes> packets)
     : scene_(scene),
       index_(source),
       ledger_(ledger),
       emitter_(scene, source),
+      packets_(packets),
       source_(cluster, scene.instrument().name, scene.instrument().sources[source].name,
               vacancy.for_joining(
                   source, {.buffer_bytes = kBufferBytes,
@@ -77,15 +78,12 @@ void Player::play(Schedule& schedule) {
     part.pulse.pulse = first + index;
     part.pulse.time_ns = schedule.time_ns(index);
     PulseMaker::Piece& piece = pulse_maker.next(flies && lateness() > kLate);
-    complete(index, piece, part);
-    std::unique_lock lock(mutex_);
-    woken_.wait_until(lock, std::chrono::system_clock::time_point(Duration(due_ns)),
-                      [this] { return abandoned_; });
-    lock.unlock();
-    for (Batch& batch : piece.batches) {
-      const bool last = batch.closed != Pulse{};
-      send(std::move(batch), last ? std::optional(part) : std::nullopt);
-    }
+    ledger_.sent(index_, part.pulse, piece.events);
+    part.events = piece.events.tofs_ns.size();
+    Batch last = packets_ ? send_packets(first + index, piece.events, due_ns)
+                          : send_whole(piece.batches, due_ns);
+    complete(index, last, part);
+    send(std::move(last), std::move(part));
     most_lateness_ = std::max(most_lateness_.load(), lateness());
   }
   due_ns_ = INT64_MAX;
@@ -93,27 +91,58 @@ void Player::play(Schedule& schedule) {
   (void)source_.flush();
 }
 
-void Player::make(Pulse pulse, uint64_t index, PulseMaker::Piece& piece) const {
-  emitter_.draw(index, piece.events, pulse - index);
-  const auto& [pixels, tofs_ns] = piece.events;
+size_t Player::saved_of(Pulse pulse, const Events& events) const {
   const std::vector<OpenPulse>& open = source_.standing().open;
   const auto begun = std::ranges::find(open, pulse, &OpenPulse::pulse);
-  const size_t saved = begun == open.end() ? 0 : std::min(begun->events, tofs_ns.size());
+  return begun == open.end() ? 0 : std::min(begun->events, events.tofs_ns.size());
+}
+
+void Player::make(Pulse pulse, uint64_t index, PulseMaker::Piece& piece) const {
+  emitter_.draw(index, piece.events, pulse - index);
+  if (packets_) return;
+  const auto& [pixels, tofs_ns] = piece.events;
+  const size_t saved = saved_of(pulse, piece.events);
   piece.batches = event_batches(pulse, std::span(pixels).subspan(pixels.empty() ? 0 : saved),
                                 std::span(tofs_ns).subspan(saved));
 }
 
-void Player::complete(uint64_t index, PulseMaker::Piece& piece, Part& part) {
+Batch Player::send_whole(std::vector<Batch>& batches, int64_t due_ns) {
+  wait_until(due_ns);
+  for (Batch& batch : std::span(batches).first(batches.size() - 1))
+    send(std::move(batch), std::nullopt);
+  return std::move(batches.back());
+}
+
+Batch Player::send_packets(Pulse pulse, const Events& events, int64_t due_ns) {
+  const auto when_due = [&](const PlannedPacket& packet) {
+    wait_until(due_ns - std::llround((1 - packet.due) * 1e9 / scene_.instrument().pulse_hz));
+    const auto part_of = [&](const auto& all) {
+      return all.empty() ? std::span(all) : std::span(all).subspan(packet.first, packet.events);
+    };
+    return event_batch(pulse, part_of(events.pixels), part_of(events.tofs_ns));
+  };
+  const std::vector<PlannedPacket> packets =
+      plan_packets(saved_of(pulse, events), events.tofs_ns.size(), packets_.value_or(PacketSizes()),
+                   PulseRandom({scene_.traffic().seed, index_, pulse.value}));
+  for (const PlannedPacket& packet : std::span(packets).first(packets.size() - 1))
+    send(when_due(packet), std::nullopt);
+  return when_due(packets.back());
+}
+
+void Player::complete(uint64_t index, Batch& last, Part& part) const {
   const Pulse pulse = part.pulse.pulse;
-  ledger_.sent(index_, part.pulse, piece.events);
-  part.events = piece.events.tofs_ns.size();
   part.readings = scene_.readings(index_, index);
   for (Reading& reading : part.readings) reading.pulse = pulse;
-
-  Batch& last = piece.batches.back();
   last.readings = part.readings;
   if (index_ == kTimingSource) last.pulses = {part.pulse};
   last.closed = pulse + 1;
+}
+
+void Player::wait_until(int64_t due_ns) {
+  if (system_ns() >= due_ns) return;
+  std::unique_lock lock(mutex_);
+  woken_.wait_until(lock, std::chrono::system_clock::time_point(Duration(due_ns)),
+                    [this] { return abandoned_; });
 }
 
 void Player::send(Batch batch, std::optional<Part> completes) {

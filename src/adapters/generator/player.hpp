@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "adapters/generator/ledger.hpp"
+#include "adapters/generator/packets.hpp"
 #include "adapters/generator/pulse_maker.hpp"
 #include "sdk/source/vacancy.hpp"
 
@@ -42,15 +43,15 @@ class Player {
  public:
   /// Joins. The references outlive it.
   Player(const cluster::Cluster& cluster, const Scene& scene, SourceIndex source, Ledger& ledger,
-         const source::Vacancy& vacancy);
+         const source::Vacancy& vacancy, std::optional<PacketSizes> packets);
 
   Source& source() { return source_; }
   /// The first pulse of which the log has nothing from this source.
   Pulse untouched() const;
   /// Closes the pulses before `first`, however many they are.
   void jump_to(Pulse first);
-  /// Sends each pulse as its period and its flight time end, and then signs off. It leaves out what
-  /// an earlier life has saved. Throws `Error` if anything is not saved.
+  /// Closes each pulse as its period and its flight time end, and then signs off. It leaves out
+  /// what an earlier life has saved. Throws `Error` if anything is not saved.
   void play(Schedule& schedule);
 
   /// Signs off without playing, if the cluster answers soon.
@@ -67,7 +68,13 @@ class Player {
 
  private:
   void make(Pulse pulse, uint64_t index, PulseMaker::Piece& piece) const;
-  void complete(uint64_t index, PulseMaker::Piece& piece, Part& part);
+  /// How many of the pulse's events an earlier life has saved.
+  size_t saved_of(Pulse pulse, const Events& events) const;
+  /// Each of these sends all but the pulse's last batch by `due_ns`, and returns that.
+  Batch send_whole(std::vector<Batch>& batches, int64_t due_ns);
+  Batch send_packets(Pulse pulse, const Events& events, int64_t due_ns);
+  void complete(uint64_t index, Batch& last, Part& part) const;
+  void wait_until(int64_t due_ns);
   void send(Batch batch, std::optional<Part> completes);
   void settle(const Outcome& outcome);
 
@@ -75,6 +82,7 @@ class Player {
   const SourceIndex index_;
   Ledger& ledger_;
   const Emitter emitter_;
+  const std::optional<PacketSizes> packets_;
   std::atomic<int64_t> due_ns_ = INT64_MAX;
   std::atomic<Duration> most_lateness_{};
 

@@ -8,6 +8,8 @@ namespace halvard::generator {
 namespace {
 
 constexpr size_t kThreads = 4;
+/// A smaller pulse is made sooner than it is handed from one thread to another.
+constexpr size_t kSmallPulseEvents = 20'000;
 /// From this size, a thread that is held up has too little time to spare to make up for it.
 constexpr size_t kLargePulseEvents = 250'000;
 /// From this size, pulses that are made ahead take much memory.
@@ -17,7 +19,7 @@ constexpr size_t kHugePulseEvents = 1'000'000;
 
 PulseMaker::Piece& PulseMaker::next(bool late) {
   const size_t events = current_.events.tofs_ns.size();
-  size_t wanted = late || events >= kLargePulseEvents ? kThreads : 0;
+  size_t wanted = events >= (late ? kSmallPulseEvents : kLargePulseEvents) ? kThreads : 0;
   if (events >= kHugePulseEvents) wanted = 2;
   while (ahead_.size() < wanted) {
     if (!pool_) pool_.emplace(kThreads);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "adapters/generator/pulse_random.hpp"
 
@@ -31,9 +32,10 @@ double ramp(double seconds) {
 }  // namespace
 
 Scene::Scene(const Instrument& instrument, const Traffic& traffic, std::optional<uint64_t> pulses)
-    : instrument_(instrument),
-      traffic_(traffic),
-      hot_bank_(static_cast<uint32_t>(instrument.banks.size() / 3)) {
+    : instrument_(instrument), traffic_(traffic) {
+  for (size_t rank = 1; rank <= instrument.banks.size(); ++rank) {
+    total_weight_ += weights_.emplace_back(std::pow(rank, -traffic.skew));
+  }
   // Trips and empty pulses must not lower the mean rate, so the other pulses make up for them.
   constexpr uint64_t kMostSampled = 1'000'000;
   const uint64_t sampled = std::min(pulses.value_or(kMostSampled), kMostSampled);
@@ -49,12 +51,24 @@ Scene::Scene(const Instrument& instrument, const Traffic& traffic, std::optional
   monitor_scale_ = detector_scale_ * kMonitorShare;
 }
 
-double Scene::share_of_bank(uint32_t bank) const {
+uint32_t Scene::hot_bank(uint64_t index) const {
+  const size_t banks = instrument_.banks.size();
+  if (traffic_.hot_bank_seconds == 0 || banks == 0) return static_cast<uint32_t>(banks / 3);
+  // It leaps far, and still visits every bank.
+  size_t leap = banks / 3 + 1;
+  while (std::gcd(leap, banks) != 1) ++leap;
+  const auto moves = static_cast<uint64_t>(seconds(index) / traffic_.hot_bank_seconds);
+  return static_cast<uint32_t>((banks / 3 + moves % banks * leap) % banks);
+}
+
+double Scene::share_of_bank(uint32_t bank, uint64_t index) const {
   const auto others = static_cast<double>(instrument_.banks.size() - 1);
   if (others == 0) return 1;
-  const double usual = traffic_.hot_pixel + (1 - traffic_.hot_pixel) * 2 / (others + 2);
-  const double hot = std::max(traffic_.hot_bank.value_or(usual), traffic_.hot_pixel);
-  return bank == hot_bank_ ? hot : (1 - hot) / others;
+  const double narrow = traffic_.hot_pixel + traffic_.hot_strip;
+  const double usual = narrow + (1 - narrow) * 2 / (others + 2);
+  const double hot = std::max(traffic_.hot_bank.value_or(usual), narrow);
+  const uint32_t hottest = hot_bank(index);
+  return bank == hottest ? hot : (1 - hot) * weights_[bank] / (total_weight_ - weights_[hottest]);
 }
 
 double Scene::strength(uint64_t index) const {

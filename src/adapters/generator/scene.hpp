@@ -22,6 +22,12 @@ struct Traffic {
   double prompt = 0.002;
   /// About twice a second, a pulse is this many times as strong as the others.
   double burst = 1;
+  /// Another bank becomes the hot one this often. With 0, none does.
+  double hot_bank_seconds = 0;
+  /// The share of the detectors' events that falls on one strip, a 64th of the hot bank's rows.
+  double hot_strip = 0;
+  /// Among the other banks, the kth busiest has the busiest one's events times k to minus this.
+  double skew = 0;
 };
 
 /// The accelerator, the sample and its surroundings, as functions of the pulse's number in the
@@ -33,9 +39,9 @@ class Scene {
 
   const Instrument& instrument() const { return instrument_; }
   const Traffic& traffic() const { return traffic_; }
-  uint32_t hot_bank() const { return hot_bank_; }
+  uint32_t hot_bank(uint64_t index = 0) const;
   /// Of the detectors' events.
-  double share_of_bank(uint32_t bank) const;
+  double share_of_bank(uint32_t bank, uint64_t index = 0) const;
 
   /// All but the ID and the time.
   PulseInfo pulse(uint64_t index) const;
@@ -56,7 +62,9 @@ class Scene {
 
   const Instrument& instrument_;
   Traffic traffic_;
-  uint32_t hot_bank_;
+  /// Each bank's, while it is not the hot one.
+  std::vector<double> weights_;
+  double total_weight_ = 0;
   double detector_scale_ = 0;
   double monitor_scale_ = 0;
 };

@@ -111,9 +111,30 @@ void define_traffic(CLI::App& command, generator::Traffic& traffic) {
     command.add_option(name, value, help)->check(between(least, most))->group("Traffic");
   };
   shape("--hot-bank", traffic.hot_bank, 0, 1, "One bank's share (default: twice another's)");
+  shape("--hot-bank-seconds", traffic.hot_bank_seconds, 1e-3, 1e9,
+        "How often another bank becomes the hot one (default: never)");
+  shape("--skew", traffic.skew, 0, 4, "How unequal the other banks are, such as 1 (default 0)");
+  shape("--hot-strip", traffic.hot_strip, 0, 1, "The share of one strip of pixels (default 0)");
   shape("--hot-pixel", traffic.hot_pixel, 0, 1, "One pixel's share (default 0)");
   shape("--prompt", traffic.prompt, 0, 1, "The share in a pulse's first 50 us (default 0.002)");
   shape("--burst", traffic.burst, 1, 100, "How much stronger two pulses a second are (default 1)");
+}
+
+void define_packets(CLI::App& command, const std::shared_ptr<generator::Options>& options) {
+  const auto set = [options](const std::vector<size_t>& sizes) {
+    const auto [least, most] = std::ranges::minmax(sizes);
+    options->packets = {least, most};
+  };
+  command
+      .add_option_function<std::vector<size_t>>(
+          "--packets", set,
+          "Events in a packet, such as 4000 or 1000,12000 (default: whole pulses)")
+      ->type_name("LEAST[,MOST]")
+      ->delimiter(',')
+      ->expected(1, 2)
+      ->allow_extra_args(false)
+      ->check(between(1, kMaxBatchEvents))
+      ->group("Traffic");
 }
 
 Action define_generate(CLI::App& command) {
@@ -121,6 +142,7 @@ Action define_generate(CLI::App& command) {
   const auto bar = std::make_shared<bool>(false);
   command.add_option("instrument", options->instrument, "The instrument to play")->required();
   define_traffic(command, options->traffic);
+  define_packets(command, options);
   command
       .add_option("--seconds", options->seconds, "How long to play (default: until interrupted)")
       ->check(between(1e-3, 1e9));

@@ -22,9 +22,11 @@ namespace {
 using namespace source;
 
 // Every reader asks for each piece by itself, but gets inline batches by the hundred. So while more
-// than so many batches wait, one must be so many times the least piece to go as pieces.
+// than so many batches wait, one must be so many times the least piece to go as pieces,
+// though never over the last of these.
 constexpr size_t kBacklogBatches = 64;
 constexpr size_t kBacklogLeastPieces = 16;
+constexpr size_t kBacklogLeastBytes = size_t{64} << 10;
 // That holds only while batches go so fast that their number is the limit: that many in this time.
 // Otherwise bytes are, and inline they would all pass the ingest's port. The backlog would then
 // keep itself going.
@@ -290,7 +292,8 @@ class Core final : public SourceCore {
     if (!sender_ || ended_) return;
     offered_ = std::max(offered_, settled_);
     const bool hurried = brisk_ && waiting_.size() > kBacklogBatches;
-    const size_t least_bytes = hurried ? kBacklogLeastPieces * least_piece_bytes_ : 0;
+    const size_t least_bytes =
+        hurried ? std::min(kBacklogLeastPieces * least_piece_bytes_, kBacklogLeastBytes) : 0;
     while (offered_ - settled_ < std::min(waiting_.size(), kMaxFlightParcels) &&
            sender_->has_room()) {
       const Batch& batch = waiting_[offered_++ - settled_].batch;

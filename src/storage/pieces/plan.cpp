@@ -17,6 +17,10 @@ constexpr size_t kLeastHosts = 8;
 /// joins changes few stripes.
 constexpr size_t kThirdKeepers = 8;
 
+/// A batch goes inline below this much for each of its source's shares, which is about a quarter of
+/// what workers are sized for. Pieces cost more messages, and pay once ingest's port would fill.
+constexpr uint64_t kInlineBytesPerShare = 2560;
+
 template <class T>
 void add_once(std::vector<T>& list, const T& item) {
   if (std::ranges::count(list, item) == 0) list.push_back(item);
@@ -115,6 +119,8 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
       }
       layout.stripes.push_back(stripe);
     }
+    layout.least_piece_bytes = std::max(
+        layout.least_piece_bytes, kInlineBytesPerShare * layout.shares / layout.stripes.size());
     const auto seat = static_cast<size_t>(std::ranges::find(ring, home) - ring.begin());
     for (size_t step = 0; step < ring.size() && layout.hosts.size() < kLeastHosts; ++step) {
       add_host(layout, roster, logs[ring[(seat + step) % ring.size()]]);
