@@ -14,3 +14,10 @@
 | "The mask has been changed", when the vetoes had. | The two share a version. | The refusal names both. Separate versions would break programs that give `mask_version` for either. |
 
 **Tests** In `web/tests/outages.test.ts`, `views.test.ts` and `control.test.ts`.
+
+## A rate for pixels that were masked part of the time
+
+Downloads had learnt to give no rate for such a pixel, but live pictures did not list them, so the page's spectrum, map and
+read-out still divided by the whole charge. Live pictures were left out because finding the pixels sorts every version of the
+mask. That result is now kept for each pair of first and last version. A live picture does not wait for old masks: it says
+that they are not known, the page then shows no rate, and a new picture follows once they are. The test is in `changes.test.ts`.

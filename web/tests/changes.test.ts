@@ -95,10 +95,21 @@ test("each sum is drawn with the mask of its own pulses, by a gateway that has j
   assert.notEqual(await bank.colour(6.5, 0.5), GREY);
 });
 
+test("what counts a pixel that was masked part of the time has no rate", async (t) => {
+  const page = await view(t, "sum=run:2&bank=north&per=charge");
+  await shows(panel(page, "Spectrum"), "It has no rate");
+  const bank = await BankOnScreen.find(page, [8, 4]);
+  await bank.point(6.5, 0.5);
+  await shows(page.getByLabel("Pixel"), /id 131 · 1,600 counts, masked part of the time$/);
+  await page.getByLabel("Bank").selectOption("south");
+  await plotReads(panel(page, "Spectrum"), 0.75, /^6000: 2 ± /);
+});
+
 test("every binning of a run can be shown, linked to and downloaded", async (t) => {
   const page = await view(t);
   await shows(coverageOf(page, "Spectrum"), /Run 2 · 1,270 counts.*pulses 216–229/);
   await page.getByLabel("Binning").selectOption("10 bins of Time of flight, pulses 210–215");
+  await page.waitForURL(/binnings/);
   const again = await open(t, browser, page.url());
   await shows(coverageOf(again, "Spectrum"), /Run 2 · 430 counts.*pulses 210–215/);
   await plotReads(panel(again, "Spectrum"), 0.15, "1500: 24 ± 4.9");

@@ -10,6 +10,7 @@ namespace halvard::gateway {
 namespace {
 
 constexpr size_t kMaxStretches = 256;
+constexpr size_t kKeptMasks = 64;
 
 bool is_meant(const View& view, const HistogramSpec& spec) {
   return spec.name == view.histogram && view.binning.value_or(spec.id) == spec.id;
@@ -115,6 +116,16 @@ std::vector<const Settings*> Binnings::in_force(Pulse begin, Pulse end) {
   if (!walk_back(begin, end - 1, list)) return {};
   std::ranges::reverse(versions);
   return versions;
+}
+
+const Masked* Binnings::masked_in(Pulse begin, Pulse end) {
+  const std::vector<const Settings*> versions = in_force(begin, end);
+  if (versions.empty()) return nullptr;
+  if (masked_.size() > kKeptMasks) masked_.clear();
+  const auto [kept, is_new] =
+      masked_.try_emplace({versions.front()->version, versions.back()->version});
+  if (is_new) kept->second = masked_under(versions);
+  return &kept->second;
 }
 
 bool Binnings::walk_back(Pulse first, Pulse last,

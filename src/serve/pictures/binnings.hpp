@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "pipeline/frames/frame_state.hpp"
+#include "serve/api/masks.hpp"
 #include "serve/api/question.hpp"
 #include "serve/pictures/past_frames.hpp"
 #include "storage/log/client.hpp"
@@ -33,6 +34,8 @@ class Binnings {
   /// Every version in force from `begin` until before `end`, oldest first. These pulses have been
   /// published. None means not yet. They last, and it throws, as for `find`.
   std::vector<const Settings*> in_force(Pulse begin, Pulse end);
+  /// What those versions mask. Null means not yet. It lasts until the next call.
+  const Masked* masked_in(Pulse begin, Pulse end);
 
  private:
   /// Pulses for which these settings are known to have been in force.
@@ -64,6 +67,8 @@ class Binnings {
   std::function<void()> on_ready_;
   /// One for each version, in the order of learning.
   std::deque<Stretch> stretches_;
+  /// By the first and the last of the versions.
+  std::map<std::pair<uint64_t, uint64_t>, Masked> masked_;
   PastFrames heads_;
   std::map<Pulse, LookUp> look_ups_;
 };

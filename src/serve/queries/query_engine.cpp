@@ -194,11 +194,15 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   const uint64_t seq = follower_.frame_state().next.value;
   const Extent& extent = summed.extent;
   if (view.mask) return mask_of(open.question, extent);
-  const uint64_t version =
-      version_of({summed.spec.id, extent.run, summed.changed, extent.complete ? 1U : 0U});
+  const std::optional<PartlyMasked> partly = find_partly_masked(open, summed);
+  if (!partly) return std::nullopt;
+  const uint64_t version = version_of({summed.spec.id, extent.run, summed.changed,
+                                       extent.complete ? 1U : 0U, *partly != nullptr ? 1U : 0U});
   if (version == open.question.known_version) return std::nullopt;
   cells_.tiles = plan_tiles(instrument_, view, summed.spec);
-  if (!find_partly_masked(open, summed)) return std::nullopt;
+  cells_.partly_masked.reset();
+  if (*partly != nullptr)
+    cells_.partly_masked = cells_counting(instrument_, summed.spec, cells_.tiles, **partly);
   if (!view.csv) return Answer{.body = picture_of(view, summed, version), .version = version};
 
   if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
@@ -216,30 +220,29 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   return std::nullopt;
 }
 
-bool QueryEngine::find_partly_masked(const Open& open, const Summed& summed) {
+std::optional<QueryEngine::PartlyMasked> QueryEngine::find_partly_masked(const Open& open,
+                                                                         const Summed& summed) {
+  static const std::vector<PixelRange> kNone;
   const View& view = *open.question.view;
   const Extent& extent = summed.extent;
-  cells_.partly_masked.reset();
   if (extent.empty() ||
       std::ranges::none_of(extent.exposure.tallies, std::identity(), &Tallies::masked)) {
-    cells_.partly_masked.emplace();
-    return true;
+    return &kNone;
   }
-  if (!view.download) return true;
+  // Their list could outweigh such a picture's cells, and the sum's mask tells the same.
+  if (!view.download && view.coarse && !summed.spec.axis) return nullptr;
   try {
-    const std::vector<const Settings*> in_force = binnings_.in_force(extent.begin, extent.end);
-    if (in_force.empty()) {
-      const bool log_works = !open.question.stale && open.question.doubt.empty();
-      if (log_works || env_.now() - open.asked_at < kRootPatience) return false;
-      throw Refusal(Status::kUnavailable, "the log does not give the masks of these pulses");
-    }
-    cells_.partly_masked =
-        cells_counting(instrument_, summed.spec, cells_.tiles, masked_under(in_force).partly);
+    if (const Masked* masked = binnings_.masked_in(extent.begin, extent.end))
+      return &masked->partly;
+    if (!view.download) return nullptr;
+    const bool log_works = !open.question.stale && open.question.doubt.empty();
+    if (log_works || env_.now() - open.asked_at < kRootPatience) return std::nullopt;
+    throw Refusal(Status::kUnavailable, "the log does not give the masks of these pulses");
   } catch (const Refusal&) {
     // Raw counts do not depend on it.
     if (view.csv && (view.csv->by_charge || view.csv->by_monitor)) throw;
   }
-  return true;
+  return nullptr;
 }
 
 std::optional<Answer> QueryEngine::mask_of(const Question& question, const Extent& extent) {
@@ -265,8 +268,7 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed, uint64_t v
   // The newest run is not known by its span alone: it may change when the catalogue is read.
   Span span = view.span;
   if (span.kind == Span::Kind::kRun) span.number = summed.extent.run;
-  Bytes& picture =
-      pictures_[{version, span, view.coarse, cells_.partly_masked.has_value(), cells_.tiles}];
+  Bytes& picture = pictures_[{version, span, view.coarse, cells_.tiles}];
   if (picture.empty()) {
     reduce(summed, cells_);
     picture =

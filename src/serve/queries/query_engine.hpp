@@ -27,6 +27,8 @@ class QueryEngine {
 
  private:
   using QuestionId = uint64_t;
+  /// The pixels that were masked for only a part of a sum, or null if they are not known.
+  using PartlyMasked = const std::vector<PixelRange>*;
   struct Open {
     Question question;
     std::function<void(Answer)> done;
@@ -47,8 +49,7 @@ class QueryEngine {
   /// Nothing if the question has to wait. These throw a `Refusal`.
   std::optional<Answer> answer(QuestionId id, Open& open);
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
-  /// Fills in `cells_.partly_masked` for a download. Returns false if the question has to wait.
-  bool find_partly_masked(const Open& open, const Summed& summed);
+  std::optional<PartlyMasked> find_partly_masked(const Open& open, const Summed& summed);
   std::optional<Answer> mask_of(const Question& question, const Extent& extent);
   Bytes picture_of(const View& view, const Summed& summed, uint64_t version);
   const Summed* sum_of_run(const View& view, RunQuery& runs);
@@ -71,7 +72,7 @@ class QueryEngine {
   Cells cells_;
   /// The pictures since the last commit, by their sums' versions. Views of different sizes often
   /// come to the same tiles.
-  std::map<std::tuple<uint64_t, Span, bool, bool, std::vector<Tile>>, Bytes> pictures_;
+  std::map<std::tuple<uint64_t, Span, bool, std::vector<Tile>>, Bytes> pictures_;
   uint64_t pictures_seq_ = 0;
   size_t picture_bytes_ = 0;
   /// Each CSV file that is being written in the background holds a copy.

@@ -306,6 +306,8 @@ export interface PictureHeader extends Extent {
   exposure: Exposure;
   /** Null if every source was live throughout, so that the exposure is the divisor. */
   divisors: { banks: Record<string, Divisor>; summed: Divisor; refusal: string | null } | null;
+  /** The cells with a pixel that was masked for only some of the pulses. Null if not known. */
+  partly_masked_cells: [first: number, last: number][] | null;
   dtype: "u8" | "u16" | "u32" | "u64" | "log8";
   total: number;
   low: number;

@@ -6,7 +6,7 @@ import { exact, measured, plural } from "../model/format";
 import { namesIn } from "../model/history";
 import { useMask, usePicture, useSize, type Loading, type Size } from "../model/hooks";
 import { notify } from "../model/notices";
-import { countsUnit, divisor, exposureOf, hasGaps } from "../model/physics";
+import { countsUnit, divisor, divisorIn, exposureOf, hasGaps, NO_EXPOSURE } from "../model/physics";
 import { adjust, MAX_REGIONS, route } from "../model/route";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
@@ -17,7 +17,7 @@ import { layOut, maskedPieces, pixelId, pixelsAmong, type Pane } from "../plot/l
 import { drawScene, type Outline } from "../plot/scene";
 import { prepare, regionName, seriesColour, THEME } from "../plot/theme";
 import { useGestures, type Tool } from "./gestures";
-import { NO_EXPOSURE, ScaleSwitch } from "./spectrum";
+import { ScaleSwitch } from "./spectrum";
 
 /** At a byte a cell and 10 Hz, this leaves a quarter of a viewer's 2 MB/s for the spectra. */
 const MAX_CELLS = 150_000;
@@ -78,9 +78,10 @@ function ReadOut(props: { session: Session; view: View; bank: Bank; at: Point })
   const { per } = route.value;
   let value = "…";
   if (picture && tile?.bank === bank.name && tile.x === x && tile.y === y) {
-    const scale = divisor(per, exposureOf(picture, bank.name));
+    const scale = divisorIn(picture, bank.name, per);
     value = `${exact(picture.total)} counts`;
     if (per && scale > 0) value += ` = ${measured(picture.total / scale, 6)} ${countsUnit(per)}`;
+    if (picture.partly_masked_cells?.length) value += ", masked part of the time";
   }
   return (
     <output aria-label="Pixel">

@@ -6,7 +6,7 @@ import type { Axis, Histogram, Point, Rectangle, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { measured } from "../model/format";
 import { usePicture, useSize } from "../model/hooks";
-import { axesOf, countsUnit, divisor, edge, exposureOf, QUANTITIES } from "../model/physics";
+import { axesOf, countsUnit, divisorIn, edge, QUANTITIES, whyNoRate } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
@@ -15,7 +15,7 @@ import { Coverage, Empty, Panel } from "../parts/panel";
 import { Painter } from "../plot/colours";
 import { binAt, drawMap } from "../plot/map";
 import { prepare, THEME } from "../plot/theme";
-import { MAX_POINTS, NO_EXPOSURE, pixelsOf, ScaleSwitch, SpectrumPlot } from "./spectrum";
+import { MAX_POINTS, pixelsOf, ScaleSwitch, SpectrumPlot } from "./spectrum";
 
 /** A larger map is shown with neighbouring bins together, until it is zoomed. */
 const MAX_CELLS = { columns: 512, rows: 256 };
@@ -39,8 +39,7 @@ function MapPlot({ picture, error }: { picture: Picture | null; error: string | 
   const painting = useMemo(() => {
     const colouring = { log: colours === "log", trim: !extremes };
     return (
-      picture &&
-      painter.paint(picture, ({ bank }) => divisor(per, exposureOf(picture, bank)), colouring)
+      picture && painter.paint(picture, ({ bank }) => divisorIn(picture, bank, per), colouring)
     );
   }, [picture, per, colours, extremes]);
   useLayoutEffect(() => {
@@ -53,7 +52,7 @@ function MapPlot({ picture, error }: { picture: Picture | null; error: string | 
   const tile = picture?.tiles[0];
   const under = ({ offsetX, offsetY }: PointerEvent): Point =>
     tile ? binAt(size, tile, [offsetX, offsetY]) : [0, 0];
-  const blank = painting?.tiles.length === 0 && (picture?.divisors?.refusal ?? NO_EXPOSURE);
+  const blank = picture && painting?.tiles.length === 0 && whyNoRate(picture);
   return (
     <div class="chart" ref={area}>
       <canvas

@@ -4,7 +4,15 @@ import type { Axis, Bank, Histogram, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { withUnit } from "../model/format";
 import { usePicture, type Loading } from "../model/hooks";
-import { axesOf, binsWithin, countsUnit, edge, QUANTITIES, toSpectrum } from "../model/physics";
+import {
+  axesOf,
+  binsWithin,
+  countsUnit,
+  edge,
+  QUANTITIES,
+  toSpectrum,
+  whyNoRate,
+} from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
@@ -15,7 +23,6 @@ import { THEME } from "../plot/theme";
 
 /** A longer spectrum is shown with neighbouring bins together, until it is zoomed. */
 export const MAX_POINTS = 2048;
-export const NO_EXPOSURE = "These pulses have no charge or monitor counts to divide by.";
 
 type Scale = "linear" | "log";
 const SCALES: Option<Scale>[] = [
@@ -43,7 +50,7 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
   const axis = picture?.histogram.axis;
   const tile = picture?.tiles[0];
   if (!axis || !tile) return <Empty>{error}</Empty>;
-  if (traces.length === 0) return <Empty>{picture.divisors?.refusal ?? NO_EXPOSURE}</Empty>;
+  if (traces.length === 0) return <Empty>{whyNoRate(picture)}</Empty>;
   const { label, unit } = QUANTITIES[axis.quantity];
   const range: [number, number] = [edge(axis, tile.x), edge(axis, tile.x + tile.width)];
   return (

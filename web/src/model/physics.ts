@@ -74,6 +74,23 @@ export function divisor(per: string | undefined, exposure: Divisor): number {
   return typeof counts === "number" ? counts : 0;
 }
 
+/** The same for the cells of a picture that are of `bank`. It is 0 if no one number is right. */
+export function divisorIn(picture: Picture, bank: string | null, per: string | undefined): number {
+  const alike = per === undefined || picture.partly_masked_cells?.length === 0;
+  return alike ? divisor(per, exposureOf(picture, bank)) : 0;
+}
+
+export const NO_EXPOSURE = "These pulses have no charge or monitor counts to divide by.";
+
+/** Why `divisorIn` is 0. */
+export function whyNoRate({ divisors, partly_masked_cells: cells }: Picture): string {
+  if (divisors?.refusal) return divisors.refusal;
+  if (cells === null) return "No rate is known, since the masks of these pulses are not.";
+  return cells.length === 0
+    ? NO_EXPOSURE
+    : "It has no rate, since some of its pixels were masked for only a part of these pulses.";
+}
+
 export function countsUnit(per: string | undefined): string {
   if (per === undefined) return "counts";
   return per === "charge" ? "counts / µAh" : `counts / ${per.slice(MONITOR.length)} count`;
@@ -95,7 +112,7 @@ export function toSpectrum(picture: Picture, banks: Bank[], per: string | undefi
   const [tile] = picture.tiles;
   if (!axis || !tile) return null;
   const rows = tile.rows === 1 ? [tile.bank] : banks.map(({ name }) => name);
-  const scales = rows.map((bank) => divisor(per, exposureOf(picture, bank)));
+  const scales = rows.map((bank) => divisorIn(picture, bank, per));
   if (!scales.some(Boolean)) return null;
   const curve: Curve = { x: [], y: [], errors: [] };
   for (let column = 0; column < tile.columns; column++) {
