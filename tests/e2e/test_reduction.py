@@ -298,10 +298,7 @@ def test_a_neutron_has_the_veto_of_its_own_pulse_and_the_period_at_the_flipper(
 def test_the_generators_wrapped_events_fall_in_the_samples_peaks(
     start_cluster, name, histogram, peaks, width
 ):
-    instruments = (ROOT / "examples/reduction.toml").read_text().split("[[instrument]]")
-    cluster = start_cluster(
-        text="[[instrument]]" + next(one for one in instruments if f'"{name}"' in one)
-    )
+    cluster = start_cluster(text=(ROOT / f"examples/{name}.toml").read_text())
     cluster.check_run(1, cluster.generate(1))
     found = halvard.connect(name, cluster.client_file).histogram(histogram, run=1)
     shares = [

@@ -13,8 +13,7 @@ const rowsOf = ({ content }: { content: Buffer }) =>
 const totalOf = (rows: string[][]) => rows.slice(1).reduce((sum, row) => sum + Number(row[4]), 0);
 
 test("a map is zoomed, cut along either axis, and given a third axis", async (t) => {
-  const [, diffractometer] = (await example("reduction")).split("[[instrument]]");
-  const cluster = await Cluster.start(`[[instrument]]${diffractometer ?? ""}`);
+  const cluster = await Cluster.start(await example("diffractometer"));
   t.after(() => cluster.close());
   await cluster.run("generate", "diffractometer", "--rate", "300k", "--seconds", "1", "--run");
   await cluster.run("recount", "diffractometer", "--run", "1");

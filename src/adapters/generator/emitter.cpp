@@ -105,6 +105,7 @@ Emitter::Emitter(const Scene& scene, SourceIndex source)
     : scene_(scene),
       source_(source),
       monitor_(scene.instrument().sources[source].kind == SourceKind::kMonitor) {
+  if (scene.beamline() != nullptr) return;
   const SourceSpec& spec = scene.instrument().sources[source];
   if (const Band* stated = band_of(scene.instrument(), spec)) {
     band_ = *stated;
@@ -270,6 +271,8 @@ void Emitter::draw_chopped(const Band& band, uint64_t index, Events& events, Pul
 }
 
 void Emitter::draw(uint64_t index, Events& events, Pulse first) const {
+  if (const Beamline* beamline = scene_.beamline())
+    return beamline->draw(scene_, source_, index, first, events);
   if (band_) return draw_chopped(*band_, index, events, first);
   PulseRandom pulse_random({scene_.traffic().seed, kEventPurpose, source_, index});
   std::vector<size_t> counts;

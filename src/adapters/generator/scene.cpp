@@ -42,6 +42,10 @@ Scene::Scene(const Instrument& instrument, const Traffic& traffic, std::optional
   double total = 0;
   for (uint64_t index = 0; index < sampled; ++index) total += strength(index);
   const double scale = total > 0 ? traffic.rate * seconds(sampled) / total : 0;
+  if (!traffic.sample.empty()) {
+    const Sample sample(instrument, traffic.sample, traffic.angle);
+    neutron_scale_ = scale / beamline_.emplace(instrument, sample).yield();
+  }
 
   const auto monitors = static_cast<double>(
       std::ranges::count(instrument.sources, SourceKind::kMonitor, &SourceSpec::kind));
@@ -88,6 +92,10 @@ PulseInfo Scene::pulse(uint64_t index) const {
   PulseRandom pulse_random({traffic_.seed, kVeto, index});
   PulseInfo info{.charge_uah = strength(index) * kBeamMicroamps / 3600 / instrument_.pulse_hz};
   if (pulse_random.uniform() < kVetoChance) info.veto_bits = 1U << (pulse_random.next() % 3);
+  if (beamline_) {
+    info.charge_uah = neutrons(index) / Beamline::kNeutronsPerMicroampHour;
+    info.period = beamline_->period(index);
+  }
   return info;
 }
 

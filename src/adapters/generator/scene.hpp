@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "adapters/generator/beamline.hpp"
 #include "formats/source_record.hpp"
 #include "model/instrument/instrument.hpp"
 
@@ -28,6 +29,10 @@ struct Traffic {
   double hot_strip = 0;
   /// Among the other banks, the kth busiest has the busiest one's events times k to minus this.
   double skew = 0;
+  /// One of `sample_names`. Without it, the events only look like a powder's, and are uneven.
+  std::string sample;
+  /// Of a film to the beam, in degrees.
+  double angle = 0.8;
 };
 
 /// The accelerator, the sample and its surroundings, as functions of the pulse's number in the
@@ -48,6 +53,10 @@ class Scene {
   /// The mean number of events in all detectors together, and in each monitor.
   double detector_events(uint64_t index) const { return detector_scale_ * strength(index); }
   double monitor_events(uint64_t index) const { return monitor_scale_ * strength(index); }
+  /// Null without a sample.
+  const Beamline* beamline() const { return beamline_ ? &*beamline_ : nullptr; }
+  /// How many reach that sample, as the mean over the pulses that the choppers use and skip.
+  double neutrons(uint64_t index) const { return neutron_scale_ * strength(index); }
   /// By how much the heat has stretched the sample's lattice: from 1 to `kMostStretch`.
   double stretch(uint64_t index) const;
   /// All but their pulse ID.
@@ -67,6 +76,8 @@ class Scene {
   double total_weight_ = 0;
   double detector_scale_ = 0;
   double monitor_scale_ = 0;
+  std::optional<Beamline> beamline_;
+  double neutron_scale_ = 0;
 };
 
 }  // namespace halvard::generator

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -106,6 +107,11 @@ void define_traffic(CLI::App& command, generator::Traffic& traffic) {
       ->transform(CLI::AsNumberWithUnit(units).description(""))
       ->check(between(0, 1e10));
   command.add_option("--seed", traffic.seed, "The same seed plays the same events (default 1)");
+  command.add_option(
+      "--sample", traffic.sample,
+      fmt::format("Play the physics of one of: {}", fmt::join(generator::sample_names(), ", ")));
+  command.add_option("--angle", traffic.angle, "A film's angle to the beam (default 0.8 degrees)")
+      ->check(between(-45, 45));
   const auto shape = [&](const char* name, auto& value, double least, double most,
                          const char* help) {
     command.add_option(name, value, help)->check(between(least, most))->group("Traffic");
