@@ -28,6 +28,8 @@ enum class Bug {
   kPieceInOneRack,
   kIdleQuorumKept,
   kArchivedInOneRack,
+  kReusedShelfTrusted,
+  kLostEventsTakenForNone,
 };
 
 /// Only test programs assign to this; the `halvard` program has no way to.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "platform/own_shelf.hpp"
+
 namespace halvard::shell {
 
 void Inbox::fill_gap(size_t count) {
@@ -43,8 +45,7 @@ void Inbox::start_body() {
   } else if (room && !reserve(header_.body_bytes)) {
     error_ = "too many large messages are on their way with this token";
   } else {
-    // NOLINTNEXTLINE(*-avoid-c-arrays)
-    body_ = std::make_shared_for_overwrite<uint8_t[]>(std::max<size_t>(header_.body_bytes, 1));
+    body_ = room_for_body(header_.type, header_.body_bytes);
   }
 }
 

@@ -19,6 +19,7 @@
 #include "platform/etcd_store.hpp"
 #include "platform/link_threads.hpp"
 #include "platform/listener.hpp"
+#include "platform/machine_shelves.hpp"
 #include "platform/process_setup.hpp"
 #include "platform/route_watch.hpp"
 #include "platform/sockets.hpp"
@@ -71,13 +72,16 @@ struct RealEnv::State {
   EtcdClient etcd{loop, tls, network};
   EtcdStore meta{loop, etcd};
   RouteWatch routes{loop, network};
+  std::optional<MachineShelves> shelves;
   std::optional<Access> access;
   std::optional<Listener> listener;
   std::map<std::string, asio::thread_pool> lanes;
 };
 
 RealEnv::RealEnv(Address address, Network network)
-    : state_(std::make_unique<State>(std::move(address), std::move(network))) {}
+    : state_(std::make_unique<State>(std::move(address), std::move(network))) {
+  state_->shelves.emplace(*this, state_->network);
+}
 
 RealEnv::~RealEnv() {
   if (state_->link_threads) state_->link_threads->stop();
@@ -248,6 +252,10 @@ void RealEnv::listen(std::function<void(std::unique_ptr<Link>)> accept) {
 
 MetaStore& RealEnv::meta() {
   return state_->meta;
+}
+
+Shelf& RealEnv::shelf() {
+  return *state_->shelves;
 }
 
 }  // namespace halvard::shell

@@ -78,6 +78,7 @@ class RealEnv final : public Env {
   std::unique_ptr<Link> dial(const Address& peer) override;
   void listen(std::function<void(std::unique_ptr<Link>)> accept) override;
   MetaStore& meta() override;
+  Shelf& shelf() override;
 
  private:
   struct State;

@@ -12,6 +12,8 @@
 
 namespace halvard {
 
+class Shelf;
+
 /// A process's name in the cluster: `log-0`, or `powder/worker-041` within an instrument.
 using Address = std::string;
 
@@ -42,6 +44,8 @@ class Env {
   virtual void listen(std::function<void(std::unique_ptr<Link>)> accept) = 0;
 
   virtual MetaStore& meta() = 0;
+  /// The memory that the processes of this machine share.
+  virtual Shelf& shelf() = 0;
 };
 
 }  // namespace halvard

@@ -75,6 +75,9 @@ struct World::State {
   /// What each key held before each change.
   std::map<std::string, std::vector<MetaValue>> etcd_past;
   std::map<std::string, MetaValue> etcd;
+  size_t shelf_bytes = size_t{64} << 20;
+  uint64_t last_shelf = 0;
+  std::map<uint64_t, const Shelf*> shelves;
   std::map<Address, Host*> hosts;
   std::map<Address, std::optional<World::Clocks>> clocks;
   std::map<Address, Process> processes;
@@ -89,6 +92,7 @@ void retry_connections(World::State& world);
 void set_rate(World::State& world, Process& process, double bytes_per_second);
 void reset_connections(World::State& world, const Process& process);
 
+std::unique_ptr<Shelf> make_shelf(World::State& world, const Process& process);
 std::unique_ptr<MetaStore> make_etcd_client(World::State& world, Process& process);
 
 }  // namespace halvard::sim

@@ -1,6 +1,7 @@
 #include "sim/world.hpp"
 
 #include "base/check.hpp"
+#include "runtime/shelf.hpp"
 #include "sim/state.hpp"
 
 namespace halvard::sim {
@@ -13,6 +14,7 @@ class SimEnv : public Env {
         process_(process),
         clocks_(world.clocks[process.address]),
         etcd_(make_etcd_client(world, process)),
+        shelf_(make_shelf(world, process)),
         clock_error_(process.host != nullptr ? Duration{} : world.between(-3600s, 3600s)) {}
 
   const Address& address() const override { return process_.address; }
@@ -60,12 +62,14 @@ class SimEnv : public Env {
     process_.accept = std::move(accept);
   }
   MetaStore& meta() override { return *etcd_; }
+  Shelf& shelf() override { return *shelf_; }
 
  private:
   World::State& world_;
   Process& process_;
   const std::optional<World::Clocks>& clocks_;
   std::unique_ptr<MetaStore> etcd_;
+  std::unique_ptr<Shelf> shelf_;
   /// The wall clock of a process without a host is wrong, by its own amount.
   Duration clock_error_;
   Instant background_free_;
@@ -222,6 +226,10 @@ void World::set_bandwidth(const Address& address, double bytes_per_second) {
 
 void World::set_bandwidth_at_once(const Address& address, double bytes_per_second) {
   set_rate(*state_, state_->processes.at(address), bytes_per_second);
+}
+
+void World::set_shelf_bytes(size_t bytes) {
+  state_->shelf_bytes = bytes;
 }
 
 Instant World::now() const {

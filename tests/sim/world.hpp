@@ -82,6 +82,8 @@ class World {
   /// Also for what is on its wires, which otherwise keeps the port for as long as the old rate
   /// says.
   void set_bandwidth_at_once(const Address& address, double bytes_per_second);
+  /// How much each process's shelf holds before the oldest bytes go.
+  void set_shelf_bytes(size_t bytes);
 
   Instant now() const;
   std::mt19937_64& random();
@@ -101,6 +103,9 @@ class World {
     uint64_t dials = 0;
     uint64_t messages = 0;
     uint64_t values_listed = 0;
+    /// Of shelves.
+    uint64_t places_read = 0;
+    uint64_t places_lost = 0;
   };
   Counts counts() const;
 

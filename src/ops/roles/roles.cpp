@@ -28,6 +28,7 @@
 #include "pipeline/root/root.hpp"
 #include "pipeline/tree/merger.hpp"
 #include "pipeline/worker/worker.hpp"
+#include "platform/own_shelf.hpp"
 #include "platform/process_setup.hpp"
 #include "platform/warm_heap.hpp"
 #include "serve/gateway/gateway.hpp"
@@ -55,6 +56,7 @@ class LogProcess final : public Role {
         node_(log::make_node(env, *store_, cluster.roster(),
                              std::bind_front(&LogProcess::adopt, this))) {
     env.access();
+    shell::receive_onto_shelf(pieces::Put::kType);
     // Log nodes that share a machine share its cores, and are better off with one thread each.
     if (cluster.facility.first_port != 0 && cluster.roster().near.size() == 1) {
       env.use_link_threads(kLinkThreads);

@@ -6,6 +6,7 @@
 #include "storage/pieces/cutting.hpp"
 #include "storage/pieces/plan.hpp"
 #include "storage/pieces/receipts.hpp"
+#include "storage/pieces/shelving.hpp"
 
 namespace halvard::pieces {
 namespace {
@@ -80,6 +81,7 @@ bool Server::put(Link& link, Put request) {
     send_receipt(label, false);
     return true;
   }
+  shelve(env_.shelf(), label.name, entry->body, entry->block_ends);
   if (request.backlog) busy_until_ = env_.now() + kReviewInterval;
   journal_.put(label, std::move(*entry),
                [this, label](bool synced) { send_receipt(label, synced); });
