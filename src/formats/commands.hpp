@@ -60,6 +60,14 @@ struct Command {
     kAskForHolder,
     /// Saves `late` in the stream of the source `name`, whose present life carries on.
     kSendLate,
+    kPauseRun,
+    kResumeRun,
+    /// The root gives these two, as the sensors of a run's gates leave and enter their ranges.
+    kShutGate,
+    kOpenGate,
+    /// Lets windows go on without the source of sensors `name`, whose life may join again. It is
+    /// refused if the source has reached `at`, or has told of more pulses than `if_version`.
+    kSuspendSource,
   };
 
   Kind kind = Kind::kStartRun;
@@ -72,7 +80,7 @@ struct Command {
   /// The run's title, or the name of the histogram to remove or of the source to close.
   std::string name;
   Preset preset;
-  /// If not `kNoRun`, only this run is stopped.
+  /// If not `kNoRun`, only this run is stopped, paused or resumed.
   RunId run = kNoRun;
   HistogramSpec histogram;
   /// Also fill the histogram from the start of the run.
@@ -105,9 +113,15 @@ struct Command {
   std::optional<LateBatch> late;
   /// Ingest's own: that of the sensors which a change of the description begins.
   uint64_t generation = 0;
+  RunFields fields;
+  Gates gates;
+  /// The run begins when those before it have ended.
+  bool queues = false;
+  /// A stop also cancels every run that has not begun.
+  bool stops_all = false;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
                  if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting,
-                 only_recalls, settings, late, generation)
+                 only_recalls, settings, late, generation, fields, gates, queues, stops_all)
 };
 
 struct CommandReply {
@@ -136,13 +150,16 @@ struct CommandReply {
   Offset settings_at;
   /// If that source is timing, why no run could start at the command's `at`. Empty if one could.
   std::string no_start;
+  /// The new run waits for the one before it, so it begins at `at` or later.
+  bool queued = false;
   MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision,
-                 era_age_ns, holder, settings_at, no_start)
+                 era_age_ns, holder, settings_at, no_start, queued)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.
 inline bool overrides_sources(const Command& command) {
   return command.kind == Command::Kind::kCloseSource ||
+         command.kind == Command::Kind::kSuspendSource ||
          command.kind == Command::Kind::kRestartTiming || command.kind == Command::Kind::kNote;
 }
 

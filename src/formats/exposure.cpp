@@ -7,6 +7,7 @@ namespace halvard {
 void Live::add(const PulseInfo& pulse) {
   ++pulses;
   skipped += pulse.skipped;
+  if (pulse.held != 0) held += 1 + pulse.skipped;
   if (pulse.vetoed) return;
   ++good_pulses;
   charge_uah += pulse.charge_uah;
@@ -18,6 +19,7 @@ Live& Live::operator+=(const Live& more) {
   charge_uah += more.charge_uah;
   skipped += more.skipped;
   left_out += more.left_out;
+  held += more.held;
   return *this;
 }
 
@@ -46,6 +48,7 @@ Exposure& Exposure::operator+=(const Exposure& more) {
   pulses += more.pulses;
   good_pulses += more.good_pulses;
   charge_uah += more.charge_uah;
+  held += more.held;
   skipped += more.skipped;
   return *this;
 }
@@ -65,8 +68,9 @@ Exposure exposure_of(const Frame& frame) {
       if (!contains(gaps.not_live, pulse.pulse)) live[source].add(pulse);
     }
   }
-  return {whole.pulses,  whole.good_pulses, whole.charge_uah,      frame.tallies,
-          whole.skipped, std::move(live),   frame.window.revision, frame.window.revision};
+  return {whole.pulses,          whole.good_pulses,     whole.charge_uah,
+          frame.tallies,         whole.skipped,         std::move(live),
+          frame.window.revision, frame.window.revision, whole.held};
 }
 
 }  // namespace halvard

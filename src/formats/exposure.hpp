@@ -20,12 +20,16 @@ struct Live {
   uint64_t skipped = 0;
   /// As in `Gaps`.
   uint64_t left_out = 0;
+  /// Of `pulses` and `skipped`, those for which the run was held. They do not count as time.
+  uint64_t held = 0;
 
   void add(const PulseInfo& pulse);
   Live& operator+=(const Live& more);
-  double seconds(double pulse_hz) const { return static_cast<double>(pulses + skipped) / pulse_hz; }
+  double seconds(double pulse_hz) const {
+    return static_cast<double>(pulses + skipped - held) / pulse_hz;
+  }
   bool operator==(const Live&) const = default;
-  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, skipped, left_out)
+  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, skipped, left_out, held)
 };
 
 /// Exactly the pulses that a sum covers. A source's counts are normalised by `of(source)`.
@@ -43,17 +47,20 @@ struct Exposure {
   /// The versions of the description at its first and its last pulse.
   uint64_t first_revision = 0;
   uint64_t last_revision = 0;
+  /// As in `Live`.
+  uint64_t held = 0;
 
   /// What a source has that is live throughout.
-  Live whole() const { return {pulses, good_pulses, charge_uah, skipped}; }
+  Live whole() const { return {pulses, good_pulses, charge_uah, skipped, 0, held}; }
   Live of(SourceIndex source) const;
   Tallies tallies_of(SourceIndex source) const;
   /// How many pulse periods it lasts.
   uint64_t periods() const { return pulses + skipped; }
+  /// For how long it counted.
   double seconds(double pulse_hz) const { return whole().seconds(pulse_hz); }
   Exposure& operator+=(const Exposure& more);
   MSGPACK_DEFINE(pulses, good_pulses, charge_uah, tallies, skipped, live, first_revision,
-                 last_revision)
+                 last_revision, held)
 };
 
 struct Frame;

@@ -13,6 +13,7 @@
 
 #include "compute/fold/counts.hpp"
 #include "formats/exposure.hpp"
+#include "formats/sensor_sum.hpp"
 #include "formats/source_record.hpp"
 
 namespace halvard {
@@ -97,7 +98,9 @@ struct Coverage {
   std::vector<std::string> outdated;
   /// By name, the source's sensors in this window. They are not stored.
   std::shared_ptr<const std::map<std::string, Sensor>> sensors;
-  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated)
+  /// What they add to the window's run, if it has one.
+  SensorSums sums;
+  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated, sums)
 };
 
 /// An operator's order to go on without whatever has not been counted of a source in the windows of
@@ -185,12 +188,17 @@ struct RunSummary {
   std::map<std::string, PulseRanges> sensor_gaps;
   /// By source, as in `Gaps`. Past `kMaxListedGaps`, stretches are joined.
   std::map<SourceIndex, PulseRanges> presumed;
+  /// Each in the unit that it had first. Like the two below, `unguarded` is joined as `presumed`
+  /// is.
+  SensorSums sensors;
+  PulseRanges paused;
+  PulseRanges gated;
 
   uint64_t late_of(SourceIndex source) const {
     return late.contains(source) ? late.at(source).events : 0;
   }
   MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions,
-                 late, lost, sensor_gaps, presumed)
+                 late, lost, sensor_gaps, presumed, sensors, paused, gated)
 };
 
 /// From `at` on, a source has a sensor of this name, or no longer has it. A sensor that gets

@@ -14,19 +14,25 @@
 namespace halvard {
 
 struct PulseInfo {
+  /// The bits of `held`: the run is paused, and its gate is shut.
+  static constexpr uint8_t kPaused = 1;
+  static constexpr uint8_t kGated = 2;
+
   Pulse pulse;
   int64_t time_ns = 0;
   double charge_uah = 0;
   uint32_t veto_bits = 0;
-  /// Whether the bits overlap the veto mask in force.
+  /// Whether the bits overlap the veto mask in force, or it is held.
   bool vetoed = false;
   /// How many IDs just before it were skipped, as for pulses that went to another target. They
   /// count as time. It is 0 after over a second's worth, which is an outage or a jump.
   uint32_t skipped = 0;
   /// A state of the experiment, such as a flipper's, from 0. It holds until the next pulse.
   uint32_t period = 0;
+  /// Why its run does not count it, or its time.
+  uint8_t held = 0;
   bool operator==(const PulseInfo&) const = default;
-  MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed, skipped, period)
+  MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed, skipped, period, held)
 };
 
 /// It cannot overflow, though a source may state any time at all.

@@ -14,6 +14,7 @@
 #include "formats/piece_listing.hpp"
 #include "formats/placing.hpp"
 #include "formats/readings.hpp"
+#include "formats/run_plan.hpp"
 #include "model/instrument/settings.hpp"
 
 namespace halvard {
@@ -63,36 +64,6 @@ struct Window {
   bool operator==(const Window&) const = default;
   MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses,
                  records_gaps, revision, earlier, skipped)
-};
-
-/// A run stops by itself once it reaches any of these that is not 0.
-struct Preset {
-  double seconds = 0;
-  double charge_uah = 0;
-  /// Events that reach the histograms: of `monitor`, or of all detectors if that is empty.
-  uint64_t counts = 0;
-  std::string monitor;
-  bool operator==(const Preset&) const = default;
-  MSGPACK_DEFINE(seconds, charge_uah, counts, monitor)
-};
-
-/// A run as commanded. It is recorded whenever it changes: when it is started, at the latest in
-/// the entry with its first window, and when its end is fixed.
-struct RunPlan {
-  RunId id = kNoRun;
-  std::string title;
-  Pulse begin;
-  /// One past its last pulse.
-  std::optional<Pulse> end;
-  Preset preset;
-  std::string started_by;
-  std::string stopped_by;
-  /// It was ordered for no stated pulse, so `begin` moves on to the first that timing declares.
-  bool waits_for_pulse = false;
-  /// It was stopped while it was planned for a later pulse, so it never became the newest run.
-  bool cancelled = false;
-  bool operator==(const RunPlan&) const = default;
-  MSGPACK_DEFINE(id, title, begin, end, preset, started_by, stopped_by, waits_for_pulse, cancelled)
 };
 
 /// An order to fill a histogram that was added at `end` from the start of its run.

@@ -3,7 +3,7 @@
 from ._errors import HalvardError, RefusedError, UnavailableError
 from ._histogram import Axis, Histogram
 from ._instrument import Instrument, connect
-from ._records import Exposure, Frame, LatePart, Reading, Region, Run, SourceTally
+from ._records import Exposure, Frame, LatePart, Reading, Region, Run, SensorSummary, SourceTally
 from .source import Source, SourceError
 
 __all__ = [
@@ -18,6 +18,7 @@ __all__ = [
     "RefusedError",
     "Region",
     "Run",
+    "SensorSummary",
     "Source",
     "SourceError",
     "SourceTally",

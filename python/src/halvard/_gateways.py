@@ -148,7 +148,8 @@ class Gateways:
         words = {
             key: str(one).lower() if isinstance(one, bool) else one for key, one in given.items()
         }
-        target = f"{path}?{urllib.parse.urlencode(words)}" if words else path
+        escaped = urllib.parse.urlencode(words, quote_via=urllib.parse.quote)
+        target = f"{path}?{escaped}" if words else path
         content = None if body is None else json.dumps(body, default=_plain).encode()
         limit += PER_BYTE * len(content or b"")
         try:

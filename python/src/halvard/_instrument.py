@@ -17,6 +17,7 @@ from ._errors import log
 from ._gateways import Gateways
 from ._histogram import Axis
 from ._records import Json, Region, Run
+from ._run_options import Bounds, FieldValue, limits
 from ._stream import Deadline
 from ._viewer import Viewer
 
@@ -58,15 +59,28 @@ class Instrument(Viewer):
         seconds: float | None = None,
         charge_uah: float | None = None,
         counts: int | None = None,
+        relative_error: float | None = None,
         monitor: str | None = None,
+        histogram: str | None = None,
+        within: Bounds | None = None,
+        fields: Mapping[str, FieldValue] | None = None,
+        gates: Mapping[str, Bounds] | None = None,
         at: int | None = None,
+        queue: bool = False,
     ) -> int:
         """Returns the run's id. It stops by itself at the first of the presets that it reaches.
 
-        `counts` are of all detectors, or of `monitor`.
+        `counts` and their `relative_error` are of all detectors, of `monitor`, or in `histogram`,
+        where `within` picks a part of the last axis. The run counts only while each sensor of
+        `gates` is in its range. With `queue` it begins when the runs before it have ended.
         """
-        preset = _preset(seconds=seconds, charge_uah=charge_uah, counts=counts)
-        return self._start(None, title=title, preset=preset | {"monitor": monitor}, at=at)
+        preset = limits(
+            seconds=seconds, charge_uah=charge_uah, counts=counts, relative_error=relative_error
+        )
+        preset |= {"monitor": monitor, "histogram": histogram, "range": within}
+        return self._start(
+            None, title=title, preset=preset, fields=fields, gates=gates, at=at, queue=queue
+        )
 
     def _start(self, deadline: Deadline | None, **fields: Any) -> int:
         reply = self._command("start_run", deadline, **fields)
@@ -84,6 +98,18 @@ class Instrument(Viewer):
         stopped = self._command("stop_run", deadline, run=run, at=at)["run"]
         return self._finished(stopped, deadline)
 
+    def stop_all_runs(self, *, timeout: float | None = None) -> Run:
+        """As `stop_run`, and cancels every run that is queued or planned in the same step."""
+        deadline = Deadline(timeout)
+        return self._finished(self._command("stop_run", deadline, all=True)["run"], deadline)
+
+    def pause(self, run: int | None = None, *, at: int | None = None) -> int:
+        """Vetoes the pulses of the current run, or of `run`. They count towards no preset."""
+        return int(self._command("pause_run", run=run, at=at)["at"])
+
+    def resume(self, run: int | None = None, *, at: int | None = None) -> int:
+        return int(self._command("resume_run", run=run, at=at)["at"])
+
     def count(
         self,
         title: str = "",
@@ -91,15 +117,23 @@ class Instrument(Viewer):
         seconds: float | None = None,
         charge_uah: float | None = None,
         counts: int | None = None,
+        relative_error: float | None = None,
         monitor: str | None = None,
+        histogram: str | None = None,
+        within: Bounds | None = None,
+        fields: Mapping[str, FieldValue] | None = None,
+        gates: Mapping[str, Bounds] | None = None,
         timeout: float | None = None,
     ) -> Run:
-        """Makes one run to a preset, and returns it finished."""
-        if seconds is None and charge_uah is None and counts is None:
-            raise ValueError("count needs a preset: seconds, charge_uah or counts")
+        """Makes one run to a preset, as `start_run` does, and returns it finished."""
+        preset = limits(
+            seconds=seconds, charge_uah=charge_uah, counts=counts, relative_error=relative_error
+        )
+        if not any(preset.values()):
+            raise ValueError("count needs a preset: seconds, charge_uah, counts or relative_error")
+        preset |= {"monitor": monitor, "histogram": histogram, "range": within}
         deadline = Deadline(timeout)
-        preset = _preset(seconds=seconds, charge_uah=charge_uah, counts=counts)
-        run = self._start(deadline, title=title, preset=preset | {"monitor": monitor})
+        run = self._start(deadline, title=title, preset=preset, fields=fields, gates=gates)
         return self._finished(run, deadline)
 
     def set_histogram(
@@ -228,13 +262,14 @@ class Instrument(Viewer):
         *,
         source: str | None = None,
         stale_after_s: float | None = None,
+        pv: str | None = None,
         at: int | None = None,
     ) -> int:
         """Adds a sensor to one of the instrument's sources of sensors, by default `sample`.
 
         A reading that is older than `stale_after_s` is no longer in force.
         """
-        keys = {"unit": unit, "source": source, "stale_after_s": stale_after_s}
+        keys = {"unit": unit, "source": source, "stale_after_s": stale_after_s, "pv": pv}
         return self.set_description({f"sensor/{name}": keys}, at=at)
 
     def remove_sensor(self, name: str, *, at: int | None = None) -> int:
@@ -247,15 +282,6 @@ class Instrument(Viewer):
     def restart_timing(self) -> None:
         """Lets the timing system begin again at any pulse ID. It needs `administer`."""
         self._command("restart_timing")
-
-
-def _preset(**limits: float | None) -> dict[str, Any]:
-    for name, limit in limits.items():
-        # To the cluster 0 means no limit, so the run would never stop.
-        if limit is not None and not limit > 0:
-            raise ValueError(f"{name} must be above 0, not {limit}")
-    counts = limits.get("counts")
-    return limits | ({"counts": int(counts)} if counts and counts % 1 == 0 else {})
 
 
 def _joined(ranges: list[tuple[int, int]]) -> list[tuple[int, int]]:

@@ -187,12 +187,27 @@ class LatePart:
 
 
 @dataclass(frozen=True)
+class SensorSummary:
+    """A sensor over the good pulses of a run."""
+
+    mean: float
+    min: float
+    max: float
+    unit: str
+    unknown_pulses: int
+    """Those for which it had no value, or had another unit."""
+    marked: bool
+    """Whether it rests on readings whose own pulses are not known exactly."""
+
+
+@dataclass(frozen=True)
 class Run:
     id: int
     title: str
     state: Literal["planned", "running", "stopping", "finished"]
     era: int
-    first_pulse: int
+    first_pulse: int | None
+    """None while it is queued."""
     last_pulse: int | None
     start_ns: int
     end_ns: int
@@ -221,6 +236,20 @@ class Run:
     """Each `sensor` that had lost its value from a `first_pulse` to a `last_pulse`."""
     presumed: Sequence[Json] = ()
     """Like `gaps`, the pulses that count as live only because a source is presumed to resume."""
+    fields: Mapping[str, Any] = field(default_factory=dict)
+    sensors: Mapping[str, SensorSummary] = field(default_factory=dict)
+    """Those that had a value in any of its good pulses."""
+    queued: bool = False
+    paused: bool = False
+    gated: bool = False
+    """Whether its gate is shut just now."""
+    paused_pulses: Sequence[Json] = ()
+    gated_pulses: Sequence[Json] = ()
+    """Each stretch, from a `first_pulse` to a `last_pulse`."""
+    gates: Mapping[str, Json] = field(default_factory=dict)
+    """By sensor, its `range`, and as `unguarded` the pulses that counted before the gate shut."""
+    file: Json | None = None
+    """The `path` of the file that was written by itself, or the `error` that holds it up."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:
@@ -230,6 +259,10 @@ class Run:
             for name, tally in json["sources"].items()
         }
         items["exposure"] = Exposure(**known_fields(Exposure, json["exposure"]))
+        items["sensors"] = {
+            name: SensorSummary(**known_fields(SensorSummary, one | {"mean": _number(one["mean"])}))
+            for name, one in json.get("sensors", {}).items()
+        }
         if late := json.get("late"):
             items["late"] = LatePart(**known_fields(LatePart, late))
         return cls(**items)

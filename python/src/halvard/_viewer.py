@@ -7,7 +7,7 @@ import itertools
 import json
 import time
 import urllib.parse
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from ._errors import HalvardError, RefusedError, UnavailableError, log
@@ -15,6 +15,7 @@ from ._gateways import Gateways
 from ._histogram import Histogram
 from ._polls import Polls
 from ._records import Frame, Json, Part, Reading, Run
+from ._run_options import Bounds
 from ._stream import Deadline, Stream
 from ._windows import Start, final_in_order, first_steady
 
@@ -24,6 +25,7 @@ _EXPLAINING = 1.0
 _CONFIRMING = 3.0
 _ORDERS_A_PAGE = 100
 _RUNS_A_PAGE = 100
+_RUN_POLL_SECONDS = 0.5
 # How many frames are read at first, and at most, in one step back.
 _BLANK_POLL_SECONDS = 0.1
 _SHORT_STEP = 8
@@ -355,13 +357,28 @@ class Viewer:
         return histogram
 
     def runs(
-        self, *, limit: int | None = None, before: int | None = None, stale: bool = False
+        self,
+        *,
+        limit: int | None = None,
+        before: int | None = None,
+        stale: bool = False,
+        title: str | None = None,
+        fields: Mapping[str, str | float] | None = None,
+        sensors: Mapping[str, Bounds] | None = None,
     ) -> list[Run]:
-        """Newest first: all, or at most `limit`, of those with ids under `before`."""
+        """Newest first: all, or at most `limit`, of those with ids under `before`.
+
+        It leaves out any that lack `title` in their titles, or one of the `fields`, or whose mean
+        of one of the `sensors` is not in its range.
+        """
+        search: dict[str, Any] = {"title": title}
+        search |= {f"field.{name}": value for name, value in (fields or {}).items()}
+        for name, bounds in (sensors or {}).items():
+            search[f"sensor.{name}"] = ":".join("" if end is None else str(end) for end in bounds)
         runs: list[Run] = []
         while limit is None or len(runs) < limit:
             wanted = _RUNS_A_PAGE if limit is None else min(limit - len(runs), _RUNS_A_PAGE)
-            page = self._get("/runs", before=before, limit=wanted, stale=stale)
+            page = self._get("/runs", before=before, limit=wanted, stale=stale, **search)
             runs += map(Run.from_json, page["runs"])
             if page["lost"]:
                 log.warning("no archive has the records of runs %s", page["lost"])
@@ -386,8 +403,9 @@ class Viewer:
                 break
         return orders
 
-    def _await_run(self, run: int, deadline: Deadline) -> Run:
-        return Run.from_json(json.loads(self._await(f"/runs/{run}", deadline)))
+    def _await_run(self, run: int, deadline: Deadline, wait: float = 0) -> Run:
+        wait = round(max(0, min(wait, deadline.at - time.monotonic())), 3)
+        return Run.from_json(json.loads(self._await(f"/runs/{run}", deadline, wait=wait)))
 
     # Waiting. Each raises `TimeoutError` after `timeout` seconds.
 
@@ -396,12 +414,11 @@ class Viewer:
         return self._finished(run, Deadline(timeout))
 
     def _finished(self, run: int, deadline: Deadline) -> Run:
-        while (found := self._await_run(run, deadline)).state != "finished":
+        while (found := self._await_run(run, deadline, _RUN_POLL_SECONDS)).state != "finished":
             if deadline.passed:
                 raise TimeoutError(
                     f"run {run} has not finished after {deadline.timeout} s{self._lack()}"
                 )
-            time.sleep(0.05)
         return found
 
     def _lack(self) -> str:

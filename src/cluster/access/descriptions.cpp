@@ -25,8 +25,9 @@ namespace {
 namespace fs = std::filesystem;
 
 /// They decide no bins.
-constexpr std::array<std::string_view, 6> kProcessKeys{
-    "processes", "hosts", "shares", "stand_in", "snapshots", "shares_timing_clock"};
+constexpr auto kProcessKeys =
+    std::to_array<std::string_view>({"processes", "hosts", "shares", "stand_in", "snapshots",
+                                     "shares_timing_clock", "silence_limit_s", "export"});
 
 void for_each_pixel_file(toml::table& instrument, const std::function<void(std::string&)>& visit) {
   for (toml::node& bank : *instrument["bank"].as_array()) {

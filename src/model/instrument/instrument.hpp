@@ -128,6 +128,8 @@ struct SourceSpec {
   bool whole_times = false;
   /// For sensors: their machine's clock, and their readings' times, are the timing system's.
   bool shares_timing_clock = false;
+  /// For sensors: windows go on without them after this long a silence. With 0 they never do.
+  Duration silence_limit{};
 
   bool has_events() const { return kind == SourceKind::kDetector || kind == SourceKind::kMonitor; }
 };
@@ -140,6 +142,8 @@ struct ProcessCounts {
   uint32_t mergers = 0;
   uint32_t roots = 2;
   uint32_t ingests = 2;
+  /// One beside each root, if they have anything to do.
+  uint32_t exporters = 0;
 };
 
 /// The timing system is always the first source.
@@ -178,6 +182,8 @@ struct Instrument {
   /// Whether a healthy process computes a late one's shares.
   bool stand_in = true;
   bool snapshots = true;
+  /// Where each run's file is written, or empty. See `export_pattern.hpp`.
+  std::string export_pattern;
 
   Duration window_period() const {
     return Duration(static_cast<int64_t>(1e9 * window_pulses / pulse_hz));

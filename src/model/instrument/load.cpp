@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "model/instrument/band.hpp"
+#include "model/instrument/export_pattern.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/load_banks.hpp"
@@ -47,12 +48,34 @@ void load_monitors(const StrictTable& description, Instrument& instrument) {
   }
 }
 
-void load_shared_clocks(const StrictTable& description, Instrument& instrument) {
-  constexpr std::string_view kKey = "shares_timing_clock";
+std::vector<std::string_view> sources_of_sensors(const Instrument& instrument) {
   std::vector<std::string_view> names;
   for (const SourceSpec& source : instrument.sources) {
     if (source.kind == SourceKind::kSensors) names.emplace_back(source.name);
   }
+  return names;
+}
+
+void load_silence_limits(const StrictTable& description, Instrument& instrument) {
+  constexpr std::string_view kKey = "silence_limit_s";
+  const StrictTable limits(description.table(kKey), sources_of_sensors(instrument));
+  for (SourceSpec& source : instrument.sources) {
+    if (!limits.has(source.name)) continue;
+    source.silence_limit = Duration(std::llround(limits.number(source.name, 1, 1e6) * 1e9));
+  }
+}
+
+void load_export(const StrictTable& description, Instrument& instrument) {
+  if (!description.has("export")) return;
+  instrument.export_pattern = description.text("export");
+  if (const auto cause = check_export_pattern(instrument.export_pattern))
+    description.fail("export", *cause);
+  instrument.processes.exporters = instrument.processes.roots;
+}
+
+void load_shared_clocks(const StrictTable& description, Instrument& instrument) {
+  constexpr std::string_view kKey = "shares_timing_clock";
+  const std::vector<std::string_view> names = sources_of_sensors(instrument);
   for (const std::string& name : description.texts(kKey)) {
     if (std::ranges::count(names, name) == 0) {
       description.fail(
@@ -208,10 +231,11 @@ std::vector<Instrument> load_all(const toml::table& facility, std::string_view o
 
 Instrument load_instrument(const toml::table& table) {
   const StrictTable description(
-      table, with_part_keys("", {"name", "pulse_hz", "window_pulses", "barrier_pulses",
-                                 "longest_flight_time_ms", "mask", "veto_mask", "stand_in",
-                                 "snapshots", "processes", "shares", "hosts", "bank", "monitor",
-                                 "sensor", "histogram", "shares_timing_clock"}));
+      table,
+      with_part_keys("", {"name", "pulse_hz", "window_pulses", "barrier_pulses",
+                          "longest_flight_time_ms", "mask", "veto_mask", "stand_in", "snapshots",
+                          "processes", "shares", "hosts", "bank", "monitor", "sensor", "histogram",
+                          "shares_timing_clock", "silence_limit_s", "export"}));
   Instrument instrument;
   instrument.name = description.name("name");
   load_timing(description, instrument);
@@ -226,7 +250,9 @@ Instrument load_instrument(const toml::table& table) {
   if (const auto cause = check_band(instrument)) description.fail("wavelength_start", *cause);
   load_sensors(description, instrument);
   load_shared_clocks(description, instrument);
+  load_silence_limits(description, instrument);
   instrument.processes = load_processes(description);
+  load_export(description, instrument);
   load_shares(description, instrument);
   instrument.settings = load_settings(description, instrument);
   return instrument;

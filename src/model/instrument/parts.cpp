@@ -210,14 +210,16 @@ std::span<const PartKind> part_kinds() {
        .apply = apply_monitor},
       {.name = "sensor",
        .list = "sensor",
-       .keys = {"unit", "source", "stale_after_s"},
+       .keys = {"unit", "source", "stale_after_s", "pv"},
        .apply = apply_sensor}};
   return kKinds;
 }
 
 Sensor load_sensor(std::string name, const StrictTable& keys) {
-  return {std::move(name), keys.text("unit", ""),
-          keys.has("stale_after_s") ? keys.number("stale_after_s", 1e-3, 1e9) : 0};
+  return {.name = std::move(name),
+          .unit = keys.text("unit", ""),
+          .stale_after_s = keys.has("stale_after_s") ? keys.number("stale_after_s", 1e-3, 1e9) : 0,
+          .pv = keys.text("pv", "")};
 }
 
 std::vector<std::string_view> with_part_keys(std::string_view list,

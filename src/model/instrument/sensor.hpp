@@ -26,6 +26,8 @@ struct Sensor {
   /// A reading that is older than this is not in force. With 0 there is no limit.
   double stale_after_s = 0;
   SensorStart start;
+  /// The EPICS process variable that gives its readings, if any.
+  std::string pv;
 };
 
 /// A source had this sensor, or had it in another unit, until a pulse.

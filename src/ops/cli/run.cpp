@@ -1,11 +1,12 @@
 #include <fmt/chrono.h>
 
+#include <cmath>
 #include <map>
 #include <set>
-#include <thread>
 #include <variant>
 
 #include "base/error.hpp"
+#include "base/parse_number.hpp"
 #include "ops/cli/verbs.hpp"
 
 namespace halvard::cli {
@@ -24,12 +25,66 @@ struct RunOptions {
   double charge_uah = 0;
   uint64_t counts = 0;
   std::string monitor;
+  double relative_error = 0;
+  std::string histogram;
+  std::string range;
+  /// Each is `NAME=VALUE`.
+  std::vector<std::string> fields;
+  std::vector<std::string> sensors;
+  bool queue = false;
+  std::optional<uint64_t> run;
+  bool all = false;
   bool wait = false;
   bool no_wait = false;
   uint64_t limit = std::numeric_limits<uint64_t>::max();
   uint64_t before = 0;
   double timeout_seconds = 0;
 };
+
+std::pair<std::string, std::string> split_setting(const std::string& text) {
+  const size_t equals = text.find('=');
+  if (equals == std::string::npos) throw Error("{:?} lacks the '=' after its name", text);
+  return {text.substr(0, equals), text.substr(equals + 1)};
+}
+
+json range_in(const std::string& text) {
+  const size_t colon = text.find(':');
+  json range = json::array();
+  for (const std::string& end : {text.substr(0, colon), text.substr(colon + 1)}) {
+    const auto number = parse_number<double>(end);
+    if (colon == std::string::npos || !(end.empty() || (number && std::isfinite(*number))))
+      throw Error("{:?} is not a range such as 4.1:4.3, or 4.1: for no upper end", text);
+    range.push_back(number ? json(*number) : json());
+  }
+  return range;
+}
+
+/// A name that is given several times has a list.
+json fields_in(const RunOptions& options) {
+  json fields = json::object();
+  for (const std::string& setting : options.fields) {
+    const auto [name, text] = split_setting(setting);
+    fields[name].push_back(text);
+  }
+  for (json& texts : fields) {
+    if (texts.size() == 1) texts = json(texts[0]);
+  }
+  return fields;
+}
+
+std::string search_of(const RunOptions& options) {
+  std::string query;
+  const auto add = [&query](const std::string& key, const std::string& text) {
+    for (const auto& [mark, words] : {std::pair('&', key), std::pair('=', text)}) {
+      query += mark;
+      for (const char letter : words) query += fmt::format("%{:02X}", static_cast<uint8_t>(letter));
+    }
+  };
+  if (!options.title.empty()) add("title", options.title);
+  for (const std::string& one : options.fields) std::apply(add, split_setting("field." + one));
+  for (const std::string& one : options.sensors) std::apply(add, split_setting("sensor." + one));
+  return query;
+}
 
 /// The sources that are connected to an ingest, with what it says is wrong.
 std::map<std::string, std::string> connected_sources(Call& call) {
@@ -86,7 +141,7 @@ std::variant<json, std::string> ask_for_run(client::Api& api, uint64_t id, Durat
   api.set_patience(std::min(patience, usual));
   std::variant<json, std::string> answer;
   try {
-    answer.emplace<json>(api.get(fmt::format("/runs/{}", id)));
+    answer.emplace<json>(api.get(fmt::format("/runs/{}?wait=0.1", id)));
   } catch (const client::Refused&) {
     throw;
   } catch (const Error& error) {
@@ -101,7 +156,7 @@ void await_finish(Call& call, uint64_t id, double timeout_seconds) {
   auto explained = started;
   auto answered = started;
   std::string told;
-  for (;; std::this_thread::sleep_for(25ms)) {
+  while (true) {
     const auto answer =
         ask_for_run(*call.api, id, std::max<Duration>(kExplainAfter, Clock::now() - answered));
     const json* run = std::get_if<json>(&answer);
@@ -126,15 +181,30 @@ void await_finish(Call& call, uint64_t id, double timeout_seconds) {
 }
 
 void start(Call& call, const RunOptions& options) {
+  if (!options.monitor.empty() && options.counts == 0 && options.relative_error == 0)
+    throw Error("--monitor requires --counts or --relative-error");
   const json preset{{"seconds", options.seconds},
                     {"charge_uah", options.charge_uah},
                     {"counts", options.counts},
-                    {"monitor", options.monitor}};
-  const json reply =
-      call.order({{"command", "start_run"}, {"title", options.title}, {"preset", preset}});
+                    {"relative_error", options.relative_error},
+                    {"monitor", options.monitor},
+                    {"histogram", options.histogram},
+                    {"range", options.range.empty() ? json() : range_in(options.range)}};
+  json gates = json::object();
+  for (const std::string& setting : options.sensors) {
+    const auto [name, range] = split_setting(setting);
+    if (!gates.emplace(name, range_in(range)).second) throw Error("{:?} has two gates", name);
+  }
+  const json reply = call.order({{"command", "start_run"},
+                                 {"title", options.title},
+                                 {"preset", preset},
+                                 {"fields", fields_in(options)},
+                                 {"gates", gates},
+                                 {"queue", options.queue}});
   if (!options.wait || !call.json) {
-    call.print(reply,
-               fmt::format("run {} starts at pulse {}", reply["run"].dump(), reply["at"].dump()));
+    call.print(reply, reply["at"].is_null() ? fmt::format("run {} is queued", reply["run"].dump())
+                                            : fmt::format("run {} starts at pulse {}",
+                                                          reply["run"].dump(), reply["at"].dump()));
   }
   if (const auto absent = reply.value("absent", std::vector<std::string>()); !absent.empty()) {
     fmt::print(stderr,
@@ -151,8 +221,17 @@ void start(Call& call, const RunOptions& options) {
   await_finish(call, reply["run"], options.timeout_seconds);
 }
 
+void hold(Call& call, const RunOptions& options, const std::string& verb) {
+  const json reply =
+      call.order({{"command", verb + "_run"}, {"run", options.run ? json(*options.run) : json()}});
+  call.print(reply,
+             fmt::format("run {} {}s at pulse {}", reply["run"].dump(), verb, reply["at"].dump()));
+}
+
 void stop(Call& call, const RunOptions& options) {
-  const json reply = call.order({{"command", "stop_run"}});
+  const json reply = call.order({{"command", "stop_run"},
+                                 {"run", options.run ? json(*options.run) : json()},
+                                 {"all", options.all}});
   if (!options.no_wait) return await_finish(call, reply["run"], options.timeout_seconds);
   call.print(reply,
              fmt::format("run {} stops before pulse {}", reply["run"].dump(), reply["at"].dump()));
@@ -164,8 +243,8 @@ void page_through(Call& call, const RunOptions& options,
   json before = options.before != 0 ? json(options.before) : json();
   for (uint64_t left = options.limit; left > 0;) {
     const json page = call.api->get(
-        fmt::format("/runs?stale={}&limit={}{}", call.stale, std::min(left, kRunsAtOnce),
-                    before.is_null() ? "" : "&before=" + before.dump()));
+        fmt::format("/runs?stale={}&limit={}{}{}", call.stale, std::min(left, kRunsAtOnce),
+                    search_of(options), before.is_null() ? "" : "&before=" + before.dump()));
     take(page);
     left -= std::min<uint64_t>(left, page["runs"].size());
     before = page["older"];
@@ -196,12 +275,18 @@ void print_row(const json& run) {
   }
   uint64_t late = 0;
   for (const json& source : run["sources"]) late += source.value("late", uint64_t{0});
+  auto state = run["state"].get<std::string>();
+  for (const char* word : {"gated", "paused", "queued"}) {
+    if (run.value(word, false)) state = word;
+  }
+  const char* exported = run.contains("export") ? "yes" : "no";
+  if (run["file"].contains("error")) exported = "FAILING";
   // As JSON, a title cannot send the terminal control codes.
-  fmt::print(kRow, run["id"].dump(), run["state"].get<std::string>(),
+  fmt::print(kRow, run["id"].dump(), state,
              start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
              fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
-             run["exposure"]["events"].dump(), late, recount, run.contains("export") ? "yes" : "no",
-             state_of_events(run), run["title"].dump());
+             run["exposure"]["events"].dump(), late, recount, exported, state_of_events(run),
+             run["title"].dump());
 }
 
 void list(Call& call, const RunOptions& options) {
@@ -235,22 +320,50 @@ Action define_run(CLI::App& command) {
       ->check(CLI::PositiveNumber);
   starting.add_option("--charge", options->charge_uah, "Stop at this proton charge, in uAh")
       ->check(CLI::PositiveNumber);
-  CLI::Option* counts =
-      starting.add_option("--counts", options->counts, "Stop at this many detector events")
-          ->check(CLI::PositiveNumber);
-  starting.add_option("--monitor", options->monitor, "Count this monitor's events instead")
-      ->needs(counts);
+  starting.add_option("--counts", options->counts, "Stop at this many detector events")
+      ->check(CLI::PositiveNumber);
+  starting
+      .add_option("--relative-error", options->relative_error,
+                  "Stop once 1/sqrt(events) is this small")
+      ->check(CLI::PositiveNumber);
+  starting.add_option("--monitor", options->monitor, "Count this monitor's events instead");
+  starting.add_option("--histogram", options->histogram, "Count this histogram's events instead");
+  starting.add_option("--range", options->range, "Count only this part of its last axis")
+      ->type_name("LOW:HIGH");
+  starting.add_option("--gate", options->sensors, "Count only while this sensor is in range")
+      ->type_name("SENSOR=LOW:HIGH")
+      ->allow_extra_args(false);
+  starting.add_option("--field", options->fields, "Such as sample=MnF2; repeat it for more")
+      ->type_name("NAME=TEXT")
+      ->allow_extra_args(false);
+  starting.add_flag("--queue", options->queue, "Begin when the runs before it have ended");
   starting.add_flag("--wait", options->wait, "Wait until the run has finished");
 
   CLI::App& stopping = verbs.add_order("stop", "Stop the run, and wait for its final totals",
                                        [options](Call& call) { stop(call, *options); });
   stopping.add_flag("--no-wait", options->no_wait, "Return once the order is saved");
+  stopping.add_flag("--all", options->all, "Also cancel the runs that are queued or planned");
+  CLI::App& pausing = verbs.add_order("pause", "Veto the run's pulses until it is resumed",
+                                      [options](Call& call) { hold(call, *options, "pause"); });
+  CLI::App& resuming = verbs.add_order("resume", "Let a paused run count again",
+                                       [options](Call& call) { hold(call, *options, "resume"); });
+  for (CLI::App* verb : {&stopping, &pausing, &resuming})
+    verb->add_option("--run", options->run, "Only this run")
+        ->type_name("ID")
+        ->check(CLI::PositiveNumber);
   for (CLI::App* verb : {&starting, &stopping}) {
     verb->add_option("--timeout", options->timeout_seconds, "Wait at most this many seconds")
         ->check(CLI::PositiveNumber);
   }
   CLI::App& listing = verbs.add_confirmed_query("list", "List the runs, newest first",
                                                 [options](Call& call) { list(call, *options); });
+  listing.add_option("--title", options->title, "List only runs with this in their titles");
+  listing.add_option("--field", options->fields, "List only runs with this field")
+      ->type_name("NAME=TEXT")
+      ->allow_extra_args(false);
+  listing.add_option("--sensor", options->sensors, "List only runs with its mean in this range")
+      ->type_name("SENSOR=LOW:HIGH")
+      ->allow_extra_args(false);
   for (CLI::Option* option :
        {listing.add_option("--limit", options->limit, "List at most this many"),
         listing.add_option("--before", options->before, "List only runs with lower ids")}) {
@@ -259,7 +372,7 @@ Action define_run(CLI::App& command) {
   return verbs.action();
 }
 
-const Subcommand kRun("run", "Start, stop and list an instrument's runs", define_run);
+const Subcommand kRun("run", "Start, pause, stop and list an instrument's runs", define_run);
 
 }  // namespace
 }  // namespace halvard::cli

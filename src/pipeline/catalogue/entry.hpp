@@ -22,6 +22,8 @@ inline constexpr const char* kRecountNote = "recount";
 inline constexpr const char* kExportNote = "export";
 inline constexpr const char* kSupplementNote = "supplement";
 inline constexpr const char* kDeletedNote = "deleted";
+/// What has become of the file that the exporters write.
+inline constexpr const char* kFileNote = "file";
 
 /// All that is kept about a finished run, apart from its bins.
 struct Record {

@@ -29,11 +29,15 @@ struct Manifest {
   /// XXH3 of the whole file.
   uint64_t checksum = 0;
   std::map<SourceIndex, ExportedSource> sources;
+  /// An exporter wrote it, to the instrument's own path.
+  bool automatic = false;
+  /// The raw events were counted again for it, and gave exactly the run's totals.
+  bool recounted = false;
 
   ExportedSource of(SourceIndex source) const {
     return sources.contains(source) ? sources.at(source) : ExportedSource();
   }
-  MSGPACK_DEFINE(landmark, host, path, bytes, checksum, sources)
+  MSGPACK_DEFINE(landmark, host, path, bytes, checksum, sources, automatic, recounted)
 };
 
 }  // namespace halvard::catalogue

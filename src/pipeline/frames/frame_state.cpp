@@ -49,6 +49,7 @@ HistogramSpan* span_of(RunSummary& run, HistogramId id) {
 void extend(RunSummary& run, const Window& window, const Settings& settings) {
   run.plan.id = window.run;
   run.plan.begin = window.run_begin;
+  list_holds(run, window);
   if (!window.pulses.empty()) {
     if (run.exposure.pulses == 0) run.start_ns = window.pulses.front().time_ns;
     run.end_ns = window.pulses.back().time_ns;
@@ -140,6 +141,7 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   run.exposure += added;
   for (const SourceIndex source : heard) list_gaps(run, frame, source);
   list_sensor_gaps(run, frame);
+  for (const Coverage& cover : commit.covers) add_sensor_sums(run, cover.sums);
   for (const SourceIndex source : frame.lost)
     add_range(run.lost[source], {window.begin, window.end});
   for (HistogramSpan& span : run.histograms) {

@@ -29,7 +29,35 @@ void join_nearest(PulseRanges& gaps) {
   add_range(gaps, least);
 }
 
+void list_range(PulseRanges& ranges, PulseRange more, ptrdiff_t most = kMaxListedGaps) {
+  add_range(ranges, more);
+  if (std::ssize(ranges) > most) join_nearest(ranges);
+}
+
 }  // namespace
+
+void list_holds(RunSummary& run, const Window& window) {
+  for (const PulseInfo& info : window.pulses) {
+    const PulseRange lasted{info.pulse - info.skipped, info.pulse + 1};
+    if ((info.held & PulseInfo::kPaused) != 0) list_range(run.paused, lasted);
+    if ((info.held & PulseInfo::kGated) != 0) list_range(run.gated, lasted);
+  }
+}
+
+void add_sensor_sums(RunSummary& run, const SensorSums& sums) {
+  for (const auto& [name, more] : sums) {
+    SensorSum& sum = run.sensors[name];
+    for (const PulseRange& range : more.unguarded) list_range(sum.unguarded, range);
+    sum.unguarded_pulses += more.unguarded_pulses;
+    sum.unguarded_charge_uah += more.unguarded_charge_uah;
+    if (!more.extremes || (sum.extremes && sum.unit != more.unit)) continue;
+    sum.unit = more.unit;
+    sum.widen(*more.extremes);
+    sum.pulses += more.pulses;
+    sum.sum += more.sum;
+    sum.marked = sum.marked || more.marked;
+  }
+}
 
 void list_gap(RunSummary& run, const RunGap& gap) {
   const auto before = gap_ending_at(run.gaps, gap.source, gap.pulses.begin);
@@ -39,11 +67,7 @@ void list_gap(RunSummary& run, const RunGap& gap) {
 
 void list_sensor_gaps(RunSummary& run, const Frame& frame, ptrdiff_t most) {
   for (const auto& [name, ranges] : frame.sensor_gaps) {
-    PulseRanges& gaps = run.sensor_gaps[name];
-    for (const PulseRange& range : ranges) {
-      add_range(gaps, range);
-      if (std::ssize(gaps) > most) join_nearest(gaps);
-    }
+    for (const PulseRange& range : ranges) list_range(run.sensor_gaps[name], range, most);
   }
 }
 
@@ -54,11 +78,8 @@ void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source, ptrdiff_
   PulseRanges missed;
   if (const auto own = frame.gaps.find(source); own != frame.gaps.end()) {
     missed = own->second.not_live;
-    for (const PulseRange& range : own->second.presumed) {
-      PulseRanges& presumed = run.presumed[source];
-      add_range(presumed, range);
-      if (std::ssize(presumed) > most) join_nearest(presumed);
-    }
+    for (const PulseRange& range : own->second.presumed)
+      list_range(run.presumed[source], range, most);
     if (own->second.omissions.count > 0) run.omissions[source].add(own->second.omissions);
   } else if (timing && window.pulses.empty() && window.skipped == 0 && window.records_gaps) {
     missed = {{window.begin, window.end}};

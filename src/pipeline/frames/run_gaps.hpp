@@ -12,6 +12,12 @@ void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source,
 /// The same for each sensor's own gaps. A frame may be given more than once.
 void list_sensor_gaps(RunSummary& run, const Frame& frame, ptrdiff_t most = kMaxListedGaps);
 
+/// The same for the pulses that were paused or gated. Each window comes once.
+void list_holds(RunSummary& run, const Window& window);
+
+/// Adds what one source's sensors came to in a window.
+void add_sensor_sums(RunSummary& run, const SensorSums& sums);
+
 /// The same for pulses that a source is written off for without a frame.
 void list_gap(RunSummary& run, const RunGap& gap);
 

@@ -32,9 +32,13 @@ bool RunTotals::contains(RunId run) const {
   return packed_.contains(run) || std::ranges::count(unpacked_, run, &UnpackedRun::first) > 0;
 }
 
-Totals RunTotals::copy_of(RunId run) const {
+const Totals* RunTotals::find_unpacked(RunId run) const {
   const auto found = std::ranges::find(unpacked_, run, &UnpackedRun::first);
-  if (found != unpacked_.end()) return found->second;
+  return found == unpacked_.end() ? nullptr : &found->second;
+}
+
+Totals RunTotals::copy_of(RunId run) const {
+  if (const Totals* found = find_unpacked(run)) return *found;
   Totals totals;
   if (const auto packed = packed_.find(run); packed != packed_.end()) {
     const bool well_formed = totals.add(packed->second);

@@ -19,6 +19,8 @@ class RunTotals {
   void erase(RunId run);
 
   bool contains(RunId run) const;
+  /// Null unless it is among the last to be added to.
+  const Totals* find_unpacked(RunId run) const;
   /// Empty if nothing was added to it.
   Totals copy_of(RunId run) const;
   std::map<RunId, Counts> to_counts() const;

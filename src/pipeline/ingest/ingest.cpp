@@ -152,7 +152,8 @@ class Ingest final : public Role {
 
   /// The stream that a checked command goes into.
   SourceIndex stream_of(const Command& command) const {
-    return command.kind == Command::Kind::kCloseSource || is_a_senders(command)
+    return command.kind == Command::Kind::kCloseSource ||
+                   command.kind == Command::Kind::kSuspendSource || is_a_senders(command)
                ? *instrument_.find_source(command.name)
                : kTimingSource;
   }

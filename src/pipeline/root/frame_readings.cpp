@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "formats/sensor_of_reading.hpp"
+#include "pipeline/root/window_sums.hpp"
 #include "pipeline/windows/listed_readings.hpp"
 
 namespace halvard::root {
@@ -11,6 +12,11 @@ namespace {
 
 /// Timing has stood if a pulse comes this much later than it was due.
 constexpr double kStandstillNs = 1e9;
+
+const Gates& gates_of(const FrameState& frame_state, RunId run) {
+  static const Gates kNone;
+  return frame_state.runs.contains(run) ? frame_state.runs.at(run).plan.gates : kNone;
+}
 
 /// Follows one source's sensors through one window.
 class SensorWalk {
@@ -21,7 +27,8 @@ class SensorWalk {
         frame_state_(frame_state),
         cover_(cover),
         frame_(frame),
-        window_(frame.window) {
+        window_(frame.window),
+        sums_(window_, gates_of(frame_state, window_.run)) {
     if (cover.source < frame_state.last_pulses.size())
       before_ = frame_state.last_pulses[cover.source];
     if (const auto gaps = frame.gaps.find(cover.source); gaps != frame.gaps.end())
@@ -63,6 +70,7 @@ class SensorWalk {
       if (held.changed) cover_.readings.push_back(std::move(held.reading));
       if (held.outdated) cover_.outdated.push_back(name);
     }
+    if (cover_.sensors) cover_.sums = sums_.finish(*cover_.sensors);
   }
 
  private:
@@ -122,7 +130,7 @@ class SensorWalk {
   }
 
   /// Makes the reading invalid if it is too old for a pulse before `end`.
-  void expire(Held& held, Pulse end) const {
+  void expire(Held& held, Pulse end) {
     if (!held.reading.valid || held.sensor == nullptr || held.sensor->stale_after_s == 0) return;
     auto pulse = std::ranges::lower_bound(window_.pulses, held.since, {}, &PulseInfo::pulse);
     for (; pulse != window_.pulses.end() && pulse->pulse < end; ++pulse) {
@@ -132,7 +140,15 @@ class SensorWalk {
     }
   }
 
-  static void invalidate(Held& held, Pulse at) {
+  /// Its value has lasted until `end`.
+  void add_up(const Held& held, Pulse end) {
+    const bool lasted = held.since < end || held.reading.pulse >= window_.begin;
+    if (window_.run != kNoRun && held.sensor != nullptr && held.reading.valid && lasted)
+      sums_.add(*held.sensor, held.reading, {held.since, end});
+  }
+
+  void invalidate(Held& held, Pulse at) {
+    add_up(held, at);
     if (!std::exchange(held.reading.valid, false)) return;
     held.since = at;
     held.changed = true;
@@ -148,6 +164,7 @@ class SensorWalk {
   /// The reading is replaced at `end`, or the window ends there.
   void leave(Held& held, Pulse end) {
     expire(held, end);
+    add_up(held, end);
     if (held.sensor != nullptr && !held.reading.valid && held.since < end)
       add_range(frame_.sensor_gaps[held.reading.name], {held.since, end});
   }
@@ -157,6 +174,7 @@ class SensorWalk {
   Coverage& cover_;
   Frame& frame_;
   const Window& window_;
+  WindowSums sums_;
   /// The last declared pulse before the window.
   PulseInfo before_;
   PulseRanges not_live_;

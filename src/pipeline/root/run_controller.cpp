@@ -5,25 +5,13 @@
 #include "base/planted.hpp"
 #include "model/instrument/joining.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
+#include "pipeline/root/count_presets.hpp"
 #include "pipeline/root/counts_check.hpp"
 
 namespace halvard::root {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
-
-bool has_reached_preset(const Instrument& instrument, const RunSummary& run) {
-  const Preset& preset = run.plan.preset;
-  uint64_t counts = 0;
-  const size_t sources = std::min(run.exposure.tallies.size(), instrument.sources.size());
-  for (size_t source = 0; source < sources; ++source) {
-    const SourceSpec& spec = instrument.sources[source];
-    if (preset.monitor.empty() ? spec.kind == SourceKind::kDetector : spec.name == preset.monitor) {
-      counts += run.exposure.tallies[source].counted();
-    }
-  }
-  return preset.counts > 0 && counts >= preset.counts;
-}
 
 /// Whether the run is gone, or went on in another binning that was ordered for the same pulse.
 bool is_moot(const FrameState& frame_state, const Backfill& order) {
@@ -46,6 +34,7 @@ RunController::RunController(Context& context, const log::Roster& roster, Append
       appender_(appender),
       follower_(follower),
       commands_(make_command_client(context.env, ingest_addresses(context.instrument))),
+      gates_(context, appender.frame_state(), *commands_),
       editor_(context.env, *context.log, context.instrument),
       auditor_(context, appender, follower, editor_),
       late_counter_(context.env, context.instrument, roster, editor_, follower.frame_state(),
@@ -56,11 +45,16 @@ RunController::RunController(Context& context, const log::Roster& roster, Append
                         appender.append(std::move(commit));
                       return appender.frame_state().next - 1;
                     }) {
+  for (SourceIndex source = 0; source < context.instrument.sources.size(); ++source) {
+    if (context.instrument.sources[source].silence_limit > Duration{})
+      silences_.emplace_back(context, appender.frame_state(), *commands_, source);
+  }
   advance();
 }
 
 void RunController::advance() {
   enforce_presets();
+  gates_.advance();
   if (!backfilling_) backfill();
   if (!finishing_.waiting()) finish();
   auditor_.advance();
@@ -73,7 +67,8 @@ void RunController::enforce_presets() {
   for (const auto& [id, run] : frame_state.runs) {
     const bool goes_on = frame_state.published + 2 * context_.instrument.window_pulses <
                          run.plan.end.value_or(Pulse::max());
-    if (!goes_on || stopping_.contains(id) || !has_reached_preset(context_.instrument, run))
+    if (!goes_on || stopping_.contains(id) ||
+        !has_reached_preset(context_.instrument, run, follower_.totals()))
       continue;
     stopping_[id] = commands_->send({.kind = Command::Kind::kStopRun, .by = "preset", .run = id},
                                     [this, id = id](const CommandReply& /*reply*/) {

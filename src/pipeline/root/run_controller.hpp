@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "formats/commands.hpp"
@@ -8,15 +9,18 @@
 #include "pipeline/late/counter.hpp"
 #include "pipeline/root/appender.hpp"
 #include "pipeline/root/auditor.hpp"
+#include "pipeline/root/gate_keeper.hpp"
+#include "pipeline/root/silence_watch.hpp"
 #include "pipeline/tree/sum.hpp"
 #include "pipeline/windows/context.hpp"
 #include "runtime/role.hpp"
 
 namespace halvard::root {
 
-/// Sees runs through, beside the frames: stops one at its count preset, backfills histograms,
-/// commits final totals, has them audited, and has late events counted.
-/// Every step is decided from the frame state, so a new root carries on where the old one stopped.
+/// Sees runs through, beside the frames: stops one at its count preset, keeps its gate,
+/// suspends silent sensors, backfills histograms, commits final totals, has them audited, and has
+/// late events counted. Every step is decided from the frame state, so a new root carries on where
+/// the old one stopped.
 class RunController {
  public:
   RunController(Context& context, const log::Roster& roster, Appender& appender,
@@ -40,6 +44,8 @@ class RunController {
   Appender& appender_;
   const Follower& follower_;
   std::unique_ptr<CommandClient> commands_;
+  GateKeeper gates_;
+  std::list<SilenceWatch> silences_;
   /// By run, the stop at its preset, or the rest before that is tried again.
   std::map<RunId, Pending> stopping_;
   std::unique_ptr<tree::SumQuery> backfilling_;

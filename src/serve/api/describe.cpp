@@ -6,6 +6,7 @@
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/revision.hpp"
 #include "serve/api/json_object.hpp"
+#include "serve/api/run_plans.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -197,6 +198,7 @@ Json describe(const Instrument& first, const Revision& revision) {
     for (const uint32_t bank : source.banks) banks[bank]["source"] = source.name;
     for (const Sensor& sensor : source.sensors) {
       sensors.push_back({{"name", sensor.name}, {"unit", sensor.unit}, {"source", source.name}});
+      if (!sensor.pv.empty()) sensors.back()["pv"] = sensor.pv;
       if (sensor.stale_after_s > 0) sensors.back()["stale_after_s"] = sensor.stale_after_s;
       if (const auto from = since.find(sensor.name); from != since.end())
         sensors.back()["since"] = {{"era", era_of(from->second)}, {"pulse", id_of(from->second)}};
@@ -268,7 +270,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"late", uncounted.late},
           {"left_out", uncounted.left_out},
           {"absent", absent_from(instrument, frame, exposure)},
-          {"seconds", exposure.seconds(instrument.pulse_hz)},
+          {"seconds", static_cast<double>(exposure.periods()) / instrument.pulse_hz},
           {"time_ns", window.pulses.empty() ? Json() : Json(window.pulses.front().time_ns)},
           {"close_ns", or_null(close_ns(instrument, frame))},
           {"description_version", window.revision},
@@ -343,32 +345,41 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
     histogram["first_pulse"] = id_of(span.begin);
     histogram["last_pulse"] = id_of(span.end - 1);
   }
+  const auto is_held = [&](uint8_t bit) {
+    return (plan.held & bit) != 0 && !run.totals_at && published < plan.end.value_or(Pulse::max());
+  };
   constexpr std::array kAudits{"pending", "equal", "different", "impossible"};
-  return json_object({{"id", plan.id},
-                      {"title", plan.title},
-                      {"state", state_of(run, published)},
-                      {"era", era_of(plan.begin)},
-                      {"first_pulse", id_of(plan.begin)},
-                      {"last_pulse", last_pulse_of(plan)},
-                      {"start_ns", run.start_ns},
-                      {"end_ns", run.end_ns},
-                      {"started_by", plan.started_by},
-                      {"stopped_by", plan.stopped_by},
-                      {"preset",
-                       {{"seconds", plan.preset.seconds},
-                        {"charge_uah", plan.preset.charge_uah},
-                        {"counts", plan.preset.counts},
-                        {"monitor", plan.preset.monitor}}},
-                      {"exposure", describe(instrument, run.exposure)},
-                      {"sources", describe_sources(instrument, run)},
-                      {"gaps", describe_gaps(instrument, run.gaps)},
-                      {"sensor_gaps", describe_sensor_gaps(run.sensor_gaps)},
-                      {"lost", describe_gaps(instrument, in_one_list(run.lost))},
-                      {"presumed", describe_gaps(instrument, in_one_list(run.presumed))},
-                      {"omissions", describe_omissions(instrument, run)},
-                      {"histograms", std::move(histograms)},
-                      {"audit", kAudits.at(static_cast<size_t>(run.audit))},
-                      {"recount", nullptr}});
+  return json_object(
+      {{"id", plan.id},
+       {"title", plan.title},
+       {"state", state_of(run, published)},
+       {"era", era_of(plan.begin)},
+       {"first_pulse", plan.queued && !plan.cancelled ? Json() : Json(id_of(plan.begin))},
+       {"last_pulse", last_pulse_of(plan)},
+       {"start_ns", run.start_ns},
+       {"end_ns", run.end_ns},
+       {"started_by", plan.started_by},
+       {"stopped_by", plan.stopped_by},
+       {"preset", describe(plan.preset)},
+       {"fields", describe(plan.fields)},
+       {"queued", plan.queued && !plan.cancelled},
+       {"paused", is_held(PulseInfo::kPaused)},
+       {"gated", is_held(PulseInfo::kGated)},
+       {"paused_pulses", describe(run.paused)},
+       {"gated_pulses", describe(run.gated)},
+       {"gates", describe_gates(run)},
+       {"sensors", describe_sensors(run)},
+       {"exposure", describe(instrument, run.exposure)},
+       {"sources", describe_sources(instrument, run)},
+       {"gaps", describe_gaps(instrument, run.gaps)},
+       {"sensor_gaps", describe_sensor_gaps(run.sensor_gaps)},
+       {"lost", describe_gaps(instrument, in_one_list(run.lost))},
+       {"presumed", describe_gaps(instrument, in_one_list(run.presumed))},
+       {"omissions", describe_omissions(instrument, run)},
+       {"histograms", std::move(histograms)},
+       {"audit", kAudits.at(static_cast<size_t>(run.audit))},
+       {"recount", nullptr},
+       {"file", nullptr}});
 }
 
 Json describe(const std::vector<PixelRange>& ranges) {

@@ -12,6 +12,7 @@
 #include "model/instrument/validate.hpp"
 #include "serve/api/description.hpp"
 #include "serve/api/limits.hpp"
+#include "serve/api/run_plans.hpp"
 #include "serve/api/shape.hpp"
 
 namespace halvard::gateway {
@@ -26,8 +27,10 @@ struct Form {
 };
 
 constexpr std::array kForms{
-    Form{"start_run", Kind::kStartRun, {"title", "preset"}},
-    Form{"stop_run", Kind::kStopRun, {"run"}},
+    Form{"start_run", Kind::kStartRun, {"title", "preset", "fields", "gates", "queue"}},
+    Form{"stop_run", Kind::kStopRun, {"run", "all"}},
+    Form{"pause_run", Kind::kPauseRun, {"run"}},
+    Form{"resume_run", Kind::kResumeRun, {"run"}},
     Form{"set_histogram",
          Kind::kSetHistogram,
          {"name", "axis", "axes", "banks", "groups_per_bank", "monitor", "region", "backfill",
@@ -51,14 +54,6 @@ const Form& form_of(const Json& json) {
     names.push_back(form.name);
   }
   throw Refusal(Status::kBadRequest, "there is no command '{}'; {}", name, suggest(name, names));
-}
-
-Preset parse_preset(const Json& json) {
-  const Fields fields(json, "a preset", {"seconds", "charge_uah", "counts", "monitor"});
-  return {.seconds = fields.get("seconds", 0.0),
-          .charge_uah = fields.get("charge_uah", 0.0),
-          .counts = fields.get<uint64_t>("counts", 0),
-          .monitor = fields.get<std::string>("monitor", "")};
 }
 
 Axis parse_axis(const Json& json) {
@@ -163,6 +158,8 @@ std::optional<Command> recall_of(const Json& json) {
 }
 
 std::string_view command_name(Command::Kind kind) {
+  if (kind == Kind::kShutGate) return "shut_gate";
+  if (kind == Kind::kOpenGate) return "open_gate";
   const auto* form = std::ranges::find(kForms, kind, &Form::kind);
   return form == kForms.end() ? "unknown" : form->name;
 }
@@ -186,8 +183,14 @@ Command parse_command(const Instrument& instrument, const Json& json, const Sett
     case Kind::kStartRun:
       command.name = fields.get<std::string>("title", "");
       if (const Json* preset = fields.find("preset")) command.preset = parse_preset(*preset);
+      if (const Json* given = fields.find("fields")) command.fields = parse_run_fields(*given);
+      if (const Json* gates = fields.find("gates")) command.gates = parse_gates(*gates);
+      command.queues = fields.get("queue", false);
       break;
     case Kind::kStopRun:
+    case Kind::kPauseRun:
+    case Kind::kResumeRun:
+      command.stops_all = fields.get("all", false);
       command.run = fields.get<RunId>("run", kNoRun);
       break;
     case Kind::kSetHistogram:
@@ -211,6 +214,9 @@ Command parse_command(const Instrument& instrument, const Json& json, const Sett
     case Kind::kNote:
     case Kind::kAskForHolder:
     case Kind::kSendLate:
+    case Kind::kShutGate:
+    case Kind::kOpenGate:
+    case Kind::kSuspendSource:
       break;
   }
   return command;

@@ -7,7 +7,9 @@
 #include <optional>
 #include <string>
 
+#include "base/time.hpp"
 #include "formats/frame_commit.hpp"
+#include "serve/api/run_filter.hpp"
 #include "serve/api/view.hpp"
 
 namespace halvard::gateway {
@@ -16,6 +18,7 @@ namespace halvard::gateway {
 struct RunPage {
   std::optional<RunId> before;
   size_t limit = 100;
+  RunFilter filter;
 };
 
 /// What the commands so far come to.
@@ -53,6 +56,8 @@ struct Question {
   bool requested = false;
   /// It gets no answer but a refusal, and keeps its region counted while it is open.
   bool only_keeps = false;
+  /// The answer about `run` waits this long for it to finish.
+  Duration for_finish{};
 };
 
 struct Answer {

@@ -12,6 +12,7 @@ namespace {
 /// Ingest may be waiting for the archive to give it the kept answers, and a close must not. After
 /// this long, its note is told from a repeat only by the recent ones.
 constexpr Duration kKeptAnswersPatience = 2s;
+constexpr double kLongestRunWaitS = 5;
 
 /// A command on its way from a request's body.
 struct ParsedCommand {
@@ -81,6 +82,7 @@ Response response_to(const CommandReply& reply, Json answer = Json::object()) {
   answer.update({{"at", reply.at.value},
                  {"run", run_or_null(reply.run)},
                  {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}});
+  if (reply.queued) answer["at"] = nullptr;
   return json_response(answer);
 }
 
@@ -167,15 +169,24 @@ Work InstrumentRequests::run(const Request& request, Respond respond) {
   const auto run = parse_number<RunId>(request.path.back());
   if (!run) throw Refusal(Status::kNotFound, "there is no run '{:.200}'", request.path.back());
   const Json query = query_as_json(request, {});
-  const Fields fields(query, "the query", {"stale"});
-  return ask_({.run = run, .stale = fields.get("stale", false)},
+  const Fields fields(query, "the query", {"stale", "wait"});
+  const double wait_s = fields.get("wait", 0.0);
+  if (wait_s < 0 || wait_s > kLongestRunWaitS)
+    throw Refusal(Status::kBadRequest, "'wait' must be from 0 to {} seconds", kLongestRunWaitS);
+  return ask_({.run = run,
+               .stale = fields.get("stale", false),
+               .for_finish = Duration(std::llround(wait_s * 1e9))},
               passing_json_to(std::move(respond)));
 }
 
 Work InstrumentRequests::runs(const Request& request, Respond respond) {
-  const Json query = query_as_json(request, {});
-  const Fields fields(query, "the query", {"before", "limit", "stale"});
-  const RunPage page{fields.maybe<RunId>("before"), fields.get("limit", RunPage().limit)};
+  Request rest = request;
+  RunFilter filter = RunFilter::take_from(rest.query);
+  const Json query = query_as_json(rest, {});
+  const Fields fields(query, "the query",
+                      {"title", "field.NAME", "sensor.NAME", "before", "limit", "stale"});
+  const RunPage page{fields.maybe<RunId>("before"), fields.get("limit", RunPage().limit),
+                     std::move(filter)};
   if (page.limit == 0 || page.limit > kMaxRunsAtOnce) {
     throw Refusal(Status::kBadRequest, "'limit' must be from 1 to {}", kMaxRunsAtOnce);
   }

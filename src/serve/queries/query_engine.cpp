@@ -166,6 +166,8 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
   }
   if (awaits_frames(open) || awaits_ordered_runs(open)) return std::nullopt;
   if (!question.view) {
+    if (env_.now() - open.asked_at < question.for_finish && !open.runs->names_finished_run())
+      return std::nullopt;
     const std::optional<Json> json = open.runs->describe();
     if (!json) return std::nullopt;
     return Answer{.body = Bytes::copy_of(to_text(*json))};

@@ -12,6 +12,9 @@ constexpr Duration kFreshnessPatience = 1s;
 constexpr Duration kReadingPatience = 8s;
 /// A page ends early once its summaries are this large.
 constexpr size_t kMaxPageBytes = size_t{8} << 20;
+/// A page of a search ends after so many runs, or so long, however few it has found.
+constexpr size_t kRunsSearchedAtOnce = 1000;
+constexpr Duration kSearchingTurn = 200ms;
 /// Stands for one that could not be read in time.
 const catalogue::Record kNoRecord;
 
@@ -158,16 +161,25 @@ std::optional<Json> RunQuery::describe() {
   return run != nullptr ? std::optional(describe(*run, found->record)) : std::nullopt;
 }
 
+bool RunQuery::is_page_full() const {
+  const RunPage& page = question_.page;
+  const bool is_slow = !page.filter.empty() && ids_left_ < kRunsSearchedAtOnce &&
+                       runs_.env_.now() - paging_since_ > kSearchingTurn;
+  return ids_left_ == 0 || listed_.size() >= page.limit || listed_bytes_ >= kMaxPageBytes ||
+         is_slow;
+}
+
 // Runs are numbered without gaps, so a page is a range of ids.
 std::optional<Json> RunQuery::describe_page() {
   if (!next_) {
     if (!question_.stale && !(await_freshness() && await_every_run())) return std::nullopt;
     const RunId past_all = runs_.highest() + 1;
     next_ = std::clamp<RunId>(question_.page.before.value_or(past_all), 1, past_all) - 1;
-    ids_left_ = question_.page.limit;
+    ids_left_ = question_.page.filter.empty() ? question_.page.limit : kRunsSearchedAtOnce;
+    paging_since_ = runs_.env_.now();
   }
   RunId& id = *next_;
-  for (; id != kNoRun && ids_left_ > 0 && listed_bytes_ < kMaxPageBytes; --id, --ids_left_) {
+  for (; id != kNoRun && !is_page_full(); --id, --ids_left_) {
     const RunSummary* run = runs_.at_hand(id);
     const bool unfinished = run != nullptr && !run->totals_at;
     const auto* found = unfinished ? nullptr : search(id, ids_left_ - 1);
@@ -178,7 +190,7 @@ std::optional<Json> RunQuery::describe_page() {
     // Without its notes, a run that is at hand would pass for kept.
     if (found != nullptr && found->lost) {
       lost_.push_back(id);
-    } else if (run != nullptr) {
+    } else if (run != nullptr && question_.page.filter.passes(*run)) {
       listed_.push_back(describe(*run, *record));
       listed_bytes_ += encode(*run).size();
     }

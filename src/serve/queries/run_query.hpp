@@ -42,6 +42,7 @@ class RunQuery {
   RunSummary with_late_tallies(RunSummary run, const catalogue::Record& record) const;
   Json describe(const RunSummary& run, const catalogue::Record& record) const;
   std::optional<Json> describe_page();
+  bool is_page_full() const;
 
   Runs& runs_;
   const Question& question_;
@@ -61,6 +62,7 @@ class RunQuery {
   Json lost_ = Json::array();
   size_t listed_bytes_ = 0;
   size_t ids_left_ = 0;
+  Instant paging_since_;
   std::optional<RunId> next_;
 };
 

@@ -88,6 +88,7 @@ class Comparison {
         if (!span.contains(pulse.pulse) || contains(not_live, pulse.pulse)) continue;
         ++live.pulses;
         live.skipped += pulse.skipped;
+        live.held += pulse.held == 0 ? 0 : 1 + pulse.skipped;
         live.good_pulses += pulse.vetoed ? 0 : 1;
         live.charge_uah += pulse.vetoed ? 0 : pulse.charge_uah;
       }
@@ -99,6 +100,7 @@ class Comparison {
     check("pulses of " + whose, recounted.pulses, committed.pulses);
     check("good pulses of " + whose, recounted.good_pulses, committed.good_pulses);
     check("skipped pulses of " + whose, recounted.skipped, committed.skipped);
+    check("held pulses of " + whose, recounted.held, committed.held);
     check("events left out of " + whose, recounted.left_out, committed.left_out);
     if (!(std::abs(recounted.charge_uah - committed.charge_uah) <=
           kChargeTolerance * std::abs(recounted.charge_uah))) {

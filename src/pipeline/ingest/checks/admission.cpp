@@ -73,7 +73,7 @@ Cause check_losses(const StreamState& state, const Batch& batch) {
   for (const PulseRange& lost : batch.lost) {
     if (lost.empty()) return fmt::format("the loss from pulse {} holds no pulse", lost.begin);
     if (lost.end > kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit.value);
-    if (lost.begin < state.closed) {
+    if (lost.begin < state.closed && !state.was_closed_for_it(lost.begin)) {
       return fmt::format("pulse {} is closed, so it can no longer be declared lost", lost.begin);
     }
     if (lost.end > batch.closed && ++open_losses > kMaxOpenLosses) {
@@ -87,7 +87,8 @@ Cause check_pulses(const StreamState& state, const Batch& batch) {
   std::map<Pulse, uint64_t> items;
   if (batch.has_events() && !is_late(state, batch)) items[batch.pulse];
   for (const Reading& reading : batch.readings) {
-    if (!batch.lacks_pulse(reading)) ++items[reading.pulse];
+    if (!batch.lacks_pulse(reading) && !state.was_closed_for_it(reading.pulse))
+      ++items[reading.pulse];
   }
   for (const PulseInfo& info : batch.pulses) ++items[info.pulse];
 

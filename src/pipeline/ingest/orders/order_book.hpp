@@ -27,6 +27,8 @@ class OrderBook {
 
   /// Ends the source's life in the draft.
   virtual void dismiss(std::string why) = 0;
+  /// Lets windows go on without a source of sensors, whose life may join again.
+  virtual void suspend() = 0;
   /// Follows a restart of timing, which ends the source's life if it has joined.
   virtual void follow_restart(Era era) = 0;
   /// Writes the draft. `given` is an encoded `GivenOrder`, or empty.

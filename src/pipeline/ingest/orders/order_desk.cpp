@@ -26,7 +26,7 @@ bool OrderDesk::can_obey(const WriterTask& order) const {
   if (order.restart > state_.era && !state_.waiting.empty()) return false;
   if (order.join || order.command.settings || !book_.missing_settings()) return true;
   // Pulses that wait for the settings have not been held against the run's preset yet.
-  return !changes_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
+  return !needs_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
          state_.timing->forming.end >= state_.closed;
 }
 
@@ -126,6 +126,7 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
     state_.closed_by = command.by;
     return {.at = state_.closed};
   }
+  if (command.kind == Command::Kind::kSuspendSource) return suspend(command);
   if (command.kind == Command::Kind::kNote) {
     if (command.settings) restate_settings(command);
     return {.at = command.at.value_or(state_.closed), .run = command.run};
@@ -135,6 +136,15 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
       command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
   return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
               record);
+}
+
+CommandReply OrderDesk::suspend(const Command& command) {
+  if (command.if_version != state_.told_end().value || command.at <= state_.closed)
+    return {.error = "the source is not silent"};
+  if (!state_.waiting.empty()) return {.error = "its readings are still being placed"};
+  book_.suspend();
+  state_.closed_by = command.by;
+  return {.at = state_.closed};
 }
 
 void OrderDesk::restate_settings(const Command& write_off) {

@@ -34,6 +34,7 @@ class OrderDesk {
   CommandReply give_ticket(const Command& command);
   std::optional<CommandReply> earlier_answer(const Command& command) const;
   CommandReply carry_out(const Command& command, Record& record);
+  CommandReply suspend(const Command& command);
   /// Returns the `GivenOrder` that the next entry must hold.
   Bytes add_to_history(const Command& command, const CommandReply& reply);
   void restate_settings(const Command& write_off);

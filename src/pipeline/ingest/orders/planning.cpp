@@ -11,6 +11,7 @@
 #include "model/instrument/revision.hpp"
 #include "model/instrument/spelling.hpp"
 #include "model/instrument/validate.hpp"
+#include "pipeline/ingest/orders/run_checks.hpp"
 #include "pipeline/ingest/timeline/timeline.hpp"
 
 namespace halvard::ingest {
@@ -18,65 +19,8 @@ namespace {
 
 using Kind = Command::Kind;
 
-template <class... Args>
-CommandReply refuse(fmt::format_string<Args...> text, Args&&... args) {
-  return {.error = fmt::format(text, std::forward<Args>(args)...)};
-}
-
 const std::string& histogram_named_by(const Command& command) {
   return command.kind == Kind::kSetHistogram ? command.histogram.name : command.name;
-}
-
-std::optional<std::string> check_preset(const Instrument& instrument, const Preset& preset) {
-  for (const double amount : {preset.seconds, preset.charge_uah}) {
-    if (!std::isfinite(amount) || amount < 0) return fmt::format("a preset cannot be {}", amount);
-  }
-  if (preset.monitor.empty()) return std::nullopt;
-  const auto source = instrument.find_source(preset.monitor);
-  if (source && instrument.sources[*source].kind == SourceKind::kMonitor) return std::nullopt;
-  return fmt::format("there is no monitor '{:.64}'", preset.monitor);
-}
-
-CommandReply start_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
-  if (auto cause = check_start(command.at, state)) return {.error = std::move(*cause)};
-  Pulse begin = command.at.value_or(closed);
-  if (!state.runs.empty()) begin = std::max(begin, *state.runs.back().end);
-  state.runs.push_back({.id = ++state.last_run,
-                        .title = command.name,
-                        .begin = begin,
-                        .preset = command.preset,
-                        .started_by = command.by,
-                        .waits_for_pulse = !command.at});
-  record.runs.push_back(state.runs.back());
-  return {.at = begin, .run = state.last_run};
-}
-
-CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
-  const Pulse at = command.at.value_or(closed);
-  const auto run = std::ranges::find_if(state.runs, [&](const RunPlan& plan) {
-    return command.run == kNoRun ? plan.end.value_or(at) >= at : plan.id == command.run;
-  });
-  if (run == state.runs.end()) {
-    if (command.run > state.last_run) return refuse("there is no run {}", command.run);
-    if (command.run != kNoRun) return refuse("run {} has already stopped", command.run);
-    return command.at ? refuse("no run is going on at pulse {}", at) : refuse("no run is going on");
-  }
-  if (run->end && *run->end < at) return refuse("run {} stops at pulse {}", run->id, *run->end);
-  if (command.at && at < run->begin) {
-    return refuse("run {} does not begin until pulse {}", run->id, run->begin);
-  }
-  CommandReply reply{.at = at, .run = run->id};
-  // The root finishes an empty run at once, so its plan must not change again.
-  const bool empty = at <= run->begin;
-  run->cancelled = empty && run->begin > closed;
-  run->begin = std::min(run->begin, at);
-  run->end = at;
-  run->stopped_by = command.by;
-  record.runs.push_back(*run);
-  if (run->cancelled) state.cancelled.push_back(run->id);
-  if (state.cancelled.size() > kMaxPlanned) state.cancelled.erase(state.cancelled.begin());
-  if (empty) state.runs.erase(run);
-  return reply;
 }
 
 bool is_about_histogram(const Command& command) {
@@ -207,6 +151,38 @@ std::optional<std::string> check_backfill(const Instrument& first, Settings sett
       command.histogram.name, run->id);
 }
 
+/// Gives a new run's gates their units. What it goes by must be there at its start, and stay.
+std::optional<std::string> bind_to_settings(const Instrument& first, const Settings& present,
+                                            Pulse closed, Command& command,
+                                            const TimingState& state) {
+  const Pulse at = command.at.value_or(closed);
+  Settings settings = settings_found_at(at, present, state);
+  Instrument described = revised(first, settings.revision.parts);
+  give_units(described, command.gates);
+  auto cause = check_needs(described, settings, command.preset, command.gates);
+  for (const Command& step : state.planned) {
+    if (cause || step.at <= at) continue;
+    std::ignore = try_step(first, step, settings, described);
+    if (const auto later = check_needs(described, settings, command.preset, command.gates))
+      cause = fmt::format("from pulse {} on, {}", *step.at, *later);
+  }
+  return cause;
+}
+
+/// Why a run that may go on beyond `at` could not do so under these settings, if one could not.
+std::optional<std::string> check_runs(const Instrument& described, const Settings& settings,
+                                      Pulse at, const TimingState& state) {
+  for (const RunPlan& run : state.runs) {
+    if (run.end && *run.end <= at) continue;
+    // What a later run needs may itself be planned for later.
+    if (!run.queued && run.begin > at && !state.planned.empty() && state.planned.back().at > at)
+      continue;
+    if (const auto cause = check_needs(described, settings, run.preset, run.gates))
+      return fmt::format("stop run {} first, for after this change {}", run.id, *cause);
+  }
+  return std::nullopt;
+}
+
 /// In pixel ranges.
 size_t planned_size(const Command& step) {
   const size_t parts = step.parts.empty() ? 0 : encode(step.parts).size() / sizeof(PixelRange);
@@ -244,7 +220,8 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(instrument, settings);
   Instrument described = revised(instrument, settings.revision.parts);
   for (const Command& step : planned) {
-    const auto cause = try_step(instrument, step, settings, described);
+    auto cause = try_step(instrument, step, settings, described);
+    if (!cause && step.id == id) cause = check_runs(described, settings, at, state);
     if (cause && step.id == id) return refuse("{}", *cause);
     if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
     if (!in_mid_run && *step.at <= closed) {
@@ -286,12 +263,16 @@ bool changes_settings(const Command& command) {
          command.kind == Kind::kSetDescription || changes_masks(command);
 }
 
+bool needs_settings(const Command& command) {
+  return changes_settings(command) || !command.gates.empty() || !command.preset.histogram.empty();
+}
+
 std::optional<std::string> check_command(const Instrument& instrument, const Command& command) {
   if (command.id == 0) return "a command needs an id";
   if (command.at >= kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit.value);
   if (std::max({command.name.size(), command.by.size(), command.histogram.name.size(),
                 command.histogram.monitor.size(), command.preset.monitor.size(),
-                command.noted.size()}) > kMaxTitleBytes) {
+                command.preset.histogram.size(), command.noted.size()}) > kMaxTitleBytes) {
     return fmt::format("a title or a name has at most {} bytes", kMaxTitleBytes);
   }
   if ((!command.parts.empty() || command.from_file) && command.kind != Kind::kSetDescription) {
@@ -301,7 +282,16 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
   if (!command.edited.empty() && !command.from_file) return "only a file's edit names its parts";
   switch (command.kind) {
     case Kind::kStartRun:
-      return check_preset(instrument, command.preset);
+      return check_run_order(instrument, command);
+    case Kind::kStopRun:
+      if (command.stops_all && (command.at || command.run != kNoRun))
+        return "all runs are stopped at once, so neither a pulse nor a run can be named";
+      return std::nullopt;
+    case Kind::kSuspendSource: {
+      const auto source = instrument.find_source(command.name);
+      if (source && instrument.sources[*source].kind == SourceKind::kSensors) return std::nullopt;
+      return "only a source of sensors can be suspended";
+    }
     case Kind::kSetHistogram:
       return check_histogram_form(instrument, command.histogram);
     case Kind::kSetDescription:
@@ -314,7 +304,10 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
     case Kind::kRestartTiming:
       if (command.at) return "timing is restarted at once, not at a stated pulse";
       return std::nullopt;
-    case Kind::kStopRun:
+    case Kind::kPauseRun:
+    case Kind::kResumeRun:
+    case Kind::kShutGate:
+    case Kind::kOpenGate:
     case Kind::kRemoveHistogram:
     case Kind::kSetVetoMask:
     case Kind::kNote:
@@ -329,21 +322,8 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
   return "this kind of command is not known";
 }
 
-std::optional<std::string> check_start(std::optional<Pulse> at, const TimingState& state) {
-  if (state.runs.empty()) return std::nullopt;
-  const RunPlan& last = state.runs.back();
-  if (!last.end) return fmt::format("run {} has not been stopped", last.id);
-  if (at && *at < *last.end)
-    return fmt::format("run {} goes on until pulse {}", last.id, *last.end);
-  if (state.runs.size() < kMaxPlanned) return std::nullopt;
-  return fmt::format("{} runs are planned already", kMaxPlanned);
-}
-
 void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record) {
-  for (const RunPlan& run : std::vector(state.runs)) {
-    if (run.end && *run.end <= closed) continue;
-    stop_run(closed, {.by = by, .run = run.id}, state, record);
-  }
+  stop_all_runs(closed, by, state, record);
   for (Command& change : state.planned) change.at = std::min(*change.at, closed);
 }
 
@@ -386,9 +366,13 @@ CommandReply plan(const Instrument& instrument, const std::optional<Settings>& s
   if (command.at && *command.at < closed) {
     return refuse("pulse {} has passed: the next possible one is {}", *command.at, closed);
   }
-  if (command.kind == Kind::kStartRun) return start_run(closed, command, state, record);
-  if (command.kind == Kind::kStopRun) return stop_run(closed, command, state, record);
-  return plan_settings(instrument, *settings, closed, std::move(command), state);
+  if (changes_settings(command))
+    return plan_settings(instrument, *settings, closed, std::move(command), state);
+  if (needs_settings(command)) {
+    if (const auto cause = bind_to_settings(instrument, *settings, closed, command, state))
+      return refuse("{}", *cause);
+  }
+  return plan_run(instrument, closed, command, state, record);
 }
 
 }  // namespace halvard::ingest

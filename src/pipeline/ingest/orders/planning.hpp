@@ -4,26 +4,22 @@
 #include <string>
 
 #include "model/instrument/instrument.hpp"
+#include "pipeline/ingest/orders/run_planning.hpp"
 #include "pipeline/ingest/state/state.hpp"
 
 namespace halvard::ingest {
 
-/// How many runs, and how many changes of settings, may be planned ahead.
-inline constexpr size_t kMaxPlanned = 32;
 /// Changes that are planned ahead travel in every entry, so together they may have only this many
 /// pixel ranges.
 inline constexpr size_t kMaxPlannedRanges = 8192;
 inline constexpr size_t kMaxTitleBytes = 1024;
 
 bool changes_settings(const Command& command);
+bool needs_settings(const Command& command);
 
 /// What is wrong with a command whatever the instrument is doing, if anything.
 [[nodiscard]] std::optional<std::string> check_command(const Instrument& instrument,
                                                        const Command& command);
-
-/// Why the runs so far leave no room for one that starts at `at`, if they do not.
-[[nodiscard]] std::optional<std::string> check_start(std::optional<Pulse> at,
-                                                     const TimingState& state);
 
 /// Leaves nothing planned beyond `closed`: runs stop or are cancelled there, and changes of
 /// settings take effect there.
@@ -36,7 +32,7 @@ Revision ordered_revision(Settings settings, const TimingState& state);
 
 /// Puts a checked command into the plan, at a pulse from `closed` on, and notes changed runs in
 /// `record`. If it answers with an error, it has changed nothing.
-/// `settings` must be there for a command that changes them.
+/// `settings` must be there for a command that needs them.
 CommandReply plan(const Instrument& instrument, const std::optional<Settings>& settings,
                   Pulse closed, Command command, TimingState& state, Record& record);
 

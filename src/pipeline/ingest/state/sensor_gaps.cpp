@@ -1,5 +1,6 @@
 #include "pipeline/ingest/state/sensor_gaps.hpp"
 
+#include <functional>
 #include <utility>
 
 namespace halvard::ingest {
@@ -8,6 +9,22 @@ void join_sensors(StreamState& state, Pulse from) {
   const bool unwatched = std::exchange(state.sensors.unwatched, false);
   state.liveness.join({unwatched ? state.closed : from, from});
   state.liveness.start_at_once();
+  state.sensors.suspended = false;
+}
+
+void keep_as_late(StreamState& state, Batch& batch) {
+  std::optional<Pulse>& own = state.sensors.own_watermark;
+  if (!own) return;
+  for (Reading& reading : batch.readings) {
+    if (reading.pulse >= state.closed) continue;
+    if (reading.placement == Placing::kExact) reading.earliest = reading.latest = reading.pulse;
+    if (reading.placement != Placing::kUnplaced) reading.placement = Placing::kLate;
+    reading.pulse = state.closed;
+  }
+  for (PulseRange& lost : batch.lost) lost.begin = std::max(lost.begin, state.closed);
+  std::erase_if(batch.lost, std::mem_fn(&PulseRange::empty));
+  own = std::max(*own, batch.closed);
+  if (*own > state.closed) own.reset();
 }
 
 void sign_sensors_off(StreamState& state, Batch& batch) {

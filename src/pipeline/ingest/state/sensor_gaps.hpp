@@ -14,4 +14,7 @@ void join_sensors(StreamState& state, Pulse from);
 /// lost, so it may raise the batch's watermark.
 void sign_sensors_off(StreamState& state, Batch& batch);
 
+/// Moves what a batch says of the pulses that a suspension has closed to the first open one.
+void keep_as_late(StreamState& state, Batch& batch);
+
 }  // namespace halvard::ingest

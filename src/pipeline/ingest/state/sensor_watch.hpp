@@ -17,7 +17,12 @@ struct SensorWatch {
   bool unwatched = false;
   /// This life follows one that died, does not resume, and has saved no batch yet.
   bool crashed = false;
-  MSGPACK_DEFINE(described, heard, unwatched, crashed)
+  /// Windows have gone on without this life, which has not joined again.
+  bool suspended = false;
+  /// Its own watermark, while a suspension has put the stream's ahead of that. Readings that it
+  /// stamps between the two are late.
+  std::optional<Pulse> own_watermark;
+  MSGPACK_DEFINE(described, heard, unwatched, crashed, suspended, own_watermark)
 };
 
 }  // namespace halvard::ingest

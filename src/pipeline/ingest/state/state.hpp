@@ -40,6 +40,14 @@ struct WaitingEntries {
   MSGPACK_DEFINE(begin, end)
 };
 
+/// A run is paused from a later pulse on, or resumed.
+struct PlannedPause {
+  RunId run = kNoRun;
+  Pulse at;
+  bool paused = false;
+  MSGPACK_DEFINE(run, at, paused)
+};
+
 struct TimingState {
   /// The closed pulses that are in no window yet. It has only `begin`, `end`, `pulses` and
   /// `earlier`.
@@ -61,7 +69,8 @@ struct TimingState {
   /// The runs that have not ended by `forming.begin`, in order.
   std::vector<RunPlan> runs;
   RunId last_run = kNoRun;
-  /// Towards the first one's preset. The pulses include the skipped ones that count as time.
+  /// Towards the first one's preset. The pulses include the skipped ones that count as time, and
+  /// not those that were held.
   uint64_t run_pulses = 0;
   double run_charge_uah = 0;
   /// The bins of the binnings that have been replaced or removed during it, whose totals it keeps.
@@ -89,11 +98,13 @@ struct TimingState {
   std::vector<RunId> cancelled;
   /// The last that a `Command` was given.
   uint64_t generation = 0;
+  /// In order of `at`.
+  std::vector<PlannedPause> pauses;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
                  revision, last_order, run_lacked, keeps_run_lacked, unused, last_page, cancelled,
-                 generation)
+                 generation, pauses)
 };
 
 /// The source's latest life.
@@ -178,6 +189,10 @@ struct StreamState {
   /// As in a `Standing`.
   Moment last_reading;
 
+  /// Whether the pulse has been closed by a suspension, and not yet by the source itself.
+  bool was_closed_for_it(Pulse pulse) const {
+    return sensors.own_watermark.value_or(closed) <= pulse && pulse < closed;
+  }
   /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
   /// would end the era.
   Pulse told_end() const {

@@ -72,6 +72,7 @@ void EntryComposer::probe() {
 
 void EntryComposer::begin_session(const source::Open& open) {
   state_.session = {.id = open.session, .plays = open.plays};
+  state_.sensors.suspended = false;
   if (has_events_) state_.life = std::max(state_.life + 1, outlet_.floor_across_restores());
   state_.liveness.restart(state_.told_end(), !state_.cursor.empty(), open.resumes);
   state_.sensors.crashed = has_sensors_ && state_.joined && state_.liveness.is_starting();
@@ -87,7 +88,7 @@ void EntryComposer::begin_session(const source::Open& open) {
 }
 
 void EntryComposer::follow_restart(Era era) {
-  if (state_.joined && !state_.is_leaving && state_.era < era) {
+  if ((state_.joined || state_.sensors.suspended) && !state_.is_leaving && state_.era < era) {
     dismiss("timing was restarted, so every source must connect afresh");
     if (state_.is_leaving) write({}, {});
   }
@@ -105,6 +106,7 @@ void EntryComposer::begin_next_era() {
   state_.liveness = {};
   state_.closed = state_.reach = state_.recorded = {};
   state_.open.clear();
+  state_.sensors.own_watermark.reset();
   if (state_.timing) state_.timing->forming = {};
   if (state_.dating) state_.dating = dating_after(*state_.dating);
 }
@@ -190,7 +192,10 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
 }
 
 void EntryComposer::advance(Batch& batch, Record& record) {
-  for (const Reading& reading : batch.readings) ++open_entry(reading.pulse).saved.items;
+  for (const Reading& reading : batch.readings)
+    open_entry(std::max(reading.pulse, state_.closed)).saved.items +=
+        reading.pulse < state_.closed ? 0 : 1;
+  keep_as_late(state_, batch);
   for (const OpenEntry& entry : state_.open) {
     if (entry.saved.pulse >= batch.closed) break;
     if (entry.split.events() > 0) state_.liveness.lose({entry.saved.pulse, entry.saved.pulse + 1});
@@ -249,6 +254,13 @@ void EntryComposer::dismiss(std::string why) {
   sign_off(std::move(why));
 }
 
+void EntryComposer::suspend() {
+  state_.is_dismissed = state_.joined;
+  state_.is_leaving = state_.sensors.suspended = true;
+  state_.sensors.own_watermark = state_.sensors.own_watermark.value_or(state_.closed);
+  leave_if_placed();
+}
+
 /// It comes after every reading that is saved.
 void EntryComposer::interrupt() {
   interrupted_at_ = state_.open.empty() ? state_.closed : state_.open.back().saved.pulse;
@@ -274,6 +286,7 @@ void EntryComposer::sign_off(std::string why) {
   state_.is_leaving = true;
   leave_if_placed();
   state_.session.ended = std::move(why);
+  state_.sensors.suspended = false;
   if (!state_.timing) return;
   state_.timing->idle = true;
   state_.closed = std::max(state_.closed, state_.told_end());

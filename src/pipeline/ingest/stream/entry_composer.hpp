@@ -65,6 +65,7 @@ class EntryComposer : public OrderBook {
   int64_t label_ns() const override { return outlet_.label_ns(); }
   std::optional<int64_t> era_age_ns() const final;
   void dismiss(std::string why) override;
+  void suspend() override;
   void write_order(Record record, Bytes given) override;
   void write_section(TableSection section, Bytes values) override;
 

@@ -275,11 +275,13 @@ void Stream::obey_queued() {
       ++queued;
       continue;
     }
-    const bool was_open = entry_composer_->state().session.ended.empty();
+    const StreamState& state = entry_composer_->state();
+    const bool was_open = state.session.ended.empty();
+    const uint64_t signed_off = state.signed_off;
     CommandReply reply = obey(order);
     obeyed_.push_back({entry_composer_->next(), std::move(reply), std::move(queued->done)});
     // The source learns what has happened when it opens again.
-    if (was_open && !entry_composer_->state().session.ended.empty()) drop_guest();
+    if (was_open && (!state.session.ended.empty() || state.signed_off != signed_off)) drop_guest();
     const bool restated = order.command.settings && settings_reader_;
     queued = queued_.erase(queued);
     if (restated && !entry_composer_->missing_settings()) {

@@ -79,6 +79,12 @@ std::optional<HistogramId> binning_kept_by(const Command& command, const Setting
   return wanted == *old && !fills ? std::optional(old->id) : std::nullopt;
 }
 
+void set_hold(RunPlan& run, uint8_t bit, bool holds, Record& record) {
+  if (((run.held & bit) != 0) == holds) return;
+  run.held ^= bit;
+  record.runs.push_back(run);
+}
+
 Timeline::Timeline(const Instrument& instrument, TimingState& state)
     : instrument_(instrument), state_(state) {
   if (std::exchange(state_.keeps_run_lacked, true) || state_.revision == 0) return;
@@ -95,6 +101,7 @@ bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
   size_t taken = 0;
   while (true) {
     if (next_command(forming.end) == forming.end) cut(record);
+    steer_runs(record);
     if (settings_due()) {
       if (!settings_ || record.settings) break;
       apply_settings(era, offset, record);
@@ -195,6 +202,23 @@ void Timeline::cut(Record& record) {
   }
 }
 
+void Timeline::steer_runs(Record& record) {
+  if (!state_.runs.empty() && state_.runs.front().queued) {
+    cut(record);
+    RunPlan& run = state_.runs.front();
+    run.begin = state_.forming.end;
+    run.queued = false;
+    record.runs.push_back(run);
+  }
+  std::erase_if(state_.pauses, [&](const PlannedPause& pause) {
+    const auto run = std::ranges::find(state_.runs, pause.run, &RunPlan::id);
+    if (run == state_.runs.end()) return true;
+    if (pause.at > state_.forming.end) return false;
+    set_hold(*run, PulseInfo::kPaused, pause.paused, record);
+    return true;
+  });
+}
+
 bool Timeline::follows_briefly(Pulse pulse) const {
   return state_.last_pulse &&
          static_cast<double>(pulse - *state_.last_pulse - 1) < instrument_.pulse_hz;
@@ -208,7 +232,7 @@ void Timeline::skip(Pulse end, bool brief, Record& record) {
       record.runs.push_back(run);
     }
     // The next pulse, which would have brought these IDs' time, is outside the run.
-    if (brief && run.begin < end && run.end == end) {
+    if (brief && run.begin < end && run.end == end && run.held == 0) {
       const Pulse first = std::max(run.begin, *state_.last_pulse + 1);
       state_.forming.skipped = static_cast<uint32_t>(end - first);
       state_.last_pulse = end - 1;
@@ -263,15 +287,16 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
 }
 
 void Timeline::take_pulse(PulseInfo info, Record& record) {
-  info.vetoed = (info.veto_bits & state_.veto_mask) != 0;
   const uint64_t skipped = state_.last_pulse ? info.pulse - *state_.last_pulse - 1 : 0;
   const RunPlan* within = run_at(info.pulse);
+  info.held = within != nullptr ? within->held : 0;
+  info.vetoed = (info.veto_bits & state_.veto_mask) != 0 || info.held != 0;
   const uint64_t own = within != nullptr ? std::min(skipped, info.pulse - within->begin) : skipped;
   info.skipped = follows_briefly(info.pulse) ? static_cast<uint32_t>(own) : 0;
   state_.last_pulse = info.pulse;
   state_.forming.pulses.push_back(info);
   ++state_.forming.end;
-  if (within == nullptr) return;
+  if (within == nullptr || info.held != 0) return;
 
   RunPlan& run = state_.runs.front();
   state_.run_pulses += 1 + info.skipped;

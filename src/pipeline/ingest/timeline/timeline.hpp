@@ -20,6 +20,9 @@ bool changes_masks(const Command& command);
 std::optional<HistogramId> binning_kept_by(const Command& command, const Settings& settings,
                                            const TimingState& state);
 
+/// Sets or clears one of a run's `held` bits from its next pulse on, and records any change.
+void set_hold(RunPlan& run, uint8_t bit, bool holds, Record& record);
+
 /// Turns the timing system's closed pulses and the planned commands into windows.
 class Timeline {
  public:
@@ -43,6 +46,8 @@ class Timeline {
   bool settings_due() const;
   const RunPlan* run_at(Pulse pulse) const;
   void cut(Record& record);
+  /// Begins a queued run whose turn has come, and makes the pauses that are due.
+  void steer_runs(Record& record);
   /// Makes one window of the undeclared IDs up to `end`.
   void skip(Pulse end, bool brief, Record& record);
   /// Whether the IDs between the last pulse and this one are few enough to count as time.

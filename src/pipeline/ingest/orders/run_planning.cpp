@@ -1,0 +1,148 @@
+#include "pipeline/ingest/orders/run_planning.hpp"
+
+#include <algorithm>
+
+#include "pipeline/ingest/timeline/timeline.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+std::optional<std::string> check_room(const TimingState& state) {
+  if (state.runs.size() >= kMaxPlanned)
+    return fmt::format("{} runs are planned already", kMaxPlanned);
+  if (encode(state.runs).size() <= kMaxPlannedRunBytes) return std::nullopt;
+  return fmt::format("the planned runs have over {} bytes of titles and fields already",
+                     kMaxPlannedRunBytes);
+}
+
+/// Whether a run that has no end yet may be given one by the next run's start: it is only planned,
+/// or its time is due to be up by then.
+bool gives_way_at(Pulse at, const Instrument& instrument, Pulse closed, const TimingState& state) {
+  const RunPlan& last = state.runs.back();
+  if (last.end || last.queued || at <= last.begin) return false;
+  if (last.begin > closed) return true;
+  const uint64_t pulses = state.run_pulses + (at - closed);
+  return last.preset.seconds > 0 &&
+         static_cast<double>(pulses) / instrument.pulse_hz >= last.preset.seconds;
+}
+
+CommandReply start_run(const Instrument& instrument, Pulse closed, const Command& command,
+                       TimingState& state, Record& record) {
+  if (auto cause = check_room(state)) return {.error = std::move(*cause)};
+  const bool follows = !state.runs.empty();
+  if (follows && command.at && gives_way_at(*command.at, instrument, closed, state)) {
+    state.runs.back().end = command.at;
+    state.runs.back().stopped_by = command.by;
+    record.runs.push_back(state.runs.back());
+  }
+  const bool queued = follows && command.queues;
+  Pulse begin = queued ? kPulseLimit - 1 : command.at.value_or(closed);
+  if (follows && !queued) {
+    if (auto cause = check_start(command.at, state)) return {.error = std::move(*cause)};
+    begin = std::max(begin, *state.runs.back().end);
+  }
+  state.runs.push_back({.id = ++state.last_run,
+                        .title = command.name,
+                        .begin = begin,
+                        .preset = command.preset,
+                        .started_by = command.by,
+                        .waits_for_pulse = !command.at,
+                        .fields = command.fields,
+                        .gates = command.gates,
+                        .held = command.gates.empty() ? uint8_t{0} : PulseInfo::kGated,
+                        .queued = queued});
+  record.runs.push_back(state.runs.back());
+  return {.at = queued ? closed : begin, .run = state.last_run, .queued = queued};
+}
+
+/// The run that the command names, or else the first that goes on until `end`.
+auto run_meant_by(const Command& command, Pulse end, TimingState& state) {
+  return std::ranges::find_if(state.runs, [&](const RunPlan& plan) {
+    return command.run == kNoRun ? plan.end.value_or(end) >= end : plan.id == command.run;
+  });
+}
+
+CommandReply refuse_as_absent(const Command& command, const TimingState& state) {
+  if (command.run > state.last_run) return refuse("there is no run {}", command.run);
+  if (command.run != kNoRun) return refuse("run {} has already stopped", command.run);
+  return command.at ? refuse("no run is going on at pulse {}", *command.at)
+                    : refuse("no run is going on");
+}
+
+CommandReply refuse_as_not_begun(const RunPlan& run) {
+  if (run.queued) return refuse("run {} is queued, so its pulses are not known yet", run.id);
+  return refuse("run {} does not begin until pulse {}", run.id, run.begin);
+}
+
+CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+  const Pulse at = command.at.value_or(closed);
+  const auto run = run_meant_by(command, at, state);
+  if (run == state.runs.end()) return refuse_as_absent(command, state);
+  if (run->end && *run->end < at) return refuse("run {} stops at pulse {}", run->id, *run->end);
+  if (command.at && at < run->begin) return refuse_as_not_begun(*run);
+  CommandReply reply{.at = at, .run = run->id};
+  // The root finishes an empty run at once, so its plan must not change again.
+  const bool empty = at <= run->begin;
+  run->cancelled = empty && run->begin > closed;
+  run->begin = std::min(run->begin, at);
+  run->end = at;
+  run->stopped_by = command.by;
+  record.runs.push_back(*run);
+  if (run->cancelled) state.cancelled.push_back(run->id);
+  if (state.cancelled.size() > kMaxPlanned) state.cancelled.erase(state.cancelled.begin());
+  if (empty) state.runs.erase(run);
+  return reply;
+}
+
+/// To hold a run that is held, or to release one that is not, is no mistake.
+CommandReply hold_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+  using enum Command::Kind;
+  const Pulse at = command.at.value_or(closed);
+  const auto run = run_meant_by(command, at + 1, state);
+  if (run == state.runs.end()) return refuse_as_absent(command, state);
+  if (run->end && *run->end <= at) return refuse("run {} stops at pulse {}", run->id, *run->end);
+  if (command.kind == kShutGate || command.kind == kOpenGate) {
+    if (run->gates.empty()) return refuse("run {} has no gate", run->id);
+    set_hold(*run, PulseInfo::kGated, command.kind == kShutGate, record);
+    return {.at = closed, .run = run->id};
+  }
+  if (at > closed && state.pauses.size() >= kMaxPlanned)
+    return refuse("at most {} pauses and resumptions can be planned ahead", kMaxPlanned);
+  state.pauses.insert(std::ranges::upper_bound(state.pauses, at, {}, &PlannedPause::at),
+                      {run->id, at, command.kind == kPauseRun});
+  return {.at = at, .run = run->id};
+}
+
+}  // namespace
+
+std::optional<std::string> check_start(std::optional<Pulse> at, const TimingState& state) {
+  if (state.runs.empty()) return std::nullopt;
+  const RunPlan& last = state.runs.back();
+  if (!last.end) return fmt::format("run {} has not been stopped", last.id);
+  if (at && *at < *last.end)
+    return fmt::format("run {} goes on until pulse {}", last.id, *last.end);
+  return check_room(state);
+}
+
+RunId stop_all_runs(Pulse closed, const std::string& by, TimingState& state, Record& record) {
+  RunId first = kNoRun;
+  for (const RunPlan& run : std::vector(state.runs)) {
+    if (run.end && *run.end <= closed) continue;
+    stop_run(closed, {.by = by, .run = run.id}, state, record);
+    if (first == kNoRun) first = run.id;
+  }
+  return first;
+}
+
+CommandReply plan_run(const Instrument& instrument, Pulse closed, const Command& command,
+                      TimingState& state, Record& record) {
+  if (command.kind == Command::Kind::kStartRun)
+    return start_run(instrument, closed, command, state, record);
+  if (command.kind != Command::Kind::kStopRun) return hold_run(closed, command, state, record);
+  if (!command.stops_all) return stop_run(closed, command, state, record);
+  const RunId first = stop_all_runs(closed, command.by, state, record);
+  return first == kNoRun ? refuse_as_absent(command, state)
+                         : CommandReply{.at = closed, .run = first};
+}
+
+}  // namespace halvard::ingest

@@ -1,0 +1,31 @@
+#pragma once
+
+// The orders that start, hold and stop runs.
+
+#include "model/instrument/instrument.hpp"
+#include "pipeline/ingest/state/state.hpp"
+
+namespace halvard::ingest {
+
+/// How many runs, how many pauses, and how many changes of settings may be planned ahead.
+inline constexpr size_t kMaxPlanned = 32;
+/// The plans of runs that have not ended travel in every entry.
+inline constexpr size_t kMaxPlannedRunBytes = size_t{96} << 10;
+
+template <class... Args>
+CommandReply refuse(fmt::format_string<Args...> text, Args&&... args) {
+  return {.error = fmt::format(text, std::forward<Args>(args)...)};
+}
+
+/// Why the runs so far leave no room for one that starts at `at`, if they do not.
+[[nodiscard]] std::optional<std::string> check_start(std::optional<Pulse> at,
+                                                     const TimingState& state);
+
+/// Stops or cancels each run at `closed`. Returns the first of them, if there is any.
+RunId stop_all_runs(Pulse closed, const std::string& by, TimingState& state, Record& record);
+
+/// As `plan`, for a command that is about runs.
+CommandReply plan_run(const Instrument& instrument, Pulse closed, const Command& command,
+                      TimingState& state, Record& record);
+
+}  // namespace halvard::ingest
