@@ -1,33 +1,33 @@
 #include "platform/channel.hpp"
 
-#include <fcntl.h>
 #include <sys/socket.h>
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 
 namespace halvard::shell {
 
-Channel::Channel(boost::asio::io_context& io, Descriptor socket, std::unique_ptr<TlsSession> tls)
-    : socket_(io, socket.release()), write_watch_(io), tls_(std::move(tls)) {}
+Channel::Channel(Loop& loop, Descriptor socket, std::unique_ptr<TlsSession> tls)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      watch_(loop.poller, socket_.get()),
+      tls_(std::move(tls)) {}
 
 void Channel::handshake(std::function<void()> done, boost::asio::thread_pool* aside) {
   if (!tls_ || aside == nullptr) {
     return go_on_with_handshake(!tls_ || tls_->handshake(failure_), std::move(done), aside);
   }
   lent_ = true;
-  boost::asio::post(*aside, [self = shared_from_this(), done = std::move(done), aside,
-                             loop = socket_.get_executor()]() mutable {
-    std::string failure;
-    const bool finished = self->tls_->handshake(failure);
-    boost::asio::post(loop,
-                      [self = std::move(self), done = std::move(done), aside, finished, failure] {
-                        self->lent_ = false;
-                        if (self->close_on_return_) return self->close({});
-                        self->failure_ = failure;
-                        self->go_on_with_handshake(finished, done, aside);
-                      });
-  });
+  boost::asio::post(
+      *aside, [self = shared_from_this(), done = std::move(done), aside, &loop = loop_]() mutable {
+        std::string failure;
+        const bool finished = self->tls_->handshake(failure);
+        loop.post([self = std::move(self), done = std::move(done), aside, finished, failure] {
+          self->lent_ = false;
+          if (self->close_on_return_) return self->close({});
+          self->failure_ = failure;
+          self->go_on_with_handshake(finished, done, aside);
+        });
+      });
 }
 
 void Channel::go_on_with_handshake(bool finished, std::function<void()> done,
@@ -42,8 +42,7 @@ void Channel::go_on_with_handshake(bool finished, std::function<void()> done,
 size_t Channel::read(std::span<const iovec> into) {
   if (!failure_.empty()) return 0;
   if (tls_) return tls_->read(into, failure_);
-  const ssize_t count =
-      ::readv(socket_.native_handle(), into.data(), static_cast<int>(into.size()));
+  const ssize_t count = ::readv(socket_.get(), into.data(), static_cast<int>(into.size()));
   if (count > 0) return static_cast<size_t>(count);
   if (count == 0) {
     failure_ = kPeerClosed;
@@ -74,42 +73,31 @@ size_t Channel::send(std::span<const iovec> from) {
   msghdr message{};
   message.msg_iov = const_cast<iovec*>(from.data());  // NOLINT(*-const-cast): it is only read
   message.msg_iovlen = from.size();
-  const ssize_t count = ::sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL);
+  const ssize_t count = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
   if (count >= 0) return static_cast<size_t>(count);
   if (errno != EAGAIN && errno != EINTR) write_failed_ = true;
   return 0;
 }
 
 void Channel::when_readable(std::function<void()> callback) {
-  socket_.async_wait(Socket::wait_read, [self = shared_from_this(), callback = std::move(callback)](
-                                            const boost::system::error_code& /*error*/) {
-    if (self->socket_.is_open()) callback();
-  });
+  if (socket_) watch_.when_readable(std::move(callback));
 }
 
 void Channel::when_writable(std::function<void()> callback) {
-  // Asio never takes back an interest in writing, and a Unix socket then wakes this process each
-  // time that its peer reads. So the wait is on a copy of the descriptor, which is closed after it.
-  boost::system::error_code no_copy;
-  write_watch_.assign(::fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0), no_copy);
-  (no_copy ? socket_ : write_watch_)
-      .async_wait(Socket::wait_write, [self = shared_from_this(), callback = std::move(callback)](
-                                          boost::system::error_code ignored) {
-        self->write_watch_.close(ignored);
-        if (self->socket_.is_open()) callback();
-      });
+  if (socket_) watch_.when_writable(std::move(callback));
 }
 
 bool Channel::peer_is_member() {
   if (tls_) return tls_->peer_has_certificate();
   ucred peer{};
   socklen_t size = sizeof peer;
-  return ::getsockopt(socket_.native_handle(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+  return ::getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
          (peer.uid == ::geteuid() || peer.uid == 0);
 }
 
-std::shared_ptr<Channel> Channel::move_to(boost::asio::io_context& io) {
-  auto moved = std::make_shared<Channel>(io, Descriptor(socket_.release()), std::move(tls_));
+std::shared_ptr<Channel> Channel::move_to(Loop& loop) {
+  stop_waiting();
+  auto moved = std::make_shared<Channel>(loop, std::move(socket_), std::move(tls_));
   moved->failure_ = failure_;
   moved->write_failed_ = write_failed_;
   close({});
@@ -117,7 +105,7 @@ std::shared_ptr<Channel> Channel::move_to(boost::asio::io_context& io) {
 }
 
 void Channel::finish_writing() {
-  ::shutdown(socket_.native_handle(), SHUT_WR);
+  ::shutdown(socket_.get(), SHUT_WR);
 }
 
 void Channel::close(std::string reason) {
@@ -125,9 +113,14 @@ void Channel::close(std::string reason) {
   write_failed_ = true;
   close_on_return_ = lent_;
   if (lent_) return;
-  boost::system::error_code ignored;
-  write_watch_.close(ignored);
-  socket_.close(ignored);
+  stop_waiting();
+  socket_ = Descriptor();
+}
+
+void Channel::stop_waiting() {
+  // They may own the caller, so they are destroyed later.
+  Poller::Watch::Callbacks callbacks = watch_.cancel();
+  if (callbacks.front() || callbacks.back()) loop_.post([callbacks = std::move(callbacks)] {});
 }
 
 }  // namespace halvard::shell

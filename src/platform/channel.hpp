@@ -2,7 +2,6 @@
 
 #include <sys/uio.h>
 
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/thread_pool.hpp>
 
 #include <functional>
@@ -11,6 +10,7 @@
 #include <string>
 
 #include "platform/files.hpp"
+#include "platform/loop.hpp"
 #include "platform/tls.hpp"
 
 namespace halvard::shell {
@@ -18,7 +18,7 @@ namespace halvard::shell {
 /// A connected socket that never blocks, with or without TLS.
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
-  Channel(boost::asio::io_context& io, Descriptor socket, std::unique_ptr<TlsSession> tls);
+  Channel(Loop& loop, Descriptor socket, std::unique_ptr<TlsSession> tls);
 
   /// Finishes connecting, and calls back even if that fails. With `aside`, which is joined before
   /// the loop ends, the arithmetic is done there.
@@ -31,7 +31,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   /// Sends what `write` took but could not send yet, and returns whether that is done.
   bool flush();
 
-  /// Each calls back once, unless the channel is closed first.
+  /// Each calls back once, unless the channel is closed or destroyed first.
   void when_readable(std::function<void()> callback);
   void when_writable(std::function<void()> callback);
 
@@ -42,19 +42,19 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool peer_is_member();
 
   /// Gives the socket to a new channel on another loop. No wait of this one calls back any more.
-  std::shared_ptr<Channel> move_to(boost::asio::io_context& io);
+  std::shared_ptr<Channel> move_to(Loop& loop);
   void finish_writing();
   void close(std::string reason);
 
  private:
-  using Socket = boost::asio::posix::stream_descriptor;
-
   void go_on_with_handshake(bool finished, std::function<void()> done,
                             boost::asio::thread_pool* aside);
   size_t send(std::span<const iovec> from);
+  void stop_waiting();
 
-  Socket socket_;
-  Socket write_watch_;
+  Loop& loop_;
+  Descriptor socket_;
+  Poller::Watch watch_;
   std::unique_ptr<TlsSession> tls_;
   std::string failure_;
   bool write_failed_ = false;

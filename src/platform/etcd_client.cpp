@@ -59,7 +59,7 @@ void EtcdClient::warm_up() {
     member.warmed_at = Loop::now();
     const std::optional<Route> route = network_.route(member.address);
     if (!route) continue;
-    member.warming = open_channel(loop_.io(), tls_, *route,
+    member.warming = open_channel(loop_, tls_, *route,
                                   [&member](std::shared_ptr<Channel> channel, const std::string&) {
                                     if (channel) member.idle.push_back(std::move(channel));
                                   });
@@ -100,7 +100,7 @@ void EtcdClient::call(size_t member, std::string_view path, const nlohmann::json
     return;
   }
   call.opening =
-      open_channel(loop_.io(), tls_, *route,
+      open_channel(loop_, tls_, *route,
                    [this, &call](std::shared_ptr<Channel> channel, const std::string& failure) {
                      if (!channel) return finish(call, failure);
                      call.channel = std::move(channel);

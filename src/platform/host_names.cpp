@@ -2,8 +2,8 @@
 
 #include <resolv.h>
 
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/post.hpp>
 
 #include <fstream>
 #include <map>
@@ -112,12 +112,11 @@ KnownNames& known_names() {
 
 }  // namespace
 
-std::shared_ptr<void> find_address(boost::asio::io_context& io, const Route& route,
-                                   AddressFound found) {
-  return known_names().find(
-      route, [&io, found = std::move(found)](const Ipv4& address, const std::string& failure) {
-        boost::asio::post(io, [=] { found(address, failure); });
-      });
+std::shared_ptr<void> find_address(Post post, const Route& route, AddressFound found) {
+  return known_names().find(route, [post = std::move(post), found = std::move(found)](
+                                       const Ipv4& address, const std::string& failure) {
+    post([=] { found(address, failure); });
+  });
 }
 
 }  // namespace halvard::shell

@@ -4,7 +4,6 @@
 // its last known address is used at once, and it is looked up in the background. So name servers
 // that are slow or away stop no connection to a host that is where it was.
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/address_v4.hpp>
 
 #include <functional>
@@ -18,8 +17,10 @@ namespace halvard::shell {
 using AddressFound =
     std::function<void(const boost::asio::ip::address_v4& address, const std::string& failure)>;
 
-/// Calls back later, on `io`. The result must be dropped before `io` is destroyed.
-[[nodiscard]] std::shared_ptr<void> find_address(boost::asio::io_context& io, const Route& route,
-                                                 AddressFound found);
+/// Passes a callback from any thread to the caller's event loop.
+using Post = std::function<void(std::function<void()>)>;
+
+/// Calls back through `post`, which it uses only until the result is dropped.
+[[nodiscard]] std::shared_ptr<void> find_address(Post post, const Route& route, AddressFound found);
 
 }  // namespace halvard::shell

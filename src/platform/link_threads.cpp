@@ -2,16 +2,13 @@
 
 #include <pthread.h>
 
-#include <boost/asio/executor_work_guard.hpp>
-
 namespace halvard::shell {
 
 LinkThreads::LinkThreads(size_t count) : threads_(count) {
   for (Thread& each : threads_) {
-    each.thread = std::thread([&io = each.loop.io()] {
+    each.thread = std::thread([&each] {
       ::pthread_setname_np(::pthread_self(), "links");
-      const auto work = boost::asio::make_work_guard(io);
-      io.run();
+      while (!each.stopped) each.loop.step();
     });
   }
 }
@@ -24,7 +21,7 @@ Loop& LinkThreads::next() {
 void LinkThreads::stop() {
   for (Thread& each : threads_) {
     if (!each.thread.joinable()) continue;
-    each.loop.post([&io = each.loop.io()] { io.stop(); });
+    each.loop.post([&each] { each.stopped = true; });
     each.thread.join();
   }
 }

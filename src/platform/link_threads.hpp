@@ -24,6 +24,7 @@ class LinkThreads {
  private:
   struct Thread {
     Loop loop;
+    bool stopped = false;
     std::thread thread;
   };
 

@@ -51,8 +51,7 @@ Listener::~Listener() {
 
 void Listener::add_port(Descriptor socket, bool tls) {
   const int number = socket.get();
-  ports_.push_back(
-      {std::make_shared<Channel>(loop_.io(), std::move(socket), nullptr), number, tls});
+  ports_.push_back({std::make_shared<Channel>(loop_, std::move(socket), nullptr), number, tls});
 }
 
 void Listener::accept_from(Port& port) {
@@ -83,7 +82,7 @@ void Listener::meet(Descriptor socket, bool tls) {
     tune_unix_socket(socket);
   }
   const uint64_t id = next_id_++;
-  const auto channel = std::make_shared<Channel>(loop_.io(), std::move(socket), std::move(session));
+  const auto channel = std::make_shared<Channel>(loop_, std::move(socket), std::move(session));
   strangers_[id] = {.channel = channel,
                     .deadline = loop_.after(kGreetingLimit, [this, id] { dismiss(id); })};
   if (tls && !handshakes_) handshakes_.emplace(1);

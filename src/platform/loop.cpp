@@ -1,7 +1,5 @@
 #include "platform/loop.hpp"
 
-#include <boost/asio/post.hpp>
-
 namespace halvard::shell {
 namespace {
 
@@ -14,12 +12,31 @@ constexpr Duration kMaxDelay = std::chrono::hours(24 * 365);
 }  // namespace
 
 Loop::~Loop() {
-  // A timer's callback may own something that sets a timer as it is destroyed.
-  while (!timers_.empty()) std::exchange(timers_, {}).clear();
+  drop_callbacks();
+  poller.shut_down_asio();
+  drop_callbacks();
+}
+
+void Loop::drop_callbacks() {
+  // A callback may own something that adds another as it is destroyed.
+  for (bool dropped = true; dropped;) {
+    std::unique_lock lock(mutex_);
+    const auto posted = std::exchange(posted_, {});
+    lock.unlock();
+    const auto taken = std::exchange(taken_, {});
+    const auto timers = std::exchange(timers_, {});
+    dropped = poller.drop_callbacks() || !posted.empty() || !taken.empty() || !timers.empty();
+  }
 }
 
 void Loop::post(std::function<void()> callback) {
-  boost::asio::post(io_, std::move(callback));
+  std::unique_lock lock(mutex_);
+  posted_.push_back(std::move(callback));
+  if (!std::exchange(asleep_, false)) return;
+  // The callback may end the loop's life as soon as the lock is free.
+  const Poller::Bell bell = poller.bell();
+  lock.unlock();
+  bell.ring();
 }
 
 Pending Loop::after(Duration delay, std::function<void()> callback) {
@@ -37,54 +54,62 @@ Pending Loop::after(Duration delay, std::function<void()> callback) {
     }
     sweep_at_size_ = 2 * timers_.size() + 64;
   }
-  const Instant due = now() + std::min(delay, kMaxDelay);
-  timers_.emplace(due, Timer{handle.watch(), std::move(guarded)});
-  if (due < armed_for_) arm();
+  timers_.emplace(now() + std::min(delay, kMaxDelay), Timer{handle.watch(), std::move(guarded)});
   return std::move(handle);
 }
 
-void Loop::skip_cancelled() {
-  if (armed_for_ == Instant::min() || timers_.empty()) return;
-  if (timers_.begin()->second.wanted.expired()) arm();
+void Loop::step() {
+  if (poller.run_one()) return;
+  if (!timers_.empty() && timers_.begin()->first <= released_) {
+    return timers_.extract(timers_.begin()).mapped().callback();
+  }
+  if (!posts_run_) {
+    posts_run_ = 0;
+    taken_.clear();
+    const std::scoped_lock lock(mutex_);
+    taken_.swap(posted_);
+  }
+  if (*posts_run_ < taken_.size()) return std::exchange(taken_[(*posts_run_)++], nullptr)();
+  begin_turn();
 }
 
-void Loop::arm() {
-  armed_for_ = Instant::min();
+void Loop::begin_turn() {
+  posts_run_.reset();
+  const Instant due = first_wanted_timer();
+  Duration limit = due == Instant::max() ? Duration::max() : due - now();
+  std::unique_lock lock(mutex_);
+  if (!posted_.empty() || catch_up_) limit = Duration::zero();
+  asleep_ = limit > Duration::zero();
+  lock.unlock();
+  poller.wait(std::max(limit, Duration::zero()));
+  lock.lock();
+  asleep_ = false;
+  lock.unlock();
+  release_timers();
+}
+
+Instant Loop::first_wanted_timer() {
   while (!timers_.empty() && timers_.begin()->second.wanted.expired()) {
     timers_.extract(timers_.begin());
   }
-  armed_for_ = timers_.empty() ? Instant::max() : timers_.begin()->first;
-  if (timers_.empty()) return;
-  alarm_.expires_at(armed_for_);
-  alarm_.async_wait([this](const boost::system::error_code& cancelled) {
-    const Instant time = now();
-    if (cancelled || armed_for_ == Instant::min() || time < armed_for_) return;
-    const Duration late = time - std::exchange(armed_for_, Instant::min());
-    if (late < kOverdue) return fire(time);
-    let_input_in(time, time + std::min(late, kMaxCatchUp));
-  });
+  return timers_.empty() ? Instant::max() : timers_.begin()->first;
 }
 
-void Loop::let_input_in(Instant due, Instant until) {
-  // Asio polls between the two posts, and runs what it found before the second.
-  post([=, this, seen = inputs_] {
-    post([=, this] {
-      if (inputs_ == seen || now() >= until) return fire(due);
-      let_input_in(due, until);
-    });
-  });
-}
-
-void Loop::fire(Instant due) {
-  try {
-    while (!timers_.empty() && timers_.begin()->first <= due) {
-      timers_.extract(timers_.begin()).mapped().callback();
-    }
-  } catch (...) {
-    arm();
-    throw;
+void Loop::release_timers() {
+  const bool quiet = !std::exchange(had_input_, false) && !poller.has_ready();
+  const Instant time = now();
+  if (catch_up_) {
+    if (!quiet && time < catch_up_->until) return;
+    released_ = catch_up_->due;
+    return catch_up_.reset();
   }
-  arm();
+  if (timers_.empty() || time < timers_.begin()->first) return;
+  const Duration late = time - timers_.begin()->first;
+  if (late < kOverdue) {
+    released_ = time;
+  } else {
+    catch_up_ = {time, time + std::min(late, kMaxCatchUp)};
+  }
 }
 
 }  // namespace halvard::shell

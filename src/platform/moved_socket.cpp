@@ -24,8 +24,9 @@ void MovedSocket::start(Connection& owner) {
   };
   unwritten_bytes_ = carrier_->outbox_.bytes();
   tell_when_drained_ = unwritten_bytes_ > 0;
-  post([channel = std::exchange(owner.channel_, nullptr)->move_to(thread_.io())](
-           Connection& carrier) { carrier.attach(channel); });
+  post([channel = std::exchange(owner.channel_, nullptr)->move_to(thread_)](Connection& carrier) {
+    carrier.attach(channel);
+  });
 }
 
 void MovedSocket::send(Outbox outbox) {

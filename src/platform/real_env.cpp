@@ -3,9 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
 #include <boost/asio/thread_pool.hpp>
 
 #include <atomic>
@@ -22,6 +20,7 @@
 #include "platform/machine_shelves.hpp"
 #include "platform/process_setup.hpp"
 #include "platform/route_watch.hpp"
+#include "platform/signal_watch.hpp"
 #include "platform/sockets.hpp"
 
 namespace halvard::shell {
@@ -31,14 +30,6 @@ namespace asio = boost::asio;
 
 /// Background work yields to every live path, but is not starved as it would be when idle-class.
 constexpr int kBackgroundNice = 10;
-
-void await_signals(asio::signal_set& signals, const std::function<void()>& callback) {
-  signals.async_wait([&signals, callback](const boost::system::error_code& cancelled, int) {
-    if (cancelled) return;
-    await_signals(signals, callback);
-    callback();
-  });
-}
 
 uint64_t random_seed() {
   std::random_device device;
@@ -65,10 +56,9 @@ struct RealEnv::State {
   /// They post to `loop`, and what `loop` owns posts to them. So they stop first and go last.
   std::optional<LinkThreads> link_threads;
   Loop loop;
-  asio::executor_work_guard<asio::io_context::executor_type> work{loop.io().get_executor()};
   std::mt19937_64 random{random_seed()};
   std::atomic<bool> stopping = false;
-  std::list<asio::signal_set> signals;
+  std::list<SignalWatch> signals;
   EtcdClient etcd{loop, tls, network};
   EtcdStore meta{loop, etcd};
   RouteWatch routes{loop, network};
@@ -95,11 +85,9 @@ bool RealEnv::run_until(const std::function<bool()>& done, Duration limit) {
   bool expired = false;
   Pending deadline;
   if (limit != Duration::max()) deadline = after(limit, [&expired] { expired = true; });
-  // Other code with sockets of its own may have stopped the context itself.
-  io().restart();
   while (!done()) {
-    state_->loop.skip_cancelled();
-    if (expired || state_->stopping.exchange(false) || io().run_one() == 0) return false;
+    if (expired || state_->stopping.exchange(false)) return false;
+    state_->loop.step();
   }
   return true;
 }
@@ -114,7 +102,7 @@ void RealEnv::post(std::function<void()> callback) {
 }
 
 void RealEnv::on_signal(int signal, std::function<void()> callback) {
-  await_signals(state_->signals.emplace_back(io(), signal), callback);
+  state_->signals.emplace_back(state_->loop.poller, signal, std::move(callback));
 }
 
 void RealEnv::answer(MessageType type, std::function<Packet(const Message&)> reply) {
@@ -140,7 +128,11 @@ void RealEnv::use_link_threads(size_t count) {
 }
 
 asio::io_context& RealEnv::io() {
-  return state_->loop.io();
+  return state_->loop.poller.io();
+}
+
+Loop& RealEnv::loop() {
+  return state_->loop;
 }
 
 Access& RealEnv::access() {
@@ -235,7 +227,7 @@ std::unique_ptr<Link> RealEnv::dial(const Address& peer) {
     });
   };
   connection->opening =
-      open_channel(io(), state_->tls, *route,
+      open_channel(state_->loop, state_->tls, *route,
                    [weak = std::weak_ptr(connection)](std::shared_ptr<Channel> channel,
                                                       const std::string& failure) {
                      const auto own = weak.lock();

@@ -18,6 +18,7 @@ class context;
 namespace halvard::shell {
 
 class EtcdClient;
+class Loop;
 
 /// The `Env` of a real process: one event loop on the thread that calls `run`. A program may have
 /// several, on different threads. It must outlive its links and whatever else uses it.
@@ -53,7 +54,9 @@ class RealEnv final : public Env {
   /// of this many other threads. Callbacks stay on this one. Call it at most once.
   void use_link_threads(size_t count);
 
-  /// For code with sockets of its own.
+  /// For code with descriptors of its own.
+  Loop& loop();
+  /// For libraries that are built on Asio. A loop that uses it pays more for each turn.
   boost::asio::io_context& io();
   /// Checks outsiders' tokens. From the first call on it follows their list in etcd, and
   /// `listen` takes outsiders' links too.

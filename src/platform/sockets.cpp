@@ -6,8 +6,6 @@
 #include <sys/un.h>
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 
 #include "base/error.hpp"
 #include "platform/host_names.hpp"
@@ -17,7 +15,6 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
-using boost::system::error_code;
 
 constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 /// Shorter than the kernel's pauses between tries, so that a healed network is soon used again.
@@ -49,8 +46,8 @@ bool use_path(const Descriptor& socket, const std::filesystem::path& path,
 /// One attempt to connect. Only the caller's handle owns it, so dropping that abandons it.
 class Opening : public std::enable_shared_from_this<Opening> {
  public:
-  Opening(asio::io_context& io, TlsContexts& tls, Opened opened)
-      : io_(io), tls_(tls), opened_(std::move(opened)), limit_(io) {}
+  Opening(Loop& loop, TlsContexts& tls, Opened opened)
+      : loop_(loop), tls_(tls), opened_(std::move(opened)) {}
   ~Opening() {
     if (channel_) channel_->close("abandoned");
   }
@@ -60,10 +57,10 @@ class Opening : public std::enable_shared_from_this<Opening> {
   void start(const Route& route) {
     if (!route.socket.empty()) {
       const std::string failure = connect_path(route.socket);
-      asio::post(io_, step([this, failure] { finish(failure); }));
+      loop_.post(step([this, failure] { finish(failure); }));
       return;
     }
-    lookup_ = find_address(io_, route,
+    lookup_ = find_address(std::bind_front(&Loop::post, &loop_), route,
                            step([this, port = route.port](const asio::ip::address_v4& address,
                                                           const std::string& failure) {
                              if (!failure.empty()) return finish(failure);
@@ -85,7 +82,7 @@ class Opening : public std::enable_shared_from_this<Opening> {
       return errno == ENOENT || errno == ECONNREFUSED ? "it is not running" : last_error();
     }
     tune_unix_socket(socket);
-    channel_ = std::make_shared<Channel>(io_, std::move(socket), nullptr);
+    channel_ = std::make_shared<Channel>(loop_, std::move(socket), nullptr);
     return {};
   }
 
@@ -98,11 +95,10 @@ class Opening : public std::enable_shared_from_this<Opening> {
     }
     tune_tcp_socket(socket);
     auto session = std::make_unique<TlsSession>(tls_.client(), number, TlsSession::Side::kClient);
-    channel_ = std::make_shared<Channel>(io_, std::move(socket), std::move(session));
-    limit_.expires_after(kConnectLimit);
-    limit_.async_wait(step([this](error_code /*cancelled*/) {
-      if (!connected_) finish("its machine does not answer");
-    }));
+    channel_ = std::make_shared<Channel>(loop_, std::move(socket), std::move(session));
+    limit_ = loop_.after(kConnectLimit, step([this] {
+                           if (!connected_) finish("its machine does not answer");
+                         }));
     channel_->when_writable(step([this, number] {
       int error = 0;
       socklen_t size = sizeof error;
@@ -118,20 +114,20 @@ class Opening : public std::enable_shared_from_this<Opening> {
     std::exchange(opened_, nullptr)(std::move(channel_), failure);
   }
 
-  asio::io_context& io_;
+  Loop& loop_;
   TlsContexts& tls_;
   Opened opened_;
   std::shared_ptr<void> lookup_;
-  asio::steady_timer limit_;
+  Pending limit_;
   std::shared_ptr<Channel> channel_;
   bool connected_ = false;
 };
 
 }  // namespace
 
-std::shared_ptr<void> open_channel(asio::io_context& io, TlsContexts& tls, const Route& route,
+std::shared_ptr<void> open_channel(Loop& loop, TlsContexts& tls, const Route& route,
                                    Opened opened) {
-  auto opening = std::make_shared<Opening>(io, tls, std::move(opened));
+  auto opening = std::make_shared<Opening>(loop, tls, std::move(opened));
   opening->start(route);
   return opening;
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
-
 #include <functional>
 #include <memory>
 
@@ -15,8 +13,8 @@ using Opened = std::function<void(std::shared_ptr<Channel>, const std::string& f
 
 /// Connects by Unix socket if the route has one, and otherwise by TLS. It calls back later, and
 /// waits for a paused peer for as long as the returned handle lives.
-[[nodiscard]] std::shared_ptr<void> open_channel(boost::asio::io_context& io, TlsContexts& tls,
-                                                 const Route& route, Opened opened);
+[[nodiscard]] std::shared_ptr<void> open_channel(Loop& loop, TlsContexts& tls, const Route& route,
+                                                 Opened opened);
 
 /// These return a listening socket that never blocks, or throw `Error`.
 Descriptor listen_on_path(const std::filesystem::path& path);

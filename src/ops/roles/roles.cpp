@@ -45,6 +45,7 @@ namespace {
 /// Workers and nodes are many, and their messages are small.
 constexpr size_t kLittleFreedMemory = size_t{4} << 20;
 constexpr size_t kLinkThreads = 2;
+constexpr size_t kHostsPerEtcdThread = 8;
 constexpr Duration kOrphanCheckPause = 10s;
 
 class LogProcess final : public Role {
@@ -186,6 +187,9 @@ void serve(const Cluster& cluster, const Address& address) {
     for (const char* port : {":1", ":2"}) std::filesystem::remove(address + port);
     // Members must reach each other directly, whatever proxy the user's shell names.
     ::setenv("NO_PROXY", "*", 1);  // NOLINT(concurrency-mt-unsafe)
+    // Go wakes a spare thread for each message, which is a quarter of an idle member's cost.
+    const size_t threads = 1 + cluster.facility.hosts.size() / kHostsPerEtcdThread;
+    ::setenv("GOMAXPROCS", std::to_string(threads).c_str(), 0);  // NOLINT(concurrency-mt-unsafe)
     // etcd takes these for flags.
     unset_variables("ETCD_");
     become(command);

@@ -95,7 +95,7 @@ void Supervisor::start(Child& child) {
                                 logs_.empty() ? logs_ : logs_ / (flat_name(address) + ".log"));
     shell::Descriptor exit(static_cast<int>(::syscall(SYS_pidfd_open, child.pid, 0)));
     if (!exit) throw Error("cannot watch process {}: {}", child.pid, shell::last_error());
-    child.watch = std::make_shared<shell::Channel>(env_.io(), std::move(exit), nullptr);
+    child.watch = std::make_shared<shell::Channel>(env_.loop(), std::move(exit), nullptr);
     child.watch->when_readable([this, &child] { on_exit(child); });
   } catch (const Error& error) {
     spdlog::error("cannot start {}: {}", address, error.what());

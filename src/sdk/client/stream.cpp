@@ -1,6 +1,7 @@
 #include "sdk/client/stream.hpp"
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
@@ -80,7 +81,8 @@ void Stream::connect(const std::string& host, const std::string& port, const std
       std::make_shared<asio::steady_timer>(io, asio::steady_timer::time_point::max());
   const auto found = std::make_shared<std::optional<asio::ip::address_v4>>();
   auto lookup = shell::find_address(
-      io, {.host = host},
+      [&io](std::function<void()> callback) { asio::post(io, std::move(callback)); },
+      {.host = host},
       [found, weak = std::weak_ptr(timer)](const auto& address, const std::string& failure) {
         if (failure.empty()) *found = address;
         if (const auto waiting = weak.lock()) waiting->cancel();
