@@ -37,11 +37,12 @@ void ClockWatch::ask(Peer& peer) {
   if (!peer.link) {
     peer.link = env_.dial(peer.address);
     peer.link->on_close = [&peer](const std::string& /*reason*/) { peer.link.reset(); };
-    peer.link->on_message = [this, &peer, is_new = true](const Message& message) mutable {
+    peer.link_is_new = true;
+    peer.link->on_message = [this, &peer](const Message& message) {
       peer.asked_at.reset();
       std::ignore = dispatch(message, [this](const ToldTime& answer) { take(answer); });
       // The first round trip includes making the link.
-      if (std::exchange(is_new, false)) ask(peer);
+      if (std::exchange(peer.link_is_new, false)) ask(peer);
     };
   }
   peer.asked_at = env_.now();

@@ -30,6 +30,7 @@ class ClockWatch {
     std::unique_ptr<Link> link;
     /// When the question was asked that it has yet to answer.
     std::optional<Instant> asked_at;
+    bool link_is_new = false;
   };
 
   void ask_all();
