@@ -4,6 +4,7 @@ from ._errors import HalvardError, RefusedError, UnavailableError
 from ._histogram import Axis, Histogram
 from ._instrument import Instrument, connect
 from ._records import Exposure, Frame, LatePart, Reading, Region, Run, SensorSummary, SourceTally
+from ._scan import Scan
 from .source import Source, SourceError
 
 __all__ = [
@@ -18,6 +19,7 @@ __all__ = [
     "RefusedError",
     "Region",
     "Run",
+    "Scan",
     "SensorSummary",
     "Source",
     "SourceError",

@@ -14,7 +14,7 @@ import urllib.parse
 import weakref
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from ._errors import HalvardError, RefusedError, UnavailableError
 from ._loopback import GuardedConnection
@@ -99,8 +99,12 @@ class Gateways:
         query: Mapping[str, Any] | None = None,
         body: Any = None,
         deadline: float = math.inf,
+        into: BinaryIO | None = None,
     ) -> bytes:
-        """A POST if there is a `body`. It may be sent twice, so it must be idempotent."""
+        """A POST if there is a `body`. It may be sent twice, so it must be idempotent.
+
+        With `into`, the answer replaces that file's content.
+        """
         began = time.monotonic()
         limit = FIRST_TRY
         failure: UnavailableError | None = None
@@ -115,7 +119,7 @@ class Gateways:
                 wanted = first_limit if index == self.current else limit
                 try:
                     answer = self.ask(
-                        index, path, query or {}, min(wanted, max(left, FIRST_TRY)), body
+                        index, path, query or {}, min(wanted, max(left, FIRST_TRY)), body, into
                     )
                 except TooOftenError as error:
                     failure = error
@@ -141,7 +145,13 @@ class Gateways:
             time.sleep(BETWEEN_ROUNDS)
 
     def ask(
-        self, index: int, path: str, query: Mapping[str, Any], limit: float, body: Any = None
+        self,
+        index: int,
+        path: str,
+        query: Mapping[str, Any],
+        limit: float,
+        body: Any = None,
+        into: BinaryIO | None = None,
     ) -> bytes:
         """One try at one gateway, silent for at most `limit` seconds beyond its `wait` and body."""
         given = {key: value for key, value in query.items() if value is not None}
@@ -153,7 +163,9 @@ class Gateways:
         content = None if body is None else json.dumps(body, default=_plain).encode()
         limit += PER_BYTE * len(content or b"")
         try:
-            status, answer = self._exchange(index, target, content, given.get("wait", 0) + limit)
+            status, answer = self._exchange(
+                index, target, content, given.get("wait", 0) + limit, into
+            )
         except (OSError, http.client.HTTPException) as error:
             place = self._urls[index].netloc
             raise NoAnswerError(f"no gateway answers ({place}: {error})") from error
@@ -168,7 +180,7 @@ class Gateways:
         return answer
 
     def _exchange(
-        self, index: int, target: str, content: bytes | None, timeout: float
+        self, index: int, target: str, content: bytes | None, timeout: float, into: BinaryIO | None
     ) -> tuple[int, bytes]:
         with self._lock:
             connection = self._idle[index].pop() if self._idle[index] else self._open(index)
@@ -178,6 +190,8 @@ class Gateways:
                 connection.sock.settimeout(timeout)
             connection.request("POST" if content else "GET", target, content, self._headers)
             response = connection.getresponse()
+            if into and response.status == http.HTTPStatus.OK:
+                _save(response, into)
             answer = response.read()
         except BaseException:
             connection.close()
@@ -212,6 +226,18 @@ def more_telling(earlier: UnavailableError | None, later: UnavailableError) -> U
     if earlier is None or isinstance(earlier, NoAnswerError):
         return later
     return earlier if isinstance(later, NoAnswerError) else later
+
+
+def _save(response: http.client.HTTPResponse, file: BinaryIO) -> None:
+    file.seek(0)
+    file.truncate()
+    while part := response.read(1 << 20):
+        try:
+            file.write(part)
+        except OSError as error:
+            raise HalvardError(f"cannot write {file.name}: {error}") from error
+    if response.length:
+        raise http.client.HTTPException("the file was broken off; it may have changed on its disk")
 
 
 def _plain(value: Any) -> Any:

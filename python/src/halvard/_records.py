@@ -240,6 +240,8 @@ class Run:
     sensors: Mapping[str, SensorSummary] = field(default_factory=dict)
     """Those that had a value in any of its good pulses."""
     queued: bool = False
+    cancelled: bool = False
+    """It was stopped before it began."""
     paused: bool = False
     gated: bool = False
     """Whether its gate is shut just now."""

@@ -5,9 +5,12 @@ from __future__ import annotations
 import dataclasses
 import itertools
 import json
+import os
+import secrets
 import time
 import urllib.parse
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from ._errors import HalvardError, RefusedError, UnavailableError, log
@@ -16,6 +19,7 @@ from ._histogram import Histogram
 from ._polls import Polls
 from ._records import Frame, Json, Part, Reading, Run
 from ._run_options import Bounds
+from ._scan import Scan
 from ._stream import Deadline, Stream
 from ._windows import Start, final_in_order, first_steady
 
@@ -26,6 +30,7 @@ _CONFIRMING = 3.0
 _ORDERS_A_PAGE = 100
 _RUNS_A_PAGE = 100
 _RUN_POLL_SECONDS = 0.5
+_FILE_POLL_SECONDS = 0.05
 # How many frames are read at first, and at most, in one step back.
 _BLANK_POLL_SECONDS = 0.1
 _SHORT_STEP = 8
@@ -389,6 +394,32 @@ class Viewer:
     def run(self, run: int, *, stale: bool = False) -> Run:
         return Run.from_json(self._get(f"/runs/{run}", stale=stale))
 
+    def scan(
+        self,
+        runs: str | float | Iterable[Run | int],
+        *,
+        histogram: str | None = None,
+        within: Bounds | None = None,
+    ) -> Scan:
+        """One table of these runs, or of the finished ones whose field `scan` has this value.
+
+        The counts are those of all detectors, or of `histogram`, where `within` picks the bins
+        whose centres on its last axis lie in that range.
+        """
+        if within and not histogram:
+            raise ValueError("within needs a histogram")
+        if isinstance(runs, str) or not isinstance(runs, Iterable):
+            found = reversed(self.runs(fields={"scan": runs}))
+            points = [run for run in found if run.state == "finished" and not run.cancelled]
+        else:
+            points = [run if isinstance(run, Run) else self.run(int(run)) for run in runs]
+        if not points:
+            raise HalvardError(f"{self.name} has no finished run of the scan {runs!r}")
+        if histogram is None:
+            return Scan.of_detectors(points, self.description)
+        bins = (self.histogram(histogram, run=run.id) for run in points)
+        return Scan.of_histograms(points, bins, within)
+
     def orders(self, *, limit: int | None = 100) -> list[Json]:
         """The newest `limit` orders, or all with `None`, newest first, as the API gives them."""
         orders: list[Json] = []
@@ -420,6 +451,48 @@ class Viewer:
                     f"run {run} has not finished after {deadline.timeout} s{self._lack()}"
                 )
         return found
+
+    def wait_for_file(self, run: int, timeout: float | None = None) -> str:
+        """Waits until the run's file has been written, and returns its path on the cluster."""
+        deadline = Deadline(timeout)
+        while "path" not in (file := (found := self._finished(run, deadline)).file or {}):
+            if found.deleted or found.cancelled:
+                cause = "its raw events were deleted" if found.deleted else "it was cancelled"
+                raise HalvardError(f"run {run} gets no file, since {cause}")
+            if not self.description["exports"]:
+                self.description = self._get("")
+            if not self.description["exports"]:
+                raise HalvardError(f"{self.name} writes no files, as it has no 'export' path")
+            if deadline.passed:
+                cause = f": {file['error']}" if "error" in file else ""
+                raise TimeoutError(f"run {run} has no file after {timeout} s{cause}")
+            time.sleep(_FILE_POLL_SECONDS)
+        return str(file["path"])
+
+    def fetch_file(
+        self,
+        run: int,
+        to: str | os.PathLike[str] = ".",
+        *,
+        supplement: int | None = None,
+        timeout: float | None = None,
+    ) -> Path:
+        """Waits for the run's file, and copies it to a file or into a folder of this machine.
+
+        `supplement` picks one of its supplements instead, from 1.
+        """
+        name = Path(self.wait_for_file(run, timeout))
+        if supplement:
+            name = name.with_stem(f"{name.stem}.late.{supplement}")
+        target = Path(to) / name.name if Path(to).is_dir() else Path(to)
+        partial = target.with_name(f".{secrets.token_hex(8)}.partial")
+        try:
+            with partial.open("xb") as file:
+                query = {"supplement": supplement}
+                self._gateways.request(f"{self._path}/files/{run}", query, into=file)
+            return partial.replace(target)
+        finally:
+            partial.unlink(missing_ok=True)
 
     def _lack(self) -> str:
         try:

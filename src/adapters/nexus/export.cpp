@@ -123,7 +123,10 @@ Node write_entry(const Node& root, const Instrument& instrument, const recount::
   entry.add_text("run_number", std::to_string(summary.plan.id));
   entry.add_text("start_time", format_time(summary.start_ns));
   entry.add_text("end_time", format_time(summary.end_ns));
-  entry.add_scalar("duration", summary.exposure.seconds(instrument.pulse_hz)).set("units", "s");
+  const double hz = instrument.pulse_hz;
+  entry.add_scalar("duration", static_cast<double>(summary.exposure.periods()) / hz)
+      .set("units", "s");
+  entry.add_scalar("collection_time", summary.exposure.seconds(hz)).set("units", "s");
   write_live(entry, summary.exposure.whole());
   write_tallies(entry.add_group("event_tallies", "NXcollection"), run.totals.tallies);
   return entry;
@@ -137,6 +140,7 @@ WrittenEvents write_file(recount::History& history, const recount::Run& run, con
       write_geometry(entry, instrument, lasting_mask(instrument, run));
   write_history(entry.add_group(kHistory, "NXcollection"), history.instrument(), run);
   write_logs(entry, instrument, history, run);
+  write_run_record(entry, run);
   // These come before the monitors, which may have any name.
   for (const char* name : {kSources, kBankExposures, kRejectedEvents, kMaskedEvents,
                            kUndeclaredEvents, kLateEvents, kUnplacedEvents, kLatePart})
@@ -192,6 +196,22 @@ catalogue::Manifest export_run(recount::History& history, const recount::Run& ru
   if (fs::exists(file) && !fs::is_regular_file(file)) {
     throw Error("{} exists and is not a regular file", file.string());
   }
+  const fs::path partial = fmt::format("{}.{}.partial", file.string(), ::getpid());
+  catalogue::Manifest manifest = export_partial(history, run, partial, which, progress);
+  try {
+    fs::rename(partial, file);
+  } catch (const fs::filesystem_error&) {
+    fs::remove(partial);
+    throw;
+  }
+  shell::sync_path(fs::absolute(file).parent_path());
+  manifest.path = fs::absolute(file).lexically_normal();
+  return manifest;
+}
+
+catalogue::Manifest export_partial(recount::History& history, const recount::Run& run,
+                                   const fs::path& partial, ExportedEvents which,
+                                   const ExportProgress& progress) {
   const bool with_events = which == ExportedEvents::kAll;
   if (with_events && run.deleted_by) {
     throw Error(
@@ -200,7 +220,6 @@ catalogue::Manifest export_run(recount::History& history, const recount::Run& ru
         run.summary.plan.id, *run.deleted_by);
   }
   if (with_events) recount::refuse_if_lost(history.instrument(), run);
-  const fs::path partial = fmt::format("{}.{}.partial", file.string(), ::getpid());
   catalogue::Manifest manifest;
   try {
     WriteBehind behind(partial);
@@ -210,22 +229,20 @@ catalogue::Manifest export_run(recount::History& history, const recount::Run& ru
         behind.note(events);
         progress(events);
       });
+      write_label(root, identity_of(history.instrument(), run), written);
     });
     behind.wait();
     shell::sync_path(partial);
     manifest = read_back(partial, history.instrument(), written);
-    fs::rename(partial, file);
   } catch (...) {
     std::error_code ignored;
     fs::remove(partial, ignored);
     throw;
   }
-  shell::sync_path(fs::absolute(file).parent_path());
   std::array<char, HOST_NAME_MAX + 1> host{};
   ::gethostname(host.data(), host.size() - 1);
   manifest.landmark = run.landmark;
   manifest.host = host.data();
-  manifest.path = fs::absolute(file).lexically_normal();
   return manifest;
 }
 

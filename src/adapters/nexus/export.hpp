@@ -20,6 +20,26 @@ catalogue::Manifest export_run(recount::History& history, const recount::Run& ru
                                const std::filesystem::path& file, ExportedEvents which,
                                const ExportProgress& progress);
 
+/// The same, to a file that is then the caller's to move. The manifest has no path. After a
+/// failure there is no such file.
+catalogue::Manifest export_partial(recount::History& history, const recount::Run& run,
+                                   const std::filesystem::path& partial, ExportedEvents which,
+                                   const ExportProgress& progress);
+
+/// Unlike its number, it does not recur after a restore or in another cluster.
+std::string identity_of(const Instrument& instrument, const recount::Run& run);
+
+/// What an export says that it is of, and holds.
+struct Label {
+  std::string identity;
+  std::map<SourceIndex, catalogue::ExportedSource> sources;
+};
+/// Nothing if the file is something else, or cannot be read.
+std::optional<Label> read_label(const std::filesystem::path& file);
+
+/// As in a `Manifest`.
+uint64_t checksum_of_file(const std::filesystem::path& file);
+
 // Its parts.
 
 /// Where one source's events have been written, and how many.
@@ -33,6 +53,10 @@ using WrittenEvents = std::map<SourceIndex, WrittenSource>;
 /// Throws unless the file has those events. It does not name the file or the run.
 catalogue::Manifest read_back(const std::filesystem::path& file, const Instrument& instrument,
                               const WrittenEvents& written);
+
+void write_label(const Node& root, const std::string& identity, const WrittenEvents& written);
+/// Adds the run's fields, its holds and its sensors' means to an entry with its sample and logs.
+void write_run_record(const Node& entry, const recount::Run& run);
 
 /// How pixel ids are stored. scippnexus loads uint32 as int32, and clamps what does not fit.
 Number id_type_of(const Instrument& instrument);

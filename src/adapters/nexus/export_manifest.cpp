@@ -1,4 +1,4 @@
-// Reads back what an export holds.
+// Says in an export what it holds, and reads that back.
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -11,6 +11,9 @@
 namespace halvard::nexus {
 namespace {
 
+constexpr const char* kIdentityLabel = "halvard_run";
+/// For each source: its number, its events, its late events, and those that had been deleted.
+constexpr const char* kHeldLabel = "halvard_events";
 constexpr off_t kChecksumStepBytes = off_t{1} << 20;
 constexpr off_t kReadAheadBytes = off_t{32} << 20;
 
@@ -29,6 +32,8 @@ uint64_t events_in(const Node& root, const std::vector<std::string>& groups) {
   }
   return events;
 }
+
+}  // namespace
 
 uint64_t checksum_of_file(const std::filesystem::path& file) {
   const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
@@ -49,7 +54,35 @@ uint64_t checksum_of_file(const std::filesystem::path& file) {
   }
 }
 
-}  // namespace
+std::string identity_of(const Instrument& instrument, const recount::Run& run) {
+  return fmt::format("{:016x}", checksum(encode(std::pair(instrument.name, run.landmark)).span()));
+}
+
+void write_label(const Node& root, const std::string& identity, const WrittenEvents& written) {
+  root.set(kIdentityLabel, identity);
+  std::vector<double> rows;
+  for (const auto& [source, its] : written) {
+    const catalogue::ExportedSource& held = its.meant;
+    for (const uint64_t number : {uint64_t{source}, held.events, held.late, held.late_deleted})
+      rows.push_back(static_cast<double>(number));
+  }
+  if (!rows.empty()) root.set_numbers(kHeldLabel, rows);
+}
+
+std::optional<Label> read_label(const std::filesystem::path& file) try {
+  const Node root = Node::open(file);
+  Label label{root.attribute(kIdentityLabel)};
+  std::vector<uint64_t> rows;
+  for (const double number : root.attribute_numbers(kHeldLabel)) {
+    if (!(number >= 0) || number > 0x1p53) return std::nullopt;
+    rows.push_back(static_cast<uint64_t>(number));
+  }
+  for (size_t at = 0; at + 4 <= rows.size(); at += 4)
+    label.sources[static_cast<SourceIndex>(rows[at])] = {rows[at + 1], rows[at + 2], rows[at + 3]};
+  return label;
+} catch (const Error&) {
+  return std::nullopt;
+}
 
 catalogue::Manifest read_back(const std::filesystem::path& file, const Instrument& instrument,
                               const WrittenEvents& written) {

@@ -92,6 +92,13 @@ std::string first_of(const std::vector<std::string>& texts) {
   return texts.empty() ? "" : texts.front();
 }
 
+/// Without times in it, the same content makes the same file.
+hid_t make_layout() {
+  const hid_t layout = H5Pcreate(H5P_DATASET_CREATE);
+  H5Pset_obj_track_times(layout, false);
+  return layout;
+}
+
 }  // namespace
 
 std::optional<std::string>& Node::Id::failed_close() {
@@ -328,8 +335,9 @@ void Node::add_link(const std::string& name, const Node& target) const {
 Node Node::add_text(const std::string& name, const std::string& text) const {
   const Id type(make_text_type());
   const Id space(make_space({}));
+  const Id layout(make_layout());
   Node dataset(
-      checked(H5Dcreate2(id(), name.c_str(), type, space, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT),
+      checked(H5Dcreate2(id(), name.c_str(), type, space, H5P_DEFAULT, layout, H5P_DEFAULT),
               "add " + name),
       path_of(name));
   const std::array letters{text.c_str()};
@@ -341,7 +349,7 @@ Node Node::add_text(const std::string& name, const std::string& text) const {
 
 Node Node::add_dataset(const std::string& name, Number type, const Shape& shape,
                        uint64_t chunk) const {
-  const Id layout(H5Pcreate(H5P_DATASET_CREATE));
+  const Id layout(make_layout());
   const hsize_t chunk_size = chunk;
   if (chunk > 0) H5Pset_chunk(layout, 1, &chunk_size);
   H5Pset_fill_time(layout, H5D_FILL_TIME_NEVER);

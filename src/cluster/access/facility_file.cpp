@@ -21,8 +21,8 @@ constexpr uint32_t kDefaultFirstPort = 7000;
 constexpr size_t kMaxHostsInRange = 4096;
 constexpr size_t kMaxHostLength = 64;
 constexpr double kLeastLimitGb = 0.03;
-/// Every role but the workers, which run where their node does.
-constexpr std::span<const std::string_view> kPlacedRoles(kRoles.data(), kRoles.size() - 1);
+/// Every role but the workers and the exporters, which run where their node or root does.
+constexpr std::span<const std::string_view> kPlacedRoles(kRoles.data(), kRoles.size() - 2);
 
 std::string checked_host(std::string name) {
   const auto allowed = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '.'; };
@@ -151,6 +151,10 @@ void add_instrument(const toml::table& table, Facility& facility) {
     if (count > most_of(role)) {
       fail_at(table, fmt::format("an instrument has at most {} {}s", most_of(role), role));
     }
+  }
+  if (const uint32_t most = most_of("merger") - ports_of("exporter");
+      counts.exporters > 0 && counts.mergers > most) {
+    fail_at(table, fmt::format("an instrument with exporters has at most {} mergers", most));
   }
   if (const toml::node* hosts = table.get("hosts")) {
     if (!facility.pool.empty()) {

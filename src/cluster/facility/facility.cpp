@@ -21,14 +21,17 @@ struct Layout {
   uint32_t stride;
 };
 
-constexpr std::array<Layout, 8> kLayouts{{{"etcd", 1, 3, 0},
-                                          {"gateway", 30, 20, 0},
-                                          {"archiver", 50, 50, 0},
-                                          {"log", 100, 300, 0},
-                                          {"ingest", 0, 16, 2},
-                                          {"root", 16, 4, 2},
-                                          {"merger", 20, 80, 8},
-                                          {"node", 100, 300, 40}}};
+constexpr std::array<Layout, 9> kLayouts{
+    {{"etcd", 1, 3, 0},
+     {"gateway", 30, 20, 0},
+     {"archiver", 50, 50, 0},
+     {"log", 100, 300, 0},
+     {"ingest", 0, 16, 2},
+     {"root", 16, 4, 2},
+     {"merger", 20, 80, 8},
+     // Those of the last mergers, which `load_facility` keeps free.
+     {"exporter", 96, 4, 0},
+     {"node", 100, 300, 40}}};
 constexpr uint32_t kMaxLogs = 2000;
 constexpr uint32_t kFirstEtcdPeerPort = 4;
 constexpr uint32_t kFirstWebPort = 10;
@@ -99,11 +102,9 @@ uint32_t Facility::count_of(std::string_view role, std::string_view instrument) 
   const auto named = std::ranges::find(instruments, instrument, &Instrument::name);
   if (named == instruments.end()) return 0;
   const ProcessCounts& counts = named->processes;
-  return Counts{{"ingest", counts.ingests},
-                {"root", counts.roots},
-                {"merger", counts.mergers},
-                {"node", counts.nodes},
-                {"worker", counts.workers}}[role];
+  return Counts{{"ingest", counts.ingests}, {"root", counts.roots},
+                {"merger", counts.mergers}, {"node", counts.nodes},
+                {"worker", counts.workers}, {"exporter", counts.exporters}}[role];
 }
 
 Process Facility::place(std::string_view role, std::string_view instrument, uint32_t index) const {
@@ -114,6 +115,7 @@ Process Facility::place(std::string_view role, std::string_view instrument, uint
     index = node_of_worker(index, counts.workers, counts.nodes);
     role = "node";
   }
+  if (role == "exporter") role = "root";
   if (role == "archiver" && index < archiver_hosts.size()) {
     process.host = archiver_hosts[index];
     return process;

@@ -15,8 +15,8 @@
 namespace halvard::cluster {
 
 /// The roles in the order of starting. The first `kSharedRoles` serve all instruments.
-inline constexpr std::array<std::string_view, 9> kRoles{
-    "etcd", "log", "archiver", "gateway", "ingest", "root", "merger", "node", "worker"};
+inline constexpr std::array<std::string_view, 10> kRoles{
+    "etcd", "log", "archiver", "gateway", "ingest", "root", "merger", "node", "worker", "exporter"};
 inline constexpr size_t kSharedRoles = 4;
 
 /// One process of the cluster.

@@ -12,6 +12,8 @@
 #include "ops/cli/progress_bar.hpp"
 #include "ops/cli/run_choice.hpp"
 #include "ops/cli/user_name.hpp"
+#include "pipeline/catalogue/export_note.hpp"
+#include "pipeline/exports/run_files.hpp"
 #include "sdk/client/api.hpp"
 
 namespace halvard::cli {
@@ -46,16 +48,12 @@ struct ExportOptions : RunChoice {
 void note_export(const cluster::Cluster& cluster, const ExportOptions& options,
                  const Instrument& instrument, const recount::Run& run,
                  const catalogue::Manifest& manifest) {
-  nlohmann::json text{{"by", user_name()},
-                      {"host", manifest.host},
-                      {"path", manifest.path},
-                      {"bytes", manifest.bytes},
-                      {"xxh3", fmt::format("{:016x}", manifest.checksum)}};
-  for (const auto& [source, held] : manifest.sources)
-    text["sources"][instrument.sources[source].name] = {{"events", held.events},
-                                                        {"late", held.late}};
+  nlohmann::json text = catalogue::note_of(instrument, manifest);
+  text["by"] = user_name();
   options.note(cluster, options.only_late ? catalogue::kSupplementNote : catalogue::kExportNote,
                text, &run, [&](catalogue::Record& record) {
+                 // A person's copy is the likelier to be moved or deleted.
+                 if (exports::is_filed_whole(instrument, record)) return;
                  (options.only_late ? record.supplement : record.exported) = manifest;
                });
 }

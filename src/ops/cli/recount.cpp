@@ -9,6 +9,7 @@
 #include "ops/cli/command.hpp"
 #include "ops/cli/progress_bar.hpp"
 #include "ops/cli/run_choice.hpp"
+#include "ops/cli/verdict_note.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -53,14 +54,7 @@ int recount_run(const cluster::Cluster& cluster, const RecountArguments& options
   const recount::Verdict verdict = recount::compare(history.instrument(), with_late, sums, late);
   const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
 
-  const nlohmann::json json = {{"run", options.run},
-                               {"equal", verdict.equal()},
-                               {"events", verdict.events},
-                               {"late_events", verdict.late_events},
-                               {"bins", verdict.bins},
-                               {"different_bins", verdict.different_bins},
-                               {"differences", verdict.differences},
-                               {"seconds", seconds}};
+  const nlohmann::json json = verdict_note(options.run, verdict, seconds);
   if (options.json) {
     fmt::print("{}\n", json.dump());
   } else {

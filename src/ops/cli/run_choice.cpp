@@ -9,6 +9,7 @@
 #include "model/instrument/spelling.hpp"
 #include "ops/cli/catalogue_operator.hpp"
 #include "ops/cli/cluster_option.hpp"
+#include "pipeline/catalogue/export_note.hpp"
 #include "serve/recount/archived_instrument.hpp"
 #include "serve/recount/late.hpp"
 
@@ -118,9 +119,7 @@ void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann
                     throw Error("the cluster does not have this run {}, as after a restore", run);
                   }
                   text["time_ns"] = env.wall_ns();
-                  runs.note(run, name,
-                            text.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
-                            also);
+                  runs.note(run, name, catalogue::text_of_note(text), also);
                 });
 }
 

@@ -14,6 +14,7 @@
 #include "cluster/state/own_disk.hpp"
 #include "model/instrument/load.hpp"
 #include "ops/roles/disk_watch.hpp"
+#include "ops/roles/exporter_process.hpp"
 #include "ops/roles/node_process.hpp"
 #include "ops/roles/retention.hpp"
 #include "ops/supervisor/etcd_member.hpp"
@@ -145,6 +146,7 @@ std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
   if (role == "log") return std::make_unique<LogProcess>(env, cluster);
   if (role == "archiver") return make_archiver(env, cluster, process);
   if (role == "gateway") return gateway::make_gateway(env, cluster, process.index);
+  if (role == "exporter") return make_exporter_process(env, cluster, process);
   if (role == "node") return make_node_process(env, cluster, process);
 
   const Instrument& instrument = cluster.facility.instrument(process.instrument);

@@ -37,7 +37,8 @@ const fs::path& own_program() {
   return kPath;
 }
 
-int spawn(const fs::path& program, std::vector<std::string> arguments, const fs::path& log) {
+int spawn(const fs::path& program, std::vector<std::string> arguments, const fs::path& log,
+          int socket) {
   arguments.insert(arguments.begin(), program);
   posix_spawn_file_actions_t actions{};
   ::posix_spawn_file_actions_init(&actions);
@@ -46,6 +47,9 @@ int spawn(const fs::path& program, std::vector<std::string> arguments, const fs:
     ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log.c_str(),
                                        O_WRONLY | O_CREAT | O_APPEND, 0600);
     ::posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  }
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO}) {
+    if (socket >= 0) ::posix_spawn_file_actions_adddup2(&actions, socket, standard);
   }
   ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   pid_t pid = 0;

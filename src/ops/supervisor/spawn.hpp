@@ -15,9 +15,10 @@ inline constexpr Duration kEndingGrace = 2s;
 const std::filesystem::path& own_program();
 
 /// Starts a child with no input, and returns its id. Its output is appended to `log`, or if that is
-/// empty goes where this process's goes. Throws `Error`.
+/// empty goes where this process's goes. A `socket` becomes its standard input and output. Throws
+/// `Error`.
 int spawn(const std::filesystem::path& program, std::vector<std::string> arguments,
-          const std::filesystem::path& log);
+          const std::filesystem::path& log, int socket = -1);
 /// Turns this process into another program, which is looked up in `PATH`. Throws `Error`.
 [[noreturn]] void become(std::vector<std::string> command);
 /// Removes the environment's variables whose names begin so. No other thread may be reading it.

@@ -34,6 +34,12 @@ uint32_t StartDigests::of(const Process& process) const {
   if (process.role != "etcd") text += common_;
   if (const auto route = cluster_.route(process.address())) text += std::to_string(route->port);
   if (!process.instrument.empty()) text += instruments_.at(process.instrument);
+  if (process.role == "exporter")
+    text += cluster_.facility.instrument(process.instrument).export_pattern;
+  if (process.role == "root") {
+    for (const SourceSpec& source : cluster_.facility.instrument(process.instrument).sources)
+      text += fmt::format(" {}", source.silence_limit.count());
+  }
   if (process.role == "ingest") {
     for (const SourceSpec& source : cluster_.facility.instrument(process.instrument).sources) {
       if (source.shares_timing_clock) text += " shares the clock: " + source.name;
@@ -52,6 +58,7 @@ uint32_t StartDigests::of(const Process& process) const {
     text += cluster_.gateway_urls().at(process.index);
     for (const Instrument& instrument : cluster_.facility.instruments) {
       text += is_own_gateway(cluster_.facility, instrument, process.index) ? " own" : " other";
+      if (!instrument.export_pattern.empty()) text += " exports";
     }
   }
   if (process.role == "log") text += std::to_string(cluster_.facility.log_limit_bytes);

@@ -193,6 +193,9 @@ class Gateway final : public Role, Site {
               .method = "POST",
               .right = Right::kSteer,
               .answer = by_gateway<&Gateway::change_description>},
+        Route{.name = "files",
+              .has_argument = true,
+              .answer = by_requests<&InstrumentRequests::file>},
         Route{.name = "frames", .answer = by_live_state<poll_frames>},
         Route{.name = "runs", .answer = by_requests<&InstrumentRequests::runs>},
         Route{

@@ -3,6 +3,7 @@
 #include "serve/api/describe.hpp"
 #include "serve/api/orders.hpp"
 #include "serve/gateway/absent_sources.hpp"
+#include "serve/gateway/file_download.hpp"
 #include "serve/gateway/order_history.hpp"
 #include "serve/gateway/window_readings.hpp"
 
@@ -177,6 +178,15 @@ Work InstrumentRequests::run(const Request& request, Respond respond) {
                .stale = fields.get("stale", false),
                .for_finish = Duration(std::llround(wait_s * 1e9))},
               passing_json_to(std::move(respond)));
+}
+
+Work InstrumentRequests::file(const Request& request, Respond respond) {
+  return download_run_file(
+      env_, *instrument_, ask_, request,
+      [respond = std::move(respond), ticket = take_ticket({.count = 1})](Response response) {
+        response.ticket = ticket;
+        respond(std::move(response));
+      });
 }
 
 Work InstrumentRequests::runs(const Request& request, Respond respond) {

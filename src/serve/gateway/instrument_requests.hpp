@@ -32,9 +32,10 @@ class InstrumentRequests {
         commands_(make_command_client(env, cluster.facility.addresses("ingest", instrument.name))) {
   }
 
-  /// These two take the histogram or run that the path ends in.
+  /// These three take the histogram or run that the path ends in.
   Work picture(const Request& request, Respond respond);
   Work run(const Request& request, Respond respond);
+  Work file(const Request& request, Respond respond);
   Work runs(const Request& request, Respond respond);
   Work orders(const Request& request, Respond respond);
   Work readings(const Request& request, Respond respond);

@@ -31,6 +31,10 @@ struct Response {
   std::map<std::string, std::string> headers;
   /// Kept until the response has been sent.
   std::shared_ptr<void> ticket;
+  /// So many bytes follow `body`. `more` is asked for them part by part while the request's `Work`
+  /// lives, and answers later. An empty part breaks the response off.
+  uint64_t more_bytes = 0;
+  std::function<void(std::function<void(Bytes)>)> more;
 };
 
 /// Call it once, at once or later.

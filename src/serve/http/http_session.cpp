@@ -178,8 +178,11 @@ class HttpSession final : public Session {
     response_ = std::move(response);
     size_t length = 0;
     for (const Bytes& piece : response_.body) length += piece.size();
-    Bytes head = Bytes::copy_of(head_of(response_, length));
-    if (parser_->get().method() == http::verb::head) response_.body.clear();
+    Bytes head = Bytes::copy_of(head_of(response_, length + response_.more_bytes));
+    if (parser_->get().method() == http::verb::head) {
+      response_.body.clear();
+      response_.more_bytes = 0;
+    }
     response_.body.insert(response_.body.begin(), std::move(head));
     std::vector<asio::const_buffer> buffers;
     for (const Bytes& piece : response_.body) buffers.emplace_back(piece.data(), piece.size());
@@ -188,7 +191,23 @@ class HttpSession final : public Session {
     asio::async_write(stream_, buffers, then([this] { finish(); }));
   }
 
+  void send_more(const Bytes& part) {
+    if (part.empty()) return close();
+    response_.body = {part};
+    response_.more_bytes -= part.size();
+    traffic().sent_bytes += part.size();
+    close_if_stuck(stream_.next_layer().native_handle());
+    asio::async_write(stream_, asio::buffer(part.data(), part.size()), then([this] { finish(); }));
+  }
+
   void finish() {
+    if (response_.more_bytes > 0) {
+      stay_open();
+      return response_.more([this](const Bytes& part) {
+        const auto kept = shared_from_this();
+        send_more(part);
+      });
+    }
     abandon_work();
     response_ = {};
     if (keep_alive_) return after_rest([this] { read(); });

@@ -1,0 +1,130 @@
+#include "adapters/nexus/automatic_file.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "adapters/nexus/units.hpp"
+#include "model/instrument/export_pattern.hpp"
+#include "platform/files.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+namespace fs = std::filesystem;
+using HeldEvents = std::map<SourceIndex, catalogue::ExportedSource>;
+
+constexpr int kMaxNamesakes = 1000;
+
+fs::path path_by_pattern(const Instrument& instrument, const RunSummary& run) {
+  const std::string start = run.exposure.pulses > 0 ? format_time(run.start_ns) : "";
+  std::map<std::string, std::string> values{{"instrument", instrument.name},
+                                            {"run", std::to_string(run.plan.id)},
+                                            {"title", run.plan.title},
+                                            {"date", start.substr(0, start.find('T'))},
+                                            {"year", start.substr(0, start.find('-'))}};
+  for (const auto& [name, field] : run.plan.fields) values.emplace(name, field.text());
+  return fs::path(fill_export_pattern(instrument.export_pattern, values)).lexically_normal();
+}
+
+fs::path with_ending(const fs::path& path, const std::string& ending) {
+  return path.parent_path() / (path.stem().string() + ending + path.extension().string());
+}
+
+void make_lasting_folder(const fs::path& folder) {
+  std::error_code failure;
+  if (fs::is_directory(folder, failure)) return;
+  make_lasting_folder(folder.parent_path());
+  fs::create_directory(folder, failure);
+  if (failure) throw Error("cannot make the folder {}: {}", folder.string(), failure.message());
+  shell::sync_path(folder.parent_path());
+}
+
+bool holds_all(const HeldEvents& file, const HeldEvents& other) {
+  return std::ranges::all_of(other, [&file](const auto& source) {
+    const catalogue::ExportedSource& less = source.second;
+    const auto more = file.find(source.first);
+    return more != file.end() && more->second.events >= less.events &&
+           (less.late == 0 ||
+            (more->second.late_deleted == less.late_deleted && more->second.late >= less.late));
+  });
+}
+
+/// Returns false if the name is taken. Some file systems have only one of the two ways.
+bool name_if_free(const fs::path& file, const fs::path& name) {
+  if (::renameat2(AT_FDCWD, file.c_str(), AT_FDCWD, name.c_str(), RENAME_NOREPLACE) == 0 ||
+      (errno != EEXIST && ::link(file.c_str(), name.c_str()) == 0)) {
+    return true;
+  }
+  if (errno == EEXIST) return false;
+  throw Error("cannot give the file the name {}: {}", name.string(), shell::last_error());
+}
+
+/// Held from the look at a file to its replacement, so that no fuller one comes in between.
+shell::Descriptor lock_replacements_in(const fs::path& folder) {
+  const fs::path path = folder / ".halvard.lock";
+  shell::Descriptor lock(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0666));
+  if (!lock || ::flock(lock.get(), LOCK_EX) != 0)
+    throw Error("cannot lock {}: {}", path.string(), shell::last_error());
+  return lock;
+}
+
+}  // namespace
+
+AutomaticFile::AutomaticFile(const Instrument& instrument, const recount::Run& run,
+                             bool is_supplement, uint32_t writer)
+    : identity_(identity_of(instrument, run)),
+      writers_(instrument.processes.exporters),
+      wanted_(with_ending(path_by_pattern(instrument, run.summary), is_supplement ? ".late" : "")),
+      partial_(partial_of(writer)) {
+  make_lasting_folder(wanted_.parent_path());
+  fs::remove(partial_);
+}
+
+AutomaticFile::~AutomaticFile() {
+  std::error_code ignored;
+  fs::remove(partial_, ignored);
+}
+
+fs::path AutomaticFile::partial_of(uint32_t writer) const {
+  return wanted_.parent_path() /
+         fmt::format(".{}.{}.{}.partial", wanted_.filename().string(), identity_, writer);
+}
+
+fs::path AutomaticFile::publish(const catalogue::Manifest& manifest) const {
+  for (int number = 1; number <= kMaxNamesakes; ++number) {
+    fs::path path = with_ending(wanted_, number == 1 ? "" : fmt::format(".{}", number));
+    if (!name_if_free(partial_, path) && !takes_over(path, manifest)) continue;
+    // The others' hosts may be gone for good.
+    std::error_code ignored;
+    for (uint32_t writer = 0; writer < writers_; ++writer) fs::remove(partial_of(writer), ignored);
+    shell::sync_path(path.parent_path());
+    return path;
+  }
+  throw Error("other files have the name {} and {} like it", wanted_.string(), kMaxNamesakes);
+}
+
+bool AutomaticFile::takes_over(const fs::path& path, const catalogue::Manifest& manifest) const {
+  const auto held = [&]() -> std::optional<HeldEvents> {
+    const auto label =
+        fs::is_regular_file(fs::symlink_status(path)) ? read_label(path) : std::nullopt;
+    return label && label->identity == identity_ ? std::optional(label->sources) : std::nullopt;
+  };
+  if (!held()) return false;
+  if (fs::file_size(path) == manifest.bytes && checksum_of_file(path) == manifest.checksum)
+    return true;
+  const shell::Descriptor lock = lock_replacements_in(path.parent_path());
+  const std::optional<HeldEvents> old = held();
+  if (!old) return false;
+  const bool keeps_all = holds_all(manifest.sources, *old);
+  const bool adds_none = holds_all(*old, manifest.sources);
+  if (adds_none && !keeps_all) throw Error("{} has more late events by now", path.string());
+  if (adds_none || !keeps_all) return false;
+  fs::rename(partial_, path);
+  return true;
+}
+
+}  // namespace halvard::nexus

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "adapters/nexus/export.hpp"
+
+namespace halvard::nexus {
+
+/// A run's file on its way to the path that an instrument's pattern gives it. Any number of
+/// processes may write the same one at once, if each has a number of its own.
+class AutomaticFile {
+ public:
+  /// Makes its folders. `writer` is an exporter's number.
+  AutomaticFile(const Instrument& instrument, const recount::Run& run, bool is_supplement,
+                uint32_t writer);
+  /// Removes the partial file, if it is still there.
+  ~AutomaticFile();
+  AutomaticFile(const AutomaticFile&) = delete;
+  AutomaticFile& operator=(const AutomaticFile&) = delete;
+
+  /// A hidden file beside it, to be written first.
+  const std::filesystem::path& partial() const { return partial_; }
+
+  /// Gives the partial file its name, and returns that. It replaces only a file of the same run
+  /// that holds less. If any other has the name, it takes the first free one that ends in a number.
+  std::filesystem::path publish(const catalogue::Manifest& manifest) const;
+
+ private:
+  std::filesystem::path partial_of(uint32_t writer) const;
+  /// Whether `path`, which exists, now has this content.
+  bool takes_over(const std::filesystem::path& path, const catalogue::Manifest& manifest) const;
+
+  std::string identity_;
+  uint32_t writers_;
+  std::filesystem::path wanted_;
+  std::filesystem::path partial_;
+};
+
+}  // namespace halvard::nexus

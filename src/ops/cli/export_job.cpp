@@ -1,0 +1,118 @@
+// One job of an exporter, in a process of its own: HDF5 may crash, and its disk may hang.
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <future>
+#include <thread>
+
+#include "adapters/nexus/automatic_file.hpp"
+#include "ops/cli/run_choice.hpp"
+#include "ops/cli/verdict_note.hpp"
+#include "pipeline/catalogue/export_note.hpp"
+#include "pipeline/exports/messages.hpp"
+#include "platform/process_setup.hpp"
+
+namespace halvard::cli {
+namespace {
+
+/// A larger file is not written again for its late events.
+constexpr uint64_t kMaxRewrittenEvents = 100'000'000;
+constexpr int kJobNiceness = 5;
+
+struct JobOptions : RunChoice {
+  uint32_t exporter = 0;
+  bool amends = false;
+};
+
+/// The exporter holds the other end of the standard input for as long as it wants the job.
+void end_with_exporter() {
+  std::thread([] {
+    for (char ignored = 0; ::read(STDIN_FILENO, &ignored, 1) < 0 && errno == EINTR;) {
+    }
+    ::_exit(1);
+  }).detach();
+}
+
+void give_way_to_frames() {
+  const sched_param none{};
+  ::sched_setscheduler(0, SCHED_BATCH, &none);
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kJobNiceness);
+}
+
+std::string why_without_events(const Instrument& instrument, const recount::Run& run) try {
+  if (run.deleted_by) return fmt::format("they were deleted by {}", *run.deleted_by);
+  recount::refuse_if_lost(instrument, run);
+  return {};
+} catch (const Error& loss) {
+  return loss.what();
+}
+
+nlohmann::json recount_for_file(recount::History& history, const recount::Run& run) {
+  const Instant start = std::chrono::steady_clock::now();
+  const recount::Sums sums = recount::count_run(history, run, [](uint64_t /*events*/) {});
+  const recount::Verdict verdict =
+      recount::compare(history.instrument(), run, sums, recount::count_late(history, run));
+  return verdict_note(run.summary.plan.id, verdict,
+                      to_seconds(std::chrono::steady_clock::now() - start));
+}
+
+exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOptions& options) {
+  RunChoice::Saved saved = options.open(cluster);
+  recount::History& history = saved.history;
+  const recount::Run run = options.load(cluster, history);
+  const std::string lack = why_without_events(history.instrument(), run);
+  exports::Outcome outcome;
+  auto which = nexus::ExportedEvents::kAll;
+  if (options.amends && (!lack.empty() || run.totals.tallies.saved > kMaxRewrittenEvents)) {
+    which = nexus::ExportedEvents::kOnlyLate;
+    outcome.is_supplement = true;
+  } else if (!lack.empty()) {
+    which = nexus::ExportedEvents::kNone;
+    outcome.without_events = lack;
+  }
+  const nexus::AutomaticFile file(cluster.facility.instrument(options.instrument), run,
+                                  outcome.is_supplement, options.exporter);
+  std::future<nlohmann::json> recounting;
+  const auto begin_recount = [&](uint64_t /*events*/) {
+    // Not before the file has been begun, since it cannot be called off.
+    if (which != nexus::ExportedEvents::kAll || recounting.valid()) return;
+    recounting = std::async(std::launch::async, [&] { return recount_for_file(history, run); });
+  };
+  outcome.manifest = nexus::export_partial(history, run, file.partial(), which, begin_recount);
+  begin_recount(0);
+  if (recounting.valid()) {
+    const nlohmann::json verdict = recounting.get();
+    outcome.manifest.recounted = verdict["equal"];
+    outcome.recount = catalogue::text_of_note(verdict);
+  }
+  outcome.manifest.automatic = true;
+  outcome.manifest.path = file.publish(outcome.manifest);
+  return outcome;
+}
+
+Action define_export_job(CLI::App& command) {
+  const auto options = std::make_shared<JobOptions>();
+  options->define_run(command);
+  command.add_option("--exporter", options->exporter)->required();
+  command.add_flag("--amends", options->amends);
+  return [options, load = options->define_cluster(command)] {
+    shell::start_logging(fmt::format("{}/export-of-{}", options->instrument, options->run));
+    end_with_exporter();
+    give_way_to_frames();
+    exports::Outcome outcome;
+    try {
+      outcome = write_run_file(load(), *options);
+    } catch (const std::exception& error) {
+      outcome.error = error.what();
+    }
+    fmt::print("{}", encode(outcome).text());
+    return 0;
+  };
+}
+
+const Subcommand kExportJob("export-job", "", define_export_job);
+
+}  // namespace
+}  // namespace halvard::cli

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "model/instrument/instrument.hpp"
+#include "pipeline/catalogue/manifest.hpp"
+
+namespace halvard::catalogue {
+
+/// A manifest as a run's record shows it.
+inline nlohmann::json note_of(const Instrument& instrument, const Manifest& manifest) {
+  nlohmann::json note{{"host", manifest.host},
+                      {"path", manifest.path},
+                      {"bytes", manifest.bytes},
+                      {"xxh3", fmt::format("{:016x}", manifest.checksum)}};
+  for (const auto& [source, held] : manifest.sources) {
+    note["sources"][instrument.sources[source].name] = {{"events", held.events},
+                                                        {"late", held.late}};
+  }
+  return note;
+}
+
+inline std::string text_of_note(const nlohmann::json& note) {
+  return note.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace halvard::catalogue

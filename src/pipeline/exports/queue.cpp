@@ -1,0 +1,120 @@
+#include "pipeline/exports/queue.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "pipeline/exports/run_files.hpp"
+#include "runtime/back_off.hpp"
+#include "runtime/wall_clock_uses.hpp"
+
+namespace halvard::exports {
+namespace {
+
+/// Late events seldom come alone.
+constexpr Duration kLateGathering = 2s;
+constexpr Duration kFirstRetry = 250ms;
+constexpr Duration kLongestRunRest = 30s;
+constexpr Duration kLongestCommonRest = 4s;
+/// A job is reported if it takes this much longer than its events explain.
+constexpr double kJobPatienceS = 30;
+constexpr double kLeastEventsPerSecond = 5e6;
+
+}  // namespace
+
+void Queue::take(RunId run, const catalogue::Record& record) {
+  const std::optional<Job> job = job_for(instrument_, record);
+  if (!job) {
+    if (wanted_.erase(run) > 0) advance_soon();
+    return;
+  }
+  const auto [place, is_new] = wanted_.try_emplace(run);
+  Wanted& wanted = place->second;
+  wanted.job = *job;
+  if (!is_new) return;
+  for (const Tallies& source : record.summary.value().exposure.tallies)
+    wanted.events += source.saved;
+  wanted.at = env_.now() + (job->amends ? kLateGathering : Duration{});
+  advance_soon();
+}
+
+void Queue::advance_soon() {
+  if (!advancing_.waiting()) advancing_ = env_.after({}, [this] { advance(); });
+}
+
+void Queue::advance() {
+  const Instant now = env_.now();
+  Instant wake_at = Instant::max();
+  size_t jobs =
+      std::ranges::count_if(wanted_, [](const auto& one) { return one.second.writing != nullptr; });
+  for (auto& [run, wanted] : wanted_) {
+    if (jobs == kMaxJobs) return;
+    if (wanted.writing || wanted.noting.waiting()) continue;
+    const bool is_fresh = run == wanted_.begin()->first && wanted.tries == 0;
+    if (const Instant due = is_fresh ? wanted.at : std::max(wanted.at, rested_at_); due > now) {
+      wake_at = std::min(wake_at, due);
+      continue;
+    }
+    ++jobs;
+    wanted.at = now;
+    wanted.writing = start_(wanted.job, std::bind_front(&Queue::finish, this, run));
+  }
+  if (wake_at != Instant::max()) waking_ = env_.after(wake_at - now, [this] { advance(); });
+}
+
+void Queue::finish(RunId run, const Outcome& outcome) {
+  Wanted& wanted = wanted_.at(run);
+  wanted.at = env_.now() + doubled(kFirstRetry, wanted.tries++, kLongestRunRest);
+  const bool is_repeat = std::exchange(wanted.error, outcome.error) == outcome.error;
+  if (outcome.error.empty()) {
+    failures_ = 0;
+    rested_at_ = {};
+    ++files_;
+    bytes_ += outcome.manifest.bytes;
+    if (!outcome.recount.empty() && !outcome.manifest.recounted) different_ = run;
+  } else {
+    rested_at_ = env_.now() + doubled(kFirstRetry, failures_++, kLongestCommonRest);
+    if (!is_repeat) spdlog::error("the file of run {} was not written: {}", run, outcome.error);
+  }
+  if (outcome.error.empty() || !is_repeat) {
+    wanted.noting = editor_.edit(
+        run,
+        [&instrument = instrument_, outcome, time_ns = label_ns(env_)](catalogue::Record& record,
+                                                                       bool /*lost*/) {
+          return record_outcome(instrument, outcome, time_ns, record);
+        },
+        [this, run](const catalogue::Record& record) {
+          // A newer record may have been taken already, so this one must not end the wish. The
+          // newest comes to `take` in any case.
+          if (!job_for(instrument_, record)) wanted_.at(run).at = env_.now() + kLateGathering;
+          advance_soon();
+        });
+  }
+  advance_soon();
+  wanted.writing.reset();
+}
+
+void Queue::add_to(Report& report) const {
+  uint64_t troubled = 0;
+  for (const auto& [run, wanted] : wanted_) {
+    const double seconds = wanted.writing ? to_seconds(env_.now() - wanted.at) : 0;
+    const bool is_slow =
+        seconds > kJobPatienceS + static_cast<double>(wanted.events) / kLeastEventsPerSecond;
+    if ((wanted.error.empty() && !is_slow) || ++troubled > 1) continue;
+    report.problems.push_back(
+        is_slow ? fmt::format("The file of run {} has been under way for {:.0f} s.", run, seconds)
+                : fmt::format("The file of run {} is not written, and is tried again: {}", run,
+                              wanted.error));
+  }
+  if (troubled > 1)
+    report.problems.push_back(fmt::format("{} earlier runs lack their files too.", troubled - 1));
+  if (different_ != kNoRun) {
+    report.problems.push_back(fmt::format(
+        "The raw events of run {} do not give its totals; check it with `halvard recount`.",
+        different_));
+  }
+  report.metrics[kTroubledRunsMetric] = static_cast<double>(troubled);
+  report.metrics["export_waiting_runs"] = static_cast<double>(wanted_.size());
+  report.metrics["exported_files_total"] = static_cast<double>(files_);
+  report.metrics["exported_bytes_total"] = static_cast<double>(bytes_);
+}
+
+}  // namespace halvard::exports

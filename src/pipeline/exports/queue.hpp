@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "pipeline/catalogue/editor.hpp"
+#include "pipeline/exports/messages.hpp"
+#include "runtime/role.hpp"
+
+namespace halvard::exports {
+
+/// While an exporter's report has this above 0, the next one tries too.
+inline constexpr const char* kTroubledRunsMetric = "export_troubled_runs";
+
+/// Has a file written for each run that needs one, newest first, and notes what came of it. It
+/// keeps nothing that must survive, and several may work at once.
+class Queue {
+ public:
+  static constexpr size_t kMaxJobs = 4;
+
+  /// Calls back once, later, unless the handle is dropped. That ends the job.
+  using Start = std::function<std::shared_ptr<void>(const Job&, std::function<void(Outcome)>)>;
+
+  /// All that it is given outlives it.
+  Queue(Env& env, const Instrument& instrument, catalogue::Editor& editor, Start start)
+      : env_(env), instrument_(instrument), editor_(editor), start_(std::move(start)) {}
+
+  void take(RunId run, const catalogue::Record& record);
+  void add_to(Report& report) const;
+
+ private:
+  struct Wanted {
+    Job job;
+    uint64_t events = 0;
+    uint64_t tries = 0;
+    /// When it is next tried, or since when it is being written.
+    Instant at;
+    std::string error;
+    std::shared_ptr<void> writing;
+    Pending noting;
+  };
+
+  void advance_soon();
+  void advance();
+  void finish(RunId run, const Outcome& outcome);
+
+  Env& env_;
+  const Instrument& instrument_;
+  catalogue::Editor& editor_;
+  Start start_;
+  std::map<RunId, Wanted, std::greater<>> wanted_;
+  /// In a row. All but the newest run wait after each, as the cause is often common to them.
+  uint64_t failures_ = 0;
+  Instant rested_at_;
+  uint64_t files_ = 0;
+  uint64_t bytes_ = 0;
+  /// The last run whose recount differed from its totals.
+  RunId different_ = kNoRun;
+  Pending advancing_;
+  Pending waking_;
+};
+
+}  // namespace halvard::exports

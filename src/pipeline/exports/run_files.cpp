@@ -1,0 +1,99 @@
+#include "pipeline/exports/run_files.hpp"
+
+#include "pipeline/catalogue/export_note.hpp"
+#include "pipeline/deletion/export_cover.hpp"
+
+namespace halvard::exports {
+namespace {
+
+using catalogue::Manifest;
+using nlohmann::json;
+
+/// Without what people have exported by hand, which they may have deleted since.
+catalogue::Record with_own_files(const catalogue::Record& record) {
+  const auto own = [&record](const std::optional<Manifest>& manifest) {
+    const bool is_own = manifest && manifest->automatic && record.summary &&
+                        manifest->landmark.offset == record.summary->totals_at;
+    return is_own ? manifest : std::nullopt;
+  };
+  return {
+      .late = record.late, .exported = own(record.exported), .supplement = own(record.supplement)};
+}
+
+uint64_t late_accounted_by(const Manifest& manifest) {
+  uint64_t events = 0;
+  for (const auto& [source, held] : manifest.sources) events += held.late + held.late_deleted;
+  return events;
+}
+
+json file_note_in(const catalogue::Record& record) {
+  const auto text = record.notes.find(catalogue::kFileNote);
+  json note = text == record.notes.end() ? json() : json::parse(text->second, nullptr, false);
+  return note.is_object() ? note : json::object();
+}
+
+}  // namespace
+
+std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record& record) {
+  if (!record.summary || record.summary->plan.cancelled) return std::nullopt;
+  const RunSummary& run = *record.summary;
+  const catalogue::Record own = with_own_files(record);
+  if (!own.exported) {
+    // 14da856 left a note without a manifest.
+    const bool is_settled = record.notes.contains(catalogue::kDeletedNote) ||
+                            file_note_in(record).contains("without_events") ||
+                            (record.notes.contains(catalogue::kExportNote) && !record.exported);
+    return is_settled ? std::nullopt : std::optional(Job{run.plan.id});
+  }
+  if (deletion::cover_of(instrument, run, own).late_lacking == 0) return std::nullopt;
+  return Job{.run = run.plan.id, .amends = true};
+}
+
+bool is_filed_whole(const Instrument& instrument, const catalogue::Record& record) {
+  return record.summary &&
+         deletion::cover_of(instrument, *record.summary, with_own_files(record)).whole();
+}
+
+bool record_outcome(const Instrument& instrument, const Outcome& outcome, int64_t time_ns,
+                    catalogue::Record& record) {
+  if (!job_for(instrument, record)) return false;
+  json file = file_note_in(record);
+  const auto save = [&](const char* name, json note) {
+    note["time_ns"] = time_ns;
+    record.notes[name] = catalogue::text_of_note(note);
+  };
+  if (!outcome.error.empty()) {
+    if (std::exchange(file["error"], outcome.error) == outcome.error) return false;
+    save(catalogue::kFileNote, file);
+    return true;
+  }
+  const Manifest& manifest = outcome.manifest;
+  const auto slot =
+      outcome.is_supplement ? &catalogue::Record::supplement : &catalogue::Record::exported;
+  const std::optional<Manifest> earlier = with_own_files(record).*slot;
+  if (manifest.landmark.offset != record.summary.value().totals_at ||
+      (earlier && late_accounted_by(*earlier) >= late_accounted_by(manifest))) {
+    return false;
+  }
+  json note = catalogue::note_of(instrument, manifest);
+  file.erase("error");
+  if (outcome.is_supplement) {
+    json& supplements = file["supplements"];
+    const bool replaces = !supplements.empty() && supplements.back()["path"] == note["path"];
+    (replaces ? supplements.back() : supplements.emplace_back()) = note;
+  } else {
+    file.update(note);
+  }
+  note["by"] = "the exporter";
+  if (outcome.without_events.empty()) {
+    record.*slot = manifest;
+    save(outcome.is_supplement ? catalogue::kSupplementNote : catalogue::kExportNote, note);
+  } else {
+    file["without_events"] = outcome.without_events;
+  }
+  save(catalogue::kFileNote, file);
+  if (!outcome.recount.empty()) save(catalogue::kRecountNote, json::parse(outcome.recount));
+  return true;
+}
+
+}  // namespace halvard::exports

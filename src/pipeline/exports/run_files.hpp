@@ -1,0 +1,21 @@
+#pragma once
+
+// What a run's record says of the files that exporters write.
+
+#include "model/instrument/instrument.hpp"
+#include "pipeline/catalogue/entry.hpp"
+#include "pipeline/exports/messages.hpp"
+
+namespace halvard::exports {
+
+/// The job that the run needs, if any.
+std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record& record);
+
+/// Whether the exporters' files hold all the run's events.
+bool is_filed_whole(const Instrument& instrument, const catalogue::Record& record);
+
+/// Returns false, and changes nothing, if the record has something better or is of another run.
+bool record_outcome(const Instrument& instrument, const Outcome& outcome, int64_t time_ns,
+                    catalogue::Record& record);
+
+}  // namespace halvard::exports
