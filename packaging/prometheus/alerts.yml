@@ -81,10 +81,10 @@ groups:
           summary: "Saving a batch of {{ $labels.instrument }} takes over 100 ms on average."
 
       - alert: HalvardReplayStalled
-        expr: max by (instrument) (halvard_replay_stalled_seconds) > 60
+        expr: max by (instrument) (halvard_replay_stalled_seconds or halvard_reduction_stalled_seconds) > 60
         labels: { severity: ticket }
         annotations:
-          summary: "Audits and backfills of {{ $labels.instrument }} cannot read old events."
+          summary: "Audits, backfills or reductions of {{ $labels.instrument }} cannot read old events."
 
       - alert: HalvardSnapshotsOld
         expr: max by (instrument) (halvard_snapshot_age_seconds) > 120

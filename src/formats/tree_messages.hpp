@@ -40,9 +40,7 @@ struct SumRequest {
   RunId run = kNoRun;
   Pulse begin;
   Pulse end;
-  /// Replay into this histogram alone, instead of those that were in force.
-  std::optional<HistogramSpec> histogram;
-  MSGPACK_DEFINE(set, run, begin, end, histogram)
+  MSGPACK_DEFINE(set, run, begin, end)
 };
 
 struct SumReply {

@@ -3,6 +3,7 @@
 #include "gateway/toy.hpp"
 #include "model/instrument/histogram.hpp"
 #include "serve/api/orders.hpp"
+#include "serve/api/reductions.hpp"
 #include "serve/http/http.hpp"
 #include "serve/pictures/csv.hpp"
 
@@ -25,10 +26,12 @@ void paint(const Json& json) {
 
 void serve(uint8_t kind, const std::string& text) {
   Request request;
-  if (kind % 4 == 0) parse_target(text, request);
-  if (kind % 4 == 1) SiteCheck({"http://127.0.0.1:1"}).check(text, text);
-  if (kind % 4 == 2) parse_command(toy(), parse_json(R"({"command":")" + text));
-  if (kind % 4 == 3) paint(parse_json(R"({"histogram":"image",")" + text));
+  if (kind % 5 == 0) parse_target(text, request);
+  if (kind % 5 == 1) SiteCheck({"http://127.0.0.1:1"}).check(text, text);
+  if (kind % 5 == 2) parse_command(toy(), parse_json(R"({"command":")" + text));
+  if (kind % 5 == 4)
+    parse_reduction(toy(), {Pulse{600}, Pulse{6000}}, parse_json(R"({"name":"a",")" + text));
+  if (kind % 5 == 3) paint(parse_json(R"({"histogram":"image",")" + text));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "pipeline/frames/checkpointer.hpp"
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
+#include "pipeline/reduction/service.hpp"
 #include "pipeline/tree/merger.hpp"
 #include "pipeline/tree/node.hpp"
 #include "pipeline/worker/worker.hpp"
@@ -111,12 +112,18 @@ void Cluster::add_archivers() {
       std::shared_ptr<sim::MemoryFileSystem>& disk = archive_disks_.at(env.address());
       disk = disk->after_power_cut(env.random());
       const auto fault = [&now = archive_fault(env.address())] { return now; };
+      const auto reduce = [roster](Env& own, std::shared_ptr<archive::Directory> directory,
+                                   const std::vector<Instrument>& instruments) {
+        return reduction::make_service(own, roster, reduction::Threads::only_background_of(own),
+                                       std::move(directory), instruments);
+      };
       return std::shared_ptr<Role>(
           archive::make_archiver(env, {.directory = "archive",
                                        .instruments = {instrument_},
                                        .roster = roster,
                                        .kept_in_log_bytes = kept,
                                        .file_system = store::with_faults(disk, fault),
+                                       .make_offline_service = reduce,
                                        .checkpoint_of = checkpoint_name,
                                        .keep_checkpointing = keep_checkpointing}));
     });

@@ -161,10 +161,8 @@ TEST_F(ARebuild, EndsThoughWindowsNeverComeInStep) {
   finish();
 }
 
-TEST_F(ARebuild, ForABackfillMovesOnFromANodeThatCannotReadTheLog) {
-  for (const char* role : {"log", "archiver"}) {
-    for (const Address& holder : cluster.processes().at(role)) world.cut(holder, "sim/node-01");
-  }
+TEST_F(ARebuild, ForABackfillMovesOnFromAnArchiverThatCannotReadTheLog) {
+  for (const Address& holder : cluster.processes().at("log")) world.cut(holder, "archiver-0");
   cluster.command(
       {.kind = Kind::kSetHistogram,
        .histogram = {.name = "late", .axis = Axis{Quantity::kTimeOfFlight, 0, 16000, 4}},
@@ -172,7 +170,7 @@ TEST_F(ARebuild, ForABackfillMovesOnFromANodeThatCannotReadTheLog) {
   const auto is_filled = [](const FrameState& frame_state) {
     return frame_state.runs.at(1).histograms.back().backfilled;
   };
-  ASSERT_FALSE(cluster.await_frame_state(is_filled, 5s)) << "the node had no part in it";
+  ASSERT_FALSE(cluster.await_frame_state(is_filled, 5s)) << "the archiver had no part in it";
   EXPECT_TRUE(cluster.await_frame_state(is_filled, 40s));
   world.heal();
   finish();

@@ -31,10 +31,10 @@ class WorkerTables : public testing::Test {
     worker.emplace(world.add_client("worker"), instrument, log::Roster{.logs = {"log"}});
   }
 
-  void bin_one_event(SourceIndex source, const std::optional<HistogramSpec>& only = {}) {
+  void bin_one_event(SourceIndex source) {
     const std::vector<PulseBlocks> blocks{
         {events::sort_and_pack(std::vector<uint32_t>{source}, std::vector<int32_t>{5'000'000})}};
-    EXPECT_EQ(worker->fold(source, settings, blocks, only).value().histograms.at(0).binned, 1);
+    EXPECT_EQ(worker->fold(source, settings, blocks).value().histograms.at(0).binned, 1);
   }
 
   sim::World world{1};
@@ -52,10 +52,10 @@ TEST_F(WorkerTables, HaveAnAxisOnceForAllSources) {
   EXPECT_LT(folding, 32 * making_edges);
 }
 
-TEST_F(WorkerTables, HaveAnAxisOnceForAllTheVersionsThatABackfillPasses) {
+TEST_F(WorkerTables, HaveAnAxisOnceForAllTheVersionsThatAReplayPasses) {
   describe(1);
   const auto folding = cpu_time_of([this] {
-    for (; settings.version <= 128; ++settings.version) bin_one_event(1, settings.histograms[0]);
+    for (; settings.version <= 128; ++settings.version) bin_one_event(1);
   });
   EXPECT_LT(folding, 32 * making_edges);
 }

@@ -93,6 +93,10 @@ class Gateways:
         self.order.sort(key=lambda index: places.get(self._urls[index], len(urls)))
         self.current = self.order[0]
 
+    def move_on(self) -> None:
+        """Asks another gateway next, since one that is cut off from the log has no news."""
+        self.current = (self.current + 1) % len(self._urls)
+
     def request(
         self,
         path: str,

@@ -6,16 +6,17 @@ import json
 import math
 import os
 import secrets
-from collections.abc import Iterable, Mapping, Sequence
+import time
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import asdict
 from typing import Any
 
 from numpy.typing import ArrayLike
 
 from ._calibration import calibration_parts, grouping_parts
-from ._errors import log
+from ._errors import HalvardError, UnavailableError, log
 from ._gateways import Gateways
-from ._histogram import Axis
+from ._histogram import Axis, Histogram
 from ._records import Json, Region, Run
 from ._run_options import Bounds, FieldValue, limits
 from ._stream import Deadline
@@ -158,12 +159,7 @@ class Instrument(Viewer):
         reply = self._command(
             "set_histogram",
             name=name,
-            axis=axis and asdict(axis),
-            axes=None if axes is None else [asdict(one) for one in axes],
-            banks=banks,
-            groups_per_bank=groups_per_bank,
-            monitor=monitor,
-            region=region and asdict(region),
+            **_binning(axis, axes, banks, groups_per_bank, monitor, region),
             backfill=backfill,
             at=at,
             if_version=if_version,
@@ -183,22 +179,7 @@ class Instrument(Viewer):
         if_version: int | None = None,
     ) -> int:
         """Masks exactly these pixel ids, ranges of ids and regions."""
-        mask: list[tuple[int, int]] = []
-        shapes = []
-        for item in [pixels] if isinstance(pixels, range) else pixels:
-            if isinstance(item, Region):
-                shapes.append(asdict(item))
-            elif not isinstance(item, range):
-                mask.append((item, item))
-            elif item.step != 1:
-                mask += [(pixel, pixel) for pixel in item]
-            elif item:
-                mask.append((item[0], item[-1]))
-        return int(
-            self._command(
-                "set_mask", mask=_joined(mask), shapes=shapes, at=at, if_version=if_version
-            )["at"]
-        )
+        return int(self._command("set_mask", **_mask(pixels), at=at, if_version=if_version)["at"])
 
     def set_veto_mask(
         self, bits: int, *, at: int | None = None, if_version: int | None = None
@@ -275,6 +256,93 @@ class Instrument(Viewer):
     def remove_sensor(self, name: str, *, at: int | None = None) -> int:
         return self.set_description({f"sensor/{name}": None}, at=at)
 
+    def calibration_parts(
+        self, ids: ArrayLike, difc: ArrayLike, *, difa: ArrayLike = 0, tzero: ArrayLike = 0
+    ) -> dict[str, Json]:
+        """What `load_calibration` would change, as `parts` for `reduce`."""
+        return calibration_parts(self._banks.values(), ids, difc, difa, tzero)
+
+    def grouping_parts(self, ids: ArrayLike, groups: ArrayLike) -> dict[str, Json]:
+        """The same for `load_grouping`."""
+        return grouping_parts(self._banks.values(), ids, groups)
+
+    def reduce(
+        self,
+        name: str,
+        axis: Axis | None = None,
+        *,
+        run: int,
+        axes: Sequence[Axis] | None = None,
+        banks: Sequence[str] | None = None,
+        groups_per_bank: int = 0,
+        monitor: str | None = None,
+        region: Region | None = None,
+        mask: Iterable[int | range | Region] | None = None,
+        veto_mask: int | None = None,
+        parts: Mapping[str, Json | None] | None = None,
+        seconds: tuple[float | None, float | None] | None = None,
+        where: Mapping[str, tuple[float | None, float | None]] | None = None,
+        replace: bool = False,
+        progress: Callable[[float], object] | None = None,
+        timeout: float | None = None,
+    ) -> Histogram:
+        """Counts a finished run's events into a new histogram, which is kept beside the run.
+
+        `mask`, `veto_mask` and the description's `parts` stand in for those that were in force,
+        and do not change the instrument. Only the pulses count that lie within `seconds` of the
+        run, and at which each sensor of `where` was in its range. `progress` is told how much is
+        done, from 0 to 1. The cluster carries on after a `TimeoutError`.
+        """
+        deadline = Deadline(timeout)
+        earlier = self._reductions(run, deadline) if replace else ()
+        ids = [one["id"] for one in earlier if one["name"] == name and one["state"] != "failed"]
+        body = {
+            "id": 1 + secrets.randbits(63),
+            "name": name,
+            "replaces": ids[-1] if ids else 0,
+            **_binning(axis, axes, banks, groups_per_bank, monitor, region),
+            **({} if mask is None else _mask(mask)),
+            "veto_mask": veto_mask,
+            "parts": parts or None,
+            "seconds": seconds,
+            "sensors": where,
+        }
+        binning = self._order_reduction(run, body, deadline)["histogram"]
+        pause = 0.01
+        while True:
+            own = {one["id"]: one for one in self._reductions(run, deadline)}.get(binning)
+            if own is None or own["state"] == "failed":
+                raise HalvardError(own["error"] if own else f"'{name}' was removed or replaced")
+            if progress:
+                progress(own["progress"])
+            if own["state"] == "done":
+                return self.histogram(name, run=run, binning=binning)
+            if deadline.passed:
+                raise TimeoutError(f"'{name}' is {own['progress']:.0%} done after {timeout} s")
+            time.sleep(pause := min(pause + 0.005, 0.25))
+
+    def remove_reduction(self, name: str, *, run: int) -> None:
+        """Removes a reduction of that run, or cancels it."""
+        deadline = Deadline(self._gateways.patience)
+        named = [one for one in self._reductions(run, deadline) if one["name"] == name]
+        if not named:
+            raise HalvardError(f"run {run} has no reduction '{name}'")
+        for one in named:
+            self._order_reduction(run, {"remove": one["id"]}, deadline)
+
+    def _order_reduction(self, run: int, body: Json, deadline: Deadline) -> Json:
+        path = f"{self._path}/reductions/{run}"
+        reply: Json = json.loads(self._gateways.request(path, None, body, deadline.last_try))
+        return reply
+
+    def _reductions(self, run: int, deadline: Deadline) -> Sequence[Json]:
+        while (reductions := self._await_run(run, deadline).reductions) is None:
+            if deadline.passed:
+                raise UnavailableError(f"no gateway can read the reductions of run {run}")
+            self._gateways.move_on()
+            time.sleep(0.1)
+        return reductions
+
     def close_source(self, source: str) -> None:
         """Signs a silent source off, giving up what it has not sent. It needs `administer`."""
         self._command("close_source", name=source)
@@ -282,6 +350,39 @@ class Instrument(Viewer):
     def restart_timing(self) -> None:
         """Lets the timing system begin again at any pulse ID. It needs `administer`."""
         self._command("restart_timing")
+
+
+def _binning(
+    axis: Axis | None,
+    axes: Sequence[Axis] | None,
+    banks: Sequence[str] | None,
+    groups_per_bank: int,
+    monitor: str | None,
+    region: Region | None,
+) -> dict[str, Any]:
+    return {
+        "axis": axis and asdict(axis),
+        "axes": None if axes is None else [asdict(one) for one in axes],
+        "banks": banks,
+        "groups_per_bank": groups_per_bank,
+        "monitor": monitor,
+        "region": region and asdict(region),
+    }
+
+
+def _mask(pixels: Iterable[int | range | Region]) -> dict[str, Any]:
+    mask: list[tuple[int, int]] = []
+    shapes = []
+    for item in [pixels] if isinstance(pixels, range) else pixels:
+        if isinstance(item, Region):
+            shapes.append(asdict(item))
+        elif not isinstance(item, range):
+            mask.append((item, item))
+        elif item.step != 1:
+            mask += [(pixel, pixel) for pixel in item]
+        elif item:
+            mask.append((item[0], item[-1]))
+    return {"mask": _joined(mask), "shapes": shapes}
 
 
 def _joined(ranges: list[tuple[int, int]]) -> list[tuple[int, int]]:

@@ -252,6 +252,8 @@ class Run:
     """By sensor, its `range`, and as `unguarded` the pulses that counted before the gate shut."""
     file: Json | None = None
     """The `path` of the file that was written by itself, or the `error` that holds it up."""
+    reductions: Sequence[Json] | None = field(default=(), repr=False)
+    """Each with its `name`, `id`, `state` and `progress`. None while the gateway cannot tell."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:

@@ -82,6 +82,7 @@ class DeleteCommand {
     }
     const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
     see_through(plan, begin);
+    await_reductions(run);
     carry_out(orders_for(plan, {{"", {begin, plan.end.value()}}}));
     fmt::print("deleted the raw events of run {} of {}, which freed {:.1f} MB; its totals remain\n",
                run, instrument_.name, freed_mb_);
@@ -190,6 +191,25 @@ class DeleteCommand {
                     gone.empty() ? "nothing was deleted" : "only its first events are deleted",
                     advice(due));
       }
+    }
+  }
+
+  /// One that is ordered after this fails, if it finds the events gone.
+  void await_reductions(RunId run) {
+    std::pair<HistogramId, uint64_t> last;
+    for (Instant moved = env_.now();; env_.run_for(kProgressPoll)) {
+      const std::optional<catalogue::Record> record = runs_.catalogue().find_unless_lost(run);
+      if (!record || !record->is_being_reduced()) return;
+      const Reduction& next = *std::ranges::find_if(record->reductions, &Reduction::is_pending);
+      if (last.first != next.spec.id)
+        fmt::print(stderr, "waiting for the reduction '{}'\n", next.spec.name);
+      if (std::exchange(last, {next.spec.id, next.events}) != std::pair(next.spec.id, next.events))
+        moved = env_.now();
+      if (env_.now() - moved < kBacklogPatience) continue;
+      throw Error(
+          "the reduction '{0}' still needs the events of run {1}, so nothing was deleted. Give the "
+          "order again later, or first `halvard reduce {2} {0} --run {1} --remove`",
+          next.spec.name, run, instrument_.name);
     }
   }
 

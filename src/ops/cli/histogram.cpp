@@ -5,7 +5,7 @@
 #include "base/parse_number.hpp"
 #include "model/instrument/spelling.hpp"
 #include "ops/cli/pending_changes.hpp"
-#include "ops/cli/verbs.hpp"
+#include "ops/cli/shared_options.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -70,8 +70,8 @@ json axis_from(const std::string& text) {
   return axis;
 }
 
-/// Sets the histogram to `body`, with the options that were given on top.
-void set(Call& call, const HistogramOptions& options, json body) {
+/// `body`, with the options that were given on top.
+json with_binning(const HistogramOptions& options, json body) {
   json given = json::object();
   if (options.quantity) given = {{"quantity", *options.quantity}, {"gravity", nullptr}};
   if (options.low) given["low"] = *options.low;
@@ -95,6 +95,11 @@ void set(Call& call, const HistogramOptions& options, json body) {
   if (!options.bank.empty()) {
     body["region"] = {{"bank", options.bank}, {"rectangle", options.rectangle}};
   }
+  return body;
+}
+
+void set(Call& call, const HistogramOptions& options, const json& old) {
+  json body = with_binning(options, old);
   body.update(
       {{"command", "set_histogram"}, {"name", options.name}, {"backfill", options.backfill}});
   const json reply = call.order(body);
@@ -205,7 +210,6 @@ void add_binning_options(CLI::App& verb, HistogramOptions& options) {
   CLI::Option* rectangle =
       verb.add_option("--rectangle", options.rectangle, "The region: X Y WIDTH HEIGHT, in pixels");
   bank->needs(rectangle->expected(4)->needs(bank));
-  verb.add_flag("--backfill", options.backfill, "Also fill it from the start of the run");
 }
 
 Action define_histogram(CLI::App& command) {
@@ -222,8 +226,10 @@ Action define_histogram(CLI::App& command) {
   for (CLI::App* verb : {&adding, &rebinning, &removing, &saving}) {
     verb->add_option("HISTOGRAM", options->name, "The histogram's name")->required();
   }
-  add_binning_options(adding, *options);
-  add_binning_options(rebinning, *options);
+  for (CLI::App* verb : {&adding, &rebinning}) {
+    add_binning_options(*verb, *options);
+    verb->add_flag("--backfill", options->backfill, "Also fill it from the start of the run");
+  }
   saving.add_option("--run", options->run, "The run (default: the newest)");
   saving
       .add_option("--part", options->part, "The events that came on time (default), late, or both")
@@ -243,4 +249,11 @@ const Subcommand kHistogram("histogram", "Add, rebin, remove and save histograms
                             define_histogram);
 
 }  // namespace
+
+std::function<json()> binning_options(CLI::App& command) {
+  const auto options = std::make_shared<HistogramOptions>();
+  add_binning_options(command, *options);
+  return [options] { return with_binning(*options, json::object()); };
+}
+
 }  // namespace halvard::cli

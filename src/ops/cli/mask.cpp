@@ -4,7 +4,7 @@
 #include "base/parse_number.hpp"
 #include "model/instrument/spelling.hpp"
 #include "ops/cli/pending_changes.hpp"
-#include "ops/cli/verbs.hpp"
+#include "ops/cli/shared_options.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -45,23 +45,6 @@ std::vector<std::string> split_at_commas(const std::vector<std::string>& words) 
   }
   if (parts.empty() && !words.empty()) throw Error("give some pixels, or use `halvard mask clear`");
   return parts;
-}
-
-json parse_ranges(Call& call, const std::vector<std::string>& texts) {
-  json ranges = json::array();
-  json banks;
-  for (const std::string& text : split_at_commas(texts)) {
-    const size_t dash = text.find('-');
-    const auto first = parse_number<uint32_t>(text.substr(0, dash));
-    const auto last = parse_number<uint32_t>(text.substr(dash + 1));
-    if (first && last) {
-      ranges.push_back({*first, *last});
-      continue;
-    }
-    if (banks.is_null()) banks = call.api->get("")["banks"];
-    for (const json& range : ids_of_bank(banks, text)) ranges.push_back(range);
-  }
-  return ranges;
 }
 
 void set_mask(Call& call, const json& ranges) {
@@ -106,4 +89,22 @@ Action define_mask(CLI::App& command) {
 const Subcommand kMask("mask", "Show and change the pixel and veto masks", define_mask);
 
 }  // namespace
+
+json parse_ranges(Call& call, const std::vector<std::string>& texts) {
+  json ranges = json::array();
+  json banks;
+  for (const std::string& text : split_at_commas(texts)) {
+    const size_t dash = text.find('-');
+    const auto first = parse_number<uint32_t>(text.substr(0, dash));
+    const auto last = parse_number<uint32_t>(text.substr(dash + 1));
+    if (first && last) {
+      ranges.push_back({*first, *last});
+      continue;
+    }
+    if (banks.is_null()) banks = call.api->get("")["banks"];
+    for (const json& range : ids_of_bank(banks, text)) ranges.push_back(range);
+  }
+  return ranges;
+}
+
 }  // namespace halvard::cli

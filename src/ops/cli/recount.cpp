@@ -25,6 +25,24 @@ recount::Sums count(recount::History& history, const recount::Run& run) {
   });
 }
 
+/// Adds what it finds to `verdict`, and returns their names.
+std::vector<std::string> check_reductions(recount::History& history, const recount::Run& run,
+                                          recount::Verdict& verdict) {
+  std::vector<std::string> names;
+  ProgressBar bar;
+  for (const Reduction& reduction : run.reductions) {
+    if (!reduction.result_at) continue;
+    const std::string& name = names.emplace_back(reduction.spec.name);
+    const recount::Verdict own = check_reduction(history, run, reduction, [&](uint64_t events) {
+      bar.show(events, run.totals.tallies.saved, fmt::format("reduction {}", name));
+    });
+    verdict.bins += own.bins;
+    verdict.different_bins += own.different_bins;
+    std::ranges::copy(own.differences, std::back_inserter(verdict.differences));
+  }
+  return names;
+}
+
 void print(const RecountArguments& options, const recount::Verdict& verdict, double seconds) {
   for (const std::string& difference : verdict.differences) fmt::print("{}\n", difference);
   fmt::print("run {} of {}: recounted {} events in {:.2f} s ({:.0f} M events/s)\n", options.run,
@@ -51,14 +69,18 @@ int recount_run(const cluster::Cluster& cluster, const RecountArguments& options
   });
   const recount::Sums sums = count(history, run);
   const std::optional<recount::LateSums> late = counting_late.get();
-  const recount::Verdict verdict = recount::compare(history.instrument(), with_late, sums, late);
+  recount::Verdict verdict = recount::compare(history.instrument(), with_late, sums, late);
+  const std::vector<std::string> reductions = check_reductions(history, with_late, verdict);
   const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
 
-  const nlohmann::json json = verdict_note(options.run, verdict, seconds);
+  nlohmann::json json = verdict_note(options.run, verdict, seconds);
+  json["reductions"] = reductions;
   if (options.json) {
     fmt::print("{}\n", json.dump());
   } else {
     print(options, verdict, seconds);
+    if (!reductions.empty())
+      fmt::print("that includes its reductions: {}\n", fmt::join(reductions, ", "));
   }
   std::fflush(stdout);
   if (late && late->awaited > 0) {

@@ -26,9 +26,11 @@
 #include "pipeline/frames/checkpointer.hpp"
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/ingest/orders/unlisted_orders.hpp"
+#include "pipeline/reduction/service.hpp"
 #include "pipeline/root/root.hpp"
 #include "pipeline/tree/merger.hpp"
 #include "pipeline/worker/worker.hpp"
+#include "platform/give_way.hpp"
 #include "platform/own_shelf.hpp"
 #include "platform/process_setup.hpp"
 #include "platform/warm_heap.hpp"
@@ -93,7 +95,22 @@ class LogProcess final : public Role {
   std::unique_ptr<Role> node_;
 };
 
-std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Process& process) {
+/// Archivers that share a machine share its cores.
+reduction::Threads reducing_threads(shell::RealEnv& env, const Cluster& cluster) {
+  const auto here = static_cast<size_t>(
+      std::ranges::count(cluster.facility.processes("archiver"), cluster.host, &Process::host));
+  return {1 + (std::max(1U, std::thread::hardware_concurrency()) - 1) / here,
+          [&env](size_t thread, std::function<void()> work, std::function<void()> done) {
+            const auto behind_all = [work = std::move(work)] {
+              shell::give_way();
+              work();
+            };
+            return env.offload_in(fmt::format("reduce-{}", thread), behind_all, std::move(done));
+          }};
+}
+
+std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
+                                    const Process& process) {
   const Facility& facility = cluster.facility;
   archive::Options options{.directory = cluster.data_of(env.address()),
                            .instruments = facility.instruments,
@@ -110,7 +127,14 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
   for (const Instrument& instrument : options.instruments)
     archive_description(cluster.data, options.directory, instrument.name);
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
-  options.make_offline_service = recount::make_services;
+  options.make_offline_service =
+      [&env, &cluster](Env& /*own*/, const std::shared_ptr<archive::Directory>& directory,
+                       const std::vector<Instrument>& instruments) {
+        return recount::make_services(
+            env, directory, instruments,
+            reduction::make_service(env, cluster.roster(), reducing_threads(env, cluster),
+                                    directory, instruments));
+      };
   options.checkpoint_of = checkpoint_name;
   options.keep_checkpointing = keep_checkpointing;
   options.make_deletions_listener =

@@ -28,6 +28,22 @@ Pending Editor::replace_late(RunId run, LatePart part, Bytes bins,
              [done = std::move(done)](const Entry& entry) { done(entry.record); });
 }
 
+Pending Editor::attach(RunId run, std::function<bool(Record&, Offset at)> change, Bytes body,
+                       std::function<void(const Record&)> done) {
+  auto with_offset = [this, change = std::move(change)](Entry& entry, bool lost) {
+    return !lost && change(entry.record, index_.value().end());
+  };
+  return add({.run = run, .change = std::move(with_offset), .body = std::move(body)},
+             [done = std::move(done)](const Entry& entry) { done(entry.record); });
+}
+
+Pending Editor::drop_lost_reductions(RunId run) {
+  const auto drop = [run](Entry& entry, bool /*lost*/) {
+    return std::erase(entry.reducing, run) > 0;
+  };
+  return add({std::nullopt, drop}, [](const Entry& /*entry*/) {});
+}
+
 Pending Editor::note_imported(RunId before, std::function<void(RunId)> done) {
   const auto raise = [before](Entry& entry, bool /*lost*/) {
     return std::exchange(entry.imported_before, std::max(entry.imported_before, before)) < before;
@@ -106,13 +122,19 @@ bool Editor::apply(Job& job) {
                                .newest = last.newest,
                                .imported_before = last.imported_before,
                                .newest_if_cancelled = last.newest_if_cancelled,
-                               .outdatings = last.outdatings};
+                               .outdatings = last.outdatings,
+                               .reducing = last.reducing};
   if (job.change(entry, found->lost)) {
     if (const std::optional<RunSummary>& summary = entry.record.summary) {
       const RunId begun =
           std::max(entry.newest_begun(), summary->plan.cancelled ? kNoRun : entry.run);
       entry.newest = std::max(entry.newest, entry.run);
       entry.newest_if_cancelled = begun == entry.newest ? std::nullopt : std::optional(begun);
+    }
+    if (!entry.record.is_being_reduced()) {
+      std::erase(entry.reducing, entry.run);
+    } else if (std::ranges::count(entry.reducing, entry.run) == 0) {
+      entry.reducing.push_back(entry.run);
     }
     const Bytes head = encode(entry);
     index_->add(writer_->append({.wakes = true, .head = head, .body = job.body}), head);

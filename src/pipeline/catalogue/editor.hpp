@@ -29,6 +29,11 @@ class Editor {
   /// `part.at`. `done` gets the record either way.
   Pending replace_late(RunId run, LatePart part, Bytes bins,
                        std::function<void(const Record&)> done);
+  /// As `edit`, with a body for the entry, whose offset `change` is given. A lost record is left.
+  Pending attach(RunId run, std::function<bool(Record&, Offset at)> change, Bytes body,
+                 std::function<void(const Record&)> done);
+  /// Ends the turn of a run that was being reduced, and whose record has no copy left.
+  Pending drop_lost_reductions(RunId run);
   /// Raises `Entry::imported_before` to at least `before`. `done` gets it once it is saved.
   Pending note_imported(RunId before, std::function<void(RunId)> done);
   /// Has every index forget the entries that it has read, since it may hold lost ones.

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "formats/frame_commit.hpp"
+#include "formats/reduction.hpp"
 #include "pipeline/catalogue/manifest.hpp"
 
 namespace halvard::catalogue {
@@ -36,14 +37,20 @@ struct Record {
   /// Of the last export with all events, and of the last with only the late ones.
   std::optional<Manifest> exported;
   std::optional<Manifest> supplement;
-  MSGPACK_DEFINE(summary, notes, late, exported, supplement)
+  /// Oldest first. A name is had by at most one that is done, and one later one that is not.
+  std::vector<Reduction> reductions;
+
+  /// If so, deleting its events would make that reduction fail.
+  bool is_being_reduced() const { return std::ranges::any_of(reductions, &Reduction::is_pending); }
+  MSGPACK_DEFINE(summary, notes, late, exported, supplement, reductions)
 };
 
 /// Where another run's id first differs from an entry's own, reading hexadecimal digits from the
 /// left: 16 times that digit's place, plus the other id's digit.
 using Branch = uint32_t;
 
-/// The head of an entry of the stream. Only one that changes a late part has a body: its bins.
+/// The head of an entry of the stream. Its body, if any, is a late part's bins, or a reduction's
+/// order or result.
 struct Entry {
   uint32_t format = kEntryFormat;
   RunId run = kNoRun;
@@ -58,10 +65,12 @@ struct Entry {
   std::optional<RunId> newest_if_cancelled;
   /// Raised when a lost record could not be amended. What was read before that may be outdated.
   uint64_t outdatings = 0;
+  /// The runs that are being reduced, in the order of their turns.
+  std::vector<RunId> reducing;
 
   RunId newest_begun() const { return newest_if_cancelled.value_or(newest); }
   MSGPACK_DEFINE(format, run, record, branches, newest, imported_before, newest_if_cancelled,
-                 outdatings)
+                 outdatings, reducing)
 };
 
 }  // namespace halvard::catalogue

@@ -4,6 +4,7 @@
 
 #include "base/planted.hpp"
 #include "model/instrument/names.hpp"
+#include "pipeline/reduction/service.hpp"
 #include "pipeline/root/write_off.hpp"
 
 namespace halvard::root {
@@ -57,6 +58,10 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
   follower_.hold_at_most(max_held);
   context_.log->prepare_to_write(summary_stream(instrument));
   bins_log_->prepare_to_write(instrument.frame_stream());
+  if (roster.archivers.empty()) {
+    reducer_ = reduction::make_service(env, roster, reduction::Threads::only_background_of(env),
+                                       nullptr, {&instrument, 1});
+  }
   stand_by();
 }
 
@@ -261,6 +266,7 @@ std::optional<LeaderProgress> Root::progress() const {
 }
 
 void Root::admit(std::unique_ptr<Link> link, const Message& first) {
+  if (reducer_ && reducer_->serves(first.type)) return reducer_->adopt(std::move(link), first);
   std::ignore = dispatch(
       first, [&](Watch /*watch*/) { progress_.add_watcher(std::move(link)); },
       [this](const WriteOffRequest& request) {

@@ -6,6 +6,7 @@
 #include "pipeline/root/run_controller.hpp"
 #include "pipeline/root/sensor_history.hpp"
 #include "runtime/new_links.hpp"
+#include "storage/archive/offline_service.hpp"
 
 namespace halvard::root {
 
@@ -91,6 +92,8 @@ class Root : public Role {
   std::optional<SensorHistory> sensor_history_;
   std::optional<std::vector<SensorChange>> old_sensors_;
   Pending awaiting_old_sensors_;
+  /// Null unless the cluster has no archivers.
+  std::unique_ptr<archive::OfflineService> reducer_;
   NewLinks new_links_;
 };
 

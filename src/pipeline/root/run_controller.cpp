@@ -31,6 +31,7 @@ bool is_moot(const FrameState& frame_state, const Backfill& order) {
 RunController::RunController(Context& context, const log::Roster& roster, Appender& appender,
                              const Follower& follower)
     : context_(context),
+      roster_(roster),
       appender_(appender),
       follower_(follower),
       commands_(make_command_client(context.env, ingest_addresses(context.instrument))),
@@ -85,28 +86,31 @@ void RunController::backfill() {
   if (is_moot(frame_state, order)) return appender_.append({.backfilled = order});
   if (frame_state.complete_before() < order.end) return;
   const auto run = frame_state.runs.find(order.run);
+  const ReductionOrder earlier{{run->second.plan.begin, order.end}, order.histogram};
   backfilling_ =
-      sum_all_shares(context_, {{}, order.run, run->second.plan.begin, order.end, order.histogram},
-                     [this, order](std::optional<tree::SumReply> sum) {
-                       if (sum) commit_backfill(order, std::move(*sum));
-                       backfilling_.reset();
-                     });
+      std::make_unique<reduction::Call>(context_.env, roster_, context_.instrument,
+                                        reduction::Request{context_.instrument.name, earlier},
+                                        [this, order](const reduction::Outcome& outcome) {
+                                          commit_backfill(order, outcome);
+                                          backfilling_.reset();
+                                        });
 }
 
-void RunController::commit_backfill(const Backfill& order, tree::SumReply sum) {
+void RunController::commit_backfill(const Backfill& order, const reduction::Outcome& outcome) {
   const auto is_ordered = [&](const HistogramCounts& histogram) {
     return fits(histogram, context_.instrument, order.histogram);
   };
+  std::optional<ReductionResult> result = decode<ReductionResult>(outcome.result);
   if (is_moot(appender_.frame_state(), order)) {
     appender_.append({.backfilled = order});
-  } else if (sum.gone) {
-    spdlog::error("run {}: '{}' cannot be backfilled, since earlier events are gone", order.run,
-                  order.histogram.name);
+  } else if (!outcome.failure.empty()) {
+    spdlog::error("run {}: '{}' cannot be backfilled: {}", order.run, order.histogram.name,
+                  outcome.failure);
     appender_.append({.abandoned = order});
-  } else if (std::ranges::all_of(sum.counts.histograms, is_ordered)) {
+  } else if (result && std::ranges::all_of(result->counts.histograms, is_ordered)) {
     // The run's tallies have these events already.
-    sum.counts.tallies = {};
-    appender_.append({.backfilled = order, .opens_span = true}, {{std::move(sum.counts)}});
+    result->counts.tallies = {};
+    appender_.append({.backfilled = order, .opens_span = true}, {{std::move(result->counts)}});
   }
 }
 

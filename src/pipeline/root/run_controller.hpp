@@ -7,11 +7,11 @@
 #include "pipeline/frames/follower.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/late/counter.hpp"
+#include "pipeline/reduction/queue.hpp"
 #include "pipeline/root/appender.hpp"
 #include "pipeline/root/auditor.hpp"
 #include "pipeline/root/gate_keeper.hpp"
 #include "pipeline/root/silence_watch.hpp"
-#include "pipeline/tree/sum.hpp"
 #include "pipeline/windows/context.hpp"
 #include "runtime/role.hpp"
 
@@ -32,15 +32,18 @@ class RunController {
   void add_to(Report& report) const {
     auditor_.add_to(report);
     late_counter_.add_to(report);
+    reductions_.add_to(report);
+    if (backfilling_) backfilling_->add_to(report, "a backfill");
   }
 
  private:
   void enforce_presets();
   void backfill();
-  void commit_backfill(const Backfill& order, tree::SumReply sum);
+  void commit_backfill(const Backfill& order, const reduction::Outcome& outcome);
   void finish();
 
   Context& context_;
+  const log::Roster& roster_;
   Appender& appender_;
   const Follower& follower_;
   std::unique_ptr<CommandClient> commands_;
@@ -48,11 +51,12 @@ class RunController {
   std::list<SilenceWatch> silences_;
   /// By run, the stop at its preset, or the rest before that is tried again.
   std::map<RunId, Pending> stopping_;
-  std::unique_ptr<tree::SumQuery> backfilling_;
+  std::unique_ptr<reduction::Call> backfilling_;
   Pending finishing_;
   catalogue::Editor editor_;
   Auditor auditor_;
   late::Counter late_counter_;
+  reduction::Queue reductions_{context_.env, *context_.log, roster_, context_.instrument, editor_};
 };
 
 }  // namespace halvard::root

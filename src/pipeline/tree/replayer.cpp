@@ -221,11 +221,11 @@ void Replayer::add_to(Report& report) const {
   report.metrics["replay_stalled_seconds"] = to_seconds(still);
   if (still > 3 * kStallTime) {
     const worker::Replay& first = wants_.front().replay;
-    report.problems.push_back(fmt::format(
-        "for {:.0f} s it has not been able to read {} again from pulse {}; audits and backfills "
-        "wait for the log or the archive",
-        to_seconds(still), context_.instrument.sources[first.share.source].name,
-        first.gaps.front().begin));
+    report.problems.push_back(
+        fmt::format("for {:.0f} s it has not been able to read {} again from pulse {}; audits "
+                    "wait for the log or the archive",
+                    to_seconds(still), context_.instrument.sources[first.share.source].name,
+                    first.gaps.front().begin));
   }
 }
 

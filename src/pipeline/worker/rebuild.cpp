@@ -16,7 +16,7 @@ Rebuild::Rebuild(WorkerContext& worker_context, tree::SumRequest request, Partia
   const Gap& first = known.gaps.front();
   const bool barrier_in_first =
       first.begin == known.begin && first.end.value / interval > first.begin.value / interval;
-  if (!request_.histogram && (barrier_in_first || known.missing_pulses() > interval)) {
+  if (barrier_in_first || known.missing_pulses() > interval) {
     restore(known.end.value);
   } else {
     replay();
@@ -73,9 +73,9 @@ bool Rebuild::take(ReplayTask task) {
   if (task.settings) settings_ = std::move(*task.settings);
   if (task.part == 0) earlier_.reset();
   if (task.part != 0 && task.part != next_part_) return false;
-  std::optional<Counts> counts = add_part(
-      std::exchange(earlier_, {}),
-      worker_context_.fold(request_.set.source, settings_, task.blocks, request_.histogram));
+  std::optional<Counts> counts =
+      add_part(std::exchange(earlier_, {}),
+               worker_context_.fold(request_.set.source, settings_, task.blocks));
   next_part_ = counts && task.more ? task.part + 1 : 0;
   if (!counts) return false;
   if (task.more) {

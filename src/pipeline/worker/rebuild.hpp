@@ -9,7 +9,7 @@ namespace halvard::worker {
 /// the windows that its node replays for it.
 class Rebuild {
  public:
-  /// Of `request` it uses the share, the run and the histogram. `known` must have a gap and outlive
+  /// Of `request` it uses the share and the run. `known` must have a gap and outlive
   /// this. Its owner may go on adding at its end, but must not open another gap.
   /// `done` says whether it is whole, which it is unless events are gone. It may destroy this.
   Rebuild(WorkerContext& worker_context, tree::SumRequest request, PartialTotals& known,

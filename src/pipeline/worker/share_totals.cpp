@@ -86,7 +86,6 @@ void ShareTotals::snapshot(const ResumePoint& barrier, Instant due) {
 }
 
 std::optional<Kept> ShareTotals::find(const tree::SumRequest& request) {
-  if (request.histogram) return std::nullopt;
   audited_ = request.run;
   if (request.run == run_ && known_.end <= request.end) return pack();
   for (const Kept& ended : ended_) {

@@ -7,7 +7,7 @@
 namespace halvard::worker {
 namespace {
 
-/// For one source: the live settings and those of a replay. Backfills have as many of their own.
+/// For one source: the live settings and those of a replay.
 constexpr ptrdiff_t kMaxTablesPerSource = 2;
 
 }  // namespace
@@ -18,23 +18,18 @@ std::optional<Counts> add_part(std::optional<Counts> earlier, std::optional<Coun
 }
 
 std::optional<Counts> WorkerContext::fold(SourceIndex source, const Settings& settings,
-                                          std::span<const PulseBlocks> blocks,
-                                          const std::optional<HistogramSpec>& only) {
-  const HistogramId only_id = only ? only->id : 0;
+                                          std::span<const PulseBlocks> blocks) {
   const auto found = std::ranges::find_if(tables_, [&](const Tables& tables) {
-    return tables.source == source && tables.version == settings.version && tables.only == only_id;
+    return tables.source == source && tables.version == settings.version;
   });
   if (found != tables_.end()) {
     tables_.splice(tables_.begin(), tables_, found);
   } else {
-    Settings used = settings;
-    if (only) used.histograms = {*only};
     // Before any go, so that it takes over what it has in common with them.
-    tables_.emplace_front(lasting_, source, used, only_id);
+    tables_.emplace_front(lasting_, source, settings);
     ptrdiff_t kept = 0;
     tables_.remove_if([&](const Tables& tables) {
-      return tables.source == source && (tables.only == 0) == (only_id == 0) &&
-             ++kept > kMaxTablesPerSource;
+      return tables.source == source && ++kept > kMaxTablesPerSource;
     });
   }
   std::optional<Counts> counts = tables_.front().folder.fold(blocks);

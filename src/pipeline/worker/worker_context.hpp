@@ -24,11 +24,10 @@ class WorkerContext {
         instrument(described),
         blobs(blobs::make_client(process, roster, blobs::Search::kNoFurther)) {}
 
-  /// Folds under `settings`, or into the histogram `only` with their mask. Tables are kept for the
-  /// last few combinations. Returns nothing, and logs an error, if a block is malformed.
+  /// Tables are kept for the last few settings. Returns nothing, and logs an error, if a block is
+  /// malformed.
   [[nodiscard]] std::optional<Counts> fold(SourceIndex source, const Settings& settings,
-                                           std::span<const PulseBlocks> blocks,
-                                           const std::optional<HistogramSpec>& only = {});
+                                           std::span<const PulseBlocks> blocks);
 
   Env& env;
   const Instrument& instrument;
@@ -41,12 +40,11 @@ class WorkerContext {
 
  private:
   struct Tables {
-    Tables(LastingTables& lasting, SourceIndex from, const Settings& used, HistogramId single)
-        : source(from), version(used.version), only(single), folder(lasting, from, used) {}
+    Tables(LastingTables& lasting, SourceIndex from, const Settings& used)
+        : source(from), version(used.version), folder(lasting, from, used) {}
 
     SourceIndex source;
     uint64_t version;
-    HistogramId only;
     Folder folder;
   };
 

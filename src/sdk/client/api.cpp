@@ -120,18 +120,22 @@ nlohmann::json Api::get(const std::string& path) {
 }
 
 nlohmann::json Api::command(nlohmann::json body) {
-  std::random_device entropy;
-  if (!body.contains("id")) body["id"] = std::uniform_int_distribution<uint64_t>(1)(entropy);
   const bool closes = body["command"] == "close_source" && !check_name(body.value("name", ""));
   const std::string query = closes ? "?source=" + body["name"].get<std::string>() : "";
   body["ticket"] = get("/ticket" + query)["ticket"];
+  return post("/commands", std::move(body));
+}
+
+nlohmann::json Api::post(const std::string& path, nlohmann::json body) {
+  std::random_device entropy;
+  if (!body.contains("id")) body["id"] = std::uniform_int_distribution<uint64_t>(1)(entropy);
   std::string text;
   try {
     text = body.dump();
   } catch (const nlohmann::json::type_error&) {
     throw Error("titles and names must be UTF-8 text");
   }
-  return nlohmann::json::parse(call("/commands", text).body);
+  return nlohmann::json::parse(call(path, text).body);
 }
 
 void Api::move_on() {

@@ -46,6 +46,8 @@ class Api {
   nlohmann::json state(bool stale = false) { return get(stale ? "/state" : "/state?stale=false"); }
   /// Takes effect once, however often it has to be sent.
   nlohmann::json command(nlohmann::json body);
+  /// The same for an address that takes an `id` and no ticket.
+  nlohmann::json post(const std::string& path, nlohmann::json body);
   /// Asks another gateway next, since one that is cut off from the log has no news.
   void move_on();
   Duration patience() const { return patience_; }

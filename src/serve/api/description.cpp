@@ -42,11 +42,16 @@ Part parse_part(const std::string& name, const Json& json) {
 
 }  // namespace
 
-Parts parse_parts(const Instrument& first, const Settings& settings, const Json& json) try {
+Parts parse_parts(const Instrument& first, const Json& json) {
   if (!json.is_object() || json.empty()) throw Error("'parts' must be a JSON object of parts");
   Parts parts;
   for (const auto& [name, part] : json.items()) parts[name] = parse_part(name, part);
   if (const auto cause = check_parts(first, parts)) throw Error("{}", *cause);
+  return parts;
+}
+
+Parts parse_parts(const Instrument& first, const Settings& settings, const Json& json) try {
+  Parts parts = parse_parts(first, json);
   Revision next = settings.revision;
   revise(next, parts, /*from_file=*/false);
   Instrument before = revised(first, settings.revision.parts);

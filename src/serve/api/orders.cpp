@@ -80,8 +80,9 @@ Axis parse_axis(const Json& json) {
   return axis;
 }
 
-HistogramSpec parse_histogram(const Instrument& first, const Parts& parts, const Fields& fields) {
-  const Instrument instrument = revised(first, parts);
+}  // namespace
+
+HistogramSpec parse_binning(const Instrument& instrument, const Fields& fields) {
   HistogramSpec spec{.name = fields.get<std::string>("name"),
                      .groups_per_bank = fields.get<uint32_t>("groups_per_bank", 0),
                      .monitor = fields.get<std::string>("monitor", "")};
@@ -100,17 +101,6 @@ HistogramSpec parse_histogram(const Instrument& first, const Parts& parts, const
     spec.region = pixels_in(instrument, parse_shape(instrument, *region));
     if (spec.region.empty()) throw Refusal(Status::kBadRequest, "the region holds no pixel");
   }
-  std::optional<std::string> cause = check_histogram(instrument, spec);
-  try {
-    if (!cause) cause = check_reach(instrument, spec);
-    // A release may have taken a description that does not say, and its users carry on as before.
-    if (const auto doubt = cause ? std::nullopt : check_time_origin(instrument, spec);
-        doubt && !check_time_origin(first))
-      cause = doubt;
-  } catch (const Error& unreadable) {
-    throw Refusal(Status::kUnavailable, "{:.500}", unreadable.what());
-  }
-  if (cause) throw Refusal(Status::kBadRequest, "{:.500}", *cause);
   return spec;
 }
 
@@ -135,6 +125,25 @@ std::vector<PixelRange> parse_mask(const Instrument& instrument, const Fields& f
     throw Refusal(Status::kBadRequest, "the mask: {}", *cause);
   }
   return normalise(std::move(mask));
+}
+
+namespace {
+
+HistogramSpec parse_histogram(const Instrument& first, const Parts& parts, const Fields& fields) {
+  const Instrument instrument = revised(first, parts);
+  HistogramSpec spec = parse_binning(instrument, fields);
+  std::optional<std::string> cause = check_histogram(instrument, spec);
+  try {
+    if (!cause) cause = check_reach(instrument, spec);
+    // A release may have taken a description that does not say, and its users carry on as before.
+    if (const auto doubt = cause ? std::nullopt : check_time_origin(instrument, spec);
+        doubt && !check_time_origin(first))
+      cause = doubt;
+  } catch (const Error& unreadable) {
+    throw Refusal(Status::kUnavailable, "{:.500}", unreadable.what());
+  }
+  if (cause) throw Refusal(Status::kBadRequest, "{:.500}", *cause);
+  return spec;
 }
 
 /// Only what tells a command from its repeats.

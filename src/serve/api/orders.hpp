@@ -17,6 +17,11 @@ bool needs_description(const Json& json);
 Command parse_command(const Instrument& instrument, const Json& json,
                       const Settings& settings = {});
 
+// The keys of `set_histogram` and of `set_mask`. The histogram is not checked. Both throw a
+// `Refusal`.
+HistogramSpec parse_binning(const Instrument& instrument, const Fields& fields);
+std::vector<PixelRange> parse_mask(const Instrument& instrument, const Fields& fields);
+
 /// What asks for the answer that a command has had, if it has an id. Throws a `Refusal`.
 std::optional<Command> recall_of(const Json& json);
 

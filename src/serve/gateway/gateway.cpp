@@ -110,7 +110,9 @@ class Gateway final : public Role, Site {
       return principal->may(Right::kSteer, service->instrument().name);
     };
     if (!principal || std::ranges::none_of(services_, steers)) return kMaxBodyBytes;
-    return target.ends_with("/description/changes") ? kMaxTableBodyBytes : kMaxCommandBodyBytes;
+    const bool has_tables = target.ends_with("/description/changes") ||
+                            target.find("/reductions/") != std::string_view::npos;
+    return has_tables ? kMaxTableBodyBytes : kMaxCommandBodyBytes;
   }
 
   void require(Right right, const std::string& token, const Instrument& instrument) override {
@@ -208,6 +210,11 @@ class Gateway final : public Role, Site {
         Route{.name = "ticket",
               .right = Right::kSteer,
               .answer = by_requests<&InstrumentRequests::ticket>},
+        Route{.name = "reductions",
+              .has_argument = true,
+              .method = "POST",
+              .right = Right::kSteer,
+              .answer = by_gateway<&Gateway::reduction>},
         Route{.name = "commands",
               .method = "POST",
               .right = Right::kSteer,
@@ -299,6 +306,10 @@ class Gateway final : public Role, Site {
 
   Work command(InstrumentService& service, const Request& request, Respond respond) {
     return service.requests().command(request, identify(request.token), std::move(respond));
+  }
+
+  Work reduction(InstrumentService& service, const Request& request, Respond respond) {
+    return service.requests().reduction(request, identify(request.token), std::move(respond));
   }
 
   Work metrics(const Request& request, Respond respond) {

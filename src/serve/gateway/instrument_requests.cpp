@@ -232,13 +232,23 @@ Work InstrumentRequests::ticket(const Request& request, Respond respond) {
       }));
 }
 
-Work InstrumentRequests::command(const Request& request, const shell::Principal& giver,
-                                 Respond respond) {
+void InstrumentRequests::limit_rate(const shell::Principal& giver) {
   Allowance& rate =
       command_rates_.try_emplace(giver.name, kCommandsPerSecond, kCommandBurst).first->second;
   if (!rate.take(env_.now())) {
     throw Refusal(Status::kTooManyRequests, "over {} commands a second", kCommandsPerSecond);
   }
+}
+
+Work InstrumentRequests::reduction(const Request& request, const shell::Principal& giver,
+                                   Respond respond) {
+  limit_rate(giver);
+  return reductions_.take(request, giver.name, std::move(respond));
+}
+
+Work InstrumentRequests::command(const Request& request, const shell::Principal& giver,
+                                 Respond respond) {
+  limit_rate(giver);
   // A large mask takes tens of milliseconds to read, which no frame should wait for. Nor
   // should another instrument's commands, or another user's.
   const std::string lane = fmt::format("{}/{}", instrument_->name, giver.name);

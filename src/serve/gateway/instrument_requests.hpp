@@ -10,6 +10,7 @@
 #include "platform/real_env.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/api/question.hpp"
+#include "serve/gateway/reduction_desk.hpp"
 #include "serve/http/http.hpp"
 #include "storage/log/client.hpp"
 
@@ -43,6 +44,7 @@ class InstrumentRequests {
   Work ticket(const Request& request, Respond respond);
   /// The caller has checked that `giver` may steer.
   Work command(const Request& request, const shell::Principal& giver, Respond respond);
+  Work reduction(const Request& request, const shell::Principal& giver, Respond respond);
 
  private:
   /// The downloads that are being made or sent.
@@ -51,6 +53,7 @@ class InstrumentRequests {
     size_t bytes = 0;
   };
   std::shared_ptr<void> take_ticket(Load share);
+  void limit_rate(const shell::Principal& giver);
   Response download(const View& view, const Answer& answer);
 
   shell::RealEnv& env_;
@@ -64,6 +67,7 @@ class InstrumentRequests {
   std::unique_ptr<log::Client> log_;
   std::map<std::string, Allowance> command_rates_;
   Load load_;
+  ReductionDesk reductions_{env_, cluster_, instrument_, ask_};
 };
 
 }  // namespace halvard::gateway

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "formats/reduction.hpp"
 #include "serve/api/view.hpp"
 #include "serve/pictures/delta.hpp"
 
@@ -35,6 +36,8 @@ struct Summed {
   Extent extent;
   /// The last frame that changed it. Equal specs, spans and `changed` mean equal content.
   uint64_t changed = 0;
+  /// Null unless it is a reduction.
+  std::shared_ptr<const ReductionOrder> order;
 };
 
 /// Keeps the sum of the windows in a sliding span or a range up to date.

@@ -23,6 +23,26 @@ bool worth_skipping(uint64_t commits, const Delta* before) {
   return commits > kLeastSkip || (before != nullptr && commits * before->bytes() > kLeastSkipBytes);
 }
 
+/// Returns false if the result is malformed.
+bool fill_from(const ReductionResult& result, const Instrument& instrument, RunId run, RunPart part,
+               Summed& summed) {
+  Totals totals;
+  if ((part != RunPart::kLate && !totals.add(result.counts)) ||
+      (part != RunPart::kOnTime && !totals.add(result.late_counts))) {
+    return false;
+  }
+  summed.bins = DenseBins(shape_of(instrument, summed.spec).size());
+  summed.bins.assign(totals, summed.order->histogram.id);
+  summed.changed = 1;
+  Extent& extent =
+      summed.extent = {result.pulses.begin, result.pulses.end, run,
+                       part == RunPart::kOnTime || !result.lacks_late, result.exposure};
+  extent.part = part;
+  if (part == RunPart::kLate) extent.exposure.tallies.clear();
+  if (part != RunPart::kOnTime) extent.exposure += {.tallies = result.late_tallies};
+  return true;
+}
+
 }  // namespace
 
 Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
@@ -263,26 +283,67 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
   return &summed;
 }
 
-void Sums::read_late(Held& held, const LatePart& part, HistogramId id) {
+void Sums::read_catalogued(Held& held, Offset entry, std::function<bool(const Bytes&)> take) {
   const auto on_gone = [this, &held](const std::string& cause) {
     held.failure = cause;
     on_ready_();
   };
-  const auto on_entry = [this, &held, part, id](const log::Delivery& entry) {
-    std::optional<Counts> counts = decode<Counts>(Bytes::join(entry.parts));
-    if (counts) std::erase_if(counts->histograms, [id](const auto& one) { return one.id != id; });
-    held.late = part;
-    held.late_bins = {};
-    if (!counts || !held.late_bins.add(*counts))
-      held.failure = "the run's late part cannot be decoded";
+  const auto on_entry = [this, &held, take = std::move(take)](const log::Delivery& delivery) {
+    if (!take(Bytes::join(delivery.parts)))
+      held.failure = fmt::format("entry {} of the catalogue cannot be decoded", delivery.offset);
     on_ready_();
     held.reader.reset();
   };
   held.reader = log_.read({.stream = instrument_.catalogue_stream(),
-                           .from = part.at.value(),
+                           .from = entry,
                            .slice = {.whole = true},
                            .on_gone = on_gone},
                           on_entry);
+}
+
+void Sums::read_late(Held& held, const LatePart& part, HistogramId id) {
+  read_catalogued(held, part.at.value(), [&held, part, id](const Bytes& body) {
+    std::optional<Counts> counts = decode<Counts>(body);
+    if (counts) std::erase_if(counts->histograms, [id](const auto& one) { return one.id != id; });
+    held.late = part;
+    held.late_bins = {};
+    return counts && held.late_bins.add(*counts);
+  });
+}
+
+const Summed* Sums::of_reduction(const Reduction& reduction, const RunSummary& run,
+                                 const LatePart& late, RunPart part) {
+  const RunId id = run.plan.id;
+  Held& held = hold(reduction.spec, {.kind = Span::Kind::kRun, .number = id, .part = part});
+  if (held.reader) return nullptr;
+  if (!held.totals) {
+    read_catalogued(held, reduction.order_at, [&held, spec = reduction.spec](const Bytes& body) {
+      std::optional<ReductionOrder> order = decode<ReductionOrder>(body);
+      if (!order) return false;
+      held.totals = {.spec = spec,
+                     .bins = DenseBins(),
+                     .order = std::make_shared<ReductionOrder>(std::move(*order))};
+      return true;
+    });
+    return nullptr;
+  }
+  Summed& summed = *held.totals;
+  if (summed.changed == 0) {
+    const auto take = [this, &held, &summed, id, part](const Bytes& body) {
+      const std::optional<ReductionResult> result = decode<ReductionResult>(body);
+      if (result) held.late = result->late;
+      return result && fill_from(*result, instrument_, id, part, summed);
+    };
+    read_catalogued(held, reduction.result_at.value(), take);
+    return nullptr;
+  }
+  for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
+    if (part != RunPart::kOnTime &&
+        KnownLate(run, late, source).events > held.late.of(source).tallies.saved) {
+      summed.extent.complete = false;
+    }
+  }
+  return &summed;
 }
 
 const Summed* Sums::with_late(const HistogramSpan& histogram, const RunSummary& run,

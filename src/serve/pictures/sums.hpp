@@ -33,6 +33,9 @@ class Sums {
   /// The run's late part, as of `least` or later; or that and its totals.
   const Summed* with_late(const HistogramSpan& histogram, const RunSummary& run,
                           const LatePart& least, RunPart part);
+  /// `reduction` is done, and `late` is its run's late part now.
+  const Summed* of_reduction(const Reduction& reduction, const RunSummary& run,
+                             const LatePart& late, RunPart part);
   /// Of the windows in the view's range if it has an end, and else of those that change from now.
   const RegionCounts* of_region(const HistogramSpec& image, const View& view);
 
@@ -82,6 +85,8 @@ class Sums {
   void fill_from_memory(Held& held, const Span& span);
   void drop_regions_unused_for(Duration time);
   void read_late(Held& held, const LatePart& part, HistogramId id);
+  /// `take` returns whether it could decode the entry's body.
+  void read_catalogued(Held& held, Offset entry, std::function<bool(const Bytes&)> take);
   void make_room(size_t bytes);
   void read(Held& held, std::variant<Offset, Pulse> from,
             std::function<bool(const Commit&, const CommitBody&)> take);

@@ -195,7 +195,7 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   const View& view = *open.question.view;
   const uint64_t seq = follower_.frame_state().next.value;
   const Extent& extent = summed.extent;
-  if (view.mask) return mask_of(open.question, extent);
+  if (view.mask) return mask_of(open.question, summed);
   const std::optional<PartlyMasked> partly = find_partly_masked(open, summed);
   if (!partly) return std::nullopt;
   const uint64_t version = version_of({summed.spec.id, extent.run, summed.changed,
@@ -227,7 +227,7 @@ std::optional<QueryEngine::PartlyMasked> QueryEngine::find_partly_masked(const O
   static const std::vector<PixelRange> kNone;
   const View& view = *open.question.view;
   const Extent& extent = summed.extent;
-  if (extent.empty() ||
+  if (extent.empty() || (summed.order && summed.order->mask) ||
       std::ranges::none_of(extent.exposure.tallies, std::identity(), &Tallies::masked)) {
     return &kNone;
   }
@@ -247,10 +247,15 @@ std::optional<QueryEngine::PartlyMasked> QueryEngine::find_partly_masked(const O
   return nullptr;
 }
 
-std::optional<Answer> QueryEngine::mask_of(const Question& question, const Extent& extent) {
-  const std::vector<const Settings*> in_force = extent.empty()
-                                                    ? std::vector{&binnings_.newest()}
-                                                    : binnings_.in_force(extent.begin, extent.end);
+std::optional<Answer> QueryEngine::mask_of(const Question& question, const Summed& summed) {
+  Settings own{.version = summed.spec.id};
+  std::vector in_force{&binnings_.newest()};
+  if (summed.order && summed.order->mask) {
+    own.mask = *summed.order->mask;
+    in_force = {&own};
+  } else if (!summed.extent.empty()) {
+    in_force = binnings_.in_force(summed.extent.begin, summed.extent.end);
+  }
   if (in_force.empty()) return std::nullopt;
   const uint64_t version = version_of({in_force.front()->version, in_force.back()->version});
   if (version == question.known_version) return std::nullopt;
@@ -281,13 +286,26 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed, uint64_t v
 }
 
 const Summed* QueryEngine::sum_of_run(const View& view, RunQuery& runs) {
+  const auto is_named = [&view](const auto& one) { return one.spec.name == view.histogram; };
   if (view.span.part == RunPart::kOnTime) {
     const RunSummary* run = runs.summary();
-    return run != nullptr ? sums_.of_run(span_in(*run, view), *run) : nullptr;
+    if (run == nullptr) return nullptr;
+    if (!run->totals_at || run->histograms.empty() ||
+        std::ranges::any_of(run->histograms, is_named))
+      return sums_.of_run(span_in(*run, view), *run);
   }
   const std::optional<RunQuery::BothParts> both = runs.both_parts();
-  return both ? sums_.with_late(span_in(both->run, view), both->run, both->late, view.span.part)
-              : nullptr;
+  if (!both) return nullptr;
+  for (const Reduction& one : both->reductions) {
+    if (!is_named(one) || view.binning.value_or(one.spec.id) != one.spec.id) continue;
+    if (one.result_at) return sums_.of_reduction(one, both->run, both->late, view.span.part);
+    throw Refusal(Status::kConflict, "the reduction '{}' of run {} {}{}", view.histogram,
+                  both->run.plan.id,
+                  one.is_pending() ? "is not done yet" : "failed: ", one.failure);
+  }
+  const HistogramSpan span = span_in(both->run, view);
+  if (view.span.part == RunPart::kOnTime) return sums_.of_run(span, both->run);
+  return sums_.with_late(span, both->run, both->late, view.span.part);
 }
 
 HistogramSpan QueryEngine::span_in(const RunSummary& run, const View& view) {

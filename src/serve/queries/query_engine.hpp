@@ -50,7 +50,7 @@ class QueryEngine {
   std::optional<Answer> answer(QuestionId id, Open& open);
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
   std::optional<PartlyMasked> find_partly_masked(const Open& open, const Summed& summed);
-  std::optional<Answer> mask_of(const Question& question, const Extent& extent);
+  std::optional<Answer> mask_of(const Question& question, const Summed& summed);
   Bytes picture_of(const View& view, const Summed& summed, uint64_t version);
   const Summed* sum_of_run(const View& view, RunQuery& runs);
   HistogramSpan span_in(const RunSummary& run, const View& view);

@@ -3,6 +3,7 @@
 #include "serve/api/describe.hpp"
 #include "serve/api/json_object.hpp"
 #include "serve/api/late_part.hpp"
+#include "serve/api/reductions.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -114,15 +115,16 @@ std::optional<RunQuery::BothParts> RunQuery::both_parts() {
   if (!await_freshness()) return std::nullopt;
   if (!caught_up_ && !question_.stale) {
     throw Refusal(Status::kUnavailable,
-                  "the run's late part may have grown, and no log node or archiver gives the "
-                  "catalogue that has it");
+                  "the run's late part or its reductions may have changed, and no log node or "
+                  "archiver gives the catalogue that has them");
   }
   const RunSummary* found_run = summary();
   if (found_run == nullptr) return std::nullopt;
   RunSummary run = *found_run;
   const catalogue::Search::Found* found = search(run.plan.id, 0);
   if (found == nullptr) return std::nullopt;
-  return BothParts{with_late_tallies(std::move(run), found->record), found->record.late};
+  return BothParts{with_late_tallies(std::move(run), found->record), found->record.late,
+                   found->record.reductions};
 }
 
 // Late events that came after the run finished are in the catalogue, or on their way there.
@@ -141,6 +143,10 @@ Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) 
   json["late"] = nullptr;
   if (&record != &kNoRecord && (caught_up_ || question_.stale || has_none))
     describe_late(runs_.instrument_, shown, record.late, json);
+  Json& reductions = json["reductions"] = Json::array();
+  for (const Reduction& reduction : record.reductions)
+    reductions.push_back(gateway::describe(runs_.instrument_, run, reduction));
+  if (run.totals_at && !caught_up_ && !question_.stale) reductions = nullptr;
   for (const auto& [name, text] : record.notes) {
     if (Json note = Json::parse(text, nullptr, false); note.is_object())
       json[name] = std::move(note);

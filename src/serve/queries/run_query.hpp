@@ -23,8 +23,9 @@ class RunQuery {
   struct BothParts {
     RunSummary run;
     LatePart late;
+    std::vector<Reduction> reductions;
   };
-  /// The same with its late part, which is no older than any gateway has shown.
+  /// The same with its late part and its reductions, which are no older than any gateway has shown.
   std::optional<BothParts> both_parts();
   /// The run, or the page of runs, that the question asks for.
   std::optional<Json> describe();

@@ -60,6 +60,22 @@ class Comparison {
     return verdict_;
   }
 
+  /// `tallies` are the reduction's, by source. Its late part has no `exposure`.
+  Verdict judge_reduction(const std::string& name, const Exposure* exposure,
+                          const std::vector<Tallies>& tallies) {
+    if (!totals_.add(committed_)) return {.differences = {name + " is malformed"}};
+    const HistogramSpan& span = run_.summary.histograms.front();
+    const Histogram& recounted = sums_.histograms.front();
+    if (exposure != nullptr)
+      check_exposure(name, {span.begin, span.end}, recounted.tallies, *exposure);
+    for (SourceIndex source = 0; exposure == nullptr && source < tallies.size(); ++source) {
+      check_tallies(fmt::format("{} in {}", instrument_.sources.at(source).name, name),
+                    recounted.tallies[source], tallies[source]);
+    }
+    check_histogram(name, span, recounted);
+    return verdict_;
+  }
+
  private:
   template <class Number>
   void check(const std::string& what, Number recounted, Number committed) {
@@ -192,6 +208,20 @@ Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
   const Verdict more = Comparison(instrument, run, late->sums, run.late_totals).judge_late();
   verdict.late_events = more.late_events;
   if (run.late.at) verdict.bins += more.bins;
+  verdict.different_bins += more.different_bins;
+  std::ranges::copy(more.differences, std::back_inserter(verdict.differences));
+  return verdict;
+}
+
+Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
+                const std::optional<LateSums>& late, const ReductionResult& result) {
+  const std::string name = "reduction " + run.summary.histograms.front().spec.name;
+  Verdict verdict = Comparison(instrument, run, sums, result.counts)
+                        .judge_reduction(name, &result.exposure, result.exposure.tallies);
+  if (!late) return verdict;
+  const Verdict more =
+      Comparison(instrument, run, late->sums, result.late_counts)
+          .judge_reduction("the late part of " + name, nullptr, result.late_tallies);
   verdict.different_bins += more.different_bins;
   std::ranges::copy(more.differences, std::back_inserter(verdict.differences));
   return verdict;

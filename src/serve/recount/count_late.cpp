@@ -3,7 +3,7 @@
 
 namespace halvard::recount {
 
-std::optional<LateSums> count_late(History& history, const Run& run) {
+std::optional<LateSums> count_late(History& history, const Run& run, const LatePart& part) {
   if (run.summary.late.empty() && run.late.sources.empty()) return std::nullopt;
   const Instrument& instrument = history.instrument();
   Rules rules{run.summary.histograms};
@@ -16,7 +16,7 @@ std::optional<LateSums> count_late(History& history, const Run& run) {
     uint64_t only_tallied =
         tally == run.summary.late.end() ? 0 : tally->second.events - tally->second.due;
     const auto count = [&](Offset entry, const Record& record, const Bytes& blocks) {
-      if (only_tallied > 0 || entry >= run.late.of(source).end) {
+      if (only_tallied > 0 || entry >= part.of(source).end) {
         if (only_tallied == 0) late.awaited += record.gaps.late;
         only_tallied -= std::min(only_tallied, record.gaps.late);
         return;

@@ -1,10 +1,7 @@
 #include "serve/recount/count_service.hpp"
 
-#include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include "base/error.hpp"
+#include "platform/give_way.hpp"
 
 namespace halvard::recount {
 namespace {
@@ -12,18 +9,6 @@ namespace {
 constexpr uint64_t kMaxServedSumsBytes = uint64_t{512} << 20;
 constexpr size_t kServedReadBytes = size_t{4} << 20;
 constexpr Duration kLookAgainAfter = 1ms;
-
-/// The threads that this one starts take after it.
-void give_way() {
-  constexpr int kNicest = 19;
-  ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), kNicest);
-
-  // The values of ioprio_set(2). Some kernels' <linux/ioprio.h> is not valid C++.
-  constexpr int kWhoProcess = 1;
-  constexpr int kBestEffortClass = 2 << 13;
-  constexpr int kLowestLevel = 7;
-  ::syscall(SYS_ioprio_set, kWhoProcess, 0, kBestEffortClass | kLowestLevel);
-}
 
 }  // namespace
 
@@ -103,7 +88,7 @@ void CountService::start_next() {
   if (caller->begun) list = std::move(caller->requests.front().list);
   counting_ = std::async(std::launch::async,
                          [directory = directory_, work = caller->work, list = std::move(list)] {
-                           give_way();
+                           shell::give_way();
                            try {
                              work->prepare();
                              return list ? work->count(*directory, *list) : CountReply();

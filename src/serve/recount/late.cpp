@@ -28,6 +28,7 @@ void update_late(const catalogue::Record& record, Run& run) {
     return;
   }
   if (record.late.at > run.late.at) run.late = record.late;
+  if (record.summary || !record.reductions.empty()) run.reductions = record.reductions;
 }
 
 void update_late(History& history, Run& run) {

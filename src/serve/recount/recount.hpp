@@ -30,8 +30,11 @@ struct LateSums {
   uint64_t awaited = 0;
 };
 
-/// Counts the run's late events on this thread. Nothing if it has none.
-std::optional<LateSums> count_late(History& history, const Run& run);
+/// Counts the run's late events on this thread, as far as `part` has them. Nothing if it has none.
+std::optional<LateSums> count_late(History& history, const Run& run, const LatePart& part);
+inline std::optional<LateSums> count_late(History& history, const Run& run) {
+  return count_late(history, run, run.late);
+}
 
 struct Verdict {
   uint64_t events = 0;
@@ -48,5 +51,12 @@ struct Verdict {
 /// Compares every bin and tally, and the pulses and charge, with those that the root committed.
 Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
                 const std::optional<LateSums>& late = {});
+/// The same for a reduction. `run` has only its histogram, and the pulses that pass its filter.
+Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums,
+                const std::optional<LateSums>& late, const ReductionResult& result);
+
+/// Counts the run's raw events as a reduction that is done was to, and compares.
+Verdict check_reduction(History& history, Run run, const Reduction& reduction,
+                        const Progress& progress);
 
 }  // namespace halvard::recount

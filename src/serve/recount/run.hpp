@@ -12,6 +12,7 @@
 
 #include "formats/frame_commit.hpp"
 #include "formats/late_part.hpp"
+#include "formats/reduction.hpp"
 #include "serve/recount/history.hpp"
 #include "storage/log/landmark.hpp"
 #include "storage/store/store.hpp"
@@ -28,6 +29,7 @@ struct Run {
   /// From the catalogue, by the functions of late.hpp.
   LatePart late;
   Counts late_totals;
+  std::vector<Reduction> reductions;
 
   // From the timing stream.
   /// They tile the run's pulses, in order, but for those that `summary.lost` has for timing.

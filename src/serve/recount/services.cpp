@@ -9,34 +9,40 @@ namespace {
 class Services final : public archive::OfflineService {
  public:
   Services(Env& env, std::shared_ptr<archive::Directory> directory,
-           const std::vector<Instrument>& instruments)
-      : reading_(env, directory, instruments), counting_(env, std::move(directory), instruments) {}
+           const std::vector<Instrument>& instruments,
+           std::unique_ptr<archive::OfflineService> reducing)
+      : reading_(env, directory, instruments),
+        counting_(env, std::move(directory), instruments),
+        reducing_(std::move(reducing)) {}
 
   bool serves(MessageType first) const override {
-    return first == SurveyRequest::kType || first == CountRules::kType;
+    return first == SurveyRequest::kType || first == CountRules::kType || reducing_->serves(first);
   }
 
   void adopt(std::unique_ptr<Link> link, const Message& first) override {
     if (first.type == SurveyRequest::kType) return reading_.adopt(std::move(link), first);
+    if (reducing_->serves(first.type)) return reducing_->adopt(std::move(link), first);
     counting_.adopt(std::move(link), first);
   }
 
   void add_to(Report& report) const override {
     report.metrics["archive_recounted_events_total"] =
         static_cast<double>(counting_.counted_events());
+    reducing_->add_to(report);
   }
 
  private:
   ReadService reading_;
   CountService counting_;
+  std::unique_ptr<archive::OfflineService> reducing_;
 };
 
 }  // namespace
 
 std::unique_ptr<archive::OfflineService> make_services(
     Env& env, std::shared_ptr<archive::Directory> directory,
-    const std::vector<Instrument>& instruments) {
-  return std::make_unique<Services>(env, std::move(directory), instruments);
+    const std::vector<Instrument>& instruments, std::unique_ptr<archive::OfflineService> reducing) {
+  return std::make_unique<Services>(env, std::move(directory), instruments, std::move(reducing));
 }
 
 }  // namespace halvard::recount

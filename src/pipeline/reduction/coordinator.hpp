@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+
+#include "compute/fold/totals.hpp"
+#include "pipeline/reduction/dealer.hpp"
+#include "pipeline/reduction/past_settings.hpp"
+#include "pipeline/reduction/planner.hpp"
+
+namespace halvard::reduction {
+
+/// Sees one reduction through. It reads the order, the late records and then the frames, has the
+/// jobs done, and adds them up. It saves nothing, so any process can begin the same again.
+class Coordinator {
+ public:
+  /// `done` may destroy it. The references outlive it.
+  Coordinator(Host& host, const Instrument& instrument, Request request,
+              std::function<void(Outcome)> done);
+
+  const Progress& progress() const { return progress_; }
+
+ private:
+  /// Only the adding thread touches it.
+  struct Sums {
+    Totals on_time;
+    Totals late;
+    Bytes result;
+  };
+
+  void read_order();
+  void begin(ReductionOrder order);
+  void read_late_from(SourceIndex first);
+  void read_frames();
+  void take(const log::Delivery& entry);
+  void check_order();
+  void add(const Job& job, JobReply reply);
+  /// Whatever `work` throws ends the reduction.
+  void offload(std::function<void()> work);
+  void advance();
+  void fail(const std::string& cause);
+  void end(Outcome outcome);
+
+  Host& host_;
+  const Instrument& instrument_;
+  Request request_;
+  std::function<void(Outcome)> done_;
+  ReductionOrder order_;
+  PastSettings settings_;
+  /// The first window, until the order has been checked against its description.
+  std::optional<Window> unchecked_;
+  /// A backfill's was checked when it was given.
+  bool needs_check_ = !request_.order;
+  std::unique_ptr<Planner> planner_;
+  std::unique_ptr<Dealer> dealer_;
+  std::unique_ptr<log::Reader> reader_;
+  std::shared_ptr<Sums> sums_ = std::make_shared<Sums>();
+  std::deque<Pending> offloaded_;
+  bool is_summed_ = false;
+  Progress progress_;
+  Pending ending_;
+};
+
+}  // namespace halvard::reduction

@@ -1,0 +1,89 @@
+#include "pipeline/reduction/past_settings.hpp"
+
+#include "base/error.hpp"
+#include "model/instrument/band.hpp"
+#include "model/instrument/validate.hpp"
+#include "pipeline/ingest/orders/saved_description.hpp"
+#include "storage/log/record_reader.hpp"
+
+namespace halvard::reduction {
+namespace {
+
+constexpr size_t kKeptVersions = 16;
+
+}  // namespace
+
+Settings changed_by(const ReductionOrder& order, Settings settings) {
+  settings.histograms = {order.histogram};
+  if (order.mask) settings.mask = *order.mask;
+  if (!order.parts.empty()) revise(settings.revision, order.parts, /*from_file=*/false);
+  return settings;
+}
+
+std::shared_ptr<const Settings> PastSettings::of(const Window& window) {
+  const auto [found, is_new] = versions_.try_emplace(window.settings_version);
+  Version& version = found->second;
+  if (!version.failure.empty()) throw Error("{}", version.failure);
+  if (!is_new) return version.settings;
+  version.reading = read_records(
+      log_,
+      {.stream = instrument_.stream_of(kTimingSource),
+       .from = window.settings_at,
+       .on_gone = failing(version)},
+      [this, &version, number = found->first](Offset /*at*/, Record record, const auto& /*body*/) {
+        if (record.settings && record.settings->version == number)
+          take(version, changed_by(order_, std::move(*record.settings)));
+      });
+  return nullptr;
+}
+
+std::function<void(const std::string&)> PastSettings::failing(Version& version) {
+  return [this, &version](const std::string& cause) {
+    version.failure = cause;
+    conclude(version);
+  };
+}
+
+void PastSettings::take(Version& version, Settings settings) {
+  TableValues known;
+  for (const auto& [number, other] : versions_) {
+    if (other.settings) collect_values(other.settings->revision.parts, known);
+  }
+  if (fill_tables(settings.revision.parts, known)) {
+    const auto fetched = [this, &version, settings](Parts parts) {
+      Settings whole = settings;
+      whole.revision.parts = std::move(parts);
+      take(version, std::move(whole));
+    };
+    version.reading = fetch_tables(log_, instrument_.stream_of(kTimingSource),
+                                   settings.revision.parts, fetched, failing(version));
+    return;
+  }
+  try {
+    check(settings);
+    version.settings = std::make_shared<const Settings>(std::move(settings));
+  } catch (const Error& error) {
+    version.failure = error.what();
+  }
+  conclude(version);
+}
+
+void PastSettings::check(const Settings& settings) const {
+  Instrument described = revised(instrument_, settings.revision.parts);
+  described.settings.histograms = settings.histograms;
+  if (const auto cause = check_band(described)) throw Error("{}", *cause);
+  if (const auto cause = check_histogram(described, order_.histogram)) throw Error("{}", *cause);
+}
+
+// Versions are forgotten only once all who waited for them have had their turn.
+void PastSettings::conclude(Version& version) {
+  if (!telling_.waiting() && versions_.size() > kKeptVersions) {
+    std::erase_if(versions_, [&version](const auto& one) {
+      return one.second.settings.use_count() == 1 && &one.second != &version;
+    });
+  }
+  telling_ = env_.after({}, on_news_);
+  version.reading.reset();
+}
+
+}  // namespace halvard::reduction

@@ -1,0 +1,122 @@
+#include "pipeline/reduction/planner.hpp"
+
+#include "base/error.hpp"
+#include "model/instrument/histogram.hpp"
+
+namespace halvard::reduction {
+namespace {
+
+/// A job is long beside what it takes to begin one, and large beside its reply.
+constexpr uint64_t kLeastJobEvents = 16'000'000;
+constexpr uint64_t kJobEventsForEachBin = 8;
+constexpr size_t kMostJobWindows = 256;
+
+}  // namespace
+
+Planner::Planner(const Instrument& instrument, const ReductionOrder& order, LatePart late,
+                 std::vector<uint32_t> stripes)
+    : instrument_(instrument),
+      stripes_(std::move(stripes)),
+      wanted_(pulses_to_read(order)),
+      job_events_(std::max(kLeastJobEvents,
+                           kJobEventsForEachBin * shape_of(instrument, order.histogram).size())),
+      sieve_(order),
+      result_{.pulses = {wanted_.begin, wanted_.begin},
+              .late = std::move(late),
+              .late_tallies = std::vector<Tallies>(stripes_.size())},
+      tallies_(stripes_.size()) {}
+
+void Planner::add_late(SourceIndex source, Offset entry, const Record& record) {
+  late_.emplace(record.pulse, LateRecord{source, entry, record.gaps_at, record.gaps.late});
+  late_found_ += record.gaps.late;
+}
+
+std::vector<Planner::Stretch> Planner::add(const Commit& commit) {
+  const auto is_due = [this](PulseRange pulses) {
+    return pulses.end > result_.pulses.end && pulses.begin < wanted_.end;
+  };
+  if (commit.passed && is_due(commit.passed->pulses))
+    throw Error("the frames from pulse {} on are lost", id_of(commit.passed->pulses.begin));
+  const std::optional<Frame>& frame = commit.frame;
+  if (frame && !commit.provisional && frame->is_last() &&
+      is_due({frame->window.begin, frame->window.end})) {
+    early_[frame->window.begin] = *frame;
+  }
+  std::vector<Stretch> stretches;
+  while (!early_.empty() && early_.begin()->first <= result_.pulses.end) {
+    take(std::move(early_.extract(early_.begin()).mapped()));
+    if (has_all_frames() || stretch_is_full()) stretches.push_back(end_stretch());
+  }
+  return stretches;
+}
+
+void Planner::take(Frame frame) {
+  for (const SourceIndex source : frame.lost) {
+    if (instrument_.sources.at(source).kind == SourceKind::kSensors) continue;
+    throw Error("what {} saved in the window of pulse {} is lost", instrument_.sources[source].name,
+                id_of(frame.window.begin));
+  }
+  const Window& window = open_.windows.emplace_back(sieve_.sift(frame));
+  result_.pulses = {std::min(result_.pulses.begin, window.begin), window.end};
+  result_.exposure += exposure_of(frame);
+  open_.jobs.resize(stripes_.size());
+  for (SourceIndex source = 0; source < std::min(stripes_.size(), frame.tallies.size()); ++source) {
+    Job& job = open_.jobs[source];
+    job.source = source;
+    job.events += frame.tallies[source].saved;
+    for (const PulseRange& range : frame.gaps[source].not_live) add_range(job.not_live, range);
+  }
+}
+
+bool Planner::stretch_is_full() const {
+  return open_.windows.size() >= kMostJobWindows ||
+         std::ranges::any_of(open_.jobs, [this](const Job& job) {
+           return job.events >= job_events_ * stripes_[job.source];
+         });
+}
+
+Planner::Stretch Planner::end_stretch() {
+  auto [by_source, windows] = std::exchange(open_, {});
+  Stretch stretch;
+  for (Job job : by_source) {
+    job.stripes = stripes_[job.source];
+    for (; job.stripe < job.stripes && job.events > 0; ++job.stripe) stretch.jobs.push_back(job);
+  }
+  const auto end = late_.lower_bound(windows.back().end);
+  for (auto next = late_.lower_bound(windows.front().begin); next != end; ++next) {
+    const auto& [source, entry, came_at, events] = next->second;
+    std::optional<LateSource>& late = by_source[source].late;
+    if (!late) late = LateSource{entry, entry};
+    late->begin = std::min(late->begin, entry);
+    late->end = std::max(late->end, entry + 1);
+    add_range(late->came_in, {came_at, came_at + instrument_.barrier_pulses});
+    late_planned_ += events;
+  }
+  std::ranges::copy_if(by_source, std::back_inserter(stretch.jobs),
+                       [](const Job& job) { return job.late.has_value(); });
+  stretch.windows = std::move(windows);
+  return stretch;
+}
+
+void Planner::note_reply(const Job& job, const Tallies& tallies) {
+  (job.late ? result_.late_tallies : tallies_)[job.source] += tallies;
+}
+
+ReductionResult Planner::result() const {
+  uint64_t late_saved = 0;
+  uint64_t late_folded = 0;
+  for (SourceIndex source = 0; source < tallies_.size(); ++source) {
+    late_saved += result_.late.of(source).tallies.saved;
+    late_folded += result_.late_tallies[source].saved;
+    const uint64_t saved = result_.exposure.tallies_of(source).saved;
+    if (tallies_[source].saved == saved) continue;
+    throw Error("the frames have {} events of {}, but {} were found", saved,
+                instrument_.sources[source].name, tallies_[source].saved);
+  }
+  ReductionResult result = result_;
+  result.exposure.tallies = tallies_;
+  result.lacks_late = late_found_ != late_saved || late_folded != late_planned_;
+  return result;
+}
+
+}  // namespace halvard::reduction

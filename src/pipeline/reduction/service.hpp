@@ -1,0 +1,14 @@
+#pragma once
+
+#include "pipeline/reduction/host.hpp"
+#include "storage/archive/offline_service.hpp"
+
+namespace halvard::reduction {
+
+/// What makes a process a reducer: it coordinates the reductions that roots ask for, and does the
+/// jobs that coordinators send. `archive` may be null, and `instruments` outlive the result.
+std::unique_ptr<archive::OfflineService> make_service(Env& env, log::Roster roster, Threads threads,
+                                                      std::shared_ptr<archive::Directory> archive,
+                                                      std::span<const Instrument> instruments);
+
+}  // namespace halvard::reduction

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "formats/frame_commit.hpp"
+#include "formats/reduction.hpp"
+
+namespace halvard::reduction {
+
+/// The pulses in whose windows the order's events may lie.
+PulseRange pulses_to_read(const ReductionOrder& order);
+
+/// Applies an order's veto mask and filter to the last frames of consecutive windows.
+class Sieve {
+ public:
+  /// `order` outlives it.
+  explicit Sieve(const ReductionOrder& order) : order_(order) {}
+
+  /// Returns the window to fold by, in which a pulse that fails the filter is vetoed. The frame is
+  /// left with only the pulses that pass. Throws `Error` if the frame cannot tell which do.
+  Window sift(Frame& frame);
+
+ private:
+  const ReductionOrder& order_;
+  /// As in the next window's `earlier`.
+  std::optional<uint64_t> vetoed_;
+};
+
+}  // namespace halvard::reduction

@@ -1,0 +1,100 @@
+#include "serve/gateway/reduction_desk.hpp"
+
+#include "pipeline/catalogue/reductions.hpp"
+#include "serve/api/limits.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr int kMaxUnsavedReductions = 32;
+
+}  // namespace
+
+Work ReductionDesk::take(const Request& request, const std::string& giver, Respond respond) {
+  const auto run = parse_number<RunId>(request.path.back());
+  if (!run) throw Refusal(Status::kNotFound, "there is no run '{:.200}'", request.path.back());
+  if (unsaved_.use_count() > kMaxUnsavedReductions) {
+    throw Refusal(Status::kUnavailable, "too many reductions wait to be saved. {}",
+                  editor_->trouble());
+  }
+  const auto errand =
+      std::make_shared<Errand>(Errand{*run, giver, request.body, std::move(respond)});
+  errand->asking =
+      ask_({.run = run}, std::bind_front(&ReductionDesk::parse, this, std::ref(*errand)));
+  return errand;
+}
+
+void ReductionDesk::parse(Errand& errand, const Answer& run) {
+  if (run.status != Status::kOk) return errand.respond(error_response(run.status, run.body.text()));
+  const auto command = std::make_shared<ReductionCommand>();
+  const auto refused = std::make_shared<std::optional<Response>>();
+  const auto read = [=, instrument = instrument_, id = errand.run, body = std::move(errand.body)] {
+    try {
+      const Json record = Json::parse(run.body.text());
+      if (record["state"] != "finished") {
+        throw Refusal(Status::kConflict,
+                      "run {} has not finished; to bin its events so far, add a histogram with a "
+                      "backfill",
+                      id);
+      }
+      const auto pulse = [&](const char* key) {
+        return in_era(record["era"].get<Era>(), Pulse{record[key].get<uint64_t>()});
+      };
+      if (record["exposure"]["pulses"] == 0)
+        throw Refusal(Status::kConflict, "run {} has no pulses", id);
+      *command = parse_reduction(*instrument, {pulse("first_pulse"), pulse("last_pulse") + 1},
+                                 parse_json(*body, kMaxCommandKeys));
+      for (const Json& own : record["histograms"]) {
+        if (!command->reduction || own["name"] != command->reduction->spec.name) continue;
+        throw Refusal(Status::kConflict,
+                      "run {} was recorded with a histogram '{}', which stays; give another name",
+                      id, command->reduction->spec.name);
+      }
+    } catch (const Refusal& refusal) {
+      *refused = error_response(refusal.status(), refusal.what());
+    }
+  };
+  errand.step =
+      env_.offload_in(fmt::format("{}/{}", instrument_->name, errand.giver), read,
+                      [this, &errand, command, refused] {
+                        *refused ? errand.respond(**refused) : save(errand, std::move(*command));
+                      });
+}
+
+void ReductionDesk::save(Errand& errand, ReductionCommand command) {
+  if (!editor_) {
+    log_ = log::make_client(env_, cluster_.roster());
+    editor_ = std::make_unique<catalogue::Editor>(env_, *log_, *instrument_);
+  }
+  std::optional<Reduction>& reduction = command.reduction;
+  if (reduction) {
+    reduction->by = errand.giver;
+    reduction->ordered_ns = env_.wall_ns();
+    if (reduction->command == 0) reduction->command = env_.random();
+  }
+  const auto cause = std::make_shared<std::string>("no archive has its record");
+  const auto change = [cause, reduction, replaces = command.replaces, counted = unsaved_](
+                          catalogue::Record& record, Offset at) {
+    cause->clear();
+    try {
+      return reduction ? catalogue::order(record, *reduction, replaces, at)
+                       : catalogue::remove_reduction(record, replaces);
+    } catch (const Error& error) {
+      *cause = error.what();
+      return false;
+    }
+  };
+  const auto answer = [&errand, cause,
+                       id = reduction ? reduction->command : 0](const catalogue::Record& record) {
+    if (!cause->empty()) {
+      return errand.respond(error_response(
+          Status::kConflict, fmt::format("run {} cannot be reduced: {}", errand.run, *cause)));
+    }
+    const auto saved = std::ranges::find(record.reductions, id, &Reduction::command);
+    errand.respond(json_response(
+        {{"histogram", saved == record.reductions.end() ? Json() : Json(saved->spec.id)}}));
+  };
+  errand.step = editor_->attach(errand.run, change, std::move(command.order), answer);
+}
+
+}  // namespace halvard::gateway

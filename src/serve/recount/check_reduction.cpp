@@ -1,0 +1,92 @@
+// It applies a reduction's order by the rules of docs/reducing-again.md, from the sources' own
+// streams and with none of the reducers' code, which goes by the frames.
+
+#include "base/error.hpp"
+#include "serve/recount/recount.hpp"
+#include "serve/recount/run_readings.hpp"
+
+namespace halvard::recount {
+namespace {
+
+template <class Body>
+Body catalogued_body(History& history, Offset at) {
+  const std::string stream = history.instrument().catalogue_stream();
+  const Bytes body = Bytes::copy_of(history.read(stream, at, at + 1).front().body.span());
+  if (std::optional<Body> decoded = decode<Body>(body)) return std::move(*decoded);
+  throw Error("the reduction in entry {} of {} is malformed", at, stream);
+}
+
+class Filter {
+ public:
+  Filter(History& history, const Run& run, const PulseFilter& filter) : filter_(filter) {
+    if (!filter.sensors.empty()) points_ = sensor_points(history, run);
+  }
+
+  bool passes(Pulse pulse) {
+    const auto holds = [&](const SensorRange& range) {
+      const std::vector<SensorPoint>& points = points_[range.sensor];
+      const auto next = std::ranges::upper_bound(
+          points, pulse, {}, [](const SensorPoint& point) { return point.reading.pulse; });
+      if (next == points.begin()) return false;
+      const Reading& reading = std::prev(next)->reading;
+      return reading.valid && reading.value >= range.low && reading.value < range.high;
+    };
+    return filter_.pulses.contains(pulse) && std::ranges::all_of(filter_.sensors, holds);
+  }
+
+ private:
+  const PulseFilter& filter_;
+  std::map<std::string, std::vector<SensorPoint>> points_;
+};
+
+void veto_anew(Run& run, const ReductionOrder& order, Filter& filter) {
+  const uint64_t before_run =
+      filter.passes(run.begin()) ? run.windows.front().earlier.vetoed : ~0ULL;
+  for (Window& window : run.windows) {
+    for (PulseInfo& info : window.pulses) {
+      if (order.veto_mask) info.vetoed = (info.veto_bits & *order.veto_mask) != 0 || info.held != 0;
+      info.vetoed = info.vetoed || !filter.passes(info.pulse);
+    }
+    window.earlier.vetoed = 0;
+    const uint64_t into_run = window.begin - run.begin();
+    for (uint32_t lag = 0; lag < RecentPulses::kLags; ++lag) {
+      const bool vetoed = lag < into_run ? run.vetoed(window.begin - 1 - lag)
+                                         : ((before_run >> (lag - into_run)) & 1) != 0;
+      if (vetoed && window.earlier.is_declared(lag)) window.earlier.vetoed |= 1ULL << lag;
+    }
+  }
+}
+
+void apply_to_settings(const ReductionOrder& order, Run& run) {
+  for (auto& [version, settings] : run.settings) {
+    settings.mask = order.mask.value_or(settings.mask);
+    if (order.parts.empty()) continue;
+    const uint64_t revision = settings.revision.version;
+    revise(settings.revision, order.parts, /*from_file=*/false);
+    settings.revision.version = revision + 1;
+  }
+}
+
+}  // namespace
+
+Verdict check_reduction(History& history, Run run, const Reduction& reduction,
+                        const Progress& progress) {
+  const auto order = catalogued_body<ReductionOrder>(history, reduction.order_at);
+  const auto result = catalogued_body<ReductionResult>(history, reduction.result_at.value());
+  Filter filter(history, run, order.filter);
+  apply_to_settings(order, run);
+  veto_anew(run, order, filter);
+  const Pulse first = std::clamp(order.filter.pulses.begin, run.begin(), run.end() - 1);
+  const Pulse end = std::min(order.filter.pulses.end, run.end()) + RecentPulses::kLags;
+  run.summary.histograms = {{order.histogram, run.window_of(first).begin,
+                             run.window_of(std::min(end, run.end()) - 1).end}};
+  const Sums sums = count_run(history, run, progress);
+  const std::optional<LateSums> late = count_late(history, run, result.late);
+  for (Window& window : run.windows) {
+    std::erase_if(window.pulses, [&](const PulseInfo& info) { return !filter.passes(info.pulse); });
+    if (!filter.passes(window.end - 1)) window.skipped = 0;
+  }
+  return compare(history.instrument(), run, sums, late, result);
+}
+
+}  // namespace halvard::recount
