@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/state/vitals.hpp"
 #include "formats/tree_messages.hpp"
 
 namespace halvard::cluster {
@@ -31,6 +32,22 @@ TEST(SlowHosts, DoNotIncludeThatOfADrainedNode) {
                 .supervisors = {{.process = {.host = "one"}}, {.process = {.host = "two"}}}};
   name_slow_hosts(survey);
   EXPECT_THAT(survey.supervisors[0].report.problems, testing::IsEmpty());
+}
+
+size_t count_sick(const char* metric, const std::vector<double>& values) {
+  Survey survey;
+  for (const double value : values)
+    survey.supervisors.push_back({.report = {.metrics = {{metric, value}}}});
+  name_slow_hosts(survey);
+  return std::erase_if(survey.supervisors,
+                       [](const Finding& up) { return !up.report.problems.empty(); });
+}
+
+TEST(SickHosts, AreFarWorseThanMost) {
+  EXPECT_EQ(count_sick(kHostSyncMetric, {0.002, 0.001, 0.05}), 1U);
+  EXPECT_EQ(count_sick(kHostSyncMetric, {0.0001, 0.0001, 0.005}), 0U);
+  EXPECT_EQ(count_sick(kHostDelayMetric, {0.1, 0.2, 0.3}), 0U);
+  EXPECT_EQ(count_sick(kHostLossMetric, {0.005, 0.005, 0.005, 0.02}), 1U);
 }
 
 }  // namespace

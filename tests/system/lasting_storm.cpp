@@ -1,5 +1,6 @@
 #include "system/lasting_storm.hpp"
 
+#include "cluster/healing_hosts.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "serve/recount/recount.hpp"
 #include "storage/log/placement.hpp"
@@ -13,24 +14,29 @@ using Hosts = RackedHosts::Hosts;
 constexpr int kLastingFaults = 4;
 /// Long enough for other hosts to step in and to copy.
 constexpr Duration kRepairedWithin = 20s;
+constexpr Duration kReplacedAfter = 10s;
 constexpr size_t kLastingPulses = 4800;
 
 class LastingStorm {
  public:
-  LastingStorm(uint64_t seed, bool trace)
+  LastingStorm(uint64_t seed, bool healing, bool trace)
       : trace_(trace),
         random_(seed),
         hosts_(seed),
         cluster_(seed, kLastingPulses, hosts_.adjust(), OpenWindows::kMaxHeld, kWindowPartBytes,
-                 hosts_.plan()) {}
+                 hosts_.plan(healing)) {
+    if (!healing) return;
+    hosts_.facility().replace_after = kReplacedAfter;
+    healers_.emplace(world_, hosts_.facility(), std::bind_front(&LastingStorm::move_work, this));
+  }
 
   StormOutcome run() && {
     if (!cluster_.start()) return {.violations = {"the cluster did not start"}};
     cluster_.command({.kind = Command::Kind::kStartRun});
     world_.run_for(between(2s, 4s));
-    fill_all_racks_but_one();
+    if (!healers_) fill_all_racks_but_one();
     for (int fault = 0; fault < kLastingFaults && outcome_.violations.empty(); ++fault) {
-      strike();
+      healers_ && fault == 2 ? bring_back() : strike();
       const Duration early = between(0s, kRepairedWithin / 2);
       world_.run_for(early);
       restart_an_archiver();
@@ -95,9 +101,51 @@ class LastingStorm {
     world_.run_for(5s);
   }
 
+  void move_work(const cluster::Facility& before) {
+    note(describe(healers_->decisions().back()));
+    hosts_.note_change();
+    for (const Address& address : hosts_.processes_on(hosts_.all())) {
+      const cluster::Process process = hosts_.facility().find(address).value();
+      if (before.find(address) == process) continue;
+      if (lost_.contains(process.host)) fail(address + " has moved to a lost host");
+      ++outcome_.faults["move " + process.role];
+      world_.kill(address);
+      world_.restart(address);
+    }
+  }
+
+  std::vector<Address> all_on(const std::string& host) const {
+    std::vector<Address> all = hosts_.processes_on({host});
+    all.push_back(cluster::supervisor_address(host));
+    return all;
+  }
+
+  /// It aims at a root's host, and leaves each rack one. Returns false if it finds none.
+  bool lose_whole_host() {
+    std::vector<std::string> targets;
+    for (Hosts rack : hosts_.racks()) {
+      std::erase_if(rack, [this](const std::string& host) { return !sound_.contains(host); });
+      if (rack.size() > 1) targets.insert(targets.end(), rack.begin(), rack.end());
+    }
+    if (targets.empty()) return false;
+    std::string host = pick(hosts_.facility().processes("root", cluster_.instrument().name)).host;
+    if (std::ranges::count(targets, host) == 0) host = pick(targets);
+    sound_.erase(host);
+    fired("lose whole host", *lost_.insert(host).first);
+    for (const Address& address : all_on(host)) world_.kill(address, true);
+    return true;
+  }
+
+  void bring_back() {
+    const std::string host = lost_.extract(pick(lost_)).value();
+    fired("return", *sound_.insert(host).first);
+    for (const Address& address : all_on(host)) world_.restart(address);
+  }
+
   /// It aims at the sound host that has archived most, but leaves two racks a sound host each. Of a
   /// lost host, only the roles with disks go, since nothing moves the others.
   void strike() {
+    if (healers_ && lose_whole_host()) return;
     std::vector<std::string> targets;
     for (const std::string& host : sound_) {
       const auto has_another = [&](const Hosts& rack) {
@@ -131,6 +179,8 @@ class LastingStorm {
   }
 
   void count_copies() {
+    if (healers_ && !std::ranges::equal(hosts_.facility().replaced, lost_))
+      fail("the hosts that are replaced are not those that are lost");
     if (const size_t blocks = hosts_.blocks_in_too_few_racks(cluster_, 2, lost_)) {
       fail(fmt::format("{} blocks of acknowledged events are in fewer than 2 racks", blocks));
     }
@@ -181,12 +231,13 @@ class LastingStorm {
   /// Neither lost nor full.
   Hosts sound_ = hosts_.all();
   Hosts lost_;
+  std::optional<cluster::HealingHosts> healers_;
 };
 
 }  // namespace
 
-StormOutcome run_lasting_storm(uint64_t seed, bool trace) {
-  return LastingStorm(seed, trace).run();
+StormOutcome run_lasting_storm(uint64_t seed, bool healing, bool trace) {
+  return LastingStorm(seed, healing, trace).run();
 }
 
 }  // namespace halvard::system

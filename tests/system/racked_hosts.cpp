@@ -29,12 +29,19 @@ Cluster::Adjust RackedHosts::adjust() {
   };
 }
 
-Cluster::Plan RackedHosts::plan() const {
-  return [this](log::Roster& roster) {
-    roster = facility_.roster();
-    roster.secret = "secret";
-    for (auto& [stream, layout] : roster.layouts) layout.least_piece_bytes = 64;
+log::Roster RackedHosts::roster(bool changing) const {
+  log::Roster now = facility_.roster();
+  now.secret = "secret";
+  for (auto& [stream, layout] : now.layouts) layout.least_piece_bytes = 64;
+  if (!changing) return now;
+  now.newer = [this, known = changes_] {
+    return known == changes_ ? std::nullopt : std::optional(roster(true));
   };
+  return now;
+}
+
+Cluster::Plan RackedHosts::plan(bool changing) const {
+  return [this, changing](log::Roster& planned) { planned = roster(changing); };
 }
 
 std::vector<Address> RackedHosts::processes_on(const Hosts& hosts) const {

@@ -17,7 +17,10 @@ class RackedHosts {
 
   /// For the cluster's constructor.
   Cluster::Adjust adjust();
-  Cluster::Plan plan() const;
+  /// With `changing`, its rosters follow `facility` after each `note_change`.
+  Cluster::Plan plan(bool changing = false) const;
+  cluster::Facility& facility() { return facility_; }
+  void note_change() { ++changes_; }
 
   const std::vector<Hosts>& racks() const { return racks_; }
   Hosts all() const { return {facility_.pool.begin(), facility_.pool.end()}; }
@@ -32,7 +35,10 @@ class RackedHosts {
  private:
   std::set<uint64_t> blocks_on(Cluster& cluster, const std::string& host) const;
 
+  log::Roster roster(bool changing) const;
+
   cluster::Facility facility_;
+  uint64_t changes_ = 0;
   std::vector<Hosts> racks_;
 };
 

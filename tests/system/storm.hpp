@@ -39,6 +39,8 @@ enum class Crowd {
   /// The same hosts. One after another is lost or fills up for good, and nobody acts. Saved events
   /// must come to be in two racks again, and each run must recount without any one rack.
   kLasting,
+  /// The same, but whole hosts are lost, and the first returns. Healers move their work.
+  kHealing,
 };
 
 /// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn

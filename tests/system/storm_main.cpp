@@ -15,12 +15,13 @@ int main(int argc, char** argv) {
   if (option == "--keeping") crowd = Crowd::kKeeping;
   if (option == "--racks") crowd = Crowd::kRacks;
   if (option == "--lasting") crowd = Crowd::kLasting;
+  if (option == "--healing") crowd = Crowd::kHealing;
   if (crowd != Crowd::kPlain) --argc;
   if (argc < 2) {
     fmt::print(
         stderr,
         "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting | "
-        "--keeping | --racks | --lasting]\n");
+        "--keeping | --racks | --lasting | --healing]\n");
     return 2;
   }
   const bool trace = argc == 2;

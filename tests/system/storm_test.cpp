@@ -139,6 +139,20 @@ TEST(Storm, MakesSecondCopiesWhileHostsAreLostOrFillUpForGood) {
   }
 }
 
+TEST(Storm, HealsWhileWholeHostsAreLostAndReturn) {
+  spdlog::set_level(spdlog::level::off);
+  std::map<std::string, uint64_t> done;
+  for (uint64_t seed = 0; seed < 2; ++seed) {
+    const StormOutcome outcome = run_storm(seed, Crowd::kHealing);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --healing`";
+    for (const auto& [kind, count] : outcome.faults) done[kind] += count;
+  }
+  for (const char* deed : {"lose whole host", "return", "move root", "move node", "recount"}) {
+    EXPECT_GT(done[deed], 0U) << deed << " never happened";
+  }
+}
+
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }

@@ -20,6 +20,8 @@ namespace {
 constexpr uint32_t kDefaultFirstPort = 7000;
 constexpr size_t kMaxHostsInRange = 4096;
 constexpr size_t kMaxHostLength = 64;
+constexpr Duration kLeastReplaceAfter = 10s;
+constexpr Duration kMostReplaceAfter = 365 * 24h;
 constexpr double kLeastLimitGb = 0.03;
 /// Every role but the workers and the exporters, which run where their node or root does.
 constexpr std::span<const std::string_view> kPlacedRoles(kRoles.data(), kRoles.size() - 2);
@@ -195,7 +197,7 @@ Facility load_facility(const toml::table& file) {
   const StrictTable top(file, {"cluster", "instrument", "client"});
   const StrictTable cluster(top.table("cluster"),
                             {"logs", "archivers", "gateways", "log_limit_gb", "archive_limit_gb",
-                             "hosts", "racks", "first_port", "credentials"});
+                             "hosts", "racks", "first_port", "credentials", "replace_after_s"});
   Facility facility;
   facility.logs = cluster.count("logs", 3, most_of("log"), facility.logs);
   facility.archivers_asked =
@@ -204,6 +206,13 @@ Facility load_facility(const toml::table& file) {
                                    {"archive_limit_gb", &facility.archive_limit_bytes}}) {
     if (cluster.has(key))
       *bytes = static_cast<uint64_t>(1e9 * cluster.number(key, kLeastLimitGb, 1e9));
+  }
+  facility.replace_after = 1s * cluster.integer("replace_after_s", 0, kMostReplaceAfter / 1s,
+                                                facility.replace_after / 1s);
+  if (facility.replace_after != Duration() && facility.replace_after < kLeastReplaceAfter) {
+    cluster.fail("replace_after_s",
+                 fmt::format("'replace_after_s' is at least {}, or 0 to replace no host",
+                             kLeastReplaceAfter / 1s));
   }
   if (cluster.has("credentials")) facility.credentials = cluster.path("credentials");
   if (cluster.has("hosts") && !file["cluster"]["hosts"].is_table()) {

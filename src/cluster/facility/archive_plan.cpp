@@ -168,6 +168,7 @@ void plan_archive(const Facility& facility, log::Roster& roster) {
     roster.beside[archiver.address()] = planner.log_beside(archiver).address();
     roster.archiver_sites[archiver.address()] = planner.site_of(archiver);
     if (planner.is_retired(archiver)) roster.retired_archivers.insert(archiver.address());
+    if (facility.is_replaced(archiver.host)) roster.resting_archivers.insert(archiver.address());
   }
   for (const Instrument& instrument : facility.instruments) {
     for (const std::string& stream : archive::streams_of(instrument)) {

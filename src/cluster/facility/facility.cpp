@@ -170,6 +170,10 @@ std::vector<std::string> Facility::host_names() const {
   return {names.begin(), names.end()};
 }
 
+bool Facility::is_replaced(const std::string& host) const {
+  return std::ranges::count(replaced, host) > 0;
+}
+
 std::optional<Process> Facility::find(std::string_view address) const {
   const size_t name_at = address.find('/') + 1;
   const std::string_view instrument = address.substr(0, name_at == 0 ? 0 : name_at - 1);

@@ -82,6 +82,10 @@ struct Facility {
   std::vector<std::string> pool;
   /// Those of `pool` that are given no work.
   std::vector<std::string> drained;
+  /// Those of `drained` that are so only because they were silent.
+  std::vector<std::string> replaced;
+  /// How long a host may be silent before it is replaced. With 0, none ever is.
+  Duration replace_after = 600s;
   /// The nodes that are to take no work, on whatever host they run.
   std::vector<Address> drained_nodes;
   /// The log nodes that take new data, in the order of their ring. If empty, all do.
@@ -109,6 +113,8 @@ struct Facility {
   const std::string& rack_of(const std::string& host) const {
     return racks.empty() ? host : racks.at(host);
   }
+
+  bool is_replaced(const std::string& host) const;
 
   /// Nothing if no process has this address.
   std::optional<Process> find(std::string_view address) const;

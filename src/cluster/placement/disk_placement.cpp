@@ -58,6 +58,10 @@ class DiskPlacer {
       if (!has_working_archiver(logs_[log])) archivers_.push_back(logs_[log]);
     }
     Places places{{"log", logs_}, {"archiver", archivers_}, {kDrained, drained_}};
+    for (const std::string& host : drained_) {
+      if (std::ranges::count(before_[kReplacedHosts], host) > 0)
+        places[kReplacedHosts].push_back(host);
+    }
     for (const size_t log : ring_)
       places[kRing].push_back(process_name("log", static_cast<uint32_t>(log)));
     for (const auto& [log, host] : left_) {

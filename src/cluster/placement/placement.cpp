@@ -325,6 +325,8 @@ void put_places(Facility& facility, Places places) {
   facility.archivers_asked = facility.archivers = static_cast<uint32_t>(places["archiver"].size());
   facility.ring = std::move(places[kRing]);
   facility.drained = std::move(places[kDrained]);
+  facility.replaced = std::move(places[kReplacedHosts]);
+  places.erase(kReplacedHosts);
   places.erase(kRing);
   places.erase(kDrained);
   places.erase(kDrainedNodes);

@@ -10,6 +10,8 @@ namespace halvard::cluster {
 /// ring, and the hosts that are to be left empty.
 inline constexpr const char* kRing = "ring";
 inline constexpr const char* kDrained = "drained";
+/// Another, if there are any: those of the drained hosts that were silent.
+inline constexpr const char* kReplacedHosts = "replaced";
 /// Another, if there are any: for log nodes whose host has left, such as `log-2 rack07`.
 inline constexpr const char* kLeft = "left";
 

@@ -78,6 +78,7 @@ Places places_of(const Facility& facility) {
     places = facility.hosts;
     places[kRing] = facility.ring;
     places[kDrained] = facility.drained;
+    if (!facility.replaced.empty()) places[kReplacedHosts] = facility.replaced;
   }
   places.insert(facility.archive_notes.begin(), facility.archive_notes.end());
   if (!facility.drained_nodes.empty()) places[kDrainedNodes] = facility.drained_nodes;

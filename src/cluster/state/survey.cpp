@@ -126,6 +126,8 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     const Address parent =
         worker ? node_of(cluster_.facility, process).address() : supervisor_address(process.host);
     const bool supervised = reports_.contains(parent);
+    if (!supervised && process.host != cluster_.host && cluster_.facility.is_replaced(process.host))
+      return {.state = kReplacedState};
     if (process.role == "up") {
       return say(
           known_absent(address) ? seen : "unreachable",

@@ -24,6 +24,9 @@ struct Observations {
   MSGPACK_DEFINE(reports)
 };
 
+/// The state of a host that has been replaced and is still away, and of its processes.
+inline constexpr const char* kReplacedState = "replaced";
+
 struct Finding {
   /// A host's `halvard up` has the role `up`.
   Process process;

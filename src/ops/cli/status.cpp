@@ -29,8 +29,10 @@ Json to_json(const Finding& finding, const cluster::Facility& facility, bool met
              {"host", process.host},
              {"problems", finding.report.problems}};
   if (process.role == "worker") entry["node"] = cluster::node_of(facility, process).name();
-  if (process.role == "up")
+  if (process.role == "up") {
     entry["drained"] = std::ranges::count(facility.drained, process.host) > 0;
+    entry["replaced"] = facility.is_replaced(process.host);
+  }
   if (metrics) entry["metrics"] = finding.report.metrics;
   return entry;
 }
@@ -61,6 +63,14 @@ void print_counts(const std::vector<Finding>& findings) {
     for (const auto& [state, count] : counts) words.push_back(fmt::format("{} {}", count, state));
     fmt::print("{:{}}  {:9} {}\n", first.instrument, width, first.role, fmt::join(words, ", "));
   }
+}
+
+void print_idle_hosts(const cluster::Facility& facility) {
+  std::vector<std::string> drained = facility.drained;
+  std::erase_if(drained, [&](const std::string& host) { return facility.is_replaced(host); });
+  if (!drained.empty()) fmt::print("\nDrained: {}\n", fmt::join(drained, ", "));
+  if (!facility.replaced.empty())
+    fmt::print("\nReplaced, until they answer again: {}\n", fmt::join(facility.replaced, ", "));
 }
 
 /// Each sentence once, after the names of those that it is about.
@@ -120,7 +130,9 @@ int show_status(const cluster::Cluster& cluster, const StatusArguments& options)
   }
   shell::RealEnv env("status", cluster.network());
   const Duration limit = 1s + processes.size() * 500us;
-  const cluster::Survey survey = cluster::survey(env, cluster, std::move(processes), limit);
+  cluster::Survey survey = cluster::survey(env, cluster, std::move(processes), limit);
+  std::erase_if(survey.processes,
+                [](const Finding& one) { return one.report.state == cluster::kReplacedState; });
   if (std::ranges::none_of(survey.processes,
                            [](const Finding& one) { return one.pid.has_value(); }) &&
       std::ranges::none_of(survey.supervisors, &Finding::answered)) {
@@ -132,9 +144,7 @@ int show_status(const cluster::Cluster& cluster, const StatusArguments& options)
     print_json(survey, cluster.facility, options.metrics);
   } else {
     print_counts(survey.processes);
-    if (!cluster.facility.drained.empty()) {
-      fmt::print("\nDrained: {}\n", fmt::join(cluster.facility.drained, ", "));
-    }
+    print_idle_hosts(cluster.facility);
     print_problems(survey);
   }
   return 0;

@@ -97,6 +97,10 @@ Action define_reload(CLI::App& command) {
     std::vector<std::string> silent;
     for (const std::string& host : now.facility.host_names()) {
       if (host == cluster.host) continue;
+      if (now.facility.is_replaced(host) && cluster::ask_hosts(now, {host}).empty()) {
+        fmt::print("{} is away and replaced. It reads its file when it starts\n", host);
+        continue;
+      }
       cluster::ask_hosts(now, {host}, kHostPatience).empty() ? silent.push_back(host)
                                                              : reload(host);
     }

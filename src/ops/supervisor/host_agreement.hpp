@@ -21,6 +21,8 @@ class HostAgreement {
   /// Asks a few hosts the first time, and until a change is agreed. Otherwise it asks a few that
   /// differ, and one more in turn.
   void compare();
+  /// Takes answers that came by another way.
+  void hear(const HostRecords& records);
   /// Has every host ask this one at once.
   void announce_change();
   std::vector<std::string> problems() const;
@@ -31,7 +33,6 @@ class HostAgreement {
   /// What is wrong between this host and one with that record, or nothing.
   std::string difference(const HostRecord& own, const HostRecord& other) const;
   bool lacks_former(const HostRecord& own, const HostRecord& other) const;
-  void hear(const HostRecords& records);
   void weigh_change(const HostRecord& own, const std::string& host, const HostRecord& other);
 
   shell::RealEnv& env_;

@@ -93,6 +93,8 @@ Places with_drained(const Facility& facility, const std::string& host, bool drai
   Places places = places_of(facility);
   std::vector<std::string>& drained = places[kDrained];
   std::erase(drained, host);
+  // From now on the operator decides.
+  std::erase(places[kReplacedHosts], host);
   if (draining) drained.push_back(host);
   if (draining && facility.pool.size() < drained.size() + log::kCopies) {
     throw Error("without {} there would be too few hosts for three copies; add one first", host);

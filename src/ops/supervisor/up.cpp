@@ -12,9 +12,11 @@
 #include "cluster/access/facility_file.hpp"
 #include "cluster/access/label.hpp"
 #include "cluster/access/presence.hpp"
+#include "cluster/healing/healer.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/own_disk.hpp"
 #include "cluster/state/survey.hpp"
+#include "cluster/state/vitals.hpp"
 #include "ops/supervisor/data_directory.hpp"
 #include "ops/supervisor/edit_sender.hpp"
 #include "ops/supervisor/etcd_member.hpp"
@@ -91,6 +93,9 @@ class Up {
     if (!is_ignored(SIGHUP)) env_.on_signal(SIGHUP, [this] { env_.stop(); });
     env_.answer_reports([this] { return report(); });
     env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
+    env_.answer(RollCall::kType, [this](const Message& call) {
+      return Packet::of(healer_.answer(decode<RollCall>(call.body).value_or(RollCall())));
+    });
     take_orders(env_, std::bind_front(&Up::obey, this));
     offer_first_descriptions(env_, cluster_.data);
     edits_.start(cluster_, std::move(prepared.edits), fresh);
@@ -107,6 +112,8 @@ class Up {
         for (const auto& [host, record] : others) meet(host, record);
       }
       if (left_out_ && !replaced_in_) spdlog::info("{}", kAwaitsReload);
+      // Its work may have moved while it was off.
+      if (!is_outside()) agreement_.hear(others);
     }
     apply();
     await_ready();
@@ -139,6 +146,33 @@ class Up {
     std::erase_if(children, [](const Process& process) { return process.role == "worker"; });
     supervisor_.supervise(cluster_, children, own_program());
     end_strays();
+    std::vector<Address> log_nodes;
+    for (const Process& process : own_) {
+      if (process.role == "log") log_nodes.push_back(process.address());
+    }
+    vitals_.watch(log_nodes);
+    inform_healer();
+  }
+
+  void inform_healer() {
+    const HostRecord own = record_of(cluster_);
+    healer_.follow({cluster_.facility, guessing_ || is_outside() ? kNoIdentity : own.cluster,
+                    own.agreed ? own.agreed->changes : own.changes, !own.agreed});
+  }
+
+  void heal(const Decision& decision) {
+    HostRecord record = record_of(cluster_);
+    ++record.changes;
+    try {
+      record.places = places_of(carried_out(cluster_.facility, decision));
+      cluster_ = adopt_places(cluster_, record);
+    } catch (const std::runtime_error& error) {
+      return spdlog::error("{}", error.what());
+    }
+    spdlog::warn("{} {}, on the word of {} hosts", decision.by, describe(decision),
+                 decision.witnesses);
+    agreement_.announce_change();
+    apply();
   }
 
   void obey(const SupervisorOrder& order) {
@@ -264,6 +298,9 @@ class Up {
     if (guessing_) report.parts.back().problems = {guessing_->problem()};
     if (left_out_) report.parts.back().problems = {kAwaitsReload};
     if (replaced_in_) report.parts.back().problems = {kReplaced};
+    healer_.add_to(report.parts.emplace_back(Report{.name = "healing"}));
+    report.metrics.merge(report.parts.back().metrics);
+    vitals_.add_to(report);
     report.parts.push_back({.name = "tables", .problems = table_problems_});
     return report;
   }
@@ -353,6 +390,7 @@ class Up {
   void keep_house() {
     house_step_ = env_.after(kHousekeepingPause, [this] { keep_house(); });
     agreement_.compare();
+    inform_healer();
     std::error_code ignored;
     for (const fs::directory_entry& log : fs::directory_iterator(logs(), ignored)) {
       if (log.path().extension() != ".log" || log.file_size(ignored) < kMaxLogBytes) continue;
@@ -377,6 +415,8 @@ class Up {
   Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
   HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::meet, this),
                            std::bind_front(&Up::adopt, this), std::bind_front(&Up::learn, this)};
+  Healer healer_{env_, cluster_.host, std::bind_front(&Up::heal, this)};
+  Vitals vitals_{env_};
   std::optional<Guessing> guessing_;
   StrayWatch stray_watch_;
   /// The record that has left this host out, if one has.

@@ -35,7 +35,7 @@ Json describe_health(const cluster::Facility& facility, const Survey& survey) {
   Json list = Json::array();
   for (const Finding& finding : survey.processes) {
     const Process& process = finding.process;
-    if (process.role == "worker") continue;
+    if (process.role == "worker" || finding.report.state == cluster::kReplacedState) continue;
     Report report = report_of(finding);
     if (process.role == "node") report.parts = workers[process.address()];
     list.emplace_back(describe(report))["role"] = process.role;

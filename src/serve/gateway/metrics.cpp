@@ -39,6 +39,7 @@ void add_report(Families& families, const Report& report, const std::string& lab
 }
 
 void add_finding(Families& families, const cluster::Finding& finding) {
+  if (finding.report.state == cluster::kReplacedState) return;
   const cluster::Process& process = finding.process;
   const std::string labels =
       fmt::format("{},{},{}", label("instrument", process.instrument), label("role", process.role),

@@ -126,6 +126,12 @@ class Archiver : public Role {
         {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
         {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
         {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
+    for (const auto& [name, keeper] : keepers_) {
+      const Stream& stream = keeper.stream();
+      if (!stream.has_events) continue;
+      report.metrics["archive_events_bytes/" + stream.instrument.name] +=
+          static_cast<double>(stream.files.bytes());
+    }
     if (scrubber_.stalled()) {
       report.problems.emplace_back("The archive's disk has stalled, so it counts as no copy.");
     }

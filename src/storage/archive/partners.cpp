@@ -193,6 +193,7 @@ CopyCount Partners::copies(const log::Ranges& own) const {
 // The first two holders of an entry never give it up. While hosts disagree on the facility file,
 // each of two might take the other to come first, so the rank that each gives itself counts too.
 log::Ranges Partners::surplus() const {
+  if (succession_.is_resting(own_)) return {};
   CopyCount count(succession_.rule());
   for (const auto& [archiver, heard] : heard_) {
     const Holding& word = heard.holding;

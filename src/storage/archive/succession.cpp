@@ -11,7 +11,8 @@ Succession::Succession(const log::Roster& roster, const std::string& stream)
     : planned_(log::planned_archivers(roster, stream).size()), rule_(log::archive_rule(roster)) {
   for (const Address& archiver : log::archiver_order(roster, stream)) {
     members_.push_back({archiver, log::archiver_site(roster, archiver),
-                        roster.retired_archivers.contains(archiver)});
+                        roster.retired_archivers.contains(archiver),
+                        roster.resting_archivers.contains(archiver)});
   }
 }
 

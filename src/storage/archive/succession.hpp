@@ -20,6 +20,7 @@ class Succession {
   const Address& address(size_t rank) const { return members_[rank].address; }
   racks::Site site(size_t rank) const { return members_[rank].site; }
   bool is_retired(size_t rank) const { return members_[rank].retired; }
+  bool is_resting(size_t rank) const { return members_[rank].resting; }
   std::optional<size_t> rank_of(const Address& archiver) const;
   const racks::Rule& rule() const { return rule_; }
 
@@ -32,6 +33,7 @@ class Succession {
     Address address;
     racks::Site site;
     bool retired = false;
+    bool resting = false;
   };
 
   std::vector<Member> members_;

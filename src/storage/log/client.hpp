@@ -53,6 +53,8 @@ struct Roster {
   std::map<Address, racks::Site> archiver_sites;
   /// The archivers that take nothing new, and hand on what they have.
   std::set<Address> retired_archivers;
+  /// Those of them whose host is only away. They give nothing up, since it will be theirs again.
+  std::set<Address> resting_archivers;
   /// If set, gives the roster that has replaced this one, if any has. See `RosterWatch`.
   std::function<std::optional<Roster>()> newer;
 };

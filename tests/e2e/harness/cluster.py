@@ -71,7 +71,7 @@ class Cluster:
     def members(self):
         """The live processes that `halvard up` started, directly or not, and itself."""
         clients = {child.pid for child in self._children if child is not self.up}
-        return [process for process in self._marked() if process.pid not in clients]
+        return [process for process in self.processes() if process.pid not in clients]
 
     def kill_everything(self):
         """Kills all members as one, so that none sees another die. Returns how many there were."""
@@ -102,7 +102,8 @@ class Cluster:
             shutil.rmtree(self.directory)
         assert not reports, "\n".join(reports)[:20000]
 
-    def _marked(self):
+    def processes(self):
+        """Every live process of its hosts and its commands."""
         found = []
         for process in psutil.process_iter():
             with contextlib.suppress(psutil.Error):

@@ -1,0 +1,82 @@
+"""Hosts die, return and fall sick, and nobody acts."""
+
+import contextlib
+import json
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import wait_for
+from harness.site import site_of
+
+
+@pytest.fixture
+def site(start_cluster):
+    with site_of(start_cluster, 5, "replace_after_s = 10") as site:
+        yield site
+
+
+def test_dead_hosts_are_replaced_in_turn_and_taken_back(site):
+    cluster = site.cluster
+    generator = cluster.start_generator(600, rate="600k")
+    wait_for(generator.ledger, "pulses")
+    lost = []
+    for role in ("etcd", "root"):
+        lost.append(next(one["host"] for one in cluster.status(role) if one["host"] != site.own))
+        site.kill(lost[-1])
+        site.says(f"Replaced, until they answer again: {', '.join(sorted(lost))}")
+        site.says("Nothing is wrong")
+        assert all(one["pid"] and one["host"] not in lost for one in cluster.status())
+        assert len(cluster.status("etcd")) == 3
+    assert generator.stop() == 0
+    cluster.check_run(1, generator.ledger())
+    cluster.run("archive", "check", "small")
+
+    generator = cluster.start_generator(600, rate="600k")
+    shutil.rmtree(site.data(lost[1]))
+    for host in lost:
+        site.start(host)
+    wait_for(lambda: "Replaced" not in cluster.run("status").stdout, "both to be taken back")
+    site.says("Nothing is wrong")
+    decisions = json.loads(cluster.run("hosts", "--json").stdout)["decisions"]
+    assert [host for one in decisions for host in one["replaced"]] == lost
+    assert sorted(host for one in decisions for host in one["taken_back"]) == sorted(lost)
+    assert f"replaced {lost[0]}, on the word of" in cluster.run("hosts").stdout
+    assert generator.stop() == 0
+    cluster.check_run(2, generator.ledger())
+    cluster.run("recount", "small", "--run", 1)
+
+
+def test_a_sick_host_is_named(site):
+    cluster, sick = site.cluster, site.hosts[-1]
+    generator = cluster.start_generator(600, rate="600k", run=False)
+    wait_for(generator.ledger, "pulses")
+
+    @contextlib.contextmanager
+    def chaos(kind):
+        own = ("--cluster", site.data(sick) / "client.toml", "--roles=log", "--every=0.1")
+        fault = cluster.spawn("chaos", *own, f"--kinds={kind}", "--for=600", "--count=1")
+        wait_for(lambda: fault.lines, "the fault")
+        yield
+        fault.stop(signal.SIGINT)
+
+    @contextlib.contextmanager
+    def loss():
+        rules = "table ip loss { chain in { type filter hook input priority 0; %s }\n}"
+        with site.network.inside(sick):
+            rule = "iif eth0 numgen random mod 100 < 5 drop;"
+            if subprocess.run(["nft", "-f", "-"], input=rules % rule, text=True).returncode != 0:
+                pytest.skip("this kernel cannot drop packets at random")
+        yield
+
+    for fault, words in (
+        (chaos("slow-disk"), "its disk takes"),
+        (chaos("slow"), "its processes wait"),
+        (loss(), "its network loses"),
+    ):
+        with fault:
+            began = time.monotonic()
+            site.says(f"{sick} is sick: {words}")
+            print(f"{words}: named after {time.monotonic() - began:.1f} s")
