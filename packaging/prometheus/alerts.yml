@@ -141,6 +141,36 @@ groups:
         annotations:
           summary: "At this rate {{ $labels.process }} is full within four hours."
 
+      - alert: HalvardArchivesFullInDays
+        expr: >-
+          sum(max by (process) (halvard_archive_free_bytes))
+          < 7 * 86400 * sum(max by (process) (halvard_archive_growth_bytes_per_second))
+          and max(halvard_archive_growth_watched_seconds) > 3600
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: At the last day's rate, the archives are full within a week.
+
+      - alert: HalvardHostReplaced
+        expr: max(halvard_hosts_replaced) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} hosts were silent, and others have taken their work."
+
+      - alert: HalvardHealingHeldBack
+        expr: max(halvard_hosts_overdue) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} hosts stay silent, and the cluster cannot replace them."
+
+      - alert: HalvardCertificateExpires
+        expr: min by (process) (halvard_certificate_expiry_seconds) < 28 * 86400
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A certificate of {{ $labels.process }} expires within four weeks."
+
       - alert: HalvardRunNotCatalogued
         expr: max by (instrument) (halvard_catalogue_wait_seconds) > 300
         labels: { severity: ticket }

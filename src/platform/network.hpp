@@ -44,6 +44,10 @@ struct Credentials {
   std::filesystem::path key;
   /// A member's token is the operator's, which has every right.
   std::string token;
+  /// An HTTPS server shows this other certificate to callers who ask for one of these names.
+  std::vector<std::string> aliases;
+  std::filesystem::path alias_certificate;
+  std::filesystem::path alias_key;
 
   bool member() const { return !key.empty(); }
 };

@@ -4,10 +4,13 @@
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/ssl/context.hpp>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
+#include <mutex>
 
 #include "base/check.hpp"
 #include "base/error.hpp"
@@ -26,6 +29,69 @@ constexpr size_t kBatchBytes = size_t{256} << 10;
 
 }  // namespace
 
+/// A certificate with its chain and key, as their files last had them together.
+class TlsContexts::Certificate {
+ public:
+  Certificate(std::filesystem::path chain, std::filesystem::path key)
+      : chain_(std::move(chain)), key_(std::move(key)) {
+    read();
+  }
+
+  int show_in(SSL* session) {
+    const std::scoped_lock lock(mutex_);
+    try {
+      if (std::chrono::steady_clock::now() - read_at_ > 1s) read();
+    } catch (const Error&) {
+      // One of the two may have been replaced before the other.
+      ERR_clear_error();
+    }
+    SSL_CTX* const holder = holder_->native_handle();
+    STACK_OF(X509)* chain = nullptr;
+    SSL_CTX_get0_chain_certs(holder, &chain);
+    return SSL_use_cert_and_key(session, SSL_CTX_get0_certificate(holder),
+                                SSL_CTX_get0_privatekey(holder), chain, 1);
+  }
+
+ private:
+  void read() {
+    read_at_ = std::chrono::steady_clock::now();
+    const std::string chain = read_file(chain_);
+    if (holder_ && chain == text_) return;
+    auto holder = std::make_unique<ssl::context>(ssl::context::tls);
+    try {
+      holder->use_certificate_chain(boost::asio::buffer(chain));
+      holder->use_private_key_file(key_, ssl::context::pem);
+    } catch (const boost::system::system_error& error) {
+      throw Error("cannot use the certificate {} with the key {}: {}", chain_.string(),
+                  key_.string(), error.what());
+    }
+    if (SSL_CTX_check_private_key(holder->native_handle()) != 1)
+      throw Error("{} is not the key of the certificate {}", key_.string(), chain_.string());
+    holder_ = std::move(holder);
+    text_ = chain;
+  }
+
+  std::filesystem::path chain_;
+  std::filesystem::path key_;
+  std::mutex mutex_;
+  Instant read_at_;
+  std::string text_;
+  Context holder_;
+};
+
+int TlsContexts::show_own(SSL* session, void* self) {
+  return static_cast<TlsContexts*>(self)->own_->show_in(session);
+}
+
+int TlsContexts::show_by_name(SSL* session, void* self) {
+  const TlsContexts& contexts = *static_cast<TlsContexts*>(self);
+  const char* const name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+  const bool is_alias =
+      name != nullptr && std::ranges::count(contexts.credentials_.aliases,
+                                            boost::to_lower_copy(std::string(name))) > 0;
+  return is_alias ? contexts.of_aliases_->show_in(session) : show_own(session, self);
+}
+
 TlsContexts::TlsContexts(Credentials credentials) : credentials_(std::move(credentials)) {}
 TlsContexts::~TlsContexts() = default;
 
@@ -34,14 +100,14 @@ ssl::context& TlsContexts::make_once(Context& context, int verify_mode, int leas
   auto made = std::make_unique<ssl::context>(ssl::context::tls);
   try {
     made->add_certificate_authority(boost::asio::buffer(credentials_.authority));
-    if (credentials_.member()) {
-      made->use_certificate_chain_file(credentials_.certificate);
-      made->use_private_key_file(credentials_.key, ssl::context::pem);
-    }
   } catch (const boost::system::system_error& error) {
     throw Error("cannot use the cluster's certificates: {}", error.what());
   }
   SSL_CTX* native = made->native_handle();
+  if (credentials_.member()) {
+    if (!own_) own_ = std::make_unique<Certificate>(credentials_.certificate, credentials_.key);
+    SSL_CTX_set_cert_cb(native, show_own, this);
+  }
   SSL_CTX_set_verify(native, verify_mode, nullptr);
   SSL_CTX_set_min_proto_version(native, least_version);
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
@@ -55,6 +121,8 @@ void TlsContexts::follow(const Credentials& credentials) {
   if (credentials.authority == credentials_.authority) return;
   credentials_ = credentials;
   client_.reset();
+  if (own_ && credentials.member())
+    own_ = std::make_unique<Certificate>(credentials.certificate, credentials.key);
 }
 
 ssl::context& TlsContexts::client() {
@@ -67,7 +135,13 @@ ssl::context& TlsContexts::link_server() {
 }
 
 ssl::context& TlsContexts::https_server() {
-  return make_once(https_server_, SSL_VERIFY_NONE, TLS1_2_VERSION);
+  ssl::context& context = make_once(https_server_, SSL_VERIFY_NONE, TLS1_2_VERSION);
+  if (!of_aliases_ && !credentials_.alias_key.empty()) {
+    of_aliases_ =
+        std::make_unique<Certificate>(credentials_.alias_certificate, credentials_.alias_key);
+    SSL_CTX_set_cert_cb(context.native_handle(), show_by_name, this);
+  }
+  return context;
 }
 
 TlsSession::TlsSession(ssl::context& context, int socket, Side side)

@@ -20,6 +20,7 @@ namespace halvard::shell {
 inline constexpr const char* kPeerClosed = "the peer closed the connection";
 
 /// A process's TLS settings, each made on first use. They throw `Error` on bad credentials.
+/// A certificate whose file is replaced is shown in new sessions within a second.
 class TlsContexts {
  public:
   explicit TlsContexts(Credentials credentials);
@@ -36,10 +37,15 @@ class TlsContexts {
   boost::asio::ssl::context& https_server();
 
  private:
+  class Certificate;
   using Context = std::unique_ptr<boost::asio::ssl::context>;
   boost::asio::ssl::context& make_once(Context& context, int verify_mode, int least_version);
+  static int show_own(ssl_st* session, void* self);
+  static int show_by_name(ssl_st* session, void* self);
 
   Credentials credentials_;
+  std::unique_ptr<Certificate> own_;
+  std::unique_ptr<Certificate> of_aliases_;
   Context client_;
   Context link_server_;
   Context https_server_;

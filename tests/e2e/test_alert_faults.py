@@ -6,6 +6,7 @@ import json
 import re
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
@@ -38,6 +39,10 @@ UNTRIED = {
     "ArchiveCopyMissing",
     "RunNotCatalogued",
     "EtcdLarge",
+    "ArchivesFullInDays",
+    "HostReplaced",
+    "HealingHeldBack",
+    "CertificateExpires",
 }
 
 
@@ -91,6 +96,7 @@ def test_a_healthy_cluster_has_every_metric_and_no_alert(cluster, prometheus):
     generator = cluster.start_generator(600, rate="10k", run=False)
     needed = set(re.findall(r"halvard_\w+", RULES))
     wait_for(lambda: needed <= prometheus.ask('{job="halvard"}', "__name__"), f"all of {needed}")
+    subprocess.run(["promtool", "check", "metrics"], input=cluster.fetch("/metrics"), check=True)
     # With the waits so short, a busy machine is slow enough for these, and others fill its disk.
     restless = {"ArchiveFilling", "SlowAcknowledgements", "ManyPartialFrames"}
     wait_for(lambda: prometheus.firing() <= restless, "no alert")

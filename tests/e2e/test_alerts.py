@@ -46,6 +46,17 @@ CASES = {
     "ArchiveLost": ({"halvard_archive_lost_entries": "0"}, "1"),
     "ArchiveCopyMissing": ({"halvard_archive_missing_entries": "0"}, "1"),
     "ArchiveFilling": ({"halvard_archive_free_bytes": "1000-1"}, "1000-10"),
+    "ArchivesFullInDays": (
+        {
+            "halvard_archive_free_bytes": "1000000",
+            "halvard_archive_growth_watched_seconds": "7200",
+            "halvard_archive_growth_bytes_per_second": "1",
+        },
+        "2",
+    ),
+    "HostReplaced": ({"halvard_hosts_replaced": "0"}, "1"),
+    "HealingHeldBack": ({"halvard_hosts_overdue": "0"}, "1"),
+    "CertificateExpires": ({"halvard_certificate_expiry_seconds": "9000000"}, "900000"),
     "RunNotCatalogued": ({"halvard_catalogue_wait_seconds": "2"}, "0+60"),
     "EtcdAlarm": ({"halvard_etcd_alarms": "0"}, "1"),
     "EtcdQuorumLost": ({'halvard_up{role="etcd"}': "1", "halvard_etcd_leader": "1"}, "0"),

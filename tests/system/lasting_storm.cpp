@@ -36,7 +36,7 @@ class LastingStorm {
     world_.run_for(between(2s, 4s));
     if (!healers_) fill_all_racks_but_one();
     for (int fault = 0; fault < kLastingFaults && outcome_.violations.empty(); ++fault) {
-      healers_ && fault == 2 ? bring_back() : strike();
+      healers_&& fault == 2 ? bring_back() : strike();
       const Duration early = between(0s, kRepairedWithin / 2);
       world_.run_for(early);
       restart_an_archiver();

@@ -92,9 +92,13 @@ void learn_from_hosts(Cluster& cluster) {
 
 shell::Network Cluster::network() const {
   const auto router = std::make_shared<LatestRoutes>(*this);
+  shell::Credentials own = credentials;
+  own.aliases = alias_names(facility);
+  own.alias_certificate = facility.gateway_certificate;
+  own.alias_key = facility.gateway_key;
   return {.route = std::bind_front(&LatestRoutes::route, router),
           .etcd = facility.addresses("etcd"),
-          .credentials = credentials,
+          .credentials = std::move(own),
           .token_cache = data.empty() ? fs::path() : data / "tokens",
           .identify = std::bind_front(&LatestRoutes::identify, router),
           .edition = std::bind_front(&LatestRoutes::edition, router)};

@@ -5,6 +5,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "base/error.hpp"
@@ -17,7 +18,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr long kDaySeconds = 24L * 3600;
-constexpr long kValidDays = 3650;
+constexpr long kAuthorityDays = 30L * 365;
+/// Apple's browsers refuse a server's certificate that spans more than 825 days.
+constexpr long kMemberDays = 800;
+constexpr size_t kMaxCommonName = 64;
 
 template <class T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
@@ -41,18 +45,24 @@ struct Identity {
 
 using Extensions = std::vector<std::pair<int, std::string>>;
 
+Owned<EVP_PKEY> make_key() {
+  return own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+}
+
 /// Without an issuer, it signs itself.
-Identity make_identity(const std::string& name, const Extensions& extensions,
+Identity make_identity(Owned<EVP_PKEY> key, std::string name, const Extensions& extensions,
                        const Identity* issuer) {
-  Identity made{own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free),
-                own(X509_new(), X509_free)};
+  Identity made{std::move(key), own(X509_new(), X509_free)};
+  // Peers go by the names among the extensions.
+  name.resize(std::min(name.size(), kMaxCommonName));
+  const long days = issuer == nullptr ? kAuthorityDays : kMemberDays;
   if (issuer == nullptr) issuer = &made;
   X509* certificate = made.certificate.get();
   const uint64_t serial = std::stoull(shell::make_token().substr(0, 15), nullptr, 16);
   require(X509_set_version(certificate, X509_VERSION_3) == 1 &&
           ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) == 1 &&
           X509_gmtime_adj(X509_getm_notBefore(certificate), -7 * kDaySeconds) != nullptr &&
-          X509_gmtime_adj(X509_getm_notAfter(certificate), kValidDays * kDaySeconds) != nullptr &&
+          X509_gmtime_adj(X509_getm_notAfter(certificate), days * kDaySeconds) != nullptr &&
           X509_set_pubkey(certificate, made.key.get()) == 1 &&
           X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
                                      reinterpret_cast<const uint8_t*>(name.c_str()), -1, -1,
@@ -84,31 +94,59 @@ void save(const Identity& identity, const std::string& stem) {
   write(".crt", [&](BIO* out) { return PEM_write_bio_X509(out, identity.certificate.get()); });
 }
 
-Identity load(const std::string& stem) {
-  const std::string both = shell::read_file(stem + ".key") + shell::read_file(stem + ".crt");
-  const auto text = own(BIO_new_mem_buf(both.data(), static_cast<int>(both.size())), BIO_free_all);
-  return {own(PEM_read_bio_PrivateKey(text.get(), nullptr, nullptr, nullptr), EVP_PKEY_free),
-          own(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free)};
+template <class T>
+Owned<T> read_pem(const fs::path& file, T* (*read)(BIO*, T**, pem_password_cb*, void*),
+                  void (*release)(T*)) {
+  const std::string text = shell::read_file(file);
+  const auto input = own(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free_all);
+  Owned<T> object(read(input.get(), nullptr, nullptr, nullptr), release);
+  ERR_clear_error();
+  if (!object) throw Error("{} is damaged, or not in the PEM format", file.string());
+  return object;
 }
 
-Extensions member_extensions(const std::string& host) {
+Owned<EVP_PKEY> read_key(const fs::path& file) {
+  return read_pem(file, PEM_read_bio_PrivateKey, EVP_PKEY_free);
+}
+
+Owned<X509> read_certificate(const fs::path& file) {
+  return read_pem(file, PEM_read_bio_X509, X509_free);
+}
+
+bool is_numeric(const std::string& host) {
   in_addr address{};
-  const bool numeric = ::inet_pton(AF_INET, host.c_str(), &address) == 1;
+  return ::inet_pton(AF_INET, host.c_str(), &address) == 1;
+}
+
+bool has_names(const fs::path& file, const std::vector<std::string>& names) {
+  return std::ranges::all_of(names, [&file](const std::string& name) {
+    const Owned<X509> certificate = read_certificate(file);
+    return (is_numeric(name)
+                ? X509_check_ip_asc(certificate.get(), name.c_str(), 0)
+                : X509_check_host(certificate.get(), name.data(), name.size(), 0, nullptr)) == 1;
+  });
+}
+
+Extensions member_extensions(const std::string& host, std::vector<std::string> names) {
+  names.insert(names.begin(), host);
+  for (std::string& name : names) name.insert(0, is_numeric(name) ? "IP:" : "DNS:");
   return {{NID_basic_constraints, "critical,CA:FALSE"},
           {NID_key_usage, "critical,digitalSignature"},
           {NID_ext_key_usage, "serverAuth,clientAuth"},
           {NID_authority_key_identifier, "keyid"},
-          {NID_subject_alt_name, (numeric ? "IP:" : "DNS:") + host}};
+          {NID_subject_alt_name, fmt::to_string(fmt::join(names, ","))}};
 }
 
 }  // namespace
 
 std::vector<std::string> issue_credentials(const fs::path& directory,
-                                           std::vector<std::string> hosts) {
+                                           std::vector<std::string> hosts,
+                                           const std::vector<std::string>& aliases,
+                                           Renewal renewal) {
   shell::make_private_directory(directory);
   shell::make_private_directory(directory / "members");
   if (!fs::exists(directory / "authority.crt")) {
-    save(make_identity("Halvard cluster " + shell::make_token().substr(0, 8),
+    save(make_identity(make_key(), "Halvard cluster " + shell::make_token().substr(0, 8),
                        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                         {NID_key_usage, "critical,keyCertSign"},
                         {NID_subject_key_identifier, "hash"}},
@@ -119,15 +157,29 @@ std::vector<std::string> issue_credentials(const fs::path& directory,
     shell::write_private_file(directory / "operator.token", shell::make_token() + "\n");
   }
   hosts.emplace_back(kOperator);
+  const auto stem_of = [&](const std::string& member) {
+    return (directory / "members" / member).string();
+  };
   std::erase_if(hosts, [&](const std::string& member) {
-    return fs::exists(directory / "members" / (member + ".crt"));
+    const fs::path file = stem_of(member) + ".crt";
+    return renewal != Renewal::kAll && fs::exists(file) && has_names(file, aliases);
   });
   for (const std::string& member : hosts) {
-    const Identity authority = load(directory / "authority");
-    save(make_identity(member, member_extensions(member), &authority),
-         directory / "members" / member);
+    const Identity authority{read_key(directory / "authority.key"),
+                             read_certificate(directory / "authority.crt")};
+    const std::string stem = stem_of(member);
+    save(make_identity(fs::exists(stem + ".crt") ? read_key(stem + ".key") : make_key(), member,
+                       member_extensions(member, aliases), &authority),
+         stem);
   }
   return hosts;
+}
+
+Duration time_left(const fs::path& certificate) {
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(read_certificate(certificate).get()));
+  return std::chrono::days(1) * std::min<long>(days, kAuthorityDays) + 1s * seconds;
 }
 
 shell::Credentials load_credentials(const fs::path& directory, const std::string& member) {

@@ -14,10 +14,18 @@ namespace halvard::cluster {
 
 inline constexpr const char* kOperator = "operator";
 
-/// Makes whatever is missing for these hosts and the operator, and changes nothing that is there.
+enum class Renewal { kIfANameIsMissing, kAll };
+
+/// Makes whatever is missing for these hosts and the operator. Each host's certificate also names
+/// the `aliases`. A member keeps its key, so one that is renewed differs in one file.
 /// Returns the members that got a certificate. Throws `Error`.
 std::vector<std::string> issue_credentials(const std::filesystem::path& directory,
-                                           std::vector<std::string> hosts);
+                                           std::vector<std::string> hosts,
+                                           const std::vector<std::string>& aliases = {},
+                                           Renewal renewal = Renewal::kIfANameIsMissing);
+
+/// Until the first certificate in that file expires. Throws `Error`.
+Duration time_left(const std::filesystem::path& certificate);
 
 /// Throws `Error` if a file is missing, or a secret is open to other users.
 shell::Credentials load_credentials(const std::filesystem::path& directory,

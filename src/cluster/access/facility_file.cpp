@@ -1,5 +1,7 @@
 #include "cluster/access/facility_file.hpp"
 
+#include <boost/algorithm/string/case_conv.hpp>
+
 #include <algorithm>
 #include <sstream>
 
@@ -19,17 +21,20 @@ namespace {
 
 constexpr uint32_t kDefaultFirstPort = 7000;
 constexpr size_t kMaxHostsInRange = 4096;
-constexpr size_t kMaxHostLength = 64;
+/// Files are named after hosts, with a suffix.
+constexpr size_t kMaxHostLength = 240;
 constexpr Duration kLeastReplaceAfter = 10s;
-constexpr Duration kMostReplaceAfter = 365 * 24h;
+constexpr Duration kMostReplaceAfter = std::chrono::days(365);
 constexpr double kLeastLimitGb = 0.03;
 /// Every role but the workers and the exporters, which run where their node or root does.
 constexpr std::span<const std::string_view> kPlacedRoles(kRoles.data(), kRoles.size() - 2);
 
 std::string checked_host(std::string name) {
   const auto allowed = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '.'; };
-  if (name.empty() || name.size() > kMaxHostLength || name[0] == '-' || name[0] == '.' ||
-      !std::ranges::all_of(name, allowed)) {
+  if (name.size() > kMaxHostLength)
+    throw Error("a host's name has at most {} characters, and '{:.40}...' has more", kMaxHostLength,
+                name);
+  if (name.empty() || name[0] == '-' || name[0] == '.' || !std::ranges::all_of(name, allowed)) {
     throw Error("'{}' is not a host name or an IPv4 address", name);
   }
   return name;
@@ -98,6 +103,43 @@ void load_racks(const StrictTable& cluster, Facility& facility) {
   for (const std::string& host : facility.host_names()) {
     if (table.empty() || facility.racks.contains(host)) continue;
     cluster.fail("racks", fmt::format("'{}' is in no rack", host));
+  }
+}
+
+/// As a browser writes it in `Origin`.
+std::string checked_origin(const std::string& url) {
+  std::string origin = boost::to_lower_copy(url);
+  if (origin.ends_with('/')) origin.pop_back();
+  const bool secure = origin.starts_with("https://");
+  if (!secure && !origin.starts_with("http://"))
+    throw Error("'{}' does not begin with https://", url);
+  const size_t name_at = origin.find("//") + 2;
+  if (origin.find('/', name_at) != std::string::npos)
+    throw Error("'{}' has a path, and gateways are served only from a site's root", url);
+  const size_t colon = std::min(origin.find(':', name_at), origin.size());
+  checked_host(origin.substr(name_at, colon - name_at));
+  if (colon == origin.size()) return origin;
+  const auto port = parse_number<uint16_t>(std::string_view(origin).substr(colon + 1));
+  if (!port) throw Error("'{}' has no port number after its colon", url);
+  return *port == (secure ? 443 : 80) ? origin.substr(0, colon) : origin;
+}
+
+void load_aliases(const StrictTable& cluster, Facility& facility) {
+  for (const std::string& url : cluster.texts("gateway_aliases")) {
+    try {
+      facility.gateway_aliases.push_back(checked_origin(url));
+    } catch (const Error& error) {
+      cluster.fail("gateway_aliases", error.what());
+    }
+  }
+  if (!cluster.has("gateway_certificate") && !cluster.has("gateway_key")) return;
+  facility.gateway_certificate = cluster.path("gateway_certificate");
+  facility.gateway_key = cluster.path("gateway_key");
+  const std::vector<std::string> names = alias_names(facility);
+  if (names.empty() || std::ranges::find_first_of(names, facility.host_names()) != names.end()) {
+    cluster.fail("gateway_certificate",
+                 "it is shown under the names in 'gateway_aliases'. Give at least one, and none "
+                 "that is a host's, where clients expect the cluster's own certificate");
   }
 }
 
@@ -197,7 +239,8 @@ Facility load_facility(const toml::table& file) {
   const StrictTable top(file, {"cluster", "instrument", "client"});
   const StrictTable cluster(top.table("cluster"),
                             {"logs", "archivers", "gateways", "log_limit_gb", "archive_limit_gb",
-                             "hosts", "racks", "first_port", "credentials", "replace_after_s"});
+                             "hosts", "racks", "first_port", "credentials", "replace_after_s",
+                             "gateway_aliases", "gateway_certificate", "gateway_key"});
   Facility facility;
   facility.logs = cluster.count("logs", 3, most_of("log"), facility.logs);
   facility.archivers_asked =
@@ -240,6 +283,7 @@ Facility load_facility(const toml::table& file) {
     cluster.fail("first_port", "'first_port' goes with 'hosts'");
   }
   load_racks(cluster, facility);
+  load_aliases(cluster, facility);
   if (named && facility.pool.empty()) part_listed_roles(facility);
   const Places places = load_places(file);
   if (!facility.pool.empty()) {

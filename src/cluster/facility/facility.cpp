@@ -46,6 +46,15 @@ uint32_t position_of(const Facility& facility, std::string_view instrument) {
 
 }  // namespace
 
+std::vector<std::string> alias_names(const Facility& facility) {
+  std::vector<std::string> names;
+  for (const std::string& url : facility.gateway_aliases) {
+    const std::string authority = url.substr(url.find("//") + 2);
+    names.push_back(authority.substr(0, authority.find(':')));
+  }
+  return names;
+}
+
 uint32_t ports_of(std::string_view role) {
   return layout_of(role).ports;
 }

@@ -97,6 +97,11 @@ struct Facility {
   uint16_t first_port = 0;
   /// The directory that `halvard init` made. If empty, `halvard up` makes its own.
   std::filesystem::path credentials;
+  /// Other addresses that lead to the gateways, such as `https://live.example.org`.
+  std::vector<std::string> gateway_aliases;
+  /// What gateways show to callers who ask for an alias. Both may be empty.
+  std::filesystem::path gateway_certificate;
+  std::filesystem::path gateway_key;
 
   /// Throws an `Error` that lists the names if there is no such instrument.
   const Instrument& instrument(std::string_view name) const;
@@ -127,6 +132,9 @@ struct Facility {
   uint32_t count_of(std::string_view role, std::string_view instrument) const;
   Process place(std::string_view role, std::string_view instrument, uint32_t index) const;
 };
+
+/// The host names of `Facility::gateway_aliases`.
+std::vector<std::string> alias_names(const Facility& facility);
 
 /// How many ports a role has. Log nodes and archivers past that many use the same ports again.
 uint32_t ports_of(std::string_view role);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <msgpack/adaptor/set.hpp>
+
 #include <functional>
 
 #include "cluster/healing/verdict.hpp"

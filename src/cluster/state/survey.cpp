@@ -6,6 +6,7 @@
 
 #include "cluster/access/presence.hpp"
 #include "cluster/placement/role_groups.hpp"
+#include "cluster/state/fill_forecast.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/slow_hosts.hpp"
 #include "model/instrument/names.hpp"
@@ -188,6 +189,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       result.supervisors.push_back(std::move(up));
     }
     name_slow_hosts(result);
+    warn_of_filling(result);
     waiting_.clear();
     std::exchange(done_, nullptr)(std::move(result));
   }

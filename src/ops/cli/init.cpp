@@ -15,6 +15,7 @@ namespace {
 struct InitArguments {
   std::filesystem::path file;
   std::vector<std::string> hosts;
+  bool renew = false;
 };
 
 void write_starter(const InitArguments& options) {
@@ -26,7 +27,7 @@ void write_starter(const InitArguments& options) {
 }
 
 int initialise(const InitArguments& options) {
-  if (!std::filesystem::exists(options.file)) {
+  if (!std::filesystem::exists(options.file) && !options.renew) {
     write_starter(options);
   } else if (!options.hosts.empty()) {
     throw Error("{} exists; add the hosts to it, and run this again without --hosts",
@@ -37,7 +38,9 @@ int initialise(const InitArguments& options) {
     fmt::print("It runs on one machine, where `halvard up` makes its own credentials.\n");
     return 0;
   }
-  const auto issued = cluster::issue_credentials(facility.credentials, facility.host_names());
+  const auto issued = cluster::issue_credentials(
+      facility.credentials, facility.host_names(), alias_names(facility),
+      options.renew ? cluster::Renewal::kAll : cluster::Renewal::kIfANameIsMissing);
   fmt::print("{} new certificates in {}\n", issued.size(), facility.credentials.string());
   fmt::print(
       "Each host needs the facility file, and from that directory authority.crt, "
@@ -54,6 +57,8 @@ Action define_init(CLI::App& command) {
       .add_option("--hosts", options->hosts, "The machines for a new file, such as 'rack[01-06]'")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command.add_flag("--renew", options->renew,
+                   "Issue every member's certificate again, for its present key");
   return [options] { return initialise(*options); };
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "cluster/state/fill_forecast.hpp"
 #include "cluster/state/survey.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
@@ -145,6 +146,8 @@ int show_status(const cluster::Cluster& cluster, const StatusArguments& options)
   } else {
     print_counts(survey.processes);
     print_idle_hosts(cluster.facility);
+    if (const auto forecast = cluster::forecast_filling(survey))
+      fmt::print("\n{}\n", forecast->sentence());
     print_problems(survey);
   }
   return 0;

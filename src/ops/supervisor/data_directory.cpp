@@ -25,6 +25,7 @@
 #include "platform/files.hpp"
 #include "platform/local_port.hpp"
 #include "platform/sockets.hpp"
+#include "platform/tls.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -233,10 +234,20 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   fs::path credentials = cluster.facility.credentials;
   if (credentials.empty()) {
     credentials = data / "credentials";
-    issue_credentials(credentials, {cluster.host});
+    issue_credentials(credentials, {cluster.host}, alias_names(cluster.facility));
   }
   cluster.credentials = load_credentials(credentials, cluster.host);
   shell::make_private_directory(cluster.address_directory());
+  // A certificate that a gateway could not use is refused before any restarts for it.
+  if (!cluster.facility.gateway_key.empty()) {
+    shell::require_private(cluster.facility.gateway_key);
+    shell::TlsContexts(cluster.network().credentials).https_server();
+    // `client.toml` lies elsewhere than the file that these were relative to.
+    toml::table& keys = *description["cluster"].as_table();
+    keys.insert_or_assign("gateway_certificate",
+                          fs::absolute(cluster.facility.gateway_certificate).string());
+    keys.insert_or_assign("gateway_key", fs::absolute(cluster.facility.gateway_key).string());
+  }
 
   if (is_guessing(cluster)) earlier.reset();
   if (earlier) {

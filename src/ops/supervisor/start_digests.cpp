@@ -30,7 +30,8 @@ StartDigests::StartDigests(const Cluster& cluster, const fs::path& program)
 }
 
 uint32_t StartDigests::of(const Process& process) const {
-  std::string text = identity_of(cluster_.credentials.certificate);
+  // A renewed certificate is read as it is needed.
+  std::string text = cluster_.credentials.authority + cluster_.credentials.certificate.string();
   if (process.role != "etcd") text += common_;
   if (const auto route = cluster_.route(process.address())) text += std::to_string(route->port);
   if (!process.instrument.empty()) text += instruments_.at(process.instrument);
@@ -56,6 +57,10 @@ uint32_t StartDigests::of(const Process& process) const {
   if (process.role == "gateway") {
     // It follows the others' addresses by itself.
     text += cluster_.gateway_urls().at(process.index);
+    if (const Facility& facility = cluster_.facility; !facility.gateway_key.empty()) {
+      text += fmt::format("{} {} {}", fmt::join(facility.gateway_aliases, " "),
+                          facility.gateway_certificate.string(), facility.gateway_key.string());
+    }
     for (const Instrument& instrument : cluster_.facility.instruments) {
       text += is_own_gateway(cluster_.facility, instrument, process.index) ? " own" : " other";
       if (!instrument.export_pattern.empty()) text += " exports";

@@ -13,10 +13,12 @@
 #include "cluster/access/label.hpp"
 #include "cluster/access/presence.hpp"
 #include "cluster/healing/healer.hpp"
+#include "cluster/state/fill_forecast.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/own_disk.hpp"
 #include "cluster/state/survey.hpp"
 #include "cluster/state/vitals.hpp"
+#include "ops/supervisor/certificate_watch.hpp"
 #include "ops/supervisor/data_directory.hpp"
 #include "ops/supervisor/edit_sender.hpp"
 #include "ops/supervisor/etcd_member.hpp"
@@ -146,11 +148,10 @@ class Up {
     std::erase_if(children, [](const Process& process) { return process.role == "worker"; });
     supervisor_.supervise(cluster_, children, own_program());
     end_strays();
-    std::vector<Address> log_nodes;
-    for (const Process& process : own_) {
-      if (process.role == "log") log_nodes.push_back(process.address());
-    }
-    vitals_.watch(log_nodes);
+    std::map<std::string, std::vector<Address>> by_role;
+    for (const Process& process : children) by_role[process.role].push_back(process.address());
+    vitals_.watch(by_role["log"]);
+    growth_.watch(by_role["archiver"]);
     inform_healer();
   }
 
@@ -301,6 +302,8 @@ class Up {
     healer_.add_to(report.parts.emplace_back(Report{.name = "healing"}));
     report.metrics.merge(report.parts.back().metrics);
     vitals_.add_to(report);
+    growth_.add_to(report);
+    certificates_.add_to(report);
     report.parts.push_back({.name = "tables", .problems = table_problems_});
     return report;
   }
@@ -417,6 +420,8 @@ class Up {
                            std::bind_front(&Up::adopt, this), std::bind_front(&Up::learn, this)};
   Healer healer_{env_, cluster_.host, std::bind_front(&Up::heal, this)};
   Vitals vitals_{env_};
+  ArchiveGrowth growth_{env_};
+  CertificateWatch certificates_{env_, cluster_};
   std::optional<Guessing> guessing_;
   StrayWatch stray_watch_;
   /// The record that has left this host out, if one has.

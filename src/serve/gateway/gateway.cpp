@@ -86,8 +86,19 @@ class Gateway final : public Role, Site {
     following_ = env_.after(kFollowingPause, [this] { follow_gateways(); });
     const std::shared_ptr<const cluster::Cluster> now = file_.current();
     if (std::exchange(cluster_, now) == now) return;
-    page_.set_gateways(now->gateway_urls());
-    server_->set_check(SiteCheck(now->gateway_urls()));
+    std::vector<std::string> urls = now->gateway_urls();
+    std::ranges::copy(now->facility.gateway_aliases, std::back_inserter(urls));
+    page_.set_gateways(urls);
+    server_->set_check(SiteCheck(urls));
+  }
+
+  /// A caller who came by an alias may neither reach nor trust the gateways' own addresses.
+  std::vector<std::string> as_known_to(const Request& request,
+                                       std::vector<std::string> urls) const {
+    const cluster::Facility& facility = cluster_->facility;
+    if (std::ranges::count(alias_names(facility), request.host) > 0)
+      return facility.gateway_aliases;
+    return urls;
   }
 
   /// On loopback, a caller without a token is nobody, who may watch.
@@ -240,7 +251,7 @@ class Gateway final : public Role, Site {
       return nullptr;
     }
     if (path.size() == 2 && path[1] == "cluster") {
-      return overview(identify(request.token), respond);
+      return overview(request, respond);
     }
     InstrumentService& service = service_for(request);
     require(route != nullptr ? route->right : Right::kWatch, request.token, service.instrument());
@@ -257,7 +268,7 @@ class Gateway final : public Role, Site {
     const Instrument& instrument = service.instrument();
     const shell::Principal principal = identify(request.token);
     Json json;
-    json["gateways"] = cluster::gateway_urls_for(*cluster_, instrument);
+    json["gateways"] = as_known_to(request, cluster::gateway_urls_for(*cluster_, instrument));
     Json& rights = json["rights"] = Json::array();
     for (size_t right = 0; right < kRightNames.size(); ++right) {
       if (principal.may(static_cast<Right>(right), instrument.name)) {
@@ -282,9 +293,10 @@ class Gateway final : public Role, Site {
     return command(service, request, std::move(respond));
   }
 
-  Work overview(const shell::Principal& principal, const Respond& respond) {
+  Work overview(const Request& request, const Respond& respond) {
+    const shell::Principal principal = identify(request.token);
     const auto answer = std::make_shared<Json>(
-        Json{{"gateways", cluster_->gateway_urls()},
+        Json{{"gateways", as_known_to(request, cluster_->gateway_urls())},
              {"user", principal.name.empty() ? Json() : Json(principal.name)},
              {"instruments", Json::array()}});
     const auto asking = std::make_shared<std::vector<Work>>();

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <iterator>
 
+#include "serve/gateway/metric_help.hpp"
+
 namespace halvard::gateway {
 namespace {
 
@@ -65,8 +67,9 @@ std::string format_metrics(const cluster::Survey& survey,
   for (const cluster::Finding& finding : survey.supervisors) add_finding(families, finding);
   std::string text;
   for (const auto& [name, samples] : families) {
-    text += fmt::format("# TYPE halvard_{} {}\n{}", name,
-                        name.ends_with("_total") ? "counter" : "gauge", samples);
+    text +=
+        fmt::format("# HELP halvard_{0} {1}\n# TYPE halvard_{0} {2}\n{3}", name,
+                    help_for_metric(name), name.ends_with("_total") ? "counter" : "gauge", samples);
   }
   return text;
 }

@@ -86,10 +86,11 @@ SiteCheck::SiteCheck(const std::vector<std::string>& gateway_urls)
     : hosts_(kLoopbackNames.begin(), kLoopbackNames.end()) {
   for (const std::string& text : gateway_urls) {
     const client::Url url = client::parse_url(boost::to_lower_copy(text));
-    scheme_ = url.secure ? "https://" : "http://";
+    const std::string scheme = url.secure ? "https://" : "http://";
+    if (scheme_.empty()) scheme_ = scheme;
     hosts_.push_back(url.host);
-    origins_.push_back(scheme_ + url.authority);
-    if (contains(kLoopbackNames, url.host)) origins_.push_back(scheme_ + "localhost:" + url.port);
+    origins_.push_back(scheme + url.authority);
+    if (contains(kLoopbackNames, url.host)) origins_.push_back(scheme + "localhost:" + url.port);
   }
 }
 

@@ -22,6 +22,8 @@ struct Request {
   std::shared_ptr<const std::string> body;
   /// How long it lay in its socket after its last byte came, if it has a body.
   Duration unread{};
+  /// Its `Host` header, in lower case and without the port.
+  std::string host;
 };
 
 struct Response {
@@ -55,6 +57,7 @@ Json query_as_json(const Request& request, const std::vector<std::string_view>& 
 /// this machine they cannot set `Host`.
 class SiteCheck {
  public:
+  /// The first has the scheme that the gateway itself speaks.
   explicit SiteCheck(const std::vector<std::string>& gateway_urls);
 
   /// `origin` is empty unless a browser sent the request. Throws a `Refusal`.

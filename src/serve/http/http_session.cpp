@@ -1,3 +1,4 @@
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -121,6 +122,8 @@ class HttpSession final : public Session {
       request.unread = since_last_byte(stream_.next_layer().native_handle());
     parse_target(std::string(message.target()), request);
     request.token = token_of(message);
+    const std::string host(message[http::field::host]);
+    request.host = boost::to_lower_copy(host.substr(0, host.find(':')));
 
     if (message.method() == http::verb::options) {
       return send({.status = Status::kNoContent,
