@@ -25,7 +25,10 @@ def shorten(credentials, member, days):
     """Signs a member's certificate again, to expire in so many days."""
     file, draft = credentials / "members" / f"{member}.crt", credentials / "draft"
     authority = ("-CA", credentials / "authority.crt", "-CAkey", credentials / "authority.key")
-    openssl("x509", "-in", file, *authority, "-days", days, "-out", draft)
+    request, copying = credentials / "request", ("-copy_extensions", "copy")
+    key = file.with_suffix(".key")
+    openssl("x509", "-x509toreq", "-in", file, "-key", key, *copying, "-out", request)
+    openssl("x509", "-req", "-in", request, *authority, *copying, "-days", days, "-out", draft)
     draft.rename(file)
 
 

@@ -3,6 +3,7 @@
 #include "cluster/healing_hosts.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "serve/recount/recount.hpp"
+#include "storage/archive/messages.hpp"
 #include "storage/log/placement.hpp"
 #include "system/racked_hosts.hpp"
 
@@ -12,6 +13,7 @@ namespace {
 using Hosts = RackedHosts::Hosts;
 
 constexpr int kLastingFaults = 4;
+constexpr int kHealedFaults = 3;
 /// Long enough for other hosts to step in and to copy.
 constexpr Duration kRepairedWithin = 20s;
 constexpr Duration kReplacedAfter = 10s;
@@ -34,9 +36,10 @@ class LastingStorm {
     if (!cluster_.start()) return {.violations = {"the cluster did not start"}};
     cluster_.command({.kind = Command::Kind::kStartRun});
     world_.run_for(between(2s, 4s));
-    if (!healers_) fill_all_racks_but_one();
-    for (int fault = 0; fault < kLastingFaults && outcome_.violations.empty(); ++fault) {
-      healers_&& fault == 2 ? bring_back() : strike();
+    healers_ ? archive_in_one_rack() : fill_all_racks_but_one();
+    const int faults = healers_ ? kHealedFaults : kLastingFaults;
+    for (int fault = 0; fault < faults && outcome_.violations.empty(); ++fault) {
+      healers_&& fault + 1 == faults ? bring_back() : strike();
       const Duration early = between(0s, kRepairedWithin / 2);
       world_.run_for(early);
       restart_an_archiver();
@@ -58,7 +61,7 @@ class LastingStorm {
   void fail(const std::string& violation) {
     note(outcome_.violations.emplace_back(violation));
     for (const std::string& host : hosts_.all()) {
-      if (lost_.contains(host)) continue;
+      if (world_.find<Role>(archiver_on(host)) == nullptr) continue;
       for (const std::string& problem : world_.find<Role>(archiver_on(host))->report().problems)
         note(fmt::format("{}: {}", archiver_on(host), problem));
     }
@@ -99,6 +102,32 @@ class LastingStorm {
     count_copies();
     for (const std::string& host : hosts_.all()) archive_is_full(host) = false;
     world_.run_for(5s);
+  }
+
+  /// Two of that rack then take each stream, and the log must not trust them alone.
+  void archive_in_one_rack() {
+    const Hosts rack = std::ranges::max(hosts_.racks(), {}, &Hosts::size);
+    fired("archivers in one rack", *rack.begin());
+    for (const std::string& host : hosts_.all()) {
+      if (!rack.contains(host)) world_.kill(archiver_on(host));
+    }
+    world_.run_for(kRepairedWithin);
+    count_copies();
+    world_.heal();
+    world_.run_for(3s);
+  }
+
+  /// So few events leave them idle, and then they write only every 30 s unless someone asks.
+  void wake_archivers() {
+    Env& asker = world_.add_client("asker");
+    std::vector<std::unique_ptr<Link>> links;
+    for (const std::string& host : hosts_.all()) {
+      Link& link = *links.emplace_back(asker.dial(archiver_on(host)));
+      link.on_message = [](const Message& /*holdings*/) {};
+      link.on_close = [](const std::string& /*reason*/) {};
+      link.send(archive::HoldingsRequest{cluster_.instrument().name});
+    }
+    world_.run_for(100ms);
   }
 
   void move_work(const cluster::Facility& before) {
@@ -196,6 +225,7 @@ class LastingStorm {
 
   void judge() {
     if (!cluster_.finish(60s)) fail("windows stayed incomplete");
+    wake_archivers();
     if (!world_.run_until([this] { return !log_has_pieces(); }, kRepairedWithin))
       fail("the log keeps pieces for good");
     count_copies();

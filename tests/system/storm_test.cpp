@@ -196,7 +196,7 @@ TEST(PlantedBug, AnIdleQuorumThatNeverMovesBackIsCaught) {
 }
 
 TEST(PlantedBug, ALogTrimmedOnTheWordOfOneRacksArchivesIsCaught) {
-  EXPECT_TRUE(is_caught(Bug::kArchivedInOneRack, "in fewer than 2 racks", Crowd::kLasting));
+  EXPECT_TRUE(is_caught(Bug::kArchivedInOneRack, "in fewer than 2 racks", Crowd::kHealing));
 }
 
 TEST(PlantedBug, ADeltaAddedTwiceIsCaught) {
