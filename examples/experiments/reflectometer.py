@@ -23,5 +23,5 @@ second = (inside > 0.032) & (inside < 0.05)
 print(f"thickness: {2 * 2 * np.pi / inside[second][reflectivity[second].argmin()]:.0f} angstrom")
 
 states = instrument.histogram("spin_states", run=runs[2])
-up, down = states.counts[:, abs(states.centres - 0.02) < 0.002].sum(axis=1)
+up, down = states.normalised()[:, abs(states.centres - 0.02) < 0.002].sum(axis=1)
 print(f"spin asymmetry at 0.02: {(up - down) / (up + down):.3f}")

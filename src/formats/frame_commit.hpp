@@ -70,6 +70,11 @@ struct Frame {
   std::map<std::string, PulseRanges> sensor_gaps;
   /// Those of them that end the window so, though they are meant to be read regularly.
   std::vector<std::string> overdue;
+  /// By the name of its sensor, whether each motor was where the description has it in every pulse.
+  std::map<std::string, bool> motors;
+  /// By sensor, how many pulses after the window its readings came, if that is over
+  /// `kLeastWaitingWindows`. It is the most there can be if they were too many to list.
+  std::map<std::string, uint64_t> waited;
 
   bool is_last() const { return complete || given_up; }
   uint64_t events() const {
@@ -78,7 +83,8 @@ struct Frame {
     return sum;
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
-                 in_force, run_events, stamps, unheard, gaps, lost, given_up, sensor_gaps, overdue)
+                 in_force, run_events, stamps, unheard, gaps, lost, given_up, sensor_gaps, overdue,
+                 motors, waited)
 };
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts

@@ -202,8 +202,11 @@ def test_maps_and_csv_files_keep_each_axis_apart(stormy):
 
     focus = stormy.view.histogram("focus", run=1)
     assert np.allclose(focus.normalised(), focus.counts / stormy.record["exposure"]["charge_uah"])
-    with pytest.raises(halvard.HalvardError, match="each of its periods"):
-        stormy.view.histogram("spin", run=1).normalised()
+    good = [its[1] for pulse, its in stormy.pulses.items() if 621 <= pulse < 791 and not its[0]]
+    by_period = stormy.view.histogram("spin", run=1)
+    assert np.allclose(by_period.normalised(), spin / np.bincount(good)[:, None, None])
+    beam = stormy.view.histogram("beam", run=1)
+    assert beam.slices.monitors["m"].tolist() == stormy.expected.counts["beam"].sum(0).tolist()
 
 
 def test_an_export_keeps_apart_the_events_that_a_bad_pulse_made(stormy, tmp_path):

@@ -3,10 +3,12 @@
 #include <random>
 
 #include "compute/events/sorting.hpp"
+#include "compute/fold/bins.hpp"
 #include "fold/naive.hpp"
 #include "model/instrument/band.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/load.hpp"
+#include "model/instrument/slicing.hpp"
 #include "model/instrument/validate.hpp"
 #include "serve/recount/counter.hpp"
 
@@ -23,6 +25,7 @@ Instrument far_instrument() {
     moderator_distance = 40
     ub = [0.2, 0.01, 0, -0.03, 0.18, 0.05, 0.02, 0, 0.3]
     goniometer = [20, -200, 75]
+    sensor = [{ name = "t" }]
     monitor = [{ name = "near", flight_path = 31 }, { name = "whole", flight_path = 9, times_from = "own_pulse" }]
     bank = [
       { name = "a", source = "pair", width = 40, height = 30, first_id = 0, distance = 3, two_theta = [5, 170], pixel_height = 0.05 },
@@ -57,9 +60,13 @@ Axis any_axis(std::mt19937_64& random, Quantity quantity, uint32_t bins) {
       {Quantity::kTimeOfFlight, 50'000}, {Quantity::kTwoTheta, 180}, {Quantity::kEnergy, 40}};
   const double high = tops.contains(quantity) ? tops.at(quantity) : 5;
   const bool logarithmic = random() % 4 == 0;
-  return {quantity,    logarithmic ? high / 100 : -high,
-          high,        bins,
-          logarithmic, may_have_gravity(quantity) && random() % 3 == 0};
+  return {quantity,
+          logarithmic ? high / 100 : -high,
+          high,
+          bins,
+          logarithmic,
+          may_have_gravity(quantity) && random() % 3 == 0,
+          quantity == Quantity::kSensor ? "t" : ""};
 }
 
 Settings any_settings(std::mt19937_64& random, const Instrument& first) {
@@ -70,7 +77,7 @@ Settings any_settings(std::mt19937_64& random, const Instrument& first) {
     HistogramSpec spec{id, fmt::format("h{}", id)};
     std::vector<Axis> axes;
     for (size_t left = 1 + random() % 3; left > 0; --left)
-      axes.push_back(any_axis(random, static_cast<Quantity>(random() % 18), 1 + random() % 30));
+      axes.push_back(any_axis(random, static_cast<Quantity>(random() % 20), 1 + random() % 30));
     spec.set_axes(id < 6 ? std::vector{any_axis(random, static_cast<Quantity>(id % 4), 10'000)}
                          : axes);
     if (random() % 4 == 0) spec.monitor = random() % 2 == 0 ? "near" : "whole";
@@ -93,8 +100,15 @@ std::vector<PulseBlocks> any_pulses(std::mt19937_64& random) {
       events.tofs_ns.push_back(
           static_cast<int32_t>(random() % 400 == 0 ? random() : random() % 16'667 * 1000));
     }
-    pulses.push_back({events::sort_and_pack(events.pixels, events.tofs_ns), recent.is_vetoed(0),
-                      !recent.is_declared(0), random() % 9 == 0, pulse, recent});
+    pulses.push_back({events::sort_and_pack(events.pixels, events.tofs_ns),
+                      recent.is_vetoed(0),
+                      !recent.is_declared(0),
+                      random() % 9 == 0,
+                      pulse,
+                      recent,
+                      random() % 400,
+                      {},
+                      static_cast<double>(random() % 12) / 2});
   }
   return pulses;
 }
@@ -102,11 +116,15 @@ std::vector<PulseBlocks> any_pulses(std::mt19937_64& random) {
 PlainCounts recounted(const recount::Counter& counter, SourceIndex source,
                       const std::vector<PulseBlocks>& pulses) {
   recount::Sums sums = counter.zero();
-  for (const PulseBlocks& one : pulses)
-    counter.count(
-        source,
-        {one.pulse, 1, one.vetoed, one.undeclared, one.is_binned(), one.not_live, one.recent},
-        one.blocks, sums);
+  for (const PulseBlocks& one : pulses) {
+    recount::PulseFacts facts{one.pulse,       1,
+                              one.vetoed,      one.undeclared,
+                              one.is_binned(), one.not_live,
+                              one.recent,      one.into_run.value_or(0)};
+    for (const HistogramSpan& span : counter.rules().histograms)
+      facts.sorted[span.spec.id] = one.sensor.value_or(NAN);
+    counter.count(source, facts, one.blocks, sums);
+  }
   PlainCounts counts{sums.tallies[source]};
   for (HistogramId id = 0; const recount::Histogram& histogram : sums.histograms) {
     PlainHistogram& plain = counts.histograms[++id] = {static_cast<uint32_t>(histogram.bins.size()),
@@ -114,6 +132,20 @@ PlainCounts recounted(const recount::Counter& counter, SourceIndex source,
     for (uint32_t bin = 0; bin < plain.size; ++bin) {
       if (histogram.bins[bin] > 0) plain.binned += plain.bins[bin] = histogram.bins[bin];
     }
+  }
+  return counts;
+}
+
+std::optional<Counts> without_ledgers(std::optional<Counts> counts, const PlainCounts& expected) {
+  if (!counts) return counts;
+  for (HistogramCounts& histogram : counts->histograms) {
+    const uint32_t size = expected.histograms.at(histogram.id).size;
+    bins::Writer writer;
+    EXPECT_TRUE(bins::read(histogram, [&](uint32_t bin, uint64_t count) {
+      if (bin < size) writer.add(bin, count);
+    }));
+    histogram.size = size;
+    histogram.bins = writer.finish();
   }
   return counts;
 }
@@ -134,8 +166,10 @@ TEST(Folder, AgreesWithTheRecountOnAnyAxesUnderAnyBand) {
     for (SourceIndex source = 1; source < instrument.sources.size(); ++source) {
       SCOPED_TRACE(fmt::format("seed {}, source {}", seed, source));
       const PlainCounts expected = recounted(counter, source, pulses);
-      Folder folder(instrument, source, settings);
-      on_every_target([&] { EXPECT_TRUE(same(folder.fold(pulses), expected)); });
+      LastingTables tables(instrument);
+      Folder folder(tables, source, settings, /*sensors_known=*/true);
+      on_every_target(
+          [&] { EXPECT_TRUE(same(without_ledgers(folder.fold(pulses), expected), expected)); });
       all += expected.tallies;
       for (const HistogramSpec& spec : settings.histograms) {
         if (spec.axis && expected.histograms.at(spec.id).bins.size() > 1)

@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "model/instrument/geometry.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/missing_geometry.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/reach.hpp"
 #include "model/instrument/revision.hpp"
 
@@ -35,6 +37,45 @@ std::string axes(std::initializer_list<const char*> quantities, int bins = 9) {
   for (const char* one : quantities)
     text += fmt::format("{{ quantity = '{}', range = [0, 99], bins = {} }},", one, bins);
   return text + "]";
+}
+
+TEST(Motors, ThatCannotBeFollowedAreRefusedWithTheCause) {
+  const std::map<std::string, std::string> causes{
+      {"unit = 'deg', drives = 'omga'", "did you mean 'omega'?"},
+      {"unit = 'mm', drives = 'turn'", "needs the 'unit' deg"},
+      {"unit = 'deg', drives = 'turn'", "bank 'b' has no place"},
+      {"unit = 'deg', drives = 'turn', banks = ['c']", "there is no bank 'c'"},
+      {"unit = 'deg', drives = 'phi', banks = ['a']", "by shift, lift or turn"},
+      {"unit = 'meV', drives = 'incident_energy'", "state a first 'incident_energy'"},
+      {"offset = 1", "'offset' needs 'drives'"},
+      {"unit = 'deg', drives = 'chi' }, { name = 'z', unit = 'rad', drives = 'chi'",
+       "both drive chi"}};
+  for (const auto& [keys, cause] : causes)
+    EXPECT_THAT(refusal(fmt::format("sensor = [{{ name = 's', {} }}]", keys), kShort),
+                testing::HasSubstr(cause));
+}
+
+TEST(Pitfalls, AMotorsOffsetIsAddedOnce) {
+  const Instrument first = beamline(R"(wavelength_start = 1
+    wavelength_end = 3
+    sensor = [{ name = 'w', unit = 'deg', drives = 'omega', offset = 0.1, position = 5 },
+              { name = 'c', unit = 'angstrom', drives = 'wavelength_start' },
+              { name = 'z', unit = 'mm', drives = 'shift', banks = ['a'] }])",
+                                    kShort);
+  const Parts parts = with_motors_at({}, {{"w", 0.9}, {"c", 2}, {"z", 500}});
+  const Instrument moved = revised(revised(first, parts), parts);
+  EXPECT_DOUBLE_EQ(moved.goniometer[0], 1);
+  EXPECT_EQ(moved.band, (Band{2, 4}));
+  EXPECT_DOUBLE_EQ(BankGeometry(moved, 0).at(3).position[2], 0.5);
+  EXPECT_THAT(first.settings.histograms[0].motors, testing::ElementsAre("c", "z"));
+}
+
+TEST(Slices, NeedTheirSensorAndAreLimited) {
+  EXPECT_THAT(refusal("sensor = [{ name = 'heat' }]",
+                      "axes = [{ sensor = 'hat', range = [0, 1], bins = 2 }]"),
+              testing::HasSubstr("did you mean 'heat'?"));
+  EXPECT_THAT(refusal("", axes({"sensor"})), testing::HasSubstr("the name of a 'sensor'"));
+  EXPECT_THAT(refusal("", axes({"period", "run_time"}, 100)), testing::HasSubstr("10000 slices"));
 }
 
 TEST(TimeOrigin, MustBeStatedWhereAPeriodSpansLittleOrFlightsAreLong) {

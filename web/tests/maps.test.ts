@@ -65,3 +65,40 @@ test("a map is zoomed, cut along either axis, and given a third axis", async (t)
   await shows(map, "29 to 49 °");
   await eventually(async () => assert((await countsIn("Map")) < everyLayer / 2));
 });
+
+test("a sensor's slices are added in the dialog, and each is divided by its own charge", async (t) => {
+  const cluster = await Cluster.start(await example("diffractometer"));
+  t.after(() => cluster.close());
+  const browser = await launch();
+  const page = await open(t, browser, `${cluster.signedIn}&instrument=diffractometer`);
+  t.after(() => browser.close());
+  await page.getByRole("link", { name: "Setup" }).click();
+  await press(page.getByRole("row", { name: "angle_and_d" }), "Rebin");
+  const dialog = page.getByRole("dialog");
+  await dialog.getByLabel("Quantity").selectOption("temperature (K)");
+  for (const [name, value] of Object.entries({ low: "279", high: "283", bins: "4" }))
+    await dialog.locator(`[name=${name}]`).fill(value);
+  await press(dialog, "Rebin");
+  await dialog.waitFor({ state: "hidden" });
+  await cluster.run(
+    "generate",
+    "diffractometer",
+    "--sample",
+    "vanadium",
+    "--seconds",
+    "1",
+    "--run",
+  );
+  await cluster.run("recount", "diffractometer", "--run", "1");
+
+  await page.goto(`${cluster.url}#instrument=diffractometer&sum=run:1&per=charge`);
+  await shows(coverageOf(page, "Map"), "Run 1");
+  const cut = panel(page, "Cut");
+  await cut.getByLabel("Direction").selectOption("Along temperature");
+  await cut.locator("canvas").waitFor();
+  assert.doesNotMatch(await panel(page, "Map").innerText(), /normalised|divide by/);
+  const [headings, ...rows] = rowsOf(await download(cut, "CSV"));
+  assert.equal(headings?.[0], "temperature from (K)");
+  const rates = rows.map((row) => Number(row[6])).filter(Boolean);
+  assert(rates.length > 1 && Math.max(...rates) < 1.02 * Math.min(...rates));
+});

@@ -1,7 +1,7 @@
 """Live frames, run control and event sources for a Halvard cluster."""
 
 from ._errors import HalvardError, RefusedError, UnavailableError
-from ._histogram import Axis, Histogram
+from ._histogram import Axis, Histogram, Slices
 from ._instrument import Instrument, connect
 from ._records import Exposure, Frame, LatePart, Reading, Region, Run, SensorSummary, SourceTally
 from ._scan import Scan
@@ -21,6 +21,7 @@ __all__ = [
     "Run",
     "Scan",
     "SensorSummary",
+    "Slices",
     "Source",
     "SourceError",
     "SourceTally",

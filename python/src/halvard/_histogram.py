@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import struct
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from typing import Any, Literal
 
 import numpy as np
@@ -34,26 +34,38 @@ Quantity = Literal[
     "l",
     "group",
     "period",
+    "run_time",
+    "sensor",
 ]
 
 _UNITS = {
     "tof": "us",
     "two_theta": "deg",
+    "run_time": "s",
     **dict.fromkeys(("wavelength", "d_spacing"), "angstrom"),
     **dict.fromkeys(("energy", "energy_transfer"), "meV"),
     **dict.fromkeys(("q", "qx", "qy", "qz", "q_lab_x", "q_lab_y", "q_lab_z"), "1/angstrom"),
     **dict.fromkeys(("h", "k", "l", "group", "period"), ""),
 }
+_OF_PULSE = ("period", "run_time", "sensor")
 # The names that scippneutron and its relatives give these coordinates.
 _SCIPP_NAMES = {"d_spacing": "dspacing", "q": "Q", "qx": "Qx", "qy": "Qy", "qz": "Qz"}
 
 
-def _charge(divisor: Json) -> float:
-    return float(divisor["charge_uah"])
+def _charge(divisor: Json) -> Any:
+    return divisor["charge_uah"]
 
 
-def _counts_of(monitor: str) -> Callable[[Json], float]:
-    return lambda divisor: float(divisor["monitors"][monitor])
+def _counts_of(monitor: str) -> Callable[[Json], Any]:
+    return lambda divisor: divisor["monitors"][monitor]
+
+
+def _scipp_unit(text: str) -> Any:
+    """None for a sensor's unit that scipp does not know."""
+    try:
+        return scipp().Unit(text)
+    except scipp().UnitError:
+        return None
 
 
 def ids_by_position(bank: Json) -> NDArray[Any]:
@@ -80,6 +92,18 @@ class Axis:
     logarithmic: bool = False
     gravity: bool | None = None
     """Whether it allows for the neutron's fall. By default only qx, qy and qz do."""
+    sensor: str | None = None
+    """The sensor's name, if the quantity is "sensor"."""
+    sensor_unit: str = field(default="", compare=False)
+    """The cluster fills it in."""
+
+    @classmethod
+    def from_json(cls, json: Json) -> Axis:
+        unit = json["unit"] if "sensor" in json else ""
+        return cls(**known_fields(cls, json), sensor_unit=unit)
+
+    def to_json(self) -> Json:
+        return {key: value for key, value in asdict(self).items() if key != "sensor_unit"}
 
     def __post_init__(self) -> None:
         if self.gravity is None:
@@ -87,7 +111,7 @@ class Axis:
 
     @property
     def unit(self) -> str:
-        return _UNITS[self.quantity]
+        return self.sensor_unit if self.sensor else _UNITS[self.quantity]
 
     @property
     def edges(self) -> NDArray[np.float64]:
@@ -95,6 +119,19 @@ class Axis:
         if self.logarithmic:
             return np.geomspace(self.low, self.high, self.bins + 1, dtype=np.float64)
         return self.low + (self.high - self.low) * np.arange(self.bins + 1, dtype=float) / self.bins
+
+
+@dataclass(frozen=True, eq=False)
+class Slices:
+    """What each slice had. Each array has a dimension for each axis of the pulse.
+
+    If the histogram has groups, all but `pulses` have one for the banks before those.
+    """
+
+    pulses: NDArray[np.int64]
+    seconds: NDArray[np.float64]
+    charge_uah: NDArray[np.float64]
+    monitors: Mapping[str, NDArray[np.float64]]
 
 
 @dataclass(frozen=True, eq=False)
@@ -127,11 +164,12 @@ class Histogram:
     seq: int
     _banks: Mapping[str, Json] = field(repr=False)
     _divisors: Sequence[Json] = field(repr=False)
-    """One for each bank, or one for all the counts."""
+    """One for each bank, or one for all the counts. With slices, each amount is a list."""
     _refusal: str | None = field(repr=False)
     """Why no divisor is right."""
     _partly_masked: Sequence[Sequence[int]] | None = field(repr=False)
     part: Part = "on_time"
+    _slice_pulses: Sequence[int] = field(default=(), repr=False)
 
     @classmethod
     def from_picture(cls, picture: bytes, banks: Mapping[str, Json]) -> Histogram:
@@ -140,12 +178,14 @@ class Histogram:
         cells = np.frombuffer(picture, f"<u{int(header['dtype'][1:]) // 8}", offset=8 + length)
         spec = header["histogram"]
         exposure = Exposure(**known_fields(Exposure, header["exposure"]))
-        axis = Axis(**known_fields(Axis, spec["axis"])) if spec["axis"] else None
+        axis = Axis.from_json(spec["axis"]) if spec["axis"] else None
         divisors = [header["exposure"]]
         if own := header["divisors"]:
             by_bank = axis is None or spec["groups_per_bank"] > 0
             divisors = [own["banks"][bank] for bank in banks] if by_bank else [own["summed"]]
-        axes = [Axis(**known_fields(Axis, one)) for one in spec["axes"] or []]
+            if "slices" in own:
+                divisors, own["refusal"] = own["slices"], None
+        axes = [Axis.from_json(one) for one in spec["axes"] or []]
         shape = [] if axes and spec["groups_per_bank"] == 0 else [-1]
         axes = axes or ([axis] if axis else [])
         return cls(
@@ -159,6 +199,25 @@ class Histogram:
             _divisors=divisors,
             _refusal=own["refusal"] if own else None,
             _partly_masked=header["partly_masked_cells"],
+            _slice_pulses=own.get("slice_pulses", ()) if own else (),
+        )
+
+    @property
+    def slices(self) -> Slices:
+        """The exposure of each bin of its axes of the pulse: period, run_time and a sensor."""
+        shape = [axis.bins for axis in self.axes if axis.quantity in _OF_PULSE]
+        if not shape:
+            raise HalvardError(f"'{self.name}' has no axis of the pulse, and so no slices")
+        banks = [-1] * (self.counts.ndim - len(self.axes))
+
+        def amounts(pick: Callable[[Json], Any]) -> NDArray[np.float64]:
+            return np.array([pick(one) for one in self._divisors], float).reshape(banks + shape)
+
+        return Slices(
+            np.array(self._slice_pulses, np.int64).reshape(shape),
+            amounts(lambda divisor: divisor["seconds"]),
+            amounts(_charge),
+            {name: amounts(_counts_of(name)) for name in self.exposure.monitors},
         )
 
     @property
@@ -198,7 +257,7 @@ class Histogram:
     def normalised(self, monitor: str | None = None) -> NDArray[np.float64]:
         """The counts for each uAh of proton charge, or for each count of `monitor`.
 
-        Each bank is divided by what it was live for, and is NaN if that is nothing. A sum over
+        Each bank and slice is divided by what it was live for, or is NaN without any. A sum over
         banks that were live for different charges is refused. What is `partly_masked` is NaN.
         """
         if self._refusal:
@@ -212,15 +271,23 @@ class Histogram:
         if not (divisor > 0).any():
             what = "proton charge" if monitor is None else "monitor counts"
             raise HalvardError(f"these pulses have no {what} to normalise by")
-        rates = np.asarray((self.counts.T / divisor).T, dtype=np.float64)
+        rates = np.asarray((self.counts.T / divisor.T).T, dtype=np.float64)
         rates[self.partly_masked] = np.nan
         return rates
 
-    def _divisor(self, pick: Callable[[Json], float], bank: str | None = None) -> NDArray[Any]:
-        """One number if that does for all counts, or else one for each group or pixel."""
+    def _divisor(self, pick: Callable[[Json], Any], bank: str | None = None) -> NDArray[Any]:
+        """One number if that does for all counts, or else one for each group or pixel.
+
+        With slices it has the counts' dimensions, with a length of 1 in those that it ignores.
+        """
         amounts = np.array([pick(one) for one in self._divisors], dtype=np.float64)
         if amounts.any() or self._refusal:
             amounts[amounts == 0] = np.nan
+        if self._slice_pulses:
+            shape = [axis.bins if axis.quantity in _OF_PULSE else 1 for axis in self.axes]
+            if self.counts.ndim == len(shape):
+                return amounts.reshape(shape)
+            return np.repeat(amounts, len(self.counts) // len(amounts), 0).reshape([-1, *shape])
         if len(amounts) == 1:
             return np.asarray(amounts[0])
         if bank is not None:
@@ -248,7 +315,8 @@ class Histogram:
     def to_scipp_group(self, bank: str | None = None) -> Any:
         """A `scipp.DataGroup` of `counts` and their exposure, so that adding runs adds both."""
         array, exposure = self._scipp_parts(bank)
-        if not self._refusal:
+        unequal = self._slice_pulses and None in _charge(self._divisors[0])
+        if not (self._refusal or unequal):
             for amounts in exposure.values():
                 amounts.values = np.nan_to_num(amounts.values)
         return scipp().DataGroup(counts=array, **exposure)
@@ -256,9 +324,9 @@ class Histogram:
     def _scipp_parts(self, bank: str | None) -> tuple[Any, dict[str, Any]]:
         sc = scipp()
         counts = self.counts if bank is None else self.bank(bank)
-        exposure: dict[str, tuple[Callable[[Json], float], str]] = {
+        exposure: dict[str, tuple[Callable[[Json], Any], str]] = {
             "proton_charge": (_charge, "uAh"),
-            "duration": (lambda divisor: float(divisor["seconds"]), "s"),
+            "duration": (lambda divisor: divisor["seconds"], "s"),
             **{f"{name}_counts": (_counts_of(name), "counts") for name in self.exposure.monitors},
         }
         coords = {}
@@ -267,7 +335,7 @@ class Histogram:
                 coords["group"] = sc.arange("group", len(counts), unit=None)
             for axis in self.axes:
                 dim = _SCIPP_NAMES.get(axis.quantity, axis.quantity)
-                coords[dim] = sc.array(dims=[dim], values=axis.edges, unit=axis.unit)
+                coords[dim] = sc.array(dims=[dim], values=axis.edges, unit=_scipp_unit(axis.unit))
             dims = list(coords)
         else:
             dims = ["detector_number"] if bank is None else ["y", "x"]
@@ -281,8 +349,10 @@ class Histogram:
         variables = {}
         for name, (pick, unit) in exposure.items():
             amounts = self._divisor(pick, bank)
+            its = [dim for dim, size in zip(dims, amounts.shape, strict=False) if size > 1]
+            amounts = amounts.squeeze()
             variables[name] = (
-                sc.array(dims=dims[:1], values=amounts, unit=unit)
+                sc.array(dims=its, values=amounts, unit=unit)
                 if amounts.ndim
                 else sc.scalar(float(amounts), unit=unit)
             )

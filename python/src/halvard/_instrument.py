@@ -361,8 +361,8 @@ def _binning(
     region: Region | None,
 ) -> dict[str, Any]:
     return {
-        "axis": axis and asdict(axis),
-        "axes": None if axes is None else [asdict(one) for one in axes],
+        "axis": axis and axis.to_json(),
+        "axes": None if axes is None else [one.to_json() for one in axes],
         "banks": banks,
         "groups_per_bank": groups_per_bank,
         "monitor": monitor,

@@ -147,6 +147,8 @@ class Frame:
     """For each value in force, its reading's `pulse`, `age_s` and any mark of its placement."""
     sensor_gaps: Sequence[Json] = ()
     """Each `sensor` that had lost its value from a `first_pulse` to a `last_pulse`."""
+    lagging: Sequence[str] = ()
+    """The motors that were not where the description has them."""
 
     @property
     def start(self) -> tuple[int, int]:

@@ -148,26 +148,7 @@ Emitter::Target Emitter::make_bank(uint32_t bank, double unit) const {
 
 std::vector<Emitter::Slot> Emitter::make_slots(std::span<const Pixel> pixels,
                                                std::vector<double> weights) {
-  std::vector<Slot> slots(pixels.size());
-  std::vector<uint32_t> light;
-  std::vector<uint32_t> heavy;
-  for (uint32_t position = 0; position < pixels.size(); ++position) {
-    slots[position].pixels = {pixels[position], pixels[position]};
-    weights[position] *= static_cast<double>(pixels.size());
-    (weights[position] < 1 ? light : heavy).push_back(position);
-  }
-  while (!light.empty() && !heavy.empty()) {
-    const uint32_t taker = light.back();
-    const uint32_t giver = heavy.back();
-    light.pop_back();
-    slots[taker].split = static_cast<uint32_t>(std::max(weights[taker], 0.0) * UINT32_MAX);
-    slots[taker].pixels[1] = pixels[giver];
-    weights[giver] -= 1 - weights[taker];
-    if (weights[giver] < 1) {
-      heavy.pop_back();
-      light.push_back(giver);
-    }
-  }
+  std::vector<Slot> slots = alias_slots(pixels, std::move(weights));
   // Slots are read in runs, whose pixels must lie anywhere.
   PulseRandom order({kEventPurpose});
   for (size_t left = slots.size(); left > 1; --left)
@@ -248,7 +229,7 @@ void Emitter::add_arrivals(uint64_t index, uint32_t lag, double strength, Events
     for (size_t left = draw_count(strength * mean, pulse_random); left > 0; --left) {
       const uint64_t where = pulse_random.next();
       const Slot& slot = target.slots[((where >> 32) * target.slots.size()) >> 32];
-      const Pixel pixel = slot.pixels[static_cast<uint32_t>(where) >= slot.split ? 1 : 0];
+      const Pixel pixel = slot.items[static_cast<uint32_t>(where) >= slot.split ? 1 : 0];
       const Passband& pass = target.passbands[pixel.id];
       const double flight_ns = draw_flight(target, pixel, stretch, pulse_random);
       if (flight_ns < pass.earliest_ns || flight_ns > pass.latest_ns) continue;
@@ -312,7 +293,7 @@ void Emitter::fill(const Target& target, float stretch, PulseRandom pulse_random
       const uint64_t dice = pulse_random.next();
       const Slot& slot = slots[at];
       if (++at == slot_count) at = 0;
-      const Pixel pixel = slot.pixels[static_cast<uint32_t>(dice) >= slot.split ? 1 : 0];
+      const Pixel pixel = slot.items[static_cast<uint32_t>(dice) >= slot.split ? 1 : 0];
       const float* const quantile = quantiles + (dice >> (64 - kQuantileBits));
       const float between = static_cast<float>(static_cast<uint16_t>(dice >> 32)) * 0x1p-16F;
       const float place = quantile[0] + between * (quantile[1] - quantile[0]);
@@ -322,7 +303,7 @@ void Emitter::fill(const Target& target, float stretch, PulseRandom pulse_random
   }
   // The flash comes first, as it does in time.
   const double prompt = scene_.traffic().prompt * static_cast<double>(pixels.size());
-  const float flash_ns = std::min(kPromptNs, slots[0].pixels[0].longest_ns);
+  const float flash_ns = std::min(kPromptNs, slots[0].items[0].longest_ns);
   for (int32_t& tof :
        tofs_ns.first(std::min(size_t(prompt + pulse_random.uniform()), pixels.size()))) {
     tof = static_cast<int32_t>(flash_ns * pulse_random.uniform() * pulse_random.uniform());

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "adapters/generator/alias_slots.hpp"
 #include "adapters/generator/pulse_random.hpp"
 #include "adapters/generator/scene.hpp"
 
@@ -33,11 +34,7 @@ class Emitter {
     /// The flight time of the far end of the spectrum.
     float longest_ns = 0;
   };
-  /// One of Walker's alias slots: the first pixel with chance `split` in 2^32, or else the second.
-  struct Slot {
-    uint32_t split = UINT32_MAX;
-    std::array<Pixel, 2> pixels;
-  };
+  using Slot = AliasSlot<Pixel>;
   /// What the choppers let reach one pixel.
   struct Passband {
     uint32_t id = 0;

@@ -29,6 +29,16 @@ double ramp(double seconds) {
   return 1 - std::abs(std::fmod(seconds / kRampSeconds, 2) - 1);
 }
 
+/// The generator moves nothing.
+double reading_as_described(const Instrument& instrument, const Motor& motor) {
+  using enum Motor::Drives;
+  if (!std::isnan(motor.position)) return motor.position;
+  double value = motor.drives == kIncidentEnergy ? instrument.energy.incident : 0;
+  if (motor.drives == kBandStart) value = instrument.band.value_or(Band()).start;
+  if (motor.drives <= kPhi) value = instrument.goniometer[static_cast<size_t>(motor.drives)];
+  return value / motor.scale - motor.offset;
+}
+
 }  // namespace
 
 Scene::Scene(const Instrument& instrument, const Traffic& traffic, std::optional<uint64_t> pulses)
@@ -111,7 +121,9 @@ std::vector<Reading> Scene::readings(SourceIndex source, uint64_t index) const {
     PulseRandom pulse_random({traffic_.seed, kNoise, source, ++position, index});
     double each_second = 1;
     double value = 10.0 * position + std::sin(now / 7 + position) + 0.02 * pulse_random.bell();
-    if (sensor.unit == "K") {
+    if (sensor.motor) {
+      value = reading_as_described(instrument_, *sensor.motor);
+    } else if (sensor.unit == "K") {
       each_second = 10;
       value = kColdKelvin + (kHotKelvin - kColdKelvin) * ramp(now) + 0.02 * pulse_random.bell();
     } else if (sensor.unit == "T") {

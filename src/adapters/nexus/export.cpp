@@ -13,6 +13,7 @@
 #include "adapters/nexus/units.hpp"
 #include "base/error.hpp"
 #include "compute/fold/bins.hpp"
+#include "formats/slices.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
 #include "pipeline/frames/summed_sources.hpp"
@@ -24,6 +25,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kSliceExposures = "slice_exposures";
+
 void write_axes(const Node& data, const Instrument& instrument, const HistogramSpec& spec) {
   std::vector<std::string> axes;
   if (spec.groups_per_bank > 0) {
@@ -33,7 +36,8 @@ void write_axes(const Node& data, const Instrument& instrument, const HistogramS
   }
   for (const Axis& axis : spec.axes()) {
     const Node edges = data.add(axes.emplace_back(quantity_name(axis.quantity)), bin_edges(axis));
-    if (const std::string unit(unit_of(axis.quantity)); !unit.empty()) edges.set("units", unit);
+    if (const std::string unit(unit_of(axis)); !unit.empty()) edges.set("units", unit);
+    if (!axis.sensor.empty()) edges.set("long_name", axis.sensor);
     if (axis.gravity) edges.set("note", "it allows for gravity");
   }
   if (!spec.axis) {
@@ -45,28 +49,77 @@ void write_axes(const Node& data, const Instrument& instrument, const HistogramS
   data.set("signal", "counts").set_texts("axes", axes);
 }
 
+void write_slices(const Node& group, const Instrument& instrument, const HistogramSpec& spec,
+                  const std::vector<Exposure>& slices) {
+  Shape shape;
+  for (const Axis& axis : spec.axes()) {
+    if (is_of_pulse(axis)) shape.push_back(axis.bins);
+  }
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (!instrument.sources[source].has_events()) continue;
+    const Node own = add_named_group(group, instrument.sources[source].name, "NXcollection");
+    const auto add = [&](const char* name, auto amount) {
+      std::vector<decltype(amount(slices.front()))> values;
+      std::ranges::transform(slices, std::back_inserter(values), amount);
+      return own.add(name, values, shape);
+    };
+    add("pulses", [&](const Exposure& one) { return one.of(source).pulses; });
+    add("good_pulses", [&](const Exposure& one) { return one.of(source).good_pulses; });
+    add("proton_charge", [&](const Exposure& one) {
+      return one.of(source).charge_uah;
+    }).set("units", "uAh");
+    if (instrument.sources[source].kind == SourceKind::kMonitor)
+      add("counts", [&](const Exposure& one) { return one.tallies_of(source).counted(); });
+  }
+}
+
+/// With its ledger.
+std::vector<uint64_t> stored_bins(const Instrument& instrument, const HistogramSpec& spec,
+                                  const Counts& totals) {
+  std::vector<uint64_t> counts(stored_size(instrument, spec));
+  for (const HistogramCounts& histogram : totals.histograms) {
+    if (histogram.id == spec.id &&
+        (histogram.size != counts.size() || !bins::add_to(histogram, 0, counts))) {
+      throw Error("the totals of histogram '{}' do not fit the instrument's description",
+                  spec.name);
+    }
+  }
+  return counts;
+}
+
+/// Writes its slices' exposures, and returns it with only the pulses that are in any of them.
+HistogramSpan write_ledger(const Node& entry, const Instrument& instrument, HistogramSpan span,
+                           const Counts& totals, const std::string& name) {
+  if (slice_count(span.spec) == 0) return span;
+  const std::vector<uint64_t> stored = stored_bins(instrument, span.spec, totals);
+  const std::vector<Exposure> slices =
+      slices_of(instrument, std::span(stored).subspan(ledger_begin(instrument, span.spec)));
+  if (has_pulse_axis(span.spec))
+    write_slices(add_named_group(entry.child(kSliceExposures), name, "NXcollection"), instrument,
+                 span.spec, slices);
+  Exposure placed;
+  for (const Exposure& slice : slices) placed += slice;
+  span.exposure.live = placed.live;
+  return span;
+}
+
+std::string group_name(const recount::Run& run, const HistogramSpec& spec) {
+  const bool rebinned =
+      std::ranges::any_of(run.summary.histograms, [&](const HistogramSpan& other) {
+        return other.spec.name == spec.name && other.spec.id > spec.id;
+      });
+  return rebinned ? fmt::format("{}_histogram_{}", spec.name, spec.id) : spec.name + "_histogram";
+}
+
 /// Returns the name of its group.
 std::string write_histogram(const Node& parent, const Instrument& instrument,
                             const recount::Run& run, const HistogramSpan& span,
                             const Counts& totals) {
   const HistogramSpec& spec = span.spec;
   const HistogramShape shape = shape_of(instrument, spec);
-  std::vector<uint64_t> counts(shape.size());
-  for (const HistogramCounts& histogram : totals.histograms) {
-    if (histogram.id == spec.id &&
-        (histogram.size != shape.size() || !bins::add_to(histogram, 0, counts))) {
-      throw Error("the totals of histogram '{}' do not fit the instrument's description",
-                  spec.name);
-    }
-  }
-  const bool rebinned =
-      std::ranges::any_of(run.summary.histograms, [&](const HistogramSpan& other) {
-        return other.spec.name == spec.name && other.spec.id > spec.id;
-      });
-  const Node data = add_named_group(
-      parent,
-      rebinned ? fmt::format("{}_histogram_{}", spec.name, spec.id) : spec.name + "_histogram",
-      "NXdata");
+  std::vector<uint64_t> counts = stored_bins(instrument, spec, totals);
+  counts.resize(shape.size());
+  const Node data = add_named_group(parent, group_name(run, spec), "NXdata");
   Shape dimensions;
   if (spec.groups_per_bank > 0) dimensions.push_back(shape.groups);
   for (const Axis& axis : spec.outer_axes.value_or(std::vector<Axis>()))
@@ -82,11 +135,11 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
   Live live = monitor ? span.exposure.of(*monitor) : span.exposure.whole();
   const std::optional<double> charge = common_amount(
       sources_of(instrument, spec), span.exposure, [](const Live& one) { return one.charge_uah; });
-  const bool by_period = has_axis(spec, Quantity::kPeriod);
-  live.charge_uah = charge && !by_period ? *charge : std::numeric_limits<double>::quiet_NaN();
+  const bool by_slice = has_pulse_axis(spec);
+  live.charge_uah = charge && !by_slice ? *charge : std::numeric_limits<double>::quiet_NaN();
   write_live(data, live);
-  if (by_period) {
-    data.child("proton_charge").set("note", "each period has its own charge; see DASlogs");
+  if (by_slice) {
+    data.child("proton_charge").set("note", "each slice has its own charge; see slice_exposures");
   } else if (!charge) {
     data.child("proton_charge")
         .set("note", "its banks were live for different charges; see bank_exposures");
@@ -104,7 +157,9 @@ void write_histograms(const Node& entry, const Instrument& instrument, const rec
                     counted.tallies);
     }
   }
-  for (const HistogramSpan& span : run.summary.histograms) {
+  for (const HistogramSpan& whole : run.summary.histograms) {
+    const HistogramSpan span =
+        write_ledger(entry, instrument, whole, run.totals, group_name(run, whole.spec));
     const std::string name = write_histogram(entry, instrument, run, span, run.totals);
     if (run.late.at) write_histogram(late, instrument, run, span, run.late_totals);
     // scippnexus cannot load an NXdata that holds a group.
@@ -134,16 +189,18 @@ Node write_entry(const Node& root, const Instrument& instrument, const recount::
 
 WrittenEvents write_file(recount::History& history, const recount::Run& run, const Node& root,
                          ExportedEvents which, const ExportProgress& progress) {
-  const Instrument instrument = described_for(history.instrument(), run);
+  Instrument instrument = described_for(history.instrument(), run);
+  const MotorLogs motors(history, run, instrument);
   const Node entry = write_entry(root, instrument, run);
   const std::vector<Node> detectors =
-      write_geometry(entry, instrument, lasting_mask(instrument, run));
+      write_geometry(entry, instrument, motors, lasting_mask(instrument, run));
   write_history(entry.add_group(kHistory, "NXcollection"), history.instrument(), run);
   write_logs(entry, instrument, history, run);
   write_run_record(entry, run);
   // These come before the monitors, which may have any name.
-  for (const char* name : {kSources, kBankExposures, kRejectedEvents, kMaskedEvents,
-                           kUndeclaredEvents, kLateEvents, kUnplacedEvents, kLatePart})
+  for (const char* name :
+       {kSources, kBankExposures, kSliceExposures, kRejectedEvents, kMaskedEvents,
+        kUndeclaredEvents, kLateEvents, kUnplacedEvents, kLatePart})
     entry.add_group(name, "NXcollection");
   write_histograms(entry, instrument, run);
   std::map<SourceIndex, Node> monitors;

@@ -60,9 +60,30 @@ void write_run_record(const Node& entry, const recount::Run& run);
 
 /// How pixel ids are stored. scippnexus loads uint32 as int32, and clamps what does not fit.
 Number id_type_of(const Instrument& instrument);
+/// Where a run's motors were by their own readings, which the description may have lagged.
+class MotorLogs {
+ public:
+  /// Puts `instrument` where they were at the run's start.
+  MotorLogs(recount::History& history, const recount::Run& run, Instrument& instrument);
+
+  /// Writes how the bank moved from there, and returns what its place depends on.
+  std::string write_moves(const Node& transformations, const Bank& bank) const;
+
+ private:
+  struct Log {
+    Motor motor;
+    std::vector<double> times;
+    std::vector<double> values;
+  };
+
+  std::string start_;
+  /// Of those that moved.
+  std::vector<Log> logs_;
+};
+
 /// Writes the instrument and the sample, and returns the NXdetector of each bank.
 std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
-                                 const std::vector<PixelRange>& mask);
+                                 const MotorLogs& motors, const std::vector<PixelRange>& mask);
 /// Writes a bank's DIFC and its pixels' places, as far as they are known. Returns the places.
 std::optional<std::array<std::vector<double>, 3>> write_pixel_values(const Node& group,
                                                                      const Instrument& instrument,

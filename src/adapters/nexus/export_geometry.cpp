@@ -13,10 +13,13 @@ namespace {
 /// The bit of `pixel_mask` that NeXus gives to a user's mask.
 constexpr int32_t kUserMask = 1 << 8;
 
-void place_on_beam(const Node& component, double z_m) {
-  const Node move =
-      component.add_group("transformations", "NXtransformations").add_scalar("position", z_m);
-  move.set("transformation_type", "translation").set("units", "m").set("depends_on", ".");
+using WriteMoves = std::function<std::string(const Node&)>;
+
+void place_on_beam(const Node& component, double z_m, const WriteMoves& write_moves = {}) {
+  const Node transformations = component.add_group("transformations", "NXtransformations");
+  const Node move = transformations.add_scalar("position", z_m);
+  move.set("transformation_type", "translation").set("units", "m");
+  move.set("depends_on", write_moves ? write_moves(transformations) : ".");
   move.set_numbers("vector", {0, 0, 1});
   component.add_text("depends_on", move.path());
 }
@@ -114,7 +117,7 @@ Number id_type_of(const Instrument& instrument) {
 }
 
 std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
-                                 const std::vector<PixelRange>& mask) {
+                                 const MotorLogs& motors, const std::vector<PixelRange>& mask) {
   place_on_beam(entry.add_group("sample", "NXsample"), 0);
   const Node group = entry.add_group("instrument", "NXinstrument");
   group.add_text("name", instrument.name);
@@ -133,7 +136,7 @@ std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument
     if (!masks[number].empty())
       detector.add("pixel_mask", bank.grid().by_row(masks[number]), {bank.height, bank.width});
     if (const auto offsets = write_pixel_values(detector, instrument, number)) {
-      place_on_beam(detector, 0);
+      place_on_beam(detector, 0, [&](const Node& into) { return motors.write_moves(into, bank); });
       write_pixel_shape(detector, *offsets);
     }
   }

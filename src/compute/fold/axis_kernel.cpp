@@ -171,7 +171,7 @@ void values_on(const AxisKernel& kernel, EventColumns& events) {
 /// decide.
 void bins_on(const AxisKernel& kernel, EventColumns& events) {
   const Doubles tag;
-  const Axis axis = kernel.axis;
+  const Axis& axis = kernel.axis;
   const V density = all(kernel.density);
   const V stride = all(kernel.stride);
   // No bin is narrower than 1e-8 of its value, and a logarithmic edge has the errors of all before
@@ -278,7 +278,6 @@ void AxisKernel::add_to_bins(EventColumns& events) const {
 
 void AxisKernel::find_periods(EventColumns& events, const int32_t* lags,
                               const RecentPulses& recent) const {
-  if (lags == nullptr) return events.values.fill(recent.period(0));
   for (size_t at = 0; at < events.count; ++at) {
     const double flight_ns = events.flight_ns[at];
     const double metres = std::min(period_distance_m, events.path_m[at]);

@@ -41,7 +41,7 @@ struct AxisKernel {
 
   /// For any quantity but the group and the period.
   void find_values(EventColumns& events) const;
-  /// `lags` are those of declared pulses, or null if times are not unwrapped.
+  /// Only under a band. `lags` are those of declared pulses.
   void find_periods(EventColumns& events, const int32_t* lags, const RecentPulses& recent) const;
   void add_to_bins(EventColumns& events) const;
   /// What it adds for one value.

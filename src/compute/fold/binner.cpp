@@ -31,8 +31,11 @@ constexpr size_t kMaxFetchedBytes = 256 << 10;
 
 bool Binner::suits(const SourceLayout& layout, const HistogramSpec& spec) {
   const std::vector<Axis> axes = spec.axes();
-  if (axes.size() != 1 || axes[0].gravity) return false;
-  const Quantity quantity = axes[0].quantity;
+  if (axes.empty() || axes.back().gravity) return false;
+  for (const Axis& outer : std::span(axes).first(axes.size() - 1)) {
+    if (spec.groups_per_bank > 0 || !goes_by_stamp(layout, outer)) return false;
+  }
+  const Quantity quantity = axes.back().quantity;
   if (quantity <= Quantity::kWavelength) return true;
   return (quantity == Quantity::kDSpacing ||
           (quantity == Quantity::kQ && !layout.instrument.energy)) &&

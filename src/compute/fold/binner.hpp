@@ -12,7 +12,7 @@
 namespace halvard {
 
 /// Applies the bin rule to one source's events, for a histogram with one axis whose values are in
-/// proportion to the time of flight, or to its inverse.
+/// proportion to the time of flight, or to its inverse. Axes that go by the stamp may come first.
 class Binner {
  public:
   static bool suits(const SourceLayout& layout, const HistogramSpec& spec);

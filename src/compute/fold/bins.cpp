@@ -35,7 +35,8 @@ bool ends_by(const Page& page, uint32_t end) {
 }  // namespace
 
 bool list_pages(const HistogramCounts& histogram, std::vector<Page>& pages) {
-  if (histogram.size > kMaxHistogramBins) return false;
+  // A ledger may be as large as the histogram.
+  if (histogram.size > 2 * kMaxHistogramBins) return false;
   uint32_t next = 0;
   for (std::span<const uint8_t> rest = histogram.bins.span(); !rest.empty();) {
     if (rest.size() < sizeof(PageHeader)) return false;

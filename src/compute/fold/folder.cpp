@@ -5,8 +5,10 @@
 #include "compute/fold/binner.hpp"
 #include "compute/fold/collector.hpp"
 #include "compute/fold/grid_binner.hpp"
+#include "compute/fold/slicer.hpp"
 #include "compute/fold/unwrapper.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/slicing.hpp"
 
 namespace halvard {
 namespace {
@@ -21,12 +23,14 @@ struct Target {
   std::optional<Binner> binner;
   std::optional<Collector> collector;
   std::unique_ptr<GridBinner> grid;
+  /// Null unless it has a ledger.
+  std::unique_ptr<Slicer> slicer;
 };
 
 }  // namespace
 
 struct Folder::State {
-  State(LastingTables& tables, SourceIndex source, const Settings& settings)
+  State(LastingTables& tables, SourceIndex source, const Settings& settings, bool sensors_known)
       : instrument(tables.described(source, settings.revision)),
         locator(instrument, instrument.sources[source], tables.pixels_of(source), settings.mask),
         layout{instrument, instrument.sources[source], locator.slots()} {
@@ -38,9 +42,19 @@ struct Folder::State {
     std::ranges::sort(layout.banks, {}, &SlottedBank::first_slot);
     if (const Band* band = band_of(instrument, layout.source))
       unwrapper = std::make_unique<Unwrapper>(layout, *band);
-    for (const HistogramSpec& spec : settings.histograms)
-      targets.push_back(target_for(spec, pixels, tables));
+    for (const HistogramSpec& ordered : settings.histograms) {
+      const HistogramSpec spec = sensors_known ? ordered : as_folded(instrument, ordered);
+      Target& target = targets.emplace_back(target_for(spec, pixels, tables));
+      if (slice_count(spec) == 0) continue;
+      target.slicer = std::make_unique<Slicer>(layout, spec, sensors_known, tables);
+      if (target.slicer->needs_columns()) columns().serve({Quantity::kPeriod});
+    }
     std::ranges::sort(targets, {}, &Target::id);
+  }
+
+  GridInput& columns() {
+    if (!grid_input) grid_input = std::make_unique<GridInput>(layout);
+    return *grid_input;
   }
 
   /// Those of the histogram's region, or of the banks that it names.
@@ -61,7 +75,7 @@ struct Folder::State {
   }
 
   Target target_for(const HistogramSpec& spec, const PixelMap& pixels, LastingTables& tables) {
-    Target target{spec.id, shape_of(layout.instrument, spec).size()};
+    Target target{spec.id, stored_size(instrument, spec)};
     const std::vector<PixelRange> region = slots_of(spec, pixels);
     const bool covers_all = spec.region.empty() && spec.banks.empty();
     const bool covered = spec.monitor.empty()
@@ -69,10 +83,10 @@ struct Folder::State {
                              : spec.monitor == layout.source.name;
     if (covered && Binner::suits(layout, spec)) {
       Binner& binner = target.binner.emplace(layout, spec, region, tables);
-      binner.count_from(target.collector.emplace(binner.first(), binner.end()).origin());
+      const uint32_t end = binner.end() * shape_of(instrument, spec).rows_per_group;
+      target.collector.emplace(binner.first(), end);
     } else if (covered && spec.axis) {
-      if (!grid_input) grid_input = std::make_unique<GridInput>(layout);
-      target.grid = std::make_unique<GridBinner>(layout, spec, region, *grid_input, tables);
+      target.grid = std::make_unique<GridBinner>(layout, spec, region, columns(), tables);
       target.collector.emplace(target.grid->first(), target.grid->end());
     } else if (covered) {
       target.collector.emplace(locator.origin(), locator.origin() + locator.slots());
@@ -88,6 +102,7 @@ struct Folder::State {
     for (Target& target : targets) {
       if (target.collector) target.collector->begin(events);
       if (target.binner) target.binner->expect(events);
+      if (target.slicer) target.slicer->begin();
     }
   }
 
@@ -98,10 +113,14 @@ struct Folder::State {
     if (hits.slots.empty()) return;
     if (grid_input) grid_input->gather(hits);
     for (Target& target : targets) {
+      const std::optional<uint32_t> offset = target.slicer ? target.slicer->offset() : 0;
+      if (!offset) continue;
+      if (target.slicer) target.slicer->count(hits, grid_input.get(), pulse.recent);
       if (target.binner) {
+        target.binner->count_from(target.collector->origin() - *offset);
         target.collector->add(target.binner->bin(hits, estimates), target.binner->reach_of(hits));
       } else if (target.grid) {
-        target.grid->bin(hits, grid_input->events, pulse.recent, *target.collector);
+        target.grid->bin(hits, grid_input->events, pulse.recent, *offset, *target.collector);
       } else if (target.collector) {
         target.collector->add(hits.slots, hits.reach, hits.stair);
       }
@@ -120,11 +139,12 @@ struct Folder::State {
 
 Folder::Folder(const Instrument& instrument, SourceIndex source, const Settings& settings) {
   LastingTables tables(instrument);
-  state_ = std::make_unique<State>(tables, source, settings);
+  state_ = std::make_unique<State>(tables, source, settings, false);
 }
 
-Folder::Folder(LastingTables& tables, SourceIndex source, const Settings& settings)
-    : state_(std::make_unique<State>(tables, source, settings)) {}
+Folder::Folder(LastingTables& tables, SourceIndex source, const Settings& settings,
+               bool sensors_known)
+    : state_(std::make_unique<State>(tables, source, settings, sensors_known)) {}
 
 Folder::~Folder() = default;
 
@@ -134,6 +154,9 @@ std::optional<Counts> Folder::fold(std::span<const PulseBlocks> pulses) {
   state_->begin(pulses);
   const bool by_stamp = !state_->unwrapper;
   for (const PulseBlocks& pulse : pulses) {
+    for (Target& target : state_->targets) {
+      if (target.slicer) target.slicer->take(pulse);
+    }
     for (std::span<const uint8_t> rest = pulse.blocks.span(); !rest.empty();) {
       if (!events::unpack_next(rest, state_->block)) return std::nullopt;
       tallies.saved += state_->block.events;
@@ -152,8 +175,9 @@ std::optional<Counts> Folder::fold(std::span<const PulseBlocks> pulses) {
   counts.histograms.reserve(state_->targets.size());
   for (Target& target : state_->targets) {
     const uint64_t binned = target.collector ? target.collector->events() : 0;
-    counts.histograms.push_back({target.id, target.size, binned, hits - binned,
-                                 target.collector ? target.collector->finish() : Bytes()});
+    Bytes bins = target.collector ? target.collector->finish() : Bytes();
+    if (target.slicer) bins = target.slicer->finish(bins);
+    counts.histograms.push_back({target.id, target.size, binned, hits - binned, std::move(bins)});
   }
   return counts;
 }

@@ -21,9 +21,15 @@ struct PulseBlocks {
   /// is vetoed or undeclared, and those two flags do not count.
   Pulse pulse;
   RecentPulses recent;
+  /// How many IDs after the first of its run it is, if it is in one.
+  std::optional<uint64_t> into_run;
+  /// What it adds to its slice's entry of each ledger. See `exposure_marks`.
+  std::vector<uint64_t> exposure;
+  /// Only where sensors are known. Without it, it is in no histogram that awaits them.
+  std::optional<double> sensor;
 
   bool is_binned() const { return !vetoed && !undeclared && !not_live; }
-  MSGPACK_DEFINE(blocks, vetoed, undeclared, not_live, pulse, recent)
+  MSGPACK_DEFINE(blocks, vetoed, undeclared, not_live, pulse, recent, into_run, exposure, sensor)
 };
 
 /// Turns one source's events into counts under one version of the settings.
@@ -31,8 +37,10 @@ class Folder {
  public:
   /// `instrument` is the first description. The tables of the settings' revision have their values.
   Folder(const Instrument& instrument, SourceIndex source, const Settings& settings);
-  /// The same for one of many folders. It may outlive `tables`.
-  Folder(LastingTables& tables, SourceIndex source, const Settings& settings);
+  /// The same for one of many folders. It may outlive `tables`. With `sensors_known`, a sensor's
+  /// axis goes by each pulse's `sensor`. Otherwise its histogram comes out `as_folded`.
+  Folder(LastingTables& tables, SourceIndex source, const Settings& settings,
+         bool sensors_known = false);
   ~Folder();
 
   /// A pure function of the blocks. The result lists every histogram of the settings.

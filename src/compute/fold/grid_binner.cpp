@@ -62,12 +62,13 @@ GridBinner::GridBinner(const SourceLayout& layout, HistogramSpec spec,
   const std::vector<Axis> axes = spec_.axes();
   for (size_t index = axes.size(); index-- > 0;) {
     const Axis& axis = axes[index];
+    const uint32_t stride = std::exchange(group_bins_, group_bins_ * axis.bins);
+    if (goes_by_stamp(layout, axis)) continue;
     const bool is_of_pixel = axis.quantity == Quantity::kGroup ||
                              (axis.quantity == Quantity::kTwoTheta && !axis.gravity);
     (is_of_pixel ? pixel_axes_ : event_axes_)
-        .emplace_back(layout.instrument, layout.source, axis, group_bins_, tables);
+        .emplace_back(layout.instrument, layout.source, axis, stride, tables);
     if (!is_of_pixel) input.serve(axis);
-    group_bins_ *= axis.bins;
   }
   end_ = group_bins_;
   if (spec_.groups_per_bank == 0) return;
@@ -92,9 +93,9 @@ float GridBinner::start_of(uint32_t slot) const {
 }
 
 void GridBinner::bin(const Hits& hits, EventColumns& events, const RecentPulses& recent,
-                     Collector& collector) {
-  std::ranges::transform(hits.slots, events.bins.begin(), [this](uint32_t slot) {
-    return starts_.at(slot, [&] { return start_of(slot); });
+                     uint32_t offset, Collector& collector) {
+  std::ranges::transform(hits.slots, events.bins.begin(), [this, offset](uint32_t slot) {
+    return starts_.at(slot, [&] { return start_of(slot); }) + static_cast<double>(offset);
   });
   for (const AxisKernel& kernel : event_axes_) {
     kernel.axis.quantity == Quantity::kPeriod ? kernel.find_periods(events, hits.lags, recent)

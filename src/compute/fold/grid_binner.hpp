@@ -38,8 +38,8 @@ class GridBinner {
   uint32_t first() const { return first_; }
   uint32_t end() const { return end_; }
 
-  /// `events` have been gathered for `hits`.
-  void bin(const Hits& hits, EventColumns& events, const RecentPulses& recent,
+  /// `events` have been gathered for `hits`. `offset` is the `Slicer`'s.
+  void bin(const Hits& hits, EventColumns& events, const RecentPulses& recent, uint32_t offset,
            Collector& collector);
 
  private:

@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
+#include "model/instrument/slicing.hpp"
 
 namespace halvard {
 
@@ -35,6 +37,12 @@ struct SourceLayout {
     return bank.geometry.at(slot - bank.first_slot);
   }
 };
+
+/// Whether all of the source's events that have one stamp have one value on the axis.
+inline bool goes_by_stamp(const SourceLayout& layout, const Axis& axis) {
+  return is_of_pulse(axis) && (axis.quantity != Quantity::kPeriod ||
+                               band_of(layout.instrument, layout.source) == nullptr);
+}
 
 /// `region` is sorted, and empty if it covers every slot.
 inline bool is_covered(const std::vector<PixelRange>& region, uint32_t slot) {

@@ -29,10 +29,13 @@ double ramp(double first, double last, uint32_t index, uint32_t count) {
   return first + (last - first) * index / std::max(count - 1, 1U);
 }
 
+std::pair<double, double> sine_and_cosine(double degrees) {
+  return {sine(degrees), sine(90 - std::abs(degrees))};
+}
+
 /// Turns the axis `from` towards the axis `to`.
-void turn(double& from, double& to, double degrees) {
-  const double sin = sine(degrees);
-  const double cos = sine(90 - std::abs(degrees));
+void turn(double& from, double& to, std::pair<double, double> angle) {
+  const auto [sin, cos] = angle;
   std::tie(from, to) = std::pair(from * cos - to * sin, to * cos + from * sin);
 }
 
@@ -85,9 +88,9 @@ Position hkl_row(const Instrument& instrument, size_t index) {
   Position row{b[1] * c[2] - b[2] * c[1], b[2] * c[0] - b[0] * c[2], b[0] * c[1] - b[1] * c[0]};
   const double volume = a[0] * row[0] + a[1] * row[1] + a[2] * row[2];
   for (double& value : row) value /= 2 * std::numbers::pi * volume;
-  turn(row[2], row[0], instrument.goniometer[2]);
-  turn(row[0], row[1], instrument.goniometer[1]);
-  turn(row[2], row[0], instrument.goniometer[0]);
+  turn(row[2], row[0], sine_and_cosine(instrument.goniometer[2]));
+  turn(row[0], row[1], sine_and_cosine(instrument.goniometer[1]));
+  turn(row[2], row[0], sine_and_cosine(instrument.goniometer[0]));
   return row;
 }
 
@@ -111,7 +114,9 @@ BankGeometry::BankGeometry(const Instrument& instrument, uint32_t bank)
                                                                 : kUnknown),
       file_positions_(position_table(instrument, bank)),
       file_difc_(difc_table(instrument, bank)),
-      file_groups_(group_table(instrument, bank)) {
+      file_groups_(group_table(instrument, bank)),
+      lift_(sine_and_cosine(bank_->arm[1])),
+      turn_(sine_and_cosine(bank_->arm[2])) {
   const Placement& placement = bank_->placement;
   for (uint32_t column = 0; placement.arc && column < bank_->width; ++column) {
     const Arc& arc = *placement.arc;
@@ -138,7 +143,10 @@ PixelGeometry BankGeometry::at(uint32_t position) const {
   const Placement& placement = bank_->placement;
   PixelGeometry pixel{position_of(position), kUnknown, kUnknown, 0, 0, kUnknown, kUnknown};
   if (has_positions(placement)) {
-    const auto [x, y, z] = pixel.position;
+    auto& [x, y, z] = pixel.position;
+    z += bank_->arm[0];
+    if (bank_->arm[1] != 0) turn(z, y, lift_);
+    if (bank_->arm[2] != 0) turn(z, x, turn_);
     const double l2 = std::sqrt(x * x + y * y + z * z);
     pixel.l2_m = l2;
     pixel.flight_path_m = moderator_distance_m_ + l2;

@@ -47,6 +47,9 @@ class BankGeometry {
   Bytes file_positions_;
   Bytes file_difc_;
   Bytes file_groups_;
+  /// The sine and cosine of each of the arm's angles.
+  std::pair<double, double> lift_;
+  std::pair<double, double> turn_;
 };
 
 /// The values of a bank's table, which are read from its file unless the description has them.

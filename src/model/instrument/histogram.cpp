@@ -15,7 +15,7 @@ struct QuantityText {
   std::string_view unit;
 };
 
-constexpr std::array<QuantityText, static_cast<size_t>(Quantity::kPeriod) + 1> kQuantities{
+constexpr std::array<QuantityText, static_cast<size_t>(Quantity::kSensor) + 1> kQuantities{
     {{"tof", "us"},
      {"wavelength", "angstrom"},
      {"d_spacing", "angstrom"},
@@ -33,7 +33,9 @@ constexpr std::array<QuantityText, static_cast<size_t>(Quantity::kPeriod) + 1> k
      {"k", ""},
      {"l", ""},
      {"group", ""},
-     {"period", ""}}};
+     {"period", ""},
+     {"run_time", "s"},
+     {"sensor", ""}}};
 
 /// `ratio` to the power 1 / `bins`, from square roots alone: `pow` differs between libraries.
 double root_of(double ratio, uint32_t bins) {
@@ -92,6 +94,14 @@ std::string_view quantity_name(Quantity quantity) {
 
 std::string_view unit_of(Quantity quantity) {
   return kQuantities.at(static_cast<size_t>(quantity)).unit;
+}
+
+std::string_view axis_name(const Axis& axis) {
+  return axis.quantity == Quantity::kSensor ? axis.sensor : quantity_name(axis.quantity);
+}
+
+std::string_view unit_of(const Axis& axis) {
+  return axis.quantity == Quantity::kSensor ? axis.unit : unit_of(axis.quantity);
 }
 
 std::optional<Quantity> parse_quantity(std::string_view name) {

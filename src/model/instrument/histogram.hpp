@@ -41,6 +41,9 @@ std::optional<Quantity> parse_quantity(std::string_view name);
 std::vector<std::string_view> quantity_names();
 /// Empty for a pure number.
 std::string_view unit_of(Quantity quantity);
+/// Those of its sensor, or else of its quantity.
+std::string_view axis_name(const Axis& axis);
+std::string_view unit_of(const Axis& axis);
 bool has_axis(const HistogramSpec& spec, Quantity quantity);
 
 /// Whether an axis may allow for gravity, and whether it does unless told otherwise.

@@ -83,6 +83,9 @@ struct Bank {
   Calibration calibration;
   /// Each pixel's number on a `group` axis.
   TableSource groups;
+  /// How motors have moved it from its placement, in this order: metres along the beam, degrees
+  /// upward about the sample, and degrees to the left about it.
+  std::array<double, 3> arm{};
 
   uint32_t pixels() const { return width * height; }
   PixelGrid grid() const { return {width, height, id_order}; }
@@ -172,6 +175,8 @@ struct Instrument {
   std::vector<double> ub;
   /// Omega, chi and phi, in degrees.
   std::vector<double> goniometer{0, 0, 0};
+  /// By sensor, the reading that the geometry stands at.
+  std::map<std::string, double> motor_positions;
   std::vector<Bank> banks;
   BanksById banks_by_id{banks};
   /// The timing system, then the detectors, the monitors and the sensor sources.
@@ -193,6 +198,15 @@ struct Instrument {
       if (sources[source].name == source_name) return source;
     }
     return std::nullopt;
+  }
+  /// Null if there is none.
+  const Sensor* find_sensor(std::string_view sensor_name) const {
+    for (const SourceSpec& source : sources) {
+      for (const Sensor& sensor : source.sensors) {
+        if (sensor.name == sensor_name) return &sensor;
+      }
+    }
+    return nullptr;
   }
   std::string stream_of(SourceIndex source) const { return name + "/" + sources[source].name; }
   /// No source may be named `frames`.

@@ -9,6 +9,7 @@
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/load_banks.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/names.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/reach.hpp"
@@ -97,6 +98,7 @@ void load_sensors(const StrictTable& description, Instrument& instrument) {
       table.fail("name", fmt::format("an instrument has at most {} sensors", kMaxSensors));
     }
     names.push_back(sensor.name);
+    PartName("position/").kind->apply(instrument, {sensor.name, table});
     const std::string name = table.name("source", kDefaultSensorSource);
     SourceSpec* source = &instrument.sources[instrument.find_source(name).value_or(kTimingSource)];
     if (source->kind != SourceKind::kSensors) {
@@ -149,8 +151,10 @@ void load_shares(const StrictTable& description, Instrument& instrument) {
 }
 
 /// `key` holds its quantity.
-Axis load_axis(const StrictTable& table, std::string_view key) {
-  const std::string name = table.text(key);
+Axis load_axis(const Instrument& instrument, const StrictTable& table, std::string_view key) {
+  const std::string sensor = table.text("sensor", "");
+  const Sensor* known = instrument.find_sensor(sensor);
+  const std::string name = sensor.empty() ? table.text(key) : table.text(key, "sensor");
   const std::optional<Quantity> quantity = parse_quantity(name);
   if (!quantity)
     table.fail(key,
@@ -166,32 +170,35 @@ Axis load_axis(const StrictTable& table, std::string_view key) {
           range[1],
           bins,
           table.flag("logarithmic", false),
-          table.flag("gravity", has_gravity_by_default(*quantity))};
+          table.flag("gravity", has_gravity_by_default(*quantity)),
+          sensor,
+          known != nullptr ? known->unit : ""};
 }
 
-void load_axes(const StrictTable& table, HistogramSpec& spec) {
+void load_axes(const Instrument& instrument, const StrictTable& table, HistogramSpec& spec) {
   constexpr std::array kOneAxis{"axis", "range", "bins", "logarithmic", "gravity"};
   const auto* key = std::ranges::find_if(kOneAxis, [&](const char* one) { return table.has(one); });
   if (key != kOneAxis.end()) {
     if (table.has("axes")) table.fail(*key, fmt::format("'{}' does not go with 'axes'", *key));
-    spec.axis = load_axis(table, "axis");
+    spec.axis = load_axis(instrument, table, "axis");
   } else if (table.has("axes")) {
     std::vector<Axis> axes;
     for (const toml::table* entry : table.tables("axes")) {
-      axes.push_back(
-          load_axis({*entry, {"quantity", "range", "bins", "logarithmic", "gravity"}}, "quantity"));
+      axes.push_back(load_axis(
+          instrument, {*entry, {"quantity", "sensor", "range", "bins", "logarithmic", "gravity"}},
+          "quantity"));
     }
     if (axes.empty()) table.fail("axes", "'axes' is empty");
     spec.set_axes(std::move(axes));
   }
 }
 
-HistogramSpec load_histogram(const toml::table& entry) {
+HistogramSpec load_histogram(const Instrument& instrument, const toml::table& entry) {
   const StrictTable table(entry, {"name", "axis", "range", "bins", "logarithmic", "gravity", "axes",
                                   "banks", "groups_per_bank", "region", "monitor"});
   HistogramSpec spec;
   spec.name = table.name("name");
-  load_axes(table, spec);
+  load_axes(instrument, table, spec);
   spec.banks = table.texts("banks");
   if (table.has("banks") && spec.banks.empty()) table.fail("banks", "'banks' is empty");
   spec.groups_per_bank = table.count("groups_per_bank", 0, kMaxPixels, 0);
@@ -206,10 +213,11 @@ Settings load_settings(const StrictTable& description, const Instrument& instrum
   settings.version = 1;
   settings.veto_mask = description.count("veto_mask", 0, ~uint32_t{0}, settings.veto_mask);
   for (const toml::table* entry : description.tables("histogram")) {
-    settings.histograms.push_back(load_histogram(*entry));
+    settings.histograms.push_back(load_histogram(instrument, *entry));
     settings.histograms.back().id = static_cast<HistogramId>(settings.histograms.size());
     if (const auto cause = check_settings(instrument, settings)) fail_at(*entry, *cause);
   }
+  for (HistogramSpec& spec : settings.histograms) spec.motors = motors_of(instrument, spec);
   if (settings.histograms.empty()) settings.histograms.push_back({1, "image"});
   settings.mask = load_ranges(description, "mask");
   if (const auto cause = check_settings(instrument, settings)) description.fail("mask", *cause);
@@ -249,6 +257,8 @@ Instrument load_instrument(const toml::table& table) {
   load_monitors(description, instrument);
   if (const auto cause = check_band(instrument)) description.fail("wavelength_start", *cause);
   load_sensors(description, instrument);
+  if (const auto cause = check_motors(instrument)) description.fail("sensor", *cause);
+  apply_motors(instrument);
   load_shared_clocks(description, instrument);
   load_silence_limits(description, instrument);
   instrument.processes = load_processes(description);

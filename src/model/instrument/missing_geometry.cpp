@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/instrument/needs.hpp"
+#include "model/instrument/slicing.hpp"
 #include "model/instrument/validate.hpp"
 
 namespace halvard {
@@ -22,6 +23,7 @@ void MissingGeometry::add_all(const Instrument& instrument) {
 }
 
 bool MissingGeometry::hinders(const Instrument& instrument, const HistogramSpec& spec) const {
+  if (awaits_sensors(spec)) return true;
   uint32_t needs = 0;
   for (const Axis& axis : spec.axes()) needs |= needs_of(axis);
   const auto lacks = [needs](const std::vector<uint32_t>& lacked, uint32_t index) {

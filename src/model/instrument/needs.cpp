@@ -21,6 +21,8 @@ uint32_t needs_of(const Axis& axis) {
   constexpr uint32_t kWhole = kNeedPath | kNeedPlace;
   switch (axis.quantity) {
     case Quantity::kTimeOfFlight:
+    case Quantity::kRunTime:
+    case Quantity::kSensor:
       return 0;
     case Quantity::kWavelength:
     case Quantity::kEnergy:

@@ -7,6 +7,7 @@
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/load_banks.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/pixel_file.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/spelling.hpp"
@@ -141,6 +142,11 @@ void apply_monitor(Instrument& instrument, const PartInput& part) {
   monitor.whole_times = load_whole_times(part.keys).value_or(false);
 }
 
+void apply_position(Instrument& instrument, const PartInput& part) {
+  instrument.motor_positions[std::string(part.name)] =
+      part.keys.has("position") ? part.keys.number("position", -1e12, 1e12) : NAN;
+}
+
 void apply_sensor(Instrument& instrument, const PartInput& part) {
   if (const auto cause = check_name(part.name)) throw Error("a sensor's name: {}", *cause);
   const SourceSpec* home = nullptr;
@@ -210,8 +216,13 @@ std::span<const PartKind> part_kinds() {
        .apply = apply_monitor},
       {.name = "sensor",
        .list = "sensor",
-       .keys = {"unit", "source", "stale_after_s", "pv"},
-       .apply = apply_sensor}};
+       .keys = {"unit", "source", "stale_after_s", "pv", "drives", "banks", "offset", "tolerance"},
+       .apply = apply_sensor},
+      {.name = "position",
+       .list = "sensor",
+       .keys = {"position"},
+       .apply = apply_position,
+       .is_optional = true}};
   return kKinds;
 }
 
@@ -219,7 +230,8 @@ Sensor load_sensor(std::string name, const StrictTable& keys) {
   return {.name = std::move(name),
           .unit = keys.text("unit", ""),
           .stale_after_s = keys.has("stale_after_s") ? keys.number("stale_after_s", 1e-3, 1e9) : 0,
-          .pv = keys.text("pv", "")};
+          .pv = keys.text("pv", ""),
+          .motor = load_motor(keys)};
 }
 
 std::vector<std::string_view> with_part_keys(std::string_view list,

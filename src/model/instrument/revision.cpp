@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/validate.hpp"
 
@@ -74,6 +75,7 @@ void supersede(Revision& revision, const std::string& name) {
 
 Instrument revised(Instrument first, const Parts& parts) {
   for (const auto& [name, part] : parts) apply_part(first, name, part);
+  apply_motors(first);
   size_t sensors = 0;
   for (const SourceSpec& source : first.sources) sensors += source.sensors.size();
   const auto is_sensor = [](const std::string& name) { return name.starts_with("sensor/"); };

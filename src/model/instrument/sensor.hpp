@@ -1,8 +1,10 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/codec.hpp"
 
@@ -20,6 +22,33 @@ struct SensorStart {
   MSGPACK_DEFINE(generation, at, planned)
 };
 
+/// How the geometry follows a sensor. See `motors.hpp`.
+struct Motor {
+  enum class Drives : uint8_t {
+    kOmega,
+    kChi,
+    kPhi,
+    kBandStart,
+    kIncidentEnergy,
+    kShift,
+    kLift,
+    kTurn
+  };
+
+  Drives drives = Drives::kOmega;
+  /// Those that it moves. With none, all of them.
+  std::vector<std::string> banks;
+  /// These three are in the sensor's unit. The position is NaN until one is recorded.
+  double offset = 0;
+  double tolerance = 0;
+  double position = NAN;
+  /// From that unit to the description's.
+  double scale = 0;
+
+  double value_at(double reading) const { return (reading + offset) * scale; }
+  bool stands_at(double reading) const { return std::abs(reading - position) <= tolerance; }
+};
+
 struct Sensor {
   std::string name;
   std::string unit;
@@ -28,6 +57,7 @@ struct Sensor {
   SensorStart start;
   /// The EPICS process variable that gives its readings, if any.
   std::string pv;
+  std::optional<Motor> motor;
 };
 
 /// A source had this sensor, or had it in another unit, until a pulse.

@@ -43,7 +43,9 @@ void note_sensor_changes(const Instrument& first, const Instrument& before, Sens
 
 Revision only_sensors(const Revision& revision) {
   Parts parts = revision.parts;
-  std::erase_if(parts, [](const auto& part) { return !part.first.starts_with("sensor/"); });
+  std::erase_if(parts, [](const auto& part) {
+    return !part.first.starts_with("sensor/") && !part.first.starts_with("position/");
+  });
   return {.parts = std::move(parts),
           .former_sensors = revision.former_sensors,
           .sensor_starts = revision.sensor_starts};

@@ -38,7 +38,10 @@ enum class Quantity : uint8_t {
   kK,
   kL,
   kGroup,
+  // The rest are of the pulse.
   kPeriod,
+  kRunTime,
+  kSensor,
 };
 
 struct Axis {
@@ -49,8 +52,11 @@ struct Axis {
   bool logarithmic = false;
   /// The neutron's fall after the sample is allowed for.
   bool gravity = false;
+  /// Only for `kSensor`: its name, and the unit that it had when the axis was ordered.
+  std::string sensor;
+  std::string unit;
   bool operator==(const Axis&) const = default;
-  MSGPACK_DEFINE(quantity, low, high, bins, logarithmic, gravity)
+  MSGPACK_DEFINE(quantity, low, high, bins, logarithmic, gravity, sensor, unit)
 };
 
 /// Without an axis, a detector image: one bin for each pixel, bank after bank, row after row.
@@ -70,6 +76,8 @@ struct HistogramSpec {
   std::optional<std::vector<Axis>> outer_axes;
   /// If not empty, only these banks count.
   std::vector<std::string> banks;
+  /// Its `motors_of`. Ingest fills them in, and begins a new binning if they change.
+  std::vector<std::string> motors;
 
   std::vector<Axis> axes() const {
     std::vector<Axis> all = outer_axes.value_or(std::vector<Axis>());
@@ -83,7 +91,7 @@ struct HistogramSpec {
     outer_axes = std::move(all);
   }
   bool operator==(const HistogramSpec&) const = default;
-  MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor, outer_axes, banks)
+  MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor, outer_axes, banks, motors)
 };
 
 /// Doubles for each pixel of a bank, by position. They are saved once, as the bodies of entries of

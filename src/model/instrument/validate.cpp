@@ -9,6 +9,7 @@
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/needs.hpp"
 #include "model/instrument/pixels.hpp"
+#include "model/instrument/slicing.hpp"
 #include "model/instrument/spelling.hpp"
 
 namespace halvard {
@@ -22,7 +23,9 @@ constexpr double kMaxEdge = 1e12;
 constexpr double kMinRelativeWidth = 1e-8;
 
 Cause check_axis(const Axis& axis) {
-  if (axis.quantity > Quantity::kPeriod) return "its quantity is unknown";
+  if (axis.quantity > Quantity::kSensor) return "its quantity is unknown";
+  if ((axis.quantity == Quantity::kSensor) == axis.sensor.empty())
+    return "an axis has either a 'quantity', or the name of a 'sensor'";
   if (axis.gravity && !may_have_gravity(axis.quantity))
     return fmt::format("'gravity' does not apply to {}", quantity_name(axis.quantity));
   if (axis.bins == 0 || axis.bins > kMaxAxisBins) {
@@ -53,7 +56,7 @@ Cause check_monitor(const Instrument& instrument, const HistogramSpec& spec) {
     monitors.push_back(source.name);
     if (source.name != name) continue;
     if (std::ranges::all_of(spec.axes(), suits)) return {};
-    return "a monitor's axis is 'tof' or 'wavelength', 'energy' or 'period'";
+    return "a monitor's axis is 'tof' or 'wavelength', 'energy', or of the pulse";
   }
   return fmt::format("there is no monitor {:?}; {}", name.substr(0, kMaxNameLength),
                      suggest(name, monitors));
@@ -72,8 +75,23 @@ Cause check_bank_names(const Instrument& instrument, const std::vector<std::stri
   return std::nullopt;
 }
 
+Cause check_sensor(const Instrument& instrument, const Axis& axis) {
+  if (const Sensor* sensor = instrument.find_sensor(axis.sensor)) {
+    if (sensor->unit == axis.unit) return std::nullopt;
+    return fmt::format("its axis is in {:?}, and sensor '{}' in {:?}", axis.unit, axis.sensor,
+                       sensor->unit);
+  }
+  std::vector<std::string_view> names;
+  for (const SourceSpec& source : instrument.sources) {
+    for (const Sensor& sensor : source.sensors) names.emplace_back(sensor.name);
+  }
+  return fmt::format("it needs a sensor {:?}; {}", axis.sensor.substr(0, kMaxNameLength),
+                     suggest(axis.sensor, names));
+}
+
 /// Whether the description has what the axis needs, for all that the histogram covers.
 Cause check_geometry(const Instrument& instrument, const HistogramSpec& spec, const Axis& axis) {
+  if (axis.quantity == Quantity::kSensor) return check_sensor(instrument, axis);
   const uint32_t needs = needs_of(axis);
   const std::string_view quantity = quantity_name(axis.quantity);
   if (const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor)) {
@@ -100,7 +118,15 @@ Cause check_size(const Instrument& instrument, const HistogramSpec& spec) {
   }
   // Three axes and groups can pass 64 bits.
   double size = std::max(1.0, static_cast<double>(spec.groups_per_bank * instrument.banks.size()));
-  for (const Axis& axis : spec.axes()) size *= axis.bins;
+  double slices = 1;
+  for (const Axis& axis : spec.axes()) {
+    // See `as_folded`.
+    size *= std::max(axis.bins, axis.quantity == Quantity::kSensor ? instrument.window_pulses : 1);
+    slices *= is_of_pulse(axis) ? axis.bins : 1;
+  }
+  if (slices > kMaxSlices)
+    return fmt::format("its axes of the pulse make {:.0f} slices, and the limit is {}", slices,
+                       kMaxSlices);
   if (size <= kMaxHistogramBins) return std::nullopt;
   return fmt::format("it would have {:.0f} bins, and the limit is {}", size, kMaxHistogramBins);
 }

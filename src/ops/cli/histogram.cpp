@@ -49,6 +49,8 @@ json find(Call& call, const std::string& name) {
 json axis_from(const std::string& text) {
   const std::vector<std::string> words = CLI::detail::split(text, ':');
   json axis{{"quantity", words.front()}};
+  if (constexpr std::string_view kSensor = "sensor="; words.front().starts_with(kSensor))
+    axis = {{"sensor", words.front().substr(kSensor.size())}};
   std::vector<json> numbers;
   for (const std::string& word : std::span(words).subspan(1)) {
     if (word == "log") {
@@ -138,8 +140,9 @@ std::string axis_text(const json& axis) {
   const std::string unit = axis["unit"];
   return fmt::format(" x {} {} bins of {} from {} to {}{}{}", axis["bins"].dump(),
                      axis["logarithmic"] == true ? "log" : "linear",
-                     axis["quantity"].get<std::string>(), axis["low"].get<double>(),
-                     axis["high"].get<double>(), unit.empty() ? "" : " " + unit,
+                     axis.value("sensor", axis["quantity"].get<std::string>()),
+                     axis["low"].get<double>(), axis["high"].get<double>(),
+                     unit.empty() ? "" : " " + unit,
                      axis.value("gravity", false) ? " with gravity" : "");
 }
 
@@ -198,7 +201,8 @@ void add_binning_options(CLI::App& verb, HistogramOptions& options) {
       "--gravity,!--no-gravity",
       [&gravity = options.gravity](int64_t count) { gravity = count > 0; },
       "Allow for the neutron's fall (default: only for qx, qy and qz)");
-  verb.add_option("--axis", options.axes, "Instead of those, for each of up to three axes")
+  verb.add_option("--axis", options.axes,
+                  "Instead of those, for each of up to three axes. QUANTITY may be sensor=NAME")
       ->type_name("QUANTITY:LOW:HIGH:BINS[:log][:gravity]")
       ->allow_extra_args(false);
   verb.add_option("--banks", options.banks, "Count only these, such as left,right")

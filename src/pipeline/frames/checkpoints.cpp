@@ -22,7 +22,8 @@ struct Checkpoints::Head {
   /// checksum.
   uint32_t parts = 0;
   uint64_t sum = 0;
-  MSGPACK_DEFINE(format, frame_state, totals, parts, sum)
+  RunTotals::Sorters sorters;
+  MSGPACK_DEFINE(format, frame_state, totals, parts, sum, sorters)
 };
 
 struct Checkpoints::Encoded {
@@ -49,7 +50,8 @@ void Checkpoints::save(const FrameState& frame_state, const RunTotals& totals) {
   const auto encoded = std::make_shared<Encoded>(Encoded{frame_state.next.value});
   saving_ = env_.offload(
       [encoded, frame_state, totals, most = part_bytes_] {
-        const Bytes all = encode(Head{.frame_state = frame_state, .totals = totals.to_counts()});
+        const Bytes all = encode(Head{
+            .frame_state = frame_state, .totals = totals.to_counts(), .sorters = totals.sorters});
         encoded->head = all;
         if (all.size() <= most) return;
         for (size_t begin = 0; begin < all.size(); begin += most) {
@@ -126,6 +128,7 @@ void Checkpoints::finish(std::optional<Head> whole, uint64_t version) {
   if (!whole || whole->format > kWholeFormat) return get_head(version - 1);
   if (!search_.wanted(version)) return std::exchange(search_, {}).done(std::nullopt);
   RunTotals totals;
+  if (search_.with_bins) totals.sorters = std::move(whole->sorters);
   for (const auto& [run, counts] : whole->totals) {
     if (search_.with_bins && !totals.add(run, counts)) return get_head(version - 1);
   }

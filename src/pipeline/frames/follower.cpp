@@ -9,6 +9,22 @@ namespace {
 /// could take hours, so it looks for a checkpoint again after this many.
 constexpr uint64_t kLookAgainAfter = 512;
 
+/// Of the histograms of a run's window, before its commit is applied.
+std::vector<const HistogramSpec*> awaiting_sensors(const FrameState& frame_state,
+                                                   const Commit& commit, const Window& window) {
+  std::vector<const HistogramSpec*> specs;
+  if (window.end > frame_state.published) {
+    const Settings& settings = commit.settings ? *commit.settings : frame_state.settings;
+    for (const HistogramSpec& spec : settings.histograms) specs.push_back(&spec);
+  } else if (const auto run = frame_state.runs.find(window.run); run != frame_state.runs.end()) {
+    for (const HistogramSpan& span : run->second.histograms) {
+      if (span.begin <= window.begin && window.begin < span.end) specs.push_back(&span.spec);
+    }
+  }
+  std::erase_if(specs, [](const HistogramSpec* spec) { return !awaits_sensors(*spec); });
+  return specs;
+}
+
 }  // namespace
 
 Follower::Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
@@ -66,11 +82,13 @@ void Follower::apply(const log::Delivery& entry) {
   if (!commit || !body || commit->format > kCommitFormat) return stop();
   if (events_.on_commit) events_.on_commit(*commit, *body);
 
-  RunId run = kNoRun;
-  if (commit->frame) run = commit->frame->window.run;
-  if (commit->backfilled) run = commit->backfilled->run;
+  if (const std::optional<Frame>& frame = commit->frame;
+      frame && !commit->provisional && frame->window.run != kNoRun) {
+    const auto sorted = awaiting_sensors(frame_state_, *commit, frame->window);
+    if (!totals_.add(instrument_, sorted, *frame, body->counts)) return stop();
+  }
   for (const Counts& counts : body->counts) {
-    if (run != kNoRun && !totals_.add(run, counts)) return stop();
+    if (commit->backfilled && !totals_.add(commit->backfilled->run, counts)) return stop();
   }
   if (commit->retired) totals_.erase(commit->retired->plan.id);
   frame_state_.apply(*commit);

@@ -23,7 +23,24 @@ bool RunTotals::add(RunId run, const Counts& counts) {
   return unpacked_.back().second.add(counts);
 }
 
+bool RunTotals::add(const Instrument& instrument, std::span<const HistogramSpec* const> sorted,
+                    const Frame& frame, std::span<const Counts> counts) {
+  const RunId run = frame.window.run;
+  for (const HistogramSpec* spec : sorted) {
+    const std::optional<Counts> placed =
+        sorters[run][spec->id].take(instrument, *spec, frame, counts);
+    if (!placed || !add(run, *placed)) return false;
+  }
+  return std::ranges::all_of(counts, [&](Counts part) {
+    std::erase_if(part.histograms, [&](const HistogramCounts& one) {
+      return std::ranges::count(sorted, one.id, &HistogramSpec::id) > 0;
+    });
+    return add(run, part);
+  });
+}
+
 void RunTotals::erase(RunId run) {
+  sorters.erase(run);
   std::erase_if(unpacked_, [run](const UnpackedRun& one) { return one.first == run; });
   packed_.erase(run);
 }

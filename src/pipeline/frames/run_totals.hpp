@@ -5,6 +5,7 @@
 
 #include "base/ids.hpp"
 #include "compute/fold/totals.hpp"
+#include "pipeline/frames/window_sorter.hpp"
 
 namespace halvard {
 
@@ -16,6 +17,10 @@ class RunTotals {
 
   /// Returns false if `counts` is malformed; that run's totals are then unusable.
   [[nodiscard]] bool add(RunId run, const Counts& counts);
+  /// The same for what a frame of a run brings. `sorted` has those of the window's histograms that
+  /// await sensors.
+  [[nodiscard]] bool add(const Instrument& instrument, std::span<const HistogramSpec* const> sorted,
+                         const Frame& frame, std::span<const Counts> counts);
   void erase(RunId run);
 
   bool contains(RunId run) const;
@@ -24,6 +29,10 @@ class RunTotals {
   /// Empty if nothing was added to it.
   Totals copy_of(RunId run) const;
   std::map<RunId, Counts> to_counts() const;
+
+  /// They hold the counts that wait for readings.
+  using Sorters = std::map<RunId, std::map<HistogramId, WindowSorter>>;
+  Sorters sorters;
 
  private:
   /// The last to be added to comes last.

@@ -82,7 +82,9 @@ void add_batches(LastingTables& tables, const RunSummary& run, std::span<const S
   if (!totals.add(bins)) throw Error("its earlier bins are malformed");
   for (const auto& [key, pile] : pile_up(run, batches, part)) {
     const auto& [source, version, backfill] = key;
-    std::optional<Counts> counts = Folder(tables, source, pile.settings).fold(pile.blocks);
+    // No readings are at hand, so these events are in no histogram that awaits sensors.
+    std::optional<Counts> counts =
+        Folder(tables, source, pile.settings, /*sensors_known=*/true).fold(pile.blocks);
     if (!counts) throw Error("some of its events are malformed");
     LateSource& counted = part.sources.at(source);
     for (const HistogramSpec& spec : pile.settings.histograms)

@@ -30,6 +30,7 @@ void JobRun::wake() {
 void JobRun::advance() {
   if (reply_.failure.empty()) {
     if (!has_settings() || folding_.waiting() || !fetching_.empty()) return;
+    if (!std::exchange(has_marked_, true)) mark_pulses();
     if (!items_.empty() && (has_read_all_ || held_bytes_ >= kLoadBytes)) return fold();
     if (!lacking_.empty()) return fetch();
     if (!has_read_all_) return read();
@@ -47,6 +48,34 @@ bool JobRun::has_settings() try {
 } catch (const Error& error) {
   give_up(error.what());
   return false;
+}
+
+Item JobRun::item_of(PulseBlocks pulse, size_t index) {
+  const Window& window = job_.windows[index];
+  Item item{std::move(pulse), settings_[index]};
+  const auto note = job_.notes.find(window.pulses.empty() ? window.begin : item.pulse.pulse);
+  if (note == job_.notes.end()) return item;
+  item.pulse.sensor = note->second.sensor;
+  try {
+    if (item.pulse.exposure.empty())
+      item.settings = placer_.place(item.settings, note->first, note->second);
+  } catch (const Error& error) {
+    give_up(error.what());
+  }
+  return item;
+}
+
+void JobRun::mark_pulses() {
+  if (job_.stripe != 0 || job_.late || slice_count(settings_.front()->histograms.front()) == 0)
+    return;
+  has_read_all_ = job_.events == 0;
+  for (size_t index = 0; index < job_.windows.size(); ++index) {
+    for (PulseBlocks& mark : exposure_marks(job_.windows[index], job_.not_live)) {
+      const auto note = job_.notes.find(mark.pulse);
+      if (note == job_.notes.end() || !note->second.fails)
+        items_.push_back(item_of(std::move(mark), index));
+    }
+  }
 }
 
 void JobRun::read() {
@@ -74,10 +103,10 @@ void JobRun::take(const Record& record, const std::vector<Bytes>& body) {
   const auto window = std::ranges::upper_bound(job_.windows, record.pulse, {}, &Window::end);
   if ((job_.late || record.events > 0) && window != job_.windows.end() &&
       window->begin <= record.pulse) {
-    const Item item{record.unplaced
-                        ? PulseBlocks{.undeclared = true}
+    const Item item = item_of(
+        record.unplaced ? PulseBlocks{.undeclared = true}
                         : facts_of(*window, record.pulse, contains(job_.not_live, record.pulse)),
-                    settings_[window - job_.windows.begin()]};
+        window - job_.windows.begin());
     const pieces::Listing& listing = record.listing;
     for (uint32_t stripe = job_.stripe; stripe < listing.pieces.size(); stripe += job_.stripes) {
       if (listing.pieces[stripe].blocks == 0) continue;

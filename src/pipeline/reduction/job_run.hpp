@@ -31,6 +31,9 @@ class JobRun {
  private:
   void advance();
   bool has_settings();
+  void mark_pulses();
+  /// `index` is that of its window.
+  Item item_of(PulseBlocks pulse, size_t index);
   void read();
   void take(const Record& record, const std::vector<Bytes>& body);
   void fetch();
@@ -55,6 +58,8 @@ class JobRun {
   std::map<const Item*, pieces::Fetcher::Ticket> fetching_;
   Pending folding_;
   Pending waking_;
+  MotorPlacer placer_{means_.instrument};
+  bool has_marked_ = false;
 };
 
 }  // namespace halvard::reduction

@@ -4,6 +4,7 @@
 // job's reply stands alone, so a job may go to several reducers and only one reply is added.
 
 #include "formats/reduction.hpp"
+#include "pipeline/reduction/pulse_notes.hpp"
 #include "runtime/message.hpp"
 
 namespace halvard::reduction {
@@ -68,7 +69,8 @@ struct Job {
   uint64_t events = 0;
   /// If set, it is of the late events there instead.
   std::optional<LateSource> late;
-  MSGPACK_DEFINE(id, source, stripe, stripes, windows, not_live, events, late)
+  PulseNotes notes;
+  MSGPACK_DEFINE(id, source, stripe, stripes, windows, not_live, events, late, notes)
 };
 
 struct JobReply {

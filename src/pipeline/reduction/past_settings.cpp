@@ -72,7 +72,15 @@ void PastSettings::check(const Settings& settings) const {
   Instrument described = revised(instrument_, settings.revision.parts);
   described.settings.histograms = settings.histograms;
   if (const auto cause = check_band(described)) throw Error("{}", *cause);
-  if (const auto cause = check_histogram(described, order_.histogram)) throw Error("{}", *cause);
+  // Whoever took the order may not have known a sensor of these pulses, nor so its unit.
+  HistogramSpec spec = order_.histogram;
+  std::vector<Axis> axes = spec.axes();
+  for (Axis& axis : axes) {
+    const Sensor* sensor = described.find_sensor(axis.sensor);
+    if (sensor != nullptr && axis.unit.empty()) axis.unit = sensor->unit;
+  }
+  if (!axes.empty()) spec.set_axes(std::move(axes));
+  if (const auto cause = check_histogram(described, spec)) throw Error("{}", *cause);
 }
 
 // Versions are forgotten only once all who waited for them have had their turn.

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/slicing.hpp"
 
 namespace halvard::reduction {
 namespace {
@@ -20,6 +21,7 @@ Planner::Planner(const Instrument& instrument, const ReductionOrder& order, Late
       wanted_(pulses_to_read(order)),
       job_events_(std::max(kLeastJobEvents,
                            kJobEventsForEachBin * shape_of(instrument, order.histogram).size())),
+      has_ledger_(slice_count(order.histogram) > 0),
       sieve_(order),
       result_{.pulses = {wanted_.begin, wanted_.begin},
               .late = std::move(late),
@@ -56,6 +58,7 @@ void Planner::take(Frame frame) {
     throw Error("what {} saved in the window of pulse {} is lost", instrument_.sources[source].name,
                 id_of(frame.window.begin));
   }
+  sieve_.note(frame, notes_);
   const Window& window = open_.windows.emplace_back(sieve_.sift(frame));
   result_.pulses = {std::min(result_.pulses.begin, window.begin), window.end};
   result_.exposure += exposure_of(frame);
@@ -78,7 +81,12 @@ bool Planner::stretch_is_full() const {
 Planner::Stretch Planner::end_stretch() {
   auto [by_source, windows] = std::exchange(open_, {});
   Stretch stretch;
+  for (Job& job : by_source) job.notes = notes_;
+  notes_.clear();
   for (Job job : by_source) {
+    // A source's pulses count though it has no events.
+    if (has_ledger_ && job.events == 0 && instrument_.sources[job.source].has_events())
+      stretch.jobs.push_back(job);
     job.stripes = stripes_[job.source];
     for (; job.stripe < job.stripes && job.events > 0; ++job.stripe) stretch.jobs.push_back(job);
   }

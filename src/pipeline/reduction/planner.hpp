@@ -44,6 +44,7 @@ class Planner {
   std::vector<uint32_t> stripes_;
   PulseRange wanted_;
   uint64_t job_events_;
+  bool has_ledger_;
   Sieve sieve_;
   ReductionResult result_;
   std::multimap<Pulse, LateRecord> late_;
@@ -53,6 +54,7 @@ class Planner {
   std::map<Pulse, Frame> early_;
   /// The stretch so far, with one job for each source.
   Stretch open_;
+  PulseNotes notes_;
   /// By source.
   std::vector<Tallies> tallies_;
 };

@@ -3,28 +3,15 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "formats/slices.hpp"
 
 namespace halvard::reduction {
 namespace {
 
-/// NaN if the sensor had none at that pulse of the frame.
-double value_at(const Frame& frame, const std::string& sensor, Pulse pulse) {
-  const auto gaps = frame.sensor_gaps.find(sensor);
-  if (gaps != frame.sensor_gaps.end() && contains(gaps->second, pulse)) return NAN;
-  double value = NAN;
-  for (const std::vector<Reading>* readings : {&frame.in_force, &frame.readings}) {
-    for (const Reading& reading : *readings) {
-      if (reading.name == sensor && reading.pulse <= pulse)
-        value = reading.valid && !reading.of_other_sensor ? reading.value : NAN;
-    }
-  }
-  return value;
-}
-
 bool passes(const PulseFilter& filter, const Frame& frame, Pulse pulse) {
   return filter.pulses.contains(pulse) &&
          std::ranges::all_of(filter.sensors, [&](const SensorRange& range) {
-           const double value = value_at(frame, range.sensor, pulse);
+           const double value = sensor_value(frame, range.sensor, pulse);
            return value >= range.low && value < range.high;
          });
 }
@@ -38,9 +25,21 @@ PulseRange pulses_to_read(const ReductionOrder& order) {
           std::min(end, std::min(end, wanted.end) + RecentPulses::kLags)};
 }
 
+void Sieve::note(const Frame& frame, PulseNotes& notes) const {
+  const Axis* axis = sensor_axis(order_.histogram);
+  for (const Pulse pulse : sensed_pulses(frame.window)) {
+    PulseNote note{.fails = !passes(order_.filter, frame, pulse)};
+    if (axis != nullptr) note.sensor = sensor_value(frame, axis->sensor, pulse);
+    for (const auto& [name, in_step] : frame.motors) {
+      if (!in_step) note.motors[name] = sensor_value(frame, name, pulse);
+    }
+    if (note.fails || note.sensor || !note.motors.empty()) notes[pulse] = std::move(note);
+  }
+}
+
 Window Sieve::sift(Frame& frame) {
   for (const auto& [source, gaps] : frame.gaps) {
-    if (gaps.unlisted > 0 && !order_.filter.sensors.empty()) {
+    if (gaps.unlisted > 0 && (!order_.filter.sensors.empty() || awaits_sensors(order_.histogram))) {
       throw Error("the window of pulse {} has too many readings to filter by",
                   id_of(frame.window.begin));
     }

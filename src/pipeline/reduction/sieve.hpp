@@ -2,6 +2,7 @@
 
 #include "formats/frame_commit.hpp"
 #include "formats/reduction.hpp"
+#include "pipeline/reduction/pulse_notes.hpp"
 
 namespace halvard::reduction {
 
@@ -14,6 +15,8 @@ class Sieve {
   /// `order` outlives it.
   explicit Sieve(const ReductionOrder& order) : order_(order) {}
 
+  /// Adds the frame's, before it is sifted.
+  void note(const Frame& frame, PulseNotes& notes) const;
   /// Returns the window to fold by, in which a pulse that fails the filter is vetoed. The frame is
   /// left with only the pulses that pass. Throws `Error` if the frame cannot tell which do.
   Window sift(Frame& frame);

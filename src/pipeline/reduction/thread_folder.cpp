@@ -84,7 +84,7 @@ Folder& ThreadFolder::folder_for(SourceIndex source, const Settings& settings) {
   auto& [version, folder] = folders_[source];
   // The old one goes last, so that the new one takes over what they have in common.
   if (std::exchange(version, settings.version) != settings.version || !folder)
-    folder = std::make_unique<Folder>(tables_, source, settings);
+    folder = std::make_unique<Folder>(tables_, source, settings, /*sensors_known=*/true);
   return *folder;
 }
 

@@ -18,6 +18,12 @@ Bytes comparable(const Totals& totals, const RunSummary& run) {
       return span.spec.id == histogram.id && span.backfilled;
     });
   });
+  // Nor do they know where the readings put any events. Only a recount checks those bins.
+  for (const HistogramSpan& span : run.histograms) {
+    const auto its = std::ranges::find(counts.histograms, span.spec.id, &HistogramCounts::id);
+    if (awaits_sensors(span.spec) && its != counts.histograms.end())
+      *its = {.id = its->id, .outside = its->binned + its->outside};
+  }
   return encode(counts);
 }
 

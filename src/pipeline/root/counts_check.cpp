@@ -2,6 +2,7 @@
 
 #include "compute/fold/bins.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/slicing.hpp"
 
 namespace halvard::root {
 namespace {
@@ -20,8 +21,10 @@ const HistogramSpec* spec_of(const std::vector<HistogramSpec>& specs, HistogramI
 
 bool fits(const HistogramCounts& histogram, const Instrument& instrument,
           const HistogramSpec& spec) {
-  return histogram.id == spec.id && histogram.size == shape_of(instrument, spec).size() &&
-         is_well_formed(histogram);
+  const uint32_t size = sensor_axis(spec) == nullptr
+                            ? stored_size(instrument, spec)
+                            : stored_size(instrument, as_folded(instrument, spec));
+  return histogram.id == spec.id && histogram.size == size && is_well_formed(histogram);
 }
 
 bool has_published_tallies(const Commit& commit, const CommitBody& body) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "formats/sensor_of_reading.hpp"
+#include "formats/slices.hpp"
 #include "pipeline/root/window_sums.hpp"
 #include "pipeline/windows/listed_readings.hpp"
 
@@ -181,6 +182,24 @@ class SensorWalk {
   std::map<std::string, Held> held_;
 };
 
+/// Notes what histograms that await the source's sensors go by.
+void judge_sensors(const Instrument& instrument, const FrameState& frame_state,
+                   const Coverage& cover, Frame& frame) {
+  const auto gaps = frame.gaps.find(cover.source);
+  const uint64_t waited =
+      gaps != frame.gaps.end() && gaps->second.unlisted > 0
+          ? UINT64_MAX
+          : std::max(frame_state.published, frame.window.end) - frame.window.end;
+  for (const auto& [name, sensor] : *cover.sensors) {
+    if (waited > kLeastWaitingWindows * instrument.window_pulses) frame.waited[name] = waited;
+    if (!sensor.motor) continue;
+    const std::vector<double> values = sensor_values(frame, name).value_or(std::vector<double>());
+    frame.motors[name] =
+        !values.empty() &&
+        std::ranges::all_of(values, std::bind_front(&Motor::stands_at, *sensor.motor));
+  }
+}
+
 }  // namespace
 
 void add_readings(const Instrument& instrument, const FrameState& frame_state, Coverage& cover,
@@ -190,6 +209,7 @@ void add_readings(const Instrument& instrument, const FrameState& frame_state, C
   if (!readings.empty() && frame.readings.size() + readings.size() > kMaxWindowReadings)
     frame.gaps[cover.source].unlisted += keep_last_readings(readings);
   std::ranges::move(readings, std::back_inserter(frame.readings));
+  if (cover.sensors) judge_sensors(instrument, frame_state, cover, frame);
 }
 
 }  // namespace halvard::root

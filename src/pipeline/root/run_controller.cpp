@@ -60,6 +60,7 @@ void RunController::advance() {
   if (!finishing_.waiting()) finish();
   auditor_.advance();
   late_counter_.advance();
+  motor_follower_.advance();
 }
 
 void RunController::enforce_presets() {

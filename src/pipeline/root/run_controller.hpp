@@ -11,6 +11,7 @@
 #include "pipeline/root/appender.hpp"
 #include "pipeline/root/auditor.hpp"
 #include "pipeline/root/gate_keeper.hpp"
+#include "pipeline/root/motor_follower.hpp"
 #include "pipeline/root/silence_watch.hpp"
 #include "pipeline/windows/context.hpp"
 #include "runtime/role.hpp"
@@ -34,6 +35,7 @@ class RunController {
     late_counter_.add_to(report);
     reductions_.add_to(report);
     if (backfilling_) backfilling_->add_to(report, "a backfill");
+    motor_follower_.add_to(report);
   }
 
  private:
@@ -57,6 +59,8 @@ class RunController {
   Auditor auditor_;
   late::Counter late_counter_;
   reduction::Queue reductions_{context_.env, *context_.log, roster_, context_.instrument, editor_};
+  MotorFollower motor_follower_{context_.env, context_.instrument, follower_.frame_state(),
+                                *commands_};
 };
 
 }  // namespace halvard::root

@@ -214,6 +214,12 @@ void Assembler::finish(WindowInput& input) {
   input.gaps.unlisted = std::exchange(readings_seen_, 0) - input.readings.size() +
                         std::ranges::count_if(input.readings, is_interruption);
   input.gaps.not_live = take_not_live(input.window);
+  // Share 0 carries the source's pulses.
+  if (const auto first = std::ranges::find(shares_.shares, Share{0});
+      first != shares_.shares.end()) {
+    std::ranges::move(exposure_marks(input.window, input.gaps.not_live),
+                      std::back_inserter(input.blocks[first - shares_.shares.begin()]));
+  }
   input.gaps.presumed = take_before(presumed_, input.window.end);
   if (const auto barrier = barriers_.find(from_); barrier != barriers_.end()) {
     input.barrier = ResumePoint{from_, barrier->second, window_at};

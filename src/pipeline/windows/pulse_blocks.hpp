@@ -1,7 +1,7 @@
 #pragma once
 
 #include "compute/fold/folder.hpp"
-#include "formats/source_record.hpp"
+#include "formats/slices.hpp"
 
 namespace halvard {
 
@@ -10,11 +10,26 @@ namespace halvard {
 inline PulseBlocks facts_of(const Window& window, Pulse pulse, bool not_live) {
   const auto info = std::ranges::find(window.pulses, pulse, &PulseInfo::pulse);
   const bool declared = info != window.pulses.end();
-  return {.vetoed = declared && info->vetoed,
-          .undeclared = !declared && window.records_gaps,
-          .not_live = not_live && window.records_gaps,
-          .pulse = pulse,
-          .recent = window.recent_at(pulse)};
+  return {
+      .vetoed = declared && info->vetoed,
+      .undeclared = !declared && window.records_gaps,
+      .not_live = not_live && window.records_gaps,
+      .pulse = pulse,
+      .recent = window.recent_at(pulse),
+      .into_run = window.run == kNoRun ? std::nullopt : std::optional(pulse - window.run_begin)};
+}
+
+/// One for each of the window's pulses that a source was live for, without events. Folding them
+/// once for each source fills the ledgers.
+inline std::vector<PulseBlocks> exposure_marks(const Window& window, const PulseRanges& not_live) {
+  std::vector<PulseBlocks> marks;
+  for (const PulseInfo& pulse : window.pulses) {
+    if (contains(not_live, pulse.pulse)) continue;
+    Live live;
+    live.add(pulse);
+    marks.emplace_back(facts_of(window, pulse.pulse, false)).exposure = ledger_entry(live);
+  }
+  return marks;
 }
 
 }  // namespace halvard

@@ -62,6 +62,14 @@ Json origins_in(const Frame& frame) {
   return origins;
 }
 
+Json lagging_in(const Frame& frame) {
+  Json names = Json::array();
+  for (const auto& [name, in_step] : frame.motors) {
+    if (!in_step && !frame.window.pulses.empty()) names.push_back(name);
+  }
+  return names;
+}
+
 Json describe_sensor_gaps(const std::map<std::string, PulseRanges>& by_sensor) {
   Json gaps = Json::array();
   for (const auto& [name, ranges] : by_sensor) {
@@ -284,6 +292,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"in_force", std::move(in_force)},
           {"in_force_from", origins_in(frame)},
           {"sensor_gaps", describe_sensor_gaps(frame.sensor_gaps)},
+          {"lagging", lagging_in(frame)},
           {"stamps",
            {{"ingested_ns", frame.stamps.ingested_ns},
             {"read_ns", frame.stamps.read_ns},
@@ -296,11 +305,12 @@ Json describe(const Instrument& instrument, const HistogramSpec& spec) {
   Json axes = Json::array();
   for (const Axis& axis : spec.axes()) {
     axes.push_back({{"quantity", quantity_name(axis.quantity)},
-                    {"unit", unit_of(axis.quantity)},
+                    {"unit", unit_of(axis)},
                     {"low", axis.low},
                     {"high", axis.high},
                     {"bins", axis.bins},
                     {"logarithmic", axis.logarithmic}});
+    if (!axis.sensor.empty()) axes.back()["sensor"] = axis.sensor;
     if (axis.gravity || has_gravity_by_default(axis.quantity))
       axes.back()["gravity"] = axis.gravity;
   }

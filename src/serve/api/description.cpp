@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "model/instrument/band.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/reach.hpp"
 #include "model/instrument/revision.hpp"
@@ -58,6 +59,7 @@ Parts parse_parts(const Instrument& first, const Settings& settings, const Json&
   Instrument after = revised(first, next.parts);
   before.settings.histograms = after.settings.histograms = settings.histograms;
   if (const auto cause = check_band(after)) throw Error("{}", *cause);
+  if (const auto cause = check_motors(after)) throw Error("{}", *cause);
   for (const HistogramSpec& spec : settings.histograms) {
     if (const auto cause = check_histogram(after, spec)) throw Error("{}", *cause);
   }

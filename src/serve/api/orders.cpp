@@ -56,22 +56,29 @@ const Form& form_of(const Json& json) {
   throw Refusal(Status::kBadRequest, "there is no command '{}'; {}", name, suggest(name, names));
 }
 
-Axis parse_axis(const Json& json) {
-  const Fields fields(json, "an axis",
-                      {"quantity", "unit", "low", "high", "bins", "logarithmic", "gravity"});
-  const std::optional<Quantity> quantity = parse_quantity(fields.get<std::string>("quantity"));
+Axis parse_axis(const Instrument& instrument, const Json& json) {
+  const Fields fields(
+      json, "an axis",
+      {"quantity", "sensor", "unit", "low", "high", "bins", "logarithmic", "gravity"});
+  const auto sensor = fields.get<std::string>("sensor", "");
+  const std::optional<Quantity> quantity =
+      parse_quantity(sensor.empty() ? fields.get<std::string>("quantity")
+                                    : fields.get<std::string>("quantity", "sensor"));
   if (!quantity) {
     throw Refusal(Status::kBadRequest, "'quantity' must be {}",
                   fmt::to_string(fmt::join(quantity_names(), ", ")));
   }
   const std::string unit(unit_of(*quantity));
-  if (fields.get("unit", unit) != unit) {
+  if (sensor.empty() && fields.get("unit", unit) != unit) {
     throw Refusal(Status::kBadRequest, "the unit of {} is {}", quantity_name(*quantity),
                   unit.empty() ? "none" : unit);
   }
   Axis axis{.quantity = *quantity,
             .logarithmic = fields.get("logarithmic", false),
-            .gravity = fields.get("gravity", has_gravity_by_default(*quantity))};
+            .gravity = fields.get("gravity", has_gravity_by_default(*quantity)),
+            .sensor = sensor};
+  if (const Sensor* known = instrument.find_sensor(sensor))
+    axis.unit = fields.get("unit", known->unit);
   const std::optional<double> first = first_number_of(*quantity);
   axis.low = first ? fields.get("low", *first) : fields.get<double>("low");
   if (!first) axis.high = fields.get<double>("high");
@@ -86,11 +93,12 @@ HistogramSpec parse_binning(const Instrument& instrument, const Fields& fields) 
   HistogramSpec spec{.name = fields.get<std::string>("name"),
                      .groups_per_bank = fields.get<uint32_t>("groups_per_bank", 0),
                      .monitor = fields.get<std::string>("monitor", "")};
-  if (const Json* axis = fields.find("axis")) spec.axis = parse_axis(*axis);
+  if (const Json* axis = fields.find("axis")) spec.axis = parse_axis(instrument, *axis);
   if (const Json* list = fields.find("axes")) {
     if (spec.axis) throw Refusal(Status::kBadRequest, "give only one of 'axis' and 'axes'");
     std::vector<Axis> axes;
-    for (const Json& axis : list_of(*list, "axes", 1, kMaxAxes)) axes.push_back(parse_axis(axis));
+    for (const Json& axis : list_of(*list, "axes", 1, kMaxAxes))
+      axes.push_back(parse_axis(instrument, axis));
     spec.set_axes(std::move(axes));
   }
   if (const Json* list = fields.find("banks")) {

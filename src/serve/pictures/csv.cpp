@@ -4,6 +4,8 @@
 #include <iterator>
 
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/slicing.hpp"
+#include "serve/pictures/slice_divisors.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -38,9 +40,10 @@ class AxisColumns {
   std::string headings() const {
     std::string text = has_group_ ? ",group" : "";
     for (const Axis& axis : axes_) {
-      const std::string_view unit = unit_of(axis.quantity);
-      text += fmt::format(",{0} from{1},{0} to{1}", quantity_name(axis.quantity),
-                          unit.empty() ? "" : fmt::format(" ({})", unit));
+      const std::string_view unit = unit_of(axis);
+      const std::string in_unit = unit.empty() ? "" : fmt::format(" ({})", unit);
+      for (const char* end : {"from", "to"})
+        text += ',' + csv_text(fmt::format("{} {}{}", axis_name(axis), end, in_unit));
     }
     return text.substr(1);
   }
@@ -82,6 +85,8 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
   const AxisColumns columns(spec, !cells.tiles.empty() && cells.tiles.front().is_map);
   std::string text = spec.axis ? columns.headings() : "bank,x,y";
   std::string row_text;
+  const bool by_slice = has_pulse_axis(spec);
+  std::vector<double> along;
   text += !divisors.empty() ? ",counts,error,normalised,normalised_error\r\n" : ",counts,error\r\n";
   const auto out = std::back_inserter(text);
   for (const Tile& tile : cells.tiles) {
@@ -104,7 +109,10 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
       const auto value = static_cast<double>(count);
       fmt::format_to(out, ",{},{:.7g}", count, std::sqrt(value));
       if (!divisors.empty()) {
-        const double divisor = divisor_of_row(divisors, tile, y);
+        if (by_slice && x == tile.x)
+          along = divisors_along(instrument, spec, divisors, tile, cell / tile.columns);
+        const double divisor =
+            by_slice ? along[cell % along.size()] : divisor_of_row(divisors, tile, y);
         if (divisor > 0 && !is_partly_masked(cells, tile.offset + cell)) {
           fmt::format_to(out, ",{},{:.7g}", value / divisor, std::sqrt(value) / divisor);
         } else {

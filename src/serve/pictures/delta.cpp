@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "compute/fold/bins.hpp"
+#include "model/instrument/slicing.hpp"
 #include "serve/api/describe.hpp"
 
 namespace halvard::gateway {
@@ -25,6 +26,7 @@ std::vector<bins::Page> pages_of(const Delta& delta, HistogramId id) {
 
 size_t Delta::bytes() const {
   size_t sum = sizeof(Delta);
+  if (frame) sum += (frame->readings.size() + frame->in_force.size()) * sizeof(Reading);
   for (const Counts& part : counts) {
     for (const HistogramCounts& histogram : part.histograms) sum += histogram.bins.size();
   }
@@ -52,6 +54,9 @@ std::shared_ptr<const Delta> delta_of(const Commit& commit, const CommitBody& bo
               .exposure = exposure_of(frame),
               .counts = body.counts};
   const Settings& known = commit.settings ? *commit.settings : settings;
+  if (known.version != delta.settings_version ||
+      std::ranges::any_of(known.histograms, awaits_sensors))
+    delta.frame = std::make_shared<const Frame>(frame);
   if (known.version == delta.settings_version) {
     for (const HistogramSpec& spec : known.histograms) delta.histograms.push_back(spec.id);
     return std::make_shared<const Delta>(std::move(delta));

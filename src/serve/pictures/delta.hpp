@@ -24,6 +24,8 @@ struct Delta {
   /// The histograms that the window is known to have.
   std::vector<HistogramId> histograms;
   std::vector<Counts> counts;
+  /// Unless it is known that none of the histograms awaits sensors.
+  std::shared_ptr<const Frame> frame;
 
   size_t bytes() const;
   bool has(HistogramId id) const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/slicing.hpp"
 #include "pipeline/frames/summed_sources.hpp"
 #include "serve/api/refusal.hpp"
 
@@ -40,7 +41,7 @@ Json describe_divisor(const Instrument& instrument, const Divisor& divisor) {
 
 }  // namespace
 
-Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
+Divisors divisors_of(const Instrument& instrument, const std::vector<SourceIndex>& summed,
                      const Exposure& exposure) {
   const auto seconds = [&](const Live& live) { return live.seconds(instrument.pulse_hz); };
   const auto beam = [&](const Live& live) { return beam_of(live, exposure); };
@@ -51,12 +52,20 @@ Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
       divisors.banks[bank] = divisor_of(instrument, exposure, seconds(live), beam(live));
     }
   }
-  const std::vector<SourceIndex> summed = sources_of(instrument, spec);
+
   const std::optional<double> common = common_amount(summed, exposure, beam);
   divisors.summed =
       divisor_of(instrument, exposure, common_amount(summed, exposure, seconds).value_or(0),
                  common.value_or(0));
-  if (!common && spec.axis && spec.groups_per_bank == 0) {
+  divisors.unequal = !common;
+  return divisors;
+}
+
+Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
+                     const Exposure& exposure) {
+  const std::vector<SourceIndex> summed = sources_of(instrument, spec);
+  Divisors divisors = divisors_of(instrument, summed, exposure);
+  if (divisors.unequal && spec.axis && spec.groups_per_bank == 0) {
     std::vector<std::string> lives;
     for (const SourceIndex source : summed) {
       lives.push_back(fmt::format("{} for {}", instrument.sources[source].name,
@@ -67,11 +76,11 @@ Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
         "({}); use a histogram with groups for each bank",
         spec.name, fmt::join(lives, ", "));
   }
-  if (has_axis(spec, Quantity::kPeriod)) {
+  if (has_pulse_axis(spec)) {
     divisors.summed = divisor_of(instrument, exposure, 0, 0);
     std::ranges::fill(divisors.banks, divisors.summed);
     divisors.refusal = fmt::format(
-        "'{}' cannot be normalised, because each of its periods had only a part of the charge",
+        "'{}' cannot be normalised as a whole, because each of its slices has its own charge",
         spec.name);
   }
   return divisors;
@@ -84,7 +93,7 @@ Json describe_divisors(const Instrument& instrument, const HistogramSpec& spec,
     all_live = all_live && (!instrument.sources[source].has_events() ||
                             exposure.of(source).pulses == exposure.pulses);
   }
-  if (all_live && !has_axis(spec, Quantity::kPeriod)) return {};
+  if (all_live && !has_pulse_axis(spec)) return {};
   const Divisors divisors = divisors_of(instrument, spec, exposure);
   Json banks = Json::object();
   for (size_t bank = 0; bank < instrument.banks.size(); ++bank) {

@@ -23,7 +23,12 @@ struct Divisors {
   Divisor summed;
   /// Why the histogram cannot be normalised at all, if it is such a sum.
   std::string refusal;
+  /// Whether the summed sources differ in their beam.
+  bool unequal = false;
 };
+
+Divisors divisors_of(const Instrument& instrument, const std::vector<SourceIndex>& summed,
+                     const Exposure& exposure);
 
 Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
                      const Exposure& exposure);

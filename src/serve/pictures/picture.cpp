@@ -10,7 +10,7 @@
 #include "model/instrument/histogram.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/limits.hpp"
-#include "serve/pictures/divisors.hpp"
+#include "serve/pictures/slice_divisors.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -252,7 +252,7 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
                     {"part", name_of(extent.part)},
                     {"complete", extent.complete},
                     {"exposure", describe(instrument, extent.exposure)},
-                    {"divisors", describe_divisors(instrument, summed.spec, extent.exposure)},
+                    {"divisors", describe_divisors(instrument, summed, cells.tiles.front())},
                     {"partly_masked_cells", std::move(partly_masked)},
                     {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
                     {"total", figures.total},

@@ -98,7 +98,7 @@ void Sum::include(Extent& extent, const Delta& delta) const {
   extent.exposure += delta.exposure;
 }
 
-const Summed& Sum::summed() {
+Summed& Sum::summed() {
   if (!std::exchange(extent_current_, true)) {
     summed_.extent = finished_;
     for (const auto& [begin, window] : windows_) include(summed_.extent, *window.deltas.back());

@@ -60,7 +60,8 @@ class Sum {
   bool has_all_windows() const { return reached_ >= span_.to; }
   /// Whether no later frame can change it.
   bool settled() const { return has_all_windows() && windows_.empty(); }
-  const Summed& summed();
+  Summed& summed();
+  const HistogramSpec& spec() const { return summed_.spec; }
 
  private:
   struct Window {

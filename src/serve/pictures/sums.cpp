@@ -6,6 +6,7 @@
 
 #include "model/instrument/histogram.hpp"
 #include "serve/api/limits.hpp"
+#include "serve/pictures/slice_divisors.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -31,7 +32,7 @@ bool fill_from(const ReductionResult& result, const Instrument& instrument, RunI
       (part != RunPart::kOnTime && !totals.add(result.late_counts))) {
     return false;
   }
-  summed.bins = DenseBins(shape_of(instrument, summed.spec).size());
+  summed.bins = DenseBins(stored_size(instrument, summed.spec));
   summed.bins.assign(totals, summed.order->histogram.id);
   summed.changed = 1;
   Extent& extent =
@@ -57,8 +58,15 @@ Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follo
       recent_(env, log, instrument, frame_state_, window_bytes, on_ready_),
       past_(env, log, instrument, true) {}
 
-void Sums::Held::add(const std::shared_ptr<const Delta>& delta) {
+void Sums::Held::add(const Instrument& instrument, const std::shared_ptr<const Delta>& delta) {
   if (!sum) return;
+  if (delta->frame && awaits_sensors(sum->spec()) && sum->covers(*delta)) {
+    auto placed = sorter.take(instrument, sum->spec(), *delta->frame, delta->counts);
+    const auto sorted = std::make_shared<Delta>(*delta);
+    sorted->counts = {std::move(placed).value_or(Counts())};
+    sorted->frame.reset();
+    return sum->add(sorted);
+  }
   sum->add(delta);
   if (region && sum->covers(*delta)) region->accumulate(*delta);
 }
@@ -78,13 +86,15 @@ void Sums::add(const Commit& commit, const CommitBody& body) {
   if (!delta) return;
   corrections_.note(*delta);
   for (auto& [key, held] : held_) {
-    // After any other kind of commit, a run's totals are copied from the follower again.
-    if (held.totals && !held.loading && held.seq + 1 == delta->seq && !commit.backfilled) {
+    // After any other kind of commit, a run's totals are copied from the follower again. So
+    // are those that it sorts.
+    if (held.totals && !held.loading && held.seq + 1 == delta->seq && !commit.backfilled &&
+        !awaits_sensors(held.totals->spec)) {
       if (delta->run == key.span.number) delta->add_to(key.histogram, held.totals->bins);
       held.seq = delta->seq;
     }
     if (!held.sum || held.loading || held.seq >= delta->seq) continue;
-    held.add(delta);
+    held.add(instrument_, delta);
     held.seq = delta->seq;
   }
   if (delta->begin >= recent_.begin()) return keep(delta);
@@ -144,7 +154,7 @@ Sums::Held& Sums::hold(const HistogramSpec& spec, const Span& span, std::string 
   Key key{spec.id, span, std::move(region)};
   auto found = held_.find(key);
   if (found == held_.end()) {
-    const size_t bytes = size_t{shape_of(instrument_, spec).size()} * sizeof(uint64_t);
+    const size_t bytes = size_t{stored_size(instrument_, spec)} * sizeof(uint64_t);
     make_room(bytes);
     found = held_.emplace(std::move(key), Held{.bytes = bytes}).first;
   }
@@ -192,7 +202,7 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
 const Summed* Sums::load(Held& held, const HistogramSpec& spec, const Span& span) {
   if (!held.sum) {
     if (span.kind == Span::Kind::kSliding && !recent_.reach_back(span.number)) return nullptr;
-    held.sum.emplace(spec, shape_of(instrument_, spec).size(), span);
+    held.sum.emplace(spec, stored_size(instrument_, spec), span);
     held.loading = span.kind == Span::Kind::kRange && span.from < recent_.begin();
     if (!held.loading) fill_from_memory(held, span);
   }
@@ -200,7 +210,7 @@ const Summed* Sums::load(Held& held, const HistogramSpec& spec, const Span& span
     read(held, span.from, [this, &held, span](const Commit& commit, const CommitBody& body) {
       const uint64_t version = commit.frame ? commit.frame->window.settings_version : 0;
       const auto delta = delta_of(commit, body, binnings_.of_version(version));
-      if (delta) held.add(delta);
+      if (delta) held.add(instrument_, delta);
       // The IDs before timing's first pulse may get their first frame until a later one is
       // complete.
       const bool may_yet_show = id_of(span.from) == 0 && !(commit.frame && commit.frame->complete);
@@ -219,7 +229,8 @@ const Summed* Sums::load(Held& held, const HistogramSpec& spec, const Span& span
   held.served = true;
   held.sum->reach(frame_state_.published);
   held.sum->expire(expiry_of(span), frame_state_.next.value);
-  const Summed& summed = held.sum->summed();
+  Summed& summed = held.sum->summed();
+  leave_out_lagging(instrument_, summed);
   if (summed.extent.empty() && held.sum->settled()) {
     throw Refusal(Status::kNotFound,
                   "counts are kept by whole windows, and none begins in pulses {}-{}; windows "
@@ -247,7 +258,7 @@ void Sums::fill_from_memory(Held& held, const Span& span) {
     if (held.sum) held.sum->drop_before(window == windows.end() ? recent_.begin() : window->first);
   }
   for (; window != windows.end() && window->first < span.to; ++window) {
-    for (const auto& delta : window->second) held.add(delta);
+    for (const auto& delta : window->second) held.add(instrument_, delta);
   }
 }
 
@@ -257,7 +268,7 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
   const uint64_t changed = run.totals_at ? run.totals_at->value + 1 : frame_state_.next.value;
   if (held.totals && held.totals->changed == changed && !held.loading) return &*held.totals;
   const bool in_step = held.totals && held.seq == frame_state_.next.value && !run.totals_at;
-  if (!held.totals) held.totals = {.bins = DenseBins(shape_of(instrument_, histogram.spec).size())};
+  if (!held.totals) held.totals = {.bins = DenseBins(stored_size(instrument_, histogram.spec))};
   Summed& summed = *held.totals;
 
   summed.spec = histogram.spec;
@@ -267,17 +278,20 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
   if (follower_.totals().contains(id)) {
     if (!in_step) summed.bins.assign(follower_.totals().copy_of(id), summed.spec.id);
     held.seq = frame_state_.next.value;
+    leave_out_lagging(instrument_, summed);
   } else if (run.totals_at) {
-    read(held, *run.totals_at, [&held, &summed](const Commit& /*commit*/, const CommitBody& body) {
-      Totals totals;
-      const auto add = [&totals](const Counts& counts) { return totals.add(counts); };
-      if (std::ranges::all_of(body.counts, add)) {
-        summed.bins.assign(totals, summed.spec.id);
-      } else {
-        held.failure = "the run's totals cannot be decoded";
-      }
-      return false;
-    });
+    read(held, *run.totals_at,
+         [this, &held, &summed](const Commit& /*commit*/, const CommitBody& body) {
+           Totals totals;
+           const auto add = [&totals](const Counts& counts) { return totals.add(counts); };
+           if (std::ranges::all_of(body.counts, add)) {
+             summed.bins.assign(totals, summed.spec.id);
+             leave_out_lagging(instrument_, summed);
+           } else {
+             held.failure = "the run's totals cannot be decoded";
+           }
+           return false;
+         });
     return nullptr;
   }
   return &summed;
@@ -355,6 +369,10 @@ const Summed* Sums::with_late(const HistogramSpan& histogram, const RunSummary& 
   if (late.at < least.at && !held.reader) read_late(held, least, histogram.spec.id);
   if (on_time == nullptr || late.at < least.at) return nullptr;
 
+  if (late.at && awaits_sensors(histogram.spec)) {
+    throw Refusal(Status::kConflict, "'{}' goes by a sensor, and so lacks the run's late events",
+                  histogram.spec.name);
+  }
   Extent extent = on_time->extent;
   extent.part = part;
   if (part == RunPart::kLate) extent.exposure.tallies.clear();
@@ -367,10 +385,9 @@ const Summed* Sums::with_late(const HistogramSpan& histogram, const RunSummary& 
   // Both only rise.
   const uint64_t changed = on_time->changed + (late.at ? late.at->value + 1 : 0);
   if (!held.totals || held.totals->changed != changed) {
-    held.totals =
-        part == RunPart::kAll
-            ? *on_time
-            : Summed{histogram.spec, DenseBins(shape_of(instrument_, histogram.spec).size())};
+    held.totals = part == RunPart::kAll
+                      ? *on_time
+                      : Summed{histogram.spec, DenseBins(stored_size(instrument_, histogram.spec))};
     held.totals->bins.add(held.late_bins, histogram.spec.id);
     held.totals->changed = changed;
   }

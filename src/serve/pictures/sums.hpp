@@ -51,7 +51,7 @@ class Sums {
     auto operator<=>(const Key&) const = default;
   };
   struct Held {
-    void add(const std::shared_ptr<const Delta>& delta);
+    void add(const Instrument& instrument, const std::shared_ptr<const Delta>& delta);
 
     /// The most that it can take.
     size_t bytes = 0;
@@ -62,6 +62,7 @@ class Sums {
     /// The last frame that it has been given.
     uint64_t seq = 0;
     std::optional<Sum> sum;
+    WindowSorter sorter;
     /// In each window of the sum.
     std::optional<RegionCounts> region;
     /// A run's totals, in place of a sum.

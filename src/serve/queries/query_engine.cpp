@@ -6,8 +6,8 @@
 #include "serve/api/describe.hpp"
 #include "serve/api/masks.hpp"
 #include "serve/pictures/csv.hpp"
-#include "serve/pictures/divisors.hpp"
 #include "serve/pictures/partly_masked.hpp"
+#include "serve/pictures/slice_divisors.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -208,7 +208,7 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   if (!view.csv) return Answer{.body = picture_of(view, summed, version), .version = version};
 
   if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
-  const auto divisors = divisors_for(*view.csv, instrument_, summed.spec, extent.exposure);
+  const auto divisors = divisors_for(*view.csv, instrument_, summed);
   reduce(summed, cells_);
   const auto text = std::make_shared<std::string>();
   open.formatting = env_.offload(

@@ -2,6 +2,7 @@
 // streams and with none of the reducers' code, which goes by the frames.
 
 #include "base/error.hpp"
+#include "model/instrument/motors.hpp"
 #include "serve/recount/recount.hpp"
 #include "serve/recount/run_readings.hpp"
 
@@ -24,12 +25,8 @@ class Filter {
 
   bool passes(Pulse pulse) {
     const auto holds = [&](const SensorRange& range) {
-      const std::vector<SensorPoint>& points = points_[range.sensor];
-      const auto next = std::ranges::upper_bound(
-          points, pulse, {}, [](const SensorPoint& point) { return point.reading.pulse; });
-      if (next == points.begin()) return false;
-      const Reading& reading = std::prev(next)->reading;
-      return reading.valid && reading.value >= range.low && reading.value < range.high;
+      const double value = value_in(points_[range.sensor], pulse);
+      return value >= range.low && value < range.high;
     };
     return filter_.pulses.contains(pulse) && std::ranges::all_of(filter_.sensors, holds);
   }
@@ -67,6 +64,36 @@ void apply_to_settings(const ReductionOrder& order, Run& run) {
   }
 }
 
+void place_lagging(History& history, const HistogramSpec& spec, Run& run) {
+  std::map<uint64_t, std::vector<NamedMotor>> motors;
+  for (const auto& [version, settings] : run.settings) {
+    const Instrument described = revised(history.instrument(), settings.revision.parts);
+    for (const NamedMotor& one : motors_in(described)) {
+      if (std::ranges::count(motors_of(described, spec), one.name) > 0)
+        motors[version].push_back(one);
+    }
+  }
+  if (motors.empty()) return;
+  auto points = sensor_points(history, run);
+  for (const Window& window : run.windows) {
+    for (uint64_t index = 0; index < std::max<size_t>(window.pulses.size(), 1); ++index) {
+      const Pulse pulse = window.begin + index;
+      std::map<std::string, double> positions;
+      for (const auto& [name, source, motor] : motors[window.settings_version]) {
+        const double reading = value_in(points[name], pulse);
+        if (std::abs(reading - motor.position) <= motor.tolerance) continue;
+        if (can_follow(motor, reading)) positions[name] = reading;
+      }
+      if (positions.empty()) continue;
+      Settings placed = run.settings.at(window.settings_version);
+      placed.revision.parts = with_motors_at(placed.revision.parts, positions);
+      const uint64_t version = UINT64_MAX - run.placed.size();
+      run.placed[pulse] = placed.version = placed.revision.version = version;
+      run.settings[version] = std::move(placed);
+    }
+  }
+}
+
 }  // namespace
 
 Verdict check_reduction(History& history, Run run, const Reduction& reduction,
@@ -75,6 +102,7 @@ Verdict check_reduction(History& history, Run run, const Reduction& reduction,
   const auto result = catalogued_body<ReductionResult>(history, reduction.result_at.value());
   Filter filter(history, run, order.filter);
   apply_to_settings(order, run);
+  place_lagging(history, order.histogram, run);
   veto_anew(run, order, filter);
   const Pulse first = std::clamp(order.filter.pulses.begin, run.begin(), run.end() - 1);
   const Pulse end = std::min(order.filter.pulses.end, run.end()) + RecentPulses::kLags;

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "compute/fold/totals.hpp"
+#include "formats/slices.hpp"
 #include "serve/recount/recount.hpp"
 
 namespace halvard::recount {
@@ -32,6 +33,7 @@ class Comparison {
       check_exposure("histogram " + span.spec.name, {span.begin, span.end},
                      sums_.histograms[index].tallies, span.exposure);
       check_histogram("histogram " + span.spec.name, span, sums_.histograms[index]);
+      check_slices(span.spec);
     }
     return verdict_;
   }
@@ -73,6 +75,7 @@ class Comparison {
                     recounted.tallies[source], tallies[source]);
     }
     check_histogram(name, span, recounted);
+    if (exposure != nullptr) check_slices(span.spec, /*filtered=*/true);
     return verdict_;
   }
 
@@ -143,6 +146,29 @@ class Comparison {
     }
   }
 
+  /// A filter has left pulses out of the ledger that the recount has as vetoed.
+  void check_slices(const HistogramSpec& spec, bool filtered = false) {
+    std::vector<uint64_t> ledger(ledger_size(instrument_, spec));
+    totals_.read(spec.id, ledger_begin(instrument_, spec), ledger);
+    const std::vector<Exposure> committed = slices_of(instrument_, ledger);
+    for (size_t slice = 0; slice < committed.size() && verdict_.equal(); ++slice) {
+      const Exposure& recounted = sums_.slices.at(spec.id)[slice];
+      for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
+        if (!instrument_.sources[source].has_events()) continue;
+        const std::string name = fmt::format("{} in slice {} of histogram {}",
+                                             instrument_.sources[source].name, slice, spec.name);
+        const auto known = [&](const Exposure& exposure) {
+          const Live live = exposure.of(source);
+          return filtered ? Live{.good_pulses = live.good_pulses, .charge_uah = live.charge_uah}
+                          : live;
+        };
+        check_live(name, known(recounted), known(committed[slice]));
+        check("counts of " + name, recounted.tallies[source].saved,
+              committed[slice].tallies[source].saved);
+      }
+    }
+  }
+
   /// The recount bins by the totals' own spans, so these must hold what the timing stream ordered.
   void check_spans() {
     const std::vector<HistogramSpan>& spans = run_.summary.histograms;
@@ -171,13 +197,15 @@ class Comparison {
                        const Histogram& recounted) {
     const auto found = std::ranges::find(committed_.histograms, span.spec.id, &HistogramCounts::id);
     const auto size = static_cast<uint32_t>(recounted.bins.size());
+    const uint32_t stored =
+        slice_count(span.spec) == 0 ? size : stored_size(instrument_, span.spec);
     const HistogramCounts committed =
-        found == committed_.histograms.end() ? HistogramCounts{.size = size} : *found;
+        found == committed_.histograms.end() ? HistogramCounts{.size = stored} : *found;
     check("binned events of " + name, std::reduce(recounted.bins.begin(), recounted.bins.end()),
           committed.binned);
     check("events outside " + name, recounted.outside, committed.outside);
-    check("bins of " + name, size, committed.size);
-    if (size != committed.size) return;
+    check("bins of " + name, stored, committed.size);
+    if (stored != committed.size) return;
 
     std::vector<uint64_t> bins(size);
     totals_.read(span.spec.id, 0, bins);

@@ -1,4 +1,5 @@
 #include "serve/recount/late.hpp"
+#include "serve/recount/pulse_slices.hpp"
 #include "serve/recount/recount.hpp"
 
 namespace halvard::recount {
@@ -10,6 +11,11 @@ std::optional<LateSums> count_late(History& history, const Run& run, const LateP
   for (const auto& [version, settings] : run.settings) rules.add(settings);
   const Counter counter(instrument, std::move(rules));
   LateSums late{counter.zero()};
+  // Only a reduction knows the readings of late events' pulses.
+  std::vector<HistogramSpan> reduced = run.summary.histograms;
+  std::erase_if(reduced,
+                [](const HistogramSpan& span) { return span.spec.id < Reduction::kIdBit; });
+  const PulseSlices slices(history, run, std::move(reduced));
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     const auto tally = run.summary.late.find(source);
     // The first ones may be from 14da856, which only tallied them.
@@ -22,6 +28,7 @@ std::optional<LateSums> count_late(History& history, const Run& run, const LateP
         return;
       }
       PulseFacts facts = facts_of(run, source, record.pulse);
+      facts.sorted = slices.sorted(record.pulse);
       if (record.unplaced) facts = {facts.pulse, facts.settings_version, false, true};
       counter.count(source, facts, blocks, late.sums);
     };

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "platform/real_env.hpp"
+#include "serve/recount/pulse_slices.hpp"
 #include "serve/recount/recount.hpp"
 #include "serve/recount/remote_archives.hpp"
 #include "serve/recount/remote_count.hpp"
@@ -39,10 +40,12 @@ std::vector<RunningArchiver> counting_archivers(const RemoteArchives& remote,
 
 class RunCount {
  public:
-  RunCount(History& history, const Run& run, Rules rules, const Progress& progress)
+  RunCount(History& history, const Run& run, const PulseSlices& slices, Rules rules,
+           const Progress& progress)
       : history_(history),
         instrument_(history.instrument()),
         run_(run),
+        slices_(slices),
         progress_(progress),
         counter_(instrument_, std::move(rules)),
         here_(counter_, kMaxSumsBytes, [this] { attend(); }),
@@ -140,7 +143,8 @@ class RunCount {
 
   void take(SourceIndex source, const Record& record, const Bytes& blocks, Sums& sums,
             ByStream& listed) {
-    const PulseFacts facts = facts_of(run_, source, record.pulse);
+    PulseFacts facts = facts_of(run_, source, record.pulse);
+    facts.sorted = slices_.sorted(record.pulse);
     announced_[source] += record.events;
     const std::string stream = instrument_.stream_of(source);
     const auto list = [&](const std::string& under, const ListedPiece& piece) {
@@ -179,6 +183,7 @@ class RunCount {
   History& history_;
   const Instrument& instrument_;
   const Run& run_;
+  const PulseSlices& slices_;
   const Progress& progress_;
   Counter counter_;
   ParallelCount here_;
@@ -195,21 +200,26 @@ class RunCount {
 
 PulseFacts facts_of(const Run& run, SourceIndex source, Pulse pulse) {
   const Window& window = run.window_of(pulse);
+  const auto placed = run.placed.find(window.pulses.empty() ? window.begin : pulse);
   return {pulse,
-          window.settings_version,
+          placed == run.placed.end() ? window.settings_version : placed->second,
           run.vetoed(pulse),
           run.undeclared(pulse),
           run.is_binned(source, pulse),
           !run.is_live(source, pulse),
-          window.recent_at(pulse)};
+          window.recent_at(pulse),
+          pulse - run.begin()};
 }
 
 Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
                const Progress& progress) {
   refuse_if_lost(history.instrument(), run);
-  Rules rules{std::move(histograms)};
+  const PulseSlices slices(history, run, std::move(histograms));
+  Rules rules{slices.with_monitors()};
   for (const auto& [version, settings] : run.settings) rules.add(settings);
-  return RunCount(history, run, std::move(rules), progress).count();
+  Sums sums = RunCount(history, run, slices, std::move(rules), progress).count();
+  slices.finish(sums);
+  return sums;
 }
 
 }  // namespace halvard::recount

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/pixels.hpp"
+#include "model/instrument/slicing.hpp"
 #include "serve/recount/axis_values.hpp"
 
 namespace halvard::recount {
@@ -405,7 +406,7 @@ uint64_t Counter::count(SourceIndex source, const PulseFacts& facts, const Bytes
       std::ranges::copy(block.tofs_ns, block.flights_ns.begin());
     }
     for (const size_t index : spanning)
-      fill(binnings_[index], *geometry, source, block, facts.recent, sums.histograms[index]);
+      fill(binnings_[index], *geometry, source, block, facts, sums.histograms[index]);
   }
   if (!rest.empty()) {
     throw Error("the events of pulse {} of {} are malformed", facts.pulse,
@@ -417,11 +418,11 @@ uint64_t Counter::count(SourceIndex source, const PulseFacts& facts, const Bytes
 }
 
 void Counter::fill(const Binning& binning, const Geometry& geometry, SourceIndex source,
-                   const Flights& block, const RecentPulses& recent, Histogram& histogram) const {
+                   const Flights& block, const PulseFacts& facts, Histogram& histogram) const {
   const HistogramSpec& spec = binning.span->spec;
   const size_t count = block.events;
   const auto [first, end] = binning.reach[source];
-  if (first == end) {
+  if (first == end || (awaits_sensors(spec) && !facts.sorted.contains(spec.id))) {
     histogram.outside += count;
     return;
   }
@@ -434,22 +435,27 @@ void Counter::fill(const Binning& binning, const Geometry& geometry, SourceIndex
       goes_by_time(spec, geometry.beamline.is_elastic()) && !geometry.has_three_terms;
   histogram.outside +=
       count - (by_time ? fill_by_time(binning, geometry, source, block, bins)
-                       : fill_by_any(binning, geometry, source, block, recent, bins));
+                       : fill_by_any(binning, geometry, source, block, facts, bins));
 }
 
 uint64_t Counter::fill_by_any(const Binning& binning, const Geometry& geometry, SourceIndex source,
-                              const Flights& block, const RecentPulses& recent,
-                              uint64_t* bins) const {
+                              const Flights& block, const PulseFacts& facts, uint64_t* bins) const {
   const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
   const PixelGeometry of_monitor{{}, geometry.monitor_paths_m[source]};
+  const auto value_of = [&](const Axis& axis, const PixelGeometry& pixel, size_t event) {
+    if (axis.quantity == Quantity::kSensor) return facts.sorted.at(binning.span->spec.id);
+    if (axis.quantity == Quantity::kRunTime)
+      return static_cast<double>(facts.into_run) / instrument_.pulse_hz;
+    return geometry.beamline.value(axis, source, pixel,
+                                   {block.lags[event], block.flights_ns[event]}, facts.recent);
+  };
   const auto bin_of = [&](size_t event) -> std::optional<uint64_t> {
     const int32_t group = monitor ? 0 : binning.groups[block.pixels[event]];
     if (group == kNoGroup) return std::nullopt;
     const PixelGeometry& pixel = monitor ? of_monitor : geometry.pixels[block.pixels[event]];
     uint64_t bin = group;
     for (const auto& [axis, edges, density] : binning.scales) {
-      const double value = geometry.beamline.value(
-          axis, source, pixel, {block.lags[event], block.flights_ns[event]}, recent);
+      const double value = value_of(axis, pixel, event);
       if (!(value >= axis.low && value < axis.high)) return std::nullopt;
       const double along =
           density * (axis.logarithmic ? std::log(value / axis.low) : value - axis.low);

@@ -37,6 +37,8 @@ struct Sums {
   std::map<SourceIndex, std::map<Pulse, Gaps>> uncounted;
   /// By source.
   std::map<SourceIndex, PulseRanges> not_live;
+  /// Only of a whole run: the slices of each histogram that has a ledger.
+  std::map<HistogramId, std::vector<Exposure>> slices;
 
   void add_gaps(SourceIndex source, Pulse at, const Gaps& gaps);
   void add(const Sums& more);
@@ -68,7 +70,11 @@ struct PulseFacts {
   /// Under a band, these two count instead of those three.
   bool not_live = false;
   RecentPulses recent;
-  MSGPACK_DEFINE(pulse, settings_version, vetoed, undeclared, binned, not_live, recent)
+  uint64_t into_run = 0;
+  /// The histograms that await sensors and take the pulse, each with its sensor's value or 0.
+  std::map<HistogramId, double> sorted;
+  MSGPACK_DEFINE(pulse, settings_version, vetoed, undeclared, binned, not_live, recent, into_run,
+                 sorted)
 };
 
 /// Any number of threads may count with it.
@@ -132,12 +138,12 @@ class Counter {
   void sift(SourceIndex source, const std::vector<uint8_t>& masked, events::Block& block,
             Tallies& tallies) const;
   void fill(const Binning& binning, const Geometry& geometry, SourceIndex source,
-            const Flights& block, const RecentPulses& recent, Histogram& histogram) const;
+            const Flights& block, const PulseFacts& facts, Histogram& histogram) const;
   /// These two add to the bins that the source can reach, and return how many events they binned.
   uint64_t fill_by_time(const Binning& binning, const Geometry& geometry, SourceIndex source,
                         const Flights& block, uint64_t* bins) const;
   uint64_t fill_by_any(const Binning& binning, const Geometry& geometry, SourceIndex source,
-                       const Flights& block, const RecentPulses& recent, uint64_t* bins) const;
+                       const Flights& block, const PulseFacts& facts, uint64_t* bins) const;
   void unwrap(SourceIndex source, const Geometry& geometry, const PulseFacts& facts, Flights& block,
               Tallies& tallies) const;
 

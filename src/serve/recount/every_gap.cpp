@@ -4,8 +4,6 @@
 #include "serve/recount/entries.hpp"
 
 namespace halvard::recount {
-namespace {
-
 void visit_last_frames(History& history, const Run& run,
                        const std::function<void(const Frame&)>& visit) {
   const auto take = [&](Commit& commit, const log::Entry& /*entry*/) {
@@ -17,8 +15,6 @@ void visit_last_frames(History& history, const Run& run,
   const store::OffsetRange frames{history.seek(stream, run.begin()), run.landmark.offset};
   find_entry_in<Commit>(history, stream, run.readable(stream, frames), take, Detail::kDigest);
 }
-
-}  // namespace
 
 std::vector<RunGap> every_gap(History& history, const Run& run) {
   std::vector<RunGap> gaps = run.summary.gaps;

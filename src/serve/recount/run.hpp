@@ -50,6 +50,10 @@ struct Run {
   /// By stream, the entries that are written off, and that no copy has brought back.
   std::map<std::string, log::Ranges> written_off;
 
+  /// Only to check a reduction: other versions of `settings` for the pulses whose geometry lagged.
+  /// A window without pulses goes by its first ID.
+  std::map<Pulse, uint64_t> placed;
+
   Pulse begin() const { return summary.plan.begin; }
   Pulse end() const { return *summary.plan.end; }
   /// The parts of `range` that are not written off.

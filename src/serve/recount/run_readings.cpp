@@ -159,6 +159,12 @@ std::vector<SensorPoint> with_ends(std::vector<SensorPoint> readings,
 
 }  // namespace
 
+double value_in(const std::vector<SensorPoint>& points, Pulse pulse) {
+  const auto after = std::ranges::upper_bound(
+      points, pulse, {}, [](const SensorPoint& point) { return point.reading.pulse; });
+  return after != points.begin() && after[-1].reading.valid ? after[-1].reading.value : NAN;
+}
+
 Series sensor_points(History& history, const Run& run) {
   Series series;
   SensorUnits units(history.instrument());

@@ -17,4 +17,7 @@ struct SensorPoint {
 /// Each point replaces the one before.
 std::map<std::string, std::vector<SensorPoint>> sensor_points(History& history, const Run& run);
 
+/// NaN if the sensor with these points has none at that pulse.
+double value_in(const std::vector<SensorPoint>& points, Pulse pulse);
+
 }  // namespace halvard::recount

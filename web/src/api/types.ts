@@ -25,7 +25,9 @@ export type Quantity =
   | "k"
   | "l"
   | "group"
-  | "period";
+  | "period"
+  | "run_time"
+  | "sensor";
 
 export interface Axis {
   quantity: Quantity;
@@ -34,6 +36,8 @@ export interface Axis {
   bins: number;
   logarithmic: boolean;
   gravity?: boolean;
+  sensor?: string;
+  unit?: string;
 }
 
 export interface Histogram {
@@ -305,7 +309,13 @@ export interface PictureHeader extends Extent {
   histogram: Histogram;
   exposure: Exposure;
   /** Null if every source was live throughout, so that the exposure is the divisor. */
-  divisors: { banks: Record<string, Divisor>; summed: Divisor; refusal: string | null } | null;
+  divisors: {
+    banks: Record<string, Divisor>;
+    summed: Divisor;
+    refusal: string | null;
+    /** With slices, by what is divided by: each row's divisors, or null for those of the row before. */
+    cells?: Record<string, (number[] | null)[]>;
+  } | null;
   /** The cells with a pixel that was masked for only some of the pulses. Null if not known. */
   partly_masked_cells: [first: number, last: number][] | null;
   dtype: "u8" | "u16" | "u32" | "u64" | "log8";

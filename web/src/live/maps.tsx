@@ -6,7 +6,15 @@ import type { Axis, Histogram, Point, Rectangle, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { measured } from "../model/format";
 import { usePicture, useSize } from "../model/hooks";
-import { axesOf, countsUnit, divisorIn, edge, QUANTITIES, whyNoRate } from "../model/physics";
+import {
+  axesOf,
+  countsUnit,
+  divisorIn,
+  edge,
+  quantityOf,
+  sliceDivisors,
+  whyNoRate,
+} from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
@@ -38,6 +46,14 @@ function MapPlot({ picture, error }: { picture: Picture | null; error: string | 
   const painter = useMemo(() => new Painter(), []);
   const painting = useMemo(() => {
     const colouring = { log: colours === "log", trim: !extremes };
+    const ofCell = picture && sliceDivisors(picture, per);
+    if (ofCell) {
+      const counts = Float32Array.from(
+        picture.counts,
+        (count, cell) => ofCell(cell) && count / ofCell(cell),
+      );
+      return painter.paint({ ...picture, counts }, () => 1, colouring);
+    }
     return (
       picture && painter.paint(picture, ({ bank }) => divisorIn(picture, bank, per), colouring)
     );
@@ -100,7 +116,7 @@ function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis
     if (value?.tiles[0]?.[upright ? "columns" : "rows"] !== 1) return null;
     return upright ? turned(value) : value;
   }, [value, upright]);
-  const along = (index: number) => `Along ${QUANTITIES[axes.at(index)?.quantity ?? "tof"].label}`;
+  const along = (index: number) => `Along ${axes.map(quantityOf).at(index)?.label ?? ""}`;
   const controls = (
     <>
       <Menu
@@ -137,7 +153,7 @@ function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis
 /** Chooses the bins of the first of three axes that are summed. */
 function Layers({ axis }: { axis: Axis }) {
   const [first, last] = route.value.layers ?? [0, axis.bins - 1];
-  const { label, unit } = QUANTITIES[axis.quantity];
+  const { label, unit } = quantityOf(axis);
   // The page renders often, which must not undo what is being typed.
   return useMemo(() => {
     const field = (name: string, bin: number, layers: (chosen: number) => [number, number]) => (

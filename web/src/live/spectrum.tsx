@@ -9,7 +9,7 @@ import {
   binsWithin,
   countsUnit,
   edge,
-  QUANTITIES,
+  quantityOf,
   toSpectrum,
   whyNoRate,
 } from "../model/physics";
@@ -51,7 +51,7 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
   const tile = picture?.tiles[0];
   if (!axis || !tile) return <Empty>{error}</Empty>;
   if (traces.length === 0) return <Empty>{whyNoRate(picture)}</Empty>;
-  const { label, unit } = QUANTITIES[axis.quantity];
+  const { label, unit } = quantityOf(axis);
   const range: [number, number] = [edge(axis, tile.x), edge(axis, tile.x + tile.width)];
   return (
     <Chart

@@ -21,7 +21,13 @@ export const QUANTITIES: Record<Quantity, { label: string; unit: string; gravity
   l: { label: "l", unit: "", gravity: false },
   group: { label: "Group", unit: "" },
   period: { label: "Period", unit: "" },
+  run_time: { label: "Time in the run", unit: "s" },
+  sensor: { label: "Sensor", unit: "" },
 };
+
+export function quantityOf({ quantity, sensor, unit = "" }: Axis): { label: string; unit: string } {
+  return sensor ? { label: sensor, unit } : QUANTITIES[quantity];
+}
 
 export function axesOf({ axis, axes }: Partial<Histogram>): Axis[] {
   return axes ?? (axis ? [axis] : []);
@@ -54,6 +60,7 @@ export function exposureOf({ divisors, exposure }: Picture, bank: string | null)
 
 /** Whether those cells' sources were live for only some of the picture's pulses. */
 export function hasGaps(picture: Picture, bank: string | null): boolean {
+  if (picture.divisors?.cells) return false;
   // Less than any pulse, and more than any rounding.
   return exposureOf(picture, bank).seconds < picture.exposure.seconds - 1e-6;
 }
@@ -80,11 +87,24 @@ export function divisorIn(picture: Picture, bank: string | null, per: string | u
   return alike ? divisor(per, exposureOf(picture, bank)) : 0;
 }
 
+/** What each cell is divided by, if the picture has slices, which each have their own exposure. */
+export function sliceDivisors(picture: Picture, per: string | undefined) {
+  const given = per === undefined ? undefined : picture.divisors?.cells?.[per];
+  if (!given || picture.partly_masked_cells?.length !== 0) return undefined;
+  let last: number[] = [];
+  const rows = given.map((row) => (last = row ?? last));
+  const columns = picture.counts.length / rows.length;
+  return (cell: number) => {
+    const row = rows[Math.floor(cell / columns)] ?? [];
+    return row[cell % row.length] ?? 0;
+  };
+}
+
 export const NO_EXPOSURE = "These pulses have no charge or monitor counts to divide by.";
 
 /** Why `divisorIn` is 0. */
 export function whyNoRate({ divisors, partly_masked_cells: cells }: Picture): string {
-  if (divisors?.refusal) return divisors.refusal;
+  if (divisors?.refusal && !divisors.cells) return divisors.refusal;
   if (cells === null) return "No rate is known, since the masks of these pulses are not.";
   return cells.length === 0
     ? NO_EXPOSURE
@@ -113,13 +133,15 @@ export function toSpectrum(picture: Picture, banks: Bank[], per: string | undefi
   if (!axis || !tile) return null;
   const rows = tile.rows === 1 ? [tile.bank] : banks.map(({ name }) => name);
   const scales = rows.map((bank) => divisorIn(picture, bank, per));
-  if (!scales.some(Boolean)) return null;
+  const ofCell = sliceDivisors(picture, per);
+  if (!ofCell && !scales.some(Boolean)) return null;
   const curve: Curve = { x: [], y: [], errors: [] };
   for (let column = 0; column < tile.columns; column++) {
     const first = tile.x + column * tile.step_x;
     const bins = Math.min(tile.step_x, tile.x + tile.width - first);
     let [value, variance] = [0, 0];
-    scales.forEach((scale, row) => {
+    scales.forEach((ofBank, row) => {
+      const scale = ofCell?.(row * tile.columns + column) ?? ofBank;
       if (scale === 0) return;
       const counts = picture.counts[tile.offset + row * tile.columns + column] ?? 0;
       value += counts / scale;

@@ -16,6 +16,7 @@ interface Props {
 }
 
 const MAX_AXES = 3;
+const SENSOR = "sensor:";
 
 /** A range to begin with: that of a histogram in the same quantity, or a pulse's period. */
 function usualRange(session: Session, quantity: Quantity): Partial<Axis> | undefined {
@@ -39,10 +40,17 @@ function AxisFields({
   index: number;
 }) {
   const name = (key: keyof Axis) => fieldOf(key, index);
+  const chosen = axis.sensor ? SENSOR + axis.sensor : axis.quantity;
+  const choices = [
+    ...Object.entries(QUANTITIES).filter(([quantity]) => quantity !== "sensor"),
+    ...session.description.sensors.map(
+      ({ name: label, unit }) => [SENSOR + label, { label, unit }] as const,
+    ),
+  ];
   const followQuantity = ({ form, value }: HTMLSelectElement) => {
     const input = (key: keyof Axis) => form?.elements.namedItem(name(key)) as HTMLInputElement;
-    const { gravity } = QUANTITIES[value as Quantity];
-    const usual = value === axis.quantity ? axis : usualRange(session, value as Quantity);
+    const { gravity } = QUANTITIES[value.split(":")[0] as Quantity];
+    const usual = value === chosen ? axis : usualRange(session, value as Quantity);
     for (const end of ["low", "high"] as const) input(end).value = String(usual?.[end] ?? "");
     if (value === "period") input("bins").value = String(usual?.bins);
     input("gravity").checked = usual?.gravity ?? gravity ?? false;
@@ -52,8 +60,8 @@ function AxisFields({
     <>
       <Field label={index === 0 ? "Quantity" : `Axis ${index + 1}`}>
         <select name={name("quantity")} onChange={(event) => followQuantity(event.currentTarget)}>
-          {Object.entries(QUANTITIES).map(([quantity, { label, unit }]) => (
-            <option value={quantity} selected={quantity === axis.quantity}>
+          {choices.map(([quantity, { label, unit }]) => (
+            <option value={quantity} selected={quantity === chosen}>
               {withUnit(label, unit)}
             </option>
           ))}
@@ -114,8 +122,10 @@ function SourceFields({ session, start }: Pick<Props, "session" | "start">) {
 
 function axisFrom(answers: Answers, index: number): Axis {
   const answer = (key: keyof Axis) => answers(fieldOf(key, index));
+  const [quantity, sensor] = answer("quantity").split(":");
   return {
-    quantity: answer("quantity") as Quantity,
+    quantity: quantity as Quantity,
+    sensor,
     low: Number(answer("low")),
     high: Number(answer("high")),
     bins: Number(answer("bins")),

@@ -2,7 +2,7 @@ import { useMemo, useState } from "preact/hooks";
 import type { Axis, Histogram, IdRange, PendingChange, State } from "../api/types";
 import { exact, measured, plural } from "../model/format";
 import { notify } from "../model/notices";
-import { axesOf, QUANTITIES } from "../model/physics";
+import { axesOf, quantityOf } from "../model/physics";
 import type { Session } from "../model/session";
 import { Dialog, Field, NEEDS_STEER, type Answers } from "../parts/controls";
 import { Panel } from "../parts/panel";
@@ -15,7 +15,7 @@ interface Props {
 }
 
 function describeAxis(axis: Axis): string {
-  const { label, unit } = QUANTITIES[axis.quantity];
+  const { label, unit } = quantityOf(axis);
   const bins = plural(axis.bins, axis.logarithmic ? "logarithmic bin" : "bin");
   const range = `${measured(axis.low, 8)} to ${measured(axis.high, 8)} ${unit}`.trim();
   return `${label}${axis.gravity ? " with gravity" : ""}, ${range}, ${bins}`;

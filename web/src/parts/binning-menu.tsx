@@ -1,6 +1,6 @@
 import type { Binning } from "../api/types";
 import { plural } from "../model/format";
-import { axesOf, QUANTITIES } from "../model/physics";
+import { axesOf, quantityOf } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
 import { Menu } from "./controls";
@@ -8,7 +8,7 @@ import { Menu } from "./controls";
 function describeBinning(binning: Binning, newest: boolean): string {
   const { first_pulse, last_pulse } = binning;
   const each = axesOf(binning).map(
-    ({ bins, quantity }) => `${plural(bins, "bin")} of ${QUANTITIES[quantity].label}`,
+    (axis) => `${plural(axis.bins, "bin")} of ${quantityOf(axis).label}`,
   );
   const what = each.join(" by ") || "Image";
   // The newest may still be growing, and an open menu must not change.

@@ -3,7 +3,7 @@
 import type { Axis, Point, Rectangle, Tile } from "../api/types";
 import { short, withUnit } from "../model/format";
 import type { Size } from "../model/hooks";
-import { edge, QUANTITIES } from "../model/physics";
+import { edge, quantityOf } from "../model/physics";
 import { positionOn, type Painting } from "./colours";
 import { COLOUR_BAR_WIDTH } from "./layout";
 import { drawColourBar } from "./scene";
@@ -35,8 +35,8 @@ function ticksOf(axis: Axis, first: number, bins: number, most: number): [string
   return ticks.map((tick) => [short(tick, 6), positionOn(scale, tick)]);
 }
 
-function titleOf({ quantity }: Axis): string {
-  return withUnit(QUANTITIES[quantity].label, QUANTITIES[quantity].unit);
+function titleOf(axis: Axis): string {
+  return withUnit(quantityOf(axis).label, quantityOf(axis).unit);
 }
 
 export interface MapScene {

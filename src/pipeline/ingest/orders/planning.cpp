@@ -8,7 +8,9 @@
 #include "model/instrument/band.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/joining.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/revision.hpp"
+#include "model/instrument/slicing.hpp"
 #include "model/instrument/spelling.hpp"
 #include "model/instrument/validate.hpp"
 #include "pipeline/ingest/orders/run_checks.hpp"
@@ -124,6 +126,7 @@ std::optional<std::string> try_step(const Instrument& first, const Command& step
     return error.what();
   }
   if (auto cause = check_band(described)) return cause;
+  if (auto cause = check_motors(described)) return cause;
   for (const HistogramSpec& spec : settings.histograms) {
     if (auto cause = check_histogram_geometry(described, spec)) return cause;
   }
@@ -138,6 +141,12 @@ std::optional<std::string> check_backfill(const Instrument& first, Settings sett
   });
   if (command.kind != Kind::kSetHistogram || !command.backfill || run == state.runs.end())
     return {};
+  if (awaits_sensors(command.histogram)) {
+    return fmt::format(
+        "'{}' goes by a sensor, and so cannot be backfilled; add it without a backfill, and use "
+        "`halvard reduce` once run {} has ended",
+        command.histogram.name, run->id);
+  }
   MissingGeometry lacked = run == state.runs.begin() ? state.run_lacked : MissingGeometry();
   for (const Command& step : state.planned) {
     if (step.kind != Kind::kSetDescription || step.at > command.at) continue;
@@ -194,6 +203,10 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   const Pulse at = command.at.value_or(closed);
   command.at = at;
   if (const auto cause = check_version(settings, command, state)) return refuse("{}", *cause);
+  if (command.kind == Kind::kSetHistogram) {
+    const Parts parts = settings_found_at(at, settings, state).revision.parts;
+    command.histogram.motors = motors_of(revised(instrument, parts), command.histogram);
+  }
   // One for a later pulse is planned all the same, since another may come in between.
   const auto kept = binning_kept_at_its_pulse(command, settings, state);
   if (kept && at == closed) return {.at = state.forming.begin, .histogram = *kept};

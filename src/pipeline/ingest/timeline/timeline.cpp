@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/sensor_generations.hpp"
 #include "model/instrument/spelling.hpp"
@@ -273,6 +274,7 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
       state_.run_partial_histograms.push_back(command.histogram.id);
     }
   }
+  rebin_for_motors(in_mid_run, record);
   for (const HistogramSpec& old : before) {
     if (in_mid_run && std::ranges::count(settings_->histograms, old.id, &HistogramSpec::id) == 0) {
       state_.run_ended_bins += std::max<uint64_t>(
@@ -284,6 +286,19 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
   state_.revision = settings_->revision.version;
   state_.restate = true;
   restate(offset, record);
+}
+
+void Timeline::rebin_for_motors(bool in_mid_run, Record& record) {
+  const Instrument described = revised(instrument_, settings_->revision.parts);
+  for (HistogramSpec& spec : settings_->histograms) {
+    std::vector<std::string> motors = motors_of(described, spec);
+    if (motors == spec.motors) continue;
+    std::erase_if(record.backfills,
+                  [&](const Backfill& one) { return one.histogram.id == spec.id; });
+    spec.motors = std::move(motors);
+    spec.id = ++state_.last_histogram;
+    if (in_mid_run) state_.run_partial_histograms.push_back(spec.id);
+  }
 }
 
 void Timeline::take_pulse(PulseInfo info, Record& record) {

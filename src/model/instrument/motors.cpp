@@ -1,0 +1,212 @@
+#include "model/instrument/motors.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/instrument/band.hpp"
+#include "model/instrument/geometry.hpp"
+#include "model/instrument/needs.hpp"
+#include "model/instrument/spelling.hpp"
+#include "model/instrument/strict_table.hpp"
+#include "model/instrument/validate.hpp"
+
+namespace halvard {
+namespace {
+
+using Drives = Motor::Drives;
+
+struct Driven {
+  std::string_view name;
+  std::string_view unit;
+  double least = 0;
+  double most = 0;
+  double tolerance = 0;
+};
+
+/// In the order of `Drives`.
+constexpr std::array<Driven, 8> kDriven{{{"omega", "deg", -1e9, 1e9, 0.01},
+                                         {"chi", "deg", -1e9, 1e9, 0.01},
+                                         {"phi", "deg", -1e9, 1e9, 0.01},
+                                         {"wavelength_start", "angstrom", 0, 1000, 0.001},
+                                         {"incident_energy", "meV", 1e-6, 1e9, 0.001},
+                                         {"shift", "m", -1000, 1000, 0.001},
+                                         {"lift", "deg", -1e9, 1e9, 0.002},
+                                         {"turn", "deg", -1e9, 1e9, 0.002}}};
+
+struct MotorUnit {
+  std::string_view name;
+  std::string_view base;
+  double scale = 1;
+};
+
+constexpr std::array<MotorUnit, 9> kMotorUnits{{{"deg", "deg"},
+                                                {"degrees", "deg"},
+                                                {"°", "deg"},
+                                                {"rad", "deg", 57.29577951308232},
+                                                {"angstrom", "angstrom"},
+                                                {"Å", "angstrom"},
+                                                {"meV", "meV"},
+                                                {"m", "m"},
+                                                {"mm", "m", 1e-3}}};
+
+const Driven& driven_by(const Motor& motor) {
+  return kDriven.at(static_cast<size_t>(motor.drives));
+}
+
+void drive(Instrument& instrument, const Motor& motor, double value) {
+  const auto index = static_cast<size_t>(motor.drives);
+  if (driven_by(motor).unit == "deg") value = std::remainder(value, 360);
+  if (motor.drives <= Drives::kPhi) instrument.goniometer[index] = value;
+  if (motor.drives == Drives::kIncidentEnergy && instrument.energy.incident > 0)
+    instrument.energy.incident = value;
+  if (std::optional<Band>& band = instrument.band; band && motor.drives == Drives::kBandStart) {
+    if (band->end) *band->end += value - band->start;
+    band->start = value;
+  }
+  for (Bank& bank : instrument.banks) {
+    if (moves(motor, bank)) bank.arm.at(index - static_cast<size_t>(Drives::kShift)) = value;
+  }
+}
+
+bool bears_on(const Instrument& instrument, const Motor& motor, const HistogramSpec& spec) {
+  const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
+  if (motor.drives == Drives::kBandStart)
+    return spec.axis && !(monitor && instrument.sources[*monitor].whole_times);
+  uint32_t needs = 0;
+  for (const Axis& axis : spec.axes()) needs |= needs_of(axis);
+  if (motor.drives <= Drives::kPhi) return (needs & kNeedUb) != 0;
+  if (motor.drives == Drives::kIncidentEnergy) {
+    return !monitor &&
+           (needs & (kNeedEnergy | kNeedPlace | kNeedInelasticPlace | kNeedPeriodDistance)) != 0;
+  }
+  const bool by_path = (needs & kNeedPath) != 0 || (spec.axis && instrument.band);
+  if ((needs & (kNeedPlace | kNeedDifc)) == 0 && !(motor.drives == Drives::kShift && by_path))
+    return false;
+  return std::ranges::any_of(banks_of(instrument, spec),
+                             [&](uint32_t bank) { return moves(motor, instrument.banks[bank]); });
+}
+
+std::optional<std::string> check_motor(const Instrument& instrument, const Motor& motor) {
+  if ((motor.drives == Drives::kBandStart && !instrument.band) ||
+      (motor.drives == Drives::kIncidentEnergy && instrument.energy.incident == 0)) {
+    return fmt::format("the instrument must state a first '{}'", driven_by(motor).name);
+  }
+  for (const std::string& name : motor.banks) {
+    if (std::ranges::count(instrument.banks, name, &Bank::name) == 0)
+      return fmt::format("there is no bank '{:.64}'", name);
+  }
+  for (const Bank& bank : instrument.banks) {
+    if (!moves(motor, bank)) continue;
+    if (!has_positions(bank.placement)) return fmt::format("bank '{}' has no place", bank.name);
+    if (bank.calibration.ramp || bank.calibration.table)
+      return fmt::format("bank '{}' has a calibration, which holds at only one place", bank.name);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Motor> load_motor(const StrictTable& keys) {
+  if (!keys.has("drives")) {
+    for (const std::string_view key : {"banks", "offset", "tolerance"}) {
+      if (keys.has(key)) keys.fail(key, fmt::format("'{}' needs 'drives'", key));
+    }
+    return std::nullopt;
+  }
+  const std::string name = keys.text("drives");
+  const auto* driven = std::ranges::find(kDriven, name, &Driven::name);
+  std::vector<std::string_view> choices;
+  if (driven == kDriven.end()) {
+    std::ranges::transform(kDriven, std::back_inserter(choices), &Driven::name);
+    keys.fail("drives", fmt::format("no motor drives '{:.64}'; {}", name, suggest(name, choices)));
+  }
+  Motor motor{.drives = static_cast<Drives>(driven - kDriven.begin()),
+              .banks = keys.texts("banks"),
+              .offset = keys.number("offset", -1e6, 1e6, 0)};
+  for (const MotorUnit& unit : kMotorUnits) {
+    if (unit.base != driven->unit) continue;
+    choices.push_back(unit.name);
+    if (unit.name == keys.text("unit", "")) motor.scale = unit.scale;
+  }
+  if (motor.scale == 0) {
+    keys.fail("drives", fmt::format("a sensor that drives {} needs the 'unit' {}", name,
+                                    fmt::join(choices, " or ")));
+  }
+  if (keys.has("banks") && (motor.banks.empty() || motor.drives < Drives::kShift))
+    keys.fail("banks", "'banks' names those that a motor drives by shift, lift or turn");
+  motor.tolerance = keys.number("tolerance", 0, 1e6, driven->tolerance / motor.scale);
+  return motor;
+}
+
+bool moves(const Motor& motor, const Bank& bank) {
+  return motor.drives >= Drives::kShift &&
+         (motor.banks.empty() || std::ranges::count(motor.banks, bank.name) > 0);
+}
+
+bool can_follow(const Motor& motor, double reading) {
+  const double value = motor.value_at(reading);
+  return value >= driven_by(motor).least && value <= driven_by(motor).most;
+}
+
+void apply_motors(Instrument& instrument) {
+  for (Bank& bank : instrument.banks) bank.arm = {};
+  for (SourceSpec& source : instrument.sources) {
+    for (Sensor& sensor : source.sensors) {
+      if (!sensor.motor) continue;
+      Motor& motor = *sensor.motor;
+      const auto recorded = instrument.motor_positions.find(sensor.name);
+      const bool known =
+          recorded != instrument.motor_positions.end() && can_follow(motor, recorded->second);
+      motor.position = known ? recorded->second : NAN;
+      if (known) drive(instrument, motor, motor.value_at(motor.position));
+    }
+  }
+}
+
+std::vector<NamedMotor> motors_in(const Instrument& instrument) {
+  std::vector<NamedMotor> motors;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    for (const Sensor& sensor : instrument.sources[source].sensors) {
+      if (sensor.motor) motors.push_back({sensor.name, source, *sensor.motor});
+    }
+  }
+  std::ranges::sort(motors, {}, &NamedMotor::name);
+  return motors;
+}
+
+std::optional<std::string> check_motors(const Instrument& instrument) {
+  std::map<std::pair<Drives, std::string>, std::string> drivers;
+  for (const auto& [name, source, motor] : motors_in(instrument)) {
+    if (const auto cause = check_motor(instrument, motor))
+      return fmt::format("sensor '{}' cannot drive {}: {}", name, driven_by(motor).name, *cause);
+    std::vector<std::string> driven(motor.drives < Drives::kShift ? 1 : 0);
+    for (const Bank& bank : instrument.banks) {
+      if (moves(motor, bank)) driven.push_back(bank.name);
+    }
+    for (const std::string& what : driven) {
+      const auto [other, is_first] = drivers.try_emplace({motor.drives, what}, name);
+      if (is_first) continue;
+      return fmt::format("sensors '{}' and '{}' both drive {}", other->second, name,
+                         driven_by(motor).name);
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> motors_of(const Instrument& instrument, const HistogramSpec& spec) {
+  std::vector<std::string> names;
+  for (const NamedMotor& one : motors_in(instrument)) {
+    if (bears_on(instrument, one.motor, spec)) names.push_back(one.name);
+  }
+  return names;
+}
+
+Parts with_motors_at(Parts parts, const std::map<std::string, double>& readings) {
+  for (const auto& [name, reading] : readings)
+    parts["position/" + name] = {fmt::format("position = {}\n", reading)};
+  return parts;
+}
+
+}  // namespace halvard

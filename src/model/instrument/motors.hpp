@@ -1,0 +1,38 @@
+#pragma once
+
+// Geometry that follows a motor. The part `position/SENSOR` of a description records the reading
+// that the geometry stands at, and what the motor drives is set from that.
+
+#include <map>
+
+#include "model/instrument/instrument.hpp"
+
+namespace halvard {
+
+class StrictTable;
+
+/// Nothing if the sensor with these keys drives nothing.
+std::optional<Motor> load_motor(const StrictTable& keys);
+/// Sets what each motor drives, from `motor_positions`. Doing so again changes nothing.
+void apply_motors(Instrument& instrument);
+/// What the description lacks for its motors to drive, if anything.
+[[nodiscard]] std::optional<std::string> check_motors(const Instrument& instrument);
+
+struct NamedMotor {
+  std::string name;
+  SourceIndex source = 0;
+  Motor motor;
+};
+
+/// In order of their sensors' names.
+std::vector<NamedMotor> motors_in(const Instrument& instrument);
+/// The names of those that the histogram's bins depend on, in order.
+std::vector<std::string> motors_of(const Instrument& instrument, const HistogramSpec& spec);
+bool moves(const Motor& motor, const Bank& bank);
+/// Whether any geometry goes with this reading.
+bool can_follow(const Motor& motor, double reading);
+
+/// The parts of the description in which these motors stand at these readings.
+Parts with_motors_at(Parts parts, const std::map<std::string, double>& readings);
+
+}  // namespace halvard

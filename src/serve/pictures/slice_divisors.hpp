@@ -1,0 +1,29 @@
+#pragma once
+
+// What each slice of a histogram is divided by.
+
+#include "serve/pictures/divisors.hpp"
+#include "serve/pictures/picture.hpp"
+
+namespace halvard::gateway {
+
+/// By slice. None if the histogram takes every pulse alike.
+std::vector<Exposure> slices_in(const Instrument& instrument, const Summed& summed);
+
+/// Makes the sum's sources not live for the pulses in which its geometry lagged a motor.
+void leave_out_lagging(const Instrument& instrument, Summed& summed);
+
+/// The `divisors` of a picture whose first tile this is.
+Json describe_divisors(const Instrument& instrument, const Summed& summed, const Tile& tile);
+
+/// As `divisors_for`, but with an axis of the pulse, each of those is a run of one for each slice.
+std::vector<double> divisors_for(const Normalisation& normalisation, const Instrument& instrument,
+                                 const Summed& summed);
+
+/// From those, one for each cell of a tile's row, or one for them all. A cell that joins slices has
+/// the sum of theirs, and one that joins banks which differ has 0.
+std::vector<double> divisors_along(const Instrument& instrument, const HistogramSpec& spec,
+                                   std::span<const double> divisors, const Tile& tile,
+                                   uint32_t row);
+
+}  // namespace halvard::gateway

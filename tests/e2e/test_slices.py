@@ -1,0 +1,337 @@
+"""Axes of the pulse, and geometry that follows a motor, against numpy and others' mistakes."""
+
+import contextlib
+import csv
+import io
+import os
+import signal
+import subprocess
+
+import h5py
+import halvard
+import numpy as np
+import pytest
+from harness.program import PATIENCE, wait_for
+
+FACILITY = """
+[[instrument]]
+name = "x"
+pulse_hz = 60
+moderator_distance = 9
+ub = [[0.25, 0, 0], [0, 0.25, 0], [0, 0, 0.25]]
+processes = { workers = 4, nodes = 2 }
+bank = [
+  { name = "a", width = 2, height = 1, first_id = 0, distance = 1, two_theta = [90, 2] },
+  { name = "b", width = 2, height = 1, first_id = 2, distance = 1, two_theta = [2, 90] },
+]
+monitor = [{ name = "m", flight_path = 8 }]
+"""
+SLICED = """
+sensor = [{ name = "t", unit = "K" }, { name = "idle", source = "other" }]
+histogram = [
+  { name = "plain", axis = "tof", range = [0, 16000], bins = 16 },
+  { name = "spin", axes = [{ quantity = "period", bins = 2 }, { quantity = "tof", range = [0, 16000], bins = 16 }] },
+  { name = "time", axes = [{ quantity = "tof", range = [0, 16000], bins = 16 }, { quantity = "run_time", range = [0, 2], bins = 8 }] },
+  { name = "heat", axes = [{ sensor = "t", range = [5, 15], bins = 2 }, { quantity = "tof", range = [0, 16000], bins = 16 }] },
+  { name = "both", groups_per_bank = 2, axes = [{ quantity = "period", bins = 2 }, { sensor = "t", range = [4, 12], bins = 8 }, { quantity = "tof", range = [0, 16000], bins = 16 }] },
+  { name = "huge", axes = [{ sensor = "t", range = [5, 15], bins = 2 }, { quantity = "tof", range = [0, 16000], bins = 200000 }] },
+]
+"""  # noqa: E501
+MOTORS = """
+sensor = [
+  { name = "omega", unit = "deg", drives = "omega", offset = 0.1 },
+  { name = "arm", unit = "deg", drives = "turn", banks = ["b"], position = 0 },
+]
+histogram = [
+  { name = "plain", axis = "tof", range = [0, 16000], bins = 16 },
+  { name = "hl", banks = ["a"], axes = [{ quantity = "h", range = [-3.5, 3.5], bins = 7 }, { quantity = "l", range = [-3.001, 3.001], bins = 3001 }] },
+  { name = "q", banks = ["b"], axis = "q", range = [0, 0.4], bins = 40 },
+]
+"""  # noqa: E501
+# 2 angstrom over 10 m.
+TWO_ANGSTROM_NS = 5_055_568
+
+
+class Lab:
+    def __init__(self, cluster, stack, sources):
+        self.cluster = cluster
+        self.view = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+        self.sources = {
+            name: stack.enter_context(
+                halvard.Source(
+                    "x", name, cluster.client_file, program=cluster.program, follow_timing=False
+                )
+            )
+            for name in ("timing", "a", "b", "m", *sources)
+        }
+
+    def play(self, pulse, events, charge=1, veto=0, period=0):
+        time_ns = round(1.7e18) + pulse * 16_666_667
+        self.sources["timing"].send_pulse(pulse, time_ns, charge, veto, period=period)
+        for name in "abm":
+            ids, tofs_ns = events.get(name, ([], []))
+            self.sources[name].send_events(pulse, None if name == "m" else ids, tofs_ns, last=True)
+
+    def read(self, pulse, **values):
+        for name, value in values.items():
+            self.sources["sample"].send_reading(name, value, pulse)
+        self.sources["sample"].close_through(pulse)
+
+    def flush(self):
+        for source in self.sources.values():
+            source.flush(PATIENCE)
+
+    def finish(self, run=1):
+        assert self.cluster.audited_run(run)["audit"] == "equal"
+        self.cluster.run("recount", "x", "--run", run)
+
+
+@contextlib.contextmanager
+def open_lab(start, keys, sources=("sample",)):
+    with contextlib.ExitStack() as stack:
+        yield Lab(start(text=FACILITY + keys), stack, sources)
+
+
+@pytest.fixture(scope="module")
+def stormy(start_shared_cluster):
+    """A run in which processes die, a bank loses pulses, and the sensor is late and has gaps."""
+    random = np.random.default_rng(8)
+    pulses, events, readings = [], [], {}
+    with open_lab(start_shared_cluster, SLICED) as lab:
+        lab.view.start_run(at=603, seconds=150 / 60)
+        for pulse in range(600, 762):
+            if role := {625: "worker", 650: "node", 672: "root", 700: "ingest"}.get(pulse):
+                lab.flush()
+                victims = lab.cluster.status(role)
+                assert victims
+                for victim in victims:
+                    lab.cluster.signal(victim, signal.SIGKILL)
+            if pulse % 5 == 0:
+                value = np.nan if pulse % 35 == 0 else random.integers(6, 32) / 2
+                readings[pulse] = {"t": None if np.isnan(value) else value}
+            charge, veto, period = random.uniform(0.5, 2), pulse % 11 == 3, int(pulse % 7 < 2)
+            sent = {
+                name: (random.integers(first, first + 2, count), random.integers(0, 17e6, count))
+                for name, first, count in zip(
+                    "abm", (0, 2, 4), random.integers(0, 90, 3), strict=True
+                )
+            }
+            if lost := 710 <= pulse < 727:
+                lab.sources["b"].declare_loss(pulse, pulse)
+            lab.play(pulse, sent, charge, int(veto), period)
+            # The roots die while windows wait for the sensor.
+            for due in {684: range(660, 685)}.get(pulse, [] if 660 <= pulse < 684 else [pulse]):
+                lab.read(due, **readings.get(due, {}))
+            if 603 <= pulse < 753 and not veto:
+                its = (period, (pulse - 603) / 60, value)
+                pulses.append((*its, charge, charge * (not lost), len(sent["m"][0])))
+                for name in "a" if lost else "ab":
+                    events += [(*its, one, ns / 1000) for one, ns in zip(*sent[name], strict=True)]
+    lab.pulses, lab.events = np.array(pulses), np.array(events)
+    lab.finish()
+    return lab
+
+
+PERIOD, TIME, TOF = (0, range(3)), (1, np.linspace(0, 2, 9)), (4, np.linspace(0, 16000, 17))
+AXES = {
+    "spin": [PERIOD, TOF],
+    "time": [TOF, TIME],
+    "heat": [(2, [5, 10, 15]), TOF],
+    "both": [(3, range(5)), PERIOD, (2, range(4, 13)), TOF],
+}
+
+
+def binned(rows, axes, weights=None):
+    """Unlike numpy's, the last bin lacks its upper edge."""
+    columns, edges = zip(*axes, strict=True)
+    wider = [[*one, 1e9] for one in edges]
+    sums = np.histogramdd(rows[:, columns], wider, weights=weights)[0]
+    return sums[(slice(-1),) * len(axes)]
+
+
+def exposures(lab, name):
+    """By slice: bank a's charge, bank b's, and the monitor's counts."""
+    axes = [axis for axis in AXES[name] if axis[0] < 3]
+    return [binned(lab.pulses, axes, lab.pulses[:, column]) for column in (3, 4, 5)]
+
+
+@pytest.mark.parametrize("span", [{"run": 1}, {"pulses": (603, 752)}])
+def test_every_slice_has_its_own_counts_charge_and_monitor_while_processes_die(stormy, span):
+    for name, axes in AXES.items():
+        found = stormy.view.histogram(name, **span)
+        np.testing.assert_array_equal(found.counts, binned(stormy.events, axes), name)
+        a, b, monitor = exposures(stormy, name)
+        assert found.counts.sum() > 3000
+        assert (a != b).any()
+        if name == "both":
+            np.testing.assert_allclose(found.slices.charge_uah, [a, b], 1e-12)
+            np.testing.assert_allclose(found.slices.monitors["m"][0], monitor, 1e-12)
+            with np.errstate(invalid="ignore"):
+                expected = found.counts / np.array([a, a, b, b])[..., None]
+            np.testing.assert_allclose(found.normalised(), expected, 1e-12)
+        else:
+            np.testing.assert_allclose(found.slices.charge_uah, np.where(a == b, a, np.nan), 1e-12)
+
+
+def test_a_csv_file_and_an_export_divide_each_slice_by_its_own(stormy, tmp_path):
+    def normalised(name, *options):
+        text = stormy.cluster.run("histogram", "csv", "x", name, "--run", 1, *options).stdout
+        return [float(row["normalised"] or "nan") for row in csv.DictReader(io.StringIO(text))]
+
+    for name in "time", "both":
+        expected = stormy.view.histogram(name, run=1).normalised("m").ravel()
+        np.testing.assert_allclose(normalised(name, "--normalise", "m"), expected, 1e-12)
+    a, b, monitor = exposures(stormy, "both")
+    joined = np.where((a.sum(0) == b.sum(0)) & (a.sum(0) > 0), a.sum(0), np.nan)
+    counts = binned(stormy.events, AXES["both"])
+    np.testing.assert_allclose(
+        normalised("both", "--map", "--normalise", "charge"),
+        (counts.sum((0, 1)) / joined[:, None]).ravel(),
+        1e-12,
+    )
+
+    stormy.cluster.run("export", "x", "--run", 1, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as root:
+        np.testing.assert_array_equal(root["entry/both_histogram/counts"], counts)
+        slices = root["entry/slice_exposures/both_histogram"]
+        np.testing.assert_allclose(slices["b/proton_charge"], b, 1e-12)
+        np.testing.assert_array_equal(slices["m/counts"], monitor)
+
+
+def test_periods_and_a_sensors_slices_have_exactly_their_own_pulses(start_cluster):
+    """Period 0 has 100 counts in 1 uAh, and period 1 has 900 in 3."""
+    with open_lab(start_cluster, SLICED) as lab:
+        lab.view.start_run(at=600, seconds=100 / 60)
+        for pulse in range(594, 708):
+            if pulse == 650:
+                lab.flush()
+                axes = [halvard.Axis("period", 0, 2, 2), halvard.Axis("run_time", 0, 2, 2)]
+                lab.view.set_histogram("added", axes=axes, backfill=True)
+                with pytest.raises(halvard.RefusedError, match="needs a sensor"):
+                    lab.view.set_description({"sensor/t": None})
+            period = pulse % 2
+            events = {"a": ([0] * (2, 18)[period], [9] * (2, 18)[period])}
+            lab.play(pulse, events, (0.02, 0.06)[period], period=period)
+            lab.read(pulse, **{594: {"t": 5}, 640: {"t": 10}, 670: {"t": 5}}.get(pulse, {}))
+    lab.finish()
+    down, up = lab.view.histogram("spin", run=1).normalised().sum(axis=1)
+    assert (down, (up - down) / (up + down)) == pytest.approx((100, 0.5))
+    heat = lab.view.histogram("heat", run=1)
+    assert (heat.slices.pulses.tolist(), heat.axes[0].unit) == ([70, 30], "K")
+    assert heat.slices.charge_uah == pytest.approx([2.8, 1.2])
+    assert lab.view.histogram("added", run=1).slices.pulses.tolist() == [[30, 20], [30, 20]]
+
+    by_heat = [halvard.Axis("sensor", 5, 15, 2, sensor="t"), halvard.Axis("period", 0, 2, 2)]
+    lab.view.reduce("again", run=1, axes=by_heat, seconds=(0, 1))
+    again = lab.view.histogram("again", run=1)
+    assert again.slices.pulses.tolist() == [[20, 20], [10, 10]]
+    assert again.normalised().ravel() == pytest.approx([100, 300, 100, 300])
+    lab.finish()
+
+
+def test_a_silent_sensor_holds_up_only_its_own_histograms(start_cluster):
+    def totals(**span):
+        return [lab.view.histogram(one, **span).counts.sum() for one in ("plain", "heat", "huge")]
+
+    with open_lab(start_cluster, SLICED, ("sample", "other")) as lab:
+        lab.view.start_run(at=600, seconds=6)
+        lab.read(600, t=7)
+        for pulse in range(600, 960):
+            lab.play(pulse, {"a": ([0], [9])})
+        lab.read(659)
+        lab.flush()
+        wait_for(lambda: totals(run=1) == [360, 60, 60], "all that does not need the sensor")
+        lab.cluster.stop()
+        lab.cluster.start()
+        lab.read(959)
+        # The large one keeps a window for 30 more.
+        wait_for(lambda: totals(run=1) == [360, 360, 60 + 31 * 6], "the waiting windows")
+        assert totals(since=600) == totals(last=6) == totals(run=1)
+        assert not lab.view.histogram("heat", run=1).complete
+    lab.finish()
+    assert np.nansum(lab.view.histogram("huge", run=1).normalised()) == 1
+
+
+@pytest.fixture(scope="module")
+def moved(start_shared_cluster):
+    """The crystal stands at 0 degrees for 1 pulse and at 90 for 99. The arm goes from 0 to 2."""
+    with open_lab(start_shared_cluster, MOTORS) as lab:
+        lab.view.start_run(at=600, seconds=100 / 60)
+        moves = {600: {"omega": -0.1, "arm": 0.001}, 601: {"omega": 89.9}, 613: {"arm": 2}}
+        for pulse in range(600, 702):
+            if pulse == 642:
+                lab.flush()
+                wait_for(
+                    lambda: {"position/omega", "position/arm"} <= set(lab.view.changes()["parts"]),
+                    "the description to follow",
+                )
+            events = {"a": ([0], [TWO_ANGSTROM_NS]), "b": ([2], [TWO_ANGSTROM_NS])}
+            lab.play(pulse, events | {"m": ([0, 0], [5, 5])})
+            lab.read(pulse, **moves.get(pulse, {}))
+            if pulse == 600:
+                lab.flush()
+    lab.finish()
+    return lab
+
+
+def test_no_count_is_placed_by_a_geometry_that_lagged_its_motor(moved):
+    assert moved.view.histogram("plain", run=1).counts.sum() == 200
+    hl, q = (moved.view.histogram(name, run=1) for name in ("hl", "q"))
+    # A quarter turn takes (-2, 0, 2) to (-2, 0, -2). Without the offset, l would be two bins away.
+    assert np.argwhere(hl.counts).tolist() == [[1, 500]]
+    assert 58 <= hl.counts.sum() < 99
+    # Q is 0.110 at 2 degrees, and 0.219 at 4.
+    assert np.flatnonzero(q.counts).tolist() == [10, 21]
+    assert q.counts[0, 10] == 12
+    for histogram in hl, q, moved.view.histogram("q", pulses=(600, 699)):
+        assert histogram.normalised().sum() == pytest.approx(1)
+        assert histogram.normalised("m").sum() == pytest.approx(0.5)
+    assert "motor" in [order["by"] for order in moved.view.orders()]
+
+
+def test_reducing_again_places_each_pulse_by_its_motors_own_readings(moved):
+    for name in "hl", "q":
+        live = moved.view.histogram(name, run=1)
+        moved.view.reduce(f"{name}2", run=1, axes=live.axes, banks=[{"hl": "a", "q": "b"}[name]])
+    hl, q = (moved.view.histogram(name, run=1).counts for name in ("hl2", "q2"))
+    assert (hl[1, 2500], hl[1, 500], hl.sum()) == (1, 99, 100)
+    assert (q[10], q[21], q.sum()) == (13, 87, 100)
+    moved.finish()
+
+
+def test_slow_neutrons_that_arrive_during_skipped_ids_have_a_slice(start_cluster):
+    with open_lab(start_cluster, "wavelength_start = 3\nperiod_distance = 5" + SLICED) as lab:
+        lab.view.start_run(at=600, seconds=1)
+        lab.view.set_histogram("all", axes=[halvard.Axis("sensor", 0, 2, 2, sensor="t")])
+        for pulse in range(600, 667):
+            if pulse % 2 == 0:
+                lab.play(pulse, {})
+            else:
+                lab.sources["a"].send_events(pulse, [0], [1000], last=True)
+            lab.read(pulse, t=pulse >= 621)
+    lab.finish()
+    live = lab.view.histogram("all", run=1)
+    lab.view.reduce("again", run=1, axes=live.axes)
+    assert live.counts.tolist() == lab.view.histogram("again", run=1).counts.tolist() == [10, 20]
+    lab.finish()
+
+
+POSITIONS = """
+import sys, scippnexus
+with scippnexus.File(sys.argv[1]) as file:
+    bank = file["entry/instrument/b"][()]
+moves = scippnexus.compute_positions(bank, store_transform="moves")["moves"]
+assert moves.sizes == {"time": 2}
+coords = next(one for one in bank.values() if "x_pixel_offset" in getattr(one, "coords", ())).coords
+pixel = [coords[f"{axis}_pixel_offset"].values.flat[0] for axis in "xyz"]
+for move in moves.values:
+    print((move @ [*pixel, 1])[0])
+"""
+
+
+@pytest.mark.skipif("HALVARD_CONDA_PYTHON" not in os.environ, reason="it needs scippnexus")
+def test_another_reader_of_an_export_finds_the_arm_where_its_motor_was(moved, tmp_path):
+    moved.cluster.run("export", "x", "--run", 1, "--output", tmp_path / "run.nxs")
+    command = [os.environ["HALVARD_CONDA_PYTHON"], "-c", POSITIONS, tmp_path / "run.nxs"]
+    sines = np.array(subprocess.check_output(command, text=True).split(), float)
+    assert np.degrees(np.arcsin(sines)) == pytest.approx([2.001, 4])
