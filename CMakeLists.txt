@@ -33,6 +33,7 @@ include(cmake/kafka.cmake)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/ops/cli/*.cpp)
 set(bridge_source ${PROJECT_SOURCE_DIR}/src/adapters/kafka/bridge_main.cpp)
+file(GLOB epics_sources CONFIGURE_DEPENDS src/adapters/epics/program/*.cpp)
 include(cmake/unity.cmake)
 include(cmake/layers.cmake)
 
@@ -44,6 +45,7 @@ target_compile_definitions(halvard PRIVATE HALVARD_VERSION="${PROJECT_VERSION}")
 add_executable(halvard-bridge ${bridge_source})
 target_link_libraries(halvard-bridge PRIVATE halvard_adapters)
 add_dependencies(halvard halvard-bridge)
+include(cmake/epics.cmake)
 
 if(NOT HALVARD_SANITIZE)
   include(cmake/install.cmake)

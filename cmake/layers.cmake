@@ -5,7 +5,7 @@ set(layers base runtime model compute formats storage pipeline platform cluster 
 set(below halvard_dependencies)
 foreach(layer ${layers})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${layer}/*.cpp)
-  list(REMOVE_ITEM sources ${cli_sources} ${bridge_source})
+  list(REMOVE_ITEM sources ${cli_sources} ${bridge_source} ${epics_sources})
   add_library(halvard_${layer} STATIC ${sources})
   target_include_directories(halvard_${layer} PUBLIC src)
   target_link_libraries(halvard_${layer} PUBLIC ${below})

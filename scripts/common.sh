@@ -84,6 +84,16 @@ conda_prefix() {
   echo "$prefix"
 }
 
+# epics_base: prints the folder of $EPICS_BASE, or else of conda-forge's EPICS Base.
+epics_base() {
+  local prefix
+  if compgen -G "${EPICS_BASE-}/lib/*/libdbCore.a" >/dev/null; then
+    echo "$EPICS_BASE"
+  else
+    prefix=$(conda_prefix epics-base=7.0.9 epics-base-static-libs=7.0.9) && echo "$prefix/epics"
+  fi
+}
+
 # configure FOLDER [CMAKE OPTION...]
 configure() {
   cmake -B "$1" -G Ninja --log-level=WARNING "${@:2}" >/dev/null
@@ -91,11 +101,13 @@ configure() {
 
 # configure_release [CMAKE OPTION...]: with few cores, the first build matters more than the next.
 configure_release() {
-  local unity=() rdkafka
+  local unity=() rdkafka epics
   if [ ! -e build/CMakeCache.txt ] && [ "$cores" -lt 16 ]; then unity=(-DHALVARD_UNITY=ON); fi
   rdkafka=$(conda_prefix 'librdkafka>=2.6.1,<3') ||
     say "Using the system's librdkafka. If it is older than 2.6.1, the bridge will refuse SCRAM."
-  configure build -DCMAKE_BUILD_TYPE=Release -DHALVARD_RDKAFKA="$rdkafka" "${unity[@]}" "$@"
+  epics=$(epics_base) || say "Without micromamba or EPICS_BASE, \`halvard epics\` is left out."
+  configure build -DCMAKE_BUILD_TYPE=Release -DHALVARD_RDKAFKA="$rdkafka" \
+    -DHALVARD_EPICS_BASE="$epics" "${unity[@]}" "$@"
 }
 
 # compile FOLDER [TARGET...]: a compiler can take 2 GiB, so memory limits the jobs too.

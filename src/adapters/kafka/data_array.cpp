@@ -10,13 +10,12 @@
 #include "compute/events/buffer.hpp"
 #include "kafka/messages_generated.h"
 #include "model/instrument/histogram.hpp"
+#include "sdk/client/picture.hpp"
 
 namespace halvard::kafka {
 namespace {
 
 using nlohmann::json;
-
-constexpr size_t kPrefixBytes = 8;
 
 class DataArray {
  public:
@@ -105,10 +104,7 @@ std::vector<double> charges_of(const Instrument& instrument, const json& header,
 
 std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view picture,
                                   int64_t time_ns) {
-  if (picture.size() < kPrefixBytes) throw Error("a picture is cut short");
-  const size_t length = load_bytes<uint32_t>(reinterpret_cast<const uint8_t*>(&picture[4]));
-  const json header = json::parse(picture.substr(kPrefixBytes, length));
-  const std::string_view cells = picture.substr(kPrefixBytes + length);
+  const auto [header, cells] = client::parse_picture(picture);
   const json& histogram = header.at("histogram");
   std::vector<Bytes> messages;
   if (header.at("first_pulse").is_null()) return messages;

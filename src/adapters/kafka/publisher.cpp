@@ -7,9 +7,8 @@
 #include "adapters/kafka/client.hpp"
 #include "adapters/kafka/data_array.hpp"
 #include "base/error.hpp"
-#include "cluster/access/cluster_file.hpp"
 #include "model/instrument/spelling.hpp"
-#include "sdk/client/api.hpp"
+#include "sdk/client/filed_api.hpp"
 
 namespace halvard::kafka {
 namespace {
@@ -19,35 +18,6 @@ using nlohmann::json;
 constexpr Duration kPublishRetryWait = 1s;
 constexpr Duration kLastFlush = 5s;
 constexpr size_t kAllHeldFrames = 3000;
-
-/// Each request has the gateways, token and authority that the cluster's file has by then.
-class Gateways {
- public:
-  Gateways(const cluster::Cluster& cluster, std::string instrument)
-      : file_(cluster), instrument_(std::move(instrument)) {
-    follow_file();
-  }
-
-  std::string fetch(const std::string& path) {
-    follow_file();
-    return api_->fetch(path);
-  }
-
-  void move_on() { api_->move_on(); }
-
- private:
-  void follow_file() {
-    auto current = file_.current();
-    if (current == followed_) return;
-    api_ = std::make_unique<client::Api>(client::access_to(*current, instrument_), instrument_);
-    followed_ = std::move(current);
-  }
-
-  cluster::ClusterFile file_;
-  std::string instrument_;
-  std::shared_ptr<const cluster::Cluster> followed_;
-  std::unique_ptr<client::Api> api_;
-};
 
 /// Histograms come and go while a bridge runs, so one that is missing stops nothing else.
 void check_histograms(const json& state, const Config& config) {
@@ -69,9 +39,9 @@ void wait_after(const Error& error) {
 }
 
 /// Nothing while no gateway answers.
-std::optional<json> try_get(Gateways& api, const std::string& path) {
+std::optional<json> try_get(client::FiledApi& api, const std::string& path) {
   try {
-    return json::parse(api.fetch(path));
+    return json::parse(api->fetch(path));
   } catch (const Error& error) {
     wait_after(error);
     return std::nullopt;
@@ -79,9 +49,9 @@ std::optional<json> try_get(Gateways& api, const std::string& path) {
 }
 
 /// As `try_get`. If the next frames are lost, it goes on with those that a gateway still holds.
-std::optional<json> try_poll(Gateways& api, uint64_t after) {
+std::optional<json> try_poll(client::FiledApi& api, uint64_t after) {
   try {
-    return json::parse(api.fetch(fmt::format("/frames?after={}&wait=1", after)));
+    return json::parse(api->fetch(fmt::format("/frames?after={}&wait=1", after)));
   } catch (const client::Refused& refusal) {
     if (!refusal.is_gone()) {
       wait_after(refusal);
@@ -100,11 +70,11 @@ std::optional<json> try_poll(Gateways& api, uint64_t after) {
 }
 
 /// Waits through any outage. Nothing if it is told to stop first.
-std::optional<std::string> fetch_picture(Gateways& api, const std::string& path,
+std::optional<std::string> fetch_picture(client::FiledApi& api, const std::string& path,
                                          const std::atomic<bool>& stop) {
   while (!stop) {
     try {
-      return api.fetch(path);
+      return api->fetch(path);
     } catch (const client::Refused& refusal) {
       if (refusal.is_final()) throw;
       wait_after(refusal);
@@ -115,7 +85,7 @@ std::optional<std::string> fetch_picture(Gateways& api, const std::string& path,
   return std::nullopt;
 }
 
-std::vector<Bytes> messages_for(Gateways& api, const Instrument& instrument, const json& frame,
+std::vector<Bytes> messages_for(client::FiledApi& api, const Instrument& instrument, const json& frame,
                                 const std::string& histogram, const std::atomic<bool>& stop) {
   const uint64_t first = frame.at("first_pulse");
   try {
@@ -164,9 +134,9 @@ class Publisher {
 
 void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument,
                    const Config& config, const std::atomic<bool>& stop) {
-  Gateways api(cluster, instrument.name);
+  client::FiledApi api(cluster, instrument.name);
   // Polls go round all gateways, and pictures stay with the instrument's own.
-  Gateways pictures(cluster, instrument.name);
+  client::FiledApi pictures(cluster, instrument.name);
   Publisher publisher(config);
   std::optional<json> state;
   std::optional<json> last;
@@ -190,7 +160,7 @@ void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument
       }
     }
     seq = answer->at("seq");
-    if (answer->at("frames").empty()) api.move_on();
+    if (answer->at("frames").empty()) api->move_on();
   }
   publisher.finish();
 }

@@ -1,10 +1,6 @@
-#include <unistd.h>
-
-#include <system_error>
-
-#include "base/error.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
+#include "ops/cli/sister_program.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -15,13 +11,11 @@ struct BridgeArguments {
   bool skip_lost = false;
 };
 
-/// Becomes the program of adapters/kafka/bridge_main.cpp, which lies beside this one.
+/// Becomes the program of adapters/kafka/bridge_main.cpp.
 [[noreturn]] void bridge(const cluster::Cluster& cluster, const BridgeArguments& options) {
-  const std::string program =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("halvard-bridge");
-  execl(program.c_str(), program.c_str(), cluster.file.c_str(), options.instrument.c_str(),
-        options.file.c_str(), options.skip_lost ? "--skip-lost" : nullptr, nullptr);
-  throw Error("{} cannot be started: {}", program, std::generic_category().message(errno));
+  std::vector<std::string> words{sister_program("halvard-bridge"), cluster.file, options.instrument, options.file};
+  if (options.skip_lost) words.emplace_back("--skip-lost");
+  become(std::move(words));
 }
 
 Action define_bridge(CLI::App& command) {

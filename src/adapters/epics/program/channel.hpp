@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "adapters/epics/pv_sensor.hpp"
+
+struct connection_handler_args;
+struct event_handler_args;
+struct oldChannelNotify;
+struct oldSubscription;
+
+namespace halvard::epics {
+
+/// Watches one PV by Channel Access. One thread makes, ticks and destroys all channels.
+class Channel {
+ public:
+  /// It is called on any thread, but for one channel never twice at once.
+  using Outlet = std::function<void(const PvSensor::News&, Instant)>;
+
+  Channel(const SensorOfPv& sensor, Outlet outlet);
+  ~Channel();
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  void tick();
+
+ private:
+  static void on_connection(connection_handler_args change);
+  static void on_properties(event_handler_args event);
+  static void on_value(event_handler_args event);
+  static void on_answer(event_handler_args event);
+  void subscribe();
+  void tell(const std::function<PvSensor::News(Instant)>& step);
+
+  Outlet outlet_;
+  oldChannelNotify* id_ = nullptr;
+  /// Only callbacks touch it, and those take turns.
+  std::vector<oldSubscription*> subscriptions_;
+  std::mutex mutex_;
+  PvSensor sensor_;
+};
+
+}  // namespace halvard::epics

@@ -1,0 +1,110 @@
+#include "adapters/epics/program/control.hpp"
+
+#include <boost/asio/post.hpp>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+namespace halvard::epics {
+namespace {
+
+using nlohmann::json;
+
+/// A command outlasts a takeover, but does not act long after its giver has given up.
+constexpr Duration kCommandPatience = 60s;
+constexpr Duration kWaitAfterError = 100ms;
+
+}  // namespace
+
+Control::Control(Ioc& ioc, Display& display, const cluster::Cluster& cluster,
+                 const std::string& instrument)
+    : ioc_(ioc),
+      display_(display),
+      command_api_(cluster, instrument, kCommandPatience),
+      waiting_api_(cluster, instrument) {
+  for (const char* name : {"TITLE", "FIELDS", "PRESET:MONITOR"}) ioc.add_text_setting(name);
+  ioc.add_number_setting("PRESET:SECONDS", "s");
+  ioc.add_number_setting("PRESET:CHARGE", "uAh");
+  ioc.add_number_setting("PRESET:COUNTS", "");
+  const auto add = [&](const char* name, const Ioc::Handler& work) {
+    ioc.add_command(name, [this, work](const Ioc::Done& done) {
+      boost::asio::post(commands_, [work, done] { work(done); });
+    });
+  };
+  add("START", std::bind_front(&Control::start, this, false));
+  add("COUNT", std::bind_front(&Control::start, this, true));
+  const auto add_plain = [&](const char* name, const char* command) {
+    add(name, [this, command](const Ioc::Done& done) {
+      const bool given = give([&] { return json{{"command", command}}; }).has_value();
+      display_.refresh();
+      done(given);
+    });
+  };
+  add_plain("STOP", "stop_run");
+  add_plain("PAUSE", "pause_run");
+  add_plain("RESUME", "resume_run");
+}
+
+json Control::start_command(bool needs_preset) {
+  json preset = json::object();
+  for (const auto& [key, name] : {std::pair("seconds", "PRESET:SECONDS"),
+                                  {"charge_uah", "PRESET:CHARGE"}, {"counts", "PRESET:COUNTS"}}) {
+    const double limit = ioc_.number(name);
+    if (!std::isfinite(limit) || limit < 0) throw Error("{} cannot be {}", name, limit);
+    if (limit > 0) preset[key] = limit;
+  }
+  if (needs_preset && preset.empty())
+    throw Error("COUNT needs PRESET:SECONDS, PRESET:CHARGE or PRESET:COUNTS");
+  if (preset.contains("counts")) {
+    preset["counts"] = static_cast<uint64_t>(std::ceil(std::min(preset["counts"].get<double>(), 1e18)));
+    preset["monitor"] = ioc_.text("PRESET:MONITOR");
+  }
+  const std::string text = ioc_.text("FIELDS");
+  const json fields = text.empty() ? json::object() : json::parse(text, nullptr, false);
+  if (!fields.is_object()) throw Error(R"(FIELDS must be JSON, as in {{"sample": "Si"}})");
+  return {{"command", "start_run"}, {"title", ioc_.text("TITLE")}, {"preset", preset}, {"fields", fields}};
+}
+
+void Control::report(const std::string& message) {
+  if (!message.empty()) spdlog::error("{}", message);
+  ioc_.set_text("MESSAGE", message);
+}
+
+std::optional<json> Control::give(const std::function<json()>& make) {
+  try {
+    json answer = command_api_->command(make());
+    report("");
+    return std::optional<json>(std::in_place, std::move(answer));
+  } catch (const Error& error) {
+    report(error.what());
+    return std::nullopt;
+  }
+}
+
+void Control::start(bool until_finished, const Ioc::Done& done) {
+  const std::optional<json> answer = give([&] { return start_command(until_finished); });
+  display_.refresh();
+  if (!answer) display_.hide_present_run();
+  if (!answer || !until_finished) return done(answer.has_value());
+  boost::asio::post(waits_, [this, done, run = answer->at("run").get<RunId>()] { done(await(run)); });
+}
+
+bool Control::await(RunId run) {
+  for (;;) {
+    try {
+      if (waiting_api_->get(fmt::format("/runs/{}?wait=0.3", run)).at("state") != "finished")
+        continue;
+      if (display_.refresh(run)) return true;
+    } catch (const client::Refused& refusal) {
+      report(refusal.what());
+      if (refusal.is_final()) break;
+    } catch (const Error& error) {
+      report(error.what());
+    }
+    std::this_thread::sleep_for(kWaitAfterError);
+  }
+  display_.hide_present_run();
+  return false;
+}
+
+}  // namespace halvard::epics

@@ -1,0 +1,108 @@
+#include "adapters/epics/program/display.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "sdk/client/picture.hpp"
+
+namespace halvard::epics {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kDisplayPatience = 2s;
+constexpr std::array kStates{"idle", "planned", "running", "paused", "gated", "stopping"};
+
+double state_of(const json& run) {
+  std::string state = run.is_null() || run.at("state") == "finished" ? "idle" : run.at("state");
+  for (const char* held : {"paused", "gated"}) {
+    if (state == "running" && run.at(held)) state = held;
+  }
+  return static_cast<double>(std::ranges::find(kStates, state) - kStates.begin());
+}
+
+}  // namespace
+
+Display::Display(Ioc& ioc, const cluster::Cluster& cluster, const std::string& instrument)
+    : ioc_(ioc), api_(cluster, instrument, kDisplayPatience), number_names_{"STATE", "LIVE"} {
+  ioc.add_choice("STATE", kStates);
+  ioc.add_choice("LIVE", std::array{"no", "yes"});
+  const std::map<std::string, std::string> units{
+      {"RUN", ""}, {"COUNTS", ""}, {"CHARGE", "uAh"}, {"SECONDS", "s"}, {"GAPS", ""}};
+  for (const auto& [name, unit] : units) ioc.add_number(*number_names_.insert(name).first, unit);
+  ioc.add_text("RUN:TITLE");
+  ioc.add_text("RUN:FILE");
+  ioc.add_text("MESSAGE");
+}
+
+Display::Numbers Display::numbers_of(const json& run) {
+  const json& exposure = run.at("exposure");
+  Numbers numbers{{"RUN", run.at("id")},
+                  {"COUNTS", exposure.at("counts")},
+                  {"CHARGE", exposure.at("charge_uah")},
+                  {"SECONDS", exposure.at("seconds")},
+                  {"GAPS", run.at("gaps").size() + run.at("lost").size()}};
+  for (const auto& [name, counts] : exposure.at("monitors").items())
+    numbers["MONITOR:" + name] = counts;
+  for (const json& histogram : run.at("histograms")) {
+    // A region that was made or changed during the run has no count for all of it.
+    if (histogram.at("region_pixels") == 0) continue;
+    const std::string name = histogram.at("name");
+    const std::string picture =
+        api_->fetch(fmt::format("/histograms/{}?sum=run:{}&columns=1&rows=1", name, present_));
+    const json header = client::parse_picture(picture).header;
+    if (header.at("first_pulse") == run.at("first_pulse") &&
+        header.at("exposure").at("pulses") >= exposure.at("pulses")) {
+      numbers["REGION:" + name] = header.at("total");
+    }
+  }
+  return numbers;
+}
+
+void Display::show(const Numbers& numbers, const json& run) {
+  for (const std::string& name : numbers | std::views::keys) number_names_.insert(name);
+  const auto show_number = [&](const std::string& name) {
+    ioc_.set_number(name, numbers.contains(name) ? std::optional(numbers.at(name)) : std::nullopt);
+  };
+  const auto text = [&](const char* place) -> std::optional<std::string> {
+    if (run.is_null()) return std::nullopt;
+    const json::json_pointer pointer(place);
+    return run.contains(pointer) && run.at(pointer).is_string() ? run.at(pointer).get<std::string>() : "";
+  };
+  ioc_.set_text("RUN:TITLE", text("/title"));
+  ioc_.set_text("RUN:FILE", text("/file/path"));
+  for (const std::string& name : number_names_) {
+    if (name != "STATE") show_number(name);
+  }
+  // It comes last, so that whoever waits for "idle" then reads final counts.
+  show_number("STATE");
+}
+
+bool Display::refresh(std::optional<RunId> run) {
+  const std::scoped_lock lock(mutex_);
+  try {
+    const json state = api_->state();
+    if (!run && !state.at("run").is_null()) run = state.at("run").at("id").get<RunId>();
+    if (!run && !state.at("last_run").is_null()) run = state.at("last_run").get<RunId>();
+    const json record = run ? api_->get(fmt::format("/runs/{}", *run)) : json();
+    present_ = run.value_or(kNoRun);
+    const bool shown = run && present_ != hidden_;
+    Numbers numbers = shown ? numbers_of(record) : Numbers();
+    numbers["STATE"] = state_of(record);
+    numbers["LIVE"] = state.at("live") ? 1 : 0;
+    show(numbers, shown ? record : json());
+    return true;
+  } catch (const Error& error) {
+    show({}, json());
+    ioc_.set_text("MESSAGE", error.what());
+    return false;
+  }
+}
+
+void Display::hide_present_run() {
+  const std::scoped_lock lock(mutex_);
+  hidden_ = present_;
+  show({}, json());
+}
+
+}  // namespace halvard::epics

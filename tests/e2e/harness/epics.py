@@ -1,0 +1,104 @@
+"""A real IOC, `halvard epics` and a cluster, in a network namespace of their own."""
+
+import contextlib
+import os
+import platform
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from .network import Network
+from .program import PATIENCE, Child, wait_for
+
+BASE = Path(os.environ.get("HALVARD_EPICS_BASE") or "/nonexistent")
+TOOLS = BASE / "bin" / f"linux-{platform.machine()}"
+IOC_PORT, OWN_PORT = 15064, 15066
+VARIABLES = {
+    "EPICS_CA_AUTO_ADDR_LIST": "NO",
+    "EPICS_CA_ADDR_LIST": f"127.0.0.1:{IOC_PORT} 127.0.0.1:{OWN_PORT}",
+    "EPICS_CAS_INTF_ADDR_LIST": "127.0.0.1",
+    "EPICS_CAS_AUTO_BEACON_ADDR_LIST": "NO",
+    "EPICS_CAS_BEACON_ADDR_LIST": "127.0.0.1",
+    "EPICS_CAS_SERVER_PORT": str(OWN_PORT),
+}
+RECORDS = """
+record(ao, "BL7:OMEGA") { field(EGU, "deg") field(VAL, "0") field(PINI, "YES") }
+record(ao, "BL7:T") {
+  field(EGU, "K") field(VAL, "4.2") field(PINI, "YES")
+  field(HIGH, "300") field(HSV, "MINOR") field(HIHI, "1000") field(HHSV, "INVALID")
+}
+record(stringout, "BL7:SAMPLE") { field(VAL, "MnF2") field(PINI, "YES") }
+record(bo, "BL7:SHUTTER") { field(ZNAM, "Shut") field(ONAM, "Open") field(VAL, "1") field(PINI, "YES") }
+record(waveform, "BL7:TRACE") { field(FTVL, "DOUBLE") field(NELM, "8") }
+"""
+
+
+class Beamline:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.ioc = self.bridge = None
+        self.repeater = self._spawn("caRepeater")
+
+    def _spawn(self, tool, *arguments):
+        env = self.cluster.env | {"EPICS_CAS_SERVER_PORT": str(IOC_PORT)}
+        return Child([TOOLS / tool, *arguments], self.cluster.directory / f"{tool}.log", env)
+
+    def start_ioc(self):
+        records = self.cluster.directory / "beamline.db"
+        records.write_text(RECORDS)
+        self.ioc = self._spawn("softIoc", "-D", BASE / "dbd/softIoc.dbd", "-S", "-d", records)
+        wait_for(lambda: self.get("BL7:T"), "the IOC")
+
+    def start_bridge(self, *options):
+        self.bridge = self.cluster.spawn("epics", self.cluster.name, "--prefix", "H:", *options)
+
+        def serves():
+            assert self.bridge.running(), self.bridge.errors()
+            return self.get("H:STATE.SEVR") == "NO_ALARM"
+
+        wait_for(serves, "the instrument's PVs")
+
+    def tool(self, name, *arguments):
+        command = [TOOLS / name, *map(str, arguments)]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        return subprocess.Popen(command, env=self.cluster.env, text=True, **pipes)
+
+    def get(self, pv):
+        """Its value as text, or None. A name that ends in `$` is a long text."""
+        caget = self.tool("caget", "-t", "-S", "-g", "17", pv)
+        shown, _ = caget.communicate()
+        return shown.strip() if caget.returncode == 0 else None
+
+    def start_put(self, pv, value):
+        """The process ends when the write has had its whole effect."""
+        form = ["-S"] if pv.endswith("$") else []
+        return self.tool("caput", "-c", "-w", PATIENCE, *form, "--", pv, value)
+
+    def put(self, pv, value):
+        caput = self.start_put(pv, value)
+        _, errors = caput.communicate()
+        assert caput.returncode == 0, errors
+        assert "timed out" not in errors
+
+    def close(self):
+        for child in (self.ioc, self.repeater):
+            if child:
+                child.stop(signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def beamline(start_cluster, facility):
+    if not TOOLS.is_dir():
+        pytest.skip("HALVARD_EPICS_BASE names no EPICS Base")
+    with contextlib.closing(Network()) as network:
+        try:
+            network.create(["10.0.0.1"])
+        except OSError as error:
+            pytest.skip(f"no network namespaces here: {error}")
+        with network.inside("10.0.0.1"):
+            cluster = start_cluster(text=facility, env=VARIABLES)
+            with contextlib.closing(Beamline(cluster)) as line:
+                line.start_ioc()
+                yield line

@@ -1,0 +1,57 @@
+"""Runs are shown and steered by PVs."""
+
+import halvard
+from harness.program import PATIENCE, wait_for
+
+
+def test_nobody_may_write_until_the_operator_allows_it(line):
+    line.start_bridge()
+    for pv in ("H:START", "H:COUNT", "H:PRESET:SECONDS", "H:COUNTS", "H:START.ASG"):
+        assert "denied" in line.start_put(pv, 1).communicate()[1]
+    line.bridge.stop()
+    line.start_bridge("--allow-commands")
+    for pv in ("H:COUNTS", "H:START.FLNK"):
+        assert "denied" in line.start_put(pv, 1).communicate()[1]
+    assert line.cluster.api("runs")["runs"] == []
+
+
+def test_a_write_to_count_ends_when_the_points_final_counts_can_be_read(line):
+    line.start_bridge("--allow-commands")
+    instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
+    instrument.add_histogram("peak", region=halvard.Region.rectangle("a", 10, 10, 20, 20))
+    line.put("H:TITLE.VAL$", "Si at 300 K, in a title that is over forty letters long")
+    line.put("H:FIELDS.VAL$", '{"sample": "Si"}')
+    line.put("H:PRESET:SECONDS", 0.5)
+    line.put("H:COUNT", 1)
+    shown = {name: float(line.get(f"H:{name}")) for name in ("COUNTS", "CHARGE", "MONITOR:m")}
+    run = line.cluster.api("runs/1")
+    exposure = run["exposure"]
+    assert list(shown.values()) == [exposure["counts"], exposure["charge_uah"], exposure["monitors"]["m"]]
+    assert (run["state"], run["fields"], exposure["pulses"]) == ("finished", {"sample": "Si"}, 30)
+    assert (line.get("H:STATE"), line.get("H:RUN:TITLE.VAL$")) == ("idle", run["title"])
+    assert float(line.get("H:REGION:peak")) == line.cluster.bins("peak", "run:1")[0].sum() > 0
+
+    line.put("H:FIELDS.VAL$", "sample=Si")
+    line.put("H:COUNT", 1)
+    assert "FIELDS must be JSON" in line.get("H:MESSAGE.VAL$")
+    wait_for(lambda: line.get("H:STATE.SEVR") == "NO_ALARM", "the next refresh")
+    assert (line.get("H:COUNT.SEVR"), line.get("H:COUNTS")) == ("INVALID", "nan")
+
+
+def test_a_run_is_paused_resumed_and_stopped_while_a_write_waits(line):
+    line.start_bridge("--allow-commands")
+    line.put("H:PRESET:SECONDS", 500)
+    count = line.start_put("H:COUNT", 1)
+    for command, state in ((None, "running"), ("H:PAUSE", "paused"), ("H:RESUME", "running")):
+        if command:
+            line.put(command, 1)
+        wait_for(lambda state=state: line.get("H:STATE") == state, state)
+    with line.cluster.paused(*line.cluster.status("gateway")):
+        wait_for(lambda: line.get("H:COUNTS.SEVR") == "INVALID", "the counts to be unknown")
+    assert count.poll() is None
+    line.put("H:STOP", 1)
+    count.communicate()
+    assert count.returncode == 0
+    run = line.cluster.api("runs/1")
+    assert (run["state"], len(run["paused_pulses"])) == ("finished", 1)
+    assert float(line.get("H:COUNTS")) == run["exposure"]["counts"]
