@@ -18,7 +18,7 @@ install(TARGETS halvard_source EXPORT halvard
 # Programs include <halvard/source/source.hpp>. The rest is what its declarations need.
 install(FILES src/sdk/source/source.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/halvard/source)
 foreach(header base/bytes base/codec base/error base/ids base/pulse_ranges base/time formats/batch
-               formats/piece_listing formats/readings)
+               formats/moment formats/piece_listing formats/readings)
   get_filename_component(folder ${header} DIRECTORY)
   install(FILES src/${header}.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/halvard/${folder})
 endforeach()

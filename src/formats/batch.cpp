@@ -47,7 +47,7 @@ size_t weight_of(const Batch& batch) {
       kOverhead + batch.blocks.size() +
       kItemBytes * (batch.pulses.size() + batch.lost.size() + batch.manifest.pieces.size());
   for (const Reading& reading : batch.readings)
-    weight += kItemBytes + reading.name.size() + (reading.unit ? reading.unit->size() : 0);
+    weight += kItemBytes + reading.text_bytes();
   return weight + batch.omission.size() + (batch.cursor ? batch.cursor->size() : 0);
 }
 

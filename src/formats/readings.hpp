@@ -3,6 +3,7 @@
 // What sources send besides events.
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -55,6 +56,12 @@ enum class Placing : uint8_t {
 
 inline constexpr std::array kPlacingNames{"exact", "estimated", "late", "unplaced"};
 
+/// What a control system says of a reading. The first four are EPICS's severities.
+enum class Alarm : uint8_t { kNone, kMinor, kMajor, kInvalid, kDisconnected };
+
+inline constexpr std::array kAlarmNames{"none", "minor", "major", "invalid", "disconnected"};
+inline constexpr size_t kMaxReadingTextBytes = 255;
+
 struct Reading {
   Pulse pulse;
   std::string name;
@@ -68,7 +75,7 @@ struct Reading {
   /// cannot tell which sensor was meant.
   std::optional<std::string> unit;
 
-  // A source sets these three only to play recorded readings, and none of the rest.
+  // A source sets these three only to play recorded readings, and not the three after them.
   Placing placement = Placing::kExact;
   /// If it `has_range`, its own pulse is one of these two or between them. An era's first and
   /// last IDs stand for no bound.
@@ -81,6 +88,12 @@ struct Reading {
   /// Once it is in force, the time on timing's clock from which its age counts. 0 if not known.
   int64_t read_ns = 0;
 
+  /// A source may set these two as well. With a text, `value` is NaN unless it numbers that text.
+  std::optional<std::string> text;
+  /// From `kInvalid` on, the reading is not valid.
+  Alarm alarm = Alarm::kNone;
+
+  size_t text_bytes() const { return name.size() + (unit ? unit->size() : 0) + (text ? text->size() : 0); }
   bool has_range() const { return placement == Placing::kEstimated || placement == Placing::kLate; }
   /// The IDs that bound its range, as far as it has one and they are known.
   std::optional<uint64_t> earliest_id() const {
@@ -92,15 +105,16 @@ struct Reading {
   /// Compares what was read, and where it is placed.
   bool operator==(const Reading& other) const {
     const auto said = [](const Reading& one) {
-      return std::tie(one.pulse, one.name, one.value, one.time_ns, one.valid, one.placement,
+      return std::tie(one.pulse, one.name, one.text, one.alarm, one.time_ns, one.valid, one.placement,
                       one.earliest, one.latest);
     };
-    return said(*this) == said(other);
+    return said(*this) == said(other) && (value == other.value || (std::isnan(value) && std::isnan(other.value)));
   }
   MSGPACK_DEFINE(pulse, name, value, time_ns, valid, unit, placement, earliest, latest, generation,
-                 of_other_sensor, read_ns)
+                 of_other_sensor, read_ns, text, alarm)
 };
 
 }  // namespace halvard
 
 MSGPACK_ADD_ENUM(halvard::Placing)
+MSGPACK_ADD_ENUM(halvard::Alarm)

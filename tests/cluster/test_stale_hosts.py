@@ -433,7 +433,7 @@ def test_an_empty_host_that_starts_first_after_new_credentials_joins(loopback_ho
     wait_for(lambda: hosts.ups[2].lines, "the empty host")
     hosts.start_all(1)
     hosts.says("Nothing is wrong")
-    assert "joining the other hosts' cluster" in hosts.ups[2].errors()
+    assert "Its data directory is new" in hosts.ups[2].errors()
 
 
 def start_emptied_host_first(hosts, number):

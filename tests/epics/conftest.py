@@ -25,6 +25,6 @@ sensor = [
 def line(start_cluster):
     """A beamline with beam, and no `halvard epics` yet."""
     with beamline(start_cluster, FACILITY) as made:
-        made.cluster.start_generator(600, rate="20k", run=False)
+        made.cluster.start_generator(600, "--sources", "timing,a,m", rate="20k", run=False)
         wait_for(made.cluster.frames, "beam")
         yield made

@@ -46,7 +46,7 @@ TEST_F(APv, KeepsTheIocsTimeAndAlarm) {
 TEST_F(APv, InAnotherUnitHasNoValueUntilThatIsMended) {
   const PvSensor::News news = connect("mK");
   EXPECT_FALSE(news.reading->valid);
-  EXPECT_THAT(sensor.take(Properties{"degC"}, now).error, HasSubstr(R"(BL7:T is in "degC")"));
+  EXPECT_THAT(sensor.take(Properties{"degC"}, now).error, HasSubstr("BL7:T is in 'degC'"));
   EXPECT_EQ(pass(20, true).error, "");
   EXPECT_TRUE(sensor.take(Properties{"K"}, now).reading->valid);
 }

@@ -36,7 +36,7 @@ def test_numbers_texts_and_alarms_reach_frames_files_and_replays(line, start_clu
     wait_for_value(line, "shutter", 1, text="Open")
     instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
     run = instrument.start_run()
-    wait_for(lambda: line.cluster.frames()[-1]["run"] == run.id, "the run to begin")
+    wait_for(lambda: line.cluster.frames()[-1]["run"] == run, "the run to begin")
     line.put("BL7:SAMPLE", "<b>Fe₃O₄</b>")
     line.put("BL7:T", 350)
     wait_for_value(line, "temperature", 350, alarm="minor")
@@ -44,7 +44,7 @@ def test_numbers_texts_and_alarms_reach_frames_files_and_replays(line, start_clu
     wait_for_value(line, "temperature", None)
     instrument.stop_run()
     instrument.wait_for_run(run, PATIENCE)
-    line.cluster.run("export", "x", "--run", run.id, "--output", tmp_path / "first.nxs")
+    line.cluster.run("export", "x", "--run", run, "--output", tmp_path / "first.nxs")
     other = start_cluster(text=line.cluster.config.read_text())
     other.run("replay", tmp_path / "first.nxs", "--instrument", "x", "--run")
     other.audited_run(1)
@@ -86,11 +86,12 @@ def test_a_wrong_pv_is_named_and_can_be_mended_while_it_runs(line):
     line.cluster.run("reload")
     for error in (
         "the PV BL7:NOTHING was not found",
-        'the PV BL7:OMEGA is in "deg", but the sensor is in "rad"',
+        "the PV BL7:OMEGA is in 'deg', but the sensor is in 'rad'",
         "the PV BL7:TRACE is an array",
     ):
         wait_for(lambda error=error: error in line.bridge.errors(), error)
-    wait_for(lambda: "the PV BL7:" in line.cluster.run("status", check=False).stdout, "the status")
+    line.cluster.run("run", "start", "x")
+    wait_for(lambda: "the PV BL7:" in str(line.cluster.api("runs/1")["omissions"]), "the run to tell")
     for sensor in ("omega", "temperature", "label"):
         wait_for_value(line, sensor, None)
     wait_for_value(line, "shutter", 1, text="Open")

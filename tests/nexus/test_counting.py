@@ -191,7 +191,7 @@ def test_one_wild_pulse_time_is_mended(play, pulse, seconds):
         add_log(data.parent, "proton_charge", times, CHARGE)
 
     run = play(spoil)
-    assert (run.image, run["duration"]) == (image_of(...), pytest.approx(1.45))
+    assert (run.image, run["duration"]) == (image_of(...), pytest.approx(1.5))
     assert run["DASlogs/proton_charge/value"] == list(CHARGE)
 
 

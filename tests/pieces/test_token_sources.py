@@ -12,6 +12,7 @@ from harness import wait_for
 from harness.program import PATIENCE
 
 HELLO, OPEN, CHALLENGE, WELCOME, PARCEL, DROPPED = 0x003, 0x301, 0x302, 0x304, 0x305, 0x308
+PROTOCOL = 1
 
 
 @pytest.fixture(scope="module")
@@ -55,7 +56,8 @@ class Forger:
         """Returns the last batch that is settled, the first open pulse, and the life."""
         stamp, incumbent = None, 0
         while True:
-            self.send(OPEN, ["bank1", 77, established, stamp, PATIENCE * 10**9, incumbent])
+            opening = ["bank1", 77, established, stamp, PATIENCE * 10**9, incumbent]
+            self.send(OPEN, [*opening, False, False, None, False, None, PROTOCOL])
             kind, fields = self.receive()
             if kind == WELCOME:
                 return fields[0][0], fields[1][0], fields[4]

@@ -78,11 +78,15 @@ class Reading:
     """It is not known to be of the sensor that has its name in this window."""
     unit: str | None = None
     """That of such a reading, if it is known."""
+    text: str | None = None
+    """With one, `value` is NaN unless it numbers that text."""
+    alarm: Literal["none", "minor", "major", "invalid", "disconnected"] = "none"
 
     @property
     def comes_into_force(self) -> bool:
         """If not, its sensor has no value from its pulse on."""
-        return not (self.other_sensor or self.placement == "unplaced" or math.isnan(self.value))
+        has_value = self.text is not None or not math.isnan(self.value)
+        return has_value and not self.other_sensor and self.placement != "unplaced"
 
     @classmethod
     def from_json(cls, json: Json) -> Reading:
@@ -96,6 +100,8 @@ class Reading:
             json.get("latest_pulse"),
             json.get("other_sensor", False),
             json.get("unit"),
+            json.get("text"),
+            json.get("alarm", "none"),
         )
 
 

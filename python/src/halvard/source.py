@@ -301,24 +301,31 @@ class Source:
     def send_reading(
         self,
         name: str,
-        value: float | None,
+        value: float | str | None,
         pulse: int | None = None,
         time_ns: int | None = None,
         *,
         unit: str | None = None,
+        alarm: str | None = None,
         cursor: str | None = None,
     ) -> int:
         """Sends a sensor's reading, by default for the pulse under way. `None` is "not valid".
 
-        With a `unit`, it is refused if the sensor has another.
+        With a `unit`, it is refused if the sensor has another. An `alarm` is "minor" or "major",
+        or without a value "invalid" or "disconnected".
         """
         reading = {
             "name": str(name),
-            "value": 0 if value is None else _finite("value", value),
             "valid": value is not None,
             "pulse": _whole("pulse", pulse or 0),
             "time_ns": _whole("time_ns", time_ns or 0),
         }
+        if isinstance(value, str):
+            reading["text"] = value
+        elif value is not None:
+            reading["value"] = _finite("value", value)
+        if alarm is not None:
+            reading["alarm"] = str(alarm)
         if unit is not None:
             reading["unit"] = str(unit)
         batch = {"readings": [reading], "monotonic_ns": time.monotonic_ns()}

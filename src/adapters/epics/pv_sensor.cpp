@@ -68,7 +68,7 @@ std::string PvSensor::fault() const {
   if (silent_ticks_ == kTicksUntilSilent)
     return connected_ ? "does not answer" : "was not found: check its name and its IOC";
   if (properties_ && conversion(properties_->unit, sensor_.unit) != Conversion())
-    return fmt::format("is in {:?}, but the sensor is in {:?}", properties_->unit, sensor_.unit);
+    return fmt::format("is in '{}', but the sensor is in '{}'", properties_->unit, sensor_.unit);
   if (sample_ && sample_->text && sample_->text->size() > kMaxReadingTextBytes)
     return fmt::format("has a text of over {} bytes", kMaxReadingTextBytes);
   return {};

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/time.hpp"
@@ -55,6 +56,12 @@ class PvSensor {
   [[nodiscard]] News take(Properties properties, Instant now);
   [[nodiscard]] News take(Sample sample, Instant now, int64_t wall_ns);
   [[nodiscard]] News tick(Instant now);
+  /// The cluster has no value, as after a restart of timing. The next tick gives it again.
+  /// Each run is told anew why it has none.
+  void restate(RunId run) {
+    if (sent_ && sent_->valid) sent_.reset();
+    if (std::exchange(run_, run) != run && run != kNoRun) reported_.clear();
+  }
 
   // Channel Access takes half a minute to notice an IOC that hangs or is cut off, and a PV that
   // does not change is silent too. So the IOC is asked a question at every tick.
@@ -81,6 +88,7 @@ class PvSensor {
   Instant heard_until_;
   std::optional<Reading> sent_;
   std::string reported_;
+  RunId run_ = kNoRun;
 };
 
 }  // namespace halvard::epics

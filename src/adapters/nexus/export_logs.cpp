@@ -108,6 +108,21 @@ void write_doubts(const Node& log, const recount::Run& run, const std::vector<Ro
   log.add(kLatestPulseLog, latest);
 }
 
+void write_texts_and_alarms(const Node& log, const std::vector<Row>& rows) {
+  std::vector<std::string> texts;
+  std::vector<int32_t> alarms;
+  bool any_text = false;
+  for (const auto& [time, reading, pulse] : rows) {
+    const bool has_text = reading != nullptr && reading->valid && reading->text;
+    any_text = any_text || has_text;
+    texts.push_back(has_text ? *reading->text : "");
+    alarms.push_back(reading != nullptr ? static_cast<int32_t>(reading->alarm) : 0);
+  }
+  if (any_text) log.add_texts(kTextLog, texts, {texts.size()});
+  if (std::ranges::count(alarms, 0) < std::ssize(alarms))
+    log.add(kAlarmLog, alarms).set("flag_meanings", fmt::format("{}", fmt::join(kAlarmNames, " ")));
+}
+
 /// It has the readings in this unit, and no value from where one ends or the sensor goes on in
 /// another.
 void write_sensor_log(const Node& log, const recount::Run& run, const std::vector<Row>& all,
@@ -124,13 +139,14 @@ void write_sensor_log(const Node& log, const recount::Run& run, const std::vecto
     rows.push_back({time, own ? reading : nullptr, pulse});
     times.push_back(time);
     values.push_back(own && reading->valid ? reading->value : NAN);
-    valid.push_back(std::isnan(values.back()) ? 0 : 1);
+    valid.push_back(own && reading->valid ? 1 : 0);
     ids.push_back(pulse < run.begin() ? -1 : static_cast<int64_t>(id_of(pulse)));
   }
   write_log_times(log, run, times);
   log.add("value", values).set("units", unit);
   log.add(kPulseIdLog, ids);
-  if (std::ranges::count(valid, 0) > 0) log.add("value_valid", valid);
+  if (std::ranges::count(valid, 0) > 0) log.add(kValidLog, valid);
+  write_texts_and_alarms(log, rows);
   write_doubts(log, run, rows);
 }
 

@@ -332,15 +332,16 @@ void Node::add_link(const std::string& name, const Node& target) const {
   checked(H5Olink(target.id(), id(), name.c_str(), H5P_DEFAULT, H5P_DEFAULT), "add " + name);
 }
 
-Node Node::add_text(const std::string& name, const std::string& text) const {
+Node Node::add_texts(const std::string& name, const std::vector<std::string>& texts, const Shape& shape) const {
   const Id type(make_text_type());
-  const Id space(make_space({}));
   const Id layout(make_layout());
+  const Id space(make_space(shape));
   Node dataset(
       checked(H5Dcreate2(id(), name.c_str(), type, space, H5P_DEFAULT, layout, H5P_DEFAULT),
               "add " + name),
       path_of(name));
-  const std::array letters{text.c_str()};
+  std::vector<const char*> letters(texts.size());
+  std::ranges::transform(texts, letters.begin(), &std::string::c_str);
   checked(H5Dwrite(dataset.id(), type, H5S_ALL, H5S_ALL, H5P_DEFAULT,
                    static_cast<const void*>(letters.data())),
           "write " + name);

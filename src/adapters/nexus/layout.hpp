@@ -50,6 +50,9 @@ inline constexpr const char* kVetoedLog = "vetoed";
 inline constexpr const char* kPulseIdLog = "pulse_id";
 // A sensor's log has these only if its times or pulses are in doubt.
 inline constexpr const char* kStatedTimeLog = "stated_time";
+inline constexpr const char* kTextLog = "text";
+inline constexpr const char* kAlarmLog = "alarm";
+inline constexpr const char* kValidLog = "value_valid";
 inline constexpr const char* kPlacementLog = "placement";
 inline constexpr const char* kEarliestPulseLog = "earliest_pulse_id";
 inline constexpr const char* kLatestPulseLog = "latest_pulse_id";

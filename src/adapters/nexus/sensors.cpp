@@ -22,22 +22,29 @@ bool is_about_pulses(const Node& log, bool exported) {
          (!exported && (log.name() == "pulse_charge" || log.parent().name() == "framelog"));
 }
 
-/// What an export's log states of its readings' pulses. Each is empty unless it has them all.
-struct StatedPulses {
+/// What an export's log states of its readings besides times and values. Each is empty unless it has them all.
+struct Remarks {
   std::vector<int64_t> ids;
   std::vector<int64_t> placements;
   std::vector<int64_t> earliest;
   std::vector<int64_t> latest;
+  std::vector<int64_t> alarms;
+  std::vector<int64_t> valid;
+  std::vector<std::string> texts;
 };
 
-StatedPulses stated_pulses(const Recording& recording, const Node& log, size_t readings) {
+Remarks remarks_in(const Recording& recording, const Node& log, size_t readings) {
   const auto read = [&](const char* name) {
     const std::optional<Node> found = recording.renumbering.empty() ? std::nullopt : log.find(name);
     return found && found->size() == readings ? found->read<int64_t>() : std::vector<int64_t>();
   };
-  StatedPulses stated{read(kPulseIdLog), read(kPlacementLog), read(kEarliestPulseLog),
-                      read(kLatestPulseLog)};
-  if (recording.renumbering.empty() || !log.find(kPlacementLog)) return stated;
+  Remarks stated{read(kPulseIdLog), read(kPlacementLog), read(kEarliestPulseLog),
+                      read(kLatestPulseLog), read(kAlarmLog), read(kValidLog)};
+  if (recording.renumbering.empty()) return stated;
+  if (const std::optional<Node> texts = log.find(kTextLog)) stated.texts = texts->texts();
+  if (!stated.texts.empty() && stated.texts.size() != readings) log.fail("it needs a text for each reading, or none");
+  if (std::ranges::any_of(stated.alarms, [](uint64_t one) { return one >= kAlarmNames.size(); })) log.fail("it has an unknown alarm");
+  if (!log.find(kPlacementLog)) return stated;
   bool sound =
       stated.placements.size() + stated.earliest.size() + stated.latest.size() == 3 * readings;
   for (size_t at = 0; sound && at < readings; ++at) {
@@ -58,7 +65,7 @@ Pulse bound_of(const Recording& recording, int64_t id) {
       renumbered(recording, id).value_or(last + (own - last_id) * recording.stride))};
 }
 
-void add_placement(const Recording& recording, const StatedPulses& stated, size_t at,
+void add_placement(const Recording& recording, const Remarks& stated, size_t at,
                    Reading& reading) {
   if (stated.placements.empty()) return;
   reading.placement = static_cast<Placing>(stated.placements[at]);
@@ -71,7 +78,7 @@ void add_placement(const Recording& recording, const StatedPulses& stated, size_
 /// Of the readings before the first pulse, only the one in force is kept. Returns
 /// how many others had no place.
 size_t place_readings(const Recording& recording, const PulseFinder& finder, const Series& series,
-                      const StatedPulses& stated, SensorLog& sensor) {
+                      const Remarks& stated, SensorLog& sensor) {
   const std::vector<int64_t>& ids = stated.ids;
   std::optional<Reading>& in_force = sensor.in_force;
   size_t unplaced = 0;
@@ -81,6 +88,10 @@ size_t place_readings(const Recording& recording, const PulseFinder& finder, con
         ids.empty() ? finder.id_at(reading.time_ns) : renumbered(recording, ids[at]);
     if (reading.time_ns == kBadTime) reading.time_ns = 0;
     reading.valid = std::isfinite(reading.value);
+    if (!stated.texts.empty() && (stated.valid.empty() || stated.valid[at] != 0)) {
+      if (!std::exchange(reading.valid, true) || !stated.texts[at].empty()) reading.text = stated.texts[at];
+    }
+    if (!stated.alarms.empty()) reading.alarm = static_cast<Alarm>(stated.alarms[at]);
     if (!reading.valid) reading.value = 0;
     add_placement(recording, stated, at, reading);
     if (!pulse) {
@@ -177,7 +188,7 @@ void read_sensors(Recording& recording, const Note& note) {
       skipped.push_back(names[at]);
     } else {
       SensorLog& sensor = recording.sensors.emplace_back(SensorLog{names[at], series->unit});
-      const StatedPulses stated = stated_pulses(recording, logs[at].owner, series->values.size());
+      const Remarks stated = remarks_in(recording, logs[at].owner, series->values.size());
       unplaced += place_readings(recording, finder, *series, stated, sensor);
       any_by_time = any_by_time || (stated.ids.empty() && !sensor.readings.empty());
     }

@@ -144,7 +144,8 @@ class SensorWalk {
   /// Its value has lasted until `end`.
   void add_up(const Held& held, Pulse end) {
     const bool lasted = held.since < end || held.reading.pulse >= window_.begin;
-    if (window_.run != kNoRun && held.sensor != nullptr && held.reading.valid && lasted)
+    const bool is_number = held.reading.valid && !std::isnan(held.reading.value);
+    if (window_.run != kNoRun && held.sensor != nullptr && is_number && lasted)
       sums_.add(*held.sensor, held.reading, {held.since, end});
   }
 
@@ -206,7 +207,7 @@ void add_readings(const Instrument& instrument, const FrameState& frame_state, C
                   Frame& frame) {
   std::vector<Reading> readings = std::exchange(cover.readings, {});
   SensorWalk(instrument, frame_state, cover, frame).walk(readings);
-  if (!readings.empty() && frame.readings.size() + readings.size() > kMaxWindowReadings)
+  if (!readings.empty() && room_for(frame.readings) + room_for(readings) > kMaxWindowReadings)
     frame.gaps[cover.source].unlisted += keep_last_readings(readings);
   std::ranges::move(readings, std::back_inserter(frame.readings));
   if (cover.sensors) judge_sensors(instrument, frame_state, cover, frame);

@@ -25,7 +25,7 @@ size_t held_bytes(const EventReader::Parts& parts) {
 }
 
 size_t held_bytes(const Reading& reading) {
-  return kItemOverheadBytes + reading.name.size();
+  return kItemOverheadBytes + reading.text_bytes();
 }
 
 }  // namespace
@@ -211,6 +211,7 @@ void Assembler::finish(WindowInput& input) {
   describe_sensors(input.settings->revision);
   input.sensors = sensors_;
   input.gaps = std::exchange(tallies_, {});
+  text_room_ = 0;
   input.gaps.unlisted = std::exchange(readings_seen_, 0) - input.readings.size() +
                         std::ranges::count_if(input.readings, is_interruption);
   input.gaps.not_live = take_not_live(input.window);
@@ -259,6 +260,7 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
   }
   data.entries.erase(data.entries.begin(), entry);
   input.bytes += moved;
+  text_room_ += room_for(data.readings) - data.readings.size();
   for (Reading& reading : std::exchange(data.readings, {})) {
     if (!is_interruption(reading)) ++readings_seen_;
     moved += held_bytes(reading);
@@ -271,7 +273,7 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
 void Assembler::thin_readings() {
   if (readings_.empty()) return;
   std::ranges::stable_sort(readings_, {}, &Reading::pulse);
-  if (readings_seen_ > kMaxWindowReadings) keep_last_readings(readings_);
+  if (readings_seen_ + text_room_ > kMaxWindowReadings) keep_last_readings(readings_);
 }
 
 void Assembler::throttle() {

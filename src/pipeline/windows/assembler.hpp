@@ -114,6 +114,7 @@ class Assembler {
   Gaps tallies_;
   std::vector<Reading> readings_;
   size_t readings_seen_ = 0;
+  uint64_t text_room_ = 0;
   /// The source's sensors under this version of the description.
   std::optional<uint64_t> described_;
   std::shared_ptr<const std::map<std::string, Sensor>> sensors_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <ranges>
 #include <set>
 #include <vector>
@@ -11,6 +12,11 @@ namespace halvard {
 /// The most readings that a frame lists, so that it fits an entry. Of a source whose readings would
 /// pass that, it lists each sensor's last. The rest are tallied in `Gaps::unlisted`.
 inline constexpr size_t kMaxWindowReadings = size_t{1} << 18;
+
+/// Towards that limit, a reading with a text counts as five.
+inline size_t room_for(const std::vector<Reading>& readings) {
+  return readings.size() + 4 * std::ranges::count_if(readings, [](const Reading& one) { return one.text.has_value(); });
+}
 
 /// Among a window's readings, one without a name stands for a `Record::interrupted_at`.
 inline bool is_interruption(const Reading& reading) {

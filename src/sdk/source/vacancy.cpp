@@ -58,8 +58,11 @@ std::map<SourceIndex, CommandReply> ask_for_holders(const cluster::Cluster& clus
 Vacancy::Vacancy(const cluster::Cluster& cluster, const Instrument& instrument, const Wish& wish) {
   std::vector<std::string> in_the_way;
   std::string no_start;
+  std::pair<Era, Pulse> newest;
   for (const auto& [source, reply] : ask_for_holders(cluster, instrument, wish)) {
-    untouched_ = std::max(untouched_, reply.at);
+    // A stream that has yet to follow a restart of timing has told nothing of the new era.
+    newest = std::max(newest, {reply.era, reply.at});
+    untouched_ = newest.second;
     no_start += reply.no_start;
     if (wish.displaces) continue;
     replaced_[source] = reply.holder ? reply.holder->session : 0;

@@ -36,8 +36,10 @@ Json value_of(const Reading& reading) {
   return reading.valid ? Json(reading.value) : Json();
 }
 
-/// Adds what is not known of its pulse, if anything.
-void add_placement(const Reading& reading, Json& described) {
+/// Adds any text and alarm, and what is not known of its pulse.
+void add_remarks(const Reading& reading, Json& described) {
+  if (reading.valid && reading.text) described["text"] = *reading.text;
+  if (reading.alarm != Alarm::kNone) described["alarm"] = kAlarmNames.at(static_cast<size_t>(reading.alarm));
   if (reading.placement == Placing::kExact) return;
   described["placement"] = kPlacingNames.at(static_cast<size_t>(reading.placement));
   if (!reading.has_range()) return;
@@ -57,7 +59,7 @@ Json origins_in(const Frame& frame) {
     Json& origin = origins[reading.name] =
         json_object({{"pulse", id_of(reading.pulse)},
                      {"age_s", age_ns < 0 ? Json() : Json(std::round(age_ns / 1e6) / 1e3)}});
-    add_placement(reading, origin);
+    add_remarks(reading, origin);
   }
   return origins;
 }
@@ -234,7 +236,7 @@ Json describe(const Window& window, const std::vector<Reading>& readings) {
                          {"name", reading.name},
                          {"value", value_of(reading)},
                          {"time_ns", time_ns}});
-    add_placement(reading, described.back());
+    add_remarks(reading, described.back());
     if (!reading.of_other_sensor) continue;
     described.back()["other_sensor"] = true;
     described.back()["unit"] = or_null(reading.unit);

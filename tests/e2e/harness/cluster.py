@@ -167,10 +167,13 @@ class Cluster:
 
     def wait_for_health(self):
         """Waits until every process answers and has nothing to complain of."""
-        wait_for(
-            lambda: not any(one["problems"] or one["state"] == "starting" for one in self.status()),
-            "every process to be well",
-        )
+        unwell = []
+
+        def all_are_well():
+            unwell[:] = [one for one in self.status() if one["problems"] or one["state"] == "starting"]
+            return not unwell
+
+        wait_for(all_are_well, ("these processes to be well:", unwell))
 
     @contextlib.contextmanager
     def paused(self, *processes):

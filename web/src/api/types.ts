@@ -135,6 +135,8 @@ export interface SensorGap {
 
 /** A reading has these only if its own pulse is not known exactly. */
 export interface Placed {
+  text?: string;
+  alarm?: "minor" | "major" | "invalid" | "disconnected";
   placement?: "estimated" | "late" | "unplaced";
   earliest_pulse?: Pulse | null;
   latest_pulse?: Pulse | null;

@@ -52,7 +52,7 @@ function SensorChips({ session, shown }: { session: Session; shown: string[] }) 
         const telling = (slot: Slot) => slot.sensors[index] !== null || slot.standing !== "partial";
         const slot = recent.findLast(telling);
         const value = slot?.sensors[index];
-        const { doubt, age } = slot?.remarks?.get(name) ?? {};
+        const { doubt, age, text } = slot?.remarks?.get(name) ?? {};
         return (
           <button
             aria-pressed={shown.includes(name)}
@@ -61,7 +61,7 @@ function SensorChips({ session, shown }: { session: Session; shown: string[] }) 
           >
             <span style={{ color: seriesColour(index) }}>{name}</span>
             <b>
-              {typeof value === "number" ? measured(value, 5) : "–"} <small>{unit}</small>
+              {text ?? (typeof value === "number" ? measured(value, 5) : "–")} <small>{unit}</small>
             </b>
             {doubt && <small class="warn">{doubt}</small>}
             {age && <small>{duration(age)} old</small>}

@@ -127,7 +127,7 @@ export class History {
       const earlier = since && (frame.era - since.era || frame.first_pulse - since.pulse) < 0;
       if (earlier || this.isAhead(frame)) return null;
       const state = stateIn(frame, name);
-      if (state.doubt ?? state.age) (remarks ??= new Map()).set(name, state);
+      if (state.doubt ?? state.age ?? state.text) (remarks ??= new Map()).set(name, state);
       return state.value;
     });
     return { sensors, remarks };

@@ -7,6 +7,7 @@ const FRESH_SECONDS = 10;
 
 export interface SensorState {
   value: number | null;
+  text?: string;
   /** What is not known of the value, or why there is none. */
   doubt?: string;
   /** In seconds, unless it is fresh. */
@@ -29,13 +30,17 @@ export function stateIn(frame: Frame, name: string): SensorState {
   if (frame.sensor_gaps?.some((gap) => gap.sensor === name && gap.last_pulse === frame.last_pulse))
     return { value: null, doubt: "not valid, stale or not watched" };
   const value = reading ? reading.value : frame.in_force[name];
-  if (typeof value !== "number") return { value: null };
   const from = frame.in_force_from?.[name];
   const placed = reading ?? from;
+  if (typeof value !== "number" && placed?.text === undefined) return { value: null };
+  const doubt = [placed?.alarm && `${placed.alarm} alarm`, placed?.placement && doubtOf(placed)]
+    .filter(Boolean)
+    .join(", ");
   const age = reading ? 0 : (from?.age_s ?? 0);
   return {
-    value,
-    ...(placed?.placement && { doubt: doubtOf(placed) }),
+    value: value ?? null,
+    ...(placed?.text !== undefined && { text: placed.text }),
+    ...(doubt && { doubt }),
     ...(age >= FRESH_SECONDS && { age }),
   };
 }

@@ -65,6 +65,11 @@ void Channel::tell(const std::function<PvSensor::News(Instant)>& step) {
   outlet_(step(now), now);
 }
 
+void Channel::restate(RunId run) {
+  const std::scoped_lock lock(mutex_);
+  sensor_.restate(run);
+}
+
 void Channel::tick() {
   bool asks = false;
   tell([&](Instant now) {

@@ -24,6 +24,7 @@ class Channel {
   Channel& operator=(const Channel&) = delete;
 
   void tick();
+  void restate(RunId run);
 
  private:
   static void on_connection(connection_handler_args change);

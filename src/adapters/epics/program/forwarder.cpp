@@ -61,6 +61,12 @@ void Forwarder::follow(const std::vector<SensorOfPv>& sensors) {
   });
 }
 
+void Forwarder::restate(const std::vector<std::string>& sensors, RunId run) {
+  for (const std::string& name : sensors) {
+    if (watched_.contains(name)) watched_.at(name).channel->restate(run);
+  }
+}
+
 void Forwarder::tick() {
   for (const auto& [name, source] : sources_) {
     if (source->failed()) throw Error("the source '{}' has failed: {}", name, source->trouble());

@@ -17,6 +17,7 @@ class Forwarder {
 
   /// `sensors` are all of the instrument's, with or without a PV.
   void follow(const std::vector<SensorOfPv>& sensors);
+  void restate(const std::vector<std::string>& sensors, RunId run);
   /// Throws if a source has failed, as when another program has taken its place.
   void tick();
   /// Leaves each sensor without a value, since nobody watches it any more.

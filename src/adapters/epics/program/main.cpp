@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <future>
+#include <thread>
 
 #include "adapters/epics/program/control.hpp"
 #include "adapters/epics/program/forwarder.hpp"
@@ -15,7 +16,7 @@ namespace halvard::epics {
 namespace {
 
 constexpr Duration kRefreshInterval = 100ms;
-constexpr Duration kDescriptionInterval = 1s;
+constexpr Duration kSurveyInterval = 1s;
 
 std::atomic<bool> stop{false};  // NOLINT(*-avoid-non-const-global-variables)
 
@@ -36,31 +37,57 @@ std::string access_rules(bool allow_commands, const std::string& file) {
                      allow_commands ? "RULE(0, WRITE)" : "");
 }
 
-/// Waits through any outage.
-std::vector<SensorOfPv> sensors_after(Duration wait, client::FiledApi& api) {
-  for (;; wait = kDescriptionInterval) {
-    std::this_thread::sleep_for(wait);
-    try {
-      const nlohmann::json description = api->get("?stale=false");
-      std::vector<SensorOfPv> sensors;
-      for (const nlohmann::json& one : description.at("sensors"))
-        sensors.push_back({one.at("name"), one.at("unit"), one.at("source"), one.value("pv", "")});
-      return sensors;
-    } catch (const Error& error) {
-      spdlog::warn("Waiting for the instrument's description: {}", error.what());
+/// What the cluster says of the sensors.
+struct Survey {
+  std::vector<SensorOfPv> sensors;
+  /// Of the newest complete frame.
+  uint64_t seq = 0;
+  RunId run = kNoRun;
+  /// Those that have no value at its end, unless the survey before saw the same frame.
+  std::vector<std::string> without_value;
+};
+
+Survey survey(client::FiledApi& api, uint64_t seq_before) {
+  Survey found{.seq = seq_before};
+  const nlohmann::json description = api->get("?stale=false");
+  for (const nlohmann::json& one : description.at("sensors"))
+    found.sensors.push_back({one.at("name"), one.at("unit"), one.at("source"), one.value("pv", "")});
+  const nlohmann::json newest = api->get("/frames?last=3");
+  for (const nlohmann::json& frame : newest.at("frames")) {
+    if (!frame.at("complete") || frame.at("seq") <= seq_before) continue;
+    found.seq = frame.at("seq");
+    found.run = frame.at("run").is_null() ? kNoRun : frame.at("run").get<RunId>();
+    found.without_value.clear();
+    for (const nlohmann::json& gap : frame.at("sensor_gaps")) {
+      if (gap.at("last_pulse") == frame.at("last_pulse")) found.without_value.push_back(gap.at("sensor"));
     }
   }
+  return found;
 }
 
-void forward(Forwarder& forwarder, client::FiledApi& api,
-             std::future<std::vector<SensorOfPv>>& sensors) {
-  while (!stop) {
-    if (sensors.wait_for(kTick) == std::future_status::ready) {
-      forwarder.follow(sensors.get());
-      sensors = std::async(std::launch::async, sensors_after, kDescriptionInterval, std::ref(api));
-    } else {
-      forwarder.tick();
+/// It waits through any outage.
+std::future<Survey> survey_after(Duration wait, client::FiledApi& api, uint64_t seq_before) {
+  return std::async(std::launch::async, [wait, &api, seq_before] {
+    for (std::this_thread::sleep_for(wait);; std::this_thread::sleep_for(kSurveyInterval)) {
+      try {
+        return survey(api, seq_before);
+      } catch (const Error& error) {
+        spdlog::warn("Waiting for the instrument's description: {}", error.what());
+      }
     }
+  });
+}
+
+void forward(Forwarder& forwarder, client::FiledApi& api, std::future<Survey>& next) {
+  while (!stop) {
+    if (next.wait_for(kTick) != std::future_status::ready) {
+      forwarder.tick();
+      continue;
+    }
+    const Survey found = next.get();
+    forwarder.follow(found.sensors);
+    forwarder.restate(found.without_value, found.run);
+    next = survey_after(kSurveyInterval, api, found.seq);
   }
   forwarder.sign_off();
 }
@@ -83,8 +110,8 @@ void forward(Forwarder& forwarder, client::FiledApi& api,
     for (;; std::this_thread::sleep_for(kRefreshInterval)) display.refresh();
   });
   Forwarder forwarder(cluster, instrument);
-  auto sensors = std::async(std::launch::async, sensors_after, 0s, std::ref(api));
-  exit_after([&] { forward(forwarder, api, sensors); });
+  std::future<Survey> next = survey_after(0s, api, 0);
+  exit_after([&] { forward(forwarder, api, next); });
 }
 
 }  // namespace

@@ -80,7 +80,7 @@ CommandReply OrderDesk::answer(const Command& command) {
 }
 
 CommandReply OrderDesk::give_ticket(const Command& command) {
-  CommandReply reply{.ticket = book_.next()};
+  CommandReply reply{.era = state_.era, .ticket = book_.next()};
   // Anyone who may watch can cause these entries, as often as they like.
   for (Answer& earlier : state_.answers) ++earlier.tickets_since;
   if (command.kind == Command::Kind::kAskForHolder) {
