@@ -46,8 +46,7 @@ size_t weight_of(const Batch& batch) {
   size_t weight =
       kOverhead + batch.blocks.size() +
       kItemBytes * (batch.pulses.size() + batch.lost.size() + batch.manifest.pieces.size());
-  for (const Reading& reading : batch.readings)
-    weight += kItemBytes + reading.text_bytes();
+  for (const Reading& reading : batch.readings) weight += kItemBytes + reading.text_bytes();
   return weight + batch.omission.size() + (batch.cursor ? batch.cursor->size() : 0);
 }
 

@@ -93,7 +93,9 @@ struct Reading {
   /// From `kInvalid` on, the reading is not valid.
   Alarm alarm = Alarm::kNone;
 
-  size_t text_bytes() const { return name.size() + (unit ? unit->size() : 0) + (text ? text->size() : 0); }
+  size_t text_bytes() const {
+    return name.size() + (unit ? unit->size() : 0) + (text ? text->size() : 0);
+  }
   bool has_range() const { return placement == Placing::kEstimated || placement == Placing::kLate; }
   /// The IDs that bound its range, as far as it has one and they are known.
   std::optional<uint64_t> earliest_id() const {
@@ -105,10 +107,11 @@ struct Reading {
   /// Compares what was read, and where it is placed.
   bool operator==(const Reading& other) const {
     const auto said = [](const Reading& one) {
-      return std::tie(one.pulse, one.name, one.text, one.alarm, one.time_ns, one.valid, one.placement,
-                      one.earliest, one.latest);
+      return std::tie(one.pulse, one.name, one.text, one.alarm, one.time_ns, one.valid,
+                      one.placement, one.earliest, one.latest);
     };
-    return said(*this) == said(other) && (value == other.value || (std::isnan(value) && std::isnan(other.value)));
+    return said(*this) == said(other) &&
+           (value == other.value || (std::isnan(value) && std::isnan(other.value)));
   }
   MSGPACK_DEFINE(pulse, name, value, time_ns, valid, unit, placement, earliest, latest, generation,
                  of_other_sensor, read_ns, text, alarm)

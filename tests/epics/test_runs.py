@@ -18,7 +18,11 @@ def test_nobody_may_write_until_the_operator_allows_it(line):
 def test_a_write_to_count_ends_when_the_points_final_counts_can_be_read(line):
     line.start_bridge("--allow-commands")
     instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
-    instrument.set_histogram("peak", halvard.Axis("tof", 0, 16667, 10), region=halvard.Region.rectangle("a", 10, 10, 20, 20))
+    instrument.set_histogram(
+        "peak",
+        halvard.Axis("tof", 0, 16667, 10),
+        region=halvard.Region.rectangle("a", 10, 10, 20, 20),
+    )
     line.put("H:TITLE.VAL$", "Si at 300 K, in a title that is over forty letters long")
     line.put("H:FIELDS.VAL$", '{"sample": "Si"}')
     line.put("H:PRESET:SECONDS", 0.5)
@@ -26,7 +30,11 @@ def test_a_write_to_count_ends_when_the_points_final_counts_can_be_read(line):
     shown = {name: float(line.get(f"H:{name}")) for name in ("COUNTS", "CHARGE", "MONITOR:m")}
     run = line.cluster.api("runs/1")
     exposure = run["exposure"]
-    assert list(shown.values()) == [exposure["counts"], exposure["charge_uah"], exposure["monitors"]["m"]]
+    assert list(shown.values()) == [
+        exposure["counts"],
+        exposure["charge_uah"],
+        exposure["monitors"]["m"],
+    ]
     assert (run["state"], run["fields"], exposure["pulses"]) == ("finished", {"sample": "Si"}, 30)
     assert (line.get("H:STATE"), line.get("H:RUN:TITLE.VAL$")) == ("idle", run["title"])
     assert float(line.get("H:REGION:peak")) == line.cluster.bins("peak", "run:1")[0].sum() > 0

@@ -91,7 +91,9 @@ def test_a_wrong_pv_is_named_and_can_be_mended_while_it_runs(line):
     ):
         wait_for(lambda error=error: error in line.bridge.errors(), error)
     line.cluster.run("run", "start", "x")
-    wait_for(lambda: "the PV BL7:" in str(line.cluster.api("runs/1")["omissions"]), "the run to tell")
+    wait_for(
+        lambda: "the PV BL7:" in str(line.cluster.api("runs/1")["omissions"]), "the run to tell"
+    )
     for sensor in ("omega", "temperature", "label"):
         wait_for_value(line, sensor, None)
     wait_for_value(line, "shutter", 1, text="Open")

@@ -85,8 +85,9 @@ std::optional<std::string> fetch_picture(client::FiledApi& api, const std::strin
   return std::nullopt;
 }
 
-std::vector<Bytes> messages_for(client::FiledApi& api, const Instrument& instrument, const json& frame,
-                                const std::string& histogram, const std::atomic<bool>& stop) {
+std::vector<Bytes> messages_for(client::FiledApi& api, const Instrument& instrument,
+                                const json& frame, const std::string& histogram,
+                                const std::atomic<bool>& stop) {
   const uint64_t first = frame.at("first_pulse");
   try {
     const auto picture =

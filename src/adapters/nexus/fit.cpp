@@ -180,6 +180,7 @@ void add_readings(const SensorLog& log, const Sensor& sensor, SourceReadings& re
   if (convert->factor != 1 || convert->offset != 0)
     note(fmt::format("'{}' is converted from {} to {}", sensor.name, log.unit, sensor.unit));
   const auto converted = [&](Reading reading) {
+    if (reading.text) return reading;
     reading.value = (*convert)(reading.value);
     reading.valid = reading.valid && std::isfinite(reading.value);
     if (!reading.valid) reading.value = 0;

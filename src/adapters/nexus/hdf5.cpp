@@ -332,7 +332,8 @@ void Node::add_link(const std::string& name, const Node& target) const {
   checked(H5Olink(target.id(), id(), name.c_str(), H5P_DEFAULT, H5P_DEFAULT), "add " + name);
 }
 
-Node Node::add_texts(const std::string& name, const std::vector<std::string>& texts, const Shape& shape) const {
+Node Node::add_texts(const std::string& name, const std::vector<std::string>& texts,
+                     const Shape& shape) const {
   const Id type(make_text_type());
   const Id layout(make_layout());
   const Id space(make_space(shape));

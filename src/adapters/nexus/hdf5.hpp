@@ -97,9 +97,12 @@ class Node {
 
   Node add_group(const std::string& name, const std::string& nexus_class) const;
   void add_link(const std::string& name, const Node& target) const;
-  Node add_text(const std::string& name, const std::string& text) const { return add_texts(name, {text}, {}); }
+  Node add_text(const std::string& name, const std::string& text) const {
+    return add_texts(name, {text}, {});
+  }
   /// An empty shape makes a scalar.
-  Node add_texts(const std::string& name, const std::vector<std::string>& texts, const Shape& shape) const;
+  Node add_texts(const std::string& name, const std::vector<std::string>& texts,
+                 const Shape& shape) const;
   template <class T>
   Node add(const std::string& name, const std::vector<T>& values, const Shape& shape,
            Number stored = number_of<T>()) const {

@@ -22,7 +22,8 @@ bool is_about_pulses(const Node& log, bool exported) {
          (!exported && (log.name() == "pulse_charge" || log.parent().name() == "framelog"));
 }
 
-/// What an export's log states of its readings besides times and values. Each is empty unless it has them all.
+/// What an export's log states of its readings besides times and values. Each is empty unless it
+/// has them all.
 struct Remarks {
   std::vector<int64_t> ids;
   std::vector<int64_t> placements;
@@ -38,12 +39,14 @@ Remarks remarks_in(const Recording& recording, const Node& log, size_t readings)
     const std::optional<Node> found = recording.renumbering.empty() ? std::nullopt : log.find(name);
     return found && found->size() == readings ? found->read<int64_t>() : std::vector<int64_t>();
   };
-  Remarks stated{read(kPulseIdLog), read(kPlacementLog), read(kEarliestPulseLog),
-                      read(kLatestPulseLog), read(kAlarmLog), read(kValidLog)};
+  Remarks stated{read(kPulseIdLog),     read(kPlacementLog), read(kEarliestPulseLog),
+                 read(kLatestPulseLog), read(kAlarmLog),     read(kValidLog)};
   if (recording.renumbering.empty()) return stated;
   if (const std::optional<Node> texts = log.find(kTextLog)) stated.texts = texts->texts();
-  if (!stated.texts.empty() && stated.texts.size() != readings) log.fail("it needs a text for each reading, or none");
-  if (std::ranges::any_of(stated.alarms, [](uint64_t one) { return one >= kAlarmNames.size(); })) log.fail("it has an unknown alarm");
+  if (!stated.texts.empty() && stated.texts.size() != readings)
+    log.fail("it needs a text for each reading, or none");
+  if (std::ranges::any_of(stated.alarms, [](uint64_t one) { return one >= kAlarmNames.size(); }))
+    log.fail("it has an unknown alarm");
   if (!log.find(kPlacementLog)) return stated;
   bool sound =
       stated.placements.size() + stated.earliest.size() + stated.latest.size() == 3 * readings;
@@ -65,8 +68,7 @@ Pulse bound_of(const Recording& recording, int64_t id) {
       renumbered(recording, id).value_or(last + (own - last_id) * recording.stride))};
 }
 
-void add_placement(const Recording& recording, const Remarks& stated, size_t at,
-                   Reading& reading) {
+void add_placement(const Recording& recording, const Remarks& stated, size_t at, Reading& reading) {
   if (stated.placements.empty()) return;
   reading.placement = static_cast<Placing>(stated.placements[at]);
   if (!reading.has_range()) return;
@@ -89,7 +91,8 @@ size_t place_readings(const Recording& recording, const PulseFinder& finder, con
     if (reading.time_ns == kBadTime) reading.time_ns = 0;
     reading.valid = std::isfinite(reading.value);
     if (!stated.texts.empty() && (stated.valid.empty() || stated.valid[at] != 0)) {
-      if (!std::exchange(reading.valid, true) || !stated.texts[at].empty()) reading.text = stated.texts[at];
+      if (!std::exchange(reading.valid, true) || !stated.texts[at].empty())
+        reading.text = stated.texts[at];
     }
     if (!stated.alarms.empty()) reading.alarm = static_cast<Alarm>(stated.alarms[at]);
     if (!reading.valid) reading.value = 0;

@@ -13,7 +13,8 @@ struct BridgeArguments {
 
 /// Becomes the program of adapters/kafka/bridge_main.cpp.
 [[noreturn]] void bridge(const cluster::Cluster& cluster, const BridgeArguments& options) {
-  std::vector<std::string> words{sister_program("halvard-bridge"), cluster.file, options.instrument, options.file};
+  std::vector<std::string> words{sister_program("halvard-bridge"), cluster.file, options.instrument,
+                                 options.file};
   if (options.skip_lost) words.emplace_back("--skip-lost");
   become(std::move(words));
 }

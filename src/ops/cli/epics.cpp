@@ -16,8 +16,9 @@ struct EpicsArguments {
 [[noreturn]] void epics(const cluster::Cluster& cluster, const EpicsArguments& options) {
   const std::filesystem::path program = sister_program("halvard-epics");
   if (!exists(program)) {
-    throw Error("this Halvard was built without EPICS: install micromamba or set EPICS_BASE, "
-                "and build it again");
+    throw Error(
+        "this Halvard was built without EPICS: install micromamba or set EPICS_BASE, "
+        "and build it again");
   }
   become({program, cluster.file, options.instrument,
           options.prefix.value_or(fmt::format("HALVARD:{}:", options.instrument)),
@@ -40,7 +41,8 @@ Action define_epics(CLI::App& command) {
   return [options, load = cluster_option(command)]() -> int { epics(load(), *options); };
 }
 
-const Subcommand kEpics("epics", "Read an instrument's sensors from EPICS, and show its runs as PVs",
+const Subcommand kEpics("epics",
+                        "Read an instrument's sensors from EPICS, and show its runs as PVs",
                         define_epics);
 
 }  // namespace

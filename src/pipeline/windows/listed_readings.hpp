@@ -15,7 +15,9 @@ inline constexpr size_t kMaxWindowReadings = size_t{1} << 18;
 
 /// Towards that limit, a reading with a text counts as five.
 inline size_t room_for(const std::vector<Reading>& readings) {
-  return readings.size() + 4 * std::ranges::count_if(readings, [](const Reading& one) { return one.text.has_value(); });
+  return readings.size() + 4 * std::ranges::count_if(readings, [](const Reading& one) {
+                             return one.text.has_value();
+                           });
 }
 
 /// Among a window's readings, one without a name stands for a `Record::interrupted_at`.

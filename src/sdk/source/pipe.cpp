@@ -59,14 +59,20 @@ class Fields {
 };
 
 Reading reading_from(const json& object) {
-  const Fields fields(object, {"pulse", "name", "value", "time_ns", "valid", "unit", "text", "alarm"});
-  Reading reading{.pulse = {fields.get<uint64_t>("pulse", 0)}, .name = fields.get<std::string>("name"),
-    .time_ns = fields.get<int64_t>("time_ns", 0), .valid = fields.get<bool>("valid", true)};
+  const Fields fields(object,
+                      {"pulse", "name", "value", "time_ns", "valid", "unit", "text", "alarm"});
+  Reading reading{.pulse = {fields.get<uint64_t>("pulse", 0)},
+                  .name = fields.get<std::string>("name"),
+                  .time_ns = fields.get<int64_t>("time_ns", 0),
+                  .valid = fields.get<bool>("valid", true)};
   if (fields.has("unit")) reading.unit = fields.get<std::string>("unit");
   if (fields.has("text")) reading.text = fields.get<std::string>("text");
-  if (reading.valid) reading.value = reading.text && !fields.has("value") ? NAN : fields.get<double>("value");
-  const auto* const alarm = std::ranges::find(kAlarmNames, fields.get<std::string>("alarm", "none"));
-  if (alarm == kAlarmNames.end()) throw Error("'alarm' must be one of {}", fmt::join(kAlarmNames, ", "));
+  if (reading.valid)
+    reading.value = reading.text && !fields.has("value") ? NAN : fields.get<double>("value");
+  const auto* const alarm =
+      std::ranges::find(kAlarmNames, fields.get<std::string>("alarm", "none"));
+  if (alarm == kAlarmNames.end())
+    throw Error("'alarm' must be one of {}", fmt::join(kAlarmNames, ", "));
   reading.alarm = static_cast<Alarm>(alarm - kAlarmNames.begin());
   return reading;
 }

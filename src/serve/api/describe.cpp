@@ -39,7 +39,8 @@ Json value_of(const Reading& reading) {
 /// Adds any text and alarm, and what is not known of its pulse.
 void add_remarks(const Reading& reading, Json& described) {
   if (reading.valid && reading.text) described["text"] = *reading.text;
-  if (reading.alarm != Alarm::kNone) described["alarm"] = kAlarmNames.at(static_cast<size_t>(reading.alarm));
+  if (reading.alarm != Alarm::kNone)
+    described["alarm"] = kAlarmNames.at(static_cast<size_t>(reading.alarm));
   if (reading.placement == Placing::kExact) return;
   described["placement"] = kPlacingNames.at(static_cast<size_t>(reading.placement));
   if (!reading.has_range()) return;

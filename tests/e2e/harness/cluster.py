@@ -170,7 +170,9 @@ class Cluster:
         unwell = []
 
         def all_are_well():
-            unwell[:] = [one for one in self.status() if one["problems"] or one["state"] == "starting"]
+            unwell[:] = [
+                one for one in self.status() if one["problems"] or one["state"] == "starting"
+            ]
             return not unwell
 
         wait_for(all_are_well, ("these processes to be well:", unwell))

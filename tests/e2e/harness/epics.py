@@ -23,6 +23,23 @@ VARIABLES = {
     "EPICS_CAS_BEACON_ADDR_LIST": "127.0.0.1",
     "EPICS_CAS_SERVER_PORT": str(OWN_PORT),
 }
+FACILITY = """
+[[instrument]]
+name = "x"
+pulse_hz = 60
+window_pulses = 6
+moderator_distance = 8
+processes = { workers = 2, nodes = 1, mergers = 0 }
+bank = [{ name = "a", width = 64, height = 32, first_id = 1 }]
+monitor = [{ name = "m", flight_path = 7 }]
+histogram = [{ name = "image" }]
+sensor = [
+  { name = "omega", unit = "deg", pv = "BL7:OMEGA" },
+  { name = "temperature", unit = "K", pv = "BL7:T" },
+  { name = "label", pv = "BL7:SAMPLE" },
+  { name = "shutter", pv = "BL7:SHUTTER" },
+]
+"""
 RECORDS = """
 record(ao, "BL7:OMEGA") { field(EGU, "deg") field(VAL, "0") field(PINI, "YES") }
 record(ao, "BL7:T") {
@@ -30,7 +47,9 @@ record(ao, "BL7:T") {
   field(HIGH, "300") field(HSV, "MINOR") field(HIHI, "1000") field(HHSV, "INVALID")
 }
 record(stringout, "BL7:SAMPLE") { field(VAL, "MnF2") field(PINI, "YES") }
-record(bo, "BL7:SHUTTER") { field(ZNAM, "Shut") field(ONAM, "Open") field(VAL, "1") field(PINI, "YES") }
+record(bo, "BL7:SHUTTER") {
+  field(ZNAM, "Shut") field(ONAM, "Open") field(VAL, "1") field(PINI, "YES")
+}
 record(waveform, "BL7:TRACE") { field(FTVL, "DOUBLE") field(NELM, "8") }
 """
 

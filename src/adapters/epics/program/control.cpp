@@ -1,7 +1,7 @@
 #include "adapters/epics/program/control.hpp"
 
-#include <boost/asio/post.hpp>
 #include <spdlog/spdlog.h>
+#include <boost/asio/post.hpp>
 
 #include <thread>
 
@@ -48,7 +48,8 @@ Control::Control(Ioc& ioc, Display& display, const cluster::Cluster& cluster,
 json Control::start_command(bool needs_preset) {
   json preset = json::object();
   for (const auto& [key, name] : {std::pair("seconds", "PRESET:SECONDS"),
-                                  {"charge_uah", "PRESET:CHARGE"}, {"counts", "PRESET:COUNTS"}}) {
+                                  {"charge_uah", "PRESET:CHARGE"},
+                                  {"counts", "PRESET:COUNTS"}}) {
     const double limit = ioc_.number(name);
     if (!std::isfinite(limit) || limit < 0) throw Error("{} cannot be {}", name, limit);
     if (limit > 0) preset[key] = limit;
@@ -56,13 +57,17 @@ json Control::start_command(bool needs_preset) {
   if (needs_preset && preset.empty())
     throw Error("COUNT needs PRESET:SECONDS, PRESET:CHARGE or PRESET:COUNTS");
   if (preset.contains("counts")) {
-    preset["counts"] = static_cast<uint64_t>(std::ceil(std::min(preset["counts"].get<double>(), 1e18)));
+    preset["counts"] =
+        static_cast<uint64_t>(std::ceil(std::min(preset["counts"].get<double>(), 1e18)));
     preset["monitor"] = ioc_.text("PRESET:MONITOR");
   }
   const std::string text = ioc_.text("FIELDS");
   const json fields = text.empty() ? json::object() : json::parse(text, nullptr, false);
   if (!fields.is_object()) throw Error(R"(FIELDS must be JSON, as in {{"sample": "Si"}})");
-  return {{"command", "start_run"}, {"title", ioc_.text("TITLE")}, {"preset", preset}, {"fields", fields}};
+  return {{"command", "start_run"},
+          {"title", ioc_.text("TITLE")},
+          {"preset", preset},
+          {"fields", fields}};
 }
 
 void Control::report(const std::string& message) {
@@ -86,7 +91,8 @@ void Control::start(bool until_finished, const Ioc::Done& done) {
   display_.refresh();
   if (!answer) display_.hide_present_run();
   if (!answer || !until_finished) return done(answer.has_value());
-  boost::asio::post(waits_, [this, done, run = answer->at("run").get<RunId>()] { done(await(run)); });
+  boost::asio::post(waits_,
+                    [this, done, run = answer->at("run").get<RunId>()] { done(await(run)); });
 }
 
 bool Control::await(RunId run) {

@@ -67,7 +67,8 @@ void Display::show(const Numbers& numbers, const json& run) {
   const auto text = [&](const char* place) -> std::optional<std::string> {
     if (run.is_null()) return std::nullopt;
     const json::json_pointer pointer(place);
-    return run.contains(pointer) && run.at(pointer).is_string() ? run.at(pointer).get<std::string>() : "";
+    return run.contains(pointer) && run.at(pointer).is_string() ? run.at(pointer).get<std::string>()
+                                                                : "";
   };
   ioc_.set_text("RUN:TITLE", text("/title"));
   ioc_.set_text("RUN:FILE", text("/file/path"));

@@ -137,8 +137,12 @@ void Ioc::add_text_setting(const std::string& name) {
 }
 
 void Ioc::add_command(const std::string& name, Handler handler) {
-  const Fields fields{{"DTYP", "Halvard command"}, {"ZNAM", "Done"}, {"ONAM", "Busy"},
-                      {"UDF", "0"}, {"PINI", "YES"}, {"ASG", "COMMAND"}};
+  const Fields fields{{"DTYP", "Halvard command"},
+                      {"ZNAM", "Done"},
+                      {"ONAM", "Busy"},
+                      {"UDF", "0"},
+                      {"PINI", "YES"},
+                      {"ASG", "COMMAND"}};
   add("bo", name, fields)->dpvt = &handlers_.emplace_back(std::move(handler));
 }
 

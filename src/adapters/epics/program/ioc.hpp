@@ -14,7 +14,8 @@ struct dbCommon;
 namespace halvard::epics {
 
 /// EPICS's own record database and server, inside this process. There can be only one, and it lasts
-/// as long as the process. Names are without the prefix. Once it has started, any thread may use it.
+/// as long as the process. Names are without the prefix. Once it has started, any thread may use
+/// it.
 class Ioc {
  public:
   /// Ends the write that gave a command, for a client that waits for that.

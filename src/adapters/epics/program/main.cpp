@@ -51,7 +51,8 @@ Survey survey(client::FiledApi& api, uint64_t seq_before) {
   Survey found{.seq = seq_before};
   const nlohmann::json description = api->get("?stale=false");
   for (const nlohmann::json& one : description.at("sensors"))
-    found.sensors.push_back({one.at("name"), one.at("unit"), one.at("source"), one.value("pv", "")});
+    found.sensors.push_back(
+        {one.at("name"), one.at("unit"), one.at("source"), one.value("pv", "")});
   const nlohmann::json newest = api->get("/frames?last=3");
   for (const nlohmann::json& frame : newest.at("frames")) {
     if (!frame.at("complete") || frame.at("seq") <= seq_before) continue;
@@ -59,7 +60,8 @@ Survey survey(client::FiledApi& api, uint64_t seq_before) {
     found.run = frame.at("run").is_null() ? kNoRun : frame.at("run").get<RunId>();
     found.without_value.clear();
     for (const nlohmann::json& gap : frame.at("sensor_gaps")) {
-      if (gap.at("last_pulse") == frame.at("last_pulse")) found.without_value.push_back(gap.at("sensor"));
+      if (gap.at("last_pulse") == frame.at("last_pulse"))
+        found.without_value.push_back(gap.at("sensor"));
     }
   }
   return found;

@@ -54,12 +54,16 @@ Cause check_values(const Batch& batch) {
       return fmt::format("the reading of '{}' has an impossible placement", reading.name);
     }
     if (reading.alarm > (reading.valid ? Alarm::kMajor : Alarm::kDisconnected)) {
-      return fmt::format("the reading of '{}' has an alarm that does not go with a value", reading.name);
+      return fmt::format("the reading of '{}' has an alarm that does not go with a value",
+                         reading.name);
     }
-    if (reading.text && (reading.text->size() > kMaxReadingTextBytes || reading.text->find('\0') != std::string::npos)) {
-      return fmt::format("the text of '{}' has over {} bytes, or a NUL", reading.name, kMaxReadingTextBytes);
+    if (reading.text && (reading.text->size() > kMaxReadingTextBytes ||
+                         reading.text->find('\0') != std::string::npos)) {
+      return fmt::format("the text of '{}' has over {} bytes, or a NUL", reading.name,
+                         kMaxReadingTextBytes);
     }
-    if (reading.valid && (reading.text ? std::isinf(reading.value) : !std::isfinite(reading.value))) {
+    if (reading.valid &&
+        (reading.text ? std::isinf(reading.value) : !std::isfinite(reading.value))) {
       return fmt::format("the reading of '{}' is not a finite number", reading.name);
     }
   }
