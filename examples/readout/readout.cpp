@@ -47,7 +47,7 @@ struct Gathered {
   std::vector<int32_t> tofs_ns;
 };
 
-/// Sends each of the link's pulses as one batch, which packs better than its packets would.
+/// Sends each of the link's pulses as one batch, since packets of several pulses come mixed.
 void read_link(size_t link, ElectronicsLink electronics, halvard::Source& source,
                Watermark& watermark, uint64_t first) {
   std::map<uint64_t, Gathered> open;

@@ -137,6 +137,7 @@ def test_mistakes_are_named_and_the_source_goes_on(cluster, connect):
         with pytest.raises(ValueError, match="masked"):
             bank.send_events(5, np.ma.array([1, 2], mask=[0, 1]), [1, 2])
         bank.close_through(5)
+        bank.flush()
         bank.send_events(5, [1], [1])
         with pytest.raises(SourceError, match="pulse 5 is closed"):
             bank.flush()

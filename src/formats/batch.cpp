@@ -1,6 +1,7 @@
 #include "formats/batch.hpp"
 
 #include "base/error.hpp"
+#include "compute/events/blocks.hpp"
 #include "compute/events/sorting.hpp"
 
 namespace halvard {
@@ -15,7 +16,9 @@ Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const
   }
   Batch batch;
   batch.pulse = pulse;
-  batch.blocks = events::sort_and_pack(pixels, tofs_ns);
+  batch.unsorted = tofs_ns.size() >= events::kBlockEvents && tofs_ns.size() <= kMaxPacketEvents;
+  batch.blocks = batch.unsorted ? events::pack_plainly(pixels, tofs_ns)
+                                : events::sort_and_pack(pixels, tofs_ns);
   batch.without_ids = pixels.empty();
   batch.checksum = checksum_of(batch);
   return batch;
@@ -34,6 +37,20 @@ std::vector<Batch> event_batches(Pulse pulse, std::span<const uint32_t> pixels,
   }
   batches.push_back(event_batch(pulse, pixels, tofs_ns));
   return batches;
+}
+
+void sort_events(Batch& batch, std::span<const Bytes> parts) {
+  batch.blocks = events::sort_blocks(parts);
+  batch.checksum = checksum_of(batch);
+  batch.unsorted = false;
+}
+
+Batch sorted(Batch batch) {
+  if (batch.unsorted && batch.checksum == checksum_of(batch) &&
+      events::index_blocks(batch.blocks.span())) {
+    sort_events(batch, {&batch.blocks, 1});
+  }
+  return batch;
 }
 
 uint64_t checksum_of(const Batch& batch) {

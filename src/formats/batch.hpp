@@ -16,6 +16,8 @@ namespace halvard {
 /// Pulse IDs are below this, so that JSON and JavaScript hold them exactly.
 inline constexpr Pulse kPulseLimit{uint64_t{1} << kPulseIdBits};
 inline constexpr size_t kMaxBatchEvents = size_t{4} << 20;
+/// A batch with no more events may be one of its pulse's packets, which are sorted together.
+inline constexpr size_t kMaxPacketEvents = 65'536;
 inline constexpr size_t kMaxBatchBytes = size_t{48} << 20;
 /// The most readings, and the most timing pulses, in one batch.
 inline constexpr size_t kMaxBatchItems = 4096;
@@ -74,23 +76,29 @@ struct Batch {
   /// The library's own, for timing and the sensors that follow it: when the last of `pulses` was
   /// given, or the readings were taken. A batch that holds nothing else is a watermark in time.
   std::optional<Moment> taken;
+  /// The library is to sort the events before it sends them. `event_batch` sets it.
+  bool unsorted = false;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
                  left_out, late, without_ids, omission, manifest, continued, cursor_if_refused,
-                 interrupted, kept_if_refused, unplaced, taken)
+                 interrupted, kept_if_refused, unplaced, taken, unsorted)
 
   bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
   /// Whether one of its readings is to be placed by its time.
   bool lacks_pulse(const Reading& reading) const { return taken && reading.pulse == Pulse{}; }
 };
 
-/// Sorts and packs events, so their order is not kept. `pixels` is as long as `tofs_ns`, or empty
-/// for a monitor. Any thread may call it. Throws `Error` if the lengths differ or pass
-/// `kMaxBatchEvents`.
+/// Packs events, whose order is not kept. `pixels` is as long as `tofs_ns`, or empty for a monitor.
+/// Any thread may call it. Throws `Error` if the lengths differ or pass `kMaxBatchEvents`.
 Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns);
 
 /// The same for any number of events, in as few batches as hold them, and at least one.
 std::vector<Batch> event_batches(Pulse pulse, std::span<const uint32_t> pixels,
                                  std::span<const int32_t> tofs_ns);
+
+/// Replaces the batch's events with all those of `parts`, sorted. Each part is whole blocks.
+void sort_events(Batch& batch, std::span<const Bytes> parts);
+/// The batch with its own events sorted, if they are still to be and are sound.
+Batch sorted(Batch batch);
 
 /// What `checksum` must be, for the batch's pulse and blocks.
 uint64_t checksum_of(const Batch& batch);

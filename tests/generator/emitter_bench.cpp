@@ -18,7 +18,7 @@ void draw_and_pack(benchmark::State& state, const char* file) {
   int64_t drawn = 0;
   while (state.KeepRunning()) {
     emitter.draw(index++, events);
-    benchmark::DoNotOptimize(event_batch({index}, events.pixels, events.tofs_ns));
+    benchmark::DoNotOptimize(sorted(event_batch({index}, events.pixels, events.tofs_ns)));
     drawn += std::ssize(events.pixels);
   }
   state.SetItemsProcessed(drawn);

@@ -89,9 +89,10 @@ TEST(ABacklog, OutlivesOneOfItsTwoHostsDisks) {
   trial.expect_all_counted_and_archived();
 }
 
-TEST(ABacklog, IsWorkedOffThoughEachSyncTakesLong) {
+void expect_backlog_worked_off_behind_slow_syncs(uint64_t seed) {
+  SCOPED_TRACE(seed);
   spdlog::set_level(spdlog::level::off);
-  Site site(1, 3, 1200);
+  Site site(seed, 3, 1200);
   site.world().set_paused(site.source(), true);
   site.world().run_for(20s);
   for (size_t host = 0; host < site.logs().size(); ++host) site.logs().disk(host).slowness = 1s;
@@ -102,6 +103,10 @@ TEST(ABacklog, IsWorkedOffThoughEachSyncTakesLong) {
   // Of the 800 that are due.
   EXPECT_GT(site.acknowledged(), 700U);
   EXPECT_EQ(site.violations(), std::vector<std::string>{});
+}
+
+TEST(ABacklog, IsWorkedOffThoughEachSyncTakesLong) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) expect_backlog_worked_off_behind_slow_syncs(seed);
 }
 
 TEST(ABacklog, LastsWhileItShrinksAndEndsOnceItStandsStill) {

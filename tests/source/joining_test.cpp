@@ -109,6 +109,72 @@ TEST_P(Joining, AWatermarkWaitsForNoAnswer) {
     EXPECT_EQ(outcome.fate, outcome.number <= 11 ? Outcome::kInDoubt : Outcome::kRefused);
 }
 
+enum class Closing : uint8_t { kLastPacket, kBareWatermark, kNextPacket };
+
+TEST_P(Joining, APulseIsOneEntryHoweverItsPacketsCloseIt) {
+  constexpr uint32_t kPackets = 16;
+  std::map<uint32_t, uint64_t> expected;
+  uint64_t pulse = 1;
+  for (const Closing way : {Closing::kLastPacket, Closing::kBareWatermark, Closing::kNextPacket}) {
+    for (const uint64_t end = pulse + 6; pulse < end; ++pulse) {
+      for (uint32_t packet = 1; packet <= kPackets; ++packet) {
+        // Tags fall, so that only sorting puts them in order. Some pulses are sorted aside.
+        const auto tag = static_cast<uint32_t>(1000 - expected.size());
+        Batch batch = tagged_batch(pulse, tag, expected[tag] = pulse % 6 == 3 ? 12'000 : 1000);
+        if (way == Closing::kLastPacket && packet == kPackets) batch.closed = {pulse + 1};
+        if (way == Closing::kNextPacket) batch.closed = {pulse};
+        send(std::move(batch));
+        rig.world.run_for(1ms);
+      }
+      if (way == Closing::kBareWatermark) send({.closed = {pulse + 1}});
+    }
+  }
+  EXPECT_THAT(settle(), testing::IsEmpty());
+  EXPECT_EQ(saved(), expected);
+  const std::vector<Seen>& stream = rig.stream("left");
+  for (Pulse next{2}; const Seen& seen : std::span(stream).last(17)) {
+    EXPECT_EQ(seen.record.pulse, std::exchange(next, next + 1));
+    EXPECT_EQ(seen.record.closed, std::min(next, Pulse{pulse - 1}));
+    std::vector<uint32_t> pixels;
+    std::vector<int32_t> tofs_ns;
+    EXPECT_TRUE(events::unpack(seen.body.span(), pixels, tofs_ns) &&
+                std::ranges::is_sorted(pixels));
+  }
+}
+
+TEST_P(Joining, AWatermarkIsSavedThoughThePacketsBeforeItAreRefused) {
+  send(tagged_batch(1, 1, 10, 2));
+  settle();
+  for (const uint64_t pulse : {1, 2}) {
+    for (int packet = 0; packet < 3; ++packet) {
+      Batch batch = tagged_batch(pulse, 2, 10);
+      batch.without_ids = pulse == 2;
+      send(std::move(batch));
+    }
+    send({.closed = {pulse + 1}});
+  }
+  EXPECT_THAT(settle(), testing::ElementsAre(2, 3, 4, 6, 7, 8));
+  EXPECT_EQ(rig.stream("left").back().record.closed, Pulse{3});
+}
+
+TEST_P(Joining, AProgramThatAwaitsEachOutcomeOrFlushesIsNotKeptWaiting) {
+  const auto is_settled_soon = [&] {
+    return rig.world.run_until([&] { return left.outcomes.size() == sent; }, 24ms);
+  };
+  for (int packet = 0; packet < 5; ++packet) {
+    send(tagged_batch(1, 1, 10));
+    EXPECT_TRUE(is_settled_soon());
+  }
+  for (int packet = 0; packet < 5; ++packet) send(tagged_batch(1, 1, 10));
+  left.core->flush();
+  EXPECT_TRUE(is_settled_soon());
+  send(tagged_batch(1, 1, 10));
+  EXPECT_FALSE(is_settled_soon());
+  settle();
+  send(tagged_batch(1, 1, 10));
+  EXPECT_TRUE(is_settled_soon());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Joining, testing::Range<uint64_t>(1, 4));
 
 }  // namespace

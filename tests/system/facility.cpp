@@ -65,7 +65,7 @@ Batch draw_pulse(const SourceSpec& source, std::mt19937_64& random) {
   }
   std::vector<int32_t> tofs(pixels.empty() ? kMonitorEventsPerPulse : pixels.size());
   for (int32_t& tof : tofs) tof = static_cast<int32_t>(random() % 600'000);
-  return event_batch(kFirstPulse, pixels, tofs);
+  return sorted(event_batch(kFirstPulse, pixels, tofs));
 }
 
 }  // namespace
@@ -155,7 +155,10 @@ SimulatedFacility::SimulatedFacility(const Options& options)
   };
   std::erase_if(roster_.layouts, foreign);
   std::erase_if(roster_.keepers, foreign);
-  for (auto& [stream, layout] : roster_.layouts) layout.least_piece_bytes /= kScale;
+  for (auto& [stream, layout] : roster_.layouts) {
+    layout.least_piece_bytes /= kScale;
+    layout.most_piece_bytes /= kScale;
+  }
   roster_.secret = "secret";
 
   world_.set_latency(800us, 1300us);

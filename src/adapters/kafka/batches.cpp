@@ -28,6 +28,7 @@ void add_events(Pulse pulse, const std::vector<const Piece*>& pieces, bool late,
     batch.blocks = Bytes::join(blocks);
     batch.checksum = checksum_of(batch);
     batch.late = late;
+    batch.unsorted = true;
     blocks.clear();
     events = 0;
   };

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "compute/events/sorting.hpp"
+#include "compute/events/blocks.hpp"
 #include "formats/batch.hpp"
 
 namespace halvard::kafka {
@@ -12,7 +12,7 @@ void pack_pieces(SourceIndex source, std::span<const uint32_t> pixels,
   for (size_t first = 0; first < tofs_ns.size(); first += kMaxBatchEvents) {
     const size_t count = std::min(kMaxBatchEvents, tofs_ns.size() - first);
     const auto ids = pixels.empty() ? pixels : pixels.subspan(first, count);
-    pieces.push_back({source, events::sort_and_pack(ids, tofs_ns.subspan(first, count)), count});
+    pieces.push_back({source, events::pack_plainly(ids, tofs_ns.subspan(first, count)), count});
   }
 }
 

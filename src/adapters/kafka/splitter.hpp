@@ -10,7 +10,7 @@
 
 namespace halvard::kafka {
 
-/// Packed events of one source, few enough for one batch.
+/// Packed events of one source, not yet sorted, and few enough for one batch.
 struct Piece {
   SourceIndex source = 0;
   Bytes blocks;

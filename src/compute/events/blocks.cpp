@@ -195,12 +195,12 @@ HWY_INLINE std::optional<Header> header_of(std::span<const uint8_t> blocks) {
   return header.sound() && header.bytes() <= blocks.size() ? std::optional(header) : std::nullopt;
 }
 
-}  // namespace
-
-Bytes pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
+Bytes pack_with(Packer::Effort effort, std::span<const uint32_t> pixels,
+                std::span<const int32_t> tofs_ns) {
   HALVARD_CHECK(pixels.empty() || pixels.size() == tofs_ns.size());
   if (tofs_ns.empty()) return {};
-  Packer packer(tofs_ns.size(), find_clock(tofs_ns));
+  Packer packer(tofs_ns.size(), effort == Packer::kPlain ? std::nullopt : find_clock(tofs_ns),
+                effort);
   Block& block = scratch_block();
   for (size_t first = 0; first < tofs_ns.size(); first += kBlockEvents) {
     block.events = std::min(kBlockEvents, tofs_ns.size() - first);
@@ -213,6 +213,16 @@ Bytes pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
     packer.add(block);
   }
   return packer.finish();
+}
+
+}  // namespace
+
+Bytes pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
+  return pack_with(Packer::kShortest, pixels, tofs_ns);
+}
+
+Bytes pack_plainly(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
+  return pack_with(Packer::kPlain, pixels, tofs_ns);
 }
 
 std::optional<BlockIndex> index_blocks(std::span<const uint8_t> blocks) {

@@ -16,6 +16,9 @@ inline constexpr size_t kBlockEvents = 256;
 /// Packs events, in order. `pixels` is as long as `tofs_ns`, or empty for a monitor (pixel 0).
 Bytes pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns);
 
+/// The same with no search for a shorter layout, for events that are soon packed again.
+Bytes pack_plainly(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns);
+
 struct BlockIndex {
   uint64_t events = 0;
   /// Where each block ends.

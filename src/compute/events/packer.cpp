@@ -179,28 +179,36 @@ std::optional<TickScale> take_out_ticks(const TickClock clock, Block& block) {
   return scale;
 }
 
+/// Fills `steps`, which that layout may need.
+Header shortest_layout(const Block& block, Header plain, Range<uint32_t> pixels,
+                       Range<int32_t> tofs, uint32_t* steps) {
+  const auto* times = reinterpret_cast<const uint32_t*>(block.tofs_ns.data());
+  steps_of(times, plain.rows(), steps);
+  Header stepped =
+      with_columns(plain, pixels.whole(),
+                   range_of(reinterpret_cast<const int32_t*>(steps), plain.rows()).whole());
+  stepped.layout = Layout::kSteps;
+  stepped.extra = times[0];
+  const Header best = stepped.bytes() < plain.bytes() ? stepped : plain;
+  // A stair is quicker to count, so it may be a word longer.
+  const Header stair = stair_for(block, plain, pixels, tofs);
+  return stair.layout == Layout::kStair && stair.bytes() <= best.bytes() + sizeof(uint32_t) ? stair
+                                                                                            : best;
+}
+
 /// Returns the end of the block.
-uint8_t* pack_block(Block& block, const std::optional<TickClock>& clock, uint8_t* out) {
+uint8_t* pack_block(Block& block, const std::optional<TickClock>& clock, Packer::Effort effort,
+                    uint8_t* out) {
   const std::optional<TickScale> scale = clock ? take_out_ticks(*clock, block) : std::nullopt;
   Header header{.ticked = scale.has_value(), .last_event = static_cast<uint8_t>(block.events - 1)};
   const size_t rows = header.rows();
   const Range pixels = range_of(block.pixels.data(), rows);
   const Range tofs = range_of(block.tofs_ns.data(), rows);
-  const Header plain = header = with_columns(header, pixels.whole(), tofs.whole());
-
+  header = with_columns(header, pixels.whole(), tofs.whole());
   const auto* times = reinterpret_cast<const uint32_t*>(block.tofs_ns.data());
   HWY_ALIGN std::array<uint32_t, kBlockEvents> steps;
-  steps_of(times, rows, steps.data());
-  Header stepped =
-      with_columns(plain, pixels.whole(),
-                   range_of(reinterpret_cast<const int32_t*>(steps.data()), rows).whole());
-  stepped.layout = Layout::kSteps;
-  stepped.extra = times[0];
-  if (stepped.bytes() < header.bytes()) header = stepped;
-  // A stair is quicker to count, so it may be a word longer.
-  const Header stair = stair_for(block, plain, pixels, tofs);
-  if (stair.layout == Layout::kStair && stair.bytes() <= header.bytes() + sizeof(uint32_t))
-    header = stair;
+  if (effort == Packer::kShortest)
+    header = shortest_layout(block, header, pixels, tofs, steps.data());
 
   out = store_bytes(out, header);
   if (scale) out = store_bytes(out, *scale);
@@ -224,15 +232,17 @@ namespace {
 
 HWY_EXPORT(pack_block);
 
-uint8_t* write_block(Block& block, const std::optional<TickClock>& clock, uint8_t* out) {
-  return HWY_DYNAMIC_DISPATCH(pack_block)(block, clock, out);
+uint8_t* write_block(Block& block, const std::optional<TickClock>& clock, Packer::Effort effort,
+                     uint8_t* out) {
+  return HWY_DYNAMIC_DISPATCH(pack_block)(block, clock, effort, out);
 }
 
 }  // namespace
 }  // namespace packer
 
-Packer::Packer(size_t events, std::optional<TickClock> clock)
+Packer::Packer(size_t events, std::optional<TickClock> clock, Effort effort)
     : clock_(clock),
+      effort_(effort),
       buffer_((events / kBlockEvents + 1) *
                   (sizeof(Header) + sizeof(TickScale) + sizeof(uint32_t)) +
               (events / kLanes + 1) * 2 * kRowBytes),
@@ -247,7 +257,7 @@ void Packer::add(Block& block) {
   };
   pad(block.pixels);
   pad(block.tofs_ns);
-  end_ = packer::write_block(block, clock_, end_);
+  end_ = packer::write_block(block, clock_, effort_, end_);
 }
 
 }  // namespace halvard::events

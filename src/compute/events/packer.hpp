@@ -8,11 +8,14 @@
 
 namespace halvard::events {
 
-/// Packs a known number of events, one block at a time, each in its shortest layout.
+/// Packs a known number of events, one block at a time.
 class Packer {
  public:
+  /// Which layout a block gets.
+  enum Effort : uint8_t { kShortest, kPlain };
+
   /// A block whose times all fit `clock` holds counts of its ticks.
-  Packer(size_t events, std::optional<TickClock> clock);
+  Packer(size_t events, std::optional<TickClock> clock, Effort effort = kShortest);
 
   /// Only the last block is not full. Spoils `block`.
   void add(Block& block);
@@ -20,6 +23,7 @@ class Packer {
 
  private:
   std::optional<TickClock> clock_;
+  Effort effort_;
   OutputBuffer buffer_;
   uint8_t* end_;
 };

@@ -235,5 +235,14 @@ Bytes sort_and_pack(std::span<const uint32_t> pixels, std::span<const int32_t> t
   return sorting::run(std::vector<uint32_t>(tofs_ns.size()), tofs_ns);
 }
 
+Bytes sort_blocks(std::span<const Bytes> parts) {
+  thread_local std::vector<uint32_t> pixels;
+  thread_local std::vector<int32_t> tofs_ns;
+  pixels.clear();
+  tofs_ns.clear();
+  for (const Bytes& part : parts) HALVARD_CHECK(unpack(part.span(), pixels, tofs_ns));
+  return sort_and_pack(pixels, tofs_ns);
+}
+
 }  // namespace halvard::events
 #endif

@@ -23,6 +23,15 @@ struct Stripe {
   MSGPACK_DEFINE(first_share, keepers)
 };
 
+/// The log node on the host whose nodes fold a run of shares.
+struct FoldingHost {
+  /// The run ends where the next begins.
+  Share first_share;
+  std::string host;
+  bool operator==(const FoldingHost&) const = default;
+  MSGPACK_DEFINE(first_share, host)
+};
+
 /// How one source cuts its batches, and where it sends the pieces. This only spreads the load:
 /// each record says how its own batch was cut, and where the pieces went.
 struct Layout {
@@ -37,8 +46,16 @@ struct Layout {
   uint64_t backlog_batches = 64;
   /// For each of `hosts`, a number that those of one rack share. May be empty.
   std::vector<uint64_t> racks;
+  /// A batch with more than this for each of the source's own stripes takes spare ones too.
+  uint64_t most_piece_bytes = UINT32_MAX;
+  /// Empty if they are not known.
+  std::vector<FoldingHost> folding;
   bool operator==(const Layout&) const = default;
-  MSGPACK_DEFINE(shares, stripes, hosts, least_piece_bytes, backlog_batches, racks)
+  MSGPACK_DEFINE(shares, stripes, hosts, least_piece_bytes, backlog_batches, racks,
+                 most_piece_bytes, folding)
+
+  /// A spare stripe has no shares. They follow the source's own.
+  bool is_spare(const Stripe& stripe) const { return stripe.first_share.value == shares; }
 };
 
 }  // namespace halvard::pieces

@@ -29,7 +29,7 @@ struct Task {
 
 /// Packs a pulse as a source does, and has the log cut it into the tasks' shares.
 void deal(const generator::Events& drawn, uint64_t pulse, std::span<Task> tasks) {
-  log::Entry entry{.body = event_batch({pulse}, drawn.pixels, drawn.tofs_ns).blocks,
+  log::Entry entry{.body = sorted(event_batch({pulse}, drawn.pixels, drawn.tofs_ns)).blocks,
                    .phase = pulse};
   entry.block_ends = events::index_blocks(entry.body.span()).value().ends;
   const auto shares = static_cast<uint32_t>(tasks.size());

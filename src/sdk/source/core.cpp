@@ -13,6 +13,7 @@
 #include "sdk/source/flight_limit.hpp"
 #include "sdk/source/ingest_selector.hpp"
 #include "sdk/source/joiner.hpp"
+#include "sdk/source/spool_queue.hpp"
 #include "sdk/source/time_watermarks.hpp"
 #include "storage/pieces/sender.hpp"
 
@@ -31,6 +32,11 @@ constexpr size_t kBacklogLeastBytes = size_t{64} << 10;
 // Otherwise bytes are, and inline they would all pass the ingest's port. The backlog would then
 // keep itself going.
 constexpr Duration kBriskTime = 500ms;
+
+// Receipts and acknowledgements wait while this thread sorts, so it takes on half a millisecond's
+// worth of events. It sorts any batch that would take longer to hand to another thread.
+constexpr uint64_t kMostSortedAtOnce = 160'000;
+constexpr uint64_t kLeastSortedAside = 16'000;
 
 class Core final : public SourceCore {
  public:
@@ -60,24 +66,27 @@ class Core final : public SourceCore {
   }
 
   bool has_room() const override {
-    return buffered_bytes_ + joiner_.weight() < options_.buffer_bytes;
+    return buffered_bytes_ + joiner_.held_weight() < options_.buffer_bytes;
   }
 
-  /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
   uint64_t send(Batch batch) override {
     if (!clocks_) {
       batch.taken.reset();
     } else if (!batch.taken && (!batch.readings.empty() || options_.name == kTimingName)) {
       batch.taken = moment_at(env_);
     }
-    bool joined = joiner_.add(batch);
-    const bool released = !joined && release_joined();
-    if (released) joined = joiner_.add(batch);
-    const uint64_t number = ++last_number_;
-    if (!joined) push(number, std::move(batch));
-    if (joined && (joiner_.finished() || waiting_.empty())) joined = !release_joined();
-    if (!joined || released) proceed();
+    const Pulse pulse = batch.pulse;
+    const bool follows_packet = !waiting_.empty() && waiting_.back().pulse == pulse;
+    std::vector<Joined> ready = joiner_.add(std::move(batch));
+    for (Joined& joined : ready) push(std::move(joined));
+    const uint64_t number = pushed_ + joiner_.held_batches();
+    if (joiner_.held_batches() == 1) begin_holding(follows_packet);
+    if (!ready.empty() || ended_) proceed();
     return number;
+  }
+
+  void flush() override {
+    if (release_held()) proceed();
   }
 
   void abandon(const std::string& reason) override { end(reason, highest_sent_); }
@@ -102,32 +111,68 @@ class Core final : public SourceCore {
     Pulse pulse;
     /// Why the batch is too large to send. An empty one keeps its place.
     std::optional<std::string> too_large;
+    /// While its events are being sorted on another thread.
+    Pending sorting;
     Instant sent_at;
     /// Of its parcel, which is light if its events went as pieces.
     size_t sent_weight = 0;
   };
 
-  void push(uint64_t number, Batch batch, std::vector<uint64_t> events = {}) {
-    if (events.empty()) {
-      events = {events::index_blocks(batch.blocks.span()).value_or(events::BlockIndex{}).events};
-    }
-    const Pulse pulse = batch.pulse;
-    std::optional<std::string> too_large = check_size(batch);
-    if (too_large) batch = {};
-    batch.manifest = {};
-    const size_t weight = weight_of(batch);
-    buffered_bytes_ += weight;
-    waiting_.push_back(
-        {number, std::move(batch), weight, std::move(events), pulse, std::move(too_large)});
+  /// A program that awaits each packet's outcome would only be slowed down. So packets are held
+  /// only once one has come while another of its pulse was unanswered, and until one is held in
+  /// vain.
+  void begin_holding(bool follows_packet) {
+    sends_packets_ = sends_packets_ || follows_packet;
+    if (!sends_packets_) return flush();
+    // Longer than a pulse at 60 Hz, and too short to set a spool writing.
+    holding_ = env_.after(kSpoolInterval / 2, [this] {
+      sends_packets_ = joiner_.held_batches() > 1;
+      flush();
+    });
   }
 
   /// Returns whether there were any batches, which are the latest.
-  bool release_joined() {
-    if (joiner_.empty()) return false;
-    auto [batch, events] = joiner_.take();
-    const uint64_t first = last_number_ + 1 - events.size();
-    push(first, std::move(batch), std::move(events));
+  bool release_held() {
+    if (joiner_.held_batches() == 0) return false;
+    push(joiner_.take());
     return true;
+  }
+
+  void push(Joined joined) {
+    holding_.cancel();
+    Waiting& added = waiting_.emplace_back(Waiting{.number = pushed_ + 1,
+                                                   .batch = std::move(joined.batch),
+                                                   .weight = joined.weight,
+                                                   .events = std::move(joined.events)});
+    pushed_ += added.events.size();
+    buffered_bytes_ += added.weight;
+    added.pulse = added.batch.pulse;
+    added.too_large = check_size(added.batch);
+    added.batch.manifest = {};
+    if (added.too_large) return replace_batch(added, {});
+    if (joined.parts.empty() || ended_) return;
+    const size_t queued = waiting_.size() - in_flight_;
+    if (joined.all_events >= kLeastSortedAside && joined.all_events * queued > kMostSortedAtOnce)
+      return sort_aside(added, std::move(joined.parts));
+    sort_events(added.batch, joined.parts);
+    replace_batch(added, std::move(added.batch));
+  }
+
+  void sort_aside(Waiting& waiting, std::vector<Bytes> parts) {
+    const auto batch = std::make_shared<Batch>(waiting.batch);
+    auto work = [batch, parts = std::move(parts)] { sort_events(*batch, parts); };
+    auto done = [this, &waiting, batch] {
+      replace_batch(waiting, std::move(*batch));
+      transmit();
+    };
+    waiting.sorting = options_.sort_aside ? options_.sort_aside(std::move(work), std::move(done))
+                                          : env_.offload(std::move(work), std::move(done));
+  }
+
+  void replace_batch(Waiting& waiting, Batch batch) {
+    buffered_bytes_ += weight_of(batch);
+    buffered_bytes_ -= std::exchange(waiting.weight, weight_of(batch));
+    waiting.batch = std::move(batch);
   }
 
   void proceed() {
@@ -143,7 +188,7 @@ class Core final : public SourceCore {
 
   void send_watermark(std::optional<Moment> now) {
     if (ended_ || is_signing_off()) return;
-    push(0, Batch{.taken = now});
+    replace_batch(waiting_.emplace_back(), {.taken = now});
     proceed();
   }
 
@@ -250,6 +295,7 @@ class Core final : public SourceCore {
         continue;
       }
       const bool signed_off = waiting_.front().batch.sign_off;
+      joiner_.note_saved(waiting_.front().batch);
       pop(Outcome::kSaved, "");
       if (signed_off) end("the source has signed off", 0);
     }
@@ -272,8 +318,10 @@ class Core final : public SourceCore {
     }
     if (done.number == 0 || !events_.on_outcome) return;
     for (uint64_t number = done.number; const uint64_t events : done.events) {
+      const bool is_watermark = events == 0 && number > done.number;
       untold_.push_back({number++, done.too_large ? Outcome::kRefused : fate,
-                         done.too_large.value_or(reason), done.pulse, events});
+                         done.too_large.value_or(reason), is_watermark ? Pulse{} : done.pulse,
+                         events});
     }
     tell_outcomes();
   }
@@ -295,7 +343,7 @@ class Core final : public SourceCore {
     const size_t least_bytes =
         hurried ? std::min(kBacklogLeastPieces * least_piece_bytes_, kBacklogLeastBytes) : 0;
     while (offered_ - settled_ < std::min(waiting_.size(), kMaxFlightParcels) &&
-           sender_->has_room()) {
+           sender_->has_room() && !waiting_[offered_ - settled_].sorting.waiting()) {
       const Batch& batch = waiting_[offered_++ - settled_].batch;
       // A damaged batch goes inline, for ingest to refuse. So does a sign-off, so that one record
       // both saves it and ends the life.
@@ -321,15 +369,15 @@ class Core final : public SourceCore {
   }
 
   void transmit() {
-    if (waiting_.empty()) release_joined();
     offer_pieces();
     if (!attached_) return;
     while (in_flight_ < std::min(waiting_.size(), kMaxFlightParcels) &&
            in_flight_bytes_ < flight_limit_.bytes()) {
       Waiting& next = waiting_[in_flight_];
       const uint64_t sequence = settled_ + in_flight_ + 1;
+      if (next.sorting.waiting() || (sender_ && sequence > offered_)) break;
       std::optional<Parcel> parcel = parcel_for(sequence, next.batch);
-      if (!parcel || (sender_ && sequence > offered_)) break;
+      if (!parcel) break;
       if (clocks_) parcel->meetings = clocks_->take_news();
       if (next.batch.taken && !next.batch.readings.empty()) {
         parcel->given_age_ns = age_of(*next.batch.taken);
@@ -360,7 +408,7 @@ class Core final : public SourceCore {
     }
     timer_.cancel();
     tell_outcomes();
-    while (!waiting_.empty() || release_joined()) {
+    while (!waiting_.empty() || release_held()) {
       pop(settled_ < in_doubt_through ? Outcome::kInDoubt : Outcome::kRefused, *ended_);
     }
   }
@@ -391,10 +439,12 @@ class Core final : public SourceCore {
   std::deque<Waiting> waiting_;
   /// The batches after those.
   Joiner joiner_;
+  bool sends_packets_ = false;
   std::deque<Outcome> untold_;
   uint64_t settled_ = 0;
   uint64_t highest_sent_ = 0;
-  uint64_t last_number_ = 0;
+  /// How many of the program's batches have left the joiner.
+  uint64_t pushed_ = 0;
   size_t buffered_bytes_ = 0;
   size_t in_flight_ = 0;
   size_t in_flight_bytes_ = 0;
@@ -408,6 +458,7 @@ class Core final : public SourceCore {
   bool brisk_ = false;
 
   Pending timer_;
+  Pending holding_;
   Pending hanging_up_;
 };
 

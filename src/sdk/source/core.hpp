@@ -30,6 +30,8 @@ struct SourceOptions {
   std::optional<bool> resumes;
   bool plays = false;
   std::optional<uint64_t> only_replaces;
+  /// Takes the place of `Env::offload` for sorting events, and need not keep the order of calls.
+  std::function<Pending(std::function<void()> work, std::function<void()> done)> sort_aside;
 };
 
 /// Any of these may be empty. They may send, but must not destroy the source.
@@ -57,6 +59,8 @@ class SourceCore {
   /// Returns the batch's number. Once the life is over, it is refused. Readings and pulses
   /// are of this moment, unless the batch says when they were `taken`.
   virtual uint64_t send(Batch batch) = 0;
+  /// The caller waits for outcomes, so no packet is to wait for the rest of its pulse.
+  virtual void flush() = 0;
   /// Stops for good. Every batch that is still waiting gets its outcome from inside this call.
   virtual void abandon(const std::string& reason) = 0;
 

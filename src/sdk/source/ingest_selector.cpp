@@ -29,6 +29,7 @@ IngestSelector::IngestSelector(Env& env, std::vector<Address> ingests, size_t fi
 void IngestSelector::connect() {
   active_ = {standby_.index, std::move(standby_.link)};
   if (!active_.link) active_.link = env_.dial(active_address());
+  active_.link->gather_sends();
   active_.link->on_message = std::bind_front(&IngestSelector::receive, this);
   active_.link->on_close = std::bind_front(&IngestSelector::on_close, this);
   standby_ = {active_.index};

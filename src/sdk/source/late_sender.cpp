@@ -35,7 +35,8 @@ std::optional<std::string> LateSender::check_era(const AsideRecord& record) cons
 }
 
 void LateSender::send(const AsideRecord& record, Done done) {
-  const Batch& batch = record.spooled.batch;
+  // Equal events have equal checksums only once sorted, which the spool may have done for one.
+  const Batch batch = sorted(record.spooled.batch);
   if (!batch.has_events()) return done("only events can be sent late");
   if (batch.pulse >= kPulseLimit) return done("its pulse ID is wild");
   if (const auto cause = check_era(record)) return done(*cause);

@@ -1,5 +1,8 @@
 #include "sdk/source/source.hpp"
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
@@ -23,6 +26,8 @@ namespace halvard {
 namespace {
 
 constexpr uint64_t kLeastSpoolBytes = uint64_t{1} << 20;
+/// Each sorts about 200 M events a second.
+constexpr size_t kSortingThreads = 3;
 
 source::SpoolOptions::Kind kind_of(const Instrument& instrument, const std::string& name) {
   const SourceSpec& spec = *std::ranges::find(instrument.sources, name, &SourceSpec::name);
@@ -63,7 +68,8 @@ struct Source::State {
                       .has_backlog = [this] { return has_input(); },
                       .resumes = options.resumes,
                       .plays = options.plays,
-                      .only_replaces = options.only_replaces};
+                      .only_replaces = options.only_replaces,
+                      .sort_aside = std::bind_front(&State::sort_aside, this)};
     SourceEvents events{[this](const Standing& given) { on_ready(given); },
                         [this](const Outcome& outcome) { on_outcome(outcome); },
                         [this](const std::string& reason) { fail(reason); }};
@@ -79,6 +85,20 @@ struct Source::State {
     spool = made.get();
     totals.spooled_bytes = spool->disk_bytes();
     return made;
+  }
+
+  Pending sort_aside(std::function<void()> work, std::function<void()> done) {
+    if (!sorters) sorters.emplace(kSortingThreads);
+    auto guarded = Pending::guard(std::move(done));
+    boost::asio::post(*sorters, [this, work = std::move(work), done = std::move(guarded.second)] {
+      try {
+        work();
+        env.post(done);
+      } catch (const std::exception&) {
+        env.post([error = std::current_exception()] { std::rethrow_exception(error); });
+      }
+    });
+    return std::move(guarded.first);
   }
 
   void stop() {
@@ -235,6 +255,7 @@ struct Source::State {
 
   // Only the source's thread touches these, apart from `env.post`.
   shell::RealEnv env;
+  std::optional<boost::asio::thread_pool> sorters;
   /// The core, if it has a spool, and the weight that it has been given and not let go of.
   source::SpooledCore* spool = nullptr;
   size_t handed_bytes = 0;
@@ -343,6 +364,8 @@ bool Source::flush(Duration limit) {
   State::Lock lock(state_->mutex);
   const uint64_t last = state_->totals.sent_batches;
   const auto done = [&] { return state_->settled >= last && state_->backlog_settled; };
+  if (!done() && limit > Duration{})
+    state_->env.post([state = state_.get()] { state->core->flush(); });
   return state_->wait(lock, limit, done);
 }
 

@@ -32,7 +32,10 @@ struct SpoolQueue::Write {
       for (Part& part : parts) {
         Rope frames;
         uint64_t bytes = 0;
-        for (const SpoolRecord& record : part.records) {
+        for (SpoolRecord record : part.records) {
+          // That saves a quarter of a packet's room. The plan allows for no more than it had.
+          if (Batch batch = sorted(record.batch); batch.blocks.size() < record.batch.blocks.size())
+            record.batch = std::move(batch);
           for (const Bytes& piece : spool_frame(encode(record), disk.at_opening().identity.id)) {
             bytes += frames.emplace_back(piece).size();
           }

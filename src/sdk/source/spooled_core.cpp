@@ -100,6 +100,8 @@ class Spooled final : public SpooledCore {
     return place.number;
   }
 
+  void flush() override { core_->flush(); }
+
   void abandon(const std::string& reason) override {
     if (ended_) return;
     ended_ = reason;

@@ -114,7 +114,16 @@ void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
     send(piece);
     hedge(piece);
   }
+  if (window_.wants_echoes()) send_echoes_behind(cut);
   call_hosts_behind();
+}
+
+// They name no batch, since they say nothing of what a host owes.
+void Sender::send_echoes_behind(const Cut& cut) {
+  std::set<Address> hosts;
+  for (const Piece& piece : cut.pieces) hosts.insert(piece.route.begin(), piece.route.end());
+  for (const Address& host : hosts) links_.send(host, Packet::of(Echo{}));
+  if (!hosts.empty()) window_.sent_echoes(hosts.size(), env_.now());
 }
 
 void Sender::send(Piece& piece) {
@@ -182,6 +191,7 @@ bool Sender::receive(const Address& host, const Message& message) {
       message, [&](const Receipt& receipt) { take(host, receipt); },
       [&](const NotPassedOn& missed) { take(host, missed); },
       [&](const Echo& echo) {
+        if (echo.sequence == 0) return window_.hear_echo(env_.now());
         delays_.answered(host, echo.sequence);
         ranking_.trust(host);
       });

@@ -88,6 +88,7 @@ class Sender {
   /// Doubts the host until it answers an echo.
   void call(const Address& host);
   void call_hosts_behind();
+  void send_echoes_behind(const Cut& cut);
   bool receive(const Address& host, const Message& message);
   void take(const Address& host, const Receipt& receipt);
   void take(const Address& relay, const NotPassedOn& missed);
