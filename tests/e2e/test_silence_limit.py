@@ -13,8 +13,7 @@ LIMIT_S = 3
 
 @pytest.fixture
 def limited(start_cluster):
-    limit = f"pulse_hz = 60\nsilence_limit_s = {{ sample = {LIMIT_S} }}"
-    return start_cluster(edit={"pulse_hz = 60": limit})
+    return start_cluster(edit={"limit_s = 30": f"limit_s = {{ sample = {LIMIT_S} }}"})
 
 
 def closes(small):

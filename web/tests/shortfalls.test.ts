@@ -7,6 +7,8 @@ import { deletionOf, shortfallsOf } from "../src/model/shortfalls";
 
 const WHOLE: SourceTally = {
   pulses: 120,
+  counts: 0,
+  charge_uah: 0,
   unknown: 0,
   undeclared: 0,
   not_live: 0,
@@ -22,6 +24,7 @@ const run = (fields: Partial<Run>) =>
     lost: [],
     presumed: [],
     omissions: [],
+    gates: {},
     ...fields,
   }) as Run;
 

@@ -57,12 +57,20 @@ std::vector<std::string_view> sources_of_sensors(const Instrument& instrument) {
   return names;
 }
 
-void load_silence_limits(const StrictTable& description, Instrument& instrument) {
+void load_silence_limits(const StrictTable& description, bool is_by_source,
+                         Instrument& instrument) {
   constexpr std::string_view kKey = "silence_limit_s";
-  const StrictTable limits(description.table(kKey), sources_of_sensors(instrument));
+  const auto limit_in = [](const StrictTable& table, std::string_view key) {
+    return Duration(std::llround(table.number(key, 1, 1e6) * 1e9));
+  };
   for (SourceSpec& source : instrument.sources) {
-    if (!limits.has(source.name)) continue;
-    source.silence_limit = Duration(std::llround(limits.number(source.name, 1, 1e6) * 1e9));
+    if (source.kind != SourceKind::kSensors || !description.has(kKey)) continue;
+    if (!is_by_source) {
+      source.silence_limit = limit_in(description, kKey);
+    } else if (const StrictTable limits(description.table(kKey), sources_of_sensors(instrument));
+               limits.has(source.name)) {
+      source.silence_limit = limit_in(limits, source.name);
+    }
   }
 }
 
@@ -260,7 +268,7 @@ Instrument load_instrument(const toml::table& table) {
   if (const auto cause = check_motors(instrument)) description.fail("sensor", *cause);
   apply_motors(instrument);
   load_shared_clocks(description, instrument);
-  load_silence_limits(description, instrument);
+  load_silence_limits(description, table["silence_limit_s"].is_table(), instrument);
   instrument.processes = load_processes(description);
   load_export(description, instrument);
   load_shares(description, instrument);

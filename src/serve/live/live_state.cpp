@@ -178,10 +178,10 @@ bool LiveState::bins_behind() const {
 std::string LiveState::signature() const {
   const Ordered& ordered = orders().ordered;
   const RunPlan plan = status_.run ? status_.run->plan : RunPlan();
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
                      ordered.mask_version, ordered.planned.size(), era_of(orders().at), informed_,
                      bins_behind(), feed_.live(), is_live(), status_.settings->version,
-                     status_.last_run, plan.id, plan.end.value_or(Pulse()),
+                     status_.last_run, plan.id, plan.held, plan.end.value_or(Pulse()),
                      plan.end && *plan.end <= status_.published, fmt::join(problems(), " "));
 }
 

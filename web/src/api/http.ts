@@ -118,6 +118,18 @@ async function exchange(url: string, limitMs: number, steering?: Steering): Prom
     // Only a file takes long to arrive.
     const file = response.headers.has("Content-Disposition");
     timer = setTimeout(() => abort.abort(), file ? PATIENCE_MS : limitMs);
+    if (response.ok && file && response.body) {
+      // It may take any time, as long as its bytes keep coming.
+      const watch = new TransformStream<Uint8Array, Uint8Array>({
+        transform(part, out) {
+          clearTimeout(timer);
+          timer = setTimeout(() => abort.abort(), PATIENCE_MS);
+          out.enqueue(part);
+        },
+      });
+      const whole = new Response(response.body.pipeThrough(watch), response);
+      return { content: await whole.blob(), headers: response.headers };
+    }
     if (response.ok) return { content: await response.blob(), headers: response.headers };
     const { error } = (await response.json()) as { error: string };
     // Steering needs a token also where watching does not.

@@ -1,5 +1,7 @@
 // The gateway's messages, as docs/api.md defines them. Only what the page uses is listed.
 
+import type { RunDetails, RunOrder } from "./run-types";
+
 /** Pulse IDs stay below 2^53, so they are exact. */
 export type Pulse = number;
 /** Pixel ids, both ends included. */
@@ -115,7 +117,15 @@ export interface Exposure extends Divisor {
 
 /** A detector's or monitor's part in a run: the pulses that it was live for, and events. */
 export type SourceTally = Record<
-  "pulses" | "unknown" | "undeclared" | "not_live" | "out_of_band" | "late" | "left_out",
+  | "pulses"
+  | "counts"
+  | "charge_uah"
+  | "unknown"
+  | "undeclared"
+  | "not_live"
+  | "out_of_band"
+  | "late"
+  | "left_out",
   number
 >;
 
@@ -124,6 +134,8 @@ export interface Preset {
   charge_uah?: number;
   counts?: number;
   monitor?: string;
+  histogram?: string;
+  relative_error?: number;
 }
 
 /** Pulses for which a sensor had lost its value. */
@@ -142,7 +154,7 @@ export interface Placed {
   latest_pulse?: Pulse | null;
 }
 
-export interface Run {
+export interface Run extends RunDetails {
   id: number;
   title: string;
   state: "planned" | "running" | "stopping" | "finished";
@@ -334,14 +346,15 @@ export interface RegionHeader {
 }
 
 export interface CommandReply {
-  at: Pulse;
+  /** Null for a run that is queued. */
+  at: Pulse | null;
   /** For a run's start, the sources that are not sending. */
   absent?: string[];
 }
 
 export type Command =
-  | { command: "start_run"; title: string; preset: Preset }
-  | { command: "stop_run"; run: number }
+  | ({ command: "start_run"; title: string; preset: Preset } & RunOrder)
+  | { command: "stop_run" | "pause_run" | "resume_run"; run: number }
   | {
       command: "set_histogram";
       name: string;

@@ -1,74 +1,23 @@
 import { useState } from "preact/hooks";
-import type { Preset, Run } from "../api/types";
+import type { Run } from "../api/types";
 import { duration, exact, list, measured, steady } from "../model/format";
 import { namesIn } from "../model/history";
 import { eventRate, overall } from "../model/series";
 import type { Session } from "../model/session";
-import {
-  Dialog,
-  Field,
-  Figure,
-  Menu,
-  NEEDS_STEER,
-  type Answers,
-  type Option,
-} from "../parts/controls";
+import { stateOf } from "../model/shortfalls";
+import { Dialog, Figure, NEEDS_STEER } from "../parts/controls";
+import { StartDialog } from "./start-dialog";
 
 const SECONDS_PER_HOUR = 3600;
 
-type Goal = "seconds" | "charge_uah" | "counts";
-const UNITS: Record<Goal, string> = { seconds: "Seconds", charge_uah: "µAh", counts: "Counts" };
-
-function StartDialog({ session, onClose }: { session: Session; onClose: () => void }) {
-  const goals: Option<{ goal?: Goal; monitor?: string }>[] = [
-    [{}, "I stop it"],
-    [{ goal: "seconds" }, "a time"],
-    [{ goal: "charge_uah" }, "a proton charge"],
-    [{ goal: "counts" }, "a number of detector counts"],
-    ...session.description.monitors.map((monitor): (typeof goals)[number] => [
-      { goal: "counts", monitor },
-      `a number of counts in ${monitor}`,
-    ]),
-  ];
-  const [chosen, setChosen] = useState(0);
-  const { goal, monitor } = goals[chosen]?.[0] ?? {};
-  const start = (answers: Answers) => {
-    const preset: Preset = goal ? { [goal]: Number(answers("amount")), monitor } : {};
-    const command = { command: "start_run", title: answers("title"), preset } as const;
-    return session.command(command, "The run starts");
-  };
-  const whole = goal === "counts";
-  return (
-    <Dialog title="Start a run" action="Start" onSubmit={start} onClose={onClose}>
-      <Field label="Title">
-        <input name="title" autofocus autocomplete="off" />
-      </Field>
-      <Field label="Count until">
-        <Menu
-          label="Count until"
-          options={goals.map(([, label], index) => [index, label])}
-          value={chosen}
-          onChange={setChosen}
-        />
-      </Field>
-      {goal && (
-        <Field label={UNITS[goal]}>
-          <input
-            name="amount"
-            type="number"
-            required
-            min={whole ? 1 : 1e-9}
-            step={whole ? 1 : "any"}
-          />
-        </Field>
-      )}
-    </Dialog>
-  );
-}
-
 /** How near a run is to the first of its presets that will stop it. */
 function progressOf({ preset, exposure }: Run): { part: number; goal: string } | undefined {
-  const { seconds = 0, charge_uah = 0, counts = 0, monitor } = preset;
+  const { seconds = 0, charge_uah = 0, monitor, relative_error } = preset;
+  const goals = [preset.counts ?? 0, relative_error ? Math.round(relative_error ** -2) : 0].filter(
+    Boolean,
+  );
+  // A run's record does not have the counts in a histogram.
+  const counts = preset.histogram || goals.length === 0 ? 0 : Math.min(...goals);
   const counted = monitor ? (exposure.monitors[monitor] ?? 0) : exposure.counts;
   return [
     { part: exposure.seconds / seconds, goal: duration(seconds) },
@@ -91,7 +40,7 @@ function RunTitle({ session, run }: { session: Session; run: Run | null }) {
         Run {run.id} <bdi title={run.title}>{run.title}</bdi>
       </h1>
       <span class={missing ? "warn" : "muted"}>
-        {run.state}
+        {stateOf(run)}
         {missing && `, waiting for ${missing}`}
         {run.started_by && `, started by ${run.started_by}`}
         {progress && `, until ${progress.goal} `}
@@ -103,11 +52,21 @@ function RunTitle({ session, run }: { session: Session; run: Run | null }) {
 
 function RunControl({ session, run }: { session: Session; run: Run | null }) {
   // The dialog keeps its run, so that it cannot stop one that began while it was open.
-  const [asking, setAsking] = useState<"start" | number | null>(null);
+  const [asking, setAsking] = useState<"start" | "queue" | number | null>(null);
   const close = () => setAsking(null);
   const steers = session.may("steer");
+  const hold = ({ id, paused }: Run) =>
+    paused
+      ? session.command({ command: "resume_run", run: id }, "The run resumes")
+      : session.command({ command: "pause_run", run: id }, "The run pauses");
   return (
     <>
+      {run && steers && (
+        <>
+          <button onClick={() => void hold(run)}>{run.paused ? "Resume run" : "Pause run"}</button>
+          <button onClick={() => setAsking("queue")}>Queue run</button>
+        </>
+      )}
       <button
         class={run ? "danger" : "primary"}
         disabled={!steers}
@@ -116,7 +75,9 @@ function RunControl({ session, run }: { session: Session; run: Run | null }) {
       >
         {run ? "Stop run" : "Start run"}
       </button>
-      {asking === "start" && <StartDialog session={session} onClose={close} />}
+      {typeof asking === "string" && (
+        <StartDialog session={session} queue={asking === "queue"} onClose={close} />
+      )}
       {typeof asking === "number" && (
         <Dialog
           title={`Stop run ${asking}?`}

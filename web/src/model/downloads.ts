@@ -27,7 +27,16 @@ export function saveHistogram(instrument: string, view: View, per?: string): voi
     else if (key === "map" && value === true) query.set(key, "true");
   }
   const path = `${instrumentPath(instrument)}/histograms/${encodeURIComponent(histogram)}`;
-  request(`${path}?${query.toString()}`, PATIENCE_MS).then(
+  saveFrom(`${path}?${query.toString()}`);
+}
+
+/** Saves the file that was written at a run's end, or from 1 on one of its supplements. */
+export function saveRunFile(instrument: string, run: number, supplement: number): void {
+  saveFrom(`${instrumentPath(instrument)}/files/${run}?supplement=${supplement}`);
+}
+
+function saveFrom(path: string): void {
+  request(path, PATIENCE_MS).then(
     ({ content, headers }) =>
       save(content, /filename="(.*)"/.exec(headers.get("Content-Disposition") ?? "")?.[1] ?? ""),
     (error: unknown) => notify("bad", describeError(error)),

@@ -52,6 +52,9 @@ const fields = {
   /** The index of the one whose spectrum is shown. */
   region: whole,
   against: z.string(),
+  /** The field `scan` of the runs that are plotted, and what they are plotted against. */
+  scan: z.string(),
+  motor: z.string(),
 };
 
 export type Route = { [Key in keyof typeof fields]?: z.infer<(typeof fields)[Key]> };

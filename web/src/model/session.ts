@@ -233,7 +233,7 @@ export class Session {
     try {
       const { at, absent = [] } = await giveCommand(this.description.name, command);
       if (absent.length > 0) notify("warn", `Not sending: ${list(absent)}.`);
-      notify("good", `${outcome} at pulse ${at}.`);
+      notify("good", at === null ? `${outcome}.` : `${outcome} at pulse ${at}.`);
       return true;
     } catch (error) {
       notify(error instanceof Refused ? "bad" : "warn", describeError(error));

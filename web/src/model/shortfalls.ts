@@ -56,6 +56,12 @@ export function shortfallsOf(run: Run): string[] {
     );
   }
   sentences.push(...withoutValues(run.sensor_gaps ?? []));
+  for (const [sensor, { unguarded, unguarded_pulses }] of Object.entries(run.gates)) {
+    if (unguarded_pulses === 0) continue;
+    sentences.push(
+      `${plural(unguarded_pulses, "pulse")} counted while ${sensor} was not known to be in range: ${rangesOf(unguarded)}.`,
+    );
+  }
   for (const [kind, words, fate = "Not binned"] of UNCOUNTED) {
     const names = Object.keys(sources).filter((name) => sources[name]?.[kind]);
     const events = names.reduce((sum, name) => sum + (sources[name]?.[kind] ?? 0), 0);
@@ -68,6 +74,11 @@ export function shortfallsOf(run: Run): string[] {
     );
   }
   return sentences;
+}
+
+export function stateOf({ state, queued, paused, gated }: Run): string {
+  if (queued || paused) return queued ? "queued" : "paused";
+  return gated && state === "running" ? "gate shut" : state;
 }
 
 export function deletionOf({ deleted }: Run): string[] {

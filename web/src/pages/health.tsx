@@ -21,6 +21,7 @@ const SERVICES = [
   ["log", "Log nodes"],
   ["archiver", "Archivers"],
   ["gateway", "Gateways"],
+  ["exporter", "Exporters"],
 ] as const;
 
 function toneOf({ state, problems }: Report): Tone {

@@ -1,33 +1,26 @@
 import { useState } from "preact/hooks";
-import { describeError, getJson, instrumentPath, PATIENCE_MS } from "../api/http";
+import { describeError } from "../api/http";
 import type { Run } from "../api/types";
 import { saveTable } from "../model/downloads";
 import { calendar, duration, exact, list, measured } from "../model/format";
 import { usePolled } from "../model/hooks";
 import { addressOf, route } from "../model/route";
+import { pagePath, pagesOfRuns, type PageOfRuns, type Search } from "../model/run-search";
 import type { Session } from "../model/session";
-import { deletionOf, shortfallsOf } from "../model/shortfalls";
+import { deletionOf, shortfallsOf, stateOf } from "../model/shortfalls";
 import { Badge } from "../parts/controls";
 import { Panel } from "../parts/panel";
+import { RunDetails, RunFiles, RunSearch } from "./run-details";
+import { ScanPanel } from "./scan";
 
 const POLL_MS = 1000;
-
-interface PageOfRuns {
-  runs: Run[];
-  older: number | null;
-  /** The runs of this page whose records no archive has. */
-  lost: number[];
-}
-
-const pagePath = (instrument: string, before: number | null) =>
-  `${instrumentPath(instrument)}/runs${before === null ? "" : `?before=${before}`}`;
 
 function Verdict({ equal, otherwise }: { equal: boolean | null; otherwise: string }) {
   if (equal === null) return <span class="muted">{otherwise}</span>;
   return <Badge tone={equal ? "good" : "bad"}>{equal ? "equal" : "different"}</Badge>;
 }
 
-function RunRow({ run }: { run: Run }) {
+function RunRow({ instrument, run }: { instrument: string; run: Run }) {
   const { id, exposure, audit, state } = run;
   const finished = state === "finished";
   return (
@@ -39,6 +32,7 @@ function RunRow({ run }: { run: Run }) {
       </td>
       <td class="wide">
         <bdi>{run.title}</bdi>
+        <RunDetails run={run} />
         {shortfallsOf(run).map((sentence) => (
           <p class="warn">{sentence}</p>
         ))}
@@ -50,7 +44,11 @@ function RunRow({ run }: { run: Run }) {
       <td class="number">{exact(exposure.events)}</td>
       <td class="number">{measured(exposure.charge_uah)}</td>
       <td>
-        {finished ? state : <Badge tone={state === "stopping" ? "warn" : "good"}>{state}</Badge>}
+        {finished ? (
+          state
+        ) : (
+          <Badge tone={state === "stopping" ? "warn" : "good"}>{stateOf(run)}</Badge>
+        )}
       </td>
       <td>
         <Verdict
@@ -61,18 +59,16 @@ function RunRow({ run }: { run: Run }) {
       <td>
         <Verdict equal={run.recount?.equal ?? null} otherwise={finished ? "not done" : ""} />
       </td>
+      <td>
+        <RunFiles instrument={instrument} run={run} />
+      </td>
     </tr>
   );
 }
 
-async function saveRuns(instrument: string): Promise<void> {
+async function saveRuns(instrument: string, search: Search): Promise<void> {
   const runs: Run[] = [];
-  let before: number | null = null;
-  do {
-    const page: PageOfRuns = await getJson(pagePath(instrument, before), PATIENCE_MS);
-    runs.push(...page.runs);
-    before = page.older;
-  } while (before !== null);
+  for await (const page of pagesOfRuns(instrument, search)) runs.push(...page.runs);
   const heading = [
     "run",
     "title",
@@ -100,21 +96,34 @@ export function RunsPage({ session }: { session: Session }) {
   // Where each page that was opened after the first begins.
   const [trail, setTrail] = useState<number[]>([]);
   const [failure, setFailure] = useState<string | null>(null);
-  const { value, error } = usePolled<PageOfRuns>(pagePath(name, trail.at(-1) ?? null), POLL_MS);
+  const [search, setSearch] = useState<Search>({});
+  const { value, error } = usePolled<PageOfRuns>(
+    pagePath(name, search, trail.at(-1) ?? null),
+    POLL_MS,
+  );
   const runs = value?.runs ?? [];
   const older = value?.older ?? null;
   const save = () => {
     setFailure(null);
-    saveRuns(name).catch((cause: unknown) => setFailure(describeError(cause)));
+    saveRuns(name, search).catch((cause: unknown) => setFailure(describeError(cause)));
   };
-  const csv = (
-    <span class="downloads">
-      <button onClick={save}>CSV</button>
-    </span>
+  const find = (wanted: Search) => {
+    setTrail([]);
+    setSearch(wanted);
+  };
+  const scan = route.value.scan ?? runs[0]?.fields.scan;
+  const controls = (
+    <>
+      <RunSearch session={session} runs={runs} onSearch={find} />
+      <span class="downloads">
+        <button onClick={save}>CSV</button>
+      </span>
+    </>
   );
   return (
     <main class="sheet">
-      <Panel title="Runs" controls={csv}>
+      {scan !== undefined && <ScanPanel session={session} scan={String(scan)} />}
+      <Panel title="Runs" controls={controls}>
         {(error ?? failure) && <p class="bad">{error ?? failure}</p>}
         <table>
           <tr>
@@ -124,19 +133,23 @@ export function RunsPage({ session }: { session: Session }) {
             {["Time", "Events", "Charge (µAh)"].map((heading) => (
               <th class="number">{heading}</th>
             ))}
-            {["State", "Audit", "Recount"].map((heading) => (
+            {["State", "Audit", "Recount", "File"].map((heading) => (
               <th>{heading}</th>
             ))}
           </tr>
           {runs.map((run) => (
-            <RunRow key={run.id} run={run} />
+            <RunRow key={run.id} instrument={name} run={run} />
           ))}
         </table>
         {value && value.lost.length > 0 && (
           <p class="bad">No archive has the record of run {list(value.lost.map(String))}.</p>
         )}
         {value && runs.length + value.lost.length === 0 && (
-          <p class="muted">No run has been started yet.</p>
+          <p class="muted">
+            {Object.keys(search).length === 0
+              ? "No run has been started yet."
+              : `No ${older === null ? "" : "recent "}run matches.`}
+          </p>
         )}
         {trail.length > 0 && (
           <button onClick={() => setTrail(trail.slice(0, -1))}>Newer runs</button>

@@ -1,0 +1,95 @@
+import { useState } from "preact/hooks";
+import type { Description, Run } from "../api/types";
+import { saveTable } from "../model/downloads";
+import { list, plural } from "../model/format";
+import { adjust, route } from "../model/route";
+import { countsOf, countsPerCharge, positionsOf, useScan } from "../model/scan";
+import type { Session } from "../model/session";
+import { Menu, Switch } from "../parts/controls";
+import { Empty, Panel } from "../parts/panel";
+import { Chart } from "../plot/chart";
+import { THEME } from "../plot/theme";
+
+function saveScan(description: Description, scan: string, runs: Run[]): void {
+  const positions = positionsOf(runs);
+  const rateOf = countsPerCharge(runs, description);
+  const rows = runs.map((run) => {
+    const { value, error } = rateOf(run);
+    const { counts, charge_uah } = run.exposure;
+    return [...positions.map(({ of }) => of(run)), counts, charge_uah, value, value && error];
+  });
+  const figures = ["counts", "charge_uah", "counts_per_uah", "error_per_uah"];
+  const heading = [...positions.map(({ label }) => label), ...figures];
+  saveTable([description.name, "scan", scan], [heading, ...rows]);
+}
+
+/** The counts of a scan's runs against a motor, or against any other sensor or field. */
+export function ScanPanel({ session, scan }: { session: Session; scan: string }) {
+  const { description } = session;
+  const { runs, error } = useScan(description.name, scan);
+  const [chosen, setPerCharge] = useState<boolean>();
+  const perCharge = chosen ?? runs.some((run) => run.exposure.charge_uah > 0);
+  const positions = positionsOf(runs);
+  const position = positions.find(({ key }) => key === route.value.motor) ?? positions[0];
+  const rateOf = countsPerCharge(runs, description);
+  const points = runs
+    .flatMap((run) => {
+      const x = position?.of(run) ?? null;
+      const signal = perCharge ? rateOf(run) : countsOf(run);
+      return x === null || signal.value === null ? [] : [{ run, x, ...signal }];
+    })
+    .sort((a, b) => a.x - b.x);
+  const shown = new Set(points.map(({ run }) => run));
+  const unknown = runs.filter((run) => !shown.has(run)).map(({ id }) => String(id));
+  const [low, high] = [points[0]?.x ?? 0, points.at(-1)?.x ?? 0];
+  const margin = (high - low) / 20 || 1;
+  const label = perCharge ? "Counts per µAh" : "Counts";
+  const curve = {
+    x: points.map(({ x }) => x),
+    y: points.map(({ value }) => value),
+    errors: points.map((point) => point.error),
+  };
+  const controls = (
+    <>
+      <Menu
+        label="Against"
+        options={positions.map((one) => [one.key, one.label])}
+        value={position?.key}
+        onChange={(motor) => adjust({ motor })}
+      />
+      <Switch
+        label="Normalisation"
+        options={[
+          [false, "Counts"],
+          [true, "Per µAh"],
+        ]}
+        value={perCharge}
+        onChange={setPerCharge}
+      />
+      <span class="downloads">
+        <button onClick={() => saveScan(description, scan, runs)}>CSV</button>
+      </span>
+    </>
+  );
+  return (
+    <Panel title="Scan" class="scan" controls={controls}>
+      {points.length === 0 ? (
+        <Empty>No point can be shown yet.</Empty>
+      ) : (
+        <Chart
+          traces={[{ label, colour: THEME.accent, curve }]}
+          style="points"
+          x={{ label: position?.label, range: [low - margin, high + margin] }}
+          y={{ label, fromZero: true }}
+        />
+      )}
+      <p class="muted">
+        <bdi>{scan}</bdi> has {plural(runs.length, "finished run")}.
+      </p>
+      {unknown.length > 0 && (
+        <p class="warn">The position or the rate of run {list(unknown)} is not known.</p>
+      )}
+      {error && <p class="bad">{error}</p>}
+    </Panel>
+  );
+}
