@@ -26,7 +26,7 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> None:
     instrument = halvard.connect(cluster.name, cluster.client_file)
     period_s = 1 / instrument.description["pulse_hz"]
     cluster.start_generator(
-        4 + options.points * (options.seconds + 0.3), rate=options.rate, run=False
+        6 + options.points * (options.seconds + 0.3), rate=options.rate, run=False
     )
     next(instrument.windows())
     time.sleep(2)
