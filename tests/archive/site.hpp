@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log/log_nodes.hpp"
+#include "pipeline/reduction/service.hpp"
 #include "recount/story.hpp"
 #include "serve/recount/recount.hpp"
 #include "serve/recount/services.hpp"
@@ -68,6 +69,13 @@ class Site {
         for (const std::string& stream : streams_of(instrument)) roster.keepers[stream] = ranking;
         for (size_t host = 0; host < racks.size(); ++host)
           roster.archiver_sites[archivers[host]] = {racks[host], host};
+        const auto services = [roster](Env& own, const std::shared_ptr<Directory>& directory,
+                                       const std::vector<Instrument>& instruments) {
+          return recount::make_services(
+              own, directory, instruments,
+              reduction::make_service(own, roster, reduction::Threads::only_background_of(own),
+                                      directory, instruments));
+        };
         return make_archiver(env,
                              {.directory = "archive",
                               .instruments = {instrument},
@@ -77,7 +85,7 @@ class Site {
                               .file_system = store::with_faults(
                                   std::make_shared<SpoilingDisk>(disks.at(index), spoil_writes),
                                   [this, index] { return faults.at(index); }),
-                              .make_offline_service = recount::make_services});
+                              .make_offline_service = services});
       });
     }
     for (const std::string& stream : streams_of(instrument)) {
