@@ -151,6 +151,13 @@ groups:
         annotations:
           summary: At the last day's rate, the archives are full within a week.
 
+      - alert: HalvardQuotaNearlyUsed
+        expr: max by (instrument) (halvard_quota_used_ratio) > 0.9
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instrument }} has used over 90% of its quota, at which it is held back."
+
       - alert: HalvardHostReplaced
         expr: max(halvard_hosts_replaced) > 0
         labels: { severity: ticket }

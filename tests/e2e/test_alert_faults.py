@@ -40,6 +40,7 @@ UNTRIED = {
     "RunNotCatalogued",
     "EtcdLarge",
     "ArchivesFullInDays",
+    "QuotaNearlyUsed",
     "HostReplaced",
     "HealingHeldBack",
     "CertificateExpires",
@@ -48,7 +49,7 @@ UNTRIED = {
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):
-    limit = "[cluster]\nlog_limit_gb = 0.064\n[[instrument]]"
+    limit = "[cluster]\nlog_limit_gb = 0.064\n[[instrument]]\nquota_gb = 1000"
     return start_shared_cluster(edit={"[[instrument]]": limit})
 
 

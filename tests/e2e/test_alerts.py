@@ -54,6 +54,7 @@ CASES = {
         },
         "2",
     ),
+    "QuotaNearlyUsed": ({"halvard_quota_used_ratio": "0.5"}, "0.95"),
     "HostReplaced": ({"halvard_hosts_replaced": "0"}, "1"),
     "HealingHeldBack": ({"halvard_hosts_overdue": "0"}, "1"),
     "CertificateExpires": ({"halvard_certificate_expiry_seconds": "9000000"}, "900000"),

@@ -5,6 +5,7 @@
 #include "serve/recount/recount.hpp"
 #include "storage/archive/messages.hpp"
 #include "storage/log/placement.hpp"
+#include "system/expiry.hpp"
 #include "system/racked_hosts.hpp"
 
 namespace halvard::system {
@@ -21,13 +22,14 @@ constexpr size_t kLastingPulses = 4800;
 
 class LastingStorm {
  public:
-  LastingStorm(uint64_t seed, bool healing, bool trace)
+  LastingStorm(uint64_t seed, Crowd crowd, bool trace)
       : trace_(trace),
         random_(seed),
         hosts_(seed),
         cluster_(seed, kLastingPulses, hosts_.adjust(), OpenWindows::kMaxHeld, kWindowPartBytes,
-                 hosts_.plan(healing)) {
-    if (!healing) return;
+                 hosts_.plan(crowd != Crowd::kLasting)) {
+    if (crowd == Crowd::kLasting) return;
+    if (crowd == Crowd::kExpiring) expiry_.emplace(cluster_);
     hosts_.facility().replace_after = kReplacedAfter;
     healers_.emplace(world_, hosts_.facility(), std::bind_front(&LastingStorm::move_work, this));
   }
@@ -44,6 +46,10 @@ class LastingStorm {
       world_.run_for(early);
       restart_an_archiver();
       cluster_.command({.kind = Command::Kind::kStopRun});
+      if (expiry_) {
+        expiry_->disturb(random_());
+        world_.run_for(1s);
+      }
       cluster_.command({.kind = Command::Kind::kStartRun});
       world_.run_for(kRepairedWithin - early);
       count_copies();
@@ -210,7 +216,8 @@ class LastingStorm {
   void count_copies() {
     if (healers_ && !std::ranges::equal(hosts_.facility().replaced, lost_))
       fail("the hosts that are replaced are not those that are lost");
-    if (const size_t blocks = hosts_.blocks_in_too_few_racks(cluster_, 2, lost_)) {
+    const PulseRanges kept = expiry_ ? expiry_->kept_pulses() : PulseRanges{{{}, Pulse::max()}};
+    if (const size_t blocks = hosts_.blocks_in_too_few_racks(cluster_, 2, lost_, kept)) {
       fail(fmt::format("{} blocks of acknowledged events are in fewer than 2 racks", blocks));
     }
   }
@@ -230,6 +237,11 @@ class LastingStorm {
       fail("the log keeps pieces for good");
     count_copies();
     world_.run_for(5s);
+    if (expiry_) {
+      world_.run_for(kRepairedWithin);
+      count_copies();
+      for (const std::string& violation : expiry_->violations()) fail(violation);
+    }
     std::ranges::copy(cluster_.verdict(), std::back_inserter(outcome_.violations));
     for (const Hosts& rack : hosts_.racks()) recount_without(rack);
   }
@@ -243,6 +255,10 @@ class LastingStorm {
     }
     recount::History history(cluster_.instrument(), others);
     for (const auto& [id, summary] : cluster_.retired()) {
+      if (expiry_ && expiry_->has_let_go(id)) {
+        ++outcome_.faults["expired run"];
+        continue;
+      }
       const recount::Run run = load_run(history, id, Duration::zero());
       const recount::Verdict verdict =
           compare(cluster_.instrument(), run, count_run(history, run, [](uint64_t /*events*/) {}));
@@ -262,12 +278,13 @@ class LastingStorm {
   Hosts sound_ = hosts_.all();
   Hosts lost_;
   std::optional<cluster::HealingHosts> healers_;
+  std::optional<Expiry> expiry_;
 };
 
 }  // namespace
 
-StormOutcome run_lasting_storm(uint64_t seed, bool healing, bool trace) {
-  return LastingStorm(seed, healing, trace).run();
+StormOutcome run_lasting_storm(uint64_t seed, Crowd crowd, bool trace) {
+  return LastingStorm(seed, crowd, trace).run();
 }
 
 }  // namespace halvard::system

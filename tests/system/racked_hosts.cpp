@@ -74,8 +74,8 @@ std::set<uint64_t> RackedHosts::blocks_on(Cluster& cluster, const std::string& h
   return blocks;
 }
 
-size_t RackedHosts::blocks_in_too_few_racks(Cluster& cluster, size_t wanted,
-                                            const Hosts& lost) const {
+size_t RackedHosts::blocks_in_too_few_racks(Cluster& cluster, size_t wanted, const Hosts& lost,
+                                            const PulseRanges& pulses) const {
   std::map<uint64_t, size_t> copies;
   for (const Hosts& rack : racks_) {
     std::set<uint64_t> blocks;
@@ -88,6 +88,7 @@ size_t RackedHosts::blocks_in_too_few_racks(Cluster& cluster, size_t wanted,
   for (size_t source = 0; const Receipts& receipts : cluster.receipts()) {
     for (const TimedBatch& saved :
          std::span(cluster.script().batches[source++]).first(receipts.saved)) {
+      if (!contains(pulses, saved.batch.pulse)) continue;
       for (const uint64_t block : pieces::checksums_of(saved.batch.blocks)) {
         count += copies[block] < wanted ? 1 : 0;
       }

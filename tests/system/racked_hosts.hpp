@@ -29,8 +29,9 @@ class RackedHosts {
   bool can_do_without(const Hosts& hosts) const;
 
   /// How many blocks of acknowledged events are on the log disks and archives of fewer than
-  /// `wanted` racks, without the hosts that are `lost`.
-  size_t blocks_in_too_few_racks(Cluster& cluster, size_t wanted, const Hosts& lost) const;
+  /// `wanted` racks, without the hosts that are `lost`. It counts only those of `pulses`.
+  size_t blocks_in_too_few_racks(Cluster& cluster, size_t wanted, const Hosts& lost,
+                                 const PulseRanges& pulses = {{{}, Pulse::max()}}) const;
 
  private:
   std::set<uint64_t> blocks_on(Cluster& cluster, const std::string& host) const;

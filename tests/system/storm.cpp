@@ -269,8 +269,8 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
 
 StormOutcome run_storm(uint64_t seed, Crowd crowd, bool trace) {
   try {
-    if (crowd == Crowd::kLasting || crowd == Crowd::kHealing)
-      return run_lasting_storm(seed, crowd == Crowd::kHealing, trace);
+    if (crowd == Crowd::kLasting || crowd == Crowd::kHealing || crowd == Crowd::kExpiring)
+      return run_lasting_storm(seed, crowd, trace);
     return crowd == Crowd::kRacks ? run_rack_storm(seed, trace) : weather(seed, crowd, trace);
   } catch (const std::exception& error) {
     return {.violations = {fmt::format("a role failed: {}", error.what())}};

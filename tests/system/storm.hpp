@@ -41,6 +41,8 @@ enum class Crowd {
   kLasting,
   /// The same, but whole hosts are lost, and the first returns. Healers move their work.
   kHealing,
+  /// As healing, while retention deletes every second run and the events between runs.
+  kExpiring,
 };
 
 /// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn

@@ -16,12 +16,13 @@ int main(int argc, char** argv) {
   if (option == "--racks") crowd = Crowd::kRacks;
   if (option == "--lasting") crowd = Crowd::kLasting;
   if (option == "--healing") crowd = Crowd::kHealing;
+  if (option == "--expiring") crowd = Crowd::kExpiring;
   if (crowd != Crowd::kPlain) --argc;
   if (argc < 2) {
     fmt::print(
         stderr,
         "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting | "
-        "--keeping | --racks | --lasting | --healing]\n");
+        "--keeping | --racks | --lasting | --healing | --expiring]\n");
     return 2;
   }
   const bool trace = argc == 2;

@@ -153,6 +153,18 @@ TEST(Storm, HealsWhileWholeHostsAreLostAndReturn) {
   }
 }
 
+TEST(Storm, ExpiresOnlyWhatIsDueWhileHostsAreLostAndReturn) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 3; seed < 5; ++seed) {
+    StormOutcome outcome = run_storm(seed, Crowd::kExpiring);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --expiring`";
+    for (const char* deed : {"lose whole host", "expired run", "recount"}) {
+      EXPECT_GT(outcome.faults[deed], 0U) << deed << " never happened";
+    }
+  }
+}
+
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }

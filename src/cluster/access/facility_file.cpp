@@ -208,6 +208,7 @@ void add_instrument(const toml::table& table, Facility& facility) {
     if (!hosts->is_table()) fail_at(*hosts, "'hosts' must be a table of roles");
     load_hosts(*hosts->as_table(), kPlacedRoles.subspan(kSharedRoles), instrument.name, facility);
   }
+  facility.retention[instrument.name] = load_retention_rule(with_any_keys(table));
   facility.instruments.push_back(std::move(instrument));
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "model/instrument/instrument.hpp"
+#include "model/instrument/retention_rule.hpp"
 #include "storage/log/client.hpp"
 
 namespace halvard::cluster {
@@ -57,6 +58,8 @@ using FormerInstruments = std::map<std::string, StreamKeepers>;
 /// A checked facility file: the instruments, and what runs where.
 struct Facility {
   std::vector<Instrument> instruments;
+  /// By instrument.
+  std::map<std::string, RetentionRule> retention;
   /// Those that have left the file, as far as a host's data directory knows. They have no
   /// processes.
   FormerInstruments former;

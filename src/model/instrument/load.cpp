@@ -13,6 +13,7 @@
 #include "model/instrument/names.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/reach.hpp"
+#include "model/instrument/retention_rule.hpp"
 #include "model/instrument/spelling.hpp"
 #include "model/instrument/validate.hpp"
 
@@ -75,11 +76,12 @@ void load_silence_limits(const StrictTable& description, bool is_by_source,
 }
 
 void load_export(const StrictTable& description, Instrument& instrument) {
+  if (description.has("export") || load_retention_rule(description) != RetentionRule())
+    instrument.processes.exporters = instrument.processes.roots;
   if (!description.has("export")) return;
   instrument.export_pattern = description.text("export");
   if (const auto cause = check_export_pattern(instrument.export_pattern))
     description.fail("export", *cause);
-  instrument.processes.exporters = instrument.processes.roots;
 }
 
 void load_shared_clocks(const StrictTable& description, Instrument& instrument) {
@@ -246,12 +248,29 @@ std::vector<Instrument> load_all(const toml::table& facility, std::string_view o
 }  // namespace
 
 Instrument load_instrument(const toml::table& table) {
-  const StrictTable description(
-      table,
-      with_part_keys("", {"name", "pulse_hz", "window_pulses", "barrier_pulses",
-                          "longest_flight_time_ms", "mask", "veto_mask", "stand_in", "snapshots",
-                          "processes", "shares", "hosts", "bank", "monitor", "sensor", "histogram",
-                          "shares_timing_clock", "silence_limit_s", "export"}));
+  const StrictTable description(table, with_part_keys("", {"name",
+                                                           "pulse_hz",
+                                                           "window_pulses",
+                                                           "barrier_pulses",
+                                                           "longest_flight_time_ms",
+                                                           "mask",
+                                                           "veto_mask",
+                                                           "stand_in",
+                                                           "snapshots",
+                                                           "processes",
+                                                           "shares",
+                                                           "hosts",
+                                                           "bank",
+                                                           "monitor",
+                                                           "sensor",
+                                                           "histogram",
+                                                           "shares_timing_clock",
+                                                           "silence_limit_s",
+                                                           "export",
+                                                           "keep_events_hours",
+                                                           "keep_outside_runs_hours",
+                                                           "keep_free_percent",
+                                                           "quota_gb"}));
   Instrument instrument;
   instrument.name = description.name("name");
   load_timing(description, instrument);

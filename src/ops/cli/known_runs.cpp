@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "formats/source_record.hpp"
+#include "pipeline/deletion/landmark_search.hpp"
 #include "serve/recount/run_records.hpp"
 #include "storage/log/record_reader.hpp"
 
@@ -168,17 +169,12 @@ std::vector<RunPlan> KnownRuns::plans(bool search) {
 std::optional<log::Landmark> KnownRuns::landmark_of(Pulse end) {
   if (end == Pulse{}) return std::nullopt;
   std::optional<log::Landmark> found;
-  bool gone = false;
-  const auto reader = log_->read(
-      {.stream = instrument_.stream_of(kTimingSource),
-       .from = end - 1,
-       .on_gone = [&gone](const std::string& /*sentence*/) { gone = true; }},
-      [&](const log::Delivery& entry) {
-        const std::optional<Record> record = decode<Record>(entry.head);
-        if (found || !record || record->windows.empty() || record->windows.back().end < end) return;
-        found = log::Landmark::of(entry.offset, entry.head);
-      });
-  env_.run_until([&] { return found || gone; }, kLandmarkPatience);
+  bool over = false;
+  const auto search = deletion::search_landmark(*log_, instrument_, end, [&](auto landmark) {
+    found = landmark;
+    over = true;
+  });
+  env_.run_until([&] { return over; }, kLandmarkPatience);
   return found;
 }
 

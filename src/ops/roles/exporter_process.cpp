@@ -5,8 +5,10 @@
 #include <unistd.h>
 
 #include "ops/roles/export_children.hpp"
+#include "ops/roles/file_checks.hpp"
 #include "pipeline/catalogue/sweep.hpp"
 #include "pipeline/exports/duty_watch.hpp"
+#include "pipeline/retention/quota_gate.hpp"
 #include "platform/files.hpp"
 
 namespace halvard::cluster {
@@ -20,19 +22,30 @@ class Duty {
         log_(log::make_client(env, cluster.roster())),
         editor_(env, *log_, instrument_),
         files_(env, instrument_, editor_, export_in_children(env, cluster, process)),
-        sweep_(env, *log_, instrument_, std::bind_front(&Duty::take, this)) {}
+        sweep_(env, *log_, instrument_, std::bind_front(&Duty::take, this)) {
+    const RetentionRule& rule = cluster.facility.retention.at(instrument_.name);
+    if (rule == RetentionRule()) return;
+    retention_.emplace(env, *log_, cluster.roster(), instrument_, rule,
+                       check_files_in_threads(env));
+  }
 
-  void add_to(Report& report) const { files_.add_to(report); }
+  void add_to(Report& report) const {
+    files_.add_to(report);
+    if (retention_) return retention_->add_to(report);
+    report.metrics[retention::kQuotaMetric] = 0;
+  }
 
  private:
   void take(RunId run, const catalogue::Record& record) {
     if (!instrument_.export_pattern.empty()) files_.take(run, record);
+    if (retention_) retention_->take(run, record);
   }
 
   const Instrument& instrument_;
   std::unique_ptr<log::Client> log_;
   catalogue::Editor editor_;
   exports::Queue files_;
+  std::optional<retention::Retention> retention_;
   catalogue::Sweep sweep_;
 };
 

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/error.hpp"
+#include "cluster/access/cluster_file.hpp"
 #include "cluster/access/descriptions.hpp"
 #include "cluster/access/presence.hpp"
 #include "cluster/access/source_routes.hpp"
@@ -27,6 +28,7 @@
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/ingest/orders/unlisted_orders.hpp"
 #include "pipeline/reduction/service.hpp"
+#include "pipeline/retention/quota_gate.hpp"
 #include "pipeline/root/root.hpp"
 #include "pipeline/tree/merger.hpp"
 #include "pipeline/worker/worker.hpp"
@@ -155,6 +157,19 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
   return archive::make_archiver(env, std::move(options));
 }
 
+/// It follows the file, so that no ingest restarts for a change of the quota.
+std::function<std::string()> quota_check(Env& env, const Cluster& cluster,
+                                         const std::string& name) {
+  const auto keepers = [file = std::make_shared<ClusterFile>(cluster), name] {
+    const std::shared_ptr<const Cluster> now = file->current();
+    const auto rule = now->facility.retention.find(name);
+    const bool has_quota = rule != now->facility.retention.end() && rule->second.quota_bytes > 0;
+    return has_quota ? now->facility.addresses("exporter", name) : std::vector<Address>();
+  };
+  return
+      [gate = std::make_shared<retention::QuotaGate>(env, keepers)] { return gate->objection(); };
+}
+
 /// Nobody can find or stop a process whose data directory has been deleted.
 void end_if_orphaned(shell::RealEnv& env, const shell::Descriptor& claim, Pending& timer) {
   struct stat facts {};
@@ -177,7 +192,7 @@ std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
   const log::Roster roster = cluster.roster();
   if (role == "ingest") {
     env.access();
-    return make_ingest(env, instrument, roster);
+    return make_ingest(env, instrument, roster, quota_check(env, cluster, instrument.name));
   }
   if (role == "root") return std::make_unique<root::Root>(env, instrument, roster, process.index);
   if (role == "merger")

@@ -116,6 +116,14 @@ void require_known_drain(const Cluster& cluster, const std::string& host) {
   }
 }
 
+/// Whether another host has later places that this one will take, in which `host` is drained.
+bool has_yet_to_hear(const Cluster& cluster, const std::string& host) {
+  std::optional<HostRecord> newest =
+      prevailing(ask_hosts(cluster, cluster.facility.host_names()), cluster.facility);
+  return newest && places_fit(cluster.facility, newest->places) &&
+         std::ranges::count(newest->places[kDrained], host) > 0;
+}
+
 /// Waiting does not bring an excluded process back. The host's own come last, once `rest_copied`.
 void refuse_excluded(const Survey& found, const std::string& host, bool rest_copied) {
   for (const Finding& finding : found.processes) {
@@ -234,6 +242,7 @@ void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::strin
     env.run_for(kDrainPause);
     const Cluster now = load_cluster(cluster.file);
     if (std::ranges::count(now.facility.drained, host) == 0) {
+      if (env.now() - began < kEtcdMoveLimit && has_yet_to_hear(now, host)) continue;
       throw Error("{} is not drained any more, or the hosts have different facility files", host);
     }
     Survey found = survey_disks(now);

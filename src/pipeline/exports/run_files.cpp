@@ -9,17 +9,6 @@ namespace {
 using catalogue::Manifest;
 using nlohmann::json;
 
-/// Without what people have exported by hand, which they may have deleted since.
-catalogue::Record with_own_files(const catalogue::Record& record) {
-  const auto own = [&record](const std::optional<Manifest>& manifest) {
-    const bool is_own = manifest && manifest->automatic && record.summary &&
-                        manifest->landmark.offset == record.summary->totals_at;
-    return is_own ? manifest : std::nullopt;
-  };
-  return {
-      .late = record.late, .exported = own(record.exported), .supplement = own(record.supplement)};
-}
-
 uint64_t late_accounted_by(const Manifest& manifest) {
   uint64_t events = 0;
   for (const auto& [source, held] : manifest.sources) events += held.late + held.late_deleted;
@@ -33,6 +22,30 @@ json file_note_in(const catalogue::Record& record) {
 }
 
 }  // namespace
+
+catalogue::Record with_own_files(const catalogue::Record& record) {
+  const auto own = [&record](const std::optional<Manifest>& manifest) {
+    const bool is_own = manifest && manifest->automatic && record.summary &&
+                        manifest->landmark.offset == record.summary->totals_at;
+    return is_own ? manifest : std::nullopt;
+  };
+  return {
+      .late = record.late, .exported = own(record.exported), .supplement = own(record.supplement)};
+}
+
+std::vector<Manifest> files_of(const catalogue::Record& record) {
+  const catalogue::Record own = with_own_files(record);
+  std::vector<Manifest> files;
+  for (const std::optional<Manifest>& one : {own.exported, own.supplement}) {
+    if (one) files.push_back(*one);
+  }
+  for (const json& note : file_note_in(record).value("supplements", json::array())) {
+    files.push_back({.path = note.value("path", ""),
+                     .bytes = note.value("bytes", uint64_t{0}),
+                     .checksum = std::strtoull(note.value("xxh3", "").c_str(), nullptr, 16)});
+  }
+  return files;
+}
 
 std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record& record) {
   if (!record.summary || record.summary->plan.cancelled) return std::nullopt;

@@ -8,6 +8,12 @@
 
 namespace halvard::exports {
 
+/// Without what people have exported by hand, which they may have deleted since.
+catalogue::Record with_own_files(const catalogue::Record& record);
+
+/// The path, size and checksum of each that they have written. One may be listed twice.
+std::vector<catalogue::Manifest> files_of(const catalogue::Record& record);
+
 /// The job that the run needs, if any.
 std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record& record);
 

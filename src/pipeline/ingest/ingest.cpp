@@ -32,13 +32,15 @@ std::vector<Address> other_ingests(const Instrument& instrument, const Address& 
 
 class Ingest final : public Role {
  public:
-  Ingest(Env& env, Instrument instrument, log::Roster roster)
+  Ingest(Env& env, Instrument instrument, log::Roster roster,
+         std::function<std::string()> objection)
       : env_(env),
         instrument_(std::move(instrument)),
         roster_(std::move(roster)),
         log_(log::make_client(env, roster_)),
         writer_finder_(env, other_ingests(instrument_, env.address()), streams_),
-        context_{env, instrument_, roster_, writer_finder_, timing_, sensors_} {
+        context_{env,      instrument_,         roster_, writer_finder_, timing_,
+                 sensors_, std::move(objection)} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(
           std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_, dates_));
@@ -258,8 +260,10 @@ class Ingest final : public Role {
 }  // namespace
 }  // namespace ingest
 
-std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster) {
-  return std::make_unique<ingest::Ingest>(env, std::move(instrument), std::move(roster));
+std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster,
+                                  std::function<std::string()> objection) {
+  return std::make_unique<ingest::Ingest>(env, std::move(instrument), std::move(roster),
+                                          std::move(objection));
 }
 
 }  // namespace halvard

@@ -12,6 +12,8 @@ namespace halvard {
 
 /// The role that checks what sources send and saves it in the log, cuts windows, and records
 /// commands. It keeps nothing but what is in the log, so any ingest can take any stream over.
-std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster);
+/// While `objection` gives a sentence, events are held back.
+std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster,
+                                  std::function<std::string()> objection = {});
 
 }  // namespace halvard

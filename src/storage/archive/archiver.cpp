@@ -9,6 +9,7 @@
 #include "storage/archive/repair.hpp"
 #include "storage/archive/served_store.hpp"
 #include "storage/archive/stripe_service.hpp"
+#include "storage/archive/usage.hpp"
 #include "storage/log/archiver_order.hpp"
 #include "storage/log/roster_watch.hpp"
 #include "storage/pieces/plan.hpp"
@@ -126,12 +127,8 @@ class Archiver : public Role {
         {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
         {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
         {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
-    for (const auto& [name, keeper] : keepers_) {
-      const Stream& stream = keeper.stream();
-      if (!stream.has_events) continue;
-      report.metrics["archive_events_bytes/" + stream.instrument.name] +=
-          static_cast<double>(stream.files.bytes());
-    }
+    for (const auto& [instrument, bytes] : events_bytes())
+      report.metrics["archive_events_bytes/" + instrument] = static_cast<double>(bytes);
     if (scrubber_.stalled()) {
       report.problems.emplace_back("The archive's disk has stalled, so it counts as no copy.");
     }
@@ -256,6 +253,16 @@ class Archiver : public Role {
         });
   }
 
+  /// By instrument.
+  std::map<std::string, uint64_t> events_bytes() const {
+    std::map<std::string, uint64_t> bytes;
+    for (const auto& [name, keeper] : keepers_) {
+      const Stream& stream = keeper.stream();
+      if (stream.has_events) bytes[stream.instrument.name] += stream.files.bytes();
+    }
+    return bytes;
+  }
+
   bool starved() const {
     return std::ranges::any_of(keepers_,
                                [](const auto& keeper) { return keeper.second.starved(); });
@@ -304,6 +311,12 @@ class Archiver : public Role {
     return dispatch(
         message, [this](Holding holding) { hear(std::move(holding)); },
         [&](const KnownDeletions& known) { add(known.instrument, known.all); },
+        [&](const UsageRequest& request) {
+          UsageReply reply{directory_->bytes(), context_.room_bytes};
+          if (auto own = events_bytes().extract(request.instrument))
+            reply.events_bytes = own.mapped();
+          link.send(reply);
+        },
         [&](const HoldingsRequest& request) {
           context_.idleness.end();
           link.send(holdings_of(request.instrument));

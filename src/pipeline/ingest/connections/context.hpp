@@ -13,6 +13,8 @@ struct Context {
   WriterFinder& writer_finder;
   const TimingView& timing;
   KnownSensors& sensors;
+  /// As for `make_ingest`. It may be empty.
+  std::function<std::string()> objection;
 };
 
 }  // namespace halvard::ingest

@@ -94,6 +94,7 @@ bool Intake::hold(Arrival& arrival) {
   if (holding_.empty() && !batch.blocks.empty() && !stream_.has_room()) {
     holding_ = stream_.trouble();
   }
+  if (holding_.empty() && batch.has_events() && context_.objection) holding_ = context_.objection();
   return !holding_.empty();
 }
 

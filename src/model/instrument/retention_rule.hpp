@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace halvard {
+
+class StrictTable;
+
+/// How long an instrument's raw data is kept, and how much room it may take. Unless a key says
+/// otherwise, everything is kept for good.
+struct RetentionRule {
+  /// From when a run's file was verified.
+  std::optional<Duration> keep_events;
+  /// From when they were counted.
+  std::optional<Duration> keep_outside_runs;
+  /// Runs with verified files go before their time to keep this part of the room free.
+  double keep_free = 0;
+  /// For all copies of its events. With 0 there is none.
+  uint64_t quota_bytes = 0;
+
+  bool deletes() const { return keep_events || keep_outside_runs || keep_free > 0; }
+  bool operator==(const RetentionRule&) const = default;
+};
+
+/// From an instrument's table. Throws `Error`.
+RetentionRule load_retention_rule(const StrictTable& description);
+
+}  // namespace halvard

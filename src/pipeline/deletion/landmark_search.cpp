@@ -1,0 +1,24 @@
+#include "pipeline/deletion/landmark_search.hpp"
+
+#include "formats/source_record.hpp"
+
+namespace halvard::deletion {
+
+std::shared_ptr<void> search_landmark(log::Client& log, const Instrument& instrument, Pulse end,
+                                      std::function<void(std::optional<log::Landmark>)> done) {
+  auto guarded = Pending::guard(std::move(done));
+  const auto once = std::move(guarded.second);
+  std::unique_ptr<log::Reader> reader =
+      log.read({.stream = instrument.stream_of(kTimingSource),
+                .from = end - 1,
+                .on_gone = [once](const std::string& /*sentence*/) { once(std::nullopt); }},
+               [once, end](const log::Delivery& entry) {
+                 const std::optional<Record> record = decode<Record>(entry.head);
+                 if (record && !record->windows.empty() && record->windows.back().end >= end)
+                   once(log::Landmark::of(entry.offset, entry.head));
+               });
+  return std::make_shared<std::pair<Pending, std::unique_ptr<log::Reader>>>(
+      std::move(guarded.first), std::move(reader));
+}
+
+}  // namespace halvard::deletion

@@ -1,0 +1,100 @@
+"""Raw events expire by the operator's rule, and by nothing else."""
+
+import json
+import signal
+import time
+
+from harness import ROOT, wait_for
+
+SMALL = (ROOT / "examples" / "small.toml").read_text()
+NAME = 'name = "small"'
+
+
+def with_rule(start_cluster, files, keys, before="", after=""):
+    keys = f'{NAME}\nexport = "{files}/{{run}}.nxs"\n{keys}'
+    return start_cluster(text=before + SMALL.replace(NAME, keys) + after)
+
+
+def is_deleted(cluster, run):
+    return bool(cluster.api(f"runs/{run}").get("deleted"))
+
+
+def says(cluster, words):
+    wait_for(lambda: words in cluster.run("status").stdout, f"status to say {words!r}")
+
+
+def change(cluster, old, new):
+    cluster.config.write_text(cluster.config.read_text().replace(old, new))
+    cluster.run("reload")
+
+
+def archived_bytes(cluster):
+    reports = cluster.status("archiver", metrics=True)
+    return sum(one["metrics"].get("archive_events_bytes/small", 0) for one in reports)
+
+
+def test_a_run_expires_only_while_its_file_is_whole(start_cluster, tmp_path):
+    cluster = with_rule(start_cluster, tmp_path, "keep_events_hours = 72")
+    for run in (1, 2, 3):
+        cluster.generate(0.5, seed=run)
+        wait_for(lambda run=run: cluster.api(f"runs/{run}").get("export"), "its file")
+    totals = cluster.bins("image", "run:1")[0]
+    whole = (tmp_path / "2.nxs").read_bytes()
+    (tmp_path / "2.nxs").write_bytes(whole[:-1] + bytes([whole[-1] ^ 1]))
+    (tmp_path / "3.nxs").unlink()
+    assert not is_deleted(cluster, 1)
+
+    change(cluster, "= 72", "= 0.0005")
+    wait_for(lambda: is_deleted(cluster, 1), "run 1 to expire")
+    says(cluster, "2.nxs has changed since it was written")
+    says(cluster, "run 3 are due to go, but are kept: cannot read")
+    for run in (2, 3):
+        cluster.run("recount", "small", "--run", run)
+    assert "deleted" in cluster.run("recount", "small", "--run", 1, check=False).stderr
+    assert (cluster.bins("image", "run:1")[0] == totals).all()
+    wait_for(lambda: "retention" in cluster.run("orders", "list", "small").stdout, "the order")
+
+    (tmp_path / "2.nxs").write_bytes(whole)
+    cluster.signal(cluster.process("exporter", state="running"), signal.SIGKILL)
+    wait_for(lambda: is_deleted(cluster, 2), "run 2 to expire")
+    assert not is_deleted(cluster, 3)
+
+
+def test_events_outside_runs_expire_and_a_run_without_a_file_stays(start_cluster, tmp_path):
+    (tmp_path / "blocked").touch()
+    keys = "keep_events_hours = 0.0001\nkeep_outside_runs_hours = 0.001\nkeep_free_percent = 99.9"
+    cluster = with_rule(start_cluster, tmp_path / "blocked", keys)
+    cluster.generate(2, rate="2M", run=False)
+    ledger = cluster.generate(0.5)
+    cluster.generate(2, rate="2M", run=False)
+    wait_for(lambda: archived_bytes(cluster) > 10e6, "the archive to have the last ones")
+    wait_for(lambda: archived_bytes(cluster) < 5e6, "them to expire")
+    cluster.check_run(1, ledger)
+    assert not is_deleted(cluster, 1)
+
+
+def test_the_oldest_runs_go_early_for_room(start_cluster, tmp_path):
+    keys = "keep_events_hours = 72\nquota_gb = 0.1\nkeep_free_percent = 60"
+    cluster = with_rule(start_cluster, tmp_path, keys)
+    for run in range(1, 6):
+        ledger = cluster.generate(1, rate="2M", seed=run)
+    wait_for(lambda: is_deleted(cluster, 2) and archived_bytes(cluster) < 40e6, "room")
+    deleted = [is_deleted(cluster, run) for run in range(1, 6)]
+    assert deleted == sorted(deleted, reverse=True)
+    cluster.check_run(5, ledger)
+
+
+def test_an_instrument_past_its_quota_is_held_back_alone(start_cluster):
+    text = "[cluster]\nlog_limit_gb = 0.25\n" + SMALL.replace(NAME, f"{NAME}\nquota_gb = 0.02")
+    cluster = start_cluster(text=text + SMALL.replace(NAME, 'name = "other"'))
+    greedy = cluster.start_generator(12, rate="2M")
+    says(cluster, "% of its `quota_gb`")
+    cluster.check_run(1, cluster.generate(13, name="other"), name="other")
+    saved = len(greedy.ledger())
+    time.sleep(1)
+    assert len(greedy.ledger()) == saved < 12 * 60
+    assert "quota_gb" in json.dumps(cluster.api("health"))
+
+    change(cluster, "quota_gb = 0.02", "")
+    greedy.wait()
+    cluster.check_run(1, greedy.ledger())
