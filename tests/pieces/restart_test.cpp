@@ -57,10 +57,15 @@ TEST_F(AfterAStart, ALogNodeIsCleanThoughIngestDiedRightAfterTheSignOff) {
   for (const Address& ingest : ingests) {
     world.tamper(ingest, [&](Message& message) {
       std::ignore = dispatch(Message(message), [&](log::Append append) {
-        if (append.segment.stream != site.stream()) return;
-        if (decode<Record>(append.entry.head).value().signed_off == 0) return;
-        // No later record gets out.
-        append.entry = sign_off ? *sign_off : sign_off.emplace(append.entry);
+        for (log::Run& run : append.runs) {
+          if (run.segment.stream != site.stream()) continue;
+          // No later record gets out.
+          std::erase_if(run.entries, [&](const log::Entry& entry) {
+            if (decode<Record>(entry.head).value().signed_off == 0) return false;
+            return entry.offset != (sign_off ? *sign_off : sign_off.emplace(entry)).offset;
+          });
+          if (run.entries.empty()) run.entries = {sign_off.value()};
+        }
         message = {log::Append::kType, encode(append)};
       });
     });

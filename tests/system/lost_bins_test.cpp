@@ -6,6 +6,7 @@
 #include "base/planted.hpp"
 #include "formats/summary_stream.hpp"
 #include "formats/tree_messages.hpp"
+#include "log/lost_runs.hpp"
 #include "storage/log/messages.hpp"
 #include "system/cluster.hpp"
 
@@ -35,10 +36,7 @@ class LostBins : public testing::Test {
 
   void lose_entries(const Address& root, const std::string& stream) {
     world().tamper(root, [this, stream](Message& message) {
-      if (!losing || message.type != log::Append::kType) return;
-      if (decode<log::Append>(message.body).value().segment.stream == stream) {
-        message = {log::Ping::kType, encode(log::Ping())};
-      }
+      if (losing) sim::lose_runs_of(stream, message);
     });
   }
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
+#include "log/lost_runs.hpp"
 #include "storage/blobs/messages.hpp"
 #include "storage/log/messages.hpp"
 #include "storage/log/placement.hpp"
@@ -325,11 +326,7 @@ TEST(ACataloguedRun, IsRetiredByTheNextRootWithoutTheWorkers) {
   world.kill("sim/root-1");
   // The root's entries reach the catalogue, and no longer the frame stream.
   world.tamper("sim/root-0", [&cluster](Message& message) {
-    if (message.type != log::Append::kType) return;
-    if (decode<log::Append>(message.body).value().segment.stream ==
-        cluster.instrument().frame_stream()) {
-      message = {log::Ping::kType, encode(log::Ping())};
-    }
+    sim::lose_runs_of(cluster.instrument().frame_stream(), message);
   });
   for (const Address& node : processes.at("node")) world.set_paused(node, false);
   world.run_for(500ms);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "log/lost_runs.hpp"
 #include "pipeline/root/write_off.hpp"
 #include "serve/recount/lost_timing.hpp"
 #include "storage/blobs/messages.hpp"
@@ -175,10 +176,7 @@ TEST_F(EveryCopyLost, OfEventsWhoseBinsWereNeverSavedIsWrittenOff) {
   const Address leader = cluster.leader().value();
   kill("root");
   world.tamper(leader, [&](Message& message) {
-    if (message.type != log::Append::kType) return;
-    if (decode<log::Append>(message.body)->segment.stream == cluster.instrument().frame_stream()) {
-      message = {log::Ping::kType, encode(log::Ping())};
-    }
+    sim::lose_runs_of(cluster.instrument().frame_stream(), message);
   });
   world.restart(leader);
   world.run_for(2s);

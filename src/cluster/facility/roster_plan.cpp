@@ -24,7 +24,26 @@ std::map<std::string, std::vector<size_t>> add_ring(const Facility& facility, lo
   return on_host;
 }
 
+/// An instrument's sources then have the same log nodes, and so share their appends and syncs.
+void deal_instruments(const Facility& facility, log::Roster& roster) {
+  std::vector<log::BusyStream> busy;
+  busy.reserve(facility.instruments.size());
+  for (const Instrument& instrument : facility.instruments) {
+    busy.push_back({instrument.stream_of(kTimingSource), pieces::detector_shares(instrument)});
+  }
+  log::deal_seats(roster, std::move(busy));
+  for (const Instrument& instrument : facility.instruments) {
+    const size_t seat = roster.seats.at(instrument.stream_of(kTimingSource));
+    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+      roster.seats[instrument.stream_of(source)] = seat;
+    }
+  }
+}
+
 void deal_seats(const Facility& facility, log::Roster& roster) {
+  if (roster.logs.size() > log::kCopies && facility.instruments.size() >= roster.logs.size()) {
+    return deal_instruments(facility, roster);
+  }
   std::vector<log::BusyStream> busy;
   for (const Instrument& instrument : facility.instruments) {
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {

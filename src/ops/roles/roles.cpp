@@ -35,7 +35,6 @@
 #include "platform/give_way.hpp"
 #include "platform/own_shelf.hpp"
 #include "platform/process_setup.hpp"
-#include "platform/warm_heap.hpp"
 #include "serve/gateway/gateway.hpp"
 #include "serve/recount/services.hpp"
 #include "storage/archive/archiver.hpp"
@@ -213,10 +212,6 @@ void serve(const Cluster& cluster, const Address& address) {
   const bool has_disk = std::ranges::count(kRolesWithDisks, process->role) > 0;
   if (process->role == "log" || process->role == "archiver") shell::share_one_heap();
   if (has_disk) await_own_disk(cluster, *process);
-  std::jthread warming;
-  if (process->role == "log" && cluster.exposed() && cluster.roster().near.size() == 1) {
-    warming = shell::warm_heap(store::default_cache_bytes());
-  }
 
   if (process->role == "etcd") {
     shell::RealEnv env(address, cluster.network());

@@ -14,7 +14,7 @@ namespace {
 /// Entries are refused while this much waits for the disk. Writers offer them again.
 constexpr size_t kMaxUnsyncedBytes = size_t{1} << 30;
 
-bool writer_is_current(const Chain& chain, const Append& request) {
+bool writer_is_current(const Chain& chain, const Run& request) {
   if (planted(Bug::kMissingFence)) return true;
   return chain.owner == request.id && chain.claimed == request.segment.epoch;
 }
@@ -86,11 +86,13 @@ void Holder::note_membership(Stream& stream) {
   });
 }
 
-Stored Holder::refusal_of(const Append& request) const {
-  return {request.id, request.entry.offset, false, status().room, request.segment.epoch};
+Stored Holder::refusal_of(const Run& request) const {
+  return {
+      request.id,    request.entries.front().offset, false,
+      status().room, request.segment.epoch,          static_cast<uint32_t>(request.entries.size())};
 }
 
-void Holder::append(Append request, Answer answer) {
+void Holder::append(Run request, Answer answer) {
   Stream& stream = open(request.segment.stream);
   const Stored refusal = refusal_of(request);
   const Chain& chain = stream.replica.view.chain;
@@ -102,11 +104,11 @@ void Holder::append(Append request, Answer answer) {
     stream.early.emplace_back(std::move(request), std::move(answer));
     return note_membership(stream);
   }
-  stream.replica.appended_end = request.entry.offset + 1;
+  stream.replica.appended_end = refusal.end();
   stream.replica.fed_until = env_.now() + kSilenceLimit / 2;
   // The fence is checked again after the sync, so that fencing never has to wait for the disk.
   Answer acknowledge = [this, &stream, answer = std::move(answer),
-                        writer = Append{request.id, request.segment}](Stored stored) {
+                        writer = Run{request.id, request.segment}](Stored stored) {
     Replica& replica = stream.replica;
     stored.synced = stored.synced && writer_is_current(replica.view.chain, writer);
     answer(stored);
@@ -114,17 +116,19 @@ void Holder::append(Append request, Answer answer) {
     if (std::exchange(replica.acknowledged_epoch, stored.epoch) != stored.epoch) {
       replica.acknowledged.clear();
     }
-    insert(replica.acknowledged, stored.offset);
+    for (Offset offset = stored.offset; offset < stored.end(); ++offset) {
+      insert(replica.acknowledged, offset);
+    }
     publish(stream);
   };
   if (planted(Bug::kMissingSync)) {
     std::exchange(acknowledge, [](const Stored& /*stored*/) {})(
-        {request.id, refusal.offset, true, refusal.room, refusal.epoch});
+        {request.id, refusal.offset, true, refusal.room, refusal.epoch, refusal.count});
   }
-  copy({request.id, std::move(request.segment), std::move(request.entry)}, std::move(acknowledge));
+  write(std::move(request), std::move(acknowledge));
   if (planted(Bug::kPublishBeforeCommit)) {
-    const Offset committed = std::exchange(stream.replica.view.committed, refusal.offset + 1);
-    const Offset released = std::exchange(stream.replica.released, refusal.offset + 1);
+    const Offset committed = std::exchange(stream.replica.view.committed, refusal.end());
+    const Offset released = std::exchange(stream.replica.released, refusal.end());
     on_advance_(stream.replica.view);
     stream.replica.view.committed = committed;
     stream.replica.released = released;
@@ -132,26 +136,40 @@ void Holder::append(Append request, Answer answer) {
 }
 
 void Holder::copy(Copy request, Answer answer) {
-  Stored stored{request.id, request.entry.offset, false, status().room, request.segment.epoch};
-  if (store_.unsynced_bytes() >= kMaxUnsyncedBytes) {
-    answer(stored);
-    return;
+  write({request.id, std::move(request.segment), 0, {std::move(request.entry)}}, std::move(answer));
+}
+
+void Holder::write(Run run, Answer answer) {
+  Stored stored = refusal_of(run);
+  if (store_.unsynced_bytes() >= kMaxUnsyncedBytes) return answer(stored);
+  Replica& replica = open(run.segment.stream).replica;
+  const Offset end = stored.end();
+  stored.count = 0;
+  // The store finishes a stream's appends in order. `stored` is about those that are not answered.
+  const auto on_written = std::make_shared<std::function<void(store::WriteStatus)>>(
+      [this, alive = std::weak_ptr(life_), &replica, stored, end,
+       answer = std::move(answer)](store::WriteStatus outcome) mutable {
+        if (alive.expired()) return;
+        failed_ = failed_ || outcome == store::WriteStatus::kFailed;
+        const bool synced = outcome == store::WriteStatus::kSynced;
+        const auto tell = [&] {
+          stored.room = status().room;
+          answer(stored);
+          stored.offset = stored.offset + std::exchange(stored.count, 0);
+        };
+        if (stored.count > 0 && stored.synced != synced) tell();
+        replica.note_written(stored.epoch, stored.end(), synced);
+        stored.synced = synced;
+        ++stored.count;
+        if (stored.end() == end) tell();
+      });
+  for (Entry& entry : run.entries) {
+    replica.received_bytes += entry.body.size();
+    replica.recent[{stored.epoch, entry.offset}] = {entry};
+    bytes_stored_ += weight(entry);
+    store_.append(run.segment, std::move(entry),
+                  [on_written](store::WriteStatus outcome) { (*on_written)(outcome); });
   }
-  Stream& stream = open(request.segment.stream);
-  Replica& replica = stream.replica;
-  replica.received_bytes += request.entry.body.size();
-  replica.recent[{stored.epoch, stored.offset}] = {request.entry};
-  bytes_stored_ += weight(request.entry);
-  store_.append(request.segment, std::move(request.entry),
-                [this, alive = std::weak_ptr(life_), &replica, stored,
-                 answer = std::move(answer)](store::WriteStatus outcome) mutable {
-                  if (alive.expired()) return;
-                  failed_ = failed_ || outcome == store::WriteStatus::kFailed;
-                  stored.synced = outcome == store::WriteStatus::kSynced;
-                  replica.note_written(stored.epoch, stored.offset, stored.synced);
-                  stored.room = status().room;
-                  answer(stored);
-                });
 }
 
 void Holder::commit(const Commit& commit) {

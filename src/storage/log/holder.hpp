@@ -25,7 +25,7 @@ class Holder final : public ServedStreams {
     std::optional<Epoch> noted;
     bool noting = false;
     /// Those that wait for that.
-    std::vector<std::pair<Append, Answer>> early;
+    std::vector<std::pair<Run, Answer>> early;
     Pending release;
   };
 
@@ -46,8 +46,9 @@ class Holder final : public ServedStreams {
   uint64_t bytes_stored() const { return bytes_stored_; }
 
   void learn(const View& view);
-  /// `answer` may be called at once.
-  void append(Append request, Answer answer);
+  /// `answer` may be called at once. If the disk takes only some of a run, it is called for each
+  /// part.
+  void append(Run request, Answer answer);
   void copy(Copy request, Answer answer);
   void commit(const Commit& commit);
   Holdings fence(const Fence& request);
@@ -62,7 +63,8 @@ class Holder final : public ServedStreams {
   void publish(Stream& stream, Offset woken = {}, Duration held = {});
   void save();
   void note_membership(Stream& stream);
-  Stored refusal_of(const Append& request) const;
+  Stored refusal_of(const Run& request) const;
+  void write(Run run, Answer answer);
 
   Env& env_;
   store::Store& store_;

@@ -47,16 +47,26 @@ struct Learn {
   MSGPACK_DEFINE(view, id)
 };
 
-struct Append {
-  static constexpr MessageType kType = 0x0111;
+/// Consecutive entries of one stream. Each run is accepted or refused by itself.
+struct Run {
   uint64_t id = 0;
   store::SegmentId segment;
   uint64_t boot = 0;
-  Entry entry;
-  MSGPACK_DEFINE(id, segment, boot, entry)
+  std::vector<Entry> entries;
+  /// Both as in `Commit`, or 0 if the node has been told.
+  Offset committed;
+  Offset woken;
+  MSGPACK_DEFINE(id, segment, boot, entries, committed, woken)
 };
 
-/// Answers `Append` and `Copy`.
+/// What a process's writers have for a log node in one `Round`.
+struct Append {
+  static constexpr MessageType kType = 0x0111;
+  std::vector<Run> runs;
+  MSGPACK_DEFINE(runs)
+};
+
+/// Answers a `Run`, or a part of it, and `Copy`.
 struct Stored {
   static constexpr MessageType kType = 0x0112;
   uint64_t id = 0;
@@ -65,7 +75,11 @@ struct Stored {
   bool room = true;
   /// A late answer to recovery's copy must not pass for one about the new writer's entry.
   Epoch epoch;
-  MSGPACK_DEFINE(id, offset, synced, room, epoch)
+  /// It is about so many entries from `offset` on.
+  uint32_t count = 1;
+  MSGPACK_DEFINE(id, offset, synced, room, epoch, count)
+
+  Offset end() const { return offset + count; }
 };
 
 struct Commit {

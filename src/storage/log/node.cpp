@@ -18,6 +18,14 @@
 namespace halvard::log {
 namespace {
 
+bool is_run(const Run& run) {
+  if (run.entries.empty()) return false;
+  Offset next = run.entries.front().offset;
+  return std::ranges::all_of(run.entries, [&](const Entry& entry) {
+    return well_formed(entry) && std::exchange(next, entry.offset + 1) == entry.offset;
+  });
+}
+
 class Node final : public Role {
  public:
   Node(Env& env, store::Store& store, Roster roster, OtherProtocol other)
@@ -149,8 +157,12 @@ class Node final : public Role {
     const bool understood = dispatch(
         message,
         [&](Append request) {
-          accepted = well_formed(request.entry);
-          if (accepted) holder_.append(std::move(request), answer);
+          accepted = std::ranges::all_of(request.runs, is_run);
+          if (!accepted) return;
+          for (Run& run : request.runs) {
+            if (run.committed > Offset{}) holder_.commit({run.segment, run.committed, run.woken});
+            holder_.append(std::move(run), answer);
+          }
         },
         [&](const Commit& commit) { holder_.commit(commit); },
         [&](Copy request) {

@@ -12,6 +12,7 @@
 #include "storage/log/client.hpp"
 #include "storage/log/messages.hpp"
 #include "storage/log/roster_watch.hpp"
+#include "storage/log/round.hpp"
 
 namespace halvard::log {
 
@@ -133,6 +134,7 @@ class Peers {
   /// port. Answers are timed only while somebody keeps asking, so at first it says no.
   bool port_is_full();
   HedgeBudget& hedge_budget() { return hedge_budget_; }
+  Round& round() { return round_; }
 
   /// The first `kFollowers` of `preferred_nodes`, and more if those that are silent leave no spare,
   /// or no second witness.
@@ -180,6 +182,7 @@ class Peers {
   std::map<uint64_t, Listener*> listeners_;
   PeerDelays read_delays_{env_, kLeastWait};
   HedgeBudget hedge_budget_{kHedgeBurst};
+  Round round_{env_};
   uint64_t ticks_ = 0;
   Instant timing_until_;
   Pending tick_;

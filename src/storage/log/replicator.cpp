@@ -25,6 +25,7 @@ Replicator::Replicator(Peers& peers, uint64_t owner, store::SegmentId segment, O
       owner_(owner),
       segment_(std::move(segment)),
       committed_(next),
+      offered_(next),
       announced_(next) {}
 
 void Replicator::use(const Quorum& quorum) {
@@ -44,16 +45,17 @@ Offset Replicator::append(Entry entry) {
   entry.offset = committed_ + uncommitted_.size();
   HALVARD_CHECK(well_formed(entry));
   uncommitted_bytes_ += weight(entry);
-  uncommitted_.push_back(std::move(entry));
+  seat_.join(entry.wakes);
+  return uncommitted_.emplace_back(std::move(entry)).offset;
+}
+
+void Replicator::offer() {
+  offered_ = next();
   const Instant now = peers_.env().now();
   brisk_ = appended_at_ && now - *appended_at_ < kCommitHold;
   appended_at_ = now;
-  if (uncommitted_.size() <= kBacklogEntries) {
-    announce(false);
-  } else {
-    for (Replica& replica : replicas_) send_to(replica);
-  }
-  return uncommitted_.back().offset;
+  if (uncommitted_.size() <= kBacklogEntries) return announce(false);
+  for (Replica& replica : replicas_) send_to(replica);
 }
 
 void Replicator::announce(bool held) {
@@ -64,35 +66,49 @@ void Replicator::announce(bool held) {
 }
 
 void Replicator::send_to(Replica& replica, bool held) {
-  if (!replica.reachable()) return;
-  if (replica.commit_sent < announced_ && replica.in_flight_bytes < kMaxInFlightBytes) {
-    replica.peer->send(Commit{segment_, announced_, woken_, held});
-    replica.commit_sent = announced_;
-  }
+  if (!replica.reachable() || replica.in_flight_bytes >= kMaxInFlightBytes) return;
+  std::vector<Entry> entries;
+  size_t bytes = 0;
+  const auto send_run = [&] {
+    if (entries.empty()) return;
+    Run run{owner_, segment_, replica.member.boot, std::exchange(entries, {})};
+    if (std::exchange(replica.commit_sent, announced_) < announced_) {
+      run.committed = announced_;
+      run.woken = woken_;
+    }
+    peers_.round().send(*replica.peer, std::move(run), std::exchange(bytes, 0));
+  };
   replica.next_to_send = std::max(replica.next_to_send, committed_);
   // A node's reserve is not spent on events while the other two can commit them.
   const bool spared = !replica.peer->status().room && has_room() && !stalled();
-  for (; replica.next_to_send - committed_ < uncommitted_.size(); ++replica.next_to_send) {
-    if (replica.in_flight_bytes >= kMaxInFlightBytes) return;
+  for (; replica.next_to_send < offered_ && replica.in_flight_bytes < kMaxInFlightBytes;
+       ++replica.next_to_send) {
     const Entry& entry = uncommitted_[replica.next_to_send - committed_];
-    if (spared && !entry.block_ends.empty()) continue;
-    if (contains(replica.synced, entry.offset) || replica.in_flight.contains(entry.offset))
-      continue;
-    replica.peer->send(Append{owner_, segment_, replica.member.boot, entry});
-    replica.in_flight[entry.offset] = weight(entry);
+    const bool skipped = (spared && !entry.block_ends.empty()) ||
+                         contains(replica.synced, entry.offset) ||
+                         replica.in_flight.contains(entry.offset);
+    if (skipped || bytes + weight(entry) > Round::kMessageBytes) send_run();
+    if (skipped) continue;
+    bytes += replica.in_flight[entry.offset] = weight(entries.emplace_back(entry));
     replica.in_flight_bytes += weight(entry);
+  }
+  send_run();
+  if (std::exchange(replica.commit_sent, announced_) < announced_) {
+    replica.peer->send(Commit{segment_, announced_, woken_, held});
   }
 }
 
 bool Replicator::on_stored(const Peer& peer, const Stored& stored) {
   const auto from = std::ranges::find(replicas_, &peer, &Replica::peer);
   if (from == replicas_.end() || stored.epoch != segment_.epoch) return false;
-  const auto sent = from->in_flight.find(stored.offset);
-  if (sent == from->in_flight.end()) return false;
-  from->in_flight_bytes -= sent->second;
-  from->in_flight.erase(sent);
+  auto sent = from->in_flight.lower_bound(stored.offset);
+  const auto answered = [&] { return sent != from->in_flight.end() && sent->first < stored.end(); };
+  if (!answered()) return false;
+  for (; answered(); sent = from->in_flight.erase(sent)) {
+    from->in_flight_bytes -= sent->second;
+    if (stored.synced && sent->first >= committed_) insert(from->synced, sent->first);
+  }
   from->silence = {};
-  if (stored.synced && stored.offset >= committed_) insert(from->synced, stored.offset);
 
   const Offset before = committed_;
   const auto has_next = [&](const Replica& replica) {

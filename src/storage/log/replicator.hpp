@@ -55,6 +55,7 @@ class Replicator {
     bool reachable() const { return peer->connected() && peer->status().boot == member.boot; }
   };
 
+  void offer();
   void send_to(Replica& replica, bool held = false);
   void announce(bool held);
   bool stalled() const;
@@ -67,6 +68,9 @@ class Replicator {
   std::deque<Entry> uncommitted_;
   size_t uncommitted_bytes_ = 0;
   Offset committed_;
+  /// The entries from here on wait for their round to end.
+  Offset offered_;
+  Round::Seat seat_{peers_.round(), [this] { offer(); }};
   /// One past the last committed entry that wakes.
   Offset woken_;
   /// A commit point past this one, which no lazy reader is waiting for, may travel with the next

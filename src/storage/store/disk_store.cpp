@@ -22,6 +22,7 @@ namespace {
 constexpr uint64_t kMiB = uint64_t{1} << 20;
 constexpr uint64_t kMinLimitBytes = 2 * kMiB;
 constexpr uint64_t kMaxFileBytes = 64 * kMiB;
+constexpr uint64_t kMaxCacheBytes = 320 * kMiB;
 constexpr uint64_t kMaxReserveBytes = 1024 * kMiB;
 /// A read waits this long at most for the writes to pause, so a busy disk serves them first.
 constexpr Duration kReadsGiveWayFor = 25ms;
@@ -176,7 +177,9 @@ class DiskStore : public Store {
     unsynced_bytes_ += log::weight(write.stored.entry);
     write.id = ++last_write_;
     turns_.emplace(write.id, std::move(turn));
-    writer_->submit(std::move(write));
+    // The writer would begin a sync for the first of those that come together.
+    if (gathered_.empty()) later([this] { writer_->submit(std::exchange(gathered_, {})); });
+    gathered_.push_back(std::move(write));
   }
 
   /// Any thread may call it.
@@ -283,6 +286,7 @@ class DiskStore : public Store {
   size_t unsynced_bytes_ = 0;
   /// By the id of their write.
   std::map<uint64_t, Turn> turns_;
+  std::vector<Write> gathered_;
   uint64_t last_write_ = 0;
   /// When a write last finished, or was submitted while none waited.
   Instant progress_at_;
@@ -302,7 +306,7 @@ class DiskStore : public Store {
 
 size_t default_cache_bytes() {
   const auto memory = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  return std::min(memory / 8, kRecentBytes / 4 * 5);
+  return std::min(memory / 8, kMaxCacheBytes);
 }
 
 std::unique_ptr<Store> open_disk_store(DiskOptions options, Post post) {

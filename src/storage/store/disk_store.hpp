@@ -11,12 +11,13 @@ namespace halvard::store {
 /// Runs a function on the process's thread, later and in order of calling. Any thread may call it.
 using Post = std::function<void(std::function<void()>)>;
 
-/// How much of its latest entries a log node keeps for readers, in memory and, once they are
-/// archived, on disk. Writing the same few files and pages again is far cheaper than new ones,
-/// above all on a virtual machine, whose host must find room for each.
+/// How much of its latest entries a log node keeps on disk for readers, once they are archived.
+/// Writing the same few files again is far cheaper than new ones, above all on a virtual machine,
+/// whose host must find room for each.
 inline constexpr uint64_t kRecentBytes = uint64_t{768} << 20;
 
-/// Enough for `kRecentBytes` and for replays, or an eighth of the machine's memory if that is less.
+/// Two seconds at full rate and some for replays, or an eighth of the machine's memory if that is
+/// less.
 size_t default_cache_bytes();
 
 struct DiskOptions {

@@ -36,10 +36,10 @@ JournalWriter::~JournalWriter() {
   changed_.notify_one();
 }
 
-void JournalWriter::submit(Write write) {
+void JournalWriter::submit(std::vector<Write> writes) {
   {
     const std::lock_guard lock(mutex_);
-    queue_.push(std::move(write));
+    for (Write& write : writes) queue_.push(std::move(write));
   }
   changed_.notify_one();
 }

@@ -24,7 +24,7 @@ class JournalWriter {
   ~JournalWriter();
 
   /// The caller bounds the queue.
-  void submit(Write write);
+  void submit(std::vector<Write> writes);
   /// Any thread may call it.
   void wait_until_idle(Duration limit);
 
