@@ -22,6 +22,8 @@ enum class Bug {
   kPieceByNumber,
   kNoHedge,
   kReleasedUnarchived,
+  kTakenOverUnread,
+  kTakenOverTwice,
   kLaggingArchiverTrusted,
   kReplacedSourceTrusted,
   kQuorumInOneRack,

@@ -84,7 +84,8 @@ class StripeIndexTest : public testing::Test {
 
   sim::World world{1};
   Records records{world.add_client("archiver")};
-  StripeIndex index{records, "one/bank", 0, [] {}};
+  SharedRecords shared{records};
+  StripeIndex index{shared, "one/bank", 0, [] {}};
 };
 
 TEST_F(StripeIndexTest, AfterAPauseItSkipsWhatWasReleasedAndDeletedMeanwhile) {
@@ -95,6 +96,20 @@ TEST_F(StripeIndexTest, AfterAPauseItSkipsWhatWasReleasedAndDeletedMeanwhile) {
   records.gone = {{100}, {kDay}};
   learn(2 * kDay - 50);
   expect_to_have(2 * kDay - 50);
+}
+
+TEST_F(StripeIndexTest, StripesThatHaveCaughtUpShareOneReader) {
+  records.end = {100};
+  index.start(records.end);
+  world.run_for(30ms);
+  StripeIndex spare(shared, "one/bank", 1, [] {});
+  spare.start(records.end);
+  expect_to_have(0);
+  records.work = 0;
+  records.end = {600};
+  expect_to_have(0);
+  EXPECT_EQ(spare.records_read(), records.end);
+  EXPECT_EQ(records.work, 500U);
 }
 
 TEST_F(StripeIndexTest, AnEmptyLogNodesWordDoesNotMakeItReadEverything) {
@@ -108,7 +123,7 @@ TEST_F(StripeIndexTest, AnEmptyLogNodesWordDoesNotMakeItReadEverything) {
 
 TEST_F(StripeIndexTest, ItKeepsThePiecesBeforeAnyStretchThatIsGone) {
   for (const bool deleted : {true, false}) {
-    StripeIndex fresh(records, "one/bank", 0, [] {});
+    StripeIndex fresh(shared, "one/bank", 0, [] {});
     records.end = {2 * kDay + 50};
     records.gone = {{kDay}, {2 * kDay}};
     records.deleted = deleted;

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from harness import ROOT, halvard, wait_for
+from harness.archived import data_files
 
 FACILITY = """
 [cluster]
@@ -68,9 +69,7 @@ def test_a_spread_run_is_recounted_exported_and_deleted_from_any_host(spread, tm
 
     def bank_bytes():
         return [
-            sum(
-                chunk.stat().st_size for chunk in one.glob("streams/small/bank*/stripe-*/*.entries")
-            )
+            sum(chunk.stat().st_size for chunk in data_files(one, "streams/small/bank*/stripe-*"))
             for one in spread.archives
         ]
 
@@ -130,15 +129,18 @@ def test_archivers_count_their_own_pieces_and_any_one_can_be_done_without(spread
     with spread.paused(spread.process("archiver", name="archiver-1")):
         assert recounted(spread, 1) == events
 
+    def stripe_in(archive):
+        return data_files(archive, "streams/small/bank1/stripe-00")
+
     # Each copy lacks a part that the other has.
-    chunks = [
-        one
-        for archive in spread.archives
-        for one in archive.glob("streams/small/bank1/stripe-00/*.entries")
-    ]
-    for chunk, fifths in zip(chunks, (1, 3), strict=True):
+    for archive, fifths in zip(
+        [one for one in spread.archives if stripe_in(one)], (1, 3), strict=True
+    ):
+        sizes = {one: one.stat().st_size for one in stripe_in(archive)}
+        blocks = [(one, at) for one, size in sizes.items() for at in range(0, size - 8191, 8192)]
+        chunk, position = blocks[len(blocks) * fifths // 5]
         with chunk.open("r+b") as file:
-            file.seek(chunk.stat().st_size * fifths // 5)
+            file.seek(position)
             file.write(b"\xff" * 8192)
     assert counted_by_archivers() > 0.9 * events
 
@@ -149,7 +151,7 @@ def test_an_archiver_added_in_mid_run_takes_streams_over_and_nothing_is_missed(s
     generator = cluster.start_generator(3600, rate="500k")
 
     def chunks(archiver):
-        return sorted((cluster.data / archiver).glob("streams/small/bank*/stripe-*/*.entries"))
+        return data_files(cluster.data / archiver, "streams/small/bank*/stripe-*")
 
     def archived():
         processes = cluster.api("health")["processes"]

@@ -8,6 +8,7 @@ import signal
 import halvard
 import pytest
 from harness import wait_for
+from harness.archived import largest_of_each
 from harness.open_bugs import expect, open_bug
 from test_saved_stays_saved import quick
 
@@ -78,7 +79,7 @@ def test_recount_needs_only_the_archive_and_no_cluster(cluster, stream):
         shutil.rmtree(cluster.data / f"log-{node}")
     assert_exact(cluster, 1, ledger)
 
-    first, second = cluster.data.glob(f"archiver-*/streams/{stream}/*.entries")
+    first, second = largest_of_each(sorted(cluster.data.glob("archiver-*")), stream)
     content = bytearray(first.read_bytes())
     # Compressed records take only a few blocks, of which the last stays whole.
     end = min(len(content) // 2 + 8192, len(content) - 4096)
@@ -86,7 +87,7 @@ def test_recount_needs_only_the_archive_and_no_cluster(cluster, stream):
         content[position] ^= 1
     first.write_bytes(content)
     assert_exact(cluster, 1, ledger)
-    second.unlink()
+    shutil.rmtree(second.parent)
     assert f"{stream} is missing or damaged" in refusal(cluster, "recount", "small", "--run", 1)
 
 

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import halvard
 import pytest
 from harness import wait_for
+from harness.archived import data_files, largest_of_each
 from harness.open_bugs import expect, open_bug
 
 
@@ -100,7 +101,8 @@ def test_a_damaged_stripe_is_found_and_copied_again(start_cluster):
     ledger = cluster.generate(1, rate="1M")
     cluster.generate(3, run=False)
     wait_for(lambda: trimmed(cluster) > 20 and check(cluster).returncode == 0, "two copies")
-    first, second = chunks_of(cluster, "bank1/stripe-01")
+    archives = sorted(cluster.data.glob("archiver-*"))
+    first, second = largest_of_each(archives, "small/bank1/stripe-01")
     with first.open("r+b") as chunk:
         chunk.seek(first.stat().st_size // 2)
         chunk.write(b"\xff" * 8192)
@@ -112,7 +114,7 @@ def test_a_damaged_stripe_is_found_and_copied_again(start_cluster):
     wait_for(repaired, "the scrubber to find it")
     cluster.wait_for_health()
     cluster.stop()
-    second.unlink()
+    shutil.rmtree(second.parent)
     mounts = [word for one in cluster.data.glob("archiver-*") for word in ("--archive", one)]
     assert (
         f"{events_in(ledger)} events" in cluster.run("recount", "small", "--run", 1, *mounts).stdout
@@ -300,8 +302,8 @@ def test_events_outside_runs_are_deleted_and_no_others(cluster):
     cluster.audited_run(1)
     cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
     assert recounted(cluster, 1) == events_in(ledger)
-    chunks = cluster.data.glob("archiver-0/streams/small/bank*/**/*.entries")
-    assert sum(chunk.stat().st_size for chunk in chunks) < 1.5e6
+    chunks = data_files(cluster.data, "archiver-0/streams/small/bank*/**")
+    assert sum(512 * chunk.stat().st_blocks for chunk in chunks) < 1.5e6
 
 
 def test_an_archive_that_is_newer_than_a_restored_cluster_is_set_aside(cluster):

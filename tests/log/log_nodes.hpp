@@ -6,6 +6,7 @@
 #include "blobs/memory_blob_store.hpp"
 #include "log/memory_store.hpp"
 #include "sim/world.hpp"
+#include "storage/archive/origin.hpp"
 #include "storage/blobs/blob_store.hpp"
 #include "storage/log/client.hpp"
 
@@ -29,6 +30,13 @@ class LogNodes {
   const Address& address(size_t node) const { return roster_.logs[node]; }
   /// For slowing, filling, failing and damaging it.
   Disk& disk(size_t node) { return storage_[node]->disk; }
+  /// Puts the node on an archiver's disk, which `files` gives as it is at each moment. The result
+  /// is for that archiver's options.
+  archive::LogBeside share_disk(size_t node,
+                                std::function<std::shared_ptr<store::FileSystem>()> files) {
+    disk(node).shared_files = std::move(files);
+    return {address(node), Disk::kSharedDirectory};
+  }
   blobs::MemoryBlobStore& blob_store(size_t node) { return *storage_[node]->blob_store; }
   /// The node must be alive. Empty while it checks its disk.
   Report report(size_t node);

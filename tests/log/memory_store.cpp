@@ -113,6 +113,31 @@ std::vector<log::Entry> MemoryStore::read_now(const store::SegmentId& segment, O
   return read;
 }
 
+std::optional<store::Whereabouts> MemoryStore::share(const store::SegmentId& segment,
+                                                     Offset offset) {
+  if (!disk_.shared_files || !log::contains(held(segment), offset)) return std::nullopt;
+  const std::shared_ptr<store::FileSystem> files = disk_.shared_files();
+  const store::Path directory = Disk::kSharedDirectory;
+  if (shared_.empty()) {
+    for (const std::string& name : files->list(directory)) files->remove(directory / name);
+  }
+  std::deque<SharedFile>& own = shared_[segment];
+  if (own.empty() || env_.random() % 32 == 0) own.push_back({{0, env_.random(), true}});
+  SharedFile& shared = own.back();
+  log::Entry entry = disk_.contents.entries[segment][offset];
+  if (!disk_.holds(segment, offset)) entry.body = Bytes(std::vector<uint8_t>(entry.body.size()));
+  const Rope payload = encode_rope(store::StoredEntry{segment, entry});
+  store::Batch batch;
+  batch.start(shared.name.salt, shared.bytes);
+  const store::Place place = store::place_of(entry, batch.add(payload), payload);
+  const auto file = files->open(directory / shared.name.name(), store::FileSystem::Mode::kWrite);
+  batch.write_to(*file);
+  file->sync();
+  if (std::exchange(shared.bytes, batch.end()) == 0) files->sync_directory(directory);
+  shared.end = std::max(shared.end, offset + 1);
+  return store::Whereabouts{0, shared.name.salt, place.position, place.length};
+}
+
 std::vector<store::SegmentId> MemoryStore::segments() const {
   std::vector<store::SegmentId> segments;
   segments.reserve(held_.size());
@@ -138,6 +163,11 @@ void MemoryStore::trim(const store::SegmentId& segment, Offset end) {
   const auto found = disk_.contents.entries.find(segment);
   if (found == disk_.contents.entries.end() || found->second.begin()->first >= end) return;
   disk_.contents.notes = notes_;
+  if (const auto own = shared_.find(segment); own != shared_.end()) {
+    for (auto& files = own->second; !files.empty() && files.front().end <= end; files.pop_front()) {
+      disk_.shared_files()->remove(Disk::kSharedDirectory / store::Path(files.front().name.name()));
+    }
+  }
   auto& entries = found->second;
   entries.erase(entries.begin(), entries.lower_bound(end));
   std::erase_if(disk_.contents.damaged,

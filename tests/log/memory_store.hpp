@@ -6,7 +6,7 @@
 #include <set>
 
 #include "runtime/env.hpp"
-#include "storage/store/store.hpp"
+#include "storage/store/journal_file.hpp"
 
 namespace halvard::sim {
 
@@ -34,6 +34,11 @@ struct Disk {
   uint64_t refused_writes = 0;
   uint64_t damaged_reads = 0;
 
+  /// If set, it gives the file system of the archiver beside it. The pieces that this asks for are
+  /// then laid out there, under `kSharedDirectory`, as a real store would have written them.
+  std::function<std::shared_ptr<store::FileSystem>()> shared_files;
+  static constexpr const char* kSharedDirectory = "log";
+
   /// Whether it has an intact copy of that entry.
   bool holds(const store::SegmentId& segment, Offset offset) const;
   /// Damages the entry that `random` picks. Returns false if there is none.
@@ -52,6 +57,7 @@ class MemoryStore : public store::Store {
               std::function<void(store::WriteStatus)> done) override;
   Pending read(const store::SegmentId& segment, Offset from, size_t max_bytes,
                std::function<void(std::vector<log::Entry>)> done) override;
+  std::optional<store::Whereabouts> share(const store::SegmentId& segment, Offset offset) override;
   std::vector<store::SegmentId> segments() const override;
   std::vector<store::OffsetRange> held(const store::SegmentId& segment) const override;
   std::optional<Offset> seek(const store::SegmentId& segment, Pulse pulse) const override;
@@ -71,6 +77,13 @@ class MemoryStore : public store::Store {
     std::function<void(store::WriteStatus)> done;
   };
 
+  struct SharedFile {
+    store::JournalFile name;
+    uint64_t bytes = 0;
+    /// Is past all its entries.
+    Offset end;
+  };
+
   Duration delay(Duration least, Duration most);
   void start_sync();
   void finish_sync(size_t writes);
@@ -82,6 +95,7 @@ class MemoryStore : public store::Store {
   Disk& disk_;
   std::map<store::SegmentId, std::vector<store::OffsetRange>> held_;
   std::map<std::string, Bytes> notes_;
+  std::map<store::SegmentId, std::deque<SharedFile>> shared_;
   std::deque<Write> unsynced_;
   size_t unsynced_bytes_ = 0;
   bool failed_ = false;

@@ -45,6 +45,7 @@ TEST_F(PieceSimulation, EveryAcknowledgedEventKeepsItsCopiesAndIsCountedOnce) {
                            "batch inline",
                            "hedge",
                            "piece rerouted",
+                           "file taken over",
                            "read from an archive"}) {
     EXPECT_GT(seen[kind], 0U) << "never happened: " << kind;
   }

@@ -193,14 +193,19 @@ void Site::add_archivers() {
   for (size_t host = 0; host < logs_.size(); ++host) {
     archives_.push_back(std::make_shared<sim::MemoryFileSystem>());
     const Address& address = logs_.roster().archivers[host];
-    world_.add(address, [this, host](Env& env) {
+    // Every fourth host has a disk for each.
+    const archive::LogBeside beside =
+        host % 4 == 3 ? archive::LogBeside()
+                      : logs_.share_disk(host, [this, host] { return archives_[host]; });
+    world_.add(address, [this, host, beside](Env& env) {
       archives_[host] = archives_[host]->after_power_cut(env.random());
       return std::shared_ptr<Role>(archive::make_archiver(env, {.directory = "archive",
                                                                 .instruments = {instrument_},
                                                                 .roster = logs_.roster(),
                                                                 .limit_bytes = archive_limit_bytes,
                                                                 .chunk_limits = chunk_limits,
-                                                                .file_system = archives_[host]}));
+                                                                .file_system = archives_[host],
+                                                                .log_beside = beside}));
     });
     world_.tamper(address, [this](const Message& message) {
       std::ignore = dispatch(message, [this](const Fetched& answer) {
@@ -266,6 +271,7 @@ void Site::lose_archive(size_t host) {
 
 std::set<uint64_t> Site::blocks_on(size_t host) {
   std::set<uint64_t> blocks = blocks_in_log(logs_.disk(host));
+  if (!archives_[host]->find(".pieces").empty()) ++seen_["file taken over"];
   blocks.merge(blocks_in_archive(*archives_[host], logs_.roster()));
   return blocks;
 }

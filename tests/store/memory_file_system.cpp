@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 #include <stdexcept>
 #include <system_error>
 
@@ -86,6 +87,20 @@ void MemoryFileSystem::rename(const Path& from, const Path& to) {
   names_[to] = names_.extract(from).mapped();
 }
 
+void MemoryFileSystem::link(const Path& from, const Path& to) {
+  const std::lock_guard lock(mutex_);
+  if (!names_.contains(from)) missing(from);
+  if (!names_.emplace(to, names_[from]).second) {
+    throw std::system_error(std::make_error_code(std::errc::file_exists), to);
+  }
+}
+
+uint64_t MemoryFileSystem::count_names(const Path& path) {
+  const std::lock_guard lock(mutex_);
+  if (!names_.contains(path)) missing(path);
+  return static_cast<uint64_t>(std::ranges::count(names_ | std::views::values, names_[path]));
+}
+
 void MemoryFileSystem::remove(const Path& path) {
   const std::lock_guard lock(mutex_);
   names_.erase(path);
@@ -102,7 +117,12 @@ std::shared_ptr<MemoryFileSystem> MemoryFileSystem::after_power_cut(uint64_t see
   const std::lock_guard lock(mutex_);
   std::mt19937_64 random(seed);
   auto after = std::make_shared<MemoryFileSystem>();
+  std::map<const Content*, const Path*> first_names;
   for (const auto& [path, content] : synced_names_) {
+    if (const auto [first, is_new] = first_names.emplace(content.get(), &path); !is_new) {
+      after->names_[path] = after->names_[*first->second];
+      continue;
+    }
     std::string left = content->synced;
     for (size_t block = 0; seed != 0 && block < content->now.size(); block += kBlockBytes) {
       if (random() % 2 == 0) continue;

@@ -17,6 +17,8 @@ class MemoryFileSystem : public store::FileSystem,
   std::unique_ptr<store::File> open(const Path& path, Mode mode) override;
   std::vector<std::string> list(const Path& directory) override;
   void rename(const Path& from, const Path& to) override;
+  void link(const Path& from, const Path& to) override;
+  uint64_t count_names(const Path& path) override;
   void remove(const Path& path) override;
   void make_directory(const Path& /*directory*/) override {}
   void sync_directory(const Path& directory) override;

@@ -108,7 +108,13 @@ void Cluster::add_archivers() {
   const uint64_t kept = uint64_t{1} << (12 + random_() % 10);
   for (const Address& address : roster.archivers) {
     archive_disks_[address] = std::make_shared<sim::MemoryFileSystem>();
-    world_.add(address, [this, roster, kept](Env& env) {
+    // The last has a disk of its own.
+    const archive::LogBeside beside =
+        address == roster.archivers.back()
+            ? archive::LogBeside()
+            : logs_.share_disk(archive_disks_.size() - 1,
+                               [this, address] { return archive_disks_.at(address); });
+    world_.add(address, [this, roster, kept, beside](Env& env) {
       std::shared_ptr<sim::MemoryFileSystem>& disk = archive_disks_.at(env.address());
       disk = disk->after_power_cut(env.random());
       const auto fault = [&now = archive_fault(env.address())] { return now; };
@@ -123,6 +129,7 @@ void Cluster::add_archivers() {
                                        .roster = roster,
                                        .kept_in_log_bytes = kept,
                                        .file_system = store::with_faults(disk, fault),
+                                       .log_beside = beside,
                                        .make_offline_service = reduce,
                                        .checkpoint_of = checkpoint_name,
                                        .keep_checkpointing = keep_checkpointing}));

@@ -203,11 +203,15 @@ std::shared_ptr<Role> SimulatedFacility::make_role(Env& env, const cluster::Proc
   if (role != "archiver") return nullptr;
   std::shared_ptr<sim::MemoryFileSystem>& disk = archive_disks_[process.address()];
   disk = disk ? disk->after_power_cut(env.random()) : std::make_shared<sim::MemoryFileSystem>();
+  const auto log = std::ranges::find(roster.logs, roster.beside.at(process.address()));
+  const archive::LogBeside beside =
+      logs_->share_disk(static_cast<size_t>(log - roster.logs.begin()), [&disk] { return disk; });
   return archive::make_archiver(env, {.directory = "archive",
                                       .instruments = {instrument_},
                                       .roster = roster,
                                       .kept_in_log_bytes = uint64_t{4} << 20,
                                       .file_system = disk,
+                                      .log_beside = beside,
                                       .checkpoint_of = checkpoint_name,
                                       .keep_checkpointing = keep_checkpointing});
 }

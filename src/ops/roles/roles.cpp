@@ -96,6 +96,20 @@ class LogProcess final : public Role {
   std::unique_ptr<Role> node_;
 };
 
+/// Nothing unless the archiver's log node keeps its data on the same file system.
+archive::LogBeside log_beside(const Cluster& cluster, const Process& archiver) {
+  const Address log = cluster.roster().beside.at(archiver.address());
+  const auto device_of = [&cluster](const Address& owner) {
+    struct stat facts {};
+    // A log node that has yet to start will make its directory there.
+    if (::stat(cluster.data_of(owner).c_str(), &facts) != 0) ::stat(cluster.data.c_str(), &facts);
+    return facts.st_dev;
+  };
+  const bool near = cluster.facility.find(log).value().host == archiver.host;
+  if (!near || device_of(log) != device_of(archiver.address())) return {};
+  return {log, cluster.data_of(log)};
+}
+
 /// Archivers that share a machine share its cores.
 reduction::Threads reducing_threads(shell::RealEnv& env, const Cluster& cluster) {
   const auto here = static_cast<size_t>(
@@ -128,6 +142,7 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
   for (const Instrument& instrument : options.instruments)
     archive_description(cluster.data, options.directory, instrument.name);
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
+  options.log_beside = log_beside(cluster, process);
   options.make_offline_service =
       [&env, &cluster](Env& /*own*/, const std::shared_ptr<archive::Directory>& directory,
                        const std::vector<Instrument>& instruments) {

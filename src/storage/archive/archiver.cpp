@@ -87,7 +87,7 @@ class Archiver : public Role {
                                   catalogues_of(options_.instruments))),
         port_(log::make_archive_port(env, *served_, options_.roster)),
         log_(log::make_client(env, options_.roster)),
-        stripes_(env, options_.roster, *port_, *log_, *served_),
+        stripes_(env, options_.roster, *port_, *log_, *served_, neighbour_),
         new_links_(env, std::bind_front(&Archiver::admit, this)),
         context_{env, *port_, *log_, *blobs_, directory_} {
     if (options_.make_offline_service)
@@ -449,6 +449,7 @@ class Archiver : public Role {
     measuring_ = attempt(
         env_,
         [directory = directory_, found, ballast = ballast_bytes()] {
+          for (const auto& [name, files] : directory->streams) files->cut_tails();
           directory->ballast.grow(ballast);
           *found = {directory->files->free_bytes(directory->path),
                     !directory->files->list(directory->set_aside()).empty()};
@@ -478,6 +479,7 @@ class Archiver : public Role {
   std::unique_ptr<log::ArchivePort> port_;
   std::unique_ptr<log::Client> log_;
   std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, options_.roster);
+  Neighbour neighbour_{env_, options_.file_system, options_.log_beside};
   StripeService stripes_;
   std::unique_ptr<OfflineService> offline_;
   NewLinks new_links_;

@@ -29,6 +29,8 @@ struct Options {
   StreamFiles::Limits chunk_limits;
   /// If null, the local one, with the switch of `storage/store/faults.hpp`.
   std::shared_ptr<FileSystem> file_system;
+  /// If it is given, the archive takes over that node's files of pieces instead of copying them.
+  LogBeside log_beside;
   /// It may be empty.
   MakeOfflineService make_offline_service;
   /// For each instrument whose catalogue it archives. It may be empty. The references outlive the

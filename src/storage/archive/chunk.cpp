@@ -18,6 +18,14 @@ constexpr size_t kMaxRecordPlainBytes = size_t{256} << 10;
 constexpr size_t kMaxCompressedEntryBytes = kMaxRecordPlainBytes / 16;
 
 constexpr std::string_view kRewriting = ".rewriting";
+constexpr std::string_view kTaken = ".pieces";
+
+/// The record of an entry whose body is in the chunk's `TakenFile`. It decodes as nothing else.
+struct Reference {
+  log::Entry entry;
+  BodyPlace body;
+  MSGPACK_DEFINE(entry, body)
+};
 
 std::string data_name(const Chunk& chunk) {
   if (chunk.number == 0) return fmt::format("{:015}.entries", chunk.offsets.begin);
@@ -28,7 +36,9 @@ std::string table_name(const Chunk& chunk) {
   const std::string stem = fmt::format("{:015}-{}-{}-{}", chunk.offsets.begin, chunk.offsets.end,
                                        chunk.reach.value, chunk.bytes);
   if (chunk.number == 0) return stem + ".table";
-  return fmt::format("{}-{}-{}.table", stem, chunk.number, chunk.last_reach.value);
+  const std::string taken =
+      chunk.taken_end == 0 ? "" : fmt::format("-{}-{}", chunk.taken_bytes, chunk.taken_end);
+  return fmt::format("{}-{}-{}{}.table", stem, chunk.number, chunk.last_reach.value, taken);
 }
 
 /// Takes as many numbers as a name has. The caller checks them by making the name again.
@@ -48,11 +58,12 @@ bool compresses(const log::Entry& entry) {
 }
 
 /// The encodings of the first few of `entries` that can share a record.
-std::vector<Bytes> compressible_run(std::span<const log::Entry> entries) {
+std::vector<Bytes> compressible_run(std::span<const log::Entry> entries, const Origins& origins) {
   std::vector<Bytes> run;
   Offset next = entries.front().offset;
   for (size_t bytes = 0; const log::Entry& entry : entries) {
     if (entry.offset != next || !compresses(entry) || bytes >= kMaxRecordPlainBytes) break;
+    if (origins.contains(entry.offset)) break;
     bytes += run.emplace_back(encode(entry)).size();
     next = entry.end();
   }
@@ -84,9 +95,13 @@ struct RecordContents {
   std::vector<log::Entry> entries;
   /// Their encodings, if they were compressed.
   std::vector<Bytes> run;
+  BodyPlace body;
 };
 
-RecordContents contents_of(const Bytes& payload) {
+RecordContents contents_of(const Bytes& payload, bool may_refer) {
+  if (auto reference = may_refer ? decode<Reference>(payload) : std::nullopt) {
+    return {{std::move(reference->entry)}, {}, reference->body};
+  }
   if (std::optional<log::Entry> entry = decode<log::Entry>(payload)) return {{std::move(*entry)}};
   std::vector<Bytes> run = decompress(payload).value_or(std::vector<Bytes>());
   return {decode_each<log::Entry>(run), std::move(run)};
@@ -100,10 +115,41 @@ std::vector<store::Place> records_of(std::span<const Row> rows) {
   return places;
 }
 
+std::vector<BodyPlace> bodies_of(std::span<const Row> rows) {
+  std::vector<BodyPlace> bodies;
+  for (const Row& row : rows) {
+    if (row.body.length > 0) bodies.push_back(row.body);
+  }
+  return bodies;
+}
+
+/// Nothing unless the draft has taken over a file with the entry's body.
+std::optional<BodyPlace> taken_body(const Draft& draft, const log::Entry& entry,
+                                    const Origins& origins) {
+  const auto origin = origins.find(entry.offset);
+  if (origin == origins.end() || entry.body.empty() || origin->second.file != draft.taken)
+    return std::nullopt;
+  return BodyPlace{origin->second.position, static_cast<uint32_t>(entry.body.size()),
+                   origin->second.hash};
+}
+
 void describe(Chunk& chunk, const Table& table) {
+  chunk.taken_bytes = chunk.taken_end = 0;
+  for (const auto& [begin, end] : blocks_of(bodies_of(table))) {
+    chunk.taken_bytes += end - begin;
+    chunk.taken_end = end;
+  }
   chunk.offsets.end = table.back().end();
   chunk.reach = table.front().reach;
   chunk.last_reach = table.back().reach;
+}
+
+/// A chunk's versions are told apart by their sizes. One that holds little but references hardly
+/// shrinks, so it grows instead, and never comes back to a size that it had.
+uint64_t size_after_rewriting(const Chunk& old, uint64_t needed) {
+  const bool alike =
+      old.taken_end > 0 ? needed + kMaxRecordPlainBytes > old.bytes : needed == old.bytes;
+  return alike ? std::max(needed, old.bytes + store::kBlockBytes) : needed;
 }
 
 }  // namespace
@@ -114,7 +160,7 @@ std::span<const Row> select_rows(std::span<const Row> table, OffsetRange range, 
   for (size_t bytes = 0;
        last != table.end() && last->offset <= range.begin && range.begin < range.end;
        range.begin = last++->end()) {
-    bytes += last->plain_length > 0 ? last->plain_length : last->length;
+    bytes += last->plain_length > 0 ? last->plain_length : size_t{last->length} + last->body.length;
     if (last != first && bytes > max_bytes) break;
   }
   return {first, last};
@@ -122,6 +168,10 @@ std::span<const Row> select_rows(std::span<const Row> table, OffsetRange range, 
 
 Path ChunkFiles::data_path(const Chunk& chunk) const {
   return directory_ / data_name(chunk);
+}
+
+Path ChunkFiles::taken_path(const Chunk& chunk) const {
+  return data_path(chunk).replace_extension(kTaken);
 }
 
 /// A chunk that is copied to another stream's directory, or renamed, fails its checksums.
@@ -146,8 +196,9 @@ ChunkFiles::Listing ChunkFiles::list(bool measure) const {
     parse_numbers(name, {&data.offsets.begin.value, &data.number});
     if (name == data_name(data)) all.push_back(data);
     Chunk told;
-    parse_numbers(name, {&told.offsets.begin.value, &told.offsets.end.value, &told.reach.value,
-                         &told.bytes, &told.number, &told.last_reach.value});
+    parse_numbers(
+        name, {&told.offsets.begin.value, &told.offsets.end.value, &told.reach.value, &told.bytes,
+               &told.number, &told.last_reach.value, &told.taken_bytes, &told.taken_end});
     if (name == table_name(told)) tables.emplace(told.key(), told);
   }
   Listing listing;
@@ -155,7 +206,12 @@ ChunkFiles::Listing ChunkFiles::list(bool measure) const {
     const std::optional<uint64_t> bytes = measure ? size_of(chunk) : std::nullopt;
     std::vector<Chunk> fitting;
     for (auto [told, end] = tables.equal_range(chunk.key()); told != end; ++told) {
-      (!measure || bytes == told->second.bytes ? fitting : listing.misfits).push_back(told->second);
+      const Chunk& said = told->second;
+      const uint64_t taken =
+          measure && said.taken_end > 0 ? taken_file(chunk).size().value_or(0) : 0;
+      const bool fits = !measure || (bytes == said.bytes && taken >= said.taken_end);
+      (fits ? fitting : listing.misfits).push_back(said);
+      if (taken > said.taken_end) listing.with_tails.push_back(chunk.key());
     }
     fitting.size() == 1 ? listing.finished.push_back(fitting.front())
                         : listing.unfinished.push_back(chunk);
@@ -168,12 +224,25 @@ Table ChunkFiles::scan(Chunk& chunk) const {
   const std::unique_ptr<store::File> file = files_->open(data_path(chunk), Mode::kRead);
   const Bytes bytes = file->read(0, file->size());
   store::scan_records(bytes, salt_of(chunk), [&](uint64_t position, const Bytes& payload) {
-    const auto [entries, run] = contents_of(payload);
+    const auto [entries, run, body] = contents_of(payload, true);
     add_rows(table, entries, run, position, {payload});
+    if (body.length > 0) table.back().body = body;
   });
+  drop_rows_without_bodies(chunk, table);
   chunk.bytes = bytes.size();
   if (!table.empty()) describe(chunk, table);
   return table;
+}
+
+void ChunkFiles::drop_rows_without_bodies(const Chunk& chunk, Table& table) const {
+  std::erase_if(table, [taken = taken_file(chunk)](const Row& row) {
+    try {
+      return row.body.length > 0 && taken.read({&row.body, 1}).empty();
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::no_such_file_or_directory) throw;
+      return true;
+    }
+  });
 }
 
 std::optional<Table> ChunkFiles::load_table(const Chunk& chunk) const {
@@ -184,14 +253,26 @@ std::optional<Table> ChunkFiles::load_table(const Chunk& chunk) const {
 }
 
 std::vector<log::Entry> ChunkFiles::read(const Chunk& chunk, std::span<const Row> rows) const {
-  return read(data_path(chunk), chunk, rows);
+  std::vector<log::Entry> entries = read(data_path(chunk), chunk, rows);
+  std::vector<Bytes> bodies = taken_file(chunk).read(bodies_of(rows.first(entries.size())));
+  auto body = bodies.begin();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (rows[index].body.length == 0) continue;
+    if (body == bodies.end()) {
+      entries.resize(index);
+    } else {
+      entries[index].body = std::move(*body++);
+    }
+  }
+  return entries;
 }
 
 std::vector<log::Entry> ChunkFiles::read(const Path& path, const Chunk& chunk,
                                          std::span<const Row> rows) const {
   std::vector<log::Entry> entries;
   const auto take = [&](const store::Place& place, const Bytes& payload) {
-    for (log::Entry& entry : contents_of(payload).entries) {
+    const bool refers = rows[entries.size()].body.length > 0;
+    for (log::Entry& entry : contents_of(payload, refers).entries) {
       if (entries.size() < rows.size() && entry.offset == rows[entries.size()].offset) {
         entries.push_back(std::move(entry));
       }
@@ -202,21 +283,31 @@ std::vector<log::Entry> ChunkFiles::read(const Path& path, const Chunk& chunk,
   return entries;
 }
 
-Draft ChunkFiles::begin(const log::Entry& first, uint64_t number) const {
+Draft ChunkFiles::begin(const log::Entry& first, uint64_t number, const Path& logs_file) const {
   const Chunk chunk{.offsets = {first.offset, first.offset}, .number = number};
   files_->make_directory(directory_);
   Draft draft{files_->open(data_path(chunk), Mode::kWrite), chunk};
+  if (!logs_file.empty() && taken_file(chunk).take(logs_file)) draft.taken = logs_file;
   files_->sync_directory(directory_);
   return draft;
 }
 
 void ChunkFiles::append(Draft& draft, std::span<const log::Entry>& entries, size_t max_bytes,
-                        size_t max_rows) const {
+                        size_t max_rows, const Origins& origins) const {
   thread_local store::Batch batch;
   batch.start(salt_of(draft.chunk), draft.chunk.bytes);
   do {
-    std::vector<Bytes> run =
-        compressible_run(entries.first(std::min(entries.size(), max_rows - draft.table.size())));
+    if (const std::optional<BodyPlace> body = taken_body(draft, entries.front(), origins)) {
+      Reference reference{entries.front(), *body};
+      reference.entry.body = {};
+      const Rope payload = encode_rope(reference);
+      add_rows(draft.table, entries.first(1), {}, batch.add(payload), payload);
+      draft.table.back().body = *body;
+      entries = entries.subspan(1);
+      continue;
+    }
+    std::vector<Bytes> run = compressible_run(
+        entries.first(std::min(entries.size(), max_rows - draft.table.size())), origins);
     if (run.size() == 1) run.clear();
     const Rope payload = run.empty() ? encode_rope(entries.front()) : compress(run);
     const size_t count = std::max<size_t>(run.size(), 1);
@@ -247,24 +338,38 @@ void ChunkFiles::verify(const Path& path, Draft& draft, size_t batch_bytes) cons
   }
 }
 
-Table ChunkFiles::rewrite(Chunk& chunk, std::span<const log::Entry> entries,
+Table ChunkFiles::rewrite(Chunk& chunk, const Table& old, std::span<const log::Entry> entries,
                           size_t batch_bytes) const {
   const Path path = data_path(chunk) += kRewriting;
-  Draft draft{files_->open(path, Mode::kWrite), chunk};
+  const Path fewer_bodies = taken_path(chunk) += kRewriting;
+  Draft draft{.file = files_->open(path, Mode::kWrite), .chunk = chunk, .taken = taken_path(chunk)};
   draft.chunk.bytes = 0;
+  Origins origins;
+  for (const Row& row : old) {
+    if (row.body.length > 0) origins[row.offset] = {draft.taken, row.body.position, row.body.hash};
+  }
   try {
-    while (!entries.empty()) append(draft, entries, batch_bytes, SIZE_MAX);
-    if (draft.chunk.bytes == chunk.bytes) draft.chunk.bytes += store::kBlockBytes;
+    while (!entries.empty()) append(draft, entries, batch_bytes, SIZE_MAX, origins);
+    draft.chunk.bytes = size_after_rewriting(chunk, draft.chunk.bytes);
     draft.file->truncate(draft.chunk.bytes);
     verify(path, draft, batch_bytes);
+    if (draft.chunk.taken_end > 0) taken_file(chunk).copy_to(fewer_bodies, bodies_of(draft.table));
     remove_table(chunk);
     files_->rename(path, data_path(chunk));
   } catch (const std::system_error&) {
     files_->remove(path);
+    files_->remove(fewer_bodies);
     throw;
   }
   chunk = draft.chunk;
   return std::move(draft.table);
+}
+
+void ChunkFiles::finish_rewriting(const Chunk& chunk) const {
+  sync(chunk);
+  if (chunk.taken_end == 0) return files_->remove(taken_path(chunk));
+  files_->rename(taken_path(chunk) += kRewriting, taken_path(chunk));
+  files_->sync_directory(directory_);
 }
 
 void ChunkFiles::remove_leftovers() const {
@@ -290,12 +395,15 @@ void ChunkFiles::remove_table(const Chunk& chunk) const {
 
 void ChunkFiles::remove(const Chunk& chunk) const {
   remove_table(chunk);
+  files_->remove(taken_path(chunk));
   files_->remove(data_path(chunk));
 }
 
 void ChunkFiles::move(const Chunk& chunk, const Path& directory) const {
   files_->make_directory(directory);
   remove_table(chunk);
+  if (taken_file(chunk).size())
+    files_->rename(taken_path(chunk), directory / taken_path(chunk).filename());
   files_->rename(data_path(chunk), directory / data_name(chunk));
   files_->sync_directory(directory);
   files_->sync_directory(directory_);

@@ -37,7 +37,7 @@ void ChunkIndex::cut_out(OffsetRange offsets) {
 
 std::vector<Chunk> ChunkIndex::add(const Chunk& chunk, OffsetRange offsets) {
   Chunk& known = chunks_[chunk.key()];
-  bytes_ += chunk.bytes - known.bytes;
+  bytes_ += chunk.all_bytes() - known.all_bytes();
   known = chunk;
   if (offsets.begin >= offsets.end) return {};
 
@@ -74,7 +74,7 @@ bool ChunkIndex::forget_if_unused(const Chunk& chunk) {
   if (known == chunks_.end() || std::ranges::any_of(extents_in(known->second.offsets), its_own)) {
     return false;
   }
-  bytes_ -= known->second.bytes;
+  bytes_ -= known->second.all_bytes();
   chunks_.erase(known);
   return true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/archive/origin.hpp"
 #include "storage/log/archive_port.hpp"
 
 namespace halvard::archive {
@@ -21,6 +22,8 @@ class Feed {
                                               std::function<void(log::Entry)> on_entry) = 0;
   /// `range` lies within `kept`.
   virtual Pending fetch(store::OffsetRange range, log::OnFetched done) = 0;
+  /// Of these entries, those that `follow` has read from files on this disk. Each is given once.
+  virtual Origins take_origins(store::OffsetRange /*range*/) { return {}; }
   /// Whether an archived entry is the one that belongs at its offset, if it can tell without a
   /// fetch.
   virtual std::optional<bool> recognises(const log::Entry& /*entry*/) const { return std::nullopt; }

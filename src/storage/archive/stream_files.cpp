@@ -16,6 +16,8 @@ constexpr size_t kMaxDrafts = 3;
 constexpr size_t kBatchBytes = size_t{2} << 20;
 /// On a crowded disk each request waits about as long whatever its size, so a backlog takes these.
 constexpr size_t kHurriedBatchBytes = size_t{12} << 20;
+/// A log node's file is not taken over for a body that lies further in, since all before is waste.
+constexpr uint32_t kMaxSkippedBytes = uint32_t{4} << 20;
 
 }  // namespace
 
@@ -40,6 +42,7 @@ StreamFiles::StreamFiles(std::shared_ptr<FileSystem> files, Path directory, File
   const ChunkFiles::Listing listing = files_.list(writable_);
   if (writable_) files_.remove_leftovers();
   for (const Chunk& told : listing.misfits) files_.remove_table(told);
+  with_tails_ = listing.with_tails;
   for (const Chunk& chunk : listing.finished) hold(chunk, chunk.offsets);
   for (const Chunk& chunk : listing.unfinished) recover(chunk);
 }
@@ -69,6 +72,7 @@ void StreamFiles::recover(Chunk chunk) {
     intact.back().end = row.end();
   }
   if (writable_) files_.sync(chunk);
+  with_tails_.push_back(chunk.key());
   remember(chunk, table);
   for (const OffsetRange& offsets : intact) hold(chunk, offsets);
   if (!writable_ || intact.front() != chunk.offsets || !index_.chunks().contains(chunk.key()))
@@ -283,13 +287,33 @@ void StreamFiles::change_draft(const std::function<void(Draft&)>& work) {
     unsecured_ = log::without(unsecured_, {failed.chunk.offsets});
     const bool unused = !index_.chunks().contains(failed.chunk.key());
     lock.unlock();
+    with_tails_.push_back(failed.chunk.key());
     if (unused) files_.remove(failed.chunk);
     throw;
   }
 }
 
-void StreamFiles::write(std::span<const log::Entry> entries) {
+const Path* StreamFiles::new_file_of(const log::Entry& entry, const Origins& origins) const {
+  const auto found = origins.find(entry.offset);
+  if (found == origins.end() || entry.body.empty()) return nullptr;
+  const Origin& origin = found->second;
+  const bool is_new =
+      origin.position < kMaxSkippedBytes && std::ranges::count(tried_, origin.file) == 0;
+  return is_new ? &origin.file : nullptr;
+}
+
+void StreamFiles::write(std::span<const log::Entry> entries, const Origins& origins) {
+  const auto begins_file = [&](const log::Entry& one) {
+    return new_file_of(one, origins) != nullptr;
+  };
   while (!entries.empty()) {
+    Path logs_file;
+    if (const Path* const file = new_file_of(entries.front(), origins)) {
+      logs_file = tried_.emplace_front(*file);
+      if (tried_.size() > kMaxDrafts) tried_.pop_back();
+      finish_drafts(
+          [&](const Chunk& chunk) { return chunk.offsets.end == entries.front().offset; });
+    }
     const auto goes_on = std::ranges::find(drafts_, entries.front().offset,
                                            [](const Draft& one) { return one.chunk.offsets.end; });
     if (goes_on != drafts_.end()) {
@@ -299,16 +323,18 @@ void StreamFiles::write(std::span<const log::Entry> entries) {
         const Chunk::Key oldest = drafts_.back().chunk.key();
         finish_drafts([&](const Chunk& chunk) { return chunk.key() == oldest; });
       }
-      drafts_.push_front(files_.begin(entries.front(), ++last_number_));
+      drafts_.push_front(files_.begin(entries.front(), ++last_number_, logs_file));
     }
     change_draft([&](Draft& draft) {
       const Offset before = draft.chunk.offsets.end;
-      files_.append(draft, entries, batch_bytes(), limits_.entries);
+      std::span some(entries.begin(), std::ranges::find_if(entries, begins_file));
+      files_.append(draft, some, batch_bytes(), limits_.entries, origins);
+      entries = entries.subspan(static_cast<size_t>(some.data() - entries.data()));
       const std::lock_guard lock(mutex_);
       unsecured_ = log::in_either(unsecured_, {{before, draft.chunk.offsets.end}});
     });
     const Draft& draft = drafts_.front();
-    if (draft.chunk.bytes >= limits_.bytes || draft.table.size() >= limits_.entries) {
+    if (draft.chunk.all_bytes() >= limits_.bytes || draft.table.size() >= limits_.entries) {
       finish_drafts([key = draft.chunk.key()](const Chunk& chunk) { return chunk.key() == key; });
     }
   }
@@ -332,6 +358,20 @@ void StreamFiles::secure() {
       [all = held()](const Chunk& chunk) { return log::contains(all, chunk.offsets.end); });
 }
 
+void StreamFiles::cut_tails() {
+  // Only this thread changes the index.
+  std::erase_if(with_tails_, [this](const Chunk::Key& key) {
+    const auto found = index_.chunks().find(key);
+    try {
+      return found == index_.chunks().end() || found->second.taken_end == 0 ||
+             files_.cut_tail(found->second);
+    } catch (const std::system_error&) {
+      // The scrubber finds out what has become of it.
+      return true;
+    }
+  });
+}
+
 void StreamFiles::finish_drafts(const std::function<bool(const Chunk&)>& chosen) {
   for (auto draft = drafts_.begin(); draft != drafts_.end();) {
     const auto one = draft++;
@@ -340,6 +380,7 @@ void StreamFiles::finish_drafts(const std::function<bool(const Chunk&)>& chosen)
     change_draft([this](Draft& open) {
       secure(open);
       files_.save_table(open.chunk, open.table);
+      with_tails_.push_back(open.chunk.key());
     });
     drafts_.pop_front();
   }
@@ -364,10 +405,15 @@ void StreamFiles::rewrite(Extent extent, const std::function<void(log::Entry&)>&
   std::vector<log::Entry> entries = read_all(whole ? chunk.offsets : extent.offsets);
   std::ranges::for_each(entries, change);
   if (!whole) return replace(entries);
-  const auto table = std::make_shared<const Table>(files_.rewrite(chunk, entries, batch_bytes()));
+  Table intact = *table_of(chunk);
+  std::erase_if(intact, [&](const Row& row) {
+    return extent_from(row.offset).value().chunk.key() != chunk.key();
+  });
+  const auto table =
+      std::make_shared<const Table>(files_.rewrite(chunk, intact, entries, batch_bytes()));
   remember(chunk, table);
   hold(chunk, {});
-  files_.sync(chunk);
+  files_.finish_rewriting(chunk);
   files_.save_table(chunk, *table);
 }
 

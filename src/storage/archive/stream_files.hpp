@@ -82,9 +82,12 @@ class StreamFiles {
 
   /// Entries may come in any order, but each jump begins a chunk. They are not held until they are
   /// secured. If this or `secure` throws, some of what was not secured is forgotten.
-  void write(std::span<const log::Entry> entries);
+  /// It takes over the files that `origins` name, where it can, and does not write those bodies.
+  void write(std::span<const log::Entry> entries, const Origins& origins = {});
   /// Syncs what has been written, reads it back from the disk, and then holds it.
   void secure();
+  /// Frees what a log node wrote to files after their chunks were finished. Call it now and then.
+  void cut_tails();
   /// While there is a backlog, it trades the disk's other users' latency for speed.
   void set_hurried(bool hurried) { hurried_ = hurried; }
   /// Writes and secures entries in place of those that are held there.
@@ -110,6 +113,8 @@ class StreamFiles {
   void remember(const Chunk& chunk, SharedTable table);
   void give_up(const Chunk& chunk, OffsetRange offsets);
   size_t batch_bytes() const;
+  /// Null unless the entry's body is in a file that is worth taking over, and has not been tried.
+  const Path* new_file_of(const log::Entry& entry, const Origins& origins) const;
   /// Runs `work` on the first draft, and forgets the draft if that throws.
   void change_draft(const std::function<void(Draft&)>& work);
   void secure(Draft& draft);
@@ -122,6 +127,10 @@ class StreamFiles {
   std::list<Draft> drafts_;
   uint64_t last_number_ = 0;
   bool hurried_ = false;
+  /// The last few of the log node's files that it has tried to take over.
+  std::deque<Path> tried_;
+  /// The chunks whose `TakenFile` may yet need cutting.
+  std::vector<Chunk::Key> with_tails_;
 
   mutable std::mutex mutex_;
   ChunkIndex index_;

@@ -64,11 +64,10 @@ class StripeFeed::Reader final : public log::Reader {
         slot.entry = stand_in(*piece, {first, next_});
         continue;
       }
-      slot.fetching =
-          feed_.fetch_piece(*piece, false, [this, &slot](std::optional<log::Entry> entry) {
-            slot = {std::nullopt, std::move(entry)};
-            advance();
-          });
+      slot.fetching = feed_.obtain(*piece, [this, &slot](std::optional<log::Entry> entry) {
+        slot = {std::nullopt, std::move(entry)};
+        advance();
+      });
     }
   }
 
@@ -80,14 +79,16 @@ class StripeFeed::Reader final : public log::Reader {
   Pending resuming_;
 };
 
-StripeFeed::StripeFeed(Env& env, log::ArchivePort& port, log::Client& log, pieces::Fetcher& fetcher,
-                       std::string stream, uint32_t stripe)
+StripeFeed::StripeFeed(Env& env, log::ArchivePort& port, SharedRecords& records,
+                       pieces::Fetcher& fetcher, Neighbour& neighbour, std::string stream,
+                       uint32_t stripe)
     : env_(env),
       port_(port),
       fetcher_(fetcher),
+      neighbour_(neighbour),
       stream_(std::move(stream)),
       stripe_(stripe),
-      index_(log, stream_, stripe, [this] {
+      index_(records, stream_, stripe, [this] {
         if (reader_ != nullptr) reader_->advance();
       }) {}
 
@@ -103,6 +104,7 @@ std::optional<Offset> StripeFeed::end_by(Offset records) const {
 
 std::unique_ptr<log::Reader> StripeFeed::follow(Offset from,
                                                 std::function<void(log::Entry)> on_entry) {
+  origins_.clear();
   return std::make_unique<Reader>(*this, from, std::move(on_entry));
 }
 
@@ -120,16 +122,49 @@ Pending StripeFeed::fetch(store::OffsetRange range, log::OnFetched done) {
     fetches_.erase(call);
     answer(std::move(entries));
   };
-  call->first = fetch_piece(*piece, true, [finish](std::optional<log::Entry> entry) {
+  call->first = fetcher_.fetch(request_for(*piece, true, [finish](std::optional<log::Entry> entry) {
     finish(entry ? std::vector{std::move(*entry)} : std::vector<log::Entry>());
-  });
+  }));
   call->second = env_.after(pieces::kMostPatience, [finish] { finish(std::nullopt); });
   return std::move(handle);
 }
 
-pieces::Fetcher::Ticket StripeFeed::fetch_piece(
-    const StripeIndex::Piece& piece, bool keepers_only,
-    std::function<void(std::optional<log::Entry>)> done) {
+Origins StripeFeed::take_origins(store::OffsetRange range) {
+  Origins taken;
+  for (auto next = origins_.lower_bound(range.begin);
+       next != origins_.end() && next->first < range.end;) {
+    taken.insert(origins_.extract(next++));
+  }
+  return taken;
+}
+
+pieces::Fetcher::Ticket StripeFeed::obtain(const StripeIndex::Piece& piece, const OnPiece& done) {
+  struct Job {
+    pieces::Fetcher::Request plain;
+    pieces::Fetcher::Ticket fetching;
+    Pending reading;
+  };
+  const auto job = std::make_shared<Job>(Job{request_for(piece, false, done)});
+  const auto on_read = [this, &job = *job](std::optional<Neighbour::Found> found) {
+    if (!found) {
+      job.fetching = fetcher_.fetch(job.plain);
+      return;
+    }
+    origins_[job.plain.fetch.number] = std::move(found->origin);
+    // It destroys the job.
+    std::exchange(job.plain.on_parts, {})({std::move(found->blocks)});
+  };
+  pieces::Fetcher::Request request = job->plain;
+  request.neighbour = neighbour_.address();
+  request.on_whereabouts = [this, &job = *job, on_read](const store::Whereabouts& where) {
+    job.reading = neighbour_.read(job.plain.fetch.name, where, on_read);
+  };
+  job->fetching = fetcher_.fetch(std::move(request));
+  return job;
+}
+
+pieces::Fetcher::Request StripeFeed::request_for(const StripeIndex::Piece& piece, bool keepers_only,
+                                                 const OnPiece& done) {
   const Offset number = piece.numbers.begin;
   const auto on_parts = [piece, number, done](std::vector<Bytes> parts) {
     events::BlockIndex blocks =
@@ -147,15 +182,15 @@ pieces::Fetcher::Ticket StripeFeed::fetch_piece(
     if (!keepers_only) index_.note_gone(number);
     done(std::nullopt);
   };
-  return fetcher_.fetch({.fetch = {.name = {stream_, piece.mark, stripe_, piece.listed.hash},
-                                   .ranges = {{0, piece.listed.blocks}},
-                                   .number = number,
-                                   .to_archive = true},
-                         .keepers = piece.listed.keepers,
-                         .on_parts = on_parts,
-                         .on_gone = on_gone,
-                         .keepers_only = keepers_only,
-                         .background = true});
+  return {.fetch = {.name = {stream_, piece.mark, stripe_, piece.listed.hash},
+                    .ranges = {{0, piece.listed.blocks}},
+                    .number = number,
+                    .to_archive = true},
+          .keepers = piece.listed.keepers,
+          .on_parts = on_parts,
+          .on_gone = on_gone,
+          .keepers_only = keepers_only,
+          .background = true};
 }
 
 std::optional<bool> StripeFeed::recognises(const log::Entry& entry) const {

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "storage/archive/feed.hpp"
+#include "storage/archive/neighbour.hpp"
 #include "storage/archive/stripe_index.hpp"
 #include "storage/pieces/fetcher.hpp"
 
@@ -14,14 +15,15 @@ namespace halvard::archive {
 class StripeFeed final : public Feed {
  public:
   /// The references outlive it.
-  StripeFeed(Env& env, log::ArchivePort& port, log::Client& log, pieces::Fetcher& fetcher,
-             std::string stream, uint32_t stripe);
+  StripeFeed(Env& env, log::ArchivePort& port, SharedRecords& records, pieces::Fetcher& fetcher,
+             Neighbour& neighbour, std::string stream, uint32_t stripe);
 
   std::optional<store::OffsetRange> kept() const override;
   std::optional<Offset> end_by(Offset records) const override;
   std::unique_ptr<log::Reader> follow(Offset from,
                                       std::function<void(log::Entry)> on_entry) override;
   Pending fetch(store::OffsetRange range, log::OnFetched done) override;
+  Origins take_origins(store::OffsetRange range) override;
   std::optional<bool> recognises(const log::Entry& entry) const override;
   void release(Offset end) override;
   void set_progress(Offset secured, const std::vector<Address>& takers) override;
@@ -37,17 +39,24 @@ class StripeFeed final : public Feed {
  private:
   class Reader;
 
-  /// `done` gets nothing if none of the hosts that are asked has the piece.
-  pieces::Fetcher::Ticket fetch_piece(const StripeIndex::Piece& piece, bool keepers_only,
-                                      std::function<void(std::optional<log::Entry>)> done);
+  /// Gets nothing if none of the hosts that are asked has the piece.
+  using OnPiece = std::function<void(std::optional<log::Entry>)>;
+
+  pieces::Fetcher::Request request_for(const StripeIndex::Piece& piece, bool keepers_only,
+                                       const OnPiece& done);
+  /// From the neighbour's files if it is there, and otherwise by a fetch.
+  pieces::Fetcher::Ticket obtain(const StripeIndex::Piece& piece, const OnPiece& done);
   void start();
 
   Env& env_;
   log::ArchivePort& port_;
   pieces::Fetcher& fetcher_;
+  Neighbour& neighbour_;
   std::string stream_;
   uint32_t stripe_;
   StripeIndex index_;
+  /// Of the entries that the reader has obtained, and that are not written yet.
+  Origins origins_;
   Offset secured_;
   std::vector<Address> takers_;
   bool heard_ = false;

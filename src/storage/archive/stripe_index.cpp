@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "storage/log/record_reader.hpp"
-
 namespace halvard::archive {
 namespace {
 
@@ -17,9 +15,12 @@ Offset end_of(const StripeIndex::Piece& piece) {
 
 }  // namespace
 
-StripeIndex::StripeIndex(log::Client& log, std::string stream, uint32_t stripe,
+StripeIndex::StripeIndex(SharedRecords& source, std::string stream, uint32_t stripe,
                          std::function<void()> on_piece)
-    : log_(log), stream_(std::move(stream)), stripe_(stripe), on_piece_(std::move(on_piece)) {}
+    : source_(source),
+      stream_(std::move(stream)),
+      stripe_(stripe),
+      on_piece_(std::move(on_piece)) {}
 
 const StripeIndex::Piece* StripeIndex::from(Offset number) const {
   const auto piece = std::ranges::upper_bound(pieces_, number, {}, end_of);
@@ -73,9 +74,7 @@ void StripeIndex::read_from(Offset offset) {
     passed_ = gap;
     read_from(gap.end);
   };
-  reader_ = read_records(
-      log_, {.stream = stream_, .from = offset, .lazy = true, .background = true, .on_gap = on_gap},
-      [this](Offset at, const Record& record, const auto& /*parts*/) { take(at, record); });
+  reader_ = source_.read(stream_, offset, {std::bind_front(&StripeIndex::take, this), on_gap});
 }
 
 bool StripeIndex::narrow(Offset offset, Offset number) {

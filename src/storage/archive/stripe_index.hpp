@@ -4,8 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "formats/source_record.hpp"
-#include "storage/log/client.hpp"
+#include "storage/archive/shared_records.hpp"
 #include "storage/pieces/messages.hpp"
 #include "storage/store/store.hpp"
 
@@ -34,7 +33,7 @@ class StripeIndex {
   };
 
   /// `on_piece` is called when `end` has risen.
-  StripeIndex(log::Client& log, std::string stream, uint32_t stripe,
+  StripeIndex(SharedRecords& source, std::string stream, uint32_t stripe,
               std::function<void()> on_piece);
 
   /// Begins to read, unless it has. The source's stream has at least `records` committed.
@@ -80,7 +79,7 @@ class StripeIndex {
   /// The last batch before that of piece `number`, as far as it has read.
   pieces::Mark mark_before(Offset number) const;
 
-  log::Client& log_;
+  SharedRecords& source_;
   std::string stream_;
   uint32_t stripe_;
   std::function<void()> on_piece_;

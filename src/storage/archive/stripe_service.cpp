@@ -13,12 +13,13 @@ constexpr size_t kReadAheadBytes = size_t{1} << 20;
 }  // namespace
 
 StripeService::StripeService(Env& env, const log::Roster& roster, log::ArchivePort& port,
-                             log::Client& log, store::Store& archive)
+                             log::Client& log, store::Store& archive, Neighbour& neighbour)
     : env_(env),
       roster_(roster),
       port_(port),
       archive_(archive),
       log_(log),
+      neighbour_(neighbour),
       fetcher_(env, roster),
       callers_(env, std::bind_front(&StripeService::handle, this)) {}
 
@@ -54,7 +55,8 @@ std::unique_ptr<Feed> StripeService::make_feed(const std::string& stream) {
   if (!roster_.keepers.contains(stream)) {
     return std::make_unique<UnplannedFeed>(env_, log_, source, stripe);
   }
-  auto feed = std::make_unique<StripeFeed>(env_, port_, log_, fetcher_, source, stripe);
+  auto feed =
+      std::make_unique<StripeFeed>(env_, port_, records_, fetcher_, neighbour_, source, stripe);
   feeds_[stream] = feed.get();
   return feed;
 }

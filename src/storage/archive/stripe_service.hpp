@@ -12,7 +12,7 @@ class StripeService {
   /// `archive` has the `log::archive_segment`s. The references outlive it, and it outlives its
   /// feeds.
   StripeService(Env& env, const log::Roster& roster, log::ArchivePort& port, log::Client& log,
-                store::Store& archive);
+                store::Store& archive, Neighbour& neighbour);
 
   /// Null if the stream is not a stripe.
   std::unique_ptr<Feed> make_feed(const std::string& stream);
@@ -38,6 +38,8 @@ class StripeService {
   log::ArchivePort& port_;
   store::Store& archive_;
   log::Client& log_;
+  Neighbour& neighbour_;
+  SharedRecords records_{log_};
   pieces::Fetcher fetcher_;
   pieces::Callers callers_;
   std::map<std::string, StripeFeed*> feeds_;

@@ -59,7 +59,8 @@ Fetcher::Ticket Fetcher::fetch(Request request) {
     job.archives_first = !job.request.keepers_only && job.request.reader_from == reader_from &&
                          job.request.fetch.number < number + kArchivedAhead;
   }
-  const auto moved_since = [this, id, &job](Instant since) {
+  const auto moved_since = [this, id, &job, began = env_.now()](Instant since) {
+    if (job.asked.contains(job.request.neighbour) && since < began + kSyncAwaited) return true;
     return job.queued || std::ranges::any_of(job.asked, [&](const Address& host) {
              return delays_.moved_since(host, id, since);
            });
@@ -91,7 +92,8 @@ std::vector<Address> Fetcher::keepers_in_order(const Job& job) const {
   const std::set<Address> slow = delays_.slow(keepers);
   std::ranges::stable_sort(keepers, {}, [&](const Address& host) {
     const bool near = std::ranges::count(roster_.near, host) != 0;
-    return std::tuple(slow.contains(host), !near, (home != nullptr && host == *home) != near);
+    return std::tuple(host != job.request.neighbour, slow.contains(host), !near,
+                      (home != nullptr && host == *home) != near);
   });
   return keepers;
 }
@@ -131,6 +133,7 @@ void Fetcher::ask_next(uint64_t id, Job& job) {
     job.asked.insert(*host);
     job.unsure.erase(*host);
     delays_.asked(*host, id);
+    job.request.fetch.shares_disk = *host == job.request.neighbour;
     links_.send(*host, Packet::of(job.request.fetch));
   } else if (job.asked.empty() || !job.lacking.empty()) {
     job.again = env_.after(kReviewInterval, [this, id, &job] { start_over(id, job); });
@@ -172,6 +175,11 @@ void Fetcher::take(const Address& host, Fetched answer) {
   if (found == jobs_.end()) return;
   Job& job = found->second;
   if (answer.busy && job.credit != nullptr) job.credit->give_way();
+  if (answer.where && host == job.request.neighbour) {
+    const auto on_whereabouts = std::move(job.request.on_whereabouts);
+    jobs_.erase(found);
+    return on_whereabouts(*answer.where);
+  }
   if (answer.parts.size() == job.request.fetch.ranges.size()) {
     job.hedge->finish();
     if (std::ranges::count(roster_.archivers, host) != 0) {

@@ -34,6 +34,10 @@ class Fetcher {
     Pulse reader_from;
     /// No live window waits for it, so it takes only what is spare.
     bool background = false;
+    /// A log node whose files the reader can read. It is asked first, and may answer through
+    /// `on_whereabouts` in place of `on_parts`.
+    Address neighbour;
+    std::function<void(const store::Whereabouts&)> on_whereabouts;
   };
 
   /// Dropping it withdraws the request.

@@ -5,6 +5,7 @@
 // shows ingest two for each piece. Readers fetch the pieces that a committed record lists.
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -12,6 +13,7 @@
 
 #include "formats/piece_listing.hpp"
 #include "runtime/message.hpp"
+#include "storage/store/whereabouts.hpp"
 
 namespace halvard::pieces {
 
@@ -111,6 +113,10 @@ struct BlockRange {
   MSGPACK_DEFINE(begin, end)
 };
 
+/// A fetch that `shares_disk` waits for the piece's sync, until this long after the piece came. To
+/// send the bytes instead would have a disk that is already slow write them twice.
+inline constexpr std::chrono::seconds kSyncAwaited{1};
+
 struct Fetch {
   static constexpr MessageType kType = 0x0702;
 
@@ -122,7 +128,9 @@ struct Fetch {
   Offset number;
   /// Only archiving frees a log node's disk, so its reads wait for no others.
   bool to_archive = false;
-  MSGPACK_DEFINE(id, name, ranges, number, to_archive)
+  /// From an archiver that can read the log node's files, and so need only be told where to look.
+  bool shares_disk = false;
+  MSGPACK_DEFINE(id, name, ranges, number, to_archive, shares_disk)
 };
 
 enum class Lack : uint8_t {
@@ -141,7 +149,9 @@ struct Fetched {
   Lack lack = Lack::kAbsent;
   /// The host is taking in a backlog, and has room to keep it for now.
   bool busy = false;
-  MSGPACK_DEFINE(id, parts, lack, busy)
+  /// In place of `parts`. The reader checks that it is the piece that it wants.
+  std::optional<store::Whereabouts> where;
+  MSGPACK_DEFINE(id, parts, lack, busy, where)
 };
 
 /// Tells the first `count` records of a source's stream from those of another history.

@@ -34,7 +34,7 @@ bool Server::handle(Callers::Id id, Link& link, const Message& message) {
       [&](Put request) {
         accepted = may_send(link, request.label.name.stream) && put(link, std::move(request));
       },
-      [&](Fetch request) { accepted = callers_.keep(id, fetch(link, std::move(request))); },
+      [&](Fetch request) { accepted = fetch(id, link, std::move(request)); },
       [&](const Echo& request) {
         accepted = true;
         link.send(request);
@@ -83,8 +83,9 @@ bool Server::put(Link& link, Put request) {
   }
   shelve(env_.shelf(), label.name, entry->body, entry->block_ends);
   if (request.backlog) busy_until_ = env_.now() + kReviewInterval;
+  writing_.try_emplace(key_of(label.name), Writing{env_.now()});
   journal_.put(label, std::move(*entry),
-               [this, label](bool synced) { send_receipt(label, synced); });
+               [this, label](bool synced) { finish_writing(label, synced); });
   if (request.others.empty()) return true;
   const Packet onward = Packet::of(Put{label, {}, std::move(request.blocks), request.backlog});
   NotPassedOn missed{label.name.mark.sequence, label.name.stripe};
@@ -113,19 +114,50 @@ void Server::send_receipt(const Label& label, bool synced) {
   }
 }
 
-Pending Server::fetch(Link& link, Fetch request) {
-  return journal_.read(
-      request.name, request.to_archive,
-      [this, &link, id = request.id, ranges = std::move(request.ranges)](const log::Entry* entry) {
-        // Only the archive frees the disk, so it does not give way once half is used.
-        Fetched answer{.id = id,
-                       .busy = env_.now() < busy_until_ &&
-                               store_.space() == store::Space::kPlenty &&
-                               store_.used_bytes() < store_.free_bytes()};
-        if (entry != nullptr) answer.parts = cut_ranges(*entry, ranges);
-        for (const Bytes& part : answer.parts) bytes_served_ += part.size();
-        link.send(answer);
-      });
+void Server::finish_writing(const Label& label, bool synced) {
+  send_receipt(label, synced);
+  if (const auto writing = writing_.extract(key_of(label.name))) {
+    for (const auto& fetch : writing.mapped().fetches) fetch();
+  }
+}
+
+bool Server::fetch(Callers::Id id, Link& link, Fetch request) {
+  const auto found = request.shares_disk ? writing_.find(key_of(request.name)) : writing_.end();
+  if (found == writing_.end() || env_.now() >= found->second.since + kSyncAwaited) {
+    return answer(id, link, std::move(request));
+  }
+  Writing& writing = found->second;
+  auto [handle, resume] = Pending::guard(std::function(
+      [this, id, &link, request = std::move(request)] { answer(id, link, request); }));
+  writing.fetches.push_back(std::move(resume));
+  writing.limit = env_.after(writing.since + kSyncAwaited - env_.now(), [&writing] {
+    for (const auto& fetch : writing.fetches) fetch();
+  });
+  return callers_.keep(id, std::move(handle));
+}
+
+bool Server::answer(Callers::Id id, Link& link, Fetch request) {
+  const Name& name = request.name;
+  if (request.shares_disk && takes_pieces(roster_, name.stream) && name.stripe < kMaxStripes) {
+    if (const auto where = store_.share(segment_of(name), Offset{name.mark.sequence})) {
+      link.send(Fetched{.id = request.id, .busy = is_busy(), .where = where});
+      return true;
+    }
+  }
+  const auto send = [this, &link, fetch = request.id,
+                     ranges = std::move(request.ranges)](const log::Entry* entry) {
+    Fetched fetched{.id = fetch, .busy = is_busy()};
+    if (entry != nullptr) fetched.parts = cut_ranges(*entry, ranges);
+    for (const Bytes& part : fetched.parts) bytes_served_ += part.size();
+    link.send(fetched);
+  };
+  return callers_.keep(id, journal_.read(name, request.to_archive, send));
+}
+
+// Only the archive frees the disk, so it does not give way once half is used.
+bool Server::is_busy() const {
+  return env_.now() < busy_until_ && store_.space() == store::Space::kPlenty &&
+         store_.used_bytes() < store_.free_bytes();
 }
 
 void Server::add_to(Report& report) const {

@@ -24,13 +24,28 @@ class Server {
   void add_to(Report& report) const;
 
  private:
+  /// A piece on its way to the disk.
+  struct Writing {
+    Instant since;
+    /// An archiver's fetches that wait for it.
+    std::vector<std::function<void()>> fetches;
+    Pending limit;
+  };
+  using WritingKey = std::tuple<Mark, uint32_t, uint64_t, std::string>;
+
+  static WritingKey key_of(const Name& name) {
+    return {name.mark, name.stripe, name.hash, name.stream};
+  }
   bool handle(Callers::Id id, Link& link, const Message& message);
   bool may_send(const Link& link, const std::string& stream) const;
   void watch(Callers::Id id, Link& link, const Watch& request);
   bool put(Link& link, Put request);
   void send_receipt(const Label& label, bool synced);
   Receipt receipt_for(const Label& label, bool synced) const;
-  Pending fetch(Link& link, Fetch request);
+  bool fetch(Callers::Id id, Link& link, Fetch request);
+  bool answer(Callers::Id id, Link& link, Fetch request);
+  void finish_writing(const Label& label, bool synced);
+  bool is_busy() const;
 
   Env& env_;
   store::Store& store_;
@@ -46,6 +61,7 @@ class Server {
   Links others_;
   /// By stream, the links that watch it, and for which life.
   std::map<std::string, std::map<Callers::Id, uint64_t>> watchers_;
+  std::map<WritingKey, Writing> writing_;
   /// Until then, it counts as taking in a backlog.
   Instant busy_until_;
   uint64_t refused_ = 0;

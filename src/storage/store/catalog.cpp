@@ -7,15 +7,22 @@ Place place_of(Offset offset, const Slot& slot) {
   return {offset, slot.reach, slot.position, slot.length};
 }
 
+std::string series_of(const SegmentId& segment, const JournalFile& file) {
+  return file.of_one_stripe ? segment.stream : "";
+}
+
 }  // namespace
 
 void Catalog::hold(const SegmentId& segment, const JournalFile& file, const Place& place) {
-  if (unfinished_ != file.number) finish_file(file_bytes_);
-  unfinished_ = file.number;
+  if (!files_.contains(file.number)) {
+    const std::string series = series_of(segment, file);
+    finish_file(series, file.of_one_stripe ? 0 : file_bytes_);
+    unfinished_[series] = file.number;
+  }
   FileUse& use = files_.try_emplace(file.number, FileUse{file}).first->second;
   grow(use, round_up(uint64_t{place.position} + place.length, kBlockBytes));
   use.live_bytes += place.length;
-  live_bytes_ += place.length;
+  if (!use.name.of_one_stripe) unused_bytes_ -= place.length;
   ++entries_;
   const Slot slot = slot_of(file, place);
   if (const std::optional<Slot> old = segments_[segment].put(place.offset, slot)) release(*old);
@@ -25,14 +32,23 @@ void Catalog::hold_all(const JournalFile& file, const Contents& contents, uint64
   for (const auto& [segment, places] : contents) {
     for (const Place& place : places) hold(segment, file, place);
   }
-  finish_file(bytes);
+  if (!contents.empty()) finish_file(series_of(contents.begin()->first, file), bytes);
 }
 
-void Catalog::finish_file(uint64_t bytes) {
-  const std::optional<uint32_t> number = std::exchange(unfinished_, std::nullopt);
-  if (!number) return;
-  grow(files_.at(*number), bytes);
-  drop_if_empty(*number);
+void Catalog::finish_file(const std::string& series, uint64_t bytes) {
+  const auto open = unfinished_.extract(series);
+  if (!open) return;
+  FileUse& use = files_.at(open.mapped());
+  use.finished = true;
+  grow(use, bytes);
+  drop_if_empty(open.mapped());
+}
+
+bool Catalog::finish_if_empty(const std::string& stripe) {
+  const auto open = unfinished_.find(stripe);
+  if (open == unfinished_.end() || files_.at(open->second).live_bytes > 0) return false;
+  finish_file(stripe, 0);
+  return true;
 }
 
 void Catalog::trim(const SegmentId& segment, Offset end) {
@@ -66,9 +82,9 @@ std::vector<Place> Catalog::places(const SegmentId& segment, Offset from, size_t
   return places;
 }
 
-std::optional<JournalFile> Catalog::oldest_file_under(double part) const {
+std::optional<JournalFile> Catalog::oldest_file_under(double part, bool with_stripes) const {
   for (const auto& [number, use] : files_) {
-    if (number != unfinished_ &&
+    if (use.finished && (with_stripes || !use.name.of_one_stripe) &&
         static_cast<double>(use.live_bytes) < part * static_cast<double>(use.size))
       return use.name;
   }
@@ -86,20 +102,24 @@ Contents Catalog::contents_of(const JournalFile& file) const {
 }
 
 void Catalog::grow(FileUse& use, uint64_t size) {
-  if (size > use.size) used_bytes_ += size - std::exchange(use.size, size);
+  if (size <= use.size) return;
+  if (!use.name.of_one_stripe) unused_bytes_ += size - use.size;
+  used_bytes_ += size - std::exchange(use.size, size);
 }
 
 void Catalog::release(const Slot& slot) {
   --entries_;
-  live_bytes_ -= slot.length;
-  files_.at(slot.file).live_bytes -= slot.length;
-  if (slot.file != unfinished_) drop_if_empty(slot.file);
+  FileUse& use = files_.at(slot.file);
+  use.live_bytes -= slot.length;
+  if (!use.name.of_one_stripe) unused_bytes_ += slot.length;
+  if (use.finished) drop_if_empty(slot.file);
 }
 
 void Catalog::drop_if_empty(uint32_t number) {
   const FileUse use = files_.at(number);
   if (use.live_bytes > 0) return;
   used_bytes_ -= use.size;
+  if (!use.name.of_one_stripe) unused_bytes_ -= use.size;
   files_.erase(number);
   on_empty_(use.name);
 }

@@ -25,6 +25,9 @@ class Catalog {
   /// Adds a file that will not be written again. It may be from a time when files had another size.
   void hold_all(const JournalFile& file, const Contents& contents, uint64_t bytes = 0);
   void trim(const SegmentId& segment, Offset end);
+  /// Gives up the file that a stripe is being written to, if it holds nothing. Returns whether it
+  /// did.
+  bool finish_if_empty(const std::string& stripe);
   /// The entry must be held.
   void erase(const SegmentId& segment, Offset offset);
 
@@ -39,23 +42,25 @@ class Catalog {
   /// held, and then up to `max_bytes` or `kMaxReadEntries`.
   std::vector<Place> places(const SegmentId& segment, Offset from, size_t max_bytes) const;
 
-  /// The oldest finished file of which less than this part is held.
-  std::optional<JournalFile> oldest_file_under(double part) const;
+  /// The oldest finished file of which less than this part is held. A stripe's own files empty in
+  /// order, and so count only `with_stripes`.
+  std::optional<JournalFile> oldest_file_under(double part, bool with_stripes) const;
   Contents contents_of(const JournalFile& file) const;
 
   size_t entries() const { return entries_; }
   uint64_t used_bytes() const { return used_bytes_; }
-  /// The part of that which holds no entry any more.
-  uint64_t unused_bytes() const { return used_bytes_ - live_bytes_; }
+  /// What holds no entry any more, in the files that streams share.
+  uint64_t unused_bytes() const { return unused_bytes_; }
 
  private:
   struct FileUse {
     JournalFile name;
     uint64_t size = 0;
     uint64_t live_bytes = 0;
+    bool finished = false;
   };
 
-  void finish_file(uint64_t bytes);
+  void finish_file(const std::string& series, uint64_t bytes);
   void grow(FileUse& use, uint64_t size);
   void release(const Slot& slot);
   void drop_if_empty(uint32_t number);
@@ -64,10 +69,11 @@ class Catalog {
   std::function<void(const JournalFile&)> on_empty_;
   std::map<SegmentId, SegmentIndex> segments_;
   std::map<uint32_t, FileUse> files_;
-  std::optional<uint32_t> unfinished_;
+  /// By stripe, and the one that streams share by an empty name.
+  std::map<std::string, uint32_t> unfinished_;
   size_t entries_ = 0;
   uint64_t used_bytes_ = 0;
-  uint64_t live_bytes_ = 0;
+  uint64_t unused_bytes_ = 0;
 };
 
 }  // namespace halvard::store

@@ -14,10 +14,10 @@ constexpr size_t kStepBytes = size_t{1} << 20;
 }  // namespace
 
 std::optional<JournalFile> Compactor::choose_file(bool short_of_room) {
-  if (catalog_.unused_bytes() > most_unused_bytes_) return catalog_.oldest_file_under(0.5);
+  if (catalog_.unused_bytes() > most_unused_bytes_) return catalog_.oldest_file_under(0.5, false);
   const Instant now = std::chrono::steady_clock::now();
   if (!short_of_room && now < next_look_) return std::nullopt;
-  const std::optional<JournalFile> file = catalog_.oldest_file_under(kThinPart);
+  const std::optional<JournalFile> file = catalog_.oldest_file_under(kThinPart, short_of_room);
   if (file && (short_of_room || file->number <= seen_thin_)) return file;
   seen_thin_ = file ? file->number : 0;
   next_look_ = now + kThinPatience;

@@ -15,6 +15,7 @@
 #include "storage/store/journal_reader.hpp"
 #include "storage/store/journal_writer.hpp"
 #include "storage/store/left_to_others.hpp"
+#include "storage/store/stripe_writers.hpp"
 
 namespace halvard::store {
 namespace {
@@ -47,19 +48,16 @@ class DiskStore : public Store {
                    freed_at_ = std::chrono::steady_clock::now();
                  }),
         journal_upkeep_(options_.file_system, options_.directory, file_bytes_),
+        stripes_(journal_upkeep_, options_.limit_bytes / 8,
+                 std::bind_front(&DiskStore::finish_later, this)),
         reader_(options_, catalog_, std::bind_front(&DiskStore::later, this),
                 [this] { writer_->wait_until_idle(kReadsGiveWayFor); }),
         compactor_(catalog_, reader_, std::min(kRecentBytes / 2, options_.limit_bytes / 8),
                    [this](StoredEntry stored, Slot from) {
                      submit({std::move(stored)}, {{}, from});
                    }) {
-    const uint32_t last = recover();
-    writer_.emplace(journal_upkeep_, last + 1, file_bytes_,
-                    [this](std::vector<Write> writes, Duration took, const std::string& failure) {
-                      later([this, writes = std::move(writes), took, failure]() mutable {
-                        finish(writes, took, failure);
-                      });
-                    });
+    journal_upkeep_.number_after(recover());
+    writer_.emplace(journal_upkeep_, false, std::bind_front(&DiskStore::finish_later, this));
   }
 
   void append(const SegmentId& segment, log::Entry entry,
@@ -80,6 +78,13 @@ class DiskStore : public Store {
     return reader_.read_to_archive(segment, from, max_bytes, std::move(done));
   }
 
+  std::optional<Whereabouts> share(const SegmentId& segment, Offset offset) override {
+    stripes_.note_wanted(segment.stream, std::chrono::steady_clock::now());
+    const Slot* const slot = catalog_.find(segment, offset);
+    if (slot == nullptr || !catalog_.file_of(*slot).of_one_stripe) return std::nullopt;
+    return Whereabouts{slot->file, catalog_.file_of(*slot).salt, slot->position, slot->length};
+  }
+
   std::vector<SegmentId> segments() const override {
     std::vector<SegmentId> ids;
     for (const auto& [id, index] : catalog_.segments()) ids.push_back(id);
@@ -98,6 +103,9 @@ class DiskStore : public Store {
 
   void trim(const SegmentId& segment, Offset end) override {
     catalog_.trim(segment, end);
+    if (stripes_.is_resting(segment.stream) && catalog_.finish_if_empty(segment.stream)) {
+      stripes_.close(segment.stream);
+    }
     compact();
   }
 
@@ -173,13 +181,29 @@ class DiskStore : public Store {
   };
 
   void submit(Write write, Turn turn) {
-    if (turns_.empty()) progress_at_ = std::chrono::steady_clock::now();
+    const Instant now = std::chrono::steady_clock::now();
+    if (turns_.empty()) progress_at_ = now;
+    if (!failure_.empty()) write.status = WriteStatus::kFailed;
+    const bool apart = !turn.moved_from && stripes_.is_wanted(write.stored.segment.stream, now);
     unsynced_bytes_ += log::weight(write.stored.entry);
     write.id = ++last_write_;
     turns_.emplace(write.id, std::move(turn));
+    if (apart) return stripes_.submit(std::move(write));
     // The writer would begin a sync for the first of those that come together.
-    if (gathered_.empty()) later([this] { writer_->submit(std::exchange(gathered_, {})); });
-    gathered_.push_back(std::move(write));
+    if (gathered_.empty()) {
+      later([this] {
+        writer_->submit(gathered_);
+        gathered_.clear();
+      });
+    }
+    gathered_.emplace_back(std::move(write)).file_bytes = file_bytes_;
+  }
+
+  /// Any thread may call it.
+  void finish_later(std::vector<Write> writes, Duration took, const std::string& failure) {
+    later([this, writes = std::move(writes), took, failure]() mutable {
+      finish(writes, took, failure);
+    });
   }
 
   /// Any thread may call it.
@@ -246,6 +270,7 @@ class DiskStore : public Store {
       const Offset offset = entry.offset;
       const Turn turn = std::move(turns_.extract(write.id).mapped());
       unsynced_bytes_ -= log::weight(entry);
+      if (write.file.of_one_stripe) stripes_.note_finished(segment.stream);
       const bool synced = write.status == WriteStatus::kSynced;
       if (turn.moved_from) {
         if (synced && catalog_.lies_at(segment, offset, *turn.moved_from)) {
@@ -298,6 +323,7 @@ class DiskStore : public Store {
   // These own threads that use what is above, so they go first.
   JournalUpkeep journal_upkeep_;
   std::optional<JournalWriter> writer_;
+  StripeWriters stripes_;
   JournalReader reader_;
   Compactor compactor_;
 };

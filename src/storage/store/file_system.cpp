@@ -119,6 +119,10 @@ class LocalFileSystem : public FileSystem {
   }
 
   void rename(const Path& from, const Path& to) override { std::filesystem::rename(from, to); }
+  void link(const Path& from, const Path& to) override {
+    std::filesystem::create_hard_link(from, to);
+  }
+  uint64_t count_names(const Path& path) override { return std::filesystem::hard_link_count(path); }
   void remove(const Path& path) override { std::filesystem::remove(path); }
 
   void make_directory(const Path& directory) override {

@@ -51,6 +51,9 @@ class FileSystem {
   /// The names in a directory, sorted. A directory that does not exist has none.
   virtual std::vector<std::string> list(const Path& directory) = 0;
   virtual void rename(const Path& from, const Path& to) = 0;
+  /// Gives a file one more name, which must be free and on the same file system.
+  virtual void link(const Path& from, const Path& to) = 0;
+  virtual uint64_t count_names(const Path& path) = 0;
   /// Does nothing if there is no such file.
   virtual void remove(const Path& path) = 0;
   /// Creates a directory and its parents, durably.

@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kMaxGapBytes = 64 << 10;
 
 std::optional<JournalFile> parse_name(std::string_view name) {
-  JournalFile file;
+  JournalFile file{.of_one_stripe = name.size() > JournalFile().name().size()};
   if (name.size() != file.name().size()) return std::nullopt;
   const char* const end = name.data() + name.size();
   const char* const dash = std::from_chars(name.data(), end, file.number).ptr;

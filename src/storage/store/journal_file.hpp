@@ -1,8 +1,9 @@
 #pragma once
 
 // A log node's directory. Entries of all streams share one series of journal files, so that one
-// sync serves them all. Beside each finished file lies a table of its contents, which is only a
-// short cut: a file without a good table is scanned.
+// sync serves them all. Only a stripe that an archiver takes over has a series of its own. Beside
+// each finished file lies a table of its contents, which is only a short cut: a file without a good
+// table is scanned.
 
 #include <map>
 #include <optional>
@@ -42,10 +43,18 @@ using Contents = std::map<SegmentId, std::vector<Place>>;
 struct JournalFile {
   uint32_t number = 0;
   uint64_t salt = 0;
+  /// An archive may have taken it over, so it is never used again.
+  bool of_one_stripe = false;
 
-  std::string name() const { return fmt::format("{:010}-{:016x}.journal", number, salt); }
+  std::string name() const {
+    return fmt::format("{:010}-{:016x}{}.journal", number, salt, of_one_stripe ? "-stripe" : "");
+  }
   std::string table_name() const { return fmt::format("{:010}-{:016x}.table", number, salt); }
 };
+
+inline JournalFile file_of(const Whereabouts& where) {
+  return {where.file, where.salt, true};
+}
 
 using Notes = std::map<std::string, Bytes>;
 inline constexpr const char* kNotesFile = "notes";

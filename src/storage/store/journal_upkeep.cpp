@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
 #include <system_error>
 
 namespace halvard::store {
@@ -102,6 +103,10 @@ void JournalUpkeep::make_spares() {
       files_->remove(directory_ / file.table_name());
       // The notes say why its entries are no longer here.
       write_notes_durably();
+      if (file.of_one_stripe) {
+        files_->remove(directory_ / file.name());
+        continue;
+      }
       files_->rename(directory_ / file.name(), spare);
       const std::lock_guard lock(mutex_);
       spares_.push_back({spare, now()});
@@ -123,14 +128,19 @@ std::optional<Path> JournalUpkeep::take_spare() {
   return path;
 }
 
+JournalFile JournalUpkeep::next_name(bool of_one_stripe) {
+  std::random_device device;
+  return {++last_number_, uint64_t{device()} << 32 | device(), of_one_stripe};
+}
+
 std::unique_ptr<File> JournalUpkeep::create(const JournalFile& file) {
   const Path path = directory_ / file.name();
-  const std::optional<Path> spare = take_spare();
+  const std::optional<Path> spare = file.of_one_stripe ? std::nullopt : take_spare();
   try {
     if (spare) files_->rename(*spare, path);
     std::unique_ptr<File> opened = files_->open(path, FileSystem::Mode::kWrite);
     if (opened->size() > file_bytes_) opened->truncate(file_bytes_);
-    if (opened->size() < file_bytes_) opened->reserve(file_bytes_);
+    if (!file.of_one_stripe && opened->size() < file_bytes_) opened->reserve(file_bytes_);
     files_->sync_directory(directory_);
     return opened;
   } catch (const std::system_error&) {

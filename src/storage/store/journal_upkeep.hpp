@@ -33,7 +33,11 @@ class JournalUpkeep {
   void sync_notes(Synced done);
   /// The file stays until the notes that were saved before this call are durable.
   void retire(const JournalFile& file);
-  /// Blocks, and makes a durable file of the usual size with that name, from a spare if it can.
+  /// New files' numbers follow this one.
+  void number_after(uint32_t last) { last_number_ = last; }
+  JournalFile next_name(bool of_one_stripe);
+  /// Blocks, and makes a durable file with that name. A stripe's is empty. Any other has the usual
+  /// size, and is a spare if there is one.
   std::unique_ptr<File> create(const JournalFile& file);
 
   /// The disk's free space, with the spares, as of a moment ago.
@@ -58,6 +62,7 @@ class JournalUpkeep {
   Path directory_;
   uint64_t file_bytes_;
   std::atomic<uint64_t> available_bytes_ = 0;
+  std::atomic<uint32_t> last_number_ = 0;
   /// Whether a power cut could bring back older notes. Only `thread_` uses it.
   bool notes_unsynced_ = true;
   /// Retired files that are not spares yet. Each round tries again. Only `thread_` uses it.

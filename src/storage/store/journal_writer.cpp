@@ -1,6 +1,5 @@
 #include "storage/store/journal_writer.hpp"
 
-#include <random>
 #include <system_error>
 
 namespace halvard::store {
@@ -9,21 +8,16 @@ namespace {
 /// A batch is about this large at most, so that a backlog is acknowledged as it drains.
 constexpr size_t kMaxBatchBytes = size_t{6} << 20;
 
-uint64_t random_salt() {
-  std::random_device device;
-  return uint64_t{device()} << 32 | device();
-}
-
 }  // namespace
 
 bool means_full(const std::system_error& error) {
   return error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT;
 }
 
-JournalWriter::JournalWriter(JournalUpkeep& journal_upkeep, uint32_t first_number,
-                             uint64_t file_bytes, Finished finished)
-    : journal_upkeep_(journal_upkeep), file_bytes_(file_bytes), finished_(std::move(finished)) {
-  next_name_.number = first_number - 1;
+JournalWriter::JournalWriter(JournalUpkeep& journal_upkeep, bool of_one_stripe, Finished finished)
+    : journal_upkeep_(journal_upkeep),
+      of_one_stripe_(of_one_stripe),
+      finished_(std::move(finished)) {
   prepare();
   thread_ = std::jthread([this] { work(); });
 }
@@ -36,7 +30,7 @@ JournalWriter::~JournalWriter() {
   changed_.notify_one();
 }
 
-void JournalWriter::submit(std::vector<Write> writes) {
+void JournalWriter::submit(std::span<Write> writes) {
   {
     const std::lock_guard lock(mutex_);
     for (Write& write : writes) queue_.push(std::move(write));
@@ -72,8 +66,9 @@ void JournalWriter::place(Write write) {
     const Rope payload = encode_rope(write.stored);
     const size_t length = record_bytes(payload);
     try {
-      if (!file_ || (batch_.end() > 0 && batch_.end() + length > file_bytes_)) rotate();
-      if (length > file_bytes_) file_->reserve(round_up(length, kBlockBytes));
+      if (!file_ || (batch_.end() > 0 && batch_.end() + length > write.file_bytes)) rotate();
+      if (!of_one_stripe_ && length > write.file_bytes)
+        file_->reserve(round_up(length, kBlockBytes));
       write.file = name_;
       write.place = place_of(write.stored.entry, batch_.add(payload), payload);
     } catch (const std::system_error& error) {
@@ -84,18 +79,32 @@ void JournalWriter::place(Write write) {
   batched_.push_back(std::move(write));
 }
 
+// A stripe's file takes its room as it grows, so that the archive gets none that is unused.
+bool JournalWriter::write_batch() {
+  const uint64_t start = batch_.begin();
+  try {
+    batch_.write_to(*file_);
+  } catch (const std::system_error& error) {
+    if (!of_one_stripe_ || !means_full(error)) throw;
+    file_->truncate(start);
+    batch_.start(name_.salt, start);
+    return false;
+  }
+  file_->sync();
+  return true;
+}
+
 void JournalWriter::flush() {
   if (batched_.empty()) return;
   const Instant start = std::chrono::steady_clock::now();
+  bool fitted = true;
   try {
-    if (failure_.empty() && !batch_.empty()) {
-      batch_.write_to(*file_);
-      file_->sync();
-    }
+    if (failure_.empty() && !batch_.empty()) fitted = write_batch();
   } catch (const std::system_error& error) {
     failure_ = error.what();
   }
   for (Write& write : batched_) {
+    if (!fitted) write.status = WriteStatus::kFull;
     if (!failure_.empty()) write.status = WriteStatus::kFailed;
     if (write.status == WriteStatus::kSynced)
       contents_[write.stored.segment].push_back(write.place);
@@ -125,7 +134,9 @@ std::unique_ptr<File> JournalWriter::take_next() {
 }
 
 void JournalWriter::prepare() {
-  next_name_ = {next_name_.number + 1, random_salt()};
+  next_name_ = journal_upkeep_.next_name(of_one_stripe_);
+  // A stripe may get no further piece.
+  if (of_one_stripe_) return;
   next_file_ = std::async(std::launch::async,
                           [this, name = next_name_] { return journal_upkeep_.create(name); });
 }

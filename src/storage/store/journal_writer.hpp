@@ -19,25 +19,25 @@ class JournalWriter {
       std::function<void(std::vector<Write> writes, Duration took, const std::string& failure)>;
 
   /// It never adds to an old file, whose tail may be torn.
-  JournalWriter(JournalUpkeep& journal_upkeep, uint32_t first_number, uint64_t file_bytes,
-                Finished finished);
+  JournalWriter(JournalUpkeep& journal_upkeep, bool of_one_stripe, Finished finished);
   ~JournalWriter();
 
-  /// The caller bounds the queue.
-  void submit(std::vector<Write> writes);
+  /// Moves from them. The caller bounds the queue.
+  void submit(std::span<Write> writes);
   /// Any thread may call it.
   void wait_until_idle(Duration limit);
 
  private:
   void work();
   void place(Write write);
+  bool write_batch();
   void flush();
   void rotate();
   std::unique_ptr<File> take_next();
   void prepare();
 
   JournalUpkeep& journal_upkeep_;
-  uint64_t file_bytes_;
+  bool of_one_stripe_;
   Finished finished_;
 
   // Only the thread touches these.

@@ -116,6 +116,12 @@ std::optional<Bytes> parse_record(const Bytes& bytes, uint64_t salt, uint64_t po
   return header ? payload_of(*header, bytes, 0) : std::nullopt;
 }
 
+std::optional<Bytes> unchecked_payload(const Bytes& bytes, uint64_t salt, uint64_t position) {
+  const std::optional<Header> header = parse_header(bytes.span(), salt, position);
+  if (!header || header->length > bytes.size() - kHeaderBytes) return std::nullopt;
+  return bytes.slice(kHeaderBytes, header->length);
+}
+
 ScanResult scan_records(const Bytes& file, uint64_t salt,
                         const std::function<void(uint64_t, const Bytes&)>& visit) {
   ScanResult result;

@@ -26,6 +26,7 @@ class Batch {
   void start(uint64_t salt, uint64_t position);
   /// Returns the record's position.
   uint64_t add(const Rope& payload);
+  uint64_t begin() const { return position_; }
   /// Where the next record would go.
   uint64_t end() const { return position_ + size_; }
   bool empty() const { return size_ == 0; }
@@ -45,6 +46,10 @@ class Batch {
 /// Throws `Error` if the record is intact but of a later format.
 [[nodiscard]] std::optional<Bytes> parse_record(const Bytes& bytes, uint64_t salt,
                                                 uint64_t position);
+
+/// The same with only its header checked, for a caller that has a checksum of what it wants.
+[[nodiscard]] std::optional<Bytes> unchecked_payload(const Bytes& bytes, uint64_t salt,
+                                                     uint64_t position);
 
 struct ScanResult {
   /// The block boundary after the last intact record.

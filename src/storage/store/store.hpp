@@ -9,6 +9,7 @@
 #include "formats/log_entry.hpp"
 #include "runtime/pending.hpp"
 #include "runtime/role.hpp"
+#include "storage/store/whereabouts.hpp"
 
 namespace halvard::store {
 
@@ -44,7 +45,8 @@ class Store {
   virtual ~Store() = default;
 
   /// Entries may come in any order, and again. A stream's appends finish in the order of calling,
-  /// and all share syncs. The caller bounds `unsynced_bytes`.
+  /// and all share syncs, but for a stripe that is to be shared. The caller bounds
+  /// `unsynced_bytes`.
   virtual void append(const SegmentId& segment, log::Entry entry,
                       std::function<void(WriteStatus)> done) = 0;
   /// Consecutive entries from `from`: at least one, and then up to about `max_bytes`. Recent ones
@@ -56,6 +58,12 @@ class Store {
   virtual Pending read_to_archive(const SegmentId& segment, Offset from, size_t max_bytes,
                                   std::function<void(std::vector<log::Entry>)> done) {
     return read(segment, from, max_bytes, std::move(done));
+  }
+
+  /// For an archiver on the same disk. The stripe's next entries go into files of their own, in
+  /// which nothing is ever overwritten. If this entry is in such a file, it says where.
+  virtual std::optional<Whereabouts> share(const SegmentId& /*segment*/, Offset /*offset*/) {
+    return std::nullopt;
   }
 
   virtual std::vector<SegmentId> segments() const = 0;

@@ -31,6 +31,8 @@ class WrappedFileSystem : public FileSystem {
   }
   std::vector<std::string> list(const Path& directory) override { return inner_->list(directory); }
   void rename(const Path& from, const Path& to) override { inner_->rename(from, to); }
+  void link(const Path& from, const Path& to) override { inner_->link(from, to); }
+  uint64_t count_names(const Path& path) override { return inner_->count_names(path); }
   void remove(const Path& path) override { inner_->remove(path); }
   void make_directory(const Path& directory) override { inner_->make_directory(directory); }
   void sync_directory(const Path& directory) override { inner_->sync_directory(directory); }

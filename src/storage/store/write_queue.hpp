@@ -15,8 +15,10 @@ struct Write {
   WriteStatus status = WriteStatus::kSynced;
   /// For the caller to know it again.
   uint64_t id = 0;
+  /// It begins a new file if it would take the present one past this size.
+  uint64_t file_bytes = 0;
 
-  // Filled in for those that are synced.
+  // Filled in for those that are synced. The kind of file is known from the start.
   JournalFile file;
   Place place;
 };
