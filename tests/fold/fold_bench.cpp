@@ -89,6 +89,9 @@ void reduce(benchmark::State& state, const char* keys, const char* binning) {
 BENCHMARK_CAPTURE(reduce, plain_d, "", "axis = 'd_spacing', range = [0, 6], bins = 8192");
 BENCHMARK_CAPTURE(reduce, unwrapped_d, "wavelength_start = 2.4",
                   "axis = 'd_spacing', range = [0, 6], bins = 8192");
+BENCHMARK_CAPTURE(reduce, sensor_and_d, "wavelength_start = 2.4\nsensor = [{ name = 't' }]",
+                  "axes = [{ sensor = 't', range = [0, 9], bins = 200 }, { quantity = "
+                  "'d_spacing', range = [0, 6], bins = 1000 }]");
 BENCHMARK_CAPTURE(reduce, angle_and_d, "wavelength_start = 2.4",
                   "axes = [{ quantity = 'two_theta', range = [40, 141], bins = 101 }, { quantity = "
                   "'d_spacing', range = [0, 6], bins = 1000 }]");

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <numbers>
+#include <utility>
 
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
@@ -127,6 +128,13 @@ struct Neutrons {
     const V qy = hn::Neg(Mul(scale, y));
     const V qz = Sub(ki, Mul(scale, z));
     if (quantity == Quantity::kQ) return length(qx, qy, qz);
+    hn::Store(qx, Doubles(), &events.q[0][at]);
+    hn::Store(qy, Doubles(), &events.q[1][at]);
+    hn::Store(qz, Doubles(), &events.q[2][at]);
+    return projected(qx, qy, qz);
+  }
+
+  HWY_INLINE V projected(V qx, V qy, V qz) const {
     return Add(Add(Mul(all(kernel.row[0]), qx), Mul(all(kernel.row[1]), qy)),
                Mul(all(kernel.row[2]), qz));
   }
@@ -154,7 +162,7 @@ struct Neutrons {
   }
 
   const AxisKernel& kernel;
-  const EventColumns& events;
+  EventColumns& events;
   double fixed_k = 0;
   size_t at = 0;
 };
@@ -163,6 +171,15 @@ void values_on(const AxisKernel& kernel, EventColumns& events) {
   const double fixed_k =
       std::sqrt(std::max(kernel.fixed.incident, kernel.fixed.final) / kWaveFactor);
   const Quantity quantity = kernel.axis.quantity;
+  if (quantity >= Quantity::kQLabX &&
+      std::exchange(events.q_has_gravity, kernel.axis.gravity) == kernel.axis.gravity) {
+    for (Neutrons some{kernel, events}; some.at < events.count; some.at += hn::Lanes(Doubles())) {
+      const V value =
+          some.projected(some.load(events.q[0]), some.load(events.q[1]), some.load(events.q[2]));
+      hn::Store(value, Doubles(), &events.values[some.at]);
+    }
+    return;
+  }
   for (size_t at = 0, count = events.count; at < count; at += hn::Lanes(Doubles()))
     hn::Store(Neutrons{kernel, events, fixed_k, at}.value(quantity), Doubles(), &events.values[at]);
 }

@@ -26,11 +26,15 @@ struct alignas(64) EventColumns {
   Column difc{};
   Column difa{};
   Column tzero{};
+  /// The components of ki - kf, once an axis has needed them.
+  std::array<Column, 3> q{};
   /// On the axis at hand.
   Column values{};
   /// The sum of what each axis adds to the event's bin, or NaN once it is off one.
   Column bins{};
   size_t count = 0;
+  /// Whether `q` allows for gravity. Nothing while it is not of this block.
+  std::optional<bool> q_has_gravity;
 };
 
 /// One axis of a histogram, for one source under one version of the description.

@@ -15,16 +15,18 @@ static_assert(kMaxHistogramBins <= 1U << std::numeric_limits<float>::digits);
 
 void GridInput::gather(const Hits& hits) {
   const size_t count = events.count = hits.slots.size();
+  events.q_has_gravity.reset();
   if (hits.flights_ns != nullptr) {
     std::copy_n(hits.flights_ns, count, events.flight_ns.begin());
   } else {
     std::copy_n(hits.tofs_ns, count, events.flight_ns.begin());
   }
-  const auto copy = [&](auto columns) {
-    for (size_t at = 0; at < count; ++at) {
-      const uint32_t slot = hits.slots[at];
-      columns(at, pixels_.at(slot, [this, slot] { return layout_.pixel_at(slot); }));
-    }
+  if (needs_ == 0) return;
+  const PixelGeometry* const pixels =
+      pixels_.of(layout_, hits, [this](uint32_t slot) { return layout_.pixel_at(slot); });
+  const auto copy = [&, slots = hits.slots.data()](auto columns) {
+#pragma GCC unroll 4
+    for (size_t at = 0; at < count; ++at) columns(at, pixels[slots[at]]);
   };
   if ((needs_ & kNeedPlace) != 0) {
     copy([this](size_t at, const PixelGeometry& pixel) {
@@ -94,9 +96,11 @@ float GridBinner::start_of(uint32_t slot) const {
 
 void GridBinner::bin(const Hits& hits, EventColumns& events, const RecentPulses& recent,
                      uint32_t offset, Collector& collector) {
-  std::ranges::transform(hits.slots, events.bins.begin(), [this, offset](uint32_t slot) {
-    return starts_.at(slot, [&] { return start_of(slot); }) + static_cast<double>(offset);
-  });
+  const float* const starts =
+      starts_.of(*layout_, hits, [this](uint32_t slot) { return start_of(slot); });
+  double* bin = events.bins.data();
+#pragma GCC unroll 8
+  for (const uint32_t slot : hits.slots) *bin++ = starts[slot] + static_cast<double>(offset);
   for (const AxisKernel& kernel : event_axes_) {
     kernel.axis.quantity == Quantity::kPeriod ? kernel.find_periods(events, hits.lags, recent)
                                               : kernel.find_values(events);

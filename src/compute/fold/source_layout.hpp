@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstdlib>
+#include <cstring>
 #include <memory>
 #include <vector>
 
 #include "base/check.hpp"
+#include "compute/fold/locator.hpp"
 #include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/slicing.hpp"
@@ -30,6 +32,9 @@ struct SourceLayout {
 
   const SlottedBank& bank_at(uint32_t slot) const {
     return *std::prev(std::ranges::upper_bound(banks, slot, {}, &SlottedBank::first_slot));
+  }
+  bool is_in_one_bank(PixelRange range) const {
+    return banks.empty() || &bank_at(range.first) == &bank_at(range.last);
   }
   PixelGeometry pixel_at(uint32_t slot) const {
     if (banks.empty()) return {{}, source.flight_path_m};
@@ -61,16 +66,26 @@ class SlotTable {
     HALVARD_CHECK(values_ != nullptr);
   }
 
+  /// Works out those of the hits, and returns the values by slot.
   template <class Make>
-  const Value& at(uint32_t slot, Make make) {
-    if (known_[slot] == Known::kNo) [[unlikely]] {
-      values_.get()[slot] = make();
+  const Value* of(const SourceLayout& layout, const Hits& hits, Make make) {
+    const auto know = [&](uint32_t slot) {
+      if (known_[slot] == Known::kYes) return;
+      values_.get()[slot] = make(slot);
       known_[slot] = Known::kYes;
+    };
+    // A sorted block lies on few pixels, so one look at them all saves one for each event.
+    const auto [first, last] = hits.reach;
+    if (last - first > kSlotsPerHit * hits.slots.size() || !layout.is_in_one_bank(hits.reach)) {
+      std::ranges::for_each(hits.slots, know);
+    } else if (std::memchr(&known_[first], 0, last - first + 1) != nullptr) {
+      for (uint32_t slot = first; slot <= last; ++slot) know(slot);
     }
-    return values_.get()[slot];
+    return values_.get();
   }
 
  private:
+  static constexpr size_t kSlotsPerHit = 8;
   enum class Known : uint8_t { kNo, kYes };
 
   std::unique_ptr<Value, void (*)(void*)> values_;

@@ -57,9 +57,11 @@ HWY_EXPORT(unwrap_all);
 }  // namespace
 
 Hits Unwrapper::unwrap(Hits hits, Pulse stamp, const RecentPulses& recent, Tallies& tallies) {
+  const double* const paths_m = paths_m_.of(
+      layout_, hits, [this](uint32_t slot) { return layout_.pixel_at(slot).flight_path_m; });
   double* path_m = events_.paths_m.data();
-  for (const uint32_t slot : hits.slots)
-    *path_m++ = paths_m_.at(slot, [&] { return layout_.pixel_at(slot).flight_path_m; });
+#pragma GCC unroll 8
+  for (const uint32_t slot : hits.slots) *path_m++ = paths_m[slot];
   const UnwrapRule rule(band_, layout_.instrument.pulse_hz, stamp);
   const auto [least, most] =
       HWY_DYNAMIC_DISPATCH(unwrap_all)(rule, hits.tofs_ns, hits.slots.size(), events_);
