@@ -32,3 +32,18 @@ From two million events of each sample:
 | The temperature, by detailed balance | 100 K | 100 K |
 
 A Guinier plot up to QR = 1.3 first gave 64.5 Å. Fitting the whole form factor to the same events gave the figure above.
+
+## The examples at 40 M events/s
+
+`halvard bench quiet` ran each for 8 s, with 16 workers on 8 nodes, 10 viewers and its data in memory. Other work kept the machine's load between 65 and 140, so
+the waits mostly measure that. Every count was right.
+
+| instrument | cluster's cores | fold, p50 ms | wait, p50 ms | wait, p99 ms |
+| --- | --- | --- | --- | --- |
+| The reference, twice | 2.15, 2.20 | 3.0, 3.0 | 29, 36 | 116, 88 |
+| `diffractometer` | 2.04 | 10.1 | 53 | 327 |
+| `sans` | 2.08 | 18.9 | 60 | 210 |
+| `reflectometer` | 1.86 | 17.4 | 40 | 63 |
+| `spectrometer` | 1.76 | 11.3 | 33 | 58 |
+
+All hold the rate. That their p99 is within 20% of the reference's is not shown. With so few workers their folds alone would rule it out, and the reference's 200 were not tried.

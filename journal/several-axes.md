@@ -31,12 +31,30 @@ One worker's 20,000 events, on one core of a busy machine, in M events/s (`fold_
 
 The wrong guess was that divisions and square roots would be the cost. After the second design, numpy was as fast as the fold, and a profile gave the
 arithmetic under a tenth of the time. Half went to copying geometry into eight columns 2,048 bytes apart, and to the scalar loops around the vectors.
-The three remedies were measured only together. At a quieter moment numpy reached 94, 51, 65 and 58, so twice its speed is not yet shown.
+The three remedies were measured only together. At a quieter moment numpy reached 94, 51, 65 and 58.
 
 The third is kept. Its vectors give the same bits as the scalar rule, since no step is fused or approximated. The one exception is the logarithm
 that places a value on its axis, and the edges decide wherever that is within a millionth of a bin. It is still several times slower than the
 fold for one axis, and a calibration with DIFA or TZERO takes this path. An estimate in single
 precision for that case has not been tried.
+
+### Nearer to twice numpy
+
+A second profile gave 35% to four scalar loops, each of which asked for every event whether its pixel's values had been worked out yet.
+These are three rounds, taken in turn on one core of a machine with a load of 65. The peers' script is `tests/fold/peers_bench.py`. It gives them
+every constant of a pixel beforehand, and counts their quickest batch, against the fold's mean.
+
+| M events/s | unwrapped d | angle and d | qy and qx | Q and energy | h, k and l |
+| --- | --- | --- | --- | --- | --- |
+| The third design | 297, 362, 332 | 125, 182, 162 | 92, 103, 78 | 133, 121, 90 | 119, 88, 79 |
+| Asking once for all the pixels between a block's least and greatest | 332, 445, 345 | 167, 216, 180 | 97, 125, 121 | 138, 152, 163 | 130, 136, 111 |
+| The same, with ki − kf worked out once for all axes | 407, 471, 441 | 223, 215, 219 | 119, 106, 130 | 155, 158, 159 | 151, 156, 166 |
+| numpy | 113, 124, 181 | 88, 91, 123 | 51, 52, 68 | 88, 76, 66 | 81, 64, 84 |
+| scipp's `hist`, on numpy's values | 63, 58, 100 | 21, 25, 32 | 29, 24, 29 | 29, 28, 25 | 9, 10, 9 |
+| The median over numpy's | 3.6 | 2.4 | 2.3 | 2.1 | 1.9 |
+
+The last change touches only h, k and l, so its other columns show how large the noise is. A sensor's axis before a d-spacing keeps the fold for one axis, at 461 to 479.
+What is left is the rule's own divisions and square roots, and copying geometry into columns.
 
 ## Conventions
 

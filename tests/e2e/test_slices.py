@@ -11,7 +11,7 @@ import h5py
 import halvard
 import numpy as np
 import pytest
-from harness.program import PATIENCE, wait_for
+from harness.program import PATIENCE, ROOT, wait_for
 
 FACILITY = """
 [[instrument]]
@@ -335,3 +335,31 @@ def test_another_reader_of_an_export_finds_the_arm_where_its_motor_was(moved, tm
     command = [os.environ["HALVARD_CONDA_PYTHON"], "-c", POSITIONS, tmp_path / "run.nxs"]
     sines = np.array(subprocess.check_output(command, text=True).split(), float)
     assert np.degrees(np.arcsin(sines)) == pytest.approx([2.001, 4])
+
+
+ADDED = """
+import halvard, numpy
+both = halvard.connect("x").histogram("both", run=1)
+twice = both.to_scipp_group() + both.to_scipp_group()
+assert twice["proton_charge"].dims == ("group", "period", "sensor")
+assert twice["counts"].coords["sensor"].unit == "K"
+numpy.testing.assert_allclose((twice["counts"] / twice["proton_charge"]).values, both.normalised())
+"""
+
+
+@pytest.mark.skipif("HALVARD_CONDA_PYTHON" not in os.environ, reason="it needs scipp")
+def test_runs_that_are_added_in_scipp_keep_each_slices_charge(stormy):
+    env = stormy.cluster.env | {"PYTHONPATH": str(ROOT / "python/src")}
+    subprocess.check_call([os.environ["HALVARD_CONDA_PYTHON"], "-c", ADDED], env=env)
+
+
+def test_a_replay_of_an_export_adds_a_motors_offset_once(moved, start_cluster, tmp_path):
+    moved.cluster.run("export", "x", "--run", 1, "--output", tmp_path / "run.nxs")
+    again = start_cluster(text=FACILITY + MOTORS)
+    again.run("replay", tmp_path / "run.nxs", "--instrument", "x", "--run")
+    again.audited_run(1)
+    axes = moved.view.histogram("hl", run=1).axes
+    counts = (
+        halvard.connect("x", again.client_file).reduce("r", run=1, axes=axes, banks=["a"]).counts
+    )
+    assert (counts[1, 2500], counts[1, 500]) == (1, 99)

@@ -8,8 +8,6 @@ of two sizes of batch.
 import os
 import timeit
 
-os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
-
 import numpy as np
 import scipp as sc
 
@@ -84,6 +82,7 @@ def rate(job, histogram, events):
 
 
 if __name__ == "__main__":
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
     for job in unwrapped_d, angle_and_d, qy_and_qx, q_and_energy, hkl:
         best = [
             max(rate(job, by, size) for size in (20_000, 200_000)) for by in (by_numpy, by_scipp)

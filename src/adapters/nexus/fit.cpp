@@ -11,6 +11,7 @@
 #include "adapters/nexus/movement.hpp"
 #include "adapters/nexus/places.hpp"
 #include "model/instrument/geometry.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/pixels.hpp"
 #include "model/instrument/unit_conversion.hpp"
 #include "model/instrument/validate.hpp"
@@ -141,6 +142,18 @@ class PlaceCheck {
   std::map<uint32_t, BankGeometry> banks_;
 };
 
+/// Whether it is a bank that follows the file's logs of its motors.
+bool follows_motors(const Instrument& instrument, const Recording& recording,
+                    const Node& detector) {
+  const auto bank = std::ranges::find(instrument.banks, detector.name(), &Bank::name);
+  if (bank == instrument.banks.end()) return false;
+  std::vector<NamedMotor> motors = motors_in(instrument);
+  std::erase_if(motors, [&](const NamedMotor& one) { return !moves(one.motor, *bank); });
+  return !motors.empty() && std::ranges::all_of(motors, [&](const NamedMotor& one) {
+    return std::ranges::count(recording.sensors, one.name, &SensorLog::name) > 0;
+  });
+}
+
 void check_geometry(const Instrument& instrument, const Recording& recording,
                     const ReplayOptions& options, const Note& note) {
   for (const SourceSpec& source : instrument.sources) {
@@ -153,7 +166,14 @@ void check_geometry(const Instrument& instrument, const Recording& recording,
       })) {
     return;
   }
+  std::vector<const Node*> fixed;
   for (const Node& detector : recording.contents.detectors) {
+    if (follows_motors(instrument, recording, detector)) {
+      note(fmt::format("the places of {} are not compared, since it follows motors",
+                       detector.path()));
+      continue;
+    }
+    fixed.push_back(&detector);
     if (const auto movement = find_movement(recording, detector))
       throw Error("{}; replay it on an instrument whose banks have no places", *movement);
   }
@@ -161,8 +181,8 @@ void check_geometry(const Instrument& instrument, const Recording& recording,
   if (options.ignore_places) return;
   PlaceCheck places(instrument, recording);
   std::optional<std::string> difference = places.find_moderator_difference(note);
-  for (const Node& detector : recording.contents.detectors) {
-    if (!difference) difference = places.find_difference(detector, note);
+  for (const Node* detector : fixed) {
+    if (!difference) difference = places.find_difference(*detector, note);
   }
   if (difference) {
     throw Error("{}; change the description, or give --ignore-places if it is the right one",
