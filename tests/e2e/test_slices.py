@@ -235,10 +235,12 @@ def test_a_silent_sensor_holds_up_only_its_own_histograms(start_cluster):
 
     with open_lab(start_cluster, SLICED, ("sample", "other")) as lab:
         lab.view.start_run(at=600, seconds=6)
-        lab.read(600, t=7)
         for pulse in range(600, 960):
             lab.play(pulse, {"a": ([0], [9])})
-        lab.read(659)
+            if pulse < 660:
+                lab.read(pulse, t=7)
+            elif pulse == 660:
+                wait_for(lambda: totals(run=1) == [60, 60, 60], "the first windows")
         lab.flush()
         wait_for(lambda: totals(run=1) == [360, 60, 60], "all that does not need the sensor")
         lab.cluster.stop()

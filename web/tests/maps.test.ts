@@ -86,7 +86,7 @@ test("a sensor's slices are added in the dialog, and each is divided by its own 
     "--sample",
     "vanadium",
     "--seconds",
-    "1",
+    "2",
     "--run",
   );
   await cluster.run("recount", "diffractometer", "--run", "1");
@@ -99,6 +99,7 @@ test("a sensor's slices are added in the dialog, and each is divided by its own 
   assert.doesNotMatch(await panel(page, "Map").innerText(), /normalised|divide by/);
   const [headings, ...rows] = rowsOf(await download(cut, "CSV"));
   assert.equal(headings?.[0], "temperature from (K)");
-  const rates = rows.map((row) => Number(row[6])).filter(Boolean);
-  assert(rates.length > 1 && Math.max(...rates) < 1.02 * Math.min(...rates));
+  // The beam begins in the first two, before its neutrons arrive.
+  const rates = rows.slice(2).map((row) => Number(row[6]));
+  assert(rates.length > 1 && Math.max(...rates) < 1.02 * Math.min(...rates), String(rows));
 });
