@@ -85,6 +85,8 @@ TEST_F(BenchVerdict, AFrameWhosePictureIsSkippedWaitsForTheNext) {
   const auto json = nlohmann::json::parse(verdict().json());
   EXPECT_EQ(json["picture_wait_ms"]["p50"], 2);
   EXPECT_EQ(json["picture_wait_ms"]["max"], 102);
+  EXPECT_EQ(json["close_to_picture_ms"]["p50"], 9);
+  EXPECT_EQ(json["close_to_picture_ms"]["max"], 109);
 }
 
 TEST_F(BenchVerdict, StartsTheClockAfterTheLongestFlight) {

@@ -31,6 +31,7 @@ def test_a_run_with_a_pause_is_judged_and_a_wrong_count_is_found(tmp_path):
     assert "Every frame equals the ledger" in ran.stdout
     assert "The recounts are equal in every bin" in ran.stdout
     assert "alone" in ran.stdout
+    assert "window close to picture" in ran.stdout
 
     (file,) = results.glob("*-5.tar.xz")
     with tarfile.open(file) as archive:

@@ -22,6 +22,7 @@ def add_load_options(command: argparse.ArgumentParser) -> None:
     add("--results", type=Path, required=True, help="where the result files go")
     add("--seconds", type=int, default=90)
     add("--rate", type=events_per_second, default="40M", help="of each instrument")
+    add("--packets", default="1000,12000", help="events in a packet; empty for whole pulses")
     add("--viewers", type=int, default=13, help="of each instrument")
     add("--pause", type=int, metavar="SEED", help="pause one host for 2 s in every 5")
     add("--traffic", type=shlex.split, default="", help="more options for `halvard generate`")

@@ -33,7 +33,8 @@ def launch_once(options: Namespace, words: list[str]) -> None:
 
 def launch(options: Namespace) -> None:
     options.results.mkdir(parents=True, exist_ok=True)
-    words = [f"--{key}={getattr(options, key)}" for key in ("seconds", "rate", "viewers", "linger")]
+    keys = ("seconds", "rate", "packets", "viewers", "linger")
+    words = [f"--{key}={getattr(options, key)}" for key in keys]
     words += [f"--traffic={shlex.join(options.traffic)}"] + ["--recount"] * options.recount
     for number in range(options.runs):
         pause = [] if options.pause is None else [f"--pause={options.pause + number}"]

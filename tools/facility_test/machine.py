@@ -17,7 +17,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import host_load
-from setup import Failure, Machines
+from setup import Failure, Machines, facility_of_run, name_in_run
 
 # How far into --linger one run is recounted again, by itself.
 ALONE_AT = 2 / 3
@@ -57,18 +57,19 @@ class Machine:
             raise Failure(f"--place must be from 0 to {len(self.machines.names) - 1}")
         self.name = self.machines.names[options.place]
         self.is_host = options.place < len(self.machines.hosts)
-        self.facility = options.directory / "facility.toml"
         self.end = options.start + options.seconds
         # A host that lost power finds these again.
         run = f"{options.start}-{options.place}"
         self.data = options.data / f"halvard-{run}"
         self.records = options.results / run
+        self.facility = self.records / "facility.toml"
         self.children = contextlib.ExitStack()
 
     def run(self) -> None:
         """Leaves `records` as one archive, even if it fails or is told to end."""
         self.records.mkdir(parents=True, exist_ok=True)
         self.data.mkdir(parents=True, exist_ok=True)
+        self.facility.write_text(facility_of_run(self.options.directory, self.options.start))
         about = ("place", "start", "seconds", "probe", "rate", "recount")
         about_run = {key: getattr(self.options, key) for key in about}
         (self.records / "run.json").write_text(json.dumps(about_run))
@@ -169,18 +170,31 @@ class Machine:
                 outcome["events"] = json.loads(line)["events"]
         (self.records / f"{name}.json").write_text(json.dumps(outcome))
 
+    def start_viewers(self, common: tuple[str, str]) -> subprocess.Popen[bytes]:
+        """The last run's cluster refuses them for as long as it lingers."""
+        options = ("--viewers", self.options.viewers, "--records", self.records)
+        while True:
+            viewers = self.halvard("viewers.log", "bench", "view", *common, *options)
+            try:
+                self.until_ready(viewers, "viewers.log")
+            except Failure:
+                if time.time() > self.end:
+                    raise
+                time.sleep(0.5)
+            else:
+                return viewers
+
     def run_client(self) -> None:
         options = self.options
         instrument = self.machines.instruments[options.place - len(self.machines.hosts)]
-        common = (instrument, f"--cluster={self.facility}")
-        view = ("bench", "view", *common, "--viewers", options.viewers, "--records", self.records)
-        viewers = self.halvard("viewers.log", *view)
-        self.until_ready(viewers, "viewers.log")
+        common = (name_in_run(instrument, options.start), f"--cluster={self.facility}")
+        viewers = self.start_viewers(common)
         generator = self.halvard(
             "generator.log",
             *("generate", *common, "--run", "--ledger", self.records / "ledger.jsonl"),
             *("--rate", options.rate, "--seconds", options.seconds, "--seed", options.place),
             *("--start-at", options.start, "--first-pulse", 6_000_000, *options.traffic),
+            *([f"--packets={options.packets}"] if options.packets else []),
         )
         try:
             for child in (generator, viewers):

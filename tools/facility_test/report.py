@@ -14,6 +14,7 @@ import host_load
 from setup import Failure, Machines
 
 WHOLE = "window close to complete frame"
+PICTURE = "window close to picture"
 # The probe has only this stage and the whole.
 SAVING = "source to ingest"
 Spread = dict[str, float]
@@ -106,6 +107,7 @@ class Run:
         self.problems += [f"{name}: {problem}" for problem in verdict["problems"][:3]]
         stages = {WHOLE: verdict["wait_ms"], **verdict["stages_ms"]}
         stages["then its picture"] = verdict["picture_wait_ms"]
+        stages[PICTURE] = verdict["close_to_picture_ms"]
         self.waits[name] = {stage: spread_of(each) for stage, each in stages.items() if each}
         first = name == next(iter(self.clients))
         for file in ["recount.json"] + ["recount-alone.json"] * first:
@@ -143,7 +145,8 @@ class Run:
 
     def details(self) -> list[str]:
         verdicts = list(self.verdicts.values())
-        lines = []
+        pictures = "".join(f" {ms:5.0f}" for ms in self.stage(PICTURE, "p99"))
+        lines = [f"  p99 to the picture:{pictures}"]
         roles = {role: cost for each in verdicts for role, cost in each.get("roles", {}).items()}
         lines.append("  cores: " + ", ".join(f"{r} {c['cores']:.1f}" for r, c in roles.items()))
         hops = {hop: rate for each in verdicts for hop, rate in each.get("mb_per_s", {}).items()}
@@ -193,7 +196,7 @@ def comparison(runs: list[Run]) -> str:
         " " * 32 + "".join(f"{name:>10} p50    p99  worst" for name in groups),
     ]
     for stage in stages:
-        line = f"{stage if stage == WHOLE else '  ' + stage:32}"
+        line = f"{stage if stage in (WHOLE, PICTURE) else '  ' + stage:32}"
         for group in groups.values():
             timed = [run for run in group if run.stage(stage, "p50")]
             usual = [statistics.median(run.stage(stage, "p50")) for run in timed]

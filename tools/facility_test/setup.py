@@ -71,6 +71,17 @@ def prepare(directory: Path, machines: Machines, processes: str | None, halvard:
     subprocess.run([halvard, "init", directory / "facility.toml"], check=True)
 
 
+def name_in_run(instrument: str, start: int) -> str:
+    """Each run has names of its own, so that no client takes the last run's cluster for its own."""
+    return f"{instrument}-{start}"
+
+
+def facility_of_run(directory: Path, start: int) -> str:
+    text = (directory / "facility.toml").read_text()
+    text = text.replace('"credentials"', json.dumps(str(directory.resolve() / "credentials")), 1)
+    return re.sub(r'(?m)^name = "(.*)"', lambda m: f'name = "{name_in_run(m[1], start)}"', text)
+
+
 def build_probe(directory: Path) -> None:
     compiler = ["c++", "-O2", "-std=c++20", str(PROBE_SOURCE), "-lssl", "-lcrypto"]
     subprocess.run([*compiler, "-o", directory / "probe"], check=True)

@@ -13,6 +13,9 @@ struct Trial {
   /// A facility file, or the name of an example.
   std::string config = "powder";
   std::string rate = "40M";
+  /// The least and most events in a packet, unless the sources send `whole_pulses`.
+  std::string packets = "1000,12000";
+  bool whole_pulses = false;
   /// Measured, after the warm-up.
   uint32_t seconds = 30;
   uint32_t warm_up_seconds = 3;

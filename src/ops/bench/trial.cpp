@@ -66,6 +66,7 @@ std::vector<std::string> generator_command(const Trial& trial, const cluster::Cl
       "--rate=" + trial.rate,
       fmt::format("--seconds={}", trial.warm_up_seconds + trial.seconds),
       fmt::format("--seed={}", trial.seed)};
+  if (!trial.whole_pulses) words.push_back("--packets=" + trial.packets);
   words.insert(words.end(), trial.traffic.begin(), trial.traffic.end());
   return words;
 }

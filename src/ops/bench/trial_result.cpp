@@ -61,7 +61,8 @@ std::string waits_text(const Waits& waits) {
   text += row("window close to complete frame", waits.complete);
   for (const auto& [name, spread] : waits.stages) text += row("  " + name, spread);
   text += row("the same, in the warm-up", waits.warm_up);
-  text += row("complete frame to its picture", waits.picture);
+  text += row("window close to picture", waits.close_to_picture);
+  text += row("  complete frame to its picture", waits.picture);
   text += row("pulse end to acknowledgement", waits.acknowledged);
   text += fmt::format("\nlongest gap between frames: {:.0f} ms\npartial frames: {}\n",
                       waits.longest_gap_ms, waits.partial_frames);
@@ -114,8 +115,9 @@ std::string problems_text(const std::vector<std::string>& problems) {
 }
 
 std::string brief(const Waits& waits) {
-  return fmt::format("{:>6.0f}{:>6.0f}{:>6.0f}{:>8}", waits.complete.p50, waits.complete.p99,
-                     waits.acknowledged.p99, waits.partial_frames);
+  return fmt::format("{:>6.0f}{:>6.0f}{:>8.0f}{:>6.0f}{:>8}", waits.complete.p50,
+                     waits.complete.p99, waits.close_to_picture.p99, waits.acknowledged.p99,
+                     waits.partial_frames);
 }
 
 std::string brief(const Costs& costs) {
@@ -147,6 +149,7 @@ std::string TrialResult::json() const {
               {"pictures_per_viewer", number(pictures_per_viewer)},
               {"wait_ms", json_of(waits.complete)},
               {"warm_up_wait_ms", json_of(waits.warm_up)},
+              {"close_to_picture_ms", json_of(waits.close_to_picture)},
               {"picture_wait_ms", json_of(waits.picture)},
               {"acknowledgement_ms", json_of(waits.acknowledged)},
               {"longest_gap_ms", number(waits.longest_gap_ms)},
@@ -178,7 +181,7 @@ std::string FacilityResult::text() const {
       "{0} instruments at {1:.2f} M events/s each: quiet | with {2} faults on {3}\n"
       "ms          {4} |{4}\n",
       instruments.size(), first.quiet.waits.events_per_s / 1e6, first.storm.waits.faults.size(),
-      first.name, "   p50   p99   ack partial");
+      first.name, "   p50   p99 picture   ack partial");
   std::vector<std::string> problems;
   std::vector<double> ratios;
   for (const Row& row : instruments) {

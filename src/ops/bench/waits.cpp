@@ -85,6 +85,7 @@ class Tally {
   void finish() {
     waits_.complete = spread_of(std::move(measured_));
     waits_.picture = spread_of(std::move(pictures_));
+    waits_.close_to_picture = spread_of(std::move(pictured_));
     waits_.warm_up = spread_of(std::move(warming_));
     for (size_t stage = 0; stage < kStages.size(); ++stage) {
       waits_.stages.emplace_back(kStages[stage].first, spread_of(std::move(stages_[stage])));
@@ -119,6 +120,7 @@ class Tally {
     const auto first =
         std::ranges::lower_bound(pictures, seq, {}, &std::pair<uint64_t, int64_t>::first);
     pictures_.push_back(first == pictures.end() ? kNever : to_ms(first->second - frame_ns));
+    pictured_.push_back(first == pictures.end() ? kNever : to_ms(first->second - window.close_ns));
   }
 
   void add_stages(const DueWindow& window, const SeenFrame& frame, int64_t received_ns) {
@@ -139,6 +141,7 @@ class Tally {
   std::vector<double> measured_;
   std::vector<double> warming_;
   std::vector<double> pictures_;
+  std::vector<double> pictured_;
   std::array<std::vector<double>, kStages.size()> stages_;
 };
 

@@ -43,6 +43,8 @@ struct Waits {
   std::vector<std::pair<std::string, Spread>> stages;
   /// From a complete frame to the viewer's first picture that includes it.
   Spread picture;
+  /// From when the window should have closed to that picture.
+  Spread close_to_picture;
   /// From the end of a pulse's period until all its sources' parts were acknowledged.
   Spread acknowledged;
   /// Between a viewer's frames, leaving out corrections.

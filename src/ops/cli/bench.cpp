@@ -47,6 +47,9 @@ Action define_trial(CLI::App& command, const bench::Preset& preset) {
   command.option_defaults()->always_capture_default();
   command.add_option("--config", trial.config, "A facility file, or the name of an example");
   command.add_option("--rate", trial.rate, "Events per second");
+  CLI::Option* packets = command.add_option("--packets", trial.packets, "Events in a packet");
+  command.add_flag("--whole-pulses", trial.whole_pulses, "Send each pulse as one batch")
+      ->excludes(packets);
   command.add_option("--seconds", trial.seconds, "How long to measure")
       ->check(CLI::Range(1, 86400));
   command.add_option("--warm-up", trial.warm_up_seconds, "Seconds before that, reported apart");
