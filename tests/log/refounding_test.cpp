@@ -121,6 +121,37 @@ TEST(Refounding, EmptyDisksThatStartFirstBeginNoStreamAfresh) {
   EXPECT_THAT(after.excluded(), testing::IsEmpty());
 }
 
+TEST(Refounding, ANewLogOfManyNodesWaitsForAllAndMakesFewLinks) {
+  constexpr size_t kNodes = 480;
+  Refounded cluster(Disks(kNodes), 1);
+  std::vector<Address> all_but_one = cluster.logs.roster().logs;
+  all_but_one.pop_back();
+  TestWriter& writer = cluster.start(all_but_one).start_writer("a");
+  cluster.world.run_for(5s);
+  for (size_t node = 0; node + 1 < kNodes; ++node) EXPECT_EQ(cluster.logs.report(node).name, "");
+  cluster.start().world.run_for(5s);
+  EXPECT_TRUE(writer.opened_at);
+
+  Refounded at_once(Disks(kNodes), 2);
+  at_once.start().world.run_for(5s);
+  for (size_t node = 0; node < kNodes; ++node) EXPECT_NE(at_once.logs.report(node).name, "");
+  EXPECT_LE(at_once.world.counts().dials, 10 * kNodes);
+}
+
+TEST(Refounding, ManyEmptyDisksBeginNoStreamAfreshThatALateOneHolds) {
+  const Disks whole = Refounded(Disks(12), 1).start().add(1).disks();
+  Refounded after(Disks(12), 2);
+  const size_t holder = std::ranges::max(first_nodes(after.logs.roster(), kStream));
+  after.logs.replace_disk(holder, whole[holder]);
+  std::vector<Address> empty = after.logs.roster().logs;
+  std::erase(empty, after.logs.address(holder));
+  TestWriter& writer = after.start(empty).start_writer("a");
+  after.world.run_for(20s);
+  EXPECT_FALSE(writer.opened_at);
+  after.start().time_until([&] { return writer.opened_at.has_value(); });
+  EXPECT_EQ(writer.opened_at, Offset{5});
+}
+
 TEST(Refounding, AnEmptyDiskWaitsForNobodyOnceEtcdHasAChain) {
   Refounded cluster(Disks(4), 1);
   cluster.start().add(1).world.kill("log-3");

@@ -19,6 +19,7 @@ struct Arguments {
   SimulatedFacility::Options facility;
   size_t seconds = 30;
   size_t slow_hosts = 3;
+  bool first_start = false;
   bool slow_leader = false;
   bool strike_leader = false;
   std::vector<std::string> faults{"pause", "cut", "power"};
@@ -106,13 +107,29 @@ void strike(SimulatedFacility& facility, const Arguments& arguments, size_t wind
   facility.strike(host, kinds.at(kind), kFaultLength);
 }
 
+/// The log nodes must first learn that none of their disks has a history.
+void found_log(SimulatedFacility& facility) {
+  sim::LogNodes& logs = facility.logs();
+  logs.check_disks();
+  for (size_t node = 0; node < logs.size(); ++node) {
+    logs.replace_disk(node);
+    facility.world().restart(logs.address(node));
+  }
+}
+
 bool run(Arguments arguments) {
   arguments.facility.pulses = arguments.seconds * 60;
   SimulatedFacility facility(arguments.facility);
   sim::World& world = facility.world();
+  const Instant born = world.now();
+  if (arguments.first_start) found_log(facility);
   if (!facility.start()) {
     fmt::print("seed {} did not start\n", arguments.facility.seed);
     return false;
+  }
+  if (arguments.first_start) {
+    fmt::print("a run began after {:.1f} s, with {} links for each host\n",
+               to_seconds(world.now() - born), world.counts().dials / arguments.facility.hosts);
   }
   for (auto& [name, host] : facility.hosts()) host.sent.clear();
   HostLoad load(world, facility.hosts(), arguments.slow_hosts, arguments.facility.seed);
@@ -148,6 +165,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       ->delimiter(',')
       ->check(CLI::IsMember({"pause", "cut", "power", "none"}));
   app.add_option("--slow-hosts", arguments.slow_hosts);
+  app.add_flag("--first-start", arguments.first_start, "Found the log, and time the start");
   app.add_flag("--slow-leader", arguments.slow_leader, "The first leading root's host is slow");
   app.add_flag("--strike-leader", arguments.strike_leader, "Faults hit the leading root's host");
   app.add_flag("-v", arguments.verbose, "Faults, late windows, messages by type, and metrics");

@@ -117,12 +117,17 @@ std::vector<std::string> other_hosts(const Cluster& cluster) {
   return hosts;
 }
 
+std::vector<std::string> few_other_hosts(const Cluster& cluster) {
+  std::vector<std::string> hosts = other_hosts(cluster);
+  hosts.resize(std::min(hosts.size(), kHostsAskedAtOnce));
+  return hosts;
+}
+
 HostRecords ask_other_hosts(const Cluster& cluster) {
   const std::vector<std::string> all = other_hosts(cluster);
-  std::vector<std::string> few = all;
-  few.resize(std::min(few.size(), kHostsAskedAtOnce));
+  const std::vector<std::string> few = few_other_hosts(cluster);
   HostRecords records = ask_hosts(cluster, few);
-  if (2 * records.size() < few.size() && few != all) records = ask_hosts(cluster, all);
+  if (2 * records.size() < few.size() && few.size() < all.size()) records = ask_hosts(cluster, all);
   return records;
 }
 

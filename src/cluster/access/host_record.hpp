@@ -89,6 +89,9 @@ HostRecords ask_hosts(Cluster cluster, const std::vector<std::string>& hosts,
 /// The facility's other hosts, in random order.
 std::vector<std::string> other_hosts(const Cluster& cluster);
 
+/// The first `kHostsAskedAtOnce` of such a list.
+std::vector<std::string> few_other_hosts(const Cluster& cluster);
+
 /// Asks a few of them, and then all if too few of those answer.
 HostRecords ask_other_hosts(const Cluster& cluster);
 

@@ -267,7 +267,10 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
                       std::back_inserter(problems));
   }
   const auto others = [&]() -> const HostRecords& {
-    return records ? *records : records.emplace(ask_other_hosts(cluster));
+    if (records) return *records;
+    // A host that guesses goes on asking. At a first start, each would otherwise ask all others.
+    return records.emplace(is_guessing(cluster) ? ask_hosts(cluster, few_other_hosts(cluster))
+                                                : ask_other_hosts(cluster));
   };
   fetch_first_descriptions(cluster, description, others);
   std::vector<Edit> edits = keep_descriptions(description, data);

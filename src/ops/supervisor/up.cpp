@@ -76,9 +76,8 @@ void refuse_to_be_a_twin(const Cluster& cluster) {
 }
 
 void refuse_another_version(const Cluster& cluster) {
-  std::vector<std::string> hosts = other_hosts(cluster);
+  const std::vector<std::string> hosts = few_other_hosts(cluster);
   if (hosts.empty()) return;
-  hosts.resize(std::min(hosts.size(), kHostsAskedAtOnce));
   shell::RealEnv env("version", cluster.network());
   require_own_protocol(env, cluster, hosts);
 }

@@ -7,7 +7,6 @@ namespace halvard::log {
 namespace {
 
 constexpr Duration kEtcdRetryPause = 25ms;
-constexpr Duration kRefoundingPause = 100ms;
 
 }  // namespace
 
@@ -55,7 +54,7 @@ void ContinuityCheck::on_listed(const std::vector<MetaValue>& chains) {
 void ContinuityCheck::refound() {
   if (!refounding_) refounding_.emplace(env_, nodes_, testimony_);
   refounding_->advance();
-  ask_after(kRefoundingPause);
+  ask_after(refounding_->pause());
 }
 
 void ContinuityCheck::finish() {

@@ -12,6 +12,9 @@ namespace halvard::log {
 namespace {
 
 constexpr Duration kRestBeforeAskingAll = 4 * kLeastWait;
+/// Many processes survey when a cluster starts, and etcd is then only slow. A link from each to
+/// every node would cost far more than the wait.
+constexpr size_t kNewLinksEachRound = 16;
 
 /// Asks a stream's nodes what they hold, again and again. It claims nothing, so it fences nobody.
 class HoldingsPoll final : Peers::Listener {
@@ -37,7 +40,20 @@ class HoldingsPoll final : Peers::Listener {
     repeat_ = env().after(rest, [this, rest] { repeat(std::min(2 * rest, kRetryPause)); });
     ask_all();
     if (!knows_quorums() && !asking_etcd_.waiting()) ask_etcd();
-    if (rest >= kRestBeforeAskingAll && !knows_quorums()) ask_each(peers().roster().logs);
+    if (rest >= kRestBeforeAskingAll && !knows_quorums()) ask_the_rest();
+  }
+
+  // All but one must answer, so there is no point until all but one of the stream's own have.
+  void ask_the_rest() {
+    if (answers_.size() + 1 < first_nodes_.size()) return;
+    std::vector<Address> nodes = peers().roster().logs;
+    std::ranges::rotate(nodes, std::ranges::find(nodes, first_nodes_.front()));
+    size_t new_links = 0;
+    for (const Address& node : nodes) {
+      Peer* const peer = peers().find(node);
+      if (peer->connected() || witnesses_.contains(peer) || new_links++ < kNewLinksEachRound)
+        ask(*peer);
+    }
   }
 
   // With spare nodes, a writer can move to a quorum that shares no member with the old one, whose

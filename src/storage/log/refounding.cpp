@@ -7,16 +7,40 @@
 namespace halvard::log {
 namespace {
 
-/// A link that has brought no answer for so many rounds may be half open.
-constexpr uint64_t kRoundsPerLink = 50;
+/// A link that has brought no answer for so long may be half open.
+constexpr Duration kInquiryPatience = 5s;
+constexpr Duration kLeastRoundPause = 100ms;
+constexpr Duration kRoundPauseForEachNode = 4ms;
+constexpr ptrdiff_t kInquirers = 3;
+constexpr const char* kNewLogKey = "new-log";
 
 }  // namespace
 
 Refounding::Refounding(Env& env, std::vector<Address> nodes, Testimony own)
-    : env_(env), nodes_(std::move(nodes)), testimonies_{{env.address(), std::move(own)}} {}
+    : env_(env),
+      nodes_(std::move(nodes)),
+      testimonies_{{env.address(), std::move(own)}},
+      asks_(!testimonies_.begin()->second.views.empty() ||
+            std::ranges::find(nodes_, env.address()) - nodes_.begin() < kInquirers),
+      declared_new_(std::ssize(nodes_) <= kInquirers),
+      links_renewed_(env.now()) {}
+
+Duration Refounding::pause() const {
+  return std::max(kLeastRoundPause, std::ssize(nodes_) * kRoundPauseForEachNode);
+}
 
 void Refounding::advance() {
-  if (++rounds_ % kRoundsPerLink == 0) links_.clear();
+  if (!asks_) {
+    if (declaration_.waiting()) return;
+    declaration_ = env_.meta().get(kNewLogKey, [this](const std::optional<MetaValue>& value) {
+      if (value && value->revision != 0) declared_new_ = true;
+    });
+    return;
+  }
+  if (env_.now() - links_renewed_ >= kInquiryPatience) {
+    links_renewed_ = env_.now();
+    links_.clear();
+  }
   // An operator settles a tie by taking a disk away.
   const bool tied = verdict_ && !verdict_->rivals.empty();
   for (const Address& node : nodes_) {
@@ -41,6 +65,7 @@ void Refounding::ask(const Address& node) {
 void Refounding::restore_if_agreed() {
   if (!heard_all()) return;
   if (!verdict_) verdict_ = weigh(testimonies_);
+  if (found_no_chains()) declare_new();
   for (const auto& [stream, view] : verdict_->views) {
     if (view.chain.version == 0 || restored_.contains(stream) || swaps_[stream].waiting()) continue;
     swaps_[stream] = env_.meta().swap(chain_key(stream), 0, store_view({.chain = view.chain}),
@@ -49,6 +74,19 @@ void Refounding::restore_if_agreed() {
                                         restored_.insert(name);
                                       });
   }
+}
+
+bool Refounding::found_no_chains() const {
+  return verdict_ && verdict_->rivals.empty() &&
+         std::ranges::all_of(verdict_->views,
+                             [](const auto& item) { return item.second.chain.version == 0; });
+}
+
+void Refounding::declare_new() {
+  if (declared_new_ || declaration_.waiting()) return;
+  declaration_ = env_.meta().swap(kNewLogKey, 0, {}, [this](const SwapResult& result) {
+    declared_new_ = result.outcome != SwapResult::kUnknown;
+  });
 }
 
 bool Refounding::disowns(const std::string& stream) const {
@@ -67,11 +105,18 @@ bool Refounding::is_over(const std::vector<MetaValue>& chains) const {
       }
     }
   }
-  // The first chain is written only after somebody has heard every node.
-  return !keys.empty() || (verdict_ && verdict_->rivals.empty());
+  // The first chain, or the word that there is none, is written only after somebody has heard every
+  // node.
+  return !keys.empty() || (declared_new_ && (!asks_ || found_no_chains()));
 }
 
 std::string Refounding::trouble() const {
+  if (!asks_) {
+    return fmt::format(
+        "etcd is new or has forgotten the log's history, so it waits until {} has heard from every "
+        "log node.",
+        nodes_.front());
+  }
   if (verdict_ && !verdict_->rivals.empty()) {
     return fmt::format(
         "etcd has forgotten the log's history, and the disks of {} disagree about it. Move the "

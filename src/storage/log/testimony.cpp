@@ -73,6 +73,7 @@ std::map<Address, std::set<Address>> find_conflicts(const Testimonies& testimoni
   std::map<Address, std::set<Address>> conflicts;
   for (const auto& [node, testimony] : testimonies) {
     conflicts[node];
+    if (testimony.views.empty()) continue;
     for (const auto& [other, theirs] : testimonies) {
       if (!any_later_chain(testimony, theirs, contradicts)) continue;
       spdlog::debug("the disk of {} speaks against that of {}", node, other);
