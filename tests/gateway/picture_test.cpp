@@ -120,5 +120,35 @@ TEST(Csv, TextStaysText) {
   EXPECT_EQ(csv_text("-2,\"x\"\n"), "\"'-2,\"\"x\"\"\n\"");
 }
 
+TEST(Picture, OfManyBinsIsTheSameThoughItIsMadeInParts) {
+  constexpr uint32_t kWidth = 2051;
+  constexpr uint32_t kHeight = 2049;
+  std::vector<uint64_t> counts(size_t{kWidth} * kHeight);
+  for (size_t bin = 0; bin < counts.size(); bin += 7) counts[bin] = 1 + bin % 5;
+  const Summed summed = image_of(counts, kWidth * kHeight);
+  for (const bool by_column : {false, true}) {
+    for (const auto& [step_x, step_y] :
+         {std::pair{16U, 17U}, {3U, kHeight}, {kWidth, 5U}, {kWidth, kHeight}}) {
+      Tile tile{.grid = {kWidth, kHeight},
+                .width = kWidth,
+                .height = kHeight,
+                .step_x = step_x,
+                .step_y = step_y,
+                .columns = (kWidth + step_x - 1) / step_x,
+                .rows = (kHeight + step_y - 1) / step_y};
+      tile.grid.order.by_column = by_column;
+      std::vector<uint64_t> expected(size_t{tile.columns} * tile.rows);
+      for (size_t bin = 0; bin < counts.size(); bin += 7) {
+        const size_t x = by_column ? bin / kHeight : bin % kWidth;
+        const size_t y = by_column ? bin % kHeight : bin / kWidth;
+        expected[y / step_y * tile.columns + x / step_x] += counts[bin];
+      }
+      Cells cells{{tile}};
+      reduce(summed, cells);
+      EXPECT_TRUE(cells.values == expected) << by_column << " " << step_x << " " << step_y;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace halvard::gateway

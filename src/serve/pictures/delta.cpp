@@ -72,11 +72,11 @@ bool Delta::has(HistogramId id) const {
 }
 
 void Delta::add_to(HistogramId id, DenseBins& sum) const {
-  for (const bins::Page& page : pages_of(*this, id)) sum.add(page);
+  sum.add(pages_of(*this, id));
 }
 
 void Delta::subtract_from(HistogramId id, DenseBins& sum) const {
-  for (const bins::Page& page : pages_of(*this, id)) sum.subtract(page);
+  sum.subtract(pages_of(*this, id));
 }
 
 uint64_t Delta::count_in(HistogramId id, std::span<const BinRun> runs) const {

@@ -1,6 +1,9 @@
 #include "serve/pictures/dense_bins.hpp"
 
 #include <algorithm>
+#include <mutex>
+
+#include "serve/pictures/in_parts.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "serve/pictures/dense_bins.cpp"
@@ -50,12 +53,20 @@ namespace {
 
 using bins::kPageBins;
 
+/// So many bins of a plane take as long to add as one entry of a list.
+constexpr uint32_t kBinsLikeAnEntry = 8;
+/// A thread takes this many neighbouring pages, so that it reads memory in long runs.
+constexpr uint32_t kPagesTogether = 16;
+
 HWY_EXPORT(change_page);
 HWY_EXPORT(widen_into);
 
 }  // namespace
 
 void DenseBins::add_high(size_t bin, uint32_t count) {
+  // Several parts of a change may be the first to need them.
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
   high_.resize(low_.size());
   high_[bin] += count;
 }
@@ -64,6 +75,17 @@ inline void DenseBins::add_count(size_t bin, uint64_t count) {
   const uint64_t sum = low_[bin] + count;
   low_[bin] = static_cast<uint32_t>(sum);
   if (sum >> 32 != 0) add_high(bin, static_cast<uint32_t>(sum >> 32));
+}
+
+void DenseBins::change(std::span<const bins::Page> pages, bool subtracting) {
+  uint64_t touched = 0;
+  for (const bins::Page& page : pages)
+    touched += page.header.bits > 0 ? kPageBins : kBinsLikeAnEntry * page.header.small_entries;
+  in_parts(touched, [&](WorkPart part) {
+    for (const bins::Page& page : pages) {
+      if (page.header.number / kPagesTogether % part.count == part.index) change(page, subtracting);
+    }
+  });
 }
 
 void DenseBins::change(const bins::Page& page, bool subtracting) {
@@ -97,11 +119,15 @@ void DenseBins::assign(const Totals& totals, HistogramId id) {
 }
 
 void DenseBins::add(const Totals& totals, HistogramId id) {
-  bins::WideCounts counts;
-  for (uint32_t first = 0; first < low_.size(); first += kPageBins) {
-    totals.read(id, first, counts);
-    for (size_t place = 0; place < kPageBins; ++place) add_count(first + place, counts[place]);
-  }
+  const auto pages = static_cast<uint32_t>(low_.size() / kPageBins);
+  in_parts(low_.size(), [&](WorkPart part) {
+    bins::WideCounts counts;
+    for (uint32_t page = part.begin(pages); page < part.end(pages); ++page) {
+      const uint32_t first = page * kPageBins;
+      totals.read(id, first, counts);
+      for (size_t place = 0; place < kPageBins; ++place) add_count(first + place, counts[place]);
+    }
+  });
 }
 
 void DenseBins::add_to(size_t first, std::span<uint64_t> sums) const {

@@ -10,6 +10,7 @@
 #include "model/instrument/histogram.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/limits.hpp"
+#include "serve/pictures/in_parts.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
 namespace halvard::gateway {
@@ -100,14 +101,27 @@ struct TileSide {
   uint32_t size = 0;
   uint32_t step = 0;
   uint32_t cells = 0;
+
+  /// Narrows it to the part's cells, and returns the first of those.
+  uint32_t narrow_to(WorkPart part) {
+    const uint32_t begin = part.begin(cells);
+    cells = part.end(cells) - begin;
+    first += begin * step;
+    size = std::min(size - begin * step, cells * step);
+    return begin;
+  }
 };
 
 /// It goes by the grid's lines, since the bins of a line lie together.
-void reduce_tile(const Tile& tile, const DenseBins& bins, uint64_t* cells) {
+void reduce_tile(const Tile& tile, const DenseBins& bins, WorkPart part, uint64_t* cells) {
   const IdOrder order = tile.grid.order;
   TileSide along{tile.x, tile.width, tile.step_x, tile.columns};
   TileSide across{tile.y, tile.height, tile.step_y, tile.rows};
   if (order.by_column) std::swap(along, across);
+  const bool by_lines = across.cells >= part.count;
+  const size_t skipped = (by_lines ? across : along).narrow_to(part);
+  if (along.cells == 0) return;
+  cells += by_lines != order.by_column ? skipped * tile.columns : skipped;
   auto* join = join_steps<0>;
   if (along.step == 1) join = join_steps<1>;
   if (along.step == 2) join = join_steps<2>;
@@ -226,8 +240,13 @@ std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
 
 void reduce(const Summed& summed, Cells& cells) {
   cells.values.resize(cells_in(cells.tiles));
+  uint64_t bins = 0;
   for (const Tile& tile : cells.tiles)
-    reduce_tile(tile, summed.bins, cells.values.data() + tile.offset);
+    bins += uint64_t{tile.width} * tile.height * tile.layers * tile.groups;
+  in_parts(bins, [&](WorkPart part) {
+    for (const Tile& tile : cells.tiles)
+      reduce_tile(tile, summed.bins, part, cells.values.data() + tile.offset);
+  });
 }
 
 Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,
