@@ -5,6 +5,7 @@
  * A root leads as soon as it has the summary stream, and saves bins once it has both.
  * A leader publishes any part of a run's CELLS, which stand for the shares of its windows, and then
  * finishes the run. A root may lose its memory at any step, and any step may be delayed for ever.
+ * With EARLY, a gateway paints from the frame stream, and also from bins that any root has sent it.
  * With OLD, the frame stream has an entry from before there was a summary stream.
  *
  * A stream is what log.pml shows it to be: opening it fences its last writer, keeps what that
@@ -43,6 +44,8 @@ byte terms;
 byte events = ALL; /* the cells whose events have not been deleted */
 byte shown[SIZE], newest_shown, counted_once;
 byte asked_after, awaited = CLOSED; /* one request for a fresh picture */
+byte painted; /* how many commits a gateway's pictures include */
+byte early_at = CLOSED, early_commit, early_bins; /* one message, which may wait for any time */
 hidden byte i;
 
 #define R roots[r]
@@ -199,6 +202,10 @@ proctype root(byte r) {
   :: d_step { R.saving && frames.owner == r && R.saved < frames.committed ->
       R.totals = R.totals | (R.bins[R.saved] & ALL);
       R.saved++ }
+#ifdef EARLY
+  :: d_step { early_at == CLOSED && painted < R.next && R.bins[painted] != 0 && !(R.commit[painted] & FINISH) ->
+      early_at = painted; early_commit = R.commit[painted]; early_bins = R.bins[painted] }
+#endif
   od
 }
 
@@ -212,6 +219,19 @@ proctype root(byte r) {
 #else
 #define NEWEST MAX(summaries.committed, frames.committed)
 #endif
+#if defined(BUG_EARLY_BINS_BY_NUMBER)
+#define IS_NAMED (painted < summaries.committed)
+#elif defined(BUG_EARLY_BINS_BEFORE_COMMIT)
+#define IS_NAMED (summaries.commit[painted] == early_commit)
+#else
+#define IS_NAMED (painted < summaries.committed && summaries.commit[painted] == early_commit)
+#endif
+
+inline paint(what) {
+  assert(painted < newest_shown && shown[painted] == what);
+  painted++;
+  early_at = CLOSED; early_commit = 0; early_bins = 0
+}
 
 init {
   atomic {
@@ -230,6 +250,14 @@ init {
   :: d_step { awaited <= frames.committed ->
       assert(frames.committed >= asked_after);
       asked_after = 0; awaited = CLOSED }
+#ifdef EARLY
+  :: d_step { painted < frames.committed -> paint(saved_bins[painted]) }
+  :: d_step { early_at == painted && IS_NAMED -> paint(early_bins) }
+#endif
+#ifdef EARLY_WITNESS
+  /* The search does reach pictures of a whole run with nothing saved, across a takeover. */
+  :: d_step { terms == TERMS && painted == CELLS && frames.written == 0 -> assert(false) }
+#endif
 #ifdef WITNESS
   /* The search does reach a run that is finished and saved after every takeover. */
   :: d_step { terms == TERMS && frames.committed > CELLS -> assert(false) }

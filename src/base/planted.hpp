@@ -12,6 +12,7 @@ enum class Bug {
   kBinsSavedBeforeCommit,
   kUnsavedSummariesIgnored,
   kBinsNotFoldedAgain,
+  kEarlyBinsByNumber,
   kRunFinishedBeforeItsBins,
   kDeltaAddedTwice,
   kPublishBeforeCommit,

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "formats/early_bins.hpp"
 #include "formats/summary_stream.hpp"
 #include "gateway/toy.hpp"
 #include "log/log_nodes.hpp"
@@ -269,6 +270,40 @@ TEST_F(LiveStateTest, AfterAFullStopNothingIsAnsweredUntilTheNewestFrameIsFound)
   world_.run_for(1s);
   ASSERT_EQ(screen.pictures.size(), 1);
   EXPECT_EQ(screen.pictures.front()["total"], 15);
+}
+
+TEST_F(LiveStateTest, BinsFromARootArePaintedOnceTheirSummaryHasCommitted) {
+  publish(40);
+  std::unique_ptr<Link> to_gateway;
+  world_.add_client(toy().name + "/root-0").listen([&](std::unique_ptr<Link> link) {
+    to_gateway = std::move(link);
+  });
+  const Screen screen(start_gateway(), 40, R"({"histogram":"image","sum":"window"})");
+  bool open = false;
+  const auto summaries =
+      log_->write(summary_stream(toy()), {[&open](Offset, const auto&) { open = true; }});
+  ASSERT_TRUE(world_.run_until([&open] { return open; }, 5s));
+  world_.run_for(1s);
+  const auto head_of = [](uint64_t at) {
+    return SummaryHead{Offset{at}, Pulse{6 * at + 6}, encode(frame_commit(at + 1, at, true))};
+  };
+  const auto summarise = [&](uint64_t at) {
+    summaries->append({.reach = head_of(at).published, .wakes = true, .head = encode(head_of(at))});
+    world_.run_for(20ms);
+  };
+  to_gateway->send(
+      EarlyBins{head_of(40), encode(CommitBody{{counts_of(1, kToyPixels, {{5, 7}})}})});
+  world_.run_for(100ms);
+  EXPECT_EQ(screen.pictures.back()["seq"], 40);
+  summarise(40);
+  EXPECT_EQ(screen.pictures.back()["total"], 7);
+  // This sum is read from the log, which lacks the last frame.
+  EXPECT_EQ(split_picture(download(gateway_->live, false).body).first["total"], 47);
+
+  summarise(41);
+  EXPECT_FALSE(screen.state["behind"]);
+  world_.run_for(100ms);
+  EXPECT_TRUE(screen.state["behind"]);
 }
 
 TEST_F(LiveStateTest, AFrameIsShownBeforeItsBinsAndOnlyAFreshPictureWaitsForThem) {

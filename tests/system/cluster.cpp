@@ -5,6 +5,7 @@
 #include "model/instrument/names.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "pipeline/frames/checkpointer.hpp"
+#include "pipeline/frames/early_frames.hpp"
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/reduction/service.hpp"
@@ -43,23 +44,30 @@ void plan(log::Roster& roster, const Instrument& instrument) {
 
 }  // namespace
 
-/// What a gateway does, as far as the promises go.
+/// What a gateway does, as far as the promises go. The first goes by the frame stream alone, and
+/// the second takes bins early too.
 struct Cluster::Viewer {
   Viewer(Env& env, Cluster& cluster)
       : log(log::make_client(env, cluster.logs_.roster())),
         blobs(blobs::make_client(env, cluster.logs_.roster())),
         follower(env, *log, *blobs, cluster.instrument_,
                  {.on_commit =
-                      [this, &cluster](const Commit& commit, const CommitBody& /*body*/) {
+                      [this, &cluster](const Commit& commit, const CommitBody& body) {
                         cluster.show(follower.frame_state().next, commit);
-                      }}),
+                        cluster.show_bins(follower.frame_state().next, body);
+                        if (early) early->advance_soon();
+                      },
+                  .on_restored = [&env, &cluster] { ++cluster.restores_[env.address()]; }}),
         summaries(*log, summary_stream(cluster.instrument_),
-                  [&cluster](const log::Delivery& entry) { cluster.show_summary(entry); }) {}
+                  [&cluster](const log::Delivery& entry) { cluster.show_summary(entry); }) {
+    if (env.address() != "gateway-0") early.emplace(env, *log, cluster.instrument_, follower);
+  }
 
   std::unique_ptr<log::Client> log;
   std::unique_ptr<blobs::Client> blobs;
   Follower follower;
   log::Tail summaries;
+  std::optional<EarlyFrames> early;
 };
 
 Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_held,
@@ -193,6 +201,20 @@ void Cluster::show(Offset offset, const Commit& commit) {
   }
   if (commit.retired) retired_[commit.retired->plan.id] = *commit.retired;
   if (is_new && commit.frame && !commit.hidden) arrivals_.emplace_back(world_.now(), *commit.frame);
+}
+
+void Cluster::show_bins(Offset offset, const CommitBody& body) {
+  Totals totals;
+  for (const Counts& counts : body.counts) std::ignore = totals.add(counts);
+  Counts sum = totals.to_counts();
+  std::erase_if(sum.histograms, [](const HistogramCounts& one) { return one.binned == 0; });
+  const uint64_t digest = checksum(encode(sum).span());
+  if (shown_bins_.emplace(offset, digest).first->second != digest)
+    violations_.push_back(fmt::format("viewers saw different bins at {}", offset));
+}
+
+const Follower& Cluster::follower_of(const Address& gateway) {
+  return world_.find<Viewer>(gateway)->follower;
 }
 
 Offset Cluster::show_summary(const log::Delivery& entry) {

@@ -51,6 +51,9 @@ class Cluster {
   const std::vector<std::pair<Instant, Frame>>& arrivals() const { return arrivals_; }
   /// When the last of its sources is due to close `window`.
   Instant closed_at(const Window& window) const;
+  const Follower& follower_of(const Address& gateway);
+  /// How often its follower has jumped to a checkpoint or started afresh, over all its lives.
+  size_t restores_of(const Address& gateway) { return restores_[gateway]; }
   /// The audited runs that viewers have seen.
   const std::map<RunId, RunSummary>& retired() const { return retired_; }
   /// By role.
@@ -84,6 +87,7 @@ class Cluster {
   void add_sources();
   void add_viewer(const Address& address);
   void show(Offset offset, const Commit& commit);
+  void show_bins(Offset offset, const CommitBody& body);
   /// Returns the commit's offset in the frame stream.
   Offset show_summary(const log::Delivery& entry);
   bool is_complete();
@@ -98,6 +102,8 @@ class Cluster {
   std::vector<Receipts> receipts_;
   std::vector<Order> orders_;
   std::map<Offset, Bytes> shown_;
+  std::map<Offset, uint64_t> shown_bins_;
+  std::map<Address, size_t> restores_;
   std::vector<std::pair<Instant, Frame>> arrivals_;
   std::vector<std::string> violations_;
   std::map<std::string, std::vector<Address>> processes_;

@@ -82,6 +82,41 @@ TEST_F(LostBins, DelayNoFrameAndTheStandbyMakesThemAgain) {
   expect_all_made_good(3);
 }
 
+TEST_F(LostBins, DelayNoPictureThoughTheLeaderChanges) {
+  start(true);
+  const Address first = cluster->leader().value();
+  for (const Address& root : cluster->processes().at("root")) lose_bins_of(root);
+  for (int window = 0; window < 15; ++window) {
+    if (window == 5) world().set_paused(first, true);
+    world().run_for(90ms);
+    const uint64_t shown = cluster->arrivals().back().second.seq;
+    world().run_for(10ms);
+    EXPECT_GE(cluster->follower_of("gateway-1").frame_state().next.value, shown) << window;
+  }
+  EXPECT_GT(cluster->follower_of("gateway-1").frame_state().next,
+            cluster->follower_of("gateway-0").frame_state().next + 12);
+  losing = false;
+  expect_all_made_good(0);
+}
+
+TEST_F(LostBins, OfAFencedRootAreNotShownUnlessABugIsPlanted) {
+  for (const Bug bug : {Bug::kNone, Bug::kEarlyBinsByNumber}) {
+    start(true);
+    planted_bug = bug;
+    losing = true;
+    lose_entries(cluster->leader().value(), summary_stream(cluster->instrument()));
+    for (const Address& root : cluster->processes().at("root")) {
+      if (root != cluster->leader()) world().cut(root, "gateway-1");
+    }
+    world().run_for(1s);
+    losing = false;
+    planted_bug = Bug::kNone;
+    world().heal();
+    EXPECT_TRUE(cluster->finish(30s));
+    EXPECT_EQ(cluster->verdict().empty(), bug == Bug::kNone);
+  }
+}
+
 // More than a standby keeps, with windows that came in several frames of different shares.
 TEST_F(LostBins, AreMadeAgainThroughCorrectionsBinningsAndRuns) {
   start(false);

@@ -182,6 +182,9 @@ TEST_F(EveryCopyLost, OfEventsWhoseBinsWereNeverSavedIsWrittenOff) {
   world.run_for(2s);
   const Frame shown = cluster.arrivals().back().second;
   ASSERT_TRUE(shown.complete);
+  const Follower& saved_only = cluster.follower_of("gateway-0");
+  const Follower& early = cluster.follower_of("gateway-1");
+  ASSERT_GT(early.frame_state().next, saved_only.frame_state().next);
   kill("root");
   world.tamper(leader, {});
   lose_the_sources_archives();
@@ -199,6 +202,7 @@ TEST_F(EveryCopyLost, OfEventsWhoseBinsWereNeverSavedIsWrittenOff) {
                                    });
   ASSERT_TRUE(world.run_until([&] { return saved.has_value(); }, 5s));
   EXPECT_TRUE(saved->given_up && !saved->complete);
+  EXPECT_GT(cluster.restores_of("gateway-1"), cluster.restores_of("gateway-0"));
 }
 
 TEST_F(EveryCopyLost, OfTheLastFramesBeforeAPauseIsMadeUpForByACheckpoint) {

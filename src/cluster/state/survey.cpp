@@ -176,6 +176,9 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     Survey result;
     for (const Process& process : processes_) {
       result.processes.push_back(finding_of(process, process.address()));
+      if (process.role != "root") continue;
+      std::ranges::move(take_traces(cluster_.facility, process, result.processes.back().report),
+                        std::back_inserter(result.traces));
     }
     const std::vector<Misplacement> misplaced = misplacements(cluster_.facility);
     for (const auto& [host, addresses] : hosts_) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/access/cluster.hpp"
+#include "cluster/state/traces.hpp"
 #include "platform/real_env.hpp"
 #include "runtime/role.hpp"
 
@@ -41,6 +42,7 @@ struct Survey {
   std::vector<Finding> processes;
   /// One for each of their hosts.
   std::vector<Finding> supervisors;
+  std::vector<Trace> traces;
 };
 
 /// Asks processes how they are, and waits at most `limit` for those that do not answer; not at all

@@ -19,6 +19,7 @@ using Json = nlohmann::ordered_json;
 /// Beyond these, the text gives only counts. `--json` has everything.
 constexpr size_t kMaxProblemsShown = 40;
 constexpr size_t kMaxNamesShown = 3;
+constexpr size_t kMaxTracesShown = 5;
 
 Json to_json(const Finding& finding, const cluster::Facility& facility, bool metrics) {
   const cluster::Process& process = finding.process;
@@ -38,12 +39,38 @@ Json to_json(const Finding& finding, const cluster::Facility& facility, bool met
   return entry;
 }
 
+Json to_json(const cluster::Trace& trace) {
+  const SlowFrame& frame = trace.frame;
+  Json entry{{"instrument", trace.instrument}, {"seq", frame.number},
+             {"frames", frame.frames},         {"age_seconds", frame.age_seconds},
+             {"seconds", frame.seconds()},     {"step", frame.longest_step().first},
+             {"awaited", Json::array()}};
+  for (size_t index = 0; index < trace.hosts.size(); ++index) {
+    const std::string& host = trace.hosts[index];
+    entry["awaited"].push_back(
+        {{"name", frame.awaited[index]}, {"host", host.empty() ? Json() : Json(host)}});
+  }
+  for (const auto& [step, seconds] : frame.steps) entry["steps"][step] = seconds;
+  return entry;
+}
+
+void print_traces(std::vector<cluster::Trace> traces) {
+  if (traces.empty()) return;
+  std::ranges::sort(traces, std::greater(),
+                    [](const cluster::Trace& trace) { return trace.frame.seconds(); });
+  traces.resize(std::min(traces.size(), kMaxTracesShown));
+  fmt::print("\nThe slowest recent frames:\n");
+  for (const cluster::Trace& trace : traces) fmt::print("  {}\n", trace.sentence());
+}
+
 void print_json(const cluster::Survey& survey, const cluster::Facility& facility, bool metrics) {
   Json all{{"processes", Json::array()}, {"hosts", Json::array()}};
   for (const Finding& one : survey.processes)
     all["processes"].push_back(to_json(one, facility, metrics));
   for (const Finding& one : survey.supervisors)
     all["hosts"].push_back(to_json(one, facility, metrics));
+  all["slow_frames"] = Json::array();
+  for (const cluster::Trace& trace : survey.traces) all["slow_frames"].push_back(to_json(trace));
   fmt::print("{}\n", all.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
@@ -148,6 +175,7 @@ int show_status(const cluster::Cluster& cluster, const StatusArguments& options)
     print_idle_hosts(cluster.facility);
     if (const auto forecast = cluster::forecast_filling(survey))
       fmt::print("\n{}\n", forecast->sentence());
+    print_traces(survey.traces);
     print_problems(survey);
   }
   return 0;

@@ -5,6 +5,7 @@
 namespace halvard {
 namespace {
 
+constexpr size_t kMaxAppliedEarly = 256;
 /// The log nodes may not have answered in time at the start. A replay from the very first commit
 /// could take hours, so it looks for a checkpoint again after this many.
 constexpr uint64_t kLookAgainAfter = 512;
@@ -46,6 +47,7 @@ void Follower::restore() {
   checkpoints_.load({with_bins_, wanted, [this](std::optional<Checkpoint> saved) {
                        if (!saved) return follow();
                        reader_.reset();
+                       unsaved_.clear();
                        totals_ = std::move(saved->totals);
                        frame_state_ = std::move(saved->frame_state);
                        hold_at_most(max_held_);
@@ -70,13 +72,41 @@ void Follower::follow() {
 }
 
 void Follower::apply(const log::Delivery& entry) {
-  if (entry.offset != frame_state_.next) return;
+  if (entry.offset == frame_state_.next) return take(entry, decode<Commit>(entry.head));
+  if (unsaved_.empty() || entry.offset != unsaved_.front().offset) return;
+  entry.head == unsaved_.front().head ? unsaved_.pop_front() : start_afresh();
+}
+
+void Follower::apply_early(const log::Delivery& entry) {
+  if (!reader_ || entry.offset != frame_state_.next || unsaved_.size() == kMaxAppliedEarly) return;
+  const std::optional<Commit> commit = decode<Commit>(entry.head);
+  if (!commit || !commit->frame || commit->write_off) return;
+  unsaved_.push_back(entry);
+  take(entry, commit);
+}
+
+const log::Delivery* Follower::find_unsaved(Offset offset) const {
+  const auto found = std::ranges::find(unsaved_, offset, &log::Delivery::offset);
+  return found == unsaved_.end() ? nullptr : &*found;
+}
+
+void Follower::start_afresh() {
+  reader_.reset();
+  unsaved_.clear();
+  totals_ = {};
+  frame_state_ = {};
+  hold_at_most(max_held_);
+  found_checkpoint_ = false;
+  restore();
+  if (events_.on_restored) events_.on_restored();
+}
+
+void Follower::take(const log::Delivery& entry, const std::optional<Commit>& commit) {
   const auto stop = [&] {
     spdlog::error("cannot read entry {} of {}: it is malformed, or from a newer release",
                   entry.offset, instrument_.frame_stream());
     reader_.reset();
   };
-  const std::optional<Commit> commit = decode<Commit>(entry.head);
   const std::optional<CommitBody> body =
       with_bins_ ? decode<CommitBody>(Bytes::join(entry.parts)) : CommitBody();
   if (!commit || !body || commit->format > kCommitFormat) return stop();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -17,7 +18,7 @@ class Follower {
     std::function<void(const Commit&, const CommitBody&)> on_commit;
     /// Now they do.
     std::function<void(const Commit&, const CommitBody&)> on_applied;
-    /// The frame state and the totals have jumped ahead to a checkpoint.
+    /// The frame state and the totals have jumped to a checkpoint, or back to nothing.
     std::function<void()> on_restored;
   };
 
@@ -39,7 +40,16 @@ class Follower {
   /// Ignores any but the next entry.
   void apply(const log::Delivery& entry);
 
+  /// Applies the next entry before the frame stream has it, if it is a frame and few others wait to
+  /// be saved. It must be published. If it is saved otherwise, as after a write-off of its events,
+  /// the follower starts afresh.
+  void apply_early(const log::Delivery& entry);
+  /// An entry that was applied early and has not been read from the frame stream yet, or null.
+  const log::Delivery* find_unsaved(Offset offset) const;
+
  private:
+  void take(const log::Delivery& entry, const std::optional<Commit>& commit);
+  void start_afresh();
   void restore();
   void follow();
 
@@ -51,6 +61,7 @@ class Follower {
   size_t max_held_ = OpenWindows::kMaxHeld;
   FrameState frame_state_;
   RunTotals totals_;
+  std::deque<log::Delivery> unsaved_;
   std::unique_ptr<log::Reader> reader_;
   bool reading_ = true;
   bool found_checkpoint_ = false;

@@ -5,6 +5,9 @@
 namespace halvard::root {
 namespace {
 
+/// With this much unsaved the root's port may be full, so gateways are sent nothing early.
+constexpr size_t kSavingComesFirstBytes = size_t{24} << 20;
+
 bool has_bins(const Counts& counts) {
   return std::ranges::any_of(counts.histograms,
                              [](const HistogramCounts& one) { return one.binned > 0; });
@@ -32,7 +35,9 @@ void Appender::append(Commit commit, const CommitBody& body) {
   const Bytes carried = left_out ? Bytes() : encode(body);
   writer_.append({.reach = head.published, .wakes = true, .head = encode(head), .body = carried});
   ++next_;
-  saver_.add({head, left_out ? encode(body) : carried});
+  const Bytes whole = left_out ? encode(body) : carried;
+  if (commit.frame && saver_.bytes() < kSavingComesFirstBytes) early_.send({head, whole});
+  saver_.add({head, whole});
   on_step_();
 }
 

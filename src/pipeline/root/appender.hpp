@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pipeline/root/bins_sender.hpp"
 #include "pipeline/root/frame_saver.hpp"
 
 namespace halvard::root {
@@ -13,11 +14,12 @@ class Appender {
  public:
   /// `frame_state` accounts for every commit so far, and is given the new ones. `next` is the
   /// writer's offset. `on_step` is called after each append and commit.
-  Appender(log::Writer& writer, Offset next, FrameSaver& saver, FrameState& frame_state,
-           uint64_t leap, std::function<void()> on_step)
+  Appender(log::Writer& writer, Offset next, FrameSaver& saver, BinsSender& early,
+           FrameState& frame_state, uint64_t leap, std::function<void()> on_step)
       : writer_(writer),
         next_(next),
         saver_(saver),
+        early_(early),
         frame_state_(frame_state),
         published_(frame_state.next),
         leap_(leap),
@@ -27,6 +29,7 @@ class Appender {
   const FrameState& frame_state() const { return frame_state_; }
   /// The frame stream's offset after the last summary that has committed.
   Offset published() const { return published_; }
+  uint64_t leap() const { return leap_; }
   bool has_uncommitted() const { return published_ < frame_state_.next; }
   /// Of all that was appended and is not in the frame stream yet.
   size_t unsaved_bytes() const { return saver_.bytes(); }
@@ -39,6 +42,7 @@ class Appender {
   log::Writer& writer_;
   Offset next_;
   FrameSaver& saver_;
+  BinsSender& early_;
   FrameState& frame_state_;
   Offset published_;
   uint64_t leap_;

@@ -5,12 +5,22 @@
 
 namespace halvard::root {
 
+/// How a delta came, by no two hosts' clocks.
+struct Journey {
+  /// When this root read that its source had closed the window.
+  Instant closed_at;
+  Duration folding{};
+  Instant gathered_at;
+};
+
 /// What has been gathered for one window since its last frame.
 struct Gathered {
   /// These two match one to one.
   std::vector<Coverage> covers;
   CommitBody body;
   Stamps stamps;
+  /// Of each cover.
+  std::vector<Journey> journeys;
   std::map<SourceIndex, Gaps> gaps;
 };
 

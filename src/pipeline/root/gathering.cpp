@@ -206,7 +206,10 @@ void Gathering::gather(SourceIndex source, tree::Delta delta, Coverage cover) {
   cover.shares = std::move(delta.shares);
   cover.share_count = static_cast<uint32_t>(frontier.size());
   cover.tallies = delta.counts.tallies;
-  HeldDeltas::Held held{std::move(cover), std::move(delta)};
+  const Instant now = context_.env.now();
+  const Journey journey{from.events ? from.events->closed_at(delta.end) : now,
+                        Duration(time_between(delta.stamps.read_ns, delta.stamps.folded_ns)), now};
+  HeldDeltas::Held held{std::move(cover), std::move(delta), journey};
   if (leading_ && held_.standing(held) == HeldDeltas::Standing::kPartlyPublished) {
     return resume_after(source, {});
   }
@@ -216,7 +219,6 @@ void Gathering::gather(SourceIndex source, tree::Delta delta, Coverage cover) {
     frontier[share.value] = std::max(frontier[share.value], held.delta.end);
   }
   if (lowest(source) > before) {
-    const Instant now = context_.env.now();
     const Duration period = context_.instrument.window_period();
     from.hurrying_until =
         std::clamp(from.hurrying_until, now, now + kLongestHitchWindows * period) +
@@ -331,6 +333,23 @@ std::optional<CommitBody> Gathering::bins_of(const Commit& commit) const {
   const bool sound =
       body && has_published_tallies(commit, *body) && std::ranges::all_of(body->counts, fits);
   return sound ? body : std::nullopt;
+}
+
+Tracer::LastPart Gathering::last_part_of(const Gathered& gathered, bool correction) const {
+  Tracer::LastPart last;
+  const Coverage* last_cover = nullptr;
+  for (size_t index = 0; index < gathered.covers.size(); ++index) {
+    const Coverage& cover = gathered.covers[index];
+    const Journey& journey = gathered.journeys[index];
+    // Readings are taken only when they are needed. Those that are late come in a correction.
+    if (!sources_[cover.source].events && !correction) continue;
+    if (journey.gathered_at < last.journey.gathered_at) continue;
+    last = {cover.source, journey};
+    last_cover = &cover;
+  }
+  if (last_cover != nullptr && sources_[last.source].events && !last_cover->shares.empty())
+    last.children = sources_[last.source].events->children_for(last_cover->shares.front());
+  return last;
 }
 
 void Gathering::add_to(Report& report) const {

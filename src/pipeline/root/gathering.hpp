@@ -4,6 +4,7 @@
 #include "pipeline/root/counts_check.hpp"
 #include "pipeline/root/held_deltas.hpp"
 #include "pipeline/root/leader_watch.hpp"
+#include "pipeline/root/tracer.hpp"
 #include "pipeline/root/undated_edits.hpp"
 #include "pipeline/tree/gatherer.hpp"
 #include "pipeline/windows/assembler.hpp"
@@ -56,6 +57,7 @@ class Gathering {
   TimedWindow pop_window() { return timing_.pop(); }
   Gathered take(Pulse begin) { return held_.take(begin); }
   std::vector<SensorChange> take_undated_edits(Pulse begin) { return edits_.take_at(begin); }
+  Tracer::LastPart last_part_of(const Gathered& gathered, bool correction) const;
   const HeldDeltas& held() const { return held_; }
   /// By source.
   const std::vector<Progress>& progress();

@@ -27,7 +27,7 @@ std::vector<HeldDeltas::Held> HeldDeltas::Store::take(Pulse begin) {
 }
 
 HeldDeltas::Standing HeldDeltas::standing(const Held& held) const {
-  const auto& [cover, delta] = held;
+  const auto& [cover, delta, journey] = held;
   if (delta.begin >= frame_state_.published) return Standing::kNew;
   if (frame_state_.open.outline(delta.begin) == nullptr) return Standing::kPublished;
   if (cover.source >= frame_state_.frontier.size()) return Standing::kNew;
@@ -56,11 +56,12 @@ void HeldDeltas::on_published(Pulse begin) {
 
 Gathered HeldDeltas::take(Pulse begin) {
   Gathered gathered;
-  for (auto& [cover, delta] : new_.take(begin)) {
+  for (auto& [cover, delta, journey] : new_.take(begin)) {
     if (!delta.gaps.empty()) gathered.gaps[cover.source] = std::move(delta.gaps);
     gathered.covers.push_back(std::move(cover));
     gathered.body.counts.push_back(std::move(delta.counts));
     gathered.stamps.raise(delta.stamps);
+    gathered.journeys.push_back(journey);
   }
   return gathered;
 }

@@ -23,6 +23,7 @@ class HeldDeltas {
     Coverage cover;
     /// Its shares are in `cover`.
     tree::Delta delta;
+    Journey journey;
   };
   enum class Standing : uint8_t { kNew, kPublished, kPartlyPublished };
 

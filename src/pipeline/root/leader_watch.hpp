@@ -56,6 +56,8 @@ class LeaderWatch {
   void update(const Readiness& own);
   /// Whether the root that it heard last has published anything.
   bool has_heard_a_leader() const { return said_.complete_before > Pulse{}; }
+  /// The root that it last heard from.
+  std::optional<uint32_t> leader() const { return leader_; }
 
  private:
   struct Peer {

@@ -17,10 +17,11 @@ constexpr Duration kLongestSkip = 2s;
 
 }  // namespace
 
-Publisher::Publisher(Context& context, Gathering& gathering, Appender& appender)
+Publisher::Publisher(Context& context, Gathering& gathering, Appender& appender, Tracer& tracer)
     : context_(context),
       gathering_(gathering),
       appender_(appender),
+      tracer_(tracer),
       frame_state_(appender.frame_state()),
       open_frames_(context, frame_state_,
                    [this] {
@@ -210,6 +211,7 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
                           gathering_.progress(), open_frames_.find(window.begin));
   if (first != nullptr) {
     commit.window_at = first->offset;
+    tracer_.note_window(*first);
     if (commit.frame) commit.frame->stamps.raise({.ingested_ns = first->received_ns});
     if (first->settings->version != frame_state_.settings.version)
       commit.settings = *first->settings;
@@ -221,6 +223,10 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
   if (commit.frame) {
     commit.frame->seq = frame_state_.next.value + 1;
     open_frames_.note(*commit.frame);
+    if (commit.frame->is_last()) {
+      tracer_.note_append(*commit.frame, commit.frame->seq + appender_.leap(),
+                          gathering_.last_part_of(gathered, first == nullptr));
+    }
   }
   appender_.append(std::move(commit), gathered.body);
 }

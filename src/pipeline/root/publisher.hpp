@@ -16,7 +16,7 @@ class Publisher {
   /// oldest goes out as it is, unless what it lacks is catching up.
   static constexpr ptrdiff_t kMaxGatheredWindows = 16;
 
-  Publisher(Context& context, Gathering& gathering, Appender& appender);
+  Publisher(Context& context, Gathering& gathering, Appender& appender, Tracer& tracer);
 
   /// Publishes whatever is due. Call it when something has been gathered or committed.
   void advance();
@@ -57,6 +57,7 @@ class Publisher {
   Context& context_;
   Gathering& gathering_;
   Appender& appender_;
+  Tracer& tracer_;
   const FrameState& frame_state_;
   OpenFrames open_frames_;
   EventProblems event_problems_;

@@ -32,11 +32,11 @@ Root::Prepared::Prepared(Root& root)
 Root::Term::Term(Root& root)
     : first(root.prepared_->published.frame_state().next),
       saver(root.context_, root.follower_, root.prepared_->published.unsaved()),
-      appender(*root.summaries_.writer, root.summaries_.opened_at.value(), saver,
+      appender(*root.summaries_.writer, root.summaries_.opened_at.value(), saver, root.early_bins_,
                root.prepared_->published.frame_state(),
                next_leap(root.context_.env, root.prepared_->published.frame_state()),
                [&root] { root.progress_.note_step(); }),
-      publisher(root.context_, root.prepared_->gathering, appender),
+      publisher(root.context_, root.prepared_->gathering, appender, root.tracer_),
       committed_at(root.context_.env.now()) {}
 
 Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
@@ -54,6 +54,8 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       peers_(tree::top_level(instrument)),
       waits_(instrument.window_period(), env.now()),
       progress_(env, instrument.window_period(), [this] { return progress(); }),
+      early_bins_(env),
+      tracer_(env, context_.instrument, roster),
       new_links_(env, std::bind_front(&Root::admit, this)) {
   follower_.hold_at_most(max_held);
   context_.log->prepare_to_write(summary_stream(instrument));
@@ -88,6 +90,7 @@ void Root::take_over(std::string_view why) {
   spdlog::info("taking over, since {}; the wait for a leader is {} ms", why,
                waits_.for_leader.value(context_.env.now()) / 1ms);
   has_seen_a_leader_ = watch_->has_heard_a_leader();
+  former_leader_ = watch_->leader();
   watch_.reset();
   const auto on_open = [this](Offset next, std::optional<log::Entry> last) {
     summaries_.opened_at = next;
@@ -99,6 +102,7 @@ void Root::take_over(std::string_view why) {
   const auto on_committed = [this](Offset end) {
     term_->committed_at = context_.env.now();
     term_->appender.on_committed(end);
+    tracer_.on_published(term_->appender.published());
     term_->publisher.advance();
   };
   summaries_.writer = context_.log->write(summary_stream(context_.instrument),
@@ -198,10 +202,25 @@ void Root::lead_if_ready() {
   if (prepared_->published.frame_state().next < summarised_ || awaits_old_sensors()) return;
   spdlog::info("leading from frame {}", summarised_.value + 1);
   ++takeovers_;
+  tracer_.lead(former_leader_);
+  send_inherited_bins();
   term_ = std::make_unique<Term>(*this);
   record_old_sensors();
   term_->publisher.advance();
   progress_.note_step();
+}
+
+// The last leader may have sent them to no gateway, and every later picture needs them.
+void Root::send_inherited_bins() {
+  for (const Summary& summary : prepared_->published.unsaved()) {
+    const Commit commit = summary.commit();
+    if (!commit.frame) continue;
+    if (!summary.body.empty()) {
+      early_bins_.send({summary.head, summary.body});
+    } else if (const std::optional<CommitBody> body = prepared_->gathering.bins_of(commit)) {
+      early_bins_.send({summary.head, encode(*body)});
+    }
+  }
 }
 
 bool Root::awaits_old_sensors() {
@@ -269,6 +288,7 @@ void Root::admit(std::unique_ptr<Link> link, const Message& first) {
   if (reducer_ && reducer_->serves(first.type)) return reducer_->adopt(std::move(link), first);
   std::ignore = dispatch(
       first, [&](Watch /*watch*/) { progress_.add_watcher(std::move(link)); },
+      [&](WantEarlyBins /*wish*/) { early_bins_.add_gateway(std::move(link)); },
       [this](const WriteOffRequest& request) {
         if (!term_) return;
         for (const WriteOff& order : request.orders) {
@@ -287,6 +307,7 @@ Report Root::report() const {
       report.problems.push_back("frames cannot be committed: " + trouble);
     }
   }
+  tracer_.add_to(report);
   if (term_) {
     term_->publisher.add_to(report);
     term_->saver.add_to(report);

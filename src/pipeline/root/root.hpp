@@ -60,6 +60,7 @@ class Root : public Role {
   void advance();
   void read_summaries();
   void lead_if_ready();
+  void send_inherited_bins();
   bool awaits_old_sensors();
   void record_old_sensors();
   void save_if_ready();
@@ -87,6 +88,9 @@ class Root : public Role {
   Stream summaries_;
   Stream frames_;
   ProgressSender progress_;
+  BinsSender early_bins_;
+  Tracer tracer_;
+  std::optional<uint32_t> former_leader_;
   std::unique_ptr<Term> term_;
   /// Only for frames that 8c0f843 left.
   std::optional<SensorHistory> sensor_history_;

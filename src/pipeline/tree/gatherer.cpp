@@ -7,6 +7,7 @@ namespace {
 
 /// Frames are promised within this long of their windows' closing.
 constexpr Duration kOverdueAfter = 250ms;
+constexpr size_t kRememberedWindows = 1024;
 
 }  // namespace
 
@@ -15,6 +16,8 @@ Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& p
                    const std::function<void()>& on_working)
     : context_(context), watermarks_(context, subscription.set.source, [this] {
         available_at_ = context_.env.now();
+        closed_at_.try_emplace(available(), available_at_);
+        if (closed_at_.size() > kRememberedWindows) closed_at_.erase(closed_at_.begin());
         for (RouteReader& route_reader : route_readers_) {
           route_reader.set_available(available(), overdue());
         }
@@ -43,6 +46,22 @@ void Gatherer::set_paused(bool paused) {
 
 void Gatherer::skip_to(Pulse pulse) {
   for (RouteReader& route_reader : route_readers_) route_reader.skip_to(pulse);
+}
+
+Instant Gatherer::closed_at(Pulse end) const {
+  const auto found = closed_at_.lower_bound(end);
+  return found == closed_at_.end() ? context_.env.now() : found->second;
+}
+
+std::vector<Address> Gatherer::children_for(Share share) const {
+  for (const RouteReader& route_reader : route_readers_) {
+    const Route& route = route_reader.route();
+    if (std::ranges::count(route.set.shares, share) == 0) continue;
+    const std::optional<Address> other = route_reader.stand_in();
+    return other ? std::vector{route.children.front(), *other}
+                 : std::vector{route.children.front()};
+  }
+  return {};
 }
 
 void Gatherer::add_to(Report& report) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "pipeline/tree/route_reader.hpp"
 #include "pipeline/windows/watermarks.hpp"
@@ -26,6 +27,10 @@ class Gatherer {
   Instant available_at(Pulse end) const {
     return end == available() ? available_at_ : context_.env.now();
   }
+  /// The same for any window. One from long ago counts as the oldest that it remembers.
+  Instant closed_at(Pulse end) const;
+  /// The child that owes the share, and any that stands in for it.
+  std::vector<Address> children_for(Share share) const;
   void add_to(Report& report) const;
 
  private:
@@ -34,6 +39,7 @@ class Gatherer {
 
   Context& context_;
   Instant available_at_;
+  std::map<Pulse, Instant> closed_at_;
   bool paused_ = false;
   std::list<RouteReader> route_readers_;
   Watermarks watermarks_;

@@ -56,6 +56,8 @@ std::string help_for_metric(std::string name) {
       {"retention_failed_files",
        "Runs that are due to expire, but whose file has failed its check."},
       {"retention_filed_runs", "Runs that have both a verified file and their raw events."},
+      {"slow_frames_awaiting_total", "Slow frames, by the host or source that they waited for."},
+      {"slow_frames_total", "Frames that took over 100 ms, by their longest step."},
       {"snapshot_age_seconds", "The data that a restart of the worker would have to replay."},
       {"source_offset_pulses", "How far the source's watermark is ahead of timing's on arrival."},
       {"source_unknown_ratio", "The part of the source's recent events whose pixel no bank has."},

@@ -14,8 +14,9 @@ constexpr Duration kHeartbeat = 500ms;
 constexpr Duration kEarlyHeartbeat = 350ms;
 constexpr Duration kInterest = 5s;
 constexpr Duration kDiagnosisInterval = 900ms;
-/// A frame that the query engine has not taken in after this long shows that it is held up.
-constexpr Duration kBinsPatience = 500ms;
+/// A frame that the query engine has not taken in after this long shows that it is held up. Viewers
+/// then get the next picture from their other gateway.
+constexpr Duration kBinsPatience = 100ms;
 constexpr Duration kStartTime = 1s;
 /// How long a request waits for the log. While no frames come, that is within a client's first try.
 constexpr Duration kSurveyPatience = 400ms;
@@ -160,6 +161,7 @@ void LiveState::set_status(EngineStatus status) {
   informed_ = informed_ || (feed_.located() && status.seq >= *feed_.located());
   if (!informed_) return;
   status_ = std::move(status);
+  watch_bins();
   if (signature() != signature_) beat();
   if (orders_) orders_->set_in_frame_state(status_.timing_next);
 }
@@ -169,10 +171,22 @@ bool LiveState::is_live() const {
   return feed_.live() || (undecided_ && !stall_);
 }
 
-bool LiveState::bins_behind() const {
+std::optional<Instant> LiveState::bins_due() const {
   const auto& recent = feed_.recent();
   const auto next = std::ranges::upper_bound(recent, status_.seq, {}, &Feed::Summary::seq);
-  return !informed_ || (next != recent.end() && env_.now() - next->arrived > kBinsPatience);
+  return next != recent.end() ? std::optional(next->arrived + kBinsPatience) : std::nullopt;
+}
+
+bool LiveState::bins_behind() const {
+  return !informed_ || env_.now() >= bins_due().value_or(Instant::max());
+}
+
+void LiveState::watch_bins() {
+  const std::optional<Instant> due = bins_due();
+  if (!due || bins_behind()) return;
+  watching_bins_ = env_.after(*due - env_.now(), [this] {
+    if (bins_behind()) beat();
+  });
 }
 
 std::string LiveState::signature() const {
@@ -186,6 +200,7 @@ std::string LiveState::signature() const {
 }
 
 void LiveState::on_frame() {
+  watch_bins();
   if (!feed_.live() && feed_.located() && feed_.pulses_overdue()) {
     // A survey may find a deeper cause, and must find out when this one is over.
     last_wanted_ = env_.now();

@@ -72,7 +72,10 @@ class LiveState {
   Symptoms symptoms() const;
   std::vector<std::string> problems() const;
   bool is_live() const;
+  /// When the query engine should have the oldest frame that it lacks.
+  std::optional<Instant> bins_due() const;
   bool bins_behind() const;
+  void watch_bins();
   std::string signature() const;
 
   Env& env_;
@@ -98,6 +101,7 @@ class LiveState {
   Instant last_wanted_;
   Instant last_diagnosis_;
   Pending beating_;
+  Pending watching_bins_;
   std::shared_ptr<void> diagnosing_;
 };
 

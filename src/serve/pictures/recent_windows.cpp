@@ -20,12 +20,13 @@ size_t drop_oldest(RecentWindows::Windows& windows) {
 }  // namespace
 
 RecentWindows::RecentWindows(Env& env, log::Client& log, const Instrument& instrument,
-                             const FrameState& frame_state, size_t max_bytes,
+                             const Follower& follower, size_t max_bytes,
                              std::function<void()> on_ready)
     : env_(env),
       log_(log),
       instrument_(instrument),
-      frame_state_(frame_state),
+      follower_(follower),
+      frame_state_(follower.frame_state()),
       max_bytes_(max_bytes),
       on_ready_(std::move(on_ready)) {}
 
@@ -95,7 +96,8 @@ void RecentWindows::on_recalled(const log::Delivery& entry) {
     recall.bytes -= drop_oldest(recall.windows);
     recall.begin = recall.windows.empty() ? recall.end : recall.windows.begin()->first;
   }
-  if (entry.offset + 1 == frame_state_.next) end_recall(true);
+  if (entry.offset + 1 == frame_state_.next) return end_recall(true);
+  if (const log::Delivery* next = follower_.find_unsaved(entry.offset + 1)) on_recalled(*next);
 }
 
 void RecentWindows::end_recall(bool whole) {

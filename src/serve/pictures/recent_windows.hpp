@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "pipeline/frames/frame_state.hpp"
+#include "pipeline/frames/follower.hpp"
 #include "serve/pictures/delta.hpp"
 #include "storage/log/client.hpp"
 
@@ -23,8 +23,8 @@ class RecentWindows {
   using Windows = std::map<Pulse, Deltas>;
 
   /// `on_ready` is called when a wait that `reach_back` began has ended.
-  RecentWindows(Env& env, log::Client& log, const Instrument& instrument,
-                const FrameState& frame_state, size_t max_bytes, std::function<void()> on_ready);
+  RecentWindows(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
+                size_t max_bytes, std::function<void()> on_ready);
 
   /// By first pulse, every delta of every window from `begin()` on.
   const Windows& windows() const { return windows_; }
@@ -60,6 +60,7 @@ class RecentWindows {
   Env& env_;
   log::Client& log_;
   const Instrument& instrument_;
+  const Follower& follower_;
   const FrameState& frame_state_;
   size_t max_bytes_;
   std::function<void()> on_ready_;

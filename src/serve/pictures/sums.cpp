@@ -55,7 +55,7 @@ Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follo
       frame_state_(follower.frame_state()),
       binnings_(binnings),
       on_ready_(std::move(on_ready)),
-      recent_(env, log, instrument, frame_state_, window_bytes, on_ready_),
+      recent_(env, log, instrument, follower, window_bytes, on_ready_),
       past_(env, log, instrument, true) {}
 
 void Sums::Held::add(const Instrument& instrument, const std::shared_ptr<const Delta>& delta) {
@@ -178,13 +178,17 @@ void Sums::read(Held& held, std::variant<Offset, Pulse> from,
     held.failure = cause;
     on_ready_();
   };
-  const auto on_entry = [this, &held, take = std::move(take)](const log::Delivery& entry) {
+  const auto goes_on = [&held, take](const log::Delivery& entry) {
     const std::optional<Contents> contents = contents_of(entry);
     held.seq = entry.offset.value + 1;
-    if (!contents) {
-      held.failure = fmt::format("frame {} cannot be decoded", held.seq);
-    } else if (take(contents->commit, contents->body)) {
-      if (held.seq == entry.offset.value + 1) return;
+    if (!contents) held.failure = fmt::format("frame {} cannot be decoded", held.seq);
+    return contents && take(contents->commit, contents->body);
+  };
+  const auto on_entry = [this, &held, goes_on, take = std::move(take)](const log::Delivery& saved) {
+    for (const log::Delivery* entry = &saved; goes_on(*entry);) {
+      entry = follower_.find_unsaved(Offset{held.seq});
+      if (entry != nullptr) continue;
+      if (held.seq == saved.offset.value + 1) return;
       held.reader.reset();
       return read(held, Offset{held.seq}, take);
     }

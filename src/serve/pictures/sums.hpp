@@ -24,6 +24,8 @@ class Sums {
 
   /// Call it with each commit, once the follower has applied it.
   void add(const Commit& commit, const CommitBody& body);
+  /// Call it when the follower has jumped.
+  void on_restored() { notice_restore(frame_state_.next); }
   /// Drops what nobody has asked for lately.
   void sweep();
 

@@ -36,16 +36,19 @@ QueryEngine::QueryEngine(Env& env, log::Client& log, blobs::Client& blobs,
       with_bins_(window_bytes.has_value()),
       follower_(env, log, blobs, instrument,
                 {.on_applied = [this](const Commit& commit,
-                                      const CommitBody& body) { on_applied(commit, body); }},
+                                      const CommitBody& body) { on_applied(commit, body); },
+                 .on_restored = [this] { sums_.on_restored(); }},
                 with_bins_),
       runs_(env, log, instrument, follower_.frame_state(), orders_, [this] { make_all_due(); }),
       binnings_(env, log, instrument, follower_.frame_state(), orders_, [this] { make_all_due(); }),
       sums_(env, log, instrument, follower_, binnings_, window_bytes.value_or(0),
             [this] { make_all_due(); }) {
+  if (with_bins_) early_.emplace(env, log, instrument, follower_);
   ticking_ = env_.after(0ms, [this] { tick(); });
 }
 
 void QueryEngine::on_applied(const Commit& commit, const CommitBody& body) {
+  if (early_) early_->advance_soon();
   binnings_.note(commit);
   runs_.note(commit);
   tell_status();

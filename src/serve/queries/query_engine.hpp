@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "pipeline/frames/early_frames.hpp"
 #include "serve/api/question.hpp"
 #include "serve/pictures/picture.hpp"
 #include "serve/pictures/sums.hpp"
@@ -61,6 +62,7 @@ class QueryEngine {
   bool with_bins_;
   Orders orders_;
   Follower follower_;
+  std::optional<EarlyFrames> early_;
   Runs runs_;
   Binnings binnings_;
   Sums sums_;

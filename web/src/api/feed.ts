@@ -3,9 +3,14 @@ import { instrumentPath, preferGateways, refusal, rejectToken, token } from "./h
 import type { Frame, Message, State, View } from "./types";
 
 // "Changing gateway" in docs/api.md gives the rule and its times.
-const TICK_MS = 100;
-/** The views move to the spare gateway once it has been ahead for this long. */
-const BEHIND_MS = 250;
+const TICK_MS = 30;
+/**
+ * The views move to the spare gateway once it has been ahead for this long. On a slow link the
+ * page's own pictures hold frames up, so for a while after a move it takes the longer time.
+ */
+const BEHIND_MS = 60;
+const BEHIND_AGAIN_MS = 250;
+const SETTLING_MS = 4000;
 /** A gateway speaks twice a second. */
 const STALE_MS = 1000;
 const SILENT_MS = 1500;
@@ -80,6 +85,7 @@ export class Feed {
   private mark: string | undefined;
   private heardAt = performance.now();
   private tickedAt = performance.now();
+  private movedAt = -SETTLING_MS;
   private everConnected = false;
   private animation: number | null = null;
   private readonly timer = setInterval(() => this.tick(), TICK_MS);
@@ -199,7 +205,8 @@ export class Feed {
   private review(): void {
     const now = performance.now();
     const greeted = this.links.filter((link) => link.greeted).sort((a, b) => b.seq - a.seq);
-    const keepsUp = (link: Link) => now - (link.behindSince ?? now) <= BEHIND_MS;
+    const patience = now - this.movedAt < SETTLING_MS ? BEHIND_AGAIN_MS : BEHIND_MS;
+    const keepsUp = (link: Link) => now - (link.behindSince ?? now) <= patience;
     // The active link comes first, so that the views move only for a reason.
     const candidates = this.active ? [this.active, ...greeted] : greeted;
     const best =
@@ -211,6 +218,7 @@ export class Feed {
         send(this.active, { type: "view", id, view: null });
         send(best, { type: "view", id, view });
       }
+      if (this.active) this.movedAt = now;
       this.active = best;
       preferGateways([best.origin, ...this.origins]);
     }
