@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures Halvard on one machine, one row of docs/performance.md at a time.
+"""Measures Halvard on one machine, one row of docs/benchmarking.md at a time.
 
 Each row starts a cluster, checks every count, deletes the data, and prints one line of figures.
 It needs only this file, the program and its examples, so it can measure another release too.
@@ -260,6 +260,7 @@ def parse() -> argparse.Namespace:
     add("--examples", type=Path, default=REPOSITORY / "examples", help="its facility files")
     add("--whole-pulses", action="store_true", help="for a generator that has no packets")
     add("--seconds", type=int, help="how long to measure, in place of the row's own time")
+    add("--rate", help="events a second, in place of the row's own rate")
     add("--seed", type=int, default=int(time.time()), help="by default a new one each time")
     add("--disk", type=Path, default=Path("/var/tmp"), help="where the data goes")
     add("--memory", type=Path, default=Path("/dev/shm"), help="the same, for rows in memory")
@@ -271,7 +272,8 @@ def main(options: argparse.Namespace) -> bool:
     print("seed:", options.seed)
     results = []
     for name in options.rows:
-        row = replace(ROWS[name], seconds=options.seconds or ROWS[name].seconds)
+        row = ROWS[name]
+        row = replace(row, seconds=options.seconds or row.seconds, rate=options.rate or row.rate)
         try:
             figures = measure(replace(row, packets="") if options.whole_pulses else row, options)
             results.append(" ".join([name, *(f"{k}={v:.2f}" for k, v in figures.items()), "exact"]))

@@ -2,11 +2,13 @@
 
 import json
 import signal
+import subprocess
+import sys
 import tomllib
 
 import numpy as np
 import pytest
-from harness import wait_for
+from harness import PROGRAM, ROOT, wait_for
 from harness.binning import Binning
 
 EVENT = np.dtype(
@@ -142,6 +144,38 @@ def test_bench_measures_a_run_with_faults(start_cluster):
     assert report["mb_per_s"]["ingest to log"] > report["mb_per_s"]["worker to node"] > 0
     assert not list(spare.directory.glob("halvard-*"))
     assert spare.members() == []
+
+
+def test_status_names_what_slow_frames_waited_for(start_cluster):
+    cluster = start_cluster()
+    generator = cluster.start_generator(3600, rate="200k")
+    wait_for(lambda: len(generator.ledger()) > 60, "some pulses")
+    with cluster.paused(*cluster.status("node")):
+        paused_at = len(generator.ledger())
+        wait_for(lambda: len(generator.ledger()) > paused_at + 120, "two seconds of pulses")
+
+    def traced():
+        status = json.loads(cluster.run("status", "--json", "--metrics").stdout)
+        traces = [one for one in status["slow_frames"] if one["steps"]["node"] > 1]
+        return traces and (traces[0], status["processes"])
+
+    trace, processes = wait_for(traced, "the trace")
+    host = trace["awaited"][0]["host"]
+    assert host == processes[0]["host"]
+    assert any(one["metrics"].get(f"slow_frames_awaiting_total/{host}") for one in processes)
+    assert "The slowest recent frames:" in cluster.run("status").stdout
+    assert generator.stop() == 0
+
+
+def test_a_row_of_speeds_is_measured_and_leaves_nothing(tmp_path):
+    (tmp_path / "powder.toml").write_text((ROOT / "examples/small.toml").read_text())
+    options = ["--halvard", PROGRAM, "--examples", tmp_path, "--disk", tmp_path]
+    command = [sys.executable, ROOT / "tools/speed_rows.py", "bytes", "--seconds=1", "--rate=200k"]
+    name, *figures, verdict = subprocess.check_output(command + options, text=True).splitlines()[-1].split()
+    waits = {key: float(value) for key, value in (figure.split("=") for figure in figures)}
+    assert (name, verdict) == ("bytes", "exact")
+    assert 0 < waits["p99_ms"] <= waits["picture_p99_ms"]
+    assert [file.name for file in tmp_path.iterdir()] == ["powder.toml"]
 
 
 def test_bench_judges_a_running_cluster_and_catches_a_wrong_count(cluster):
