@@ -15,6 +15,8 @@ constexpr std::array kSteps{"timing", "log", "source", "node", "fold", "root", "
 constexpr size_t kUsualWindows = 100;
 /// More than this shows that a clock has changed, or that pulses are not played in real time.
 constexpr Duration kMostLateness = 60s;
+/// Times further apart than this are not from two clocks that run now, as in a replay.
+constexpr Duration kMostClockError = std::chrono::hours(24);
 /// Slow frames this near each other, with one cause, have one trace and one line in the log.
 constexpr Duration kOneStall = 1s;
 
@@ -34,7 +36,8 @@ Duration Tracer::Lateness::of(int64_t sent_ns, int64_t came_ns) {
   if (delays_ns_.size() == kUsualWindows) delays_ns_.pop_front();
   delays_ns_.push_back(time_between(sent_ns, came_ns));
   const Duration late(time_between(std::ranges::min(delays_ns_), delays_ns_.back()));
-  return late < kMostLateness ? late : Duration{};
+  const bool live = Duration(std::abs(delays_ns_.back())) < kMostClockError;
+  return live && late < kMostLateness ? late : Duration{};
 }
 
 Tracer::Tracer(Env& env, const Instrument& instrument, const log::Roster& roster)

@@ -43,7 +43,7 @@ class Tracer {
   /// Of more windows than this, the oldest get no trace.
   static constexpr size_t kMaxOpen = 4096;
 
-  /// How much later than usual something came, between two clocks that may differ by any amount.
+  /// How much later than usual something came, between two clocks that need not agree.
   class Lateness {
    public:
     Duration of(int64_t sent_ns, int64_t came_ns);
