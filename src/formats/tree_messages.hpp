@@ -55,7 +55,17 @@ struct SumReply {
 struct Skip {
   static constexpr MessageType kType = 0x0508;
   Pulse pulse;
-  MSGPACK_DEFINE(pulse)
+  /// The log has had the window that begins there for a while, and the parent waits for it.
+  bool overdue = false;
+  MSGPACK_DEFINE(pulse, overdue)
+};
+
+/// A node has got an overdue window by going round this other one, its machine's follower. The
+/// parent could not tell that one from those that it held up.
+struct WentRound {
+  static constexpr MessageType kType = 0x0509;
+  std::string node;
+  MSGPACK_DEFINE(node)
 };
 
 /// Long work goes on: a sum that needs a replay, or a window that is folded in parts.

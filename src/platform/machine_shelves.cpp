@@ -82,7 +82,11 @@ void MachineShelves::sweep_later() {
 std::optional<ShelfPlace> MachineShelves::find(const Address& owner, uint64_t key) {
   Owner& known = owners_[owner];
   if (std::optional<ShelfPlace> place = find_in(known.shelf, key)) return place;
-  if (known.sign.empty()) known.sign = sign_of(owner);
+  if (known.sign.empty() && env_.now() >= known.far_until) {
+    known.sign = sign_of(owner);
+    known.far_until = env_.now() + kSweepInterval;
+  }
+  if (known.sign.empty()) return std::nullopt;
   const uint64_t newest = parse_number<uint64_t>(target_of(known.sign)).value_or(0);
   return std::exchange(known.shelf, newest) == newest ? std::nullopt : find_in(newest, key);
 }

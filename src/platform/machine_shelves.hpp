@@ -33,6 +33,8 @@ class MachineShelves final : public Shelf {
   struct Owner {
     std::filesystem::path sign;
     uint64_t shelf = 0;
+    /// Without a sign, it is taken to be on another machine until then.
+    Instant far_until;
   };
 
   /// The symbolic link of a process, or nothing if that is on another machine.

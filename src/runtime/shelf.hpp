@@ -28,7 +28,7 @@ struct Shelved {
   Bytes bytes;
   ShelfPlace place;
 
-  size_t size() const { return bytes.size() + place.size; }
+  bool empty() const { return bytes.empty() && place.size == 0; }
   MSGPACK_DEFINE(bytes, place)
 };
 

@@ -124,8 +124,8 @@ struct Site::Reader {
     reader.emplace(
         context, options, Pulse{},
         [&site](Offset /*offset*/, const Record& record, const EventReader::Parts& parts) {
-          for (const std::vector<Bytes>& runs : parts) {
-            for (const Bytes& run : runs) count(site, record.pulse, run);
+          for (const std::vector<Shelved>& runs : parts) {
+            for (const Shelved& run : runs) count(site, record.pulse, run.bytes);
           }
         });
   }

@@ -177,7 +177,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool limited(size_t side) const {
     const Process* from = ends.at(1 - side).process;
     const Process* to = ends.at(side).process;
-    return from != nullptr && to != nullptr &&
+    return from != nullptr && to != nullptr && !(from->bypasses_port && to->bypasses_port) &&
            from->outward.bytes_per_second + to->inward.bytes_per_second > 0;
   }
 

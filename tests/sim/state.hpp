@@ -32,6 +32,7 @@ struct Process {
   Duration slowness{};
   Wire outward;
   Wire inward;
+  bool bypasses_port = false;
   std::function<void(Message&)> tamper;
   std::unique_ptr<Env> env;
   std::shared_ptr<void> object;

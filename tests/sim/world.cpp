@@ -228,6 +228,10 @@ void World::set_bandwidth_at_once(const Address& address, double bytes_per_secon
   set_rate(*state_, state_->processes.at(address), bytes_per_second);
 }
 
+void World::bypass_port(const Address& address) {
+  state_->processes.at(address).bypasses_port = true;
+}
+
 void World::set_shelf_bytes(size_t bytes) {
   state_->shelf_bytes = bytes;
 }

@@ -84,6 +84,9 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
             }),
       operator_(world_.add_client("operator")),
       commands_(make_command_client(operator_, ingest_addresses(instrument_))) {
+  // Otherwise each node is alone on its machine, and fetches every piece.
+  const bool one_machine = seed % 5 < 3;
+  if (!one_machine) world_.set_shelf_bytes(0);
   processes_["log"] = logs_.roster().logs;
   for (const Address& address : processes_["ingest"] = ingest_addresses(instrument_)) {
     world_.add(address, [this](Env& env) {
@@ -91,7 +94,7 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
     });
   }
   add_archivers();
-  add_tree(max_held, part_bytes);
+  add_tree(max_held, part_bytes, one_machine);
   add_sources();
   add_viewer("gateway-0");
   add_viewer("gateway-1");
@@ -160,10 +163,12 @@ void Cluster::replace_archive(const Address& archiver,
   world_.restart(archiver);
 }
 
-void Cluster::add_tree(size_t max_held, size_t part_bytes) {
+void Cluster::add_tree(size_t max_held, size_t part_bytes, bool one_machine) {
   const ProcessCounts& counts = instrument_.processes;
+  const size_t least_nodes_to_follow = one_machine ? 2 : SIZE_MAX;
   for (uint32_t i = 0; i < counts.nodes; ++i)
-    add_role<tree::Node>("node", node_name(i), i, part_bytes);
+    add_role<tree::Node>("node", node_name(i), i, part_bytes, least_nodes_to_follow);
+  for (const Address& node : processes_.at("node")) world_.bypass_port(node);
   for (uint32_t i = 0; i < counts.workers; ++i) {
     add_role<worker::Worker>("worker", worker_name(i), i);
   }

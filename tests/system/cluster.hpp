@@ -83,7 +83,7 @@ class Cluster {
   void add_role(const std::string& role, const std::string& name, uint32_t index,
                 Options... options);
   void add_archivers();
-  void add_tree(size_t max_held, size_t part_bytes);
+  void add_tree(size_t max_held, size_t part_bytes, bool one_machine);
   void add_sources();
   void add_viewer(const Address& address);
   void show(Offset offset, const Commit& commit);

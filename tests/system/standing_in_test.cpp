@@ -116,7 +116,8 @@ TEST_F(WithoutMergers, SlowWorkersNeverSlowIngest) {
   EXPECT_LE(seconds, 1.1 * usual_seconds);
 }
 
-TEST_F(WithoutMergers, MostPiecesAreFetchedBeforeTheirWindowCloses) {
+TEST_F(WithoutMergers, MostPiecesThatAreOnNoShelfAreFetchedBeforeTheirWindowCloses) {
+  world.set_shelf_bytes(0);
   const Instant closed = cluster.closed_at(cluster.arrivals().back().second.window);
   const auto early = std::make_shared<std::vector<bool>>();
   for (const Address& node : cluster.processes().at("node")) {

@@ -227,6 +227,8 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   }
   if (!cluster.start()) return {.violations = {"the cluster did not start"}};
   count_giving_way(cluster, outcome);
+  // So small that named bytes are often gone.
+  if (seed % 3 == 0) cluster.world().set_shelf_bytes(size_t{8} << 10);
   if (restarting) cluster.restart_timing_in_time();
   if (meddling) meddle(cluster, kStormLength, outcome.faults);
   if (crowd == Crowd::kNarrow) narrow_ports(cluster, outcome);

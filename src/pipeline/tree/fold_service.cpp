@@ -8,6 +8,7 @@ FoldService::FoldService(Env& env, FoldStreams& streams, Link& parent,
                          const Subscribe& subscription, std::function<void()> end)
     : env_(env),
       streams_(streams),
+      parent_(parent),
       set_(subscription.set),
       outbox_(env, parent, subscription, kNodeHold, std::move(end)) {
   parent.on_drained = [this] { choose_stream(); };
@@ -18,8 +19,10 @@ FoldService::~FoldService() {
   if (stream_) stream_->unsubscribe(*this);
 }
 
-void FoldService::skip_to(Pulse pulse) {
-  outbox_.skip_to(pulse);
+void FoldService::skip(const Skip& skip) {
+  outbox_.skip_to(skip.pulse);
+  // A window that is no longer wanted is one that the log has, too.
+  if (stream_) stream_->hurry(skip.overdue ? skip.pulse + 1 : skip.pulse);
   // A node that was away finds many of these waiting, and only the last matters.
   choose_stream_soon();
 }

@@ -13,12 +13,13 @@ class FoldService final : public ParentService, FoldStream::Subscriber {
               std::function<void()> end);
   ~FoldService() override;
 
-  void skip_to(Pulse pulse) override;
+  void skip(const Skip& skip) override;
 
  private:
   bool has_room() const override { return !outbox_.congested(); }
   void take(const Delta& delta, Instant available_at) override;
   void on_part() override;
+  void on_went_round(const Address& node) override { parent_.send(WentRound{node}); }
   void on_dropped() override { stream_.reset(); }
 
   void choose_stream();
@@ -26,6 +27,7 @@ class FoldService final : public ParentService, FoldStream::Subscriber {
 
   Env& env_;
   FoldStreams& streams_;
+  Link& parent_;
   ShareSet set_;
   Outbox outbox_;
   /// Null only while the parent's link is congested.

@@ -6,8 +6,8 @@
 
 namespace halvard::tree {
 
-FoldStream::FoldStream(Context& context, WorkerGroup& worker_group, Replayer& replayer,
-                       ShareSet set, Pulse from)
+FoldStream::FoldStream(Context& context, supply::Neighbours& neighbours, WorkerGroup& worker_group,
+                       Replayer& replayer, ShareSet set, Pulse from)
     : context_(context),
       worker_group_(worker_group),
       replayer_(replayer),
@@ -15,7 +15,7 @@ FoldStream::FoldStream(Context& context, WorkerGroup& worker_group, Replayer& re
       next_(from),
       started_at_(context.env.now()),
       finished_at_(started_at_),
-      assembler_(context, set_, from, [this] { pump(); }) {}
+      supply_(context, neighbours, {set_, from}, [this] { pump(); }) {}
 
 bool FoldStream::serves(const ShareSet& set, Pulse pulse) const {
   return (pulse == next_ || windows_.contains(pulse)) && set == set_;
@@ -42,77 +42,132 @@ bool FoldStream::has_room() const {
 
 void FoldStream::pump() {
   while (has_room()) {
-    std::optional<WindowInput> input = assembler_.take();
+    std::optional<Supplied> input = supply_.take();
     if (!input) return;
     std::erase_if(subscribers_, [](Subscriber* subscriber) {
       if (subscriber->has_room()) return false;
       subscriber->on_dropped();
       return true;
     });
-    input->more ? hand_out_part(std::move(*input)) : hand_out(std::move(*input));
-  }
-}
-
-std::map<Share, WorkerGroup::Ticket> FoldStream::submit(
-    WindowInput& input, const std::function<void(Share, Counts)>& done) {
-  const Window& window = input.window;
-  std::map<Share, WorkerGroup::Ticket> tickets;
-  for (size_t i = 0; i < set_.shares.size(); ++i) {
-    const Share share = set_.shares[i];
-    worker::Task task{0,          set_.with({share}), window.begin,  window.end,
-                      window.run, window.run_begin,   input.barrier, std::move(input.blocks[i])};
-    task.more = input.more;
-    if (auto earlier = earlier_.extract(share)) task.earlier = std::move(earlier.mapped());
-    tickets[share] = worker_group_.submit(
-        {.task = std::move(task),
-         .settings = input.settings,
-         .home = home_worker(context_.instrument, set_.source, set_.count, share),
-         .done = [done, share](worker::Result result) { done(share, std::move(result.counts)); }});
-  }
-  return tickets;
-}
-
-void FoldStream::hand_out_part(WindowInput input) {
-  part_tickets_ = submit(input, [this](Share share, Counts counts) {
-    earlier_[share] = std::move(counts);
-    part_tickets_.erase(share);
-    if (part_tickets_.empty()) std::ranges::for_each(subscribers_, &Subscriber::on_part);
-    pump();
-  });
-}
-
-void FoldStream::hand_out(WindowInput input) {
-  const Pulse begin = input.window.begin;
-  next_ = input.window.end;
-  const Stamps stamps{.ingested_ns = input.ingested_ns, .read_ns = label_ns(context_.env)};
-  Folding& window = windows_[begin] = {.bytes = input.bytes, .available_at = context_.env.now()};
-  unfinished_bytes_ += input.bytes;
-  ++unstarted_;
-  window.tickets = submit(
-      input, [this, stamps, begin, gaps = input.gaps, end = next_](Share share, Counts counts) {
-        finish({begin, end, {share}, std::move(counts), stamps, gaps});
-      });
-}
-
-void FoldStream::finish(Delta delta) {
-  Folding& window = windows_.at(delta.begin);
-  if (window.deltas.empty()) --unstarted_;
-  window.tickets.erase(delta.shares.front());
-  if (window.tickets.empty()) {
-    unfinished_bytes_ -= window.bytes;
-    // Commands cut windows short, and the extra ends say nothing about the rhythm.
-    if (id_of(delta.end) % context_.instrument.window_pulses == 0) {
-      const Instant now = context_.env.now();
-      replayer_.note_live_window(now - std::exchange(finished_at_, now));
+    for (Subscriber* subscriber : subscribers_) {
+      if (!input->went_round.empty()) subscriber->on_went_round(input->went_round);
     }
+    if (input->window.part == 0) earlier_.clear();
+    input->window.more ? hand_out_part(std::move(*input)) : hand_out(std::move(*input));
   }
+}
+
+worker::Task FoldStream::task_of(supply::CutWindow& window, size_t place) {
+  const Share share = set_.shares[place];
+  worker::Task task{.share = set_.with({share}),
+                    .begin = window.begin,
+                    .end = window.end,
+                    .run = window.run,
+                    .run_begin = window.run_begin,
+                    .barrier = window.barrier,
+                    .events = std::move(window.shares[place].events),
+                    .more = window.more};
+  if (auto earlier = earlier_.extract(share)) task.earlier = std::move(earlier.mapped());
+  return task;
+}
+
+uint32_t FoldStream::home_of(Share share) const {
+  return home_worker(context_.instrument, set_.source, set_.count, share);
+}
+
+WorkerGroup::Ticket FoldStream::submit(worker::Task task, const Supplied& input,
+                                       std::function<void(Counts)> done) {
+  const uint32_t home = home_of(task.share.shares.front());
+  return worker_group_.submit(
+      {std::move(task), input.settings, home,
+       [this, begin = input.window.begin, done = std::move(done)](worker::Result result) {
+         result.gone ? fetch_from(begin) : done(std::move(result.counts));
+       }});
+}
+
+void FoldStream::hand_out_part(Supplied input) {
+  for (size_t place = 0; place < set_.shares.size(); ++place) {
+    const Share share = set_.shares[place];
+    part_tickets_[share] =
+        submit(task_of(input.window, place), input, [this, share](Counts counts) {
+          earlier_[share] = std::move(counts);
+          part_tickets_.erase(share);
+          if (part_tickets_.empty()) std::ranges::for_each(subscribers_, &Subscriber::on_part);
+          pump();
+        });
+  }
+}
+
+void FoldStream::hand_out(Supplied input) {
+  const Pulse begin = input.window.begin;
+  const uint64_t version = input.settings->version;
+  next_ = input.window.end;
+  Folding& window =
+      windows_[begin] = {.outline = {.begin = begin,
+                                     .end = next_,
+                                     .stamps = {.ingested_ns = input.window.ingested_ns,
+                                                .read_ns = label_ns(context_.env)},
+                                     .gaps = std::move(input.window.gaps)},
+                         .bytes = input.window.bytes(),
+                         .available_at = context_.env.now()};
+  unfinished_bytes_ += window.bytes;
+  for (size_t place = 0; place < set_.shares.size(); ++place) {
+    const Share share = set_.shares[place];
+    worker::Task task = task_of(input.window, place);
+    const bool empty = task.events.empty() && !task.earlier;
+    if (empty && blank_ && blank_->first == version &&
+        worker_group_.let_sleep(home_of(share), task, version)) {
+      pass_on(window, share, blank_->second);
+      continue;
+    }
+    window.tickets[share] = submit(std::move(task), input, [=, this](Counts counts) {
+      if (empty) blank_.emplace(version, counts);
+      take_result(begin, share, std::move(counts));
+    });
+  }
+  if (window.tickets.empty()) return finish(window);
+  window.unstarted = true;
+  ++unstarted_;
+}
+
+void FoldStream::take_result(Pulse begin, Share share, Counts counts) {
+  Folding& window = windows_.at(begin);
+  if (std::exchange(window.unstarted, false)) --unstarted_;
+  window.tickets.erase(share);
+  pass_on(window, share, std::move(counts));
+  if (window.tickets.empty()) finish(window);
+  pump();
+}
+
+void FoldStream::pass_on(Folding& window, Share share, Counts counts) {
+  Delta& delta = window.deltas.emplace_back(window.outline);
+  delta.shares = {share};
+  delta.counts = std::move(counts);
   delta.stamps.folded_ns = label_ns(context_.env);
   for (Subscriber* subscriber : subscribers_) subscriber->take(delta, window.available_at);
-  window.deltas.push_back(std::move(delta));
+}
+
+void FoldStream::finish(Folding& window) {
+  unfinished_bytes_ -= std::exchange(window.bytes, 0);
+  // Commands cut windows short, and the extra ends say nothing about the rhythm.
+  if (id_of(window.outline.end) % context_.instrument.window_pulses == 0) {
+    const Instant now = context_.env.now();
+    replayer_.note_live_window(now - std::exchange(finished_at_, now));
+  }
   while (windows_.size() > kNearWindows && windows_.begin()->second.tickets.empty()) {
     windows_.erase(windows_.begin());
   }
-  pump();
+}
+
+// Subscribers and workers ignore the windows that they have had before.
+void FoldStream::fetch_from(Pulse begin) {
+  for (auto at = windows_.lower_bound(begin); at != windows_.end(); at = windows_.erase(at)) {
+    unfinished_bytes_ -= at->second.bytes;
+    if (at->second.unstarted) --unstarted_;
+  }
+  part_tickets_.clear();
+  next_ = begin;
+  supply_.fetch_from(begin);
 }
 
 std::shared_ptr<FoldStream> FoldStreams::find(const ShareSet& set, Pulse pulse) const {
@@ -124,7 +179,8 @@ std::shared_ptr<FoldStream> FoldStreams::find(const ShareSet& set, Pulse pulse) 
 
 std::shared_ptr<FoldStream> FoldStreams::start(const ShareSet& set, Pulse pulse) {
   streams_.remove_if(std::mem_fn(&std::weak_ptr<FoldStream>::expired));
-  auto stream = std::make_shared<FoldStream>(context_, worker_group_, replayer_, set, pulse);
+  auto stream =
+      std::make_shared<FoldStream>(context_, neighbours_, worker_group_, replayer_, set, pulse);
   streams_.push_back(stream);
   return stream;
 }

@@ -2,8 +2,8 @@
 
 #include <list>
 
+#include "pipeline/supply/supply.hpp"
 #include "pipeline/tree/worker_group.hpp"
-#include "pipeline/windows/assembler.hpp"
 
 namespace halvard::tree {
 
@@ -29,12 +29,14 @@ class FoldStream {
     virtual void take(const Delta& delta, Instant available_at) = 0;
     /// A part of a large window is done.
     virtual void on_part() = 0;
+    /// As in `WentRound`.
+    virtual void on_went_round(const Address& node) = 0;
     /// It had no room while another had, and is subscribed no more.
     virtual void on_dropped() = 0;
   };
 
-  FoldStream(Context& context, WorkerGroup& worker_group, Replayer& replayer, ShareSet set,
-             Pulse from);
+  FoldStream(Context& context, supply::Neighbours& neighbours, WorkerGroup& worker_group,
+             Replayer& replayer, ShareSet set, Pulse from);
 
   /// Whether it can give every window of these shares from `pulse` on, and none before is in the
   /// way.
@@ -48,22 +50,35 @@ class FoldStream {
   void unsubscribe(Subscriber& subscriber) { std::erase(subscribers_, &subscriber); }
   /// Call it when a subscriber has room again.
   void pump();
+  /// As in `supply::Supply`.
+  void hurry(Pulse end) { supply_.hurry(end); }
 
  private:
   struct Folding {
     std::map<Share, WorkerGroup::Ticket> tickets;
     std::vector<Delta> deltas;
+    /// All of a delta but its share and counts.
+    Delta outline;
     size_t bytes = 0;
     Instant available_at;
+    /// It has tasks, and none has been answered.
+    bool unstarted = false;
   };
+  using Supplied = supply::Supply::Supplied;
 
   bool has_room() const;
-  void hand_out(WindowInput input);
-  void hand_out_part(WindowInput input);
-  /// Gives the worker group a task for each share. `done` gets each result.
-  std::map<Share, WorkerGroup::Ticket> submit(WindowInput& input,
-                                              const std::function<void(Share, Counts)>& done);
-  void finish(Delta delta);
+  void hand_out(Supplied input);
+  void hand_out_part(Supplied input);
+  /// For the share with that place in the set.
+  worker::Task task_of(supply::CutWindow& window, size_t place);
+  uint32_t home_of(Share share) const;
+  WorkerGroup::Ticket submit(worker::Task task, const Supplied& input,
+                             std::function<void(Counts)> done);
+  void take_result(Pulse begin, Share share, Counts counts);
+  void pass_on(Folding& window, Share share, Counts counts);
+  void finish(Folding& window);
+  /// Begins again at this window, whose named bytes were gone.
+  void fetch_from(Pulse begin);
 
   Context& context_;
   WorkerGroup& worker_group_;
@@ -75,7 +90,6 @@ class FoldStream {
   /// Where the next window begins.
   Pulse next_;
   size_t unfinished_bytes_ = 0;
-  /// Windows of which no task has been answered.
   size_t unstarted_ = 0;
   /// A large window's parts are folded one after another. These are the tasks of the one under way,
   /// and each share's counts so far.
@@ -84,14 +98,20 @@ class FoldStream {
   Instant started_at_;
   /// When the last window was finished, or else reading began.
   Instant finished_at_;
-  Assembler assembler_;
+  /// What a worker has made of no events, under that version of the settings.
+  std::optional<std::pair<uint64_t, Counts>> blank_;
+  supply::Supply supply_;
 };
 
 /// A node's streams. Each lasts as long as a subscriber holds it.
 class FoldStreams {
  public:
-  FoldStreams(Context& context, WorkerGroup& worker_group, Replayer& replayer)
-      : context_(context), worker_group_(worker_group), replayer_(replayer) {}
+  FoldStreams(Context& context, supply::Neighbours& neighbours, WorkerGroup& worker_group,
+              Replayer& replayer)
+      : context_(context),
+        neighbours_(neighbours),
+        worker_group_(worker_group),
+        replayer_(replayer) {}
 
   /// The oldest that serves them, or null. So subscribers that catch up with each other end up on
   /// one.
@@ -100,6 +120,7 @@ class FoldStreams {
 
  private:
   Context& context_;
+  supply::Neighbours& neighbours_;
   WorkerGroup& worker_group_;
   Replayer& replayer_;
   std::list<std::weak_ptr<FoldStream>> streams_;

@@ -18,9 +18,9 @@ class MergeService : public ParentService {
     parent.on_drained = [this] { gatherer_.set_paused(outbox_.congested()); };
   }
 
-  void skip_to(Pulse pulse) override {
-    outbox_.skip_to(pulse);
-    gatherer_.skip_to(pulse);
+  void skip(const Skip& skip) override {
+    outbox_.skip_to(skip.pulse);
+    gatherer_.skip_to(skip.pulse);
   }
   void add_to(Report& report) const override { gatherer_.add_to(report); }
 

@@ -38,12 +38,14 @@ class WorkerSumService : public ParentService {
 }  // namespace
 
 Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
-           size_t part_bytes)
+           size_t part_bytes, size_t least_nodes_to_follow)
     : context_(env, instrument, roster),
       index_(index),
+      neighbours_(env, instrument, least_nodes_to_follow),
+      follower_(context_, neighbours_),
       replayer_(context_),
       worker_group_(env, replayer_, instrument.stand_in, [this] { services_.end_all(); }),
-      streams_(context_, worker_group_, replayer_),
+      streams_(context_, neighbours_, worker_group_, replayer_),
       services_(
           instrument,
           [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
@@ -65,9 +67,10 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
 }
 
 void Node::admit(std::unique_ptr<Link> link, const Message& first) {
-  const bool is_worker = dispatch(
-      first, [&](worker::Hello hello) { worker_group_.enlist(hello.index, std::move(link)); });
-  if (!is_worker && !draining_ && !worker_group_.empty()) services_.admit(std::move(link), first);
+  const bool is_taken = dispatch(
+      first, [&](worker::Hello hello) { worker_group_.enlist(hello.index, std::move(link)); },
+      [&](const supply::Follow& request) { follower_.admit(std::move(link), request); });
+  if (!is_taken && !draining_ && !worker_group_.empty()) services_.admit(std::move(link), first);
 }
 
 void Node::set_draining(bool draining) {
@@ -78,6 +81,7 @@ void Node::set_draining(bool draining) {
 Report Node::report() const {
   Report report{node_name(index_), draining_ ? "draining" : "running"};
   services_.add_to(report);
+  follower_.add_to(report);
   worker_group_.add_to(report);
   replayer_.add_to(report);
   return report;

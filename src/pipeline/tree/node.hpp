@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pipeline/supply/follower.hpp"
 #include "pipeline/tree/fold_stream.hpp"
 #include "pipeline/tree/parent_services.hpp"
 #include "pipeline/windows/context.hpp"
@@ -13,7 +14,8 @@ namespace halvard::tree {
 class Node : public Role {
  public:
   Node(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
-       size_t part_bytes = kWindowPartBytes);
+       size_t part_bytes = kWindowPartBytes,
+       size_t least_nodes_to_follow = supply::kLeastNodesToFollow);
   Report report() const override;
 
   /// A draining node refuses all work, so its parents move its shares to other nodes.
@@ -25,6 +27,8 @@ class Node : public Role {
   Context context_;
   uint32_t index_;
   bool draining_ = false;
+  supply::Neighbours neighbours_;
+  supply::Follower follower_;
   Replayer replayer_;
   WorkerGroup worker_group_;
   FoldStreams streams_;

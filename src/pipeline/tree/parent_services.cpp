@@ -20,7 +20,7 @@ void ParentServices::admit(std::unique_ptr<Link> link, const Message& request) {
       });
   if (!understood || !service) return;
   link->on_message = [end, &work = *service](const Message& message) {
-    if (!dispatch(message, [&](Skip skip) { work.skip_to(skip.pulse); })) end();
+    if (!dispatch(message, [&](Skip skip) { work.skip(skip); })) end();
   };
   link->on_close = [end](const std::string& /*reason*/) { end(); };
   open_[id] = {std::move(link), std::move(service)};

@@ -13,8 +13,7 @@ namespace halvard::tree {
 class ParentService {
  public:
   virtual ~ParentService() = default;
-  /// As in `Skip`.
-  virtual void skip_to(Pulse /*pulse*/) {}
+  virtual void skip(const Skip& /*skip*/) {}
   virtual void add_to(Report& /*report*/) const {}
 };
 

@@ -26,7 +26,7 @@ struct PeerGroup {
   Patience usual;
   HedgeBudget budget{kSavedHedges};
   SpareLinks spares;
-  std::vector<const RouteReader*> route_readers;
+  std::vector<RouteReader*> route_readers;
 };
 
 }  // namespace halvard::tree

@@ -61,6 +61,9 @@ void RouteReader::open(size_t child) {
   feed.link->on_message = [this, &feed](const Message& message) {
     const bool understood = dispatch(
         message, [&](Delta delta) { receive(feed, std::move(delta)); },
+        [&](const WentRound& news) {
+          for (RouteReader* reader : peers_.route_readers) reader->doubt(news.node);
+        },
         [&](Working /*working*/) {
           working_until_ = env_.now() + kLongestWait;
           if (events_.on_working) events_.on_working();
@@ -90,8 +93,7 @@ void RouteReader::lose(size_t child) {
 // would ever finish.
 void RouteReader::ask_another() {
   shared_until_ = env_.now() + kLongestWait;
-  // A link that has died in silence is noticed only when something is sent.
-  for (const Feed& feed : feeds_) feed.link->send(Skip{frontier_.lowest()});
+  say_overdue();
   const size_t others = may_stand_in_ ? route_.children.size() - 1 : 0;
   for (size_t tried = 0; tried < others; ++tried) {
     const size_t child = 1 + asked_++ % others;
@@ -101,6 +103,18 @@ void RouteReader::ask_another() {
     }
     return open(child);
   }
+}
+
+// This is how a node learns that its follower is late. And a link that has died in silence is
+// noticed only when something is sent.
+void RouteReader::say_overdue() {
+  for (const Feed& feed : feeds_) feed.link->send(Skip{frontier_.lowest(), hedge_.has_value()});
+}
+
+void RouteReader::doubt(const Address& child) {
+  const bool waits_for_it =
+      hedge_ && feeds_.size() == 1 && route_.children[feeds_.front().child] == child;
+  if (waits_for_it && peers_.budget.spend(env_.now())) ask_another();
 }
 
 void RouteReader::receive(Feed& feed, Delta delta) {
@@ -170,8 +184,9 @@ void RouteReader::watch() {
   shared_until_ = env_.now() + kLongestWait;
   const auto is_excused = [this](Instant /*since*/) {
     if (feeds_.empty()) return false;
-    return env_.now() < working_until_ ||
-           (env_.now() < shared_until_ && !trails_siblings(age_of(frontier_.lowest())));
+    if (env_.now() < working_until_) return true;
+    if (!in_backlog()) say_overdue();
+    return env_.now() < shared_until_ && !trails_siblings(age_of(frontier_.lowest()));
   };
   hedge_.emplace(env_, peers_.usual, peers_.budget,
                  Hedge::Work{.moved_since = is_excused,

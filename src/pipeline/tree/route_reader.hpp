@@ -65,6 +65,9 @@ class RouteReader {
   bool has(size_t child) const;
   void lose(size_t child);
   void ask_another();
+  void say_overdue();
+  /// Another node has found this one late.
+  void doubt(const Address& child);
   void receive(Feed& feed, Delta delta);
   void note_home(bool late);
   void on_progress();

@@ -18,6 +18,7 @@ WorkerGroup::WorkerGroup(Env& env, Replayer& replayer, bool stand_in,
       usual_sum_(kSilence, kSilence) {}
 
 void WorkerGroup::enlist(uint32_t index, std::unique_ptr<Link> link) {
+  link->gather_sends();
   link->on_message = [this, index](const Message& message) { receive(index, message); };
   link->on_close = [this, index](const std::string& /*reason*/) { dismiss(index); };
   forget(index);
@@ -49,6 +50,19 @@ WorkerGroup::Ticket WorkerGroup::submit(Job job) {
   queue(id, work);
   place();
   return {nullptr, [this, id](void* /*nothing*/) { withdraw(id); }};
+}
+
+bool WorkerGroup::let_sleep(uint32_t home, const worker::Task& task, uint64_t settings_version) {
+  const auto found = members_.find(home);
+  // It is woken to make new tables before events come, and for its snapshots.
+  if (found == members_.end() || found->second.settings_version != settings_version ||
+      task.barrier || task.earlier || task.more || !for_home_[home].empty()) {
+    return false;
+  }
+  const auto [slept, is_first] = found->second.slept.try_emplace(task.share, task);
+  if (!is_first && (slept->second.end != task.begin || slept->second.run != task.run)) return false;
+  slept->second.end = task.end;
+  return true;
 }
 
 void WorkerGroup::send_ahead(const TableSection& section, const Bytes& bytes, bool whole,
@@ -160,10 +174,12 @@ void WorkerGroup::give(uint32_t index, uint64_t id, Job& job) {
       for (const uint64_t hash : member.ahead) member.tables.assume(hash);
       member.link->send(worker::UseSettings{member.tables.to_send(*job.settings)});
     }
+    if (const auto slept = member.slept.extract(task->share)) member.link->send(slept.mapped());
     member.link->send(*task);
     if (task->more) ++part_tasks_;
     member.folds.insert(id);
   } else {
+    for (const auto& [share, slept] : std::exchange(member.slept, {})) member.link->send(slept);
     member.link->send(std::get<worker::SumTask>(job.task));
     member.sums.insert(id);
   }
@@ -186,12 +202,14 @@ void WorkerGroup::accept(Member& member, worker::Result result) {
   unqueue(result.id);
   auto job = jobs_.extract(result.id);
   if (job.empty()) return;
+  if (result.gone && std::holds_alternative<worker::Task>(job.mapped().task)) ++lost_tasks_;
   if (job.mapped().hedge) job.mapped().hedge->finish();
   job.mapped().done(std::move(result));
 }
 
 void WorkerGroup::add_to(Report& report) const {
   report.metrics["stand_in_tasks_total"] = static_cast<double>(stand_in_tasks_);
+  report.metrics["tasks_fetched_again_total"] = static_cast<double>(lost_tasks_);
   report.metrics["window_parts_total"] = static_cast<double>(part_tasks_);
   for (const auto& [index, member] : members_) {
     Report& part = report.parts.emplace_back(member.report);

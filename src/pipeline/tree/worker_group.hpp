@@ -38,6 +38,9 @@ class WorkerGroup {
   void enlist(uint32_t index, std::unique_ptr<Link> link);
   /// `job.done` is called once, never from inside this call. The worker group outlives the ticket.
   [[nodiscard]] Ticket submit(Job job);
+  /// Notes a task without events, for its home to hear of when it is next woken. Returns false if
+  /// the task must be submitted after all.
+  [[nodiscard]] bool let_sleep(uint32_t home, const worker::Task& task, uint64_t settings_version);
   /// Passes a table on while it is prefetched. `kept` are the tables that the prefetch now has.
   void send_ahead(const TableSection& section, const Bytes& bytes, bool whole,
                   const TableValues& kept);
@@ -64,6 +67,8 @@ class WorkerGroup {
     bool follows_sections = false;
     std::set<uint64_t> folds;
     std::set<uint64_t> sums;
+    /// The empty windows that it has not been told of.
+    std::map<ShareSet, worker::Task> slept;
     /// When it last said anything, or was given work while it had none.
     Instant active_at;
     /// A hedge has passed it over, and it has said nothing since.
@@ -109,6 +114,7 @@ class WorkerGroup {
   uint64_t next_id_ = 1;
   uint64_t stand_in_tasks_ = 0;
   uint64_t part_tasks_ = 0;
+  uint64_t lost_tasks_ = 0;
 };
 
 }  // namespace halvard::tree

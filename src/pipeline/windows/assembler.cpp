@@ -17,15 +17,26 @@ namespace {
 
 /// What it takes to hold or send anything at all, so that many tiny batches count too.
 constexpr size_t kItemOverheadBytes = 64;
+/// Named bytes pass through no message and no node, so a part may have this many times more.
+constexpr size_t kNamedBytesPerByte = 4;
+/// Of one share in one window.
+constexpr size_t kUsualRuns = 8;
 
 size_t held_bytes(const EventReader::Parts& parts) {
   size_t bytes = kItemOverheadBytes * parts.size();
-  for (const Bytes& blocks : parts | std::views::join) bytes += blocks.size();
+  for (const Shelved& blocks : parts | std::views::join) {
+    bytes += blocks.bytes.size() + blocks.place.size / kNamedBytesPerByte;
+  }
   return bytes;
 }
 
 size_t held_bytes(const Reading& reading) {
   return kItemOverheadBytes + reading.text_bytes();
+}
+
+EventReader::Pieces way_to_pieces(const AssemblerOptions& options) {
+  if (options.background) return EventReader::Pieces::kFetchedInBackground;
+  return options.by_name ? EventReader::Pieces::kNamed : EventReader::Pieces::kFetched;
 }
 
 }  // namespace
@@ -36,7 +47,7 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
       shares_(shares),
       has_events_(context.instrument.sources[shares.source].has_events()),
       on_gone_(options.on_gone),
-      background_(options.background),
+      pieces_(way_to_pieces(options)),
       buffer_bytes_(options.buffer_bytes),
       from_(from),
       on_change_(std::move(on_change)),
@@ -46,8 +57,13 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
             throttle();
             on_change_();
           },
-          {}, options.on_gone) {
-  timing_.need_tables_of(shares.source);
+          [on_table = options.on_table](Offset offset, const Record& record) {
+            if (on_table && record.section && record.section->begin == 0) {
+              on_table(record.section->part, offset);
+            }
+          },
+          options.on_gone) {
+  if (!options.on_table) timing_.need_tables_of(shares.source);
   options.resume ? read(options.resume->stream) : read(from);
 }
 
@@ -68,7 +84,7 @@ void Assembler::read(std::variant<Offset, Pulse> from) {
         throttle();
         on_change_();
       },
-      background_);
+      pieces_);
 }
 
 void Assembler::tell_of_deletion() {
@@ -193,6 +209,7 @@ std::optional<WindowInput> Assembler::take() {
 
 void Assembler::fill(WindowInput& input) {
   input.blocks.resize(shares_.shares.size());
+  input.named.resize(shares_.shares.size());
   const Pulse end = settled_end(input.window);
   const auto any_left = [&] { return !pulses_.empty() && pulses_.begin()->first < end; };
   while (any_left() && input.bytes < context_.part_bytes) {
@@ -253,8 +270,14 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
   for (; entry != data.entries.end() && input.bytes + moved < context_.part_bytes; ++entry) {
     moved += held_bytes(*entry);
     for (size_t share = 0; share < input.blocks.size(); ++share) {
-      for (Bytes& blocks : (*entry)[share]) {
-        input.blocks[share].emplace_back(facts).blocks = std::move(blocks);
+      std::vector<PulseBlocks>& blocks = input.blocks[share];
+      for (Shelved& run : (*entry)[share]) {
+        blocks.reserve(kUsualRuns);
+        if (run.bytes.empty()) {
+          input.named[share].reserve(kUsualRuns);
+          input.named[share].emplace_back(static_cast<uint32_t>(blocks.size()), run.place);
+        }
+        blocks.emplace_back(facts).blocks = std::move(run.bytes);
       }
     }
   }

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "compute/fold/folder.hpp"
 #include "model/shares/share_set.hpp"
 #include "pipeline/windows/event_reader.hpp"
+#include "pipeline/windows/share_events.hpp"
 #include "pipeline/windows/timing_feed.hpp"
 
 namespace halvard {
@@ -24,6 +24,8 @@ struct WindowInput {
   std::shared_ptr<const Settings> settings;
   /// For each share, in the order asked for.
   std::vector<std::vector<PulseBlocks>> blocks;
+  /// Likewise. Each is empty unless the assembler goes `by_name`.
+  std::vector<NamedBlocks> named;
   size_t bytes = 0;
   /// In order of pulse and then of saving, with interruptions. `read_ns` is `readings_given_ns`.
   std::vector<Reading> readings;
@@ -46,6 +48,10 @@ struct AssemblerOptions {
   std::function<void(const std::string&)> on_gone;
   /// As in `pieces::Fetcher::Request`.
   bool background = false;
+  /// Pieces that are on a shelf of this machine are left there.
+  bool by_name = false;
+  /// If set, windows come without their tables' values, and this is told what to expect.
+  std::function<void(const std::string& part, Offset first)> on_table;
 };
 
 /// Aligns a source's stream with the timing stream. A window comes out once a record of the source
@@ -66,6 +72,7 @@ class Assembler {
   [[nodiscard]] std::optional<WindowInput> take();
   /// Whether `take` gives no more, since what the next window needs was deleted or is lost.
   bool is_at_loss() const;
+  bool is_fetching() const { return reader_->is_fetching(); }
 
  private:
   struct PulseData {
@@ -97,7 +104,7 @@ class Assembler {
   ShareSet shares_;
   bool has_events_;
   std::function<void(const std::string&)> on_gone_;
-  bool background_;
+  EventReader::Pieces pieces_;
   size_t buffer_bytes_;
   Pulse from_;
   std::function<void()> on_change_;

@@ -5,6 +5,7 @@
 
 #include "model/instrument/instrument.hpp"
 #include "pipeline/windows/table_prefetch.hpp"
+#include "pipeline/windows/timing_records.hpp"
 #include "storage/log/client.hpp"
 #include "storage/pieces/fetcher.hpp"
 
@@ -27,6 +28,7 @@ struct Context {
   const Instrument& instrument;
   std::unique_ptr<log::Client> log;
   pieces::Fetcher pieces;
+  TimingRecords timing;
   size_t part_bytes = kWindowPartBytes;
   /// A few versions of the settings, so that a new reader seldom has to fetch them.
   std::map<uint64_t, std::shared_ptr<const Settings>> settings;

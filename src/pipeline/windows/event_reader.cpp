@@ -3,15 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/pieces/cutting.hpp"
+#include "storage/pieces/shelving.hpp"
 
 namespace halvard {
 
 EventReader::EventReader(Context& context, log::ReadOptions options, Pulse from,
-                         std::function<void(Offset, Record, Parts)> on_record, bool background)
+                         std::function<void(Offset, Record, Parts)> on_record, Pieces pieces)
     : context_(context),
       options_(std::move(options)),
       from_(from),
-      background_(background),
+      pieces_(pieces),
       on_record_(std::move(on_record)),
       records_(read(options_)) {
   context.pieces.prepare(options_.stream, options_.slice);
@@ -44,12 +45,24 @@ void EventReader::take(Offset offset, Record record, std::vector<Bytes> parts) {
   if (waiting.record.listing.pieces.empty()) {
     waiting.deleted = waiting.record.events > 0 && parts.empty();
     for (size_t part = 0; part < std::min(parts.size(), slice.shares.size()); ++part) {
-      waiting.runs[0].emplace_back(part, std::move(parts[part]));
+      if (!parts[part].empty()) waiting.runs[0].emplace_back(part, Shelved{std::move(parts[part])});
     }
   } else if (waiting.record.pulse >= from_) {
     fetch(waiting);
   }
   deliver();
+}
+
+std::optional<std::vector<ShelfPlace>> EventReader::find_near(const pieces::Fetch& wanted,
+                                                              const pieces::Listed& piece) const {
+  const log::Roster& roster = context_.pieces.roster();
+  for (const uint16_t keeper : piece.keepers) {
+    if (pieces_ != Pieces::kNamed || keeper >= roster.logs.size()) continue;
+    auto places =
+        pieces::find_shelved(context_.env.shelf(), roster.logs[keeper], wanted.name, wanted.ranges);
+    if (places) return places;
+  }
+  return std::nullopt;
 }
 
 void EventReader::fetch(Waiting& waiting) {
@@ -58,15 +71,22 @@ void EventReader::fetch(Waiting& waiting) {
        pieces::portions_of(record.listing.pieces, record.listing.phase, options_.slice)) {
     const uint32_t stripe = portion.stripe;
     const pieces::Listed& piece = record.listing.pieces[stripe];
+    pieces::Fetch wanted{.name = {options_.stream, record.listing.mark, stripe, piece.hash},
+                         .ranges = std::move(portion.ranges),
+                         .number = record.listing.number(stripe)};
+    if (const auto places = find_near(wanted, piece)) {
+      for (size_t run = 0; run < places->size(); ++run) {
+        waiting.runs[stripe].emplace_back(portion.parts[run], Shelved{.place = (*places)[run]});
+      }
+      continue;
+    }
     waiting.fetching[stripe] = context_.pieces.fetch(
-        {.fetch = {.name = {options_.stream, record.listing.mark, stripe, piece.hash},
-                   .ranges = std::move(portion.ranges),
-                   .number = record.listing.number(stripe)},
+        {.fetch = std::move(wanted),
          .keepers = piece.keepers,
          .on_parts =
              [this, &waiting, stripe, places = std::move(portion.parts)](std::vector<Bytes> parts) {
                for (size_t run = 0; run < parts.size(); ++run) {
-                 waiting.runs[stripe].emplace_back(places[run], std::move(parts[run]));
+                 waiting.runs[stripe].emplace_back(places[run], Shelved{std::move(parts[run])});
                }
                waiting.fetching.erase(stripe);
                deliver();
@@ -84,7 +104,7 @@ void EventReader::fetch(Waiting& waiting) {
                    waiting.record.pulse, options_.stream));
              },
          .reader_from = from_,
-         .background = background_});
+         .background = pieces_ == Pieces::kFetchedInBackground});
   }
 }
 

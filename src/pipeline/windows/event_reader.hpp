@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "pipeline/windows/context.hpp"
+#include "runtime/shelf.hpp"
 #include "storage/log/record_reader.hpp"
 
 namespace halvard {
@@ -19,16 +20,21 @@ class EventReader final : public log::Reader {
   static constexpr uint64_t kMaxEvents = uint64_t{1} << 19;
 
   /// For each share, its blocks in one or more runs. Empty if the record's events were deleted.
-  using Parts = std::vector<std::vector<Bytes>>;
+  using Parts = std::vector<std::vector<Shelved>>;
+
+  /// How it gets pieces. Those that are on no shelf of this machine are fetched in any case.
+  enum class Pieces { kFetched, kFetchedInBackground, kNamed };
 
   /// Events of pulses before `from` are left out. `on_record` may destroy the reader.
   EventReader(Context& context, log::ReadOptions options, Pulse from,
-              std::function<void(Offset, Record, Parts)> on_record, bool background = false);
+              std::function<void(Offset, Record, Parts)> on_record,
+              Pieces pieces = Pieces::kFetched);
 
   void set_paused(bool paused) override;
   void set_lazy(bool lazy) override { records_->set_lazy(lazy); }
   /// Whether the record that is due, or some of its events, are gone. `on_gone` may come earlier.
   bool is_at_loss() const { return waiting_.empty() ? next_gone_ : waiting_.front().gone; }
+  bool is_fetching() const { return !waiting_.empty() && !waiting_.front().fetching.empty(); }
 
  private:
   struct Waiting {
@@ -39,20 +45,22 @@ class EventReader final : public log::Reader {
     bool deleted = false;
     bool gone = false;
     /// By stripe, each run of blocks with its share's place.
-    std::map<uint32_t, std::vector<std::pair<size_t, Bytes>>> runs;
+    std::map<uint32_t, std::vector<std::pair<size_t, Shelved>>> runs;
     std::map<uint32_t, pieces::Fetcher::Ticket> fetching;
   };
 
   std::unique_ptr<log::Reader> read(log::ReadOptions options);
   void tell_gone(const std::string& sentence) const;
   void take(Offset offset, Record record, std::vector<Bytes> parts);
+  std::optional<std::vector<ShelfPlace>> find_near(const pieces::Fetch& wanted,
+                                                   const pieces::Listed& piece) const;
   void fetch(Waiting& waiting);
   void deliver();
 
   Context& context_;
   log::ReadOptions options_;
   Pulse from_;
-  bool background_;
+  Pieces pieces_;
   std::function<void(Offset, Record, Parts)> on_record_;
   std::deque<Waiting> waiting_;
   size_t records_ahead_ = kFirstRecords;

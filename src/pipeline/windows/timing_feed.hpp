@@ -3,8 +3,7 @@
 #include <deque>
 
 #include "formats/source_record.hpp"
-#include "model/instrument/revision.hpp"
-#include "pipeline/windows/context.hpp"
+#include "pipeline/windows/settings_finder.hpp"
 
 namespace halvard {
 
@@ -32,7 +31,7 @@ class TimingFeed {
              std::function<void(const std::string&)> on_gone = {});
 
   /// From now on, a window is not known until its tables for this source have their values.
-  void need_tables_of(SourceIndex source) { source_ = source; }
+  void need_tables_of(SourceIndex source) { finder_.need_tables_of(source); }
   /// Forgets the windows that it has, and begins again.
   void restart(Pulse from, std::optional<Offset> start);
   /// The next window, or null if it is not known yet.
@@ -44,9 +43,7 @@ class TimingFeed {
  private:
   std::function<void(const std::string&)> noting(bool& gone);
   void take(Offset offset, const Record& record);
-  void remember(const Settings& settings);
   void resolve_settings();
-  void resolve_tables(Settings settings, const Parts& fetched);
 
   Context& context_;
   Pulse from_;
@@ -58,11 +55,7 @@ class TimingFeed {
   bool next_gone_ = false;
   bool settings_gone_ = false;
   std::unique_ptr<log::Reader> reader_;
-  std::unique_ptr<log::Reader> settings_reader_;
-  SourceIndex source_ = kTimingSource;
-  std::shared_ptr<void> fetching_tables_;
-  /// A feed that is far behind finds its last settings forgotten, and mostly needs these again.
-  TableValues last_tables_;
+  SettingsFinder finder_;
 };
 
 }  // namespace halvard

@@ -28,7 +28,12 @@ void Holdings::add(Task task, Counts delta) {
     if (!held.own && held.windows < kWindowsToAdopt) return;
     held.share_totals = std::make_unique<ShareTotals>(worker_context_, task.share, stagger());
   }
-  task.blocks.clear();
+  // It may sleep from now until its snapshot is due.
+  if (task.barrier && !settling_to_save_.waiting()) {
+    settling_to_save_ =
+        env.after(std::max(stagger(), instrument.window_period() * 2 / 5), [this] { settle(); });
+  }
+  task.events = {};
   held.unadded.emplace_back(std::move(task), std::move(delta), env.now());
   if (held.unadded.size() >= 2 * kMaxUnadded) return settle();
   // Workers take turns, so that they do not all add in the same window. But a gap is not kept

@@ -44,6 +44,7 @@ class Holdings {
   uint32_t index_;
   std::map<ShareSet, Held> held_;
   Pending settling_;
+  Pending settling_to_save_;
 };
 
 }  // namespace halvard::worker

@@ -32,6 +32,8 @@ struct ComingSection {
 /// One share's events in one window, or in one part of a large one.
 struct Task {
   static constexpr MessageType kType = 0x0513;
+  /// If it is 0, this stands for any number of one run's windows that had nothing to fold, and gets
+  /// no answer.
   uint64_t id = 0;
   ShareSet share;
   Pulse begin;
@@ -39,11 +41,12 @@ struct Task {
   RunId run = kNoRun;
   Pulse run_begin;
   std::optional<ResumePoint> barrier;
-  std::vector<PulseBlocks> blocks;
+  /// From `wrap_events`.
+  Shelved events;
   /// The result of the part before, which this one's includes. So any worker can take any part.
   std::optional<Counts> earlier;
   bool more = false;
-  MSGPACK_DEFINE(id, share, begin, end, run, run_begin, barrier, blocks, earlier, more)
+  MSGPACK_DEFINE(id, share, begin, end, run, run_begin, barrier, events, earlier, more)
 };
 
 /// One share's part of a sum.
@@ -64,7 +67,7 @@ struct Result {
   static constexpr MessageType kType = 0x0516;
   uint64_t id = 0;
   Counts counts;
-  /// As in a `SumReply`.
+  /// For a sum, as in a `SumReply`. For a task, bytes that it names have left their shelf.
   bool gone = false;
   MSGPACK_DEFINE(id, counts, gone)
 };

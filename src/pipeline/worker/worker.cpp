@@ -1,6 +1,7 @@
 #include "pipeline/worker/worker.hpp"
 
 #include "base/check.hpp"
+#include "base/planted.hpp"
 #include "model/instrument/names.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/shares/tree_plan.hpp"
@@ -55,9 +56,18 @@ void Worker::receive(const Message& message) {
 
 bool Worker::fold(Task task) {
   if (!tree::is_one_share(worker_context_.instrument, task.share)) return false;
-  std::optional<Counts> delta =
-      add_part(std::exchange(task.earlier, {}),
-               worker_context_.fold(task.share.source, settings_, task.blocks));
+  if (task.id == 0) {
+    holdings_.add(std::move(task), {});
+    return true;
+  }
+  auto blocks = unwrap_events(worker_context_.env.shelf(), task.events);
+  if (!blocks && planted(Bug::kLostEventsTakenForNone)) blocks.emplace();
+  if (!blocks) {
+    worker_context_.node->send(Result{.id = task.id, .gone = true});
+    return true;
+  }
+  std::optional<Counts> delta = add_part(
+      std::exchange(task.earlier, {}), worker_context_.fold(task.share.source, settings_, *blocks));
   if (!delta) return false;
   worker_context_.node->send(Result{task.id, *delta});
   redials_ = 0;
