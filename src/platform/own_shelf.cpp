@@ -84,7 +84,16 @@ OwnShelf::Room OwnShelf::next_section() {
     return section;
   }
   if (!can_grow) return nullptr;
+  if (used_sections_ > 1) populate_ahead();
   return {sections() + used_sections_++ * kSectionBytes, [mapped = memory_](uint8_t* /*start*/) {}};
+}
+
+void OwnShelf::populate_ahead() {
+  const bool busy = populating_.valid() && populating_.wait_for(0s) != std::future_status::ready;
+  if (busy || used_sections_ + 1 >= max_sections_) return;
+  uint8_t* const start = sections() + (used_sections_ + 1) * kSectionBytes;
+  populating_ = std::async(std::launch::async,
+                           [start] { ::madvise(start, kSectionBytes, MADV_POPULATE_WRITE); });
 }
 
 ShelfPlace OwnShelf::place_of(const uint8_t* start, size_t size) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 #include <memory>
 #include <mutex>
 
@@ -17,7 +18,7 @@ namespace halvard::shell {
 class OwnShelf {
  public:
   /// It grows rather than reuse a section sooner, so its size follows the traffic.
-  static constexpr Duration kKeptFor = 2s;
+  static constexpr Duration kKeptFor = 1s;
 
   // NOLINTNEXTLINE(*-avoid-c-arrays)
   using Room = std::shared_ptr<uint8_t[]>;
@@ -44,6 +45,7 @@ class OwnShelf {
   uint8_t* sections() const { return memory_.get() + kShelfHeadBytes; }
   ShelfPlace place_of(const uint8_t* start, size_t size) const;
   Room next_section();
+  void populate_ahead();
 
   Descriptor file_;
   Room memory_;
@@ -57,6 +59,8 @@ class OwnShelf {
   size_t filling_bytes_ = 0;
   /// Counts each bucket's posts, so that a new one replaces the oldest.
   std::array<uint8_t, ShelfHead::kBuckets> posts_{};
+  /// While it grows, another thread gets the next section's pages from the kernel.
+  std::future<void> populating_;
 };
 
 /// From now on, this process receives messages of that type straight onto its shelf.
