@@ -68,9 +68,10 @@ def main() -> None:
     parser.add_argument("--points", type=int, default=20)
     parser.add_argument("--queue", action="store_true")
     parser.add_argument("--no-export", action="store_true")
+    parser.add_argument("--files", help="where the files go instead, such as another disk")
     options = parser.parse_args()
     text = (ROOT / "examples" / f"{options.example}.toml").read_text()
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory(dir=options.files) as folder:
         if not options.no_export:
             text = text.replace("pulse_hz", f'export = "{folder}/{{run}}.nxs"\npulse_hz', 1)
         cluster = Cluster(text)
