@@ -43,3 +43,13 @@ writes in the frame how many pulses late the readings were, and each histogram's
   after the sample, which is mostly under a period. It goes by its stamp.
 - Under a band a pulse's neutrons pass a flipper during two periods, so no one charge is exact for each wavelength. A slice has its own pulses' charge, and a
   monitor's histogram with the same axes is the exact divisor.
+
+## How long a user waits
+
+For a finished run, on a machine with a load of 110, in seconds. The first figure of each pair includes reading the totals from the log.
+
+| bins | Python, normalised | `histogram csv --rows 65`, normalised | a map of 512 by 256 over HTTP |
+| --- | --- | --- | --- |
+| 65 slices of 1,000 | 0.014, 0.002 | 0.10 | 0.007 |
+| 8,000 slices of 1,000 | 0.59, 0.06 | 0.16 | 0.013 |
+| The same with the sensor's axis last | 0.73, 0.07 | 0.49 | 0.007 |
