@@ -39,3 +39,11 @@ It now allows 60 ms and looks every 30. For 4 s after a move it keeps the 250, s
 
 Each live sum of 12 M pixels is 48 MB, which a frame passes over once or twice, and each picture once more. By estimate, three sums with the benchmark's views took 165 ms of one thread for each frame.
 Adding and painting are now cut into parts of at least 1 M bins, for up to eight threads. That buys time and saves no CPU. Sums kept at the resolution of their pictures would, but each zoom would then need a new sum. We did not build that.
+
+## What was not measured
+
+Neither change has been timed on a quiet machine, so their gains are unknown. `tools/speed_rows.py large faults` does that. On a machine with a load average of 120, the large
+instrument did not keep up at all.
+
+In a backlog of 40 s at 1 M events/s on that machine, the leading root took about 2.4 ms of CPU for a window, and each gateway's painter 1.8. That allows about 40 times real time, where 100 are wanted.
+The root's profile was flat: `malloc` and `free` were a sixth, and adding bins a tenth. Nothing was changed for it.
