@@ -36,7 +36,7 @@ def test_the_most_ranges_and_a_large_table_of_whole_doubles_are_taken(start_clus
 def test_python_sends_a_large_table_once_to_a_gateway_that_takes_a_while(monkeypatch):
     waits = []
 
-    def exchange(_self, _index, _target, _content, timeout):
+    def exchange(_self, _index, _target, _content, timeout, _into):
         waits.append(timeout)
         if timeout < 3:
             raise TimeoutError
@@ -70,8 +70,8 @@ def test_a_command_that_acted_unheard_is_not_called_refused(cluster, monkeypatch
     ben = halvard.connect("small", cluster.client_file, patience=PATIENCE)
     exchange = ana._gateways._exchange
 
-    def lose_the_answer(index, target, content, _timeout):
-        answer = exchange(index, target, content, PATIENCE)
+    def lose_the_answer(index, target, content, _timeout, into):
+        answer = exchange(index, target, content, PATIENCE, into)
         if content is None or answer[0] != 200:
             return answer
         if meanwhile == "other commands":
