@@ -226,10 +226,20 @@ class Play:
         return {"caught_up_s": seconds, "m_events_per_s": events / seconds / 1e6}
 
 
+def config_of(row: Row, options: argparse.Namespace) -> Path:
+    """A release may not know a later one's keys, so its own examples come first."""
+    top = options.halvard.resolve().parents[1]
+    usual = [top / "examples", top / "share/halvard/examples", REPOSITORY / "examples"]
+    for folder in [options.examples] if options.examples else usual:
+        if (file := Path(folder, f"{row.config}.toml")).exists():
+            return file
+    raise Failure(f"there is no example {row.config}.toml; give --examples")
+
+
 def measure(row: Row, options: argparse.Namespace) -> Figures:
     with contextlib.ExitStack() as ends:
         scratch = options.memory if row.in_memory else options.disk
-        cluster = Cluster(options.halvard, options.examples / f"{row.config}.toml", scratch, ends)
+        cluster = Cluster(options.halvard, config_of(row, options), scratch, ends)
         compares = len(cluster.names) > 1 and (row.chaos or row.flood)
         calm = Play(cluster, replace(row, chaos=(), flood=""), options.seed) if compares else None
         play = Play(cluster, row, options.seed)
@@ -257,7 +267,7 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument
     add("rows", nargs="+", choices=ROWS, metavar="ROW")
     add("--halvard", type=Path, default=REPOSITORY / "build/halvard", help="the program")
-    add("--examples", type=Path, default=REPOSITORY / "examples", help="its facility files")
+    add("--examples", type=Path, help="the facility files, in place of the program's own")
     add("--whole-pulses", action="store_true", help="for a generator that has no packets")
     add("--seconds", type=int, help="how long to measure, in place of the row's own time")
     add("--rate", help="events a second, in place of the row's own rate")
