@@ -4,17 +4,24 @@ import halvard
 import numpy as np
 from beam import measure
 
+MONITOR_EFFICIENCY = 1e-3
+
 instrument = halvard.connect("sans")
 runs = [measure("sans", sample) for sample in ("spheres", "solvent", "empty-beam")]
 monitors = [instrument.wait_for_run(run).exposure.monitors for run in runs]
 through = [counts["transmission"] / counts["monitor"] for counts in monitors]
-spheres, solvent = (instrument.histogram("q", run=run) for run in runs[:2])
 
-# The solvent scatters 0.05 into each steradian at any Q, so it shows what each bin can see.
-low = (spheres.centres > 0.01) & (spheres.centres < 0.06)
-q = spheres.centres[low]
-ratio = spheres.normalised("monitor")[0, low] / solvent.normalised("monitor")[0, low]
-intensity = 0.05 * (ratio * through[1] / through[0] - 1)
+curve = instrument.curve(
+    "q",
+    run=runs[0],
+    background=runs[1],
+    incident="monitor",
+    transmitted="transmission",
+    empty_beam=runs[2],
+    scale=MONITOR_EFFICIENCY,
+)
+low = (curve.centres > 0.01) & (curve.centres < 0.06)
+q, intensity = curve.centres[low], curve.values[low]
 
 radii = np.arange(30, 70, 0.1)
 x = np.outer(radii, q)

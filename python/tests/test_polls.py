@@ -37,7 +37,7 @@ class HeldGateways(Gateways):
 class StoppedLog(HeldGateways):
     """The log has stopped between the newest summary and its bins."""
 
-    def ask(self, index, path, query, limit, body=None):
+    def ask(self, index, path, query, limit, body=None, into=None):
         if path.endswith("/frames"):
             return super().ask(index, path, query, limit)
         if "/histograms/" in path:

@@ -4,11 +4,24 @@
 #include "model/instrument/histogram.hpp"
 #include "serve/api/orders.hpp"
 #include "serve/api/reductions.hpp"
+#include "serve/curves/curve_files.hpp"
+#include "serve/curves/curve_maker.hpp"
 #include "serve/http/http.hpp"
 #include "serve/pictures/csv.hpp"
 
 namespace halvard::gateway {
 namespace {
+
+void draw(const Recipe& recipe, const HistogramSpec& spec, const Cells& cells) try {
+  const Counted counted{
+      spec, {}, cells.tiles.front(), cells.values, std::vector(cells.values.size(), 2.0)};
+  const Curve curve = make_curve(toy(), {recipe, {{counted}}, {{counted}}}, nullptr);
+  encode_curve(curve, true, 1);
+  curve_as_csv(curve);
+  curve_as_gsas(curve, std::array{recipe.scale});
+} catch (const Error& error) {
+  throw Refusal(Status::kConflict, "{}", error.what());
+}
 
 void paint(const Json& json) {
   const View view = parse_view(toy(), json);
@@ -21,6 +34,7 @@ void paint(const Json& json) {
     reduce(summed, cells);
     encode_picture(toy(), summed, cells, view.coarse, 1);
     if (spec.axis) encode_csv(toy(), spec, cells, std::array{2.0});
+    if (spec.axis && view.curve) draw(*view.curve, spec, cells);
   }
 }
 

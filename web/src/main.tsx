@@ -12,6 +12,7 @@ import "./style.css";
 import "./pages.css";
 
 const OVERVIEW_POLL_MS = 1000;
+const OVERVIEW_DOUBT_MS = 1000;
 /** A description changes only with a restart, a token's rights or the sensors. */
 const DESCRIPTION_POLL_MS = 5000;
 
@@ -35,7 +36,12 @@ function Refusal({ cause }: { cause: string }) {
 }
 
 function Facility() {
-  const cluster = usePolled<Cluster>("/api/cluster", OVERVIEW_POLL_MS);
+  const cluster = usePolled<Cluster>(
+    "/api/cluster",
+    OVERVIEW_POLL_MS,
+    undefined,
+    OVERVIEW_DOUBT_MS,
+  );
   const instrument = chosenInstrument(cluster.value);
   const path = instrument === undefined ? null : instrumentPath(instrument);
   const description = usePolled<Description>(path, DESCRIPTION_POLL_MS);
@@ -44,6 +50,8 @@ function Facility() {
     document.title = instrument === undefined ? "Halvard" : `${instrument} · Halvard`;
   }, [instrument]);
 
+  if (cluster.value?.instruments.length === 0 && token.value !== null)
+    return <Refusal cause="your token has the right to watch no instrument." />;
   const bar = { cluster: cluster.value, instrument };
   if (description.value && description.value.name === instrument) {
     return <InstrumentPage key={instrument} description={description.value} bar={bar} />;

@@ -89,7 +89,7 @@ export async function plotReads(plot: Locator, part: number, text: string | RegE
   });
 }
 
-export async function download(within: Locator, button: "CSV" | "PNG" | "NeXus") {
+export async function download(within: Locator, button: "CSV" | "PNG" | "NeXus" | "XYE") {
   const [file] = await Promise.all([within.page().waitForEvent("download"), press(within, button)]);
   return { name: file.suggestedFilename(), content: await readFile(await file.path()) };
 }

@@ -65,6 +65,7 @@ test("the image zooms to a single pixel, and the address restores the view", asy
   await (await BankOnScreen.find(page, [8, 4])).drag([6.2, 0.2], [6.8, 0.8]);
   await press(page, "Per µAh");
   await shows(coverageOf(page), "2,500 counts");
+  await page.waitForURL(/per=charge/);
 
   const again = await open(t, browser, page.url());
   await shows(coverageOf(again), "2,500 counts");

@@ -1,5 +1,6 @@
 """Live frames, run control and event sources for a Halvard cluster."""
 
+from ._curve import Curve
 from ._errors import HalvardError, RefusedError, UnavailableError
 from ._histogram import Axis, Histogram, Slices
 from ._instrument import Instrument, connect
@@ -9,6 +10,7 @@ from .source import Source, SourceError
 
 __all__ = [
     "Axis",
+    "Curve",
     "Exposure",
     "Frame",
     "HalvardError",

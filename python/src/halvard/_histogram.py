@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import json
-import struct
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import asdict, dataclass, field
 from typing import Any, Literal
@@ -11,9 +9,10 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from ._context import Context
 from ._errors import HalvardError
-from ._records import Exposure, Json, Part, known_fields
-from ._scipp import guard_exposure, scipp
+from ._records import Exposure, Json, Part, known_fields, split_picture
+from ._scipp import SCIPP_NAMES, guard_exposure, scipp, unit_or_none
 
 Quantity = Literal[
     "tof",
@@ -48,8 +47,6 @@ _UNITS = {
     **dict.fromkeys(("h", "k", "l", "group", "period"), ""),
 }
 _OF_PULSE = ("period", "run_time", "sensor")
-# The names that scippneutron and its relatives give these coordinates.
-_SCIPP_NAMES = {"d_spacing": "dspacing", "q": "Q", "qx": "Qx", "qy": "Qy", "qz": "Qz"}
 
 
 def _charge(divisor: Json) -> Any:
@@ -58,14 +55,6 @@ def _charge(divisor: Json) -> Any:
 
 def _counts_of(monitor: str) -> Callable[[Json], Any]:
     return lambda divisor: divisor["monitors"][monitor]
-
-
-def _scipp_unit(text: str) -> Any:
-    """None for a sensor's unit that scipp does not know."""
-    try:
-        return scipp().Unit(text)
-    except scipp().UnitError:
-        return None
 
 
 def ids_by_position(bank: Json) -> NDArray[Any]:
@@ -170,12 +159,14 @@ class Histogram:
     _partly_masked: Sequence[Sequence[int]] | None = field(repr=False)
     part: Part = "on_time"
     _slice_pulses: Sequence[int] = field(default=(), repr=False)
+    _context: Context | None = field(default=None, repr=False)
 
     @classmethod
-    def from_picture(cls, picture: bytes, banks: Mapping[str, Json]) -> Histogram:
-        (length,) = struct.unpack_from("<I", picture, 4)
-        header = json.loads(picture[8 : 8 + length])
-        cells = np.frombuffer(picture, f"<u{int(header['dtype'][1:]) // 8}", offset=8 + length)
+    def from_picture(
+        cls, picture: bytes, banks: Mapping[str, Json], context: Context | None = None
+    ) -> Histogram:
+        header, body = split_picture(picture)
+        cells = np.frombuffer(body, f"<u{int(header['dtype'][1:]) // 8}")
         spec = header["histogram"]
         exposure = Exposure(**known_fields(Exposure, header["exposure"]))
         axis = Axis.from_json(spec["axis"]) if spec["axis"] else None
@@ -196,6 +187,7 @@ class Histogram:
             axes=tuple(axes),
             counts=cells.astype(np.int64).reshape(shape + [one.bins for one in axes]),
             _banks=banks,
+            _context=context,
             _divisors=divisors,
             _refusal=own["refusal"] if own else None,
             _partly_masked=header["partly_masked_cells"],
@@ -219,6 +211,10 @@ class Histogram:
             amounts(_charge),
             {name: amounts(_counts_of(name)) for name in self.exposure.monitors},
         )
+
+    @property
+    def is_reduction(self) -> bool:
+        return self.binning >= 1 << 31
 
     @property
     def partly_masked(self) -> NDArray[np.bool_]:
@@ -296,7 +292,7 @@ class Histogram:
             return np.repeat(amounts, len(self.counts) // len(amounts))
         return np.repeat(amounts, [one["width"] * one["height"] for one in self._banks.values()])
 
-    def to_scipp(self, bank: str | None = None) -> Any:
+    def to_scipp(self, bank: str | None = None, *, context: bool = True) -> Any:
         """A `scipp.DataArray` of counts with Poisson variances, which needs scipp installed.
 
         An image has the dimension `detector_number`, or with `bank` the dimensions `y` and `x`.
@@ -305,23 +301,32 @@ class Histogram:
         arithmetic between two runs drops those that differ, and adding drops them all. If some
         source was not live throughout, they give what each group or pixel was live for.
         scipp's functions, unlike the array's methods, drop them all too.
+
+        With `context` it asks the cluster for more. An image gets the mask `masked`, and the
+        coordinates `position`, `sample_position` and `source_position` if those stood still. Each
+        sensor's log is a scalar coordinate of its name, whose value is an array by `time`.
         """
-        array, exposure = self._scipp_parts(bank)
+        array, exposure = self._scipp_parts(bank, context)
+        if context and self._context:
+            logs = self._context.logs(self)
+            exposure |= {
+                name: one for name, one in logs.items() if name not in (*array.coords, *exposure)
+            }
         for name, amounts in exposure.items():
             array.coords[name] = amounts
             array.coords.set_aligned(name, False)
         return guard_exposure(array)
 
-    def to_scipp_group(self, bank: str | None = None) -> Any:
+    def to_scipp_group(self, bank: str | None = None, *, context: bool = True) -> Any:
         """A `scipp.DataGroup` of `counts` and their exposure, so that adding runs adds both."""
-        array, exposure = self._scipp_parts(bank)
+        array, exposure = self._scipp_parts(bank, context)
         unequal = self._slice_pulses and None in _charge(self._divisors[0])
         if not (self._refusal or unequal):
             for amounts in exposure.values():
                 amounts.values = np.nan_to_num(amounts.values)
         return scipp().DataGroup(counts=array, **exposure)
 
-    def _scipp_parts(self, bank: str | None) -> tuple[Any, dict[str, Any]]:
+    def _scipp_parts(self, bank: str | None, context: bool) -> tuple[Any, dict[str, Any]]:
         sc = scipp()
         counts = self.counts if bank is None else self.bank(bank)
         exposure: dict[str, tuple[Callable[[Json], Any], str]] = {
@@ -334,8 +339,8 @@ class Histogram:
             if counts.ndim > len(self.axes):
                 coords["group"] = sc.arange("group", len(counts), unit=None)
             for axis in self.axes:
-                dim = _SCIPP_NAMES.get(axis.quantity, axis.quantity)
-                coords[dim] = sc.array(dims=[dim], values=axis.edges, unit=_scipp_unit(axis.unit))
+                dim = SCIPP_NAMES.get(axis.quantity, axis.quantity)
+                coords[dim] = sc.array(dims=[dim], values=axis.edges, unit=unit_or_none(axis.unit))
             dims = list(coords)
         else:
             dims = ["detector_number"] if bank is None else ["y", "x"]
@@ -358,7 +363,11 @@ class Histogram:
             )
         flags = self.partly_masked if bank is None else self._bank_of(self.partly_masked, bank)
         masks = {"partly_masked": sc.array(dims=dims, values=flags)} if flags.any() else {}
-        return sc.DataArray(data, coords=coords, masks=masks, name=self.name), variables
+        array = sc.DataArray(data, coords=coords, masks=masks, name=self.name)
+        if context and self._context and self.axis is None:
+            placed = np.concatenate([ids_by_position(one) for one in self._banks.values()])
+            self._context.describe_pixels(self, placed, array)
+        return array, variables
 
     def _pixel_ids(self, bank: str | None) -> NDArray[np.int64]:
         banks = self._banks.values() if bank is None else [self._banks[bank]]

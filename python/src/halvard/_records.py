@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import math
+import struct
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields
+from json import loads
 from typing import TYPE_CHECKING, Any, Literal
 
 if TYPE_CHECKING:
@@ -16,6 +18,12 @@ Json = Mapping[str, Any]
 def known_fields(record: Any, json: Json) -> dict[str, Any]:
     """The items that the dataclass `record` has fields for. A newer gateway may send more."""
     return {item.name: json[item.name] for item in fields(record) if item.name in json}
+
+
+def split_picture(picture: bytes) -> tuple[dict[str, Any], memoryview]:
+    """Its header and its cells."""
+    (length,) = struct.unpack_from("<I", picture, 4)
+    return loads(picture[8 : 8 + length]), memoryview(picture)[8 + length :]
 
 
 def _number(value: float | None) -> float:

@@ -18,6 +18,8 @@ _ADDITIONS = ("__add__", "__radd__", "__iadd__")
 _OPERATORS = ("sub", "rsub", "mul", "rmul", "truediv", "neg", "getitem", "copy", "deepcopy", "repr")
 _IN_PLACE = ("sub", "mul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor")
 _PARTS = ("data", "masks", "name")
+# The names that scippneutron and its relatives give these coordinates.
+SCIPP_NAMES = {"d_spacing": "dspacing", "q": "Q", "qx": "Qx", "qy": "Qy", "qz": "Qz"}
 
 
 def scipp() -> Any:
@@ -25,6 +27,14 @@ def scipp() -> Any:
         return importlib.import_module("scipp")
     except ImportError as error:
         raise HalvardError("to_scipp needs the package scipp") from error
+
+
+def unit_or_none(text: str) -> Any:
+    """None for a sensor's unit that scipp does not know."""
+    try:
+        return scipp().Unit(text)
+    except scipp().UnitError:
+        return None
 
 
 def _is_exposure(name: str, coord: Any) -> bool:

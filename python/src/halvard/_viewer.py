@@ -11,8 +11,12 @@ import time
 import urllib.parse
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Unpack
 
+import numpy as np
+
+from ._context import Context
+from ._curve import FORMATS, Curve, CurveOptions
 from ._errors import HalvardError, RefusedError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Histogram
@@ -44,6 +48,18 @@ def _histogram_path(name: str) -> str:
     return "/histograms/" + urllib.parse.quote(name, safe="")
 
 
+def _span(
+    run: int | None, last: int | None, since: int | None, pulses: tuple[int, int] | None
+) -> str:
+    given = {"run": run, "last": last, "since": since}
+    spans = [f"{word}:{number}" for word, number in given.items() if number is not None]
+    if pulses is not None:
+        spans.append(f"pulses:{pulses[0]}-{pulses[1]}")
+    if len(spans) > 1:
+        raise HalvardError("give only one of run, last, since and pulses")
+    return spans[0] if spans else "run"
+
+
 class Viewer:
     """The part of `Instrument` that needs only the right to watch.
 
@@ -62,6 +78,7 @@ class Viewer:
         """Its banks, sources, monitors and sensors, as in docs/api.md."""
         gateways.put_in_order(self.description["gateways"])
         self._banks = {bank["name"]: bank for bank in self.description["banks"]}
+        self._context = Context(gateways, self._path, self.description["pulse_hz"])
 
     def _get(self, path: str, **query: Any) -> Any:
         return json.loads(self._gateways.request(self._path + path, query))
@@ -340,13 +357,7 @@ class Viewer:
         "late", for the events that came after their pulses had closed, or "all".
         `stale` accepts old counts, as while the log is down.
         """
-        given = {"run": run, "last": last, "since": since}
-        spans = [f"{word}:{number}" for word, number in given.items() if number is not None]
-        if pulses is not None:
-            spans.append(f"pulses:{pulses[0]}-{pulses[1]}")
-        if len(spans) > 1:
-            raise HalvardError("give only one of run, last, since and pulses")
-        span = spans[0] if spans else "run"
+        span = _span(run, last, since, pulses)
         # Only a stale answer can be older than a picture that this client has had.
         after = self._pictured if stale else None
         query = {"sum": span, "era": era, "binning": binning, "after": after, "stale": stale}
@@ -356,8 +367,36 @@ class Viewer:
             self._learn_newest(histogram.seq)
         return histogram
 
+    def curve(self, histogram: str, **options: Unpack[CurveOptions]) -> Curve:
+        """A histogram less a `background`, over a `reference` or the solid angle, with its errors.
+
+        Its own sum is chosen as for `histogram`.
+        """
+        return Curve.from_picture(self._curve(histogram, dict(options)))
+
+    def save_curve(
+        self,
+        path: str | os.PathLike[str],
+        histogram: str,
+        *,
+        difc: float | Sequence[float] | None = None,
+        **options: Unpack[CurveOptions],
+    ) -> None:
+        """Saves a `curve` as CSV, xye, GSAS (.gsa), NXcanSAS (.h5) or ORSO (.ort), by its name."""
+        if (form := FORMATS.get(Path(path).suffix)) is None:
+            raise ValueError(f"the name of a curve's file must end in one of {', '.join(FORMATS)}")
+        Path(path).write_bytes(self._curve(histogram, {**options, "format": form, "difc": difc}))
+
+    def _curve(self, histogram: str, query: dict[str, Any]) -> bytes:
+        query["sum"] = _span(*(query.pop(key, None) for key in ("run", "last", "since", "pulses")))
+        if monitor := query.pop("monitor", None):
+            query["per"] = f"monitor:{monitor}"
+        lists = {key: ",".join(map(str, one)) or None for key, one in query.items() if np.ndim(one)}
+        path = f"{self._path}/curves/{urllib.parse.quote(histogram, safe='')}"
+        return self._gateways.request(path, query | lists)
+
     def _unpack(self, picture: bytes) -> Histogram:
-        histogram = Histogram.from_picture(picture, self._banks)
+        histogram = Histogram.from_picture(picture, self._banks, self._context)
         self._pictured = max(self._pictured, histogram.seq)
         return histogram
 

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "adapters/nexus/cansas.hpp"
 #include "base/error.hpp"
 #include "cluster/access/cluster_file.hpp"
 #include "cluster/access/descriptions.hpp"
@@ -198,7 +199,8 @@ std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
   const std::string& role = process.role;
   if (role == "log") return std::make_unique<LogProcess>(env, cluster);
   if (role == "archiver") return make_archiver(env, cluster, process);
-  if (role == "gateway") return gateway::make_gateway(env, cluster, process.index);
+  if (role == "gateway")
+    return gateway::make_gateway(env, cluster, process.index, nexus::curve_as_cansas);
   if (role == "exporter") return make_exporter_process(env, cluster, process);
   if (role == "node") return make_node_process(env, cluster, process);
 

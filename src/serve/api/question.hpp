@@ -70,6 +70,8 @@ struct Answer {
   uint64_t version = 1;
   /// For a CSV file, its run and pulses as a part of its name.
   std::string extent;
+  /// For the download of a curve.
+  std::shared_ptr<const Curve> curve;
 };
 
 /// Calls back once with the answer, unless the handle is dropped first.

@@ -80,6 +80,8 @@ std::string View::key() const {
   if (map) text += fmt::format(" map {} {}", layer, layers);
   if (span.part != RunPart::kOnTime) text += fmt::format(" {}", name_of(span.part));
   if (era) text += fmt::format(" era {}", *era);
+  if (places) text += " places";
+  if (curve) text += " curve " + curve->text;
   if (!region) return text;
   text += fmt::format(" {} {}", windows, region->bank);
   for (const Shape::Corner& corner : region->corners) {
@@ -89,10 +91,10 @@ std::string View::key() const {
 }
 
 View parse_view(const Instrument& instrument, const Json& json) {
-  const Fields fields(
-      json, "a view",
-      {"histogram", "sum", "part", "era", "binning", "bank", "x", "y", "width", "height", "columns",
-       "rows", "coarse", "region", "mask", "windows", "map", "layer", "layers"});
+  const Fields fields(json, "a view",
+                      {"histogram", "sum",     "part",   "era",     "binning", "bank",   "x",
+                       "y",         "width",   "height", "columns", "rows",    "coarse", "region",
+                       "mask",      "windows", "map",    "layer",   "layers",  "places", "curve"});
   View view{.histogram = fields.get<std::string>("histogram"),
             .span = parse_span(instrument, fields.get<std::string>("sum", "window")),
             .era = fields.maybe<Era>("era"),
@@ -107,11 +109,13 @@ View parse_view(const Instrument& instrument, const Json& json) {
             .map = fields.get("map", false),
             .layer = fields.get<uint32_t>("layer", 0),
             .layers = extent(fields, "layers"),
-            .mask = fields.get("mask", false)};
+            .mask = fields.get("mask", false),
+            .places = fields.get("places", false)};
+  if (const Json* curve = fields.find("curve")) view.curve = parse_recipe(*curve);
   if (const auto cause = check_name(view.histogram)) {
     throw Refusal(Status::kBadRequest, "'histogram' is no name: {:.200}", *cause);
   }
-  if (!view.map && (view.layer != 0 || view.layers != View::kAll))
+  if (!view.map && !view.curve && (view.layer != 0 || view.layers != View::kAll))
     throw Refusal(Status::kBadRequest, "only a 'map' has layers");
   if (view.era > kLastEra) throw Refusal(Status::kBadRequest, "'era' is at most {}", kLastEra);
   if (const auto bank = fields.maybe<std::string>("bank")) {
@@ -120,6 +124,13 @@ View parse_view(const Instrument& instrument, const Json& json) {
   view.windows = fields.get("windows", view.windows);
   if (const Json* region = fields.find("region")) view.region = parse_shape(instrument, *region);
   view.span.part = parse_part(fields.get<std::string>("part", "on_time"), view);
+  if (std::ranges::count(
+          std::array{view.mask, view.places, view.curve.has_value(), view.region.has_value()},
+          true) > 1 &&
+      (view.places || view.curve))
+    throw Refusal(Status::kBadRequest, "give only one of 'mask', 'places', 'curve' and 'region'");
+  if (view.curve && view.span.part == RunPart::kLate)
+    throw Refusal(Status::kBadRequest, "late events alone have no exposure, and so no curve");
   return view;
 }
 

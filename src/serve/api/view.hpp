@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "serve/api/curve.hpp"
 #include "serve/api/shape.hpp"
 
 namespace halvard::gateway {
@@ -64,6 +65,9 @@ struct View {
   std::optional<Shape> region;
   /// Wants the pixels that were masked during the sum, and not its cells.
   bool mask = false;
+  /// Wants every pixel's place during the sum, or a curve, and not its cells.
+  bool places = false;
+  std::optional<Recipe> curve;
   /// How many of a region's windows to list.
   uint32_t windows = 50;
 

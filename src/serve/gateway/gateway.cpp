@@ -50,8 +50,10 @@ Work give_revision(Env& /*env*/, LiveState& live, const Request& /*request*/,
 
 class Gateway final : public Role, Site {
  public:
-  Gateway(shell::RealEnv& env, const cluster::Cluster& cluster, uint32_t index)
+  Gateway(shell::RealEnv& env, const cluster::Cluster& cluster, uint32_t index,
+          WriteCanSas write_cansas)
       : env_(env),
+        write_cansas_(std::move(write_cansas)),
         file_(cluster),
         access_(env.access()),
         exposed_(cluster.exposed()),
@@ -216,6 +218,8 @@ class Gateway final : public Role, Site {
         Route{.name = "histograms",
               .has_argument = true,
               .answer = by_requests<&InstrumentRequests::picture>},
+        Route{.name = "curves", .has_argument = true, .answer = by_gateway<&Gateway::curve>},
+        Route{.name = "logs", .answer = by_requests<&InstrumentRequests::logs>},
         Route{.name = "orders", .answer = by_requests<&InstrumentRequests::orders>},
         Route{.name = "readings", .answer = by_requests<&InstrumentRequests::readings>},
         Route{.name = "ticket",
@@ -320,6 +324,10 @@ class Gateway final : public Role, Site {
     return service.requests().command(request, identify(request.token), std::move(respond));
   }
 
+  Work curve(InstrumentService& service, const Request& request, Respond respond) {
+    return service.requests().curve(request, write_cansas_, std::move(respond));
+  }
+
   Work reduction(InstrumentService& service, const Request& request, Respond respond) {
     return service.requests().reduction(request, identify(request.token), std::move(respond));
   }
@@ -339,6 +347,7 @@ class Gateway final : public Role, Site {
   }
 
   Env& env_;
+  WriteCanSas write_cansas_;
   cluster::ClusterFile file_;
   std::shared_ptr<const cluster::Cluster> cluster_;
   shell::Access& access_;
@@ -354,8 +363,8 @@ class Gateway final : public Role, Site {
 }  // namespace
 
 std::unique_ptr<Role> make_gateway(shell::RealEnv& env, const cluster::Cluster& cluster,
-                                   uint32_t index) {
-  return std::make_unique<Gateway>(env, cluster, index);
+                                   uint32_t index, WriteCanSas write_cansas) {
+  return std::make_unique<Gateway>(env, cluster, index, std::move(write_cansas));
 }
 
 }  // namespace halvard::gateway

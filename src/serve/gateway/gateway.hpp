@@ -4,6 +4,7 @@
 
 #include "cluster/access/cluster.hpp"
 #include "platform/real_env.hpp"
+#include "serve/gateway/curve_download.hpp"
 
 namespace halvard::gateway {
 
@@ -11,6 +12,6 @@ namespace halvard::gateway {
 /// handled on `env`'s thread, and each instrument's bins on a thread of its own, so that no work on
 /// bins delays a summary. `cluster` outlives it. Throws `Error` if it cannot listen.
 std::unique_ptr<Role> make_gateway(shell::RealEnv& env, const cluster::Cluster& cluster,
-                                   uint32_t index);
+                                   uint32_t index, WriteCanSas write_cansas);
 
 }  // namespace halvard::gateway

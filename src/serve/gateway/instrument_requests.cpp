@@ -5,6 +5,7 @@
 #include "serve/gateway/absent_sources.hpp"
 #include "serve/gateway/file_download.hpp"
 #include "serve/gateway/order_history.hpp"
+#include "serve/gateway/sensor_logs.hpp"
 #include "serve/gateway/window_readings.hpp"
 
 namespace halvard::gateway {
@@ -207,15 +208,29 @@ Work InstrumentRequests::runs(const Request& request, Respond respond) {
 Work InstrumentRequests::orders(const Request& request, Respond respond) {
   if (!log_) log_ = log::make_client(env_, cluster_.roster());
   return read_order_history(env_, *log_, *commands_, *instrument_, request,
-                            [respond = std::move(respond), ticket = take_ticket({.count = 1})](
-                                Response response) { respond(std::move(response)); });
+                            counted(std::move(respond)));
 }
 
 Work InstrumentRequests::readings(const Request& request, Respond respond) {
   if (!log_) log_ = log::make_client(env_, cluster_.roster());
-  return read_window_readings(env_, *log_, *instrument_, request,
-                              [respond = std::move(respond), ticket = take_ticket({.count = 1})](
-                                  Response response) { respond(std::move(response)); });
+  return read_window_readings(env_, *log_, *instrument_, request, counted(std::move(respond)));
+}
+
+Work InstrumentRequests::logs(const Request& request, Respond respond) {
+  if (!log_) log_ = log::make_client(env_, cluster_.roster());
+  return read_sensor_logs(env_, *log_, *instrument_, request, counted(std::move(respond)));
+}
+
+Work InstrumentRequests::curve(const Request& request, const WriteCanSas& write_cansas,
+                               Respond respond) {
+  return download_curve(env_, *instrument_, ask_, write_cansas, request,
+                        counted(std::move(respond)));
+}
+
+Respond InstrumentRequests::counted(Respond respond) {
+  return [respond = std::move(respond), ticket = take_ticket({.count = 1})](Response response) {
+    respond(std::move(response));
+  };
 }
 
 Work InstrumentRequests::ticket(const Request& request, Respond respond) {

@@ -10,6 +10,7 @@
 #include "platform/real_env.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/api/question.hpp"
+#include "serve/gateway/curve_download.hpp"
 #include "serve/gateway/reduction_desk.hpp"
 #include "serve/http/http.hpp"
 #include "storage/log/client.hpp"
@@ -40,6 +41,8 @@ class InstrumentRequests {
   Work runs(const Request& request, Respond respond);
   Work orders(const Request& request, Respond respond);
   Work readings(const Request& request, Respond respond);
+  Work logs(const Request& request, Respond respond);
+  Work curve(const Request& request, const WriteCanSas& write_cansas, Respond respond);
   /// The caller has checked the right to steer.
   Work ticket(const Request& request, Respond respond);
   /// The caller has checked that `giver` may steer.
@@ -53,6 +56,8 @@ class InstrumentRequests {
     size_t bytes = 0;
   };
   std::shared_ptr<void> take_ticket(Load share);
+  /// Counts it as a download until it has been answered.
+  Respond counted(Respond respond);
   void limit_rate(const shell::Principal& giver);
   Response download(const View& view, const Answer& answer);
 

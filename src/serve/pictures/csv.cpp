@@ -4,23 +4,10 @@
 #include <iterator>
 
 #include "model/instrument/histogram.hpp"
-#include "model/instrument/slicing.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
 namespace halvard::gateway {
 namespace {
-
-/// Of the cells whose first row is `y`. It is 0 if they join banks that differ in it.
-double divisor_of_row(std::span<const double> divisors, const Tile& tile, uint32_t y) {
-  if (divisors.size() == 1) return divisors.front();
-  if (tile.bank) return divisors[*tile.bank];
-  if (!tile.is_map) {
-    const size_t bank_rows = tile.grid.height / divisors.size();
-    const size_t last = (std::min(y + tile.step_y, tile.y + tile.height) - 1) / bank_rows;
-    divisors = divisors.first(last + 1).subspan(y / bank_rows);
-  }
-  return std::ranges::min(divisors) == std::ranges::max(divisors) ? divisors.front() : 0;
-}
 
 bool is_partly_masked(const Cells& cells, size_t cell) {
   if (!cells.partly_masked) return true;
@@ -85,7 +72,6 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
   const AxisColumns columns(spec, !cells.tiles.empty() && cells.tiles.front().is_map);
   std::string text = spec.axis ? columns.headings() : "bank,x,y";
   std::string row_text;
-  const bool by_slice = has_pulse_axis(spec);
   std::vector<double> along;
   text += !divisors.empty() ? ",counts,error,normalised,normalised_error\r\n" : ",counts,error\r\n";
   const auto out = std::back_inserter(text);
@@ -109,10 +95,9 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
       const auto value = static_cast<double>(count);
       fmt::format_to(out, ",{},{:.7g}", count, std::sqrt(value));
       if (!divisors.empty()) {
-        if (by_slice && x == tile.x)
+        if (x == tile.x)
           along = divisors_along(instrument, spec, divisors, tile, cell / tile.columns);
-        const double divisor =
-            by_slice ? along[cell % along.size()] : divisor_of_row(divisors, tile, y);
+        const double divisor = along[cell % along.size()];
         if (divisor > 0 && !is_partly_masked(cells, tile.offset + cell)) {
           fmt::format_to(out, ",{},{:.7g}", value / divisor, std::sqrt(value) / divisor);
         } else {

@@ -9,6 +9,7 @@
 
 #include "model/instrument/histogram.hpp"
 #include "serve/api/describe.hpp"
+#include "serve/api/json_object.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/pictures/in_parts.hpp"
 #include "serve/pictures/slice_divisors.hpp"
@@ -249,34 +250,38 @@ void reduce(const Summed& summed, Cells& cells) {
   });
 }
 
+Json describe(const Instrument& instrument, const HistogramSpec& spec, const Extent& extent,
+              uint64_t seq) {
+  const bool empty = extent.empty();
+  return json_object({{"seq", seq},
+                      {"histogram", describe(instrument, spec)},
+                      {"run", run_or_null(extent.run)},
+                      {"first_run", run_or_null(extent.first_run)},
+                      {"last_run", run_or_null(extent.last_run)},
+                      {"era", empty ? Json() : Json(era_of(extent.begin))},
+                      {"last_era", empty ? Json() : Json(era_of(extent.end - 1))},
+                      {"first_pulse", empty ? Json() : Json(id_of(extent.begin))},
+                      {"last_pulse", empty ? Json() : Json(id_of(extent.end - 1))},
+                      {"part", name_of(extent.part)},
+                      {"complete", extent.complete},
+                      {"exposure", describe(instrument, extent.exposure)}});
+}
+
 Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,
                      bool coarse, uint64_t seq) {
   const Figures figures = figures_of(cells.values);
   const size_t bits = std::bit_ceil(std::max<size_t>(8, std::bit_width(figures.high)));
   const bool log8 = coarse && bits > 8 && cells.values.size() > kAlwaysExactCells;
-  const Extent& extent = summed.extent;
-  const bool empty = extent.empty();
   Json partly_masked = cells.partly_masked ? Json::array() : Json();
   for (const BinRun& run : cells.partly_masked.value_or(std::vector<BinRun>()))
     partly_masked.push_back({run.begin, run.end - 1});
-  const Json header{{"seq", seq},
-                    {"histogram", describe(instrument, summed.spec)},
-                    {"run", run_or_null(extent.run)},
-                    {"first_run", run_or_null(extent.first_run)},
-                    {"last_run", run_or_null(extent.last_run)},
-                    {"era", empty ? Json() : Json(era_of(extent.begin))},
-                    {"last_era", empty ? Json() : Json(era_of(extent.end - 1))},
-                    {"first_pulse", empty ? Json() : Json(id_of(extent.begin))},
-                    {"last_pulse", empty ? Json() : Json(id_of(extent.end - 1))},
-                    {"part", name_of(extent.part)},
-                    {"complete", extent.complete},
-                    {"exposure", describe(instrument, extent.exposure)},
-                    {"divisors", describe_divisors(instrument, summed, cells.tiles.front())},
-                    {"partly_masked_cells", std::move(partly_masked)},
-                    {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
-                    {"total", figures.total},
-                    {"low", figures.low},
-                    {"high", figures.high}};
+  Json header = describe(instrument, summed.spec, summed.extent, seq);
+  header.update({{"divisors", describe_divisors(instrument, summed, cells.tiles.front())},
+                 {"partly_masked_cells", std::move(partly_masked)},
+                 {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
+                 {"total", figures.total},
+                 {"low", figures.low},
+                 {"high", figures.high}});
   std::string text = to_text(header);
   text.pop_back();
   text += fmt::format(R"(,"tiles":[{}]}})", describe_tiles(instrument, cells.tiles));

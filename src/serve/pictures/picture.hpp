@@ -50,6 +50,9 @@ std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
 /// Fills in the values of `cells`' tiles, reusing its memory.
 void reduce(const Summed& summed, Cells& cells);
 
+/// How the header of a picture or a curve begins.
+Json describe(const Instrument& instrument, const HistogramSpec& spec, const Extent& extent,
+              uint64_t seq);
 /// A picture as docs/api.md defines it, without the view's id.
 Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,
                      bool coarse, uint64_t seq);

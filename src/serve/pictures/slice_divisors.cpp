@@ -75,6 +75,18 @@ Json describe_cells(const Instrument& instrument, const HistogramSpec& spec,
   return cells;
 }
 
+/// Of the cells whose first row is `y`. It is 0 if they join banks that differ in it.
+double divisor_of_row(std::span<const double> divisors, const Tile& tile, uint32_t y) {
+  if (divisors.size() == 1) return divisors.front();
+  if (tile.bank) return divisors[*tile.bank];
+  if (!tile.is_map) {
+    const size_t bank_rows = tile.grid.height / divisors.size();
+    const size_t last = (std::min(y + tile.step_y, tile.y + tile.height) - 1) / bank_rows;
+    divisors = divisors.first(last + 1).subspan(y / bank_rows);
+  }
+  return std::ranges::min(divisors) == std::ranges::max(divisors) ? divisors.front() : 0;
+}
+
 }  // namespace
 
 std::vector<Exposure> slices_in(const Instrument& instrument, const Summed& summed) {
@@ -127,6 +139,7 @@ std::vector<double> divisors_for(const Normalisation& normalisation, const Instr
 std::vector<double> divisors_along(const Instrument& instrument, const HistogramSpec& spec,
                                    std::span<const double> divisors, const Tile& tile,
                                    uint32_t row) {
+  if (!has_pulse_axis(spec)) return {divisor_of_row(divisors, tile, tile.y + row * tile.step_y)};
   const std::vector<Axis> axes = spec.axes();
   const size_t slices = slice_count(spec);
   const size_t bank_bins = shape_of(instrument, spec).size() / (divisors.size() / slices);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "serve/api/describe.hpp"
+#include "serve/api/limits.hpp"
 #include "serve/api/masks.hpp"
 #include "serve/pictures/csv.hpp"
 #include "serve/pictures/partly_masked.hpp"
@@ -42,7 +43,8 @@ QueryEngine::QueryEngine(Env& env, log::Client& log, blobs::Client& blobs,
       runs_(env, log, instrument, follower_.frame_state(), orders_, [this] { make_all_due(); }),
       binnings_(env, log, instrument, follower_.frame_state(), orders_, [this] { make_all_due(); }),
       sums_(env, log, instrument, follower_, binnings_, window_bytes.value_or(0),
-            [this] { make_all_due(); }) {
+            [this] { make_all_due(); }),
+      geometry_(log, instrument, binnings_, [this] { make_all_due(); }) {
   if (with_bins_) early_.emplace(env, log, instrument, follower_);
   ticking_ = env_.after(0ms, [this] { tick(); });
 }
@@ -62,6 +64,11 @@ void QueryEngine::tick() {
   tell_status();
   // Looking at a question again also keeps its sum alive while the instrument is idle.
   make_all_due();
+  if (acceptances_.use_count() > 1) curved_at_ = env_.now();
+  if (env_.now() - curved_at_ > kLongLinger) {
+    acceptances_.reset();
+    geometry_.forget_tables();
+  }
   if (sums_.sum_bytes() != 0) return;
   cells_ = {};
   pictures_.clear();
@@ -176,6 +183,10 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
     return Answer{.body = Bytes::copy_of(to_text(*json))};
   }
   const View& view = *question.view;
+  if (view.curve || view.places) {
+    view.curve ? answer_with_curve(id, open) : answer_with_places(id, open);
+    return std::nullopt;
+  }
   if (view.span.kind == Span::Kind::kRun && !view.region) {
     const Summed* summed = sum_of_run(view, *open.runs);
     return summed != nullptr ? paint(id, open, *summed) : std::nullopt;

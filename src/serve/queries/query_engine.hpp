@@ -7,11 +7,14 @@
 
 #include "pipeline/frames/early_frames.hpp"
 #include "serve/api/question.hpp"
+#include "serve/curves/past_geometry.hpp"
 #include "serve/pictures/picture.hpp"
 #include "serve/pictures/sums.hpp"
 #include "serve/queries/run_query.hpp"
 
 namespace halvard::gateway {
+
+class Acceptances;
 
 /// Follows an instrument's bins and runs, and answers questions about them. It paints only in
 /// answer to a question, and in short turns, so that it keeps up with the frames under any load.
@@ -30,12 +33,19 @@ class QueryEngine {
   using QuestionId = uint64_t;
   /// The pixels that were masked for only a part of a sum, or null if they are not known.
   using PartlyMasked = const std::vector<PixelRange>*;
+  /// A run that a curve has beside its own sum.
+  struct OtherRun {
+    Question question;
+    std::optional<RunQuery> query;
+  };
   struct Open {
     Question question;
     std::function<void(Answer)> done;
     Instant asked_at;
     bool due = false;
     std::unique_ptr<RunQuery> runs;
+    std::map<RunId, OtherRun> other_runs;
+    std::shared_ptr<bool> life = std::make_shared<bool>();
     Pending formatting;
   };
 
@@ -54,6 +64,12 @@ class QueryEngine {
   std::optional<Answer> mask_of(const Question& question, const Summed& summed);
   Bytes picture_of(const View& view, const Summed& summed, uint64_t version);
   const Summed* sum_of_run(const View& view, RunQuery& runs);
+  // These four are in curve_answers.cpp.
+  const Summed* sum_for(Open& open, const View& view);
+  void answer_with_curve(QuestionId id, Open& open);
+  void answer_with_places(QuestionId id, Open& open);
+  /// `make` runs in the background, and whatever it throws is a refusal.
+  void answer_later(QuestionId id, Open& open, uint64_t version, std::function<Answer()> make);
   HistogramSpan span_in(const RunSummary& run, const View& view);
 
   Env& env_;
@@ -66,6 +82,10 @@ class QueryEngine {
   Runs runs_;
   Binnings binnings_;
   Sums sums_;
+  PastGeometry geometry_;
+  /// Null until a curve is asked for. Only background work touches it.
+  std::shared_ptr<Acceptances> acceptances_;
+  Instant curved_at_;
   std::shared_ptr<const Settings> told_settings_;
   QuestionId last_id_ = 0;
   std::map<QuestionId, Open> open_;

@@ -1,9 +1,9 @@
-import type { MaskHeader, PictureHeader, RegionHeader } from "./types";
+import type { CurveHeader, MaskHeader, PictureHeader, RegionHeader } from "./types";
 
 /** One binary message of the WebSocket. */
 export interface Packet {
   view: number;
-  header: PictureHeader | RegionHeader | MaskHeader;
+  header: PictureHeader | RegionHeader | MaskHeader | CurveHeader;
   cells: ArrayBuffer;
 }
 
@@ -25,6 +25,23 @@ export interface Picture extends PictureHeader {
 
 export function toPicture(header: PictureHeader, cells: ArrayBuffer): Picture {
   return { ...header, counts: decodeCells(header, cells) };
+}
+
+export interface Reduced extends CurveHeader {
+  values: Float32Array;
+  errors: Float32Array;
+  /** For each axis. */
+  edges: Float32Array[];
+}
+
+/** From a coarse view. */
+export function toReduced(header: CurveHeader, cells: ArrayBuffer): Reduced {
+  const numbers = new Float32Array(cells);
+  let next = 0;
+  const take = (count: number) => numbers.subarray(next, (next += count));
+  const size = header.axes.reduce((product, axis) => product * axis.cells, 1);
+  const [values, errors] = [take(size), take(size)];
+  return { ...header, values, errors, edges: header.axes.map((axis) => take(axis.cells + 1)) };
 }
 
 function decodeCells({ dtype, low, high }: PictureHeader, cells: ArrayBuffer): ArrayLike<number> {

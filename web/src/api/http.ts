@@ -13,6 +13,8 @@ const POLL_PATIENCE_MS = 3000;
 /** A command that has not left the page by then says so. */
 const UNSENT_NOTICE_MS = 1000;
 const UNSENT = "The command has not been sent yet. It will not be if you leave this page.";
+export const NO_ANSWER = "No gateway answers.";
+const UNANSWERED = "The command has been sent, and its answer has not come yet.";
 
 /** Kept for this tab only, and out of the address, so that a shared link carries no rights. */
 export const token = signal(sessionStorage.getItem(TOKEN_KEY));
@@ -147,7 +149,7 @@ export async function request(
   steering?: Steering,
 ): Promise<Reply> {
   const began = performance.now();
-  let cause = "No gateway answers.";
+  let cause = NO_ANSWER;
   let inDoubt = false;
   for (let limitMs = FIRST_TRY_MS; ; limitMs = Math.min(2 * limitMs, patienceMs)) {
     // However many gateways make a round long, the first has time for a slow answer.
@@ -179,9 +181,19 @@ export async function getJson<Answer>(
   return JSON.parse(await (await request(path, patienceMs, steering)).content.text()) as Answer;
 }
 
-async function getTicket(path: string): Promise<number> {
+/** Shows `text` for as long as a slow step takes. */
+async function telling<Result>(text: string, step: Promise<Result>): Promise<Result> {
   let notice: Notice | undefined;
-  const timer = setTimeout(() => (notice = notify("warn", UNSENT)), UNSENT_NOTICE_MS);
+  const timer = setTimeout(() => (notice = notify("warn", text)), UNSENT_NOTICE_MS);
+  try {
+    return await step;
+  } finally {
+    clearTimeout(timer);
+    if (notice) dismiss(notice);
+  }
+}
+
+async function getTicket(path: string): Promise<number> {
   unsent.value++;
   try {
     // The viewer has been told that it will be sent, so an outage of any length is waited out.
@@ -194,21 +206,23 @@ async function getTicket(path: string): Promise<number> {
     }
   } finally {
     unsent.value--;
-    clearTimeout(timer);
-    if (notice) dismiss(notice);
   }
 }
 
 /** Gives a command. However often it has to be sent, it takes effect once. */
 export async function giveCommand(instrument: string, command: Command): Promise<CommandReply> {
-  const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
   const path = instrumentPath(instrument);
   const query =
     command.command === "close_source" ? `?source=${encodeURIComponent(command.name)}` : "";
-  const ticket = await getTicket(`${path}/ticket${query}`);
-  const body = JSON.stringify({ ...command, ticket, id: Number(random >> 12n) + 1 });
+  const ticket = await telling(UNSENT, getTicket(`${path}/ticket${query}`));
+  return post(`${path}/commands`, { ...command, ticket });
+}
+
+export async function post<Answer>(path: string, order: object): Promise<Answer> {
+  const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
+  const body = JSON.stringify({ ...order, id: Number(random >> 12n) + 1 });
   try {
-    return await getJson(`${path}/commands`, PATIENCE_MS, { body });
+    return await telling(UNANSWERED, getJson<Answer>(path, PATIENCE_MS, { body }));
   } catch (error) {
     if (error instanceof Refused) throw error;
     throw new Unavailable(`${describeError(error)} The command may still take effect.`);

@@ -63,6 +63,21 @@ export interface Binning extends Histogram {
   last_pulse: Pulse;
 }
 
+export interface Reduction extends Histogram {
+  state: "pending" | "done" | "failed";
+  progress: number;
+  error: string | null;
+  options: {
+    masked_ids?: number;
+    veto_mask?: number;
+    parts?: string[];
+    seconds?: OpenRange;
+    sensors?: Record<string, OpenRange>;
+  };
+}
+
+export type OpenRange = [low: number | null, high: number | null];
+
 export interface Bank {
   name: string;
   width: number;
@@ -170,6 +185,7 @@ export interface Run extends RunDetails {
   omissions: { source: string; count: number; latest: string }[];
   deleted?: { by: string; time_ns: number };
   histograms: Binning[];
+  reductions?: Reduction[] | null;
   audit: "pending" | "equal" | "different" | "impossible";
   recount: { equal: boolean } | null;
 }
@@ -283,7 +299,10 @@ export interface View {
   region?: Shape;
   windows?: number;
   mask?: boolean;
+  curve?: Recipe;
 }
+
+export type Recipe = Record<string, string | number | boolean>;
 
 export interface Tile {
   bank: string | null;
@@ -337,6 +356,14 @@ export interface PictureHeader extends Extent {
   low: number;
   high: number;
   tiles: Tile[];
+}
+
+export interface CurveHeader extends Extent {
+  seq: number;
+  histogram: Histogram;
+  axes: { name: string; unit: string; logarithmic: boolean; cells: number }[];
+  unit: string;
+  notes: string[];
 }
 
 export interface RegionHeader {

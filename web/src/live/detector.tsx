@@ -10,14 +10,13 @@ import { countsUnit, divisor, divisorIn, exposureOf, hasGaps, NO_EXPOSURE } from
 import { adjust, MAX_REGIONS, route } from "../model/route";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
-import { Menu, named, Switch, type Option } from "../parts/controls";
+import { Menu, named, ScaleSwitch, Switch, type Option } from "../parts/controls";
 import { Coverage, Empty, Panel } from "../parts/panel";
 import { Painter } from "../plot/colours";
 import { layOut, maskedPieces, pixelId, pixelsAmong, type Pane } from "../plot/layout";
 import { drawScene, type Outline } from "../plot/scene";
 import { prepare, regionName, seriesColour, THEME } from "../plot/theme";
 import { useGestures, type Tool } from "./gestures";
-import { ScaleSwitch } from "./spectrum";
 
 /** At a byte a cell and 10 Hz, this leaves a quarter of a viewer's 2 MB/s for the spectra. */
 const MAX_CELLS = 150_000;
@@ -196,7 +195,8 @@ export function Detector({ session }: { session: Session }) {
     const chosen = banks.filter((candidate) => candidate.name === bank);
     return layOut(chosen.length > 0 ? chosen : banks, size, zoom);
   }, [banks, bank, size, String(zoom)]);
-  const image = session.histograms.value?.find((histogram) => histogram.axis === null);
+  const images = session.histograms.value?.filter((histogram) => histogram.axis === null) ?? [];
+  const image = images.find((one) => one.name === route.value.image) ?? images[0];
   const whole = image ? session.viewOf(image.name) : null;
   const view = whole && size.width > 0 && panes.length > 0 ? viewOf(panes, whole) : null;
   const mask = useMask(session, whole);
@@ -217,6 +217,14 @@ export function Detector({ session }: { session: Session }) {
   const controls = (
     <>
       <DetectorControls banks={banks} tool={tool} onTool={setTool} />
+      {images.length > 1 && (
+        <Menu
+          label="Image"
+          options={named(images)}
+          value={image?.name}
+          onChange={(chosen) => adjust({ image: chosen })}
+        />
+      )}
       <BinningMenu session={session} name={image?.name} />
     </>
   );

@@ -1,6 +1,6 @@
 // What the pointer does on the detector image.
 
-import { useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Point, Rectangle, Shape } from "../api/types";
 import { useKey, type Size } from "../model/hooks";
 import { adjust, MAX_CORNERS } from "../model/route";
@@ -55,7 +55,7 @@ function pan({ pane, start }: Drag, place: Point): void {
 }
 
 /** A polygon that is drawn by clicking its corners. */
-function usePolygon(onShape: (shape: Shape) => void) {
+function usePolygon(tool: Tool, onShape: (shape: Shape) => void) {
   const [shape, setShape] = useState<{ bank: string; polygon: Point[] } | null>(null);
   const cancel = () => setShape(null);
   const finish = () => {
@@ -76,6 +76,7 @@ function usePolygon(onShape: (shape: Shape) => void) {
       setShape({ bank: pane.bank.name, polygon: [...corners, toTenths(pane.toBank(place))] });
     }
   };
+  useLayoutEffect(cancel, [tool]);
   useKey("Enter", finish);
   useKey("Escape", cancel);
   return { shape, click, finish };
@@ -90,7 +91,7 @@ export function useGestures(
 ) {
   const [pointer, setPointer] = useState<Point | null>(null);
   const drag = useRef<Drag | null>(null);
-  const polygon = usePolygon(onShape);
+  const polygon = usePolygon(tool, onShape);
   const paneAt = (place: Point) => panes.find((pane) => pane.holds(place));
   const dragged = ({ pane, start }: Drag, place: Point) => ({
     bank: pane.bank.name,

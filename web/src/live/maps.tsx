@@ -1,95 +1,100 @@
 // A histogram with several axes: a map of its last two, and the cuts along each of those.
 
-import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import type { Picture } from "../api/decode";
-import type { Axis, Histogram, Point, Rectangle, View } from "../api/types";
+import type { Axis, Histogram, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { measured } from "../model/format";
-import { usePicture, useSize } from "../model/hooks";
+import { usePicture, usePictures } from "../model/hooks";
 import {
   axesOf,
   countsUnit,
   divisorIn,
   edge,
+  isOfPulse,
   quantityOf,
+  rowOf,
   sliceDivisors,
   whyNoRate,
 } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
-import { Menu, named } from "../parts/controls";
+import { Menu, named, ScaleSwitch, Tick } from "../parts/controls";
 import { Coverage, Empty, Panel } from "../parts/panel";
 import { Painter } from "../plot/colours";
-import { binAt, drawMap } from "../plot/map";
-import { prepare, THEME } from "../plot/theme";
-import { MAX_POINTS, pixelsOf, ScaleSwitch, SpectrumPlot } from "./spectrum";
+import { MapCanvas } from "../plot/map-canvas";
+import { THEME } from "../plot/theme";
+import { MAX_POINTS, pixelsOf, SpectrumPlot } from "./spectrum";
 
+/** More slices than this are shown side by side with neighbours together. */
+const MAX_APART = 6;
 /** A larger map is shown with neighbouring bins together, until it is zoomed. */
 const MAX_CELLS = { columns: 512, rows: 256 };
 
-function between([x, y]: Point, [otherX, otherY]: Point): Rectangle {
-  return [
-    Math.min(x, otherX),
-    Math.min(y, otherY),
-    Math.abs(x - otherX) + 1,
-    Math.abs(y - otherY) + 1,
-  ];
+/** Each cell's counts over its exposure. The painter makes a mean of that over the cell's bins. */
+function ratesOf(picture: Picture, per: string | undefined): Float32Array | null {
+  const [tile] = picture.tiles;
+  const ofCell = sliceDivisors(picture, per);
+  const common = divisorIn(picture, tile?.bank ?? null, per);
+  if (!tile || !(ofCell ?? common)) return null;
+  const [up, across] = axesOf(picture.histogram).slice(-2).map(isOfPulse);
+  return Float32Array.from(picture.counts, (count, cell) => {
+    if (!ofCell) return count / common;
+    const [row, column] = [Math.floor(cell / tile.columns), cell % tile.columns];
+    const high = up ? Math.min(tile.step_y, tile.height - row * tile.step_y) : 1;
+    const wide = across ? Math.min(tile.step_x, tile.width - column * tile.step_x) : 1;
+    return ofCell(cell) && (count * high * wide) / ofCell(cell);
+  });
 }
 
-function MapPlot({ picture, error }: { picture: Picture | null; error: string | null }) {
+/** Its maps share one colour scale. */
+function MapPlot({ pictures, titles }: { pictures: Picture[]; titles: string[] }) {
   const { per, colours = "log", extremes } = route.value;
-  const area = useRef<HTMLDivElement>(null);
-  const canvas = useRef<HTMLCanvasElement>(null);
-  const size = useSize(area);
-  const [drag, setDrag] = useState<[Point, Point] | null>(null);
   const painter = useMemo(() => new Painter(), []);
-  const painting = useMemo(() => {
-    const colouring = { log: colours === "log", trim: !extremes };
-    const ofCell = picture && sliceDivisors(picture, per);
-    if (ofCell) {
-      const counts = Float32Array.from(
-        picture.counts,
-        (count, cell) => ofCell(cell) && count / ofCell(cell),
-      );
-      return painter.paint({ ...picture, counts }, () => 1, colouring);
-    }
-    return (
-      picture && painter.paint(picture, ({ bank }) => divisorIn(picture, bank, per), colouring)
-    );
-  }, [picture, per, colours, extremes]);
-  useLayoutEffect(() => {
-    const context = prepare(canvas.current, size);
-    const [up, across] = axesOf(picture?.histogram ?? {}).slice(-2);
-    const unit = `${countsUnit(per)} per bin`;
-    if (context && painting && up && across)
-      drawMap(context, size, { painting, up, across, unit, draft: drag && between(...drag) });
-  }, [painting, size, drag]);
-  const tile = picture?.tiles[0];
-  const under = ({ offsetX, offsetY }: PointerEvent): Point =>
-    tile ? binAt(size, tile, [offsetX, offsetY]) : [0, 0];
-  const blank = picture && painting?.tiles.length === 0 && whyNoRate(picture);
+  const paintings = useMemo(() => {
+    const counts = new Float32Array(pictures.reduce((sum, one) => sum + one.counts.length, 0));
+    let next = 0;
+    const tiles = pictures.flatMap((picture) => {
+      const [rates, offset] = [ratesOf(picture, per), next];
+      if (!rates) return [];
+      counts.set(rates, offset);
+      next += rates.length;
+      return picture.tiles.map((tile) => ({ ...tile, offset }));
+    });
+    const all = painter.paint({ tiles, counts }, () => 1, {
+      log: colours === "log",
+      trim: !extremes,
+    });
+    return all.tiles.map((tile) => ({ scale: all.scale, tiles: [tile] }));
+  }, [...pictures, per, colours, extremes]);
+  const [first] = pictures;
+  const [up, across] = axesOf(first?.histogram ?? {}).slice(-2);
+  if (!first || !up || !across || paintings.length < pictures.length)
+    return <Empty>{first && whyNoRate(first)}</Empty>;
+  const scene = { up, across, unit: `${countsUnit(per)} per bin`, seq: first.seq };
   return (
-    <div class="chart" ref={area}>
-      <canvas
-        class="fill"
-        ref={canvas}
-        data-seq={picture?.seq}
-        onPointerDown={(event) => {
-          event.currentTarget.setPointerCapture(event.pointerId);
-          setDrag([under(event), under(event)]);
-        }}
-        onPointerMove={(event) => setDrag(drag && [drag[0], under(event)])}
-        onPointerUp={() => {
-          if (drag && String(drag[0]) !== String(drag[1])) adjust({ area: between(...drag) });
-          setDrag(null);
-        }}
-        onPointerCancel={() => setDrag(null)}
-        onDblClick={() => adjust({ area: undefined })}
-      />
-      {(error ?? blank) && <Empty>{error ?? blank}</Empty>}
+    <div class={`slices ${paintings.length > 1 ? "several" : ""}`}>
+      {paintings.map((painting, index) => (
+        <div class="strip">
+          {paintings.length > 1 && (
+            <div class="legend">
+              <span>{titles[index]}</span>
+            </div>
+          )}
+          <MapCanvas {...scene} painting={painting} onZoom={(area) => adjust({ area })} />
+        </div>
+      ))}
     </div>
   );
+}
+
+/** Such as "Period 1", or "temperature 100 to 120 K". */
+function sliceName(axis: Axis, first: number, bins: number): string {
+  const { label, unit } = quantityOf(axis);
+  const counted = axis.quantity === "period" || axis.quantity === "group";
+  const ends = [first, first + bins - (counted ? 1 : 0)].map((bin) => measured(edge(axis, bin), 5));
+  return `${label} ${[...new Set(ends)].join(" to ")} ${unit}`.trim();
 }
 
 /** A map's one column, as a spectrum. */
@@ -108,25 +113,40 @@ function turned(picture: Picture): Picture {
 
 function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis[] }) {
   const { name, banks } = session.description;
-  const [upright, setUpright] = useState(false);
-  const whole = { ...view, ...(upright ? { columns: 1 } : { rows: 1 }) };
+  const [way, setWay] = useState<"across" | "upright" | "apart">("across");
+  const upright = way === "upright";
+  const whole = {
+    ...view,
+    ...(upright ? { columns: 1 } : { rows: way === "apart" ? MAX_APART : 1 }),
+  };
   const { value, error } = usePicture(session, { columns: MAX_POINTS, rows: MAX_POINTS, ...whole });
-  const shown = useMemo(() => {
+  const [shown, ...others] = useMemo(() => {
+    const [tile, up] = [value?.tiles[0], axes.at(-2)];
     // The cut along the other axis stays until this one has come.
-    if (value?.tiles[0]?.[upright ? "columns" : "rows"] !== 1) return null;
-    return upright ? turned(value) : value;
-  }, [value, upright]);
+    if (!value || !tile || !up || (upright ? tile.columns > 1 : tile.rows > (whole.rows ?? 1)))
+      return [];
+    return Array.from({ length: upright ? 1 : tile.rows }, (_, row) => ({
+      value: upright ? turned(value) : rowOf(value, row),
+      error: null,
+      label: sliceName(
+        up,
+        tile.y + row * tile.step_y,
+        Math.min(tile.step_y, tile.height - row * tile.step_y),
+      ),
+    }));
+  }, [value, way]);
   const along = (index: number) => `Along ${axes.map(quantityOf).at(index)?.label ?? ""}`;
   const controls = (
     <>
-      <Menu
+      <Menu<typeof way>
         label="Direction"
         options={[
-          [false, along(-1)],
-          [true, along(-2)],
+          ["across", along(-1)],
+          ["upright", along(-2)],
+          ["apart", "Slices side by side"],
         ]}
-        value={upright}
-        onChange={setUpright}
+        value={way}
+        onChange={setWay}
       />
       <span class="muted">the sum across what the map shows</span>
     </>
@@ -139,7 +159,9 @@ function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis
   return (
     <Panel title="Cut" controls={controls} downloads={downloads ?? undefined}>
       <SpectrumPlot
-        loading={{ value: shown, error, banks }}
+        loading={{ value: shown?.value ?? null, error, banks }}
+        label={shown?.label}
+        others={others}
         colour={THEME.accent}
         log={route.value.counts === "log"}
       />
@@ -179,16 +201,18 @@ function Layers({ axis }: { axis: Axis }) {
   }, [first, last, JSON.stringify(axis)]);
 }
 
-function MapAndCut({
-  session,
-  all,
-  histogram,
-}: {
-  session: Session;
-  all: Histogram[];
-  histogram: Histogram;
-}) {
-  const { area, layers, per, colours = "log" } = route.value;
+function slicesOf(view: View, [first, last]: [number, number]) {
+  const step = Math.ceil((last - first + 1) / MAX_APART);
+  return Array.from({ length: Math.ceil((last - first + 1) / step) }, (_, index) => {
+    const layer = first + index * step;
+    const layers = Math.min(step, last + 1 - layer);
+    return { ...view, columns: 128, rows: 128, coarse: true, layer, layers };
+  });
+}
+
+function MapAndCut(props: { session: Session; all: Histogram[]; histogram: Histogram }) {
+  const { session, all, histogram } = props;
+  const { area, layers, apart, per, colours = "log" } = route.value;
   const { name } = session.description;
   const axes = axesOf(histogram);
   const outer = axes.at(-3);
@@ -200,6 +224,10 @@ function MapAndCut({
     ...(outer && layers && { layer: layers[0], layers: layers[1] - layers[0] + 1 }),
   };
   const { value: picture, error } = usePicture(session, { ...view, ...MAX_CELLS, coarse: true });
+  const slices = outer && apart ? slicesOf(view, layers ?? [0, outer.bins - 1]) : [];
+  const sliced = usePictures(session, slices).map(({ value }) => value);
+  const pictures = (slices.length > 0 ? sliced : [picture]).filter((one) => one !== null);
+  const titles = outer ? slices.map((one) => sliceName(outer, one.layer, one.layers)) : [];
   const controls = (
     <>
       <Menu
@@ -211,6 +239,9 @@ function MapAndCut({
       <BinningMenu session={session} name={histogram.name} />
       <ScaleSwitch value={colours} onChange={(chosen) => adjust({ colours: chosen })} />
       {outer && <Layers axis={outer} />}
+      {outer && (
+        <Tick label="Side by side" value={apart} onChange={(on) => adjust({ apart: on })} />
+      )}
       {area && <button onClick={() => adjust({ area: undefined })}>Zoom out</button>}
       <span class="muted">{pixelsOf(histogram, view.bank)}</span>
     </>
@@ -223,7 +254,11 @@ function MapAndCut({
   return (
     <>
       <Panel title="Map" class="maps" controls={controls} downloads={downloads ?? undefined}>
-        <MapPlot picture={picture} error={error} />
+        {pictures.length < Math.max(slices.length, 1) ? (
+          <Empty>{error}</Empty>
+        ) : (
+          <MapPlot pictures={pictures} titles={titles} />
+        )}
         <footer>
           <Coverage picture={picture} />
           <span>Drag to zoom and cut</span>

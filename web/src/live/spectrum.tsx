@@ -1,9 +1,9 @@
-import { useLayoutEffect, useMemo, useState } from "preact/hooks";
+import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Picture } from "../api/decode";
 import type { Axis, Bank, Histogram, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { withUnit } from "../model/format";
-import { usePicture, type Loading } from "../model/hooks";
+import { usePicture, usePictures, type Loading } from "../model/hooks";
 import {
   axesOf,
   binsWithin,
@@ -16,26 +16,21 @@ import {
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
-import { Menu, named, Switch, type Option } from "../parts/controls";
+import { CompareField } from "../parts/compare-field";
+import { Menu, named, ScaleSwitch, Tick } from "../parts/controls";
 import { Coverage, Empty, Panel, type Downloads } from "../parts/panel";
-import { Chart, type ChartProps } from "../plot/chart";
-import { THEME } from "../plot/theme";
+import { Chart, Legend, type ChartProps } from "../plot/chart";
+import { seriesColour, THEME } from "../plot/theme";
+import { CurvePlot, useCurve } from "./curve-plot";
 
 /** A longer spectrum is shown with neighbouring bins together, until it is zoomed. */
 export const MAX_POINTS = 2048;
 
-type Scale = "linear" | "log";
-const SCALES: Option<Scale>[] = [
-  ["linear", "Linear"],
-  ["log", "Log"],
-];
-
-export function ScaleSwitch(props: { value: Scale; onChange: (scale: Scale) => void }) {
-  return <Switch label="Scale" options={SCALES} {...props} />;
-}
-
 interface PlotProps {
   loading: Loading<Picture> & { banks: Bank[] };
+  label?: string;
+  /** They are laid over it. */
+  others?: (Loading<Picture> & { label: string })[];
   colour: string;
   log?: boolean;
   onZoom?: ChartProps["onZoom"];
@@ -43,10 +38,23 @@ interface PlotProps {
 
 export function SpectrumPlot({ loading: { value: picture, error, banks }, ...look }: PlotProps) {
   const { per } = route.value;
+  const { others = [] } = look;
   const traces = useMemo(() => {
     const curve = picture && toSpectrum(picture, banks, per);
-    return curve ? [{ label: "", colour: look.colour, curve }] : [];
-  }, [picture, per, look.colour]);
+    if (!curve) return [];
+    const overlaid = others.map((other, index) => {
+      const its = other.value && toSpectrum(other.value, banks, per);
+      const fits = its?.x.length === curve.x.length && its.x.every((x, at) => x === curve.x[at]);
+      const cause =
+        other.error ?? (other.value && (its ? "It has other bins." : whyNoRate(other.value)));
+      return {
+        label: fits || !cause ? other.label : `${other.label}: ${cause}`,
+        colour: seriesColour(index),
+        curve: fits ? its : { ...curve, y: curve.y.map(() => null) },
+      };
+    });
+    return [{ label: look.label ?? "", colour: look.colour, curve }, ...overlaid];
+  }, [picture, per, look.colour, ...others.flatMap((one) => [one.value, one.error])]);
   const axis = picture?.histogram.axis;
   const tile = picture?.tiles[0];
   if (!axis || !tile) return <Empty>{error}</Empty>;
@@ -54,13 +62,16 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
   const { label, unit } = quantityOf(axis);
   const range: [number, number] = [edge(axis, tile.x), edge(axis, tile.x + tile.width)];
   return (
-    <Chart
-      traces={traces}
-      style="steps"
-      x={{ label: withUnit(label, unit), range, log: axis.logarithmic }}
-      y={{ label: `${countsUnit(per)} per bin`, log: look.log, fromZero: true }}
-      onZoom={look.onZoom}
-    />
+    <>
+      <Legend traces={traces} />
+      <Chart
+        traces={traces}
+        style="steps"
+        x={{ label: withUnit(label, unit), range, log: axis.logarithmic }}
+        y={{ label: `${countsUnit(per)} per bin`, log: look.log, fromZero: true }}
+        onZoom={look.onZoom}
+      />
+    </>
   );
 }
 
@@ -114,14 +125,36 @@ export function pixelsOf({ monitor, region_pixels, banks }: Histogram, bank?: st
   return monitor ?? bank ?? (banks.join(", ") || "all banks");
 }
 
+function useOtherRuns(session: Session, view: View | null, histogram: Histogram | undefined) {
+  const { compare = [], per } = route.value;
+  const byBank = per !== undefined && !view?.bank && histogram?.groups_per_bank;
+  const shape = { columns: MAX_POINTS, rows: byBank ? session.description.banks.length : 1 };
+  const views = view ? compare.map((run) => ({ ...view, ...shape, sum: `run:${run}` })) : [];
+  return usePictures(session, views).map((one, at) => ({ ...one, label: `Run ${compare[at]}` }));
+}
+
 export function Spectrum({ session }: { session: Session }) {
-  const { range, counts = "linear" } = route.value;
+  const { range, per, compare = [], subtract, counts = "linear" } = route.value;
   const histogram = chosenSpectrum(session);
   const bank = histogram?.groups_per_bank ? route.value.bank : undefined;
   const axis = useShownAxis(session, histogram);
   const part = axis && range && binsWithin(axis, range);
   const view = histogram && (part || !range) ? { histogram: histogram.name, bank, ...part } : null;
-  const { loading, downloads } = useSpectrum(session, view);
+  const subtracting = subtract && compare.length > 0;
+  const { loading, downloads } = useSpectrum(session, subtracting ? null : view);
+  const others = useOtherRuns(session, subtracting ? null : view, histogram);
+  const recipe = { background: compare.join(), per: per ?? "charge", density: true };
+  const difference = useCurve(
+    session,
+    subtracting && view ? { ...view, ...session.viewOf(view.histogram), curve: recipe } : null,
+  );
+  const binning = useRef(histogram?.id);
+  useLayoutEffect(() => {
+    const rebinned = binning.current !== undefined && binning.current !== histogram?.id;
+    if (rebinned && part && part.width <= 2) adjust({ range: undefined });
+    binning.current = histogram?.id;
+  }, [histogram?.id]);
+  const onZoom = (chosen?: [number, number]) => adjust({ range: chosen });
   const controls = histogram && (
     <>
       <Menu
@@ -132,10 +165,21 @@ export function Spectrum({ session }: { session: Session }) {
       />
       <BinningMenu session={session} name={histogram.name} />
       <ScaleSwitch value={counts} onChange={(scale) => adjust({ counts: scale })} />
+      <CompareField />
+      {compare.length > 0 && (
+        <Tick label="Subtract" value={subtract} onChange={(on) => adjust({ subtract: on })} />
+      )}
       {range && <button onClick={() => adjust({ range: undefined })}>Zoom out</button>}
       <span class="muted">{pixelsOf(histogram, bank)}</span>
     </>
   );
+  if (subtracting) {
+    return (
+      <Panel title="Spectrum" controls={controls} downloads={difference.downloads}>
+        <CurvePlot curves={difference.curves} log={counts === "log"} onZoom={onZoom} />
+      </Panel>
+    );
+  }
   return (
     <Panel title="Spectrum" controls={controls} downloads={downloads}>
       {session.histograms.value && !histogram ? (
@@ -145,7 +189,9 @@ export function Spectrum({ session }: { session: Session }) {
           loading={loading}
           colour={THEME.accent}
           log={counts === "log"}
-          onZoom={(chosen) => adjust({ range: chosen })}
+          onZoom={onZoom}
+          label="Shown"
+          others={others}
         />
       )}
       <footer>

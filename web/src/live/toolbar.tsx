@@ -1,11 +1,14 @@
+import { useState } from "preact/hooks";
 import { adjust, route, type Route } from "../model/route";
 import type { Session } from "../model/session";
+import { CurveDialog } from "../pages/curve-dialog";
 import { Switch, type Option } from "../parts/controls";
 
 const MAX_SECONDS = 60;
-const DEFAULT_SECONDS = 10;
+/** Of the last sliding sum that was shown. */
+let seconds = 10;
 
-function sumOptions(sum: string, seconds: number): Option<string>[] {
+function sumOptions(sum: string): Option<string>[] {
   const options: Option<string>[] = [
     ["window", "Current window"],
     [`last:${seconds}`, `Last ${seconds} s`],
@@ -19,10 +22,20 @@ function sumOptions(sum: string, seconds: number): Option<string>[] {
 }
 
 /** Chooses what every plot of this page adds up, and what it is divided by. */
+function CurveButton({ session }: { session: Session }) {
+  const [reducing, setReducing] = useState(false);
+  return (
+    <>
+      <button onClick={() => setReducing(true)}>Reduced curve</button>
+      {reducing && <CurveDialog session={session} onClose={() => setReducing(false)} />}
+    </>
+  );
+}
+
 export function Toolbar({ session }: { session: Session }) {
   const sum = session.sum.value;
   const sliding = sum.startsWith("last:");
-  const seconds = sliding ? Number(sum.slice("last:".length)) : DEFAULT_SECONDS;
+  if (sliding) seconds = Number(sum.slice("last:".length));
   const monitors = session.description.monitors.map((name): Option<string> => [
     `monitor:${name}`,
     `Per ${name}`,
@@ -41,7 +54,7 @@ export function Toolbar({ session }: { session: Session }) {
       <span class="muted">Show</span>
       <Switch
         label="Sum"
-        options={sumOptions(sum, seconds)}
+        options={sumOptions(sum)}
         value={sum}
         onChange={(chosen) =>
           adjust({ sum: chosen, era: chosen === sum ? route.value.era : undefined })
@@ -85,6 +98,7 @@ export function Toolbar({ session }: { session: Session }) {
         value={route.value.per}
         onChange={(per) => adjust({ per })}
       />
+      <CurveButton session={session} />
     </div>
   );
 }

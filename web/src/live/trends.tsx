@@ -7,7 +7,7 @@ import { eventRate, Grouping, sensorMean } from "../model/series";
 import type { Session } from "../model/session";
 import { Switch, type Option } from "../parts/controls";
 import { Panel } from "../parts/panel";
-import { Chart } from "../plot/chart";
+import { Chart, useZoom } from "../plot/chart";
 import { seriesColour, THEME } from "../plot/theme";
 
 const MAX_SENSOR_PLOTS = 3;
@@ -77,6 +77,7 @@ export function Trends({ session }: { session: Session }) {
   const { name, sensors } = session.description;
   const shown = route.value.sensors ?? sensors.slice(0, 1).map((sensor) => sensor.name);
   const grouping = Grouping.byTime(session.span(spanSeconds()), spanSeconds());
+  const { range, onZoom, button } = useZoom(grouping.range);
   const strips = [
     { label: "Count rate (events/s)", colour: THEME.accent, measure: eventRate },
     ...sensors
@@ -99,7 +100,7 @@ export function Trends({ session }: { session: Session }) {
   const saveCsv = () => saveWindows(session);
   const downloads = { name: [name, "trends"], extent: () => extentOf(grouping.slots), saveCsv };
   return (
-    <Panel title="Rate and sensors" class="trends" controls={span} downloads={downloads}>
+    <Panel title="Rate and sensors" class="trends" controls={[span, button]} downloads={downloads}>
       <div class="strips">
         {strips.map(({ label, colour, measure }, index) => (
           <div class="strip" key={label}>
@@ -109,8 +110,9 @@ export function Trends({ session }: { session: Session }) {
             <Chart
               traces={[{ label, colour, curve: grouping.curve(measure) }]}
               style="line"
-              x={{ range: grouping.range, time: true, hidden: index < strips.length - 1 }}
+              x={{ range, time: true, hidden: index < strips.length - 1 }}
               y={{ fromZero: index === 0 }}
+              onZoom={onZoom}
             />
           </div>
         ))}

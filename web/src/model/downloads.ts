@@ -21,12 +21,21 @@ function fileName(words: string[], extension: string): string {
 /** Saves a view at full resolution, as the gateway writes it and names it by its pulses. */
 export function saveHistogram(instrument: string, view: View, per?: string): void {
   const { histogram, ...options } = view;
-  const query = new URLSearchParams({ format: "csv" });
-  for (const [key, value] of Object.entries({ ...options, normalise: per })) {
-    if (typeof value === "string" || typeof value === "number") query.set(key, String(value));
-    else if (key === "map" && value === true) query.set(key, "true");
+  saveAnswer(instrument, "histograms", histogram, { ...options, format: "csv", normalise: per });
+}
+
+export function saveCurve(instrument: string, view: View, format: string, difc?: string): void {
+  const { histogram, curve, ...options } = view;
+  saveAnswer(instrument, "curves", histogram, { ...options, ...curve, format, difc });
+}
+
+function saveAnswer(instrument: string, kind: string, histogram: string, options: object): void {
+  const query = new URLSearchParams();
+  for (const [key, value] of Object.entries(options)) {
+    if (typeof value === "string" || typeof value === "number" || value === true)
+      query.set(key, String(value));
   }
-  const path = `${instrumentPath(instrument)}/histograms/${encodeURIComponent(histogram)}`;
+  const path = `${instrumentPath(instrument)}/${kind}/${encodeURIComponent(histogram)}`;
   saveFrom(`${path}?${query.toString()}`);
 }
 

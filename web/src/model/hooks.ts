@@ -1,7 +1,7 @@
 import type { RefObject } from "preact";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
-import { toPicture, type Packet, type Picture } from "../api/decode";
-import { describeError, getJson, token } from "../api/http";
+import { toPicture, toReduced, type Packet, type Picture, type Reduced } from "../api/decode";
+import { describeError, getJson, NO_ANSWER, token } from "../api/http";
 import type { MaskHeader, View } from "../api/types";
 import type { Session } from "./session";
 
@@ -17,6 +17,7 @@ export function usePolled<Answer>(
   path: string | null,
   periodMs: number,
   patienceMs?: number,
+  doubtAfterMs?: number,
 ): Loading<Answer> {
   const [result, setResult] = useState<Loading<Answer>>(NOTHING_YET);
   useLayoutEffect(() => () => setResult(NOTHING_YET), [path]);
@@ -24,11 +25,16 @@ export function usePolled<Answer>(
     let ended = false;
     let timer: number | undefined;
     const poll = async (from: string) => {
+      if (doubtAfterMs !== undefined) {
+        const doubt = () => setResult((last) => ({ ...last, error: last.error ?? NO_ANSWER }));
+        timer = window.setTimeout(doubt, doubtAfterMs);
+      }
       const update = await getJson<Answer>(from, patienceMs).then(
         (value) => ({ value, error: null }),
         (error: unknown) => ({ error: describeError(error) }),
       );
       if (ended) return;
+      clearTimeout(timer);
       setResult((last) => ({ ...last, ...update }));
       timer = window.setTimeout(() => void poll(from), periodMs);
     };
@@ -48,36 +54,56 @@ const FRAMING = new Set(["x", "y", "width", "height", "columns", "rows", "coarse
  * What `read` makes of a view's newest packet. While only the rectangle or size changes the last
  * one stays, but one of one sum or bank is never shown under the name of another.
  */
-function useView<Value>(
+function useViews<Value>(
   session: Session,
-  view: View | null,
+  views: View[],
   read: (packet: Packet) => Value | null,
-): Loading<Value> {
-  const subject = JSON.stringify(view, (key, value: unknown) =>
-    FRAMING.has(key) ? undefined : value,
+): Loading<Value>[] {
+  const subjects = views.map((view) =>
+    JSON.stringify(view, (key, value: unknown) => (FRAMING.has(key) ? undefined : value)),
   );
-  const [result, setResult] = useState<Loading<Value> & { subject?: string }>(NOTHING_YET);
+  const [results, setResults] = useState<Record<number, Loading<Value> & { subject?: string }>>({});
   useLayoutEffect(() => {
-    if (view === null) return undefined;
-    return session.feed.watch(view, {
-      onPacket: (packet) => setResult({ value: read(packet), error: null, subject }),
-      onError: (error) => setResult({ value: null, error, subject }),
+    const stops = views.map((view, index) => {
+      const show = (result: Loading<Value>) =>
+        setResults((last) => ({ ...last, [index]: { ...result, subject: subjects[index] } }));
+      return session.feed.watch(view, {
+        onPacket: (packet) => show({ value: read(packet), error: null }),
+        onError: (error) => show({ value: null, error }),
+      });
     });
-  }, [session, JSON.stringify(view)]);
-  return result.subject === subject ? result : NOTHING_YET;
+    return () => stops.forEach((stop) => stop());
+  }, [session, JSON.stringify(views)]);
+  return subjects.map((subject, index) => {
+    const result = results[index];
+    return result?.subject === subject ? result : NOTHING_YET;
+  });
+}
+
+export function usePictures(session: Session, views: View[]): Loading<Picture>[] {
+  return useViews(session, views, ({ header, cells }) =>
+    "tiles" in header ? toPicture(header, cells) : null,
+  );
 }
 
 export function usePicture(session: Session, view: View | null): Loading<Picture> {
-  return useView(session, view, ({ header, cells }) =>
-    "tiles" in header ? toPicture(header, cells) : null,
+  return usePictures(session, view ? [view] : [])[0] ?? NOTHING_YET;
+}
+
+export function useCurves(session: Session, views: View[]): Loading<Reduced>[] {
+  return useViews(
+    session,
+    views.map((view) => ({ ...view, coarse: true })),
+    ({ header, cells }) => ("notes" in header ? toReduced(header, cells) : null),
   );
 }
 
 /** The pixels that were masked during the pulses of a sum. */
 export function useMask(session: Session, view: View | null): Loading<MaskHeader> {
-  return useView(session, view && { ...view, mask: true }, ({ header }) =>
+  const [mask] = useViews(session, view ? [{ ...view, mask: true }] : [], ({ header }) =>
     "masked" in header ? header : null,
   );
+  return mask ?? NOTHING_YET;
 }
 
 export interface Size {
@@ -102,7 +128,8 @@ export function useSize(element: RefObject<HTMLElement>): Size {
 export function useKey(key: string, action: () => void): void {
   useEffect(() => {
     const listener = (event: KeyboardEvent) => {
-      if (event.key === key) action();
+      const inForm = (event.target as Element).closest("input, textarea, dialog");
+      if (event.key === key && !inForm) action();
     };
     addEventListener("keydown", listener);
     return () => removeEventListener("keydown", listener);

@@ -29,6 +29,11 @@ export function quantityOf({ quantity, sensor, unit = "" }: Axis): { label: stri
   return sensor ? { label: sensor, unit } : QUANTITIES[quantity];
 }
 
+/** Each bin of such an axis has its own exposure, so a cell that joins some is their mean rate. */
+export function isOfPulse({ quantity }: Axis): boolean {
+  return ["period", "run_time", "sensor"].includes(quantity);
+}
+
 export function axesOf({ axis, axes }: Partial<Histogram>): Axis[] {
   return axes ?? (axis ? [axis] : []);
 }
@@ -139,17 +144,35 @@ export function toSpectrum(picture: Picture, banks: Bank[], per: string | undefi
   for (let column = 0; column < tile.columns; column++) {
     const first = tile.x + column * tile.step_x;
     const bins = Math.min(tile.step_x, tile.x + tile.width - first);
-    let [value, variance] = [0, 0];
+    const joined = ofCell && isOfPulse(axis) ? 1 : bins;
+    let [value, variance, exposed] = [0, 0, 0];
     scales.forEach((ofBank, row) => {
       const scale = ofCell?.(row * tile.columns + column) ?? ofBank;
       if (scale === 0) return;
       const counts = picture.counts[tile.offset + row * tile.columns + column] ?? 0;
+      exposed += 1;
       value += counts / scale;
       variance += counts / scale ** 2;
     });
     curve.x.push(edge(axis, first + bins / 2));
-    curve.y.push(value / bins);
-    curve.errors.push(Math.sqrt(variance) / bins);
+    curve.y.push(exposed > 0 ? value / joined : null);
+    curve.errors.push(Math.sqrt(variance) / joined);
   }
   return curve;
+}
+
+/** One row of a picture that has one tile, as a picture of its own. */
+export function rowOf(picture: Picture, row: number): Picture {
+  const { counts, divisors, tiles } = picture;
+  const columns = tiles[0]?.columns ?? 0;
+  const cells = Object.entries(divisors?.cells ?? {}).map(([per, rows]): [string, number[][]] => [
+    per,
+    [rows.slice(0, row + 1).findLast(Boolean) ?? []],
+  ]);
+  return {
+    ...picture,
+    counts: Array.from({ length: columns }, (_, column) => counts[row * columns + column] ?? 0),
+    tiles: tiles.map((tile) => ({ ...tile, rows: 1 })),
+    divisors: divisors?.cells ? { ...divisors, cells: Object.fromEntries(cells) } : divisors,
+  };
 }

@@ -3,6 +3,7 @@ import * as z from "zod/mini";
 import { setToken } from "../api/http";
 
 export const MAX_REGIONS = 6;
+export const MAX_COMPARED = 5;
 export const MAX_CORNERS = 256;
 
 const whole = z.int().check(z.nonnegative());
@@ -33,6 +34,7 @@ const fields = {
   /** The earlier binnings that are shown in place of a run's newest. */
   binnings: z.array(whole),
   per: z.string().check(z.regex(/^(charge|monitor:.+)$/s)),
+  image: z.string(),
   bank: z.string(),
   zoom: rectangle,
   colours: z.enum(["log", "linear"]),
@@ -41,7 +43,16 @@ const fields = {
   spectrum: z.string(),
   range: z.tuple([z.number(), z.number()]),
   counts: z.enum(["log", "linear"]),
+  /** The runs that are laid over the spectrum and the curve, or taken from the spectrum. */
+  compare: z.array(whole).check(z.maxLength(MAX_COMPARED)),
+  subtract: z.literal(true),
+  /** The histogram of the reduced curve, how that is made, and the part of it that is shown. */
+  curve: z.string(),
+  recipe: z.record(z.string(), z.union([z.string(), z.number(), z.boolean()])),
+  curve_area: rectangle,
   map: z.string(),
+  /** Whether the map's layers are side by side, and not summed. */
+  apart: z.literal(true),
   /** The part of the map that is shown and cut, and the first and last layer of a third axis, in bins. */
   area: rectangle,
   layers: z.tuple([whole, whole]),
@@ -59,6 +70,9 @@ const fields = {
 
 export type Route = { [Key in keyof typeof fields]?: z.infer<(typeof fields)[Key]> };
 export type Region = z.infer<typeof region>;
+
+/** The state of each entry of the browser's history that this page has been at. */
+const VISITED = "visited";
 
 function tryJson(text: string): unknown {
   try {
@@ -80,7 +94,7 @@ function readAddress(): Route {
       found[key] = schema.safeParse(text).data ?? schema.safeParse(tryJson(text)).data;
     }
   }
-  history.replaceState(null, "", addressOf(found));
+  history.replaceState(VISITED, "", addressOf(found));
   return found;
 }
 
@@ -94,7 +108,11 @@ export function addressOf(target: Route): string {
 }
 
 export const route = signal(readAddress());
-addEventListener("hashchange", () => (route.value = readAddress()));
+addEventListener("hashchange", () => {
+  // Going back is not following a link, so "Run totals" still means the newest run.
+  const returned = history.state === VISITED;
+  route.value = { ...readAddress(), ...(returned && { run: undefined }) };
+});
 
 /** Browsers ignore changes of the address beyond about ten a second, and a drag makes more. */
 const ADDRESS_PAUSE_MS = 125;
@@ -103,7 +121,7 @@ let pausing = false;
 function writeAddress(): void {
   if (pausing) return;
   const written = route.peek();
-  history.replaceState(null, "", addressOf(written));
+  history.replaceState(VISITED, "", addressOf(written));
   const { hash } = location;
   pausing = true;
   setTimeout(() => {

@@ -12,7 +12,7 @@ import type { Binning, Command, Description, Frame, State, View } from "../api/t
 import { list } from "./format";
 import { History, lastSecondOf, type Slot } from "./history";
 import { missedFrames } from "./missed-frames";
-import { notify } from "./notices";
+import { dismiss, notify, type Notice } from "./notices";
 import { route } from "./route";
 import { ShownRun } from "./shown-run";
 
@@ -64,6 +64,8 @@ export class Session {
   readonly feed: Feed;
   private readonly history: History;
   private closed = false;
+  /** By what it was to do, the notice that a command got no answer. */
+  private readonly doubts = new Map<string, Notice>();
   private readonly quick = new Beat(QUICK_REDRAW_MS);
   private readonly slow = new Beat(SLOW_REDRAW_MS);
 
@@ -83,7 +85,11 @@ export class Session {
     const own = this.shownRun.record.value?.histograms ?? [];
     if (own.length === 0) return this.state.value?.histograms ?? null;
     const newest = new Map(own.map((histogram) => [histogram.name, histogram]));
-    return [...newest].map(([name, histogram]) => this.earlierBinning(name) ?? histogram);
+    const reductions = this.shownRun.record.value?.reductions ?? [];
+    return [
+      ...[...newest].map(([name, histogram]) => this.earlierBinning(name) ?? histogram),
+      ...reductions.filter(({ state }) => state === "done"),
+    ];
   });
 
   constructor(description: Description) {
@@ -232,11 +238,14 @@ export class Session {
   async command(command: Command, outcome: string): Promise<boolean> {
     try {
       const { at, absent = [] } = await giveCommand(this.description.name, command);
+      const doubt = this.doubts.get(outcome);
+      if (doubt) dismiss(doubt);
       if (absent.length > 0) notify("warn", `Not sending: ${list(absent)}.`);
       notify("good", at === null ? `${outcome}.` : `${outcome} at pulse ${at}.`);
       return true;
     } catch (error) {
-      notify(error instanceof Refused ? "bad" : "warn", describeError(error));
+      const tone = error instanceof Refused ? "bad" : "warn";
+      this.doubts.set(outcome, notify(tone, describeError(error)));
       return false;
     }
   }

@@ -22,6 +22,7 @@ const SERVICES = [
   ["archiver", "Archivers"],
   ["gateway", "Gateways"],
   ["exporter", "Exporters"],
+  ["etcd", "etcd"],
 ] as const;
 
 function toneOf({ state, problems }: Report): Tone {
@@ -121,7 +122,7 @@ function Details({ report }: { report: Report | undefined }) {
         {Object.entries(report.metrics).map(([name, value]) => (
           <tr>
             <td>{name.replaceAll("_", " ")}</td>
-            <td class="number">{measured(value, Number.isInteger(value) ? 16 : 4)}</td>
+            <td class="number">{Number.isInteger(value) ? value : measured(value)}</td>
           </tr>
         ))}
       </table>
@@ -130,17 +131,22 @@ function Details({ report }: { report: Report | undefined }) {
 }
 
 function Problems({ reports }: { reports: Report[] }) {
-  const affected = new Map<string, string[]>();
-  for (const { name, state, problems } of reports) {
+  const affected = new Map<string, { problem: string; names: string[] }>();
+  // What is down comes first, since the rest often follows from it.
+  const isDown = ({ state }: Report) => Number(DOWN.includes(state));
+  for (const { name, state, problems } of [...reports].sort((a, b) => isDown(b) - isDown(a))) {
     const amiss = problems.length === 0 && [...DOWN, ...STRUGGLING].includes(state);
     for (const problem of amiss ? [state] : problems) {
-      affected.set(problem, [...new Set(affected.get(problem)).add(name)]);
+      // Sentences that differ only in a stream's name or a figure say the same. Details has each.
+      const gist = problem.replace(/\S+\/\S+|[\d.]*\d/g, "");
+      const known = affected.get(gist) ?? { problem, names: [] };
+      affected.set(gist, { ...known, names: [...new Set(known.names).add(name)] });
     }
   }
   if (affected.size === 0) return <p class="good">Nothing is wrong.</p>;
   return (
     <>
-      {[...affected].map(([problem, names]) => (
+      {[...affected.values()].map(({ problem, names }) => (
         <p class="warn">
           <b>{list(names)}:</b> {problem}
         </p>

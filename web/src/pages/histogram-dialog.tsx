@@ -157,28 +157,17 @@ function useFields({ session, start, region }: Pick<Props, "session" | "start" |
   }, []);
 }
 
-/** Adds or rebins a histogram that has axes. */
-export function HistogramDialog({ session, start, region, onSaved, onClose }: Props) {
-  const rebinning = start.id !== undefined;
-  const run = session.state.value?.run;
-  const running = run?.state === "stopping" ? undefined : run?.id;
-  // The run that was going on when a backfill was asked for.
-  const [filling, setFilling] = useState<number>();
+/** The part of a form that says how events are binned. */
+export function useBinning({
+  session,
+  start,
+  region,
+}: Pick<Props, "session" | "start" | "region">) {
   const [count, setCount] = useState(Math.max(axesOf(start).length, 1));
   const fields = useFields({ session, start, region });
-  const save = async (answers: Answers) => {
-    const name = answers("name");
-    if (!rebinning && session.state.value?.histograms.some((one) => one.name === name)) {
-      notify("bad", `There is a histogram '${name}' already.`);
-      return false;
-    }
+  const binningFrom = (answers: Answers) => {
     const monitor = answers("monitor") || undefined;
     const groups_per_bank = monitor ? 0 : Number(answers("groups"));
-    const backfill = filling !== undefined;
-    if (backfill && filling !== running) {
-      notify("bad", `Run ${filling} has ended, so it cannot be filled. Untick that to go on.`);
-      return false;
-    }
     const axes = Array.from({ length: count }, (_, index) => axisFrom(answers, index));
     const binning = count > 1 || start.axes ? { axes } : { axis: axes[0] };
     const banks = monitor
@@ -186,7 +175,48 @@ export function HistogramDialog({ session, start, region, onSaved, onClose }: Pr
       : answers("banks")
           .split(/[\s,]+/)
           .filter(Boolean);
-    const spec = { name, ...binning, banks, groups_per_bank, monitor, region, backfill };
+    return { name: answers("name"), ...binning, banks, groups_per_bank, monitor, region };
+  };
+  return {
+    binningFrom,
+    fields: (
+      <>
+        {fields.name}
+        {fields.axes.slice(0, count)}
+        <div class="row">
+          <button type="button" disabled={count === MAX_AXES} onClick={() => setCount(count + 1)}>
+            One more axis
+          </button>
+          <button type="button" disabled={count === 1} onClick={() => setCount(count - 1)}>
+            One axis fewer
+          </button>
+        </div>
+        {fields.source}
+      </>
+    ),
+  };
+}
+
+/** Adds or rebins a histogram that has axes. */
+export function HistogramDialog({ session, start, region, onSaved, onClose }: Props) {
+  const rebinning = start.id !== undefined;
+  const run = session.state.value?.run;
+  const running = run?.state === "stopping" ? undefined : run?.id;
+  // The run that was going on when a backfill was asked for.
+  const [filling, setFilling] = useState<number>();
+  const { fields, binningFrom } = useBinning({ session, start, region });
+  const save = async (answers: Answers) => {
+    const name = answers("name");
+    if (!rebinning && session.state.value?.histograms.some((one) => one.name === name)) {
+      notify("bad", `There is a histogram '${name}' already.`);
+      return false;
+    }
+    const backfill = filling !== undefined;
+    if (backfill && filling !== running) {
+      notify("bad", `Run ${filling} has ended, so it cannot be filled. Untick that to go on.`);
+      return false;
+    }
+    const spec = { ...binningFrom(answers), backfill };
     const effect = `The histogram ${name} ${rebinning ? "is rebinned" : "starts"}`;
     const saved = await session.command(
       { command: "set_histogram", ...spec, if_version: start.id ?? 0 },
@@ -198,17 +228,7 @@ export function HistogramDialog({ session, start, region, onSaved, onClose }: Pr
   const action = rebinning ? "Rebin" : "Add";
   return (
     <Dialog title={`${action} a histogram`} action={action} onSubmit={save} onClose={onClose}>
-      {fields.name}
-      {fields.axes.slice(0, count)}
-      <div class="row">
-        <button type="button" disabled={count === MAX_AXES} onClick={() => setCount(count + 1)}>
-          One more axis
-        </button>
-        <button type="button" disabled={count === 1} onClick={() => setCount(count - 1)}>
-          One axis fewer
-        </button>
-      </div>
-      {fields.source}
+      {fields}
       {(filling ?? running) !== undefined && (
         <label>
           <input

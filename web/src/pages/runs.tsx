@@ -10,6 +10,7 @@ import type { Session } from "../model/session";
 import { deletionOf, shortfallsOf, stateOf } from "../model/shortfalls";
 import { Badge } from "../parts/controls";
 import { Panel } from "../parts/panel";
+import { ReduceButton, ReductionLine } from "./reductions";
 import { RunDetails, RunFiles, RunSearch } from "./run-details";
 import { ScanPanel } from "./scan";
 
@@ -20,7 +21,23 @@ function Verdict({ equal, otherwise }: { equal: boolean | null; otherwise: strin
   return <Badge tone={equal ? "good" : "bad"}>{equal ? "equal" : "different"}</Badge>;
 }
 
-function RunRow({ instrument, run }: { instrument: string; run: Run }) {
+function Headings() {
+  return (
+    <tr>
+      {["Run", "Title", "Started", "By"].map((heading) => (
+        <th>{heading}</th>
+      ))}
+      {["Time", "Events", "Charge (µAh)"].map((heading) => (
+        <th class="number">{heading}</th>
+      ))}
+      {["State", "Audit", "Recount", "File", ""].map((heading) => (
+        <th>{heading}</th>
+      ))}
+    </tr>
+  );
+}
+
+function RunRow({ session, run }: { session: Session; run: Run }) {
   const { id, exposure, audit, state } = run;
   const finished = state === "finished";
   return (
@@ -37,6 +54,9 @@ function RunRow({ instrument, run }: { instrument: string; run: Run }) {
           <p class="warn">{sentence}</p>
         ))}
         {run.deleted && <p class="muted">{deletionOf(run)}</p>}
+        {run.reductions?.map((one) => (
+          <ReductionLine key={one.id} {...{ session, run }} reduction={one} />
+        ))}
       </td>
       <td>{run.start_ns ? calendar(run.start_ns / 1e9) : ""}</td>
       <td>{run.started_by}</td>
@@ -60,7 +80,10 @@ function RunRow({ instrument, run }: { instrument: string; run: Run }) {
         <Verdict equal={run.recount?.equal ?? null} otherwise={finished ? "not done" : ""} />
       </td>
       <td>
-        <RunFiles instrument={instrument} run={run} />
+        <RunFiles instrument={session.description.name} run={run} />
+      </td>
+      <td>
+        <ReduceButton session={session} run={run} />
       </td>
     </tr>
   );
@@ -126,19 +149,9 @@ export function RunsPage({ session }: { session: Session }) {
       <Panel title="Runs" controls={controls}>
         {(error ?? failure) && <p class="bad">{error ?? failure}</p>}
         <table>
-          <tr>
-            {["Run", "Title", "Started", "By"].map((heading) => (
-              <th>{heading}</th>
-            ))}
-            {["Time", "Events", "Charge (µAh)"].map((heading) => (
-              <th class="number">{heading}</th>
-            ))}
-            {["State", "Audit", "Recount", "File"].map((heading) => (
-              <th>{heading}</th>
-            ))}
-          </tr>
+          <Headings />
           {runs.map((run) => (
-            <RunRow key={run.id} instrument={name} run={run} />
+            <RunRow key={run.id} session={session} run={run} />
           ))}
         </table>
         {value && value.lost.length > 0 && (

@@ -28,6 +28,16 @@ export function Switch<Value>({ label, options, value, onChange }: ChoiceProps<V
   );
 }
 
+type Scale = "linear" | "log";
+const SCALES: Option<Scale>[] = [
+  ["linear", "Linear"],
+  ["log", "Log"],
+];
+
+export function ScaleSwitch(props: { value: Scale; onChange: (scale: Scale) => void }) {
+  return <Switch label="Scale" options={SCALES} {...props} />;
+}
+
 export function Menu<Value>({ label, options, value, onChange }: ChoiceProps<Value>) {
   const menu = useRef<HTMLSelectElement>(null);
   const chosen = options.findIndex(([option]) => option === value);
@@ -141,5 +151,16 @@ export function Notices() {
         </button>
       ))}
     </div>
+  );
+}
+
+/** Unticked, it gives no value, and so leaves the address. */
+export function Tick(props: { label: string; value?: boolean; onChange: (on?: true) => void }) {
+  const { label, value = false, onChange } = props;
+  return (
+    <label class="muted">
+      <input type="checkbox" checked={value} onChange={() => onChange(value ? undefined : true)} />
+      {label}
+    </label>
   );
 }

@@ -20,7 +20,8 @@ export interface ChartProps {
   style: "steps" | "line" | "points";
   x: { label?: string; range: [number, number]; log?: boolean; time?: boolean; hidden?: boolean };
   y: { label?: string; log?: boolean; fromZero?: boolean };
-  /** Called with the range that was dragged over, or with nothing after a double click. */
+  /** Called with the range that was dragged over, or with nothing after a double click.
+   * Without it, the chart zooms by itself. */
   onZoom?: (range?: [number, number]) => void;
 }
 
@@ -55,12 +56,14 @@ function drawErrorBars(plot: uPlot, { traces }: ChartProps): void {
   ctx.restore();
 }
 
-function verticalRange({ traces, y, style }: ChartProps): [number, number] {
+function verticalRange({ traces, x, y, style }: ChartProps): [number, number] {
   let low = Infinity;
   let high = -Infinity;
   for (const { curve } of traces) {
     curve.y.forEach((value, index) => {
-      if (value === null || (y.log && value <= 0)) return;
+      const place = curve.x[index] ?? 0;
+      if (value === null || (y.log && value <= 0) || place < x.range[0] || place > x.range[1])
+        return;
       const error = style === "line" ? 0 : (curve.errors[index] ?? 0);
       low = Math.min(low, y.log ? value : value - error);
       high = Math.max(high, value + error);
@@ -107,11 +110,15 @@ function series({ style }: ChartProps, colour: string): uPlot.Series {
     const paths = steps(plot, ...rest);
     if (!(paths?.stroke instanceof Path2D)) return paths;
     const stroke = new Path2D();
-    const shift = plot.bbox.width / plot.data[0].length / 2;
+    const places = plot.data[0];
+    const [left = 0, right = 0] = [places[0], places.at(-1)].map((x) =>
+      plot.valToPos(x ?? 0, "x", true),
+    );
+    const shift = ((right - left) / (places.length - 1) || plot.bbox.width) / 2;
     const last = plot.data[rest[0]]?.at(-1);
     stroke.addPath(paths.stroke, { e: -shift });
     if (typeof last === "number") {
-      stroke.lineTo(plot.bbox.left + plot.bbox.width, plot.valToPos(last, "y", true));
+      stroke.lineTo(right + shift, plot.valToPos(last, "y", true));
     }
     return { ...paths, stroke };
   };
@@ -119,7 +126,7 @@ function series({ style }: ChartProps, colour: string): uPlot.Series {
 }
 
 function options(latest: Latest, onCursor: (index: number | null) => void): uPlot.Options {
-  const { x, y, style, traces, onZoom } = latest.current;
+  const { x, y, style, traces } = latest.current;
   const zoom = (plot: uPlot) => {
     const { left, width } = plot.select;
     if (width < 4) return;
@@ -131,7 +138,7 @@ function options(latest: Latest, onCursor: (index: number | null) => void): uPlo
     height: 0,
     padding: [8, 26, x.hidden ? 6 : 0, 0],
     legend: { show: false },
-    cursor: { y: false, drag: { x: onZoom !== undefined, setScale: false } },
+    cursor: { y: false, drag: { x: true, setScale: false } },
     scales: {
       x: { time: false, ...scale(x.log), range: () => latest.current.x.range },
       y: { ...scale(y.log), range: () => verticalRange(latest.current) },
@@ -173,8 +180,45 @@ function readOut({ traces, x, style }: ChartProps, index: number): string {
   return `${x.time ? clock(position) : measured(position, 6)}: ${values.join(" · ")}`;
 }
 
+/** uPlot itself knows only mice. */
+function selectByTouch(plot: uPlot): void {
+  let start: number | null = null;
+  const follow = ({ pointerType, type, offsetX }: PointerEvent) => {
+    if (pointerType !== "touch") return;
+    if (type === "pointerdown") start = offsetX;
+    if (start === null) return;
+    const width = type === "pointercancel" ? 0 : Math.abs(offsetX - start);
+    const chosen = {
+      left: Math.min(start, offsetX),
+      width,
+      top: 0,
+      height: plot.over.clientHeight,
+    };
+    plot.setSelect(chosen, type === "pointerup");
+  };
+  for (const type of ["pointerdown", "pointermove", "pointerup", "pointercancel"] as const)
+    plot.over.addEventListener(type, follow);
+}
+
+/** The part of `whole` that has been zoomed into, for as long as it is a part. */
+export function useZoom(whole: [number, number], subject?: string) {
+  const [chosen, setChosen] = useState<{ range?: [number, number]; subject?: string }>({});
+  const [low, high] = (chosen.subject === subject ? chosen.range : undefined) ?? [0, 0];
+  const part: [number, number] = [Math.max(low, whole[0]), Math.min(high, whole[1])];
+  const zoomed = part[0] < part[1];
+  const onZoom = (range?: [number, number]) => setChosen({ range, subject });
+  const button = zoomed && <button onClick={() => onZoom()}>Zoom out</button>;
+  return { range: zoomed ? part : whole, onZoom, button };
+}
+
 /** A plot that fills its parent. */
-export function Chart(props: ChartProps) {
+export function Chart(given: ChartProps) {
+  const own = useZoom(given.x.range, given.x.label);
+  const props = {
+    ...given,
+    x: { ...given.x, range: own.range },
+    onZoom: given.onZoom ?? own.onZoom,
+  };
   const box = useRef<HTMLDivElement>(null);
   const plot = useRef<uPlot | null>(null);
   const latest = useRef(props);
@@ -187,6 +231,7 @@ export function Chart(props: ChartProps) {
   useLayoutEffect(() => {
     if (!box.current || size.width === 0) return undefined;
     const made = new uPlot({ ...options(latest, setCursor), ...size }, [[]], box.current);
+    selectByTouch(made);
     plot.current = made;
     return () => made.destroy();
   }, [look, size.width, size.height]);
@@ -198,12 +243,24 @@ export function Chart(props: ChartProps) {
       curve.y.map((v) => (v === null ? v : Math.max(v, floor))),
     );
     plot.current?.setData([traces[0]?.curve.x ?? [], ...values]);
-  }, [traces, look, size.width, size.height]);
+  }, [traces, String(x.range), look, size.width, size.height]);
 
   return (
-    <div class="chart" onDblClick={() => onZoom?.()}>
+    <div class="chart" onDblClick={() => onZoom()}>
       <div class="fill" ref={box} />
+      {own.button}
       {cursor !== null && <output class="read-out">{readOut(props, cursor)}</output>}
+    </div>
+  );
+}
+
+export function Legend({ traces }: { traces: Pick<Trace, "label" | "colour">[] }) {
+  if (traces.length < 2) return null;
+  return (
+    <div class="legend">
+      {traces.map(({ label, colour }) => (
+        <span style={{ color: colour }}>{label}</span>
+      ))}
     </div>
   );
 }

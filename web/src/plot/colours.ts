@@ -3,6 +3,8 @@ import type { Picture } from "../api/decode";
 import type { Tile } from "../api/types";
 import { THEME } from "./theme";
 
+export type Cells = Pick<Picture, "tiles" | "counts">;
+
 export const LEVELS = 256;
 /** The part of the cells at each end of the scale that trimming passes over. */
 const OUTLIERS = 0.003;
@@ -31,7 +33,7 @@ export function positionOn({ low, high, log }: ColourScale, value: number): numb
 }
 
 /** A tile's counts per pixel, top row first. Cells at its edges may hold fewer pixels. */
-function meansOf(picture: Picture, tile: Tile, divisor: number): Float32Array {
+function meansOf(picture: Cells, tile: Tile, divisor: number): Float32Array {
   const { columns, rows, step_x, step_y, width, height, offset } = tile;
   const means = new Float32Array(columns * rows);
   for (let row = 0; row < rows; row++) {
@@ -69,8 +71,8 @@ function extremesOf(tiles: Float32Array[], trim: boolean): [number, number] {
 
 function scaleOf(tiles: Float32Array[], { log, trim }: Colouring): ColourScale {
   const [low, high] = extremesOf(tiles, trim);
-  if (high === 0) return log ? { low: 1, high: 10, log } : { low: 0, high: 1, log };
-  return log ? { low: Math.min(low, high / 2), high, log } : { low: 0, high, log };
+  if (high === 0 && !(low < 0)) return log ? { low: 1, high: 10, log } : { low: 0, high: 1, log };
+  return log ? { low: Math.min(low, high / 2), high, log } : { low: Math.min(low, 0), high, log };
 }
 
 export interface Colouring {
@@ -89,7 +91,7 @@ export class Painter {
   private readonly sheets: { canvas: HTMLCanvasElement; image: ImageData }[] = [];
 
   /** A tile whose divisor is 0 is left empty. */
-  paint(picture: Picture, divisorOf: (tile: Tile) => number, colouring: Colouring): Painting {
+  paint(picture: Cells, divisorOf: (tile: Tile) => number, colouring: Colouring): Painting {
     const { log } = colouring;
     const tiles = picture.tiles.filter((tile) => tile.columns * tile.rows * divisorOf(tile) > 0);
     const allMeans = tiles.map((tile) => meansOf(picture, tile, divisorOf(tile)));

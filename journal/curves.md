@@ -1,0 +1,39 @@
+# Reduced curves
+
+A pattern less its can over vanadium, I(Q), I(Qx, Qy) and a reflectivity looked like four features. They are one formula,
+scale × (S − f B) / (R − RB), in which each term is counts over an exposure. They differ only in what the exposure is.
+
+## Where it is worked out
+
+| option | why not |
+| --- | --- |
+| Weighted events in the fold | Bins would be floats, so no longer exact, and the audit and the recount could not check them. A new background would need the events again. |
+| In each client | The page, Python and the command line would have three copies of the errors' arithmetic. The page would need the geometry. |
+| A recipe stored in the instrument's settings | It would need an order, a right and a format. Two people want different backgrounds at once. |
+| **A view of the gateway** | Chosen. It is a function of sums that any gateway can make, so it has no state to lose, and is live because views are. A link keeps the recipe. |
+
+## Errors
+
+Adding variances cell by cell is wrong when cells share a divisor. 100 pixels of 100 counts over a monitor of 100 sum to 100 ± 10.05,
+and independent variances give ± 1.4. scipp refuses that broadcast, and Mantid makes it.
+So counts and exposures are summed before any division, and a value carries its derivative by each count that it came from. That also gets
+these right: one can under both sample and vanadium, an incident monitor that is in both the flux and the transmission, and an asymmetry.
+
+The covariance between cells is not given. A caller who wants a sum asks for fewer cells.
+
+## Solid angle
+
+The exposure of a bin of Q needs every pixel at every wavelength. It is worked out once for a geometry, a mask and a set of cells, as a table by cell and bin of
+wavelength, with the fold's own axis kernels. So gravity and calibrations cannot differ between the counts and their divisor. A frame then costs one
+product of that table with the monitor's spectrum.
+
+A bin of wavelength is spread over the cells that it crosses. Putting it all at its centre, as is usual, aliases when cells are narrower than it.
+
+## Refusals
+
+A vanadium pixel that is masked in one run only makes the ratio wrong with no sign of it: 1.2 for 0.8 in the test. The gateway has only sums over pixels, so it cannot mend that.
+It refuses, and a [reduction](reducing-again.md) makes the runs alike. Another geometry gets only a note, since a direct beam is often measured with the arm elsewhere.
+
+## Left out
+
+Absorption, multiple scattering, smoothing vanadium, fitted transmissions, resolution and stitching angles. Each needs a model of the sample or a fit, which the programs that read these files have.

@@ -1,0 +1,67 @@
+#pragma once
+
+// How much solid angle sends a neutron of each wavelength into each cell of a curve.
+
+#include "compute/fold/axis_kernel.hpp"
+#include "model/instrument/geometry.hpp"
+#include "serve/pictures/picture.hpp"
+
+namespace halvard::gateway {
+
+/// A pixel is taken to be as large as the steps to its nearer neighbours. The bank is at least 2
+/// pixels wide and high.
+double solid_angle_of(const Bank& bank, const BankGeometry& geometry, uint32_t position);
+
+class Acceptance {
+ public:
+  struct Pixel {
+    PixelGeometry geometry;
+    double solid_angle = 0;
+  };
+
+  /// `tile` is a map, or of a histogram with one axis. `described` outlives the calls of `add`.
+  /// Throws a `Refusal` if it would be too large.
+  Acceptance(const Instrument& described, const HistogramSpec& spec, const Tile& tile,
+             const Axis& wavelengths);
+
+  /// At most a block of them.
+  void add(std::span<const Pixel> pixels);
+  /// Adds all that the tile counts, but for the masked. Throws `Error`.
+  void add_pixels(const HistogramSpec& spec, const Tile& tile, const std::vector<PixelRange>& mask);
+
+  /// In steradians, by bin of wavelength. A bin's neutrons are spread evenly over its width.
+  std::span<const double> of(uint32_t row, uint32_t column) const {
+    return std::span(weights_).subspan(row * row_stride_ + column * column_stride_, bins());
+  }
+  size_t bytes() const { return weights_.size() * sizeof(double); }
+
+ private:
+  /// One of the axes that a pixel and a wavelength decide. Places along it count in cells.
+  struct Side {
+    AxisKernel kernel;
+    double first_bin = 0;
+    double bins_in_cell = 1;
+    double end = 0;
+    size_t stride = 0;
+    std::vector<double> from;
+    std::vector<double> to;
+  };
+
+  size_t bins() const { return edges_.size() - 1; }
+  void move_to(double wavelength, std::span<const Pixel> pixels);
+  void spread(size_t pixel, size_t bin, double weight);
+
+  const Instrument* described_;
+  std::vector<double> edges_;
+  std::vector<Side> sides_;
+  /// They are 0 for an axis of the pulse.
+  size_t row_stride_ = 0;
+  size_t column_stride_ = 0;
+  std::vector<double> weights_;
+  std::unique_ptr<EventColumns> columns_ = std::make_unique<EventColumns>();
+  /// By pixel, the wavelength that it has come to within its band, and the last step.
+  std::vector<double> reached_;
+  std::vector<double> steps_;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "serve/curves/ingredients.hpp"
+#include "serve/curves/past_geometry.hpp"
+
+namespace halvard::gateway {
+
+/// Null means not yet. The result lasts until the next call.
+using FindSum = std::function<const Summed*(const View&)>;
+
+/// For a view with a curve. Nothing means not yet. Throws a `Refusal` if its runs cannot rightly be
+/// put together.
+std::optional<Ingredients> gather(const Instrument& instrument, const View& view,
+                                  const FindSum& find_sum, PastGeometry& geometry);
+
+}  // namespace halvard::gateway

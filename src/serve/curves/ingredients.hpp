@@ -1,0 +1,52 @@
+#pragma once
+
+// All that a curve is made from. It is copied out of the sums, so that another thread can go on.
+
+#include "serve/api/curve.hpp"
+#include "serve/pictures/picture.hpp"
+
+namespace halvard::gateway {
+
+/// One histogram over some pulses, as one tile.
+struct Counted {
+  HistogramSpec spec;
+  Extent extent;
+  Tile tile;
+  std::vector<uint64_t> counts;
+  /// By cell: its charge, or the counts of `monitor`. It is 0 if no one number is right.
+  std::vector<double> divisors;
+  std::optional<SourceIndex> monitor;
+  /// Of its pixels, sorted.
+  std::vector<PixelRange> mask;
+  /// Those of its description that bear on it. Tables have their values only if they are needed.
+  Parts parts;
+};
+
+/// A monitor before the sample, and one behind it.
+struct MonitorPair {
+  Counted before;
+  Counted after;
+};
+
+/// One of the runs of a term.
+struct Measurement {
+  Counted detectors;
+  std::optional<Counted> incident;
+  std::optional<MonitorPair> transmission;
+};
+
+struct Ingredients {
+  using Term = std::vector<Measurement>;
+
+  Recipe recipe;
+  Term sample;
+  Term background;
+  Term reference;
+  Term reference_background;
+  std::optional<MonitorPair> empty_beam;
+  /// It changes with any of their counts.
+  uint64_t version = 0;
+  bool complete = true;
+};
+
+}  // namespace halvard::gateway

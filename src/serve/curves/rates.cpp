@@ -1,0 +1,117 @@
+#include "serve/curves/rates.hpp"
+
+#include <numeric>
+
+namespace halvard::gateway {
+namespace {
+
+double monitor_total(const Counted& counted) {
+  return static_cast<double>(counted.extent.exposure.tallies_of(counted.monitor.value()).counted());
+}
+
+/// A monitor's charge, or its good pulses where timing states no charge.
+double monitor_beam(const Counted& counted) {
+  const Live live = counted.extent.exposure.of(counted.monitor.value());
+  return live.charge_uah > 0 ? live.charge_uah : static_cast<double>(live.good_pulses);
+}
+
+/// Multiplies each bin of the flux by one monitor's rate over the other's. Where the other has no
+/// count, the ratio over all wavelengths stands in.
+void apply_ratio(const Counted& above, const Counted& below, Inputs& inputs,
+                 std::vector<Uncertain>& flux) {
+  const auto sum_of = [](const Counted& one) {
+    const auto sum = static_cast<double>(std::reduce(one.counts.begin(), one.counts.end()));
+    if (sum == 0) throw Error("'{}' has no counts in {}", one.spec.name, one.extent.name());
+    return sum;
+  };
+  const double overall = sum_of(above) / sum_of(below);
+  const size_t first_above = inputs.of_counts(above);
+  const size_t first_below = inputs.of_counts(below);
+  for (size_t bin = 0; bin < flux.size(); ++bin) {
+    flux[bin].scale(monitor_beam(below) / monitor_beam(above));
+    if (below.counts[bin] == 0) {
+      flux[bin].scale(overall);
+      continue;
+    }
+    flux[bin].multiply(
+        Uncertain::counted(static_cast<double>(above.counts[bin]), first_above + bin));
+    flux[bin].divide(Uncertain::counted(static_cast<double>(below.counts[bin]), first_below + bin));
+  }
+}
+
+}  // namespace
+
+size_t Inputs::take(const std::string& what, const Counted& counted) {
+  const auto [found, is_new] = firsts_.try_emplace(
+      fmt::format("{} {} {}", what, counted.extent.name(), counted.counts.size()), size_);
+  if (is_new) size_ += counted.counts.size();
+  return found->second;
+}
+
+size_t Inputs::of_counts(const Counted& counted) {
+  return take(fmt::format("histogram {}", counted.spec.id), counted);
+}
+
+size_t Inputs::of_divisors(const Counted& counted) {
+  return take(fmt::format("monitor {} {}", counted.monitor.value(), monitor_total(counted)),
+              counted);
+}
+
+Rates::Rates(const Ingredients::Term& term, const std::optional<MonitorPair>& empty_beam,
+             Inputs& inputs, const FindAcceptance& find_acceptance) {
+  for (const Measurement& one : term) {
+    Run& run = runs_.emplace_back(Run{&one.detectors, inputs.of_counts(one.detectors)});
+    if (one.detectors.monitor) run.divisors_input = inputs.of_divisors(one.detectors);
+    if (!one.incident) continue;
+    run.acceptance = find_acceptance(one);
+    run.flux_counts = monitor_total(*one.incident);
+    size_t input = inputs.of_counts(*one.incident);
+    for (const uint64_t counts : one.incident->counts)
+      run.flux.push_back(Uncertain::counted(static_cast<double>(counts), input++));
+    if (!one.transmission || !empty_beam) continue;
+    apply_ratio(one.transmission->after, one.transmission->before, inputs, run.flux);
+    apply_ratio(empty_beam->before, empty_beam->after, inputs, run.flux);
+  }
+}
+
+void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure) const {
+  const size_t cell = size_t{row} * detectors->tile.columns + column;
+  const double divisor = detectors->divisors[cell];
+  // Counts that have no exposure must not pass for another run's.
+  if (!(divisor > 0)) return exposure.add({detectors->counts[cell] > 0 ? NAN : 0});
+  if (!detectors->monitor) return exposure.add({divisor});
+  double amount = divisor;
+  double relative_variance = 1 / std::min(divisor, monitor_total(*detectors));
+  if (acceptance) {
+    // The cell may have had only some of the pulses that the spectrum is of.
+    const double share = divisor / flux_counts;
+    const std::span<const double> solid_angles = acceptance->of(row, column);
+    amount = 0;
+    for (size_t bin = 0; bin < flux.size(); ++bin) {
+      if (solid_angles[bin] == 0) continue;
+      exposure.add(flux[bin], share * solid_angles[bin]);
+      amount += flux[bin].value * share * solid_angles[bin];
+    }
+    relative_variance = std::max(0.0, relative_variance - 1 / flux_counts);
+  } else {
+    exposure.value += divisor;
+  }
+  exposure.terms.push_back({divisors_input + cell, amount * std::sqrt(relative_variance)});
+}
+
+Uncertain Rates::at(uint32_t row, uint32_t column) const {
+  Uncertain counts;
+  Uncertain exposure;
+  for (const Run& run : runs_) {
+    const Tile& tile = run.detectors->tile;
+    const uint32_t own_row = tile.is_map ? row : 0;
+    const size_t cell = size_t{own_row} * tile.columns + column;
+    counts.add(Uncertain::counted(static_cast<double>(run.detectors->counts[cell]),
+                                  run.counts_input + cell));
+    run.add_exposure(own_row, column, exposure);
+  }
+  if (!runs_.empty()) counts.divide(exposure);
+  return counts;
+}
+
+}  // namespace halvard::gateway

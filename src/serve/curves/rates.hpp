@@ -1,0 +1,50 @@
+#pragma once
+
+#include "serve/curves/curve_maker.hpp"
+#include "serve/curves/uncertain.hpp"
+
+namespace halvard::gateway {
+
+/// Numbers the independent counts of one curve. The same counts get the same numbers.
+class Inputs {
+ public:
+  /// Both give the first of a number for each cell.
+  size_t of_counts(const Counted& counted);
+  size_t of_divisors(const Counted& counted);
+  size_t size() const { return size_; }
+
+ private:
+  size_t take(const std::string& what, const Counted& counted);
+
+  std::map<std::string, size_t> firsts_;
+  size_t size_ = 0;
+};
+
+/// One term of a curve: its runs' counts added, over their exposures added.
+class Rates {
+ public:
+  /// `term` outlives it.
+  Rates(const Ingredients::Term& term, const std::optional<MonitorPair>& empty_beam, Inputs& inputs,
+        const FindAcceptance& find_acceptance);
+
+  /// It is 0 for a term without runs.
+  Uncertain at(uint32_t row, uint32_t column) const;
+
+ private:
+  struct Run {
+    const Counted* detectors = nullptr;
+    size_t counts_input = 0;
+    size_t divisors_input = 0;
+    std::shared_ptr<const Acceptance> acceptance;
+    /// By wavelength, the incident monitor's counts times the transmission.
+    std::vector<Uncertain> flux;
+    /// That monitor's counts of any wavelength, in the pulses of its histogram.
+    double flux_counts = 0;
+
+    void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure) const;
+  };
+
+  std::vector<Run> runs_;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,138 @@
+#include "serve/gateway/sensor_logs.hpp"
+
+#include "formats/batch.hpp"
+#include "formats/frame_commit.hpp"
+#include "model/instrument/validate.hpp"
+#include "storage/log/record_reader.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr size_t kLogReadingsAtOnce = 16'000;
+/// A page ends after this long, so that it comes within a client's first try.
+constexpr Duration kLogPageTime = 300ms;
+
+/// A cursor is `kMaxSources` times the next entry, plus its source. Entry 0 is the source's first
+/// of these pulses.
+class LogPage {
+ public:
+  LogPage(Env& env, log::Client& log, const Instrument& instrument, PulseRange pulses,
+          uint64_t cursor, Respond respond)
+      : env_(env),
+        log_(log),
+        instrument_(instrument),
+        pulses_(pulses),
+        source_(static_cast<SourceIndex>(cursor % kMaxSources)),
+        next_{cursor / kMaxSources},
+        respond_(std::move(respond)),
+        step_(env.after({}, [this, cursor] { cursor == 0 ? read_opening() : read_source(); })) {}
+
+ private:
+  std::function<void(const std::string&)> on_gone() {
+    return [this](const std::string& cause) { answer(error_response(Status::kGone, cause)); };
+  }
+
+  void read_opening() {
+    const auto on_entry = [this](const log::Delivery& entry) {
+      const std::optional<Commit> commit = decode<Commit>(entry.head);
+      if (!commit || !commit->frame || !commit->frame->is_last()) return;
+      const Window& window = commit->frame->window;
+      if (!PulseRange{window.begin, window.end}.contains(pulses_.begin)) return;
+      for (const Reading& reading : commit->frame->in_force) list(reading);
+      if (!window.pulses.empty()) {
+        const PulseInfo& first = window.pulses.front();
+        page_["start"] = {{"pulse", id_of(first.pulse)}, {"time_ns", first.time_ns}};
+      }
+      read_source();
+    };
+    reader_ = log_.read(
+        {.stream = instrument_.frame_stream(), .from = pulses_.begin, .on_gone = on_gone()},
+        on_entry);
+  }
+
+  void read_source() {
+    while (source_ < instrument_.sources.size() &&
+           instrument_.sources[source_].kind != SourceKind::kSensors) {
+      ++source_;
+    }
+    if (source_ >= instrument_.sources.size()) return answer(json_response(page_));
+    log::ReadOptions options{
+        .stream = instrument_.stream_of(source_), .from = pulses_.begin, .on_gone = on_gone()};
+    if (next_ > Offset{}) options.from = next_;
+    end_ = Offset::max();
+    survey_ = log_.survey(options.stream, [this](Offset end) {
+      if (next_ >= (end_ = end)) end_source();
+    });
+    reader_ = read_records(
+        log_, std::move(options),
+        [this](Offset at, const Record& record, const auto& /*body*/) { take(at, record); });
+  }
+
+  void take(Offset at, const Record& record) {
+    for (const Reading& reading : record.readings) {
+      if (pulses_.contains(reading.pulse)) list(reading);
+    }
+    next_ = at + 1;
+    if (record.closed >= pulses_.end || next_ >= end_) return end_source();
+    if (page_["readings"].size() < kLogReadingsAtOnce && env_.now() < due_) return;
+    page_["next"] = next_.value * kMaxSources + source_;
+    answer(json_response(page_));
+  }
+
+  void list(const Reading& reading) {
+    const bool has_value = reading.valid && reading.placement != Placing::kUnplaced;
+    const bool of_this_era = era_of(reading.pulse) == era_of(pulses_.begin);
+    page_["readings"].push_back({{"pulse", id_of(of_this_era ? reading.pulse : pulses_.begin)},
+                                 {"name", reading.name},
+                                 {"value", has_value ? Json(reading.value) : Json()},
+                                 {"time_ns", reading.time_ns != 0 ? Json(reading.time_ns) : Json()},
+                                 {"unit", reading.unit ? Json(*reading.unit) : Json()}});
+  }
+
+  void end_source() {
+    ++source_;
+    next_ = {};
+    then([this] { read_source(); });
+  }
+
+  void answer(Response response) {
+    then([respond = respond_, response = std::move(response)] { respond(response); });
+  }
+
+  void then(std::function<void()> next) {
+    step_ = env_.after({}, std::move(next));
+    const auto finished = std::pair(std::move(reader_), std::move(survey_));
+  }
+
+  Env& env_;
+  log::Client& log_;
+  const Instrument& instrument_;
+  PulseRange pulses_;
+  SourceIndex source_;
+  Offset next_;
+  Offset end_;
+  Respond respond_;
+  Instant due_ = env_.now() + kLogPageTime;
+  Json page_{{"readings", Json::array()}, {"next", nullptr}};
+  std::unique_ptr<log::Reader> reader_;
+  std::shared_ptr<void> survey_;
+  Pending step_;
+};
+
+}  // namespace
+
+Work read_sensor_logs(Env& env, log::Client& log, const Instrument& instrument,
+                      const Request& request, Respond respond) {
+  const Json query = query_as_json(request, {});
+  const Fields fields(query, "the query", {"era", "first_pulse", "last_pulse", "from"});
+  const auto era = fields.get<Era>("era");
+  const Pulse first{fields.get<uint64_t>("first_pulse")};
+  const Pulse last{fields.get<uint64_t>("last_pulse")};
+  if (era > kLastEra || first > last || last >= kPulseLimit)
+    throw Refusal(Status::kBadRequest, "these are no pulses of an era");
+  return std::make_shared<LogPage>(env, log, instrument,
+                                   PulseRange{in_era(era, first), in_era(era, last) + 1},
+                                   fields.get<uint64_t>("from", 0), std::move(respond));
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,75 @@
+#include "serve/curves/curve_files.hpp"
+#include "serve/curves/curve_maker.hpp"
+#include "serve/curves/gather.hpp"
+#include "serve/curves/places.hpp"
+#include "serve/queries/query_engine.hpp"
+
+namespace halvard::gateway {
+
+const Summed* QueryEngine::sum_for(Open& open, const View& view) {
+  curved_at_ = env_.now();
+  if (view.span.kind != Span::Kind::kRun) {
+    const HistogramSpec* const spec = binnings_.find(view);
+    return spec != nullptr ? sums_.of_windows(*spec, view.span) : nullptr;
+  }
+  OtherRun& run = open.other_runs[view.span.number];
+  if (!run.query) {
+    run.question = open.question;
+    run.question.view = view;
+    run.query.emplace(runs_, run.question);
+  }
+  return sum_of_run(view, *run.query);
+}
+
+void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
+  const View& view = open.question.view.value();
+  std::optional<Ingredients> all = gather(
+      instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)), geometry_);
+  if (!all || all->version == open.question.known_version) return;
+  if (!acceptances_) acceptances_ = std::make_shared<Acceptances>(instrument_);
+  const auto shared = std::make_shared<const Ingredients>(std::move(*all));
+  answer_later(id, open, shared->version,
+               [shared, acceptances = acceptances_, coarse = view.coarse, download = view.download,
+                number = follower_.frame_state().number()] {
+                 const auto curve = std::make_shared<const Curve>(
+                     make_curve(acceptances->instrument(), *shared, std::ref(*acceptances)));
+                 return Answer{.body = encode_curve(*curve, coarse, number),
+                               .curve = download ? curve : nullptr};
+               });
+}
+
+void QueryEngine::answer_with_places(QuestionId id, Open& open) {
+  const Summed* const summed = sum_for(open, open.question.view.value());
+  if (summed == nullptr) return;
+  std::optional<PastGeometry::Found> found = geometry_.of(*summed);
+  if (found) found = geometry_.of(*summed, by_every_arm(revised(instrument_, found->parts)));
+  if (!found || !geometry_.fill(found->parts)) return;
+  if (found->changed) throw Refusal(Status::kConflict, "the geometry changed during these pulses");
+  const uint64_t version = checksum(encode(without_values(found->parts)).span()) | 1;
+  if (version == open.question.known_version) return;
+  answer_later(
+      id, open, version,
+      [described = revised(instrument_, found->parts), number = follower_.frame_state().number()] {
+        return Answer{.body = encode_places(described, number)};
+      });
+}
+
+void QueryEngine::answer_later(QuestionId id, Open& open, uint64_t version,
+                               std::function<Answer()> make) {
+  const auto answer = std::make_shared<Answer>();
+  const auto work = [answer, wanted = std::weak_ptr(open.life), make = std::move(make)] {
+    try {
+      if (!wanted.expired()) *answer = make();
+    } catch (const Error& error) {
+      *answer = {Status::kConflict, Bytes::copy_of(std::string_view(error.what()))};
+    }
+  };
+  open.formatting =
+      env_.offload(work, [this, id, answer, version, seq = follower_.frame_state().next.value] {
+        answer->seq = seq;
+        answer->version = version;
+        open_.extract(id).mapped().done(std::move(*answer));
+      });
+}
+
+}  // namespace halvard::gateway

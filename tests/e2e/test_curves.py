@@ -1,0 +1,239 @@
+"""Reduced curves, against numbers worked out by hand and against the generator's physics."""
+
+import contextlib
+import json
+import pickle
+import signal
+
+import h5py
+import halvard
+import numpy as np
+import pytest
+from halvard import Axis
+from harness.program import PATIENCE, PROGRAM, ROOT
+from harness.with_scipp import run_with_scipp
+from pytest import approx
+
+FACILITY = """
+[[instrument]]
+name = "x"
+pulse_hz = 10
+moderator_distance = 6
+processes = { workers = 1, nodes = 1, mergers = 0 }
+monitor = [{ name = "m", flight_path = 5 }]
+sensor = [{ name = "field", unit = "T" }]
+histogram = [
+  { name = "image" },
+  { name = "tof", axis = "tof", range = [10000, 16000], bins = 3, groups_per_bank = 110 },
+  { name = "wavelength", axis = "wavelength", range = [4.97, 5.03], bins = 3 },
+  { name = "spin", axes = [
+      { quantity = "period", bins = 2 }, { quantity = "tof", range = [10000, 16000], bins = 1 },
+  ] },
+]
+[[instrument.bank]]
+name = "a"
+width = 10
+height = 11
+first_id = 1
+first_pixel = [0, 0, 4]
+column_step = [-0.001, 0, 0]
+row_step = [0, 0.002, 0]
+"""
+FIVE_ANGSTROM_NS = 12_639_000
+RUNS = {
+    # The mask, and for each pulse its period, charge, monitor counts, and counts by pixel from 1.
+    "flat": ([], [(0, 2, 100, [100] * 100)]),
+    "masked": ([range(101, 111)], [(0, 2, 100, [100] * 110)]),
+    "sample": ([], [(0, 1, 10, [10, 10, 10])]),
+    "vanadium": ([2], [(0, 1, 10, [5, 0, 20])]),
+    "even": ([], [(0, 3, 1, [300]), (1, 1, 1, [100])]),
+    "again": ([], [(0, 3, 1, [300]), (1, 1, 1, [100])]),
+    "flipped": ([], [(0, 1, 1, [100]), (1, 3, 1, [900])]),
+}
+ID = {name: number for number, name in enumerate(RUNS, 1)}
+
+
+@pytest.fixture(scope="module")
+def lab(start_shared_cluster):
+    cluster = start_shared_cluster(text=FACILITY)
+    cluster.x = x = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+    options = {"program": PROGRAM, "follow_timing": False}
+    with contextlib.ExitStack() as stack:
+        timing, bank, monitor, sample = sources = [
+            stack.enter_context(halvard.Source("x", name, cluster.client_file, **options))
+            for name in ("timing", "a", "m", "sample")
+        ]
+        for name, (mask, pulses) in RUNS.items():
+            first = 6 * ID[name]
+            x.set_mask(mask, at=first)
+            x.start_run(name, at=first)
+            cluster.run("run", "stop", "x", "--at", first + len(pulses), "--no-wait")
+            for pulse, (period, charge, seen, counts) in enumerate(pulses, first):
+                timing.send_pulse(pulse, 10**18 + pulse * 10**8, charge, period=period)
+                ids = np.repeat(1 + np.arange(len(counts)), counts)
+                bank.send_events(pulse, ids, np.full(len(ids), FIVE_ANGSTROM_NS), last=True)
+                monitor.send_events(pulse, None, [5] * seen, last=True)
+                sample.send_reading("field", pulse, pulse)
+            for source in sources:
+                source.close_through(first + 5)
+            x.wait_for_run(ID[name], PATIENCE)
+    return cluster
+
+
+def test_a_monitors_error_does_not_vanish_in_a_sum_over_pixels(lab):
+    for name in ("flat", "masked"):
+        curve = lab.x.curve("tof", run=ID[name], monitor="m", columns=1)
+        assert (curve.values, curve.errors) == (approx([100]), approx([10.05], abs=0.005))
+    itself = lab.x.curve("tof", run=1, monitor="m", background=1)
+    assert (itself.values.tolist(), itself.errors.tolist()) == ([0] * 3, [0] * 3)
+
+
+def test_a_pattern_less_its_can_over_vanadium_has_every_runs_error(lab):
+    runs = {"run": ID["flat"], "background": ID["sample"], "reference": [ID["even"], ID["again"]]}
+    curve = lab.x.curve("tof", background_scale=0.5, scale=2, **runs)
+    above, below = 5000 - 15, 100
+    error = 2 * above / below * np.sqrt((2500 + 30 / 4) / above**2 + 1 / 800)
+    assert curve.values == approx([np.nan, 2 * above / below, np.nan], nan_ok=True)
+    assert (curve.errors[1], curve.unit, curve.run, curve.notes) == (approx(error), "", 1, [])
+    assert lab.x.curve("tof", run=1, density=True).values == approx([0, 2.5, 0])
+
+
+def test_an_empty_pixel_of_vanadium_must_be_masked_in_both(lab):
+    runs = {"run": ID["sample"], "reference": ID["vanadium"]}
+    with pytest.raises(halvard.RefusedError, match="another mask"):
+        lab.x.curve("tof", **runs)
+    lab.x.reduce("alike", Axis("tof", 10000, 16000, 3), run=ID["sample"], mask=[2])
+    assert lab.x.curve("alike", reference_histogram="tof", **runs).values[1] == approx(0.8)
+
+
+def test_each_period_keeps_its_own_charge_when_runs_are_added_or_filtered(lab):
+    added = lab.x.curve("spin", run=ID["even"], also=ID["again"])
+    assert added.values == approx([100, 100])
+    assert added.errors == approx([600**0.5 / 6, 200**0.5 / 2])
+    axes = lab.x.histogram("spin").axes
+    lab.x.reduce("later", axes=axes, run=ID["even"], where={"field": (6 * ID["even"] + 1, None)})
+    assert lab.x.curve("later", run=ID["even"]).values == approx([np.nan, 100], nan_ok=True)
+
+
+def test_an_asymmetry_goes_by_the_periods_that_are_named_and_their_charges(lab):
+    curve = lab.x.curve("spin", run=ID["flipped"], asymmetry=(1, 0))
+    assert curve.values == approx([0.5])
+    assert curve.errors == approx([2 * np.hypot(100 * 10, 300 * 10) / 400**2])
+
+
+def test_reflection_up_or_down_has_the_same_q_in_an_orso_file(lab, tmp_path):
+    for angle in (1, -1):
+        options = ("--run", ID["sample"], "--reference", ID["even"], f"--angle={angle}")
+        lab.run("curve", "x", "wavelength", *options, "--output", tmp_path / "r.ort")
+        q, reflectivity, error = np.loadtxt(tmp_path / "r.ort")
+        assert (q, reflectivity) == (approx(0.04386, abs=1e-5), approx(0.3))
+        assert error == approx(0.3 * np.sqrt(1 / 30 + 1 / 400))
+    assert (tmp_path / "r.ort").read_text().startswith("# # ORSO reflectivity data file | 1.1")
+
+
+def test_patterns_are_saved_as_xye_gsas_and_csv(lab, tmp_path):
+    for name in ("p.xye", "p.gsa"):
+        lab.x.save_curve(tmp_path / name, "tof", run=ID["sample"], reference=ID["even"])
+    assert np.loadtxt(tmp_path / "p.xye")[:2] == approx([13000, 0.3])
+    _, bank, *rows = lines = (tmp_path / "p.gsa").read_text().splitlines()
+    assert bank.strip() == "BANK 1 3 3 CONST 10000 2000 0 0 FXYE"
+    assert np.loadtxt(rows)[:, :2].ravel() == approx([10000, 0, 12000, 600, 14000, 0])
+    assert {len(line) for line in lines} == {80}
+    assert lab.run("curve", "x", "tof", "--run", 1).stdout.splitlines()[::2] == [
+        "tof from (us),tof to (us),value (counts/uAh),error",
+        "12000,14000,5000,50",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        ("image", "needs an axis"),
+        ("tof --background 99", "no run 99"),
+        ("tof --background 1,1", "twice"),
+        ("tof --background one", "whole number"),
+        ("tof --run 1 --also 1", "added to itself"),
+        ("tof --reference 1 --reference-histogram wavelength", "other bins"),
+        ("tof --incident wavelength", "must count a monitor"),
+        ("tof --transmitted tof", "need each other"),
+        ("tof --angle 1", "wavelengths"),
+        ("tof --asymmetry 0,1", "period"),
+        ("tof --ki-over-kf", "energy transfer"),
+        ("tof --format nxcansas", "axis of q"),
+        ("tof --output curve.doc", "give --format"),
+    ],
+)
+def test_a_wrong_recipe_is_told_why(lab, words, cause):
+    result = lab.run("curve", "x", *words.split(), check=False)
+    assert result.returncode != 0
+    assert cause in result.stderr
+
+
+IN_SCIPP = """
+import json, halvard
+x = halvard.connect("x")
+image = x.histogram("image", run=4).to_scipp("a")
+field = x.histogram("tof", run=5).to_scipp().coords["field"].value
+curve = x.curve("tof", run=3, reference=5).to_scipp()
+print(json.dumps([
+    image.coords["position"].values[3, 2].tolist(), image.coords["source_position"].value.tolist(),
+    image.coords["detector_number"].values[image.masks["masked"].values].tolist(),
+    str(field.unit), field.values.tolist(),
+    (field.coords["time"].values.astype(int) - 10**18).tolist(),
+    curve.sum().value,
+]))
+"""
+
+
+def test_scipp_gets_the_positions_mask_and_logs_of_the_sums_own_pulses(lab):
+    lab.x.move_bank("a", first_pixel=[0, 0, 2], column_step=[-0.001, 0, 0], row_step=[0, 0.002, 0])
+    place, source, masked, unit, values, times, total = json.loads(run_with_scipp(lab, IN_SCIPP))
+    assert (place, source, masked) == (approx([-0.002, 0.006, 4]), [0, 0, -6], [2])
+    assert (unit, values, times) == ("T", [24, 30, 31], [24e8, 30e8, 31e8])
+    assert total == approx(0.3)
+    assert pickle.loads(pickle.dumps(lab.x.histogram("image", run=3))).counts.sum() == 30
+
+
+def test_a_solvent_is_flat_in_q_and_in_the_plane_within_its_errors_and_live(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(text=(ROOT / "examples/sans.toml").read_text())
+    sans = halvard.connect("sans", cluster.client_file, patience=PATIENCE)
+    cluster.generate(1, "--sample", "empty-beam", rate="2M")
+    sans.set_mask([range(1, 3000)])
+    beam = cluster.start_generator(5, "--sample", "solvent", rate="1M")
+    sans.wait_for_counts(500_000, PATIENCE)
+    recipe = {"incident": "monitor", "transmitted": "transmission", "empty_beam": 1, "scale": 1e-3}
+    live = sans.curve("q", since=sans.histogram("q").first_pulse + 1, **recipe)
+    for process in (cluster.process("root", state="leader"), cluster.status("gateway")[0]):
+        cluster.signal(process, signal.SIGKILL)
+    beam.wait()
+    sans.wait_for_run(2, PATIENCE)
+
+    line, plane = (sans.curve(name, **recipe) for name in ("q", "qxy"))
+    for curve in (live, line, plane):
+        # Choosing by the errors would favour the cells that happened to count more.
+        sure = curve.errors < 0.05 * 0.1
+        sure &= sans.histogram(curve.name).counts.reshape(sure.shape) > 200
+        pulls = ((curve.values - 0.05)[sure]) / curve.errors[sure]
+        assert sure.sum() > 30
+        assert (pulls.mean(), pulls.std()) == (approx(0, abs=0.6), approx(1, abs=0.35))
+
+    sans.save_curve(tmp_path / "q.h5", "q", thickness=0.1, **recipe)
+    sans.save_curve(tmp_path / "qxy.h5", "qxy", **recipe)
+    with h5py.File(tmp_path / "q.h5") as one, h5py.File(tmp_path / "qxy.h5") as two:
+        data, seen = one["sasentry01/sasdata01"], ~np.isnan(line.values)
+        assert (data["I"][:], data["I"].attrs["units"]) == (approx(10 * line.values[seen]), "1/cm")
+        assert data["Q"][:] == approx(line.centres[seen])
+        assert two["sasentry01/sasdata01/Qx"][7] == approx(plane.centres)
+
+
+def test_vanadium_over_the_solid_angle_is_flat_in_d_for_each_angle(start_cluster):
+    cluster = start_cluster(text=(ROOT / "examples/diffractometer.toml").read_text())
+    cluster.generate(2, "--sample", "vanadium", rate="2M")
+    instrument = halvard.connect("diffractometer", cluster.client_file, patience=PATIENCE)
+    instrument.wait_for_run(1, PATIENCE)
+    curve = instrument.curve("angle_and_d", incident="monitor", scale=1e-3, columns=25, rows=6)
+    sure = (curve.errors > 0) & (curve.errors < 0.02 * 0.02)
+    assert sure.sum() > 20
+    assert np.abs((curve.values - 0.02)[sure] / curve.errors[sure]).max() < 4.5

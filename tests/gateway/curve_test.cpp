@@ -1,0 +1,148 @@
+// I(Q) against what esssans gives for the same counts.
+
+#include <gtest/gtest.h>
+
+#include <numbers>
+
+#include "model/instrument/load.hpp"
+#include "serve/curves/curve_maker.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+Instrument flat_panel(const std::string& keys = "") {
+  return parse_instrument(
+      "[[instrument]]\nname = 'x'\npulse_hz = 10\nmoderator_distance = 21.993\n" + keys + R"(
+bank = [{ name = 'a', width = 100, height = 100, first_id = 1, first_pixel = [0.495, -0.495, 0.5], column_step = [-0.01, 0, 0], row_step = [0, 0.01, 0] }]
+monitor = [{ name = 'before', flight_path = 20 }, { name = 'after', flight_path = 23 }])");
+}
+
+Tile whole_of(const Instrument& instrument, const HistogramSpec& spec) {
+  return plan_tiles(instrument, {.map = spec.axes().size() > 1}, spec).front();
+}
+
+/// Four wavelengths, each alone in a narrow bin, and eight pixels.
+class SmallAngles : public testing::Test {
+ protected:
+  using Four = std::array<uint64_t, 4>;
+  static constexpr std::array kWavelengths{2.5, 4.0, 6.5, 10.0};
+
+  static Extent extent_of(RunId run) {
+    return {Pulse{run}, Pulse{run + 1}, run, true, {1, 1, 1, std::vector<Tallies>(4)}};
+  }
+
+  Counted monitor(RunId run, SourceIndex source, Four counts) const {
+    Counted made{.spec = {source, "m", wavelengths}, .extent = extent_of(run), .monitor = source};
+    made.counts.resize(wavelengths.bins);
+    for (size_t index = 0; index < counts.size(); ++index) {
+      made.counts[std::lround((kWavelengths[index] - 2.5) * 1000)] = counts[index];
+      made.extent.exposure.tallies[source].saved += counts[index];
+    }
+    return made;
+  }
+
+  Curve between(double low, double high) const {
+    const std::vector<Position> places{{0.106, -0.045, 3.97},  {0.059, 0.217, 3.97},
+                                       {-0.135, -0.336, 3.97}, {-0.443, 0.04, 3.97},
+                                       {0.294, -0.482, 3.97},  {0.505, -0.479, 3.97},
+                                       {-0.737, -0.22, 3.97},  {-0.031, -0.888, 3.97}};
+    const std::array solid_angles{4.05582282363e-06, 4.04724890222e-06, 4.02486831673e-06,
+                                  3.98560502283e-06, 3.96947153312e-06, 3.9085402288e-06,
+                                  3.84823240742e-06, 3.86686258684e-06};
+    const std::vector<Four> counts{{6069, 3508, 1261, 514}, {4574, 2664, 917, 360},
+                                   {3516, 1990, 737, 268},  {3057, 1716, 635, 242},
+                                   {2481, 1470, 534, 193},  {2080, 1268, 422, 174},
+                                   {2000, 1188, 384, 160},  {1789, 1040, 345, 158}};
+    const Counted incident = monitor(1, 2, {38840, 22241, 7938, 3204});
+    const HistogramSpec spec{9, "q", Axis{Quantity::kQ, low, high, 1}};
+    Counted detectors{spec, incident.extent, whole_of(instrument, spec), {0}, {72223}, 2};
+    const auto acceptance =
+        std::make_shared<Acceptance>(instrument, spec, detectors.tile, wavelengths);
+    for (size_t pixel = 0; pixel < places.size(); ++pixel) {
+      const auto [x, y, z] = places[pixel];
+      const double l2 = std::hypot(x, y, z);
+      const double sine = std::sin(std::acos(z / l2) / 2);
+      acceptance->add(std::array{Acceptance::Pixel{
+          {places[pixel], 21.993 + l2, kDifcFactor * (21.993 + l2) * sine}, solid_angles[pixel]}});
+      for (size_t index = 0; index < kWavelengths.size(); ++index) {
+        const double q = 4 * std::numbers::pi * sine / kWavelengths[index];
+        if (q >= low && q < high) detectors.counts[0] += counts[pixel][index];
+      }
+    }
+    const MonitorPair sample{monitor(2, 2, {19420, 11120, 3969, 1602}),
+                             monitor(2, 3, {14370, 7829, 2660, 1062})};
+    const MonitorPair empty{monitor(3, 2, {29130, 16681, 5953, 2403}),
+                            monitor(3, 3, {23304, 13345, 4762, 1922})};
+    return make_curve(instrument,
+                      {.recipe = parse_recipe({{"incident", "m"}}),
+                       .sample = {{detectors, incident, sample}},
+                       .empty_beam = empty},
+                      [&](const Measurement& /*only*/) { return acceptance; });
+  }
+
+  const Instrument instrument = flat_panel();
+  const Axis wavelengths{Quantity::kWavelength, 2.4995, 10.0005, 7501};
+};
+
+// The errors are the spreads of 3,000 redraws of every count, which are good to 1.3%.
+TEST_F(SmallAngles, HaveTheIntensityOfAnotherProgramAndTheTrueError) {
+  const std::array edges{0.01, 0.06, 0.13, 0.25, 0.7};
+  const std::array intensities{41261.4579621, 33989.7100277, 23665.2436912, 16009.6573017};
+  const std::array spreads{878.0, 524.0, 325.0, 237.0};
+  for (size_t bin = 0; bin < intensities.size(); ++bin) {
+    const Curve curve = between(edges[bin], edges[bin + 1]);
+    EXPECT_NEAR(curve.values.at(0) / intensities[bin], 1, 1e-9) << bin;
+    EXPECT_NEAR(curve.errors.at(0) / spreads[bin], 1, 0.055) << bin;
+  }
+}
+
+double total_of(const Acceptance& acceptance, const Tile& tile, size_t bin) {
+  double sum = 0;
+  for (uint32_t cell = 0; cell < tile.rows * tile.columns; ++cell)
+    sum += acceptance.of(cell / tile.columns, cell % tile.columns)[bin];
+  return sum;
+}
+
+TEST(AnAcceptance, OfACubesFaceIsASixthOfTheSphereWithinTheBand) {
+  const Instrument instrument = flat_panel("wavelength_start = 2.5\nwavelength_end = 5");
+  HistogramSpec spec;
+  spec.set_axes({{Quantity::kQy, -3, 3, 40, false, true}, {Quantity::kQx, -3, 3, 61}});
+  const Tile tile = whole_of(instrument, spec);
+  Acceptance acceptance(instrument, spec, tile, {Quantity::kWavelength, 2, 6, 4});
+  acceptance.add_pixels(spec, tile, {{1, 5000}});
+  const std::array in_band{0.5, 1.0, 1.0, 0.0};
+  for (size_t bin = 0; bin < in_band.size(); ++bin)
+    EXPECT_NEAR(total_of(acceptance, tile, bin), in_band[bin] * std::numbers::pi / 3, 1e-4) << bin;
+}
+
+TEST(AnAcceptance, OfARangeIsThatOfItsPartOfALargerOne) {
+  const Instrument instrument = flat_panel();
+  HistogramSpec spec;
+  spec.set_axes({{Quantity::kTwoTheta, 0, 60, 6},
+                 {Quantity::kQy, -3, 3, 12},
+                 {Quantity::kQ, 0.1, 3, 30, true}});
+  const Axis wavelengths{Quantity::kWavelength, 2, 4, 1};
+  const auto made = [&](const View& view) {
+    const Tile tile = plan_tiles(instrument, view, spec).front();
+    Acceptance acceptance(instrument, spec, tile, wavelengths);
+    acceptance.add_pixels(spec, tile, {});
+    return acceptance;
+  };
+  const Acceptance fine = made({.map = true, .layer = 2, .layers = 2});
+  const Acceptance joined = made({.x = 19,
+                                  .y = 6,
+                                  .width = 3,
+                                  .height = 2,
+                                  .columns = 1,
+                                  .rows = 1,
+                                  .map = true,
+                                  .layer = 2,
+                                  .layers = 2});
+  double sum = 0;
+  for (uint32_t cell = 0; cell < 6; ++cell) sum += fine.of(6 + cell / 3, 19 + cell % 3)[0];
+  EXPECT_GT(sum, 0.05);
+  EXPECT_NEAR(joined.of(0, 0)[0] / sum, 1, 1e-7);
+}
+
+}  // namespace
+}  // namespace halvard::gateway

@@ -1,0 +1,94 @@
+import { useMemo, useState } from "preact/hooks";
+import type { Rectangle, View } from "../api/types";
+import { saveCurve } from "../model/downloads";
+import { axesOf } from "../model/physics";
+import { adjust, route } from "../model/route";
+import type { Session } from "../model/session";
+import { CurveDialog, describeRecipe } from "../pages/curve-dialog";
+import { CompareField } from "../parts/compare-field";
+import { Dialog, Field, ScaleSwitch, type Answers } from "../parts/controls";
+import { Panel } from "../parts/panel";
+import { CurvePlot, useCurve } from "./curve-plot";
+
+const MAP_CELLS = 128;
+
+function Files({ name, view, axes }: { name: string; view: View; axes: string[] }) {
+  const [asking, setAsking] = useState(false);
+  const difc = useMemo(
+    () => <input name="difc" required placeholder="One, or one for each row" />,
+    [],
+  );
+  const last = axes.at(-1) ?? "";
+  const formats = [
+    ["xye", "XYE", axes.length === 1],
+    ["gsas", "GSAS", ["tof", "d_spacing"].includes(last)],
+    ["nxcansas", "NXcanSAS", ["q", "qx,qy"].includes([...axes].sort().join())],
+    ["orso", "ORSO", last === "qz"],
+  ] as const;
+  const save = (format: string) =>
+    format === "gsas" && last !== "tof" ? setAsking(true) : saveCurve(name, view, format);
+  const saveGsas = (answers: Answers) => {
+    saveCurve(name, view, "gsas", answers("difc"));
+    return true;
+  };
+  return (
+    <>
+      <span class="downloads">
+        {formats.map(
+          ([format, label, fits]) => fits && <button onClick={() => save(format)}>{label}</button>,
+        )}
+      </span>
+      {asking && (
+        <Dialog
+          title="Save for GSAS"
+          action="Save"
+          onSubmit={saveGsas}
+          onClose={() => setAsking(false)}
+        >
+          <Field label="DIFC of your instrument parameters (µs/Å)">{difc}</Field>
+        </Dialog>
+      )}
+    </>
+  );
+}
+
+export function Curves({ session, histogram }: { session: Session; histogram: string }) {
+  const { recipe = {}, curve_area: area, compare, counts = "linear" } = route.value;
+  const [changing, setChanging] = useState(false);
+  const spec = session.histograms.value?.find(({ name }) => name === histogram);
+  const [across, up] = [...axesOf(spec ?? {})].reverse();
+  const [x, y, width, height] = area ?? [0, 0, across?.bins ?? 1, up?.bins ?? 1];
+  const view: View = {
+    ...session.viewOf(histogram),
+    curve: recipe,
+    bank: spec?.groups_per_bank ? route.value.bank : undefined,
+    ...(area && { x, y, width, height }),
+  };
+  const cells = { rows: MAP_CELLS, columns: Math.max(Math.floor(4096 / height), MAP_CELLS) };
+  const { curves, downloads } = useCurve(session, view, cells, up ? [] : compare);
+  const [wide, high] = [Math.ceil(width / cells.columns), Math.ceil(height / cells.rows)];
+  const onArea = (part?: Rectangle) =>
+    adjust({
+      curve_area: part && [x + part[0] * wide, y + part[1] * high, part[2] * wide, part[3] * high],
+    });
+  const axes = curves[0]?.value?.axes.map(({ name }) => name);
+  const controls = (
+    <>
+      <button onClick={() => setChanging(true)}>Change</button>
+      <button onClick={() => adjust({ curve: undefined })}>Close</button>
+      <ScaleSwitch value={counts} onChange={(scale) => adjust({ counts: scale })} />
+      {!up && <CompareField />}
+      {area && <button onClick={() => onArea()}>Zoom out</button>}
+      <span class="muted">
+        {[histogram, view.bank ?? [], describeRecipe(recipe)].flat().join(" · ")}
+      </span>
+      {axes && <Files name={session.description.name} view={view} axes={axes} />}
+    </>
+  );
+  return (
+    <Panel title="Curve" class="curves" controls={controls} downloads={downloads}>
+      <CurvePlot curves={curves} log={counts === "log"} onArea={onArea} />
+      {changing && <CurveDialog session={session} onClose={() => setChanging(false)} />}
+    </Panel>
+  );
+}

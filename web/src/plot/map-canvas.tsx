@@ -1,0 +1,54 @@
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Point, Rectangle } from "../api/types";
+import { useSize } from "../model/hooks";
+import { binAt, drawMap, type MapScene } from "./map";
+import { prepare } from "./theme";
+
+function between([x, y]: Point, [otherX, otherY]: Point): Rectangle {
+  return [
+    Math.min(x, otherX),
+    Math.min(y, otherY),
+    Math.abs(x - otherX) + 1,
+    Math.abs(y - otherY) + 1,
+  ];
+}
+
+interface Props extends Omit<MapScene, "draft"> {
+  seq: number;
+  /** Called with the bins that were dragged over, or with nothing after a double click. */
+  onZoom: (area?: Rectangle) => void;
+}
+
+export function MapCanvas({ seq, onZoom, ...scene }: Props) {
+  const area = useRef<HTMLDivElement>(null);
+  const canvas = useRef<HTMLCanvasElement>(null);
+  const size = useSize(area);
+  const [drag, setDrag] = useState<[Point, Point] | null>(null);
+  useLayoutEffect(() => {
+    const context = prepare(canvas.current, size);
+    if (context) drawMap(context, size, { ...scene, draft: drag && between(...drag) });
+  }, [scene.painting, size, drag]);
+  const tile = scene.painting.tiles[0]?.tile;
+  const under = ({ offsetX, offsetY }: PointerEvent): Point =>
+    tile ? binAt(size, tile, [offsetX, offsetY]) : [0, 0];
+  return (
+    <div class="chart map" ref={area}>
+      <canvas
+        class="fill"
+        ref={canvas}
+        data-seq={seq}
+        onPointerDown={(event) => {
+          event.currentTarget.setPointerCapture(event.pointerId);
+          setDrag([under(event), under(event)]);
+        }}
+        onPointerMove={(event) => setDrag(drag && [drag[0], under(event)])}
+        onPointerUp={() => {
+          if (drag && String(drag[0]) !== String(drag[1])) onZoom(between(...drag));
+          setDrag(null);
+        }}
+        onPointerCancel={() => setDrag(null)}
+        onDblClick={() => onZoom()}
+      />
+    </div>
+  );
+}

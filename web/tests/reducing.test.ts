@@ -1,0 +1,134 @@
+// Past runs overlaid and subtracted, reductions, curves, slices, and zoom.
+
+import assert from "node:assert/strict";
+import { after, before, test, type TestContext } from "node:test";
+import type { Browser, Locator } from "playwright-core";
+import { coverageOf, download, launch, open, panel, plotReads, press, shows } from "./browser";
+import { eventually, type Cluster } from "./cluster";
+import { KnownSources, settled, startKnownRun } from "./known-run";
+
+let cluster: Cluster;
+let browser: Browser;
+
+// Run 2 has 10 pulses of the same kind as run 1's 25.
+before(async () => {
+  cluster = await startKnownRun();
+  const sources = await KnownSources.join(cluster);
+  await cluster.run("run", "start", "known", "--at=200", "--title=second");
+  await cluster.run("run", "stop", "known", "--at=210", "--no-wait");
+  sources.play(200, 210);
+  await sources.signOff();
+  await settled(cluster, 2);
+  browser = await launch();
+});
+
+after(async () => {
+  await browser.close();
+  await cluster.close();
+});
+
+const view = (t: TestContext, more: string, touch = false) =>
+  open(t, browser, `${cluster.signedIn}&instrument=known&${more}`, touch);
+
+async function dragOver(plot: Locator, from: number, to: number, touch = false) {
+  await plot.locator(".u-over").scrollIntoViewIfNeeded();
+  const box = (await plot.locator(".u-over").boundingBox()) ?? assert.fail();
+  const at = (part: number) => ({ x: box.x + box.width * part, y: box.y + box.height / 3 });
+  const page = plot.page();
+  if (touch) {
+    const device = await page.context().newCDPSession(page);
+    await device.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [at(from)] });
+    await device.send("Input.dispatchTouchEvent", { type: "touchMove", touchPoints: [at(to)] });
+    await device.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+    return;
+  }
+  await page.mouse.move(at(from).x, at(from).y);
+  await page.mouse.down();
+  await page.mouse.move(at(to).x, at(to).y, { steps: 3 });
+  await page.mouse.up();
+}
+
+test("a past run is laid over the spectrum, and subtracted with both runs' errors", async (t) => {
+  const page = await view(t, "sum=run:2&per=charge");
+  await shows(
+    page.getByLabel("Shown run"),
+    "Showing run 2 second Audit: equal. Recount: not done.",
+  );
+  const spectrum = panel(page, "Spectrum");
+  await spectrum.getByLabel("Other runs").fill("1 9");
+  await spectrum.getByLabel("Other runs").press("Enter");
+  await plotReads(
+    spectrum,
+    0.15,
+    "1500: Shown 8 ± 1.26 · Run 1 8 ± 0.8 · Run 9: known has no run 9 no data",
+  );
+  await spectrum.getByLabel("Other runs").fill("1");
+  await spectrum.getByLabel("Subtract").check();
+  await plotReads(spectrum, 0.15, "1500: 0 ± 0.0015");
+});
+
+test("a run is reduced from the list of runs, and its link shows the result", async (t) => {
+  const page = await view(t, "tab=runs");
+  await press(page.getByRole("row", { name: "Run 1" }), "Reduce");
+  const dialog = page.getByRole("dialog");
+  await dialog.getByText("Masks and filters").click();
+  const form = { name: "warm", high: "10000", bins: "2", mask: "131", sensor0: "250" };
+  for (const [name, value] of Object.entries(form))
+    await dialog.locator(`[name=${name}]`).fill(value);
+  await press(dialog, "Reduce");
+  await shows(page.getByLabel("Reduction warm"), "1 id masked, temperature from 250");
+  await page.getByRole("link", { name: "warm" }).click();
+  await shows(coverageOf(page, "Spectrum"), "Run 1 · 70 counts · 1.4 s · 7 µAh");
+});
+
+test("a curve is made in a form, kept in the address, and downloaded", async (t) => {
+  const first = await view(t, "sum=run:2");
+  await shows(coverageOf(first), "Run 2");
+  await press(first, "Reduced curve");
+  await first.getByLabel("Over runs").fill("1");
+  await press(first, "Show");
+  await first.waitForURL(/recipe/);
+  const curve = panel(await open(t, browser, first.url()), "Curve");
+  await plotReads(curve, 0.15, "1500: 1 ± 0.187");
+  const { name, content } = await download(curve, "XYE");
+  assert.equal(name, "known-tof-run-2-pulses-200-209.xye");
+  assert.match(String(content), /^1.50*e\+03 1.0*e\+00 1.8708/);
+});
+
+test("slices stand side by side, as maps and as spectra", async (t) => {
+  const axes = ["sensor=temperature:150:350:2", "run_time:0:3:3", "tof:0:10000:2"].map(
+    (one) => `--axis=${one}`,
+  );
+  await cluster.run("reduce", "known", "cube", "--run=1", ...axes);
+  const page = await view(t, "sum=run:1&per=charge");
+  const [map, cut] = [panel(page, "Map"), panel(page, "Cut")];
+  await map.getByLabel("Side by side").check();
+  await shows(map, /temperature 150 to 250 K.*temperature 250 to 350 K/);
+  assert.equal(await map.locator("canvas").count(), 2);
+  await cut.getByLabel("Direction").selectOption("Slices side by side");
+  await plotReads(cut, 0.25, /0 to 1 s 8 ± 1.26 .* 1 to 2 s 8 ± 1.33 .* 2 to 3 s 8 ± 1.63$/);
+});
+
+test("any plot zooms, also by a finger", async (t) => {
+  const page = await view(t, "sum=run:1", true);
+  const monitors = panel(page, "Monitors");
+  await plotReads(monitors, 0.9, /^9000/);
+  await dragOver(monitors, 0.22, 0.38);
+  await plotReads(monitors, 0.9, /^3000: 200/);
+  await press(monitors, "Zoom out");
+  await plotReads(monitors, 0.9, /^9000/);
+  await dragOver(panel(page, "Spectrum"), 0.12, 0.38, true);
+  await eventually(() => assert.match(page.url(), /range=/));
+});
+
+test("the seconds of a sliding sum are remembered, and a sender's token is told its lack", async (t) => {
+  const page = await view(t, "sum=last:25");
+  await press(page, "Run totals");
+  await press(page, "Last 25 s");
+  const made = await cluster.run("token", "create", "readout", "--send", "known");
+  const token = made.trim();
+  await shows(
+    (await open(t, browser, `${cluster.url}#token=${token}`)).getByRole("alert"),
+    "watch no instrument",
+  );
+});
