@@ -58,9 +58,17 @@ std::string host_at(const Facility& facility, const Address& address) {
 }
 
 /// For each stream and stripe, the hosts of its two archives.
+/// Spare stripes are left out, since even traffic puts nothing in them.
 std::map<std::string, std::set<std::string>> archives_of(const Facility& facility) {
+  log::Roster roster = facility.roster();
+  for (const auto& [stream, layout] : roster.layouts) {
+    for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
+      if (layout.is_spare(layout.stripes[stripe]))
+        roster.keepers.erase(pieces::stripe_stream(stream, stripe));
+    }
+  }
   std::map<std::string, std::set<std::string>> archives;
-  for (const auto& [stream, keepers] : facility.roster().keepers) {
+  for (const auto& [stream, keepers] : roster.keepers) {
     archives[stream] = {host_at(facility, keepers[0]), host_at(facility, keepers[1])};
   }
   return archives;

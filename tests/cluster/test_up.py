@@ -90,7 +90,7 @@ def test_a_description_that_contradicts_the_data_is_refused(cluster):
     for old, new, cause in [
         ("first_id = 10001", "first_id = 10002", "'bank' of the instrument 'small' contradicts"),
         ('unit = "T"', 'source = "magnet"', "no source of sensors 'magnet', and none can be added"),
-        ("workers = 4", "workers = 12", "'shares' of the instrument 'small' contradicts"),
+        ("workers = 4", "workers = 2", "'shares' of the instrument 'small' contradicts"),
         ('name = "small"', 'name = "large"', "'large' stands where 'small' stood"),
     ]:
         cluster.config.write_text(text.replace(old, new))
@@ -192,6 +192,22 @@ def test_nodes_are_drained_and_added_and_an_instrument_is_added(cluster):
     cluster.run("reload")
     count = len(cluster.status()) + 1
     wait_for(lambda: len(cluster.members()) == count, "the other instrument's processes to end")
+    assert_exact(cluster, generator)
+
+
+def test_workers_are_added_and_removed_in_a_run_and_all_of_them_fold(cluster):
+    generator = start_traffic(cluster)
+    text = cluster.config.read_text()
+
+    def folding():
+        workers = cluster.status("worker", metrics=True)
+        return [one.get("metrics", {}).get("folded_events_total", 0) > 5000 for one in workers]
+
+    for count in (12, 6):
+        cluster.config.write_text(text.replace("workers = 4", f"workers = {count}"))
+        cluster.run("reload")
+        wait_for(lambda count=count: folding() == [True] * count, f"{count} workers to fold")
+        await_health(cluster)
     assert_exact(cluster, generator)
 
 

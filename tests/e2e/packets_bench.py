@@ -14,10 +14,10 @@ import time
 import numpy as np
 from halvard.source import Source
 from harness.cluster import Cluster
-from harness.program import ROOT
+from harness.program import PROGRAM, ROOT
 
 PULSE_EVENTS = 2_000_000
-PULSES = 10
+PULSES = 100
 
 
 def main(packet: int) -> None:
@@ -35,20 +35,18 @@ def main(packet: int) -> None:
 
     try:
         cluster.start()
-        words = [ROOT / "build/tests/packets_main", cluster.client_file, "powder", "bank1"]
+        words = [PROGRAM.parent / "tests/packets_main", cluster.client_file, "powder", "bank1"]
         print(
             "C++   ", subprocess.check_output([*words, str(packet), str(PULSES)], text=True), end=""
         )
 
-        piped = b"".join(
-            json.dumps({"pulse": pulse, "events": len(ids)}).encode()
-            + b"\n"
-            + ids.tobytes()
-            + tofs.tobytes()
-            for pulse in range(PULSES)
-            for ids, tofs in packets
-        )
-        (path := cluster.directory / "packets").write_bytes(piped + b'{"sign_off": true}\n')
+        path = cluster.directory / "packets"
+        with path.open("wb") as piped:
+            for pulse in range(PULSES):
+                for ids, tofs in packets:
+                    line = json.dumps({"pulse": pulse, "events": len(ids)}) + "\n"
+                    piped.writelines([line.encode(), ids.tobytes(), tofs.tobytes()])
+            piped.write(b'{"sign_off": true}\n')
         start = time.monotonic()
         with path.open("rb") as file:
             words = [cluster.program, "send", "powder", "bank2"]

@@ -43,6 +43,13 @@ void plan_site(log::Roster& roster, const Instrument& instrument, uint64_t least
   const std::string stream = instrument.stream_of(kDetector);
   Layout& layout = roster.layouts.at(stream);
   layout.least_piece_bytes = least_piece_bytes;
+  // Where a source has spare stripes, the number of pieces rises and falls with each batch's size.
+  if (roster.logs.size() > 6 && roster.logs.size() % 2 == 1) {
+    for (Stripe& stripe : std::span(layout.stripes).subspan(2))
+      stripe.first_share = Share{layout.shares};
+    layout.most_piece_bytes = 200;
+    layout.folding = {{Share{0}, layout.hosts[0]}, {Share{5}, layout.hosts[3]}};
+  }
   for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
     for (const Address& keeper : layout.stripes[stripe].keepers) {
       roster.keepers[stripe_stream(stream, stripe)].push_back(

@@ -31,6 +31,7 @@ void plan(log::Roster& roster, const Instrument& instrument) {
   std::vector<std::string> streams = archive::streams_of(instrument);
   for (auto& [stream, layout] : roster.layouts) {
     layout.least_piece_bytes = 64;
+    layout.most_piece_bytes = 256;
     for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
       streams.push_back(pieces::stripe_stream(stream, stripe));
     }

@@ -55,10 +55,19 @@ cluster::Facility placed(const SimulatedFacility::Options& options) {
   return facility;
 }
 
-Batch draw_pulse(const SourceSpec& source, std::mt19937_64& random) {
+size_t bank_events(double hot_share, bool is_hot) {
+  if (hot_share == 0) return kBankEventsPerPulse;
+  const auto quiet =
+      static_cast<size_t>((1 - hot_share) * kBanks * kBankEventsPerPulse / (kBanks - 1));
+  return is_hot ? kBanks * kBankEventsPerPulse - (kBanks - 1) * quiet : quiet;
+}
+
+/// With `is_hot`, the source's first bank is the hot one.
+Batch draw_pulse(const SourceSpec& source, double hot_share, bool is_hot, std::mt19937_64& random) {
   std::vector<uint32_t> pixels;
   for (const uint32_t bank : source.banks) {
-    for (size_t event = 0; event < kBankEventsPerPulse; ++event) {
+    const size_t events = bank_events(hot_share, is_hot && bank == source.banks.front());
+    for (size_t event = 0; event < events; ++event) {
       // So few pixels that the deltas are a tenth of the reference instrument's too.
       pixels.push_back(bank * kBankPixels + random() % (kBankPixels / 32) * 32);
     }
@@ -74,9 +83,14 @@ Batch draw_pulse(const SourceSpec& source, std::mt19937_64& random) {
 class SimulatedFacility::Readout {
  public:
   Readout(Env& env, SimulatedFacility& facility, const SourceSpec& spec)
-      : env_(env), facility_(facility), timing_(spec.kind == SourceKind::kTiming) {
+      : env_(env),
+        facility_(facility),
+        timing_(spec.kind == SourceKind::kTiming),
+        banks_(spec.banks) {
     if (spec.has_events()) {
-      events_ = draw_pulse(spec, facility.world_.random());
+      const double hot_share = facility.options_.hot_share;
+      hot_events_ = events_ = draw_pulse(spec, hot_share, false, facility.world_.random());
+      if (hot_share > 0) hot_events_ = draw_pulse(spec, hot_share, true, facility.world_.random());
       facility.events_per_pulse_ +=
           spec.banks.empty() ? kMonitorEventsPerPulse : spec.banks.size() * kBankEventsPerPulse;
     }
@@ -103,7 +117,8 @@ class SimulatedFacility::Readout {
   }
 
   void play() {
-    Batch batch = events_;
+    const size_t hot_bank = (2 + played_ / facility_.options_.hot_pulses * 3) % kBanks;
+    Batch batch = std::ranges::count(banks_, hot_bank) > 0 ? hot_events_ : events_;
     const Pulse pulse = kFirstPulse + played_++;
     if (batch.has_events()) {
       batch.pulse = pulse;
@@ -118,7 +133,9 @@ class SimulatedFacility::Readout {
   Env& env_;
   SimulatedFacility& facility_;
   bool timing_;
+  std::vector<uint32_t> banks_;
   Batch events_;
+  Batch hot_events_;
   uint64_t played_ = 0;
   std::unique_ptr<SourceCore> core_;
   Pending next_;

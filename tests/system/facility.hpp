@@ -20,6 +20,9 @@ class SimulatedFacility {
     size_t pulses = 1800;
     /// In place of the reference instrument's, such as `workers = 40, nodes = 40`.
     std::string processes;
+    /// The share of the events that one bank has, if not 0. Another has it after so many pulses.
+    double hot_share = 0;
+    size_t hot_pulses = 180;
   };
   /// A complete frame, when the first of two gateways had it.
   struct Arrival {

@@ -117,7 +117,34 @@ void found_log(SimulatedFacility& facility) {
   }
 }
 
-bool run(Arguments arguments) {
+/// What each host has carried in each second, summed over the seeds' instruments.
+using Loads = std::map<Duration, std::map<std::string, uint64_t>>;
+
+void watch_loads(SimulatedFacility& facility, Duration length, Loads& loads) {
+  for (auto& [name, host] : facility.hosts()) host.carried_bytes = 0;
+  for (Duration at = 1s; at <= length; at += 1s) {
+    facility.world().after(at, [&facility, &loads, at] {
+      for (auto& [name, host] : facility.hosts())
+        loads[at][name] += std::exchange(host.carried_bytes, 0);
+    });
+  }
+}
+
+void print_loads(const Loads& loads) {
+  std::vector<double> ratios;
+  for (const auto& [at, by_host] : loads) {
+    uint64_t sum = 0;
+    uint64_t most = 0;
+    for (const auto& [name, bytes] : by_host) {
+      sum += bytes;
+      most = std::max(most, bytes);
+    }
+    ratios.push_back(static_cast<double>(most * by_host.size()) / static_cast<double>(sum));
+  }
+  fmt::print("the busiest host over the mean, by second: {:.2f}\n", fmt::join(ratios, " "));
+}
+
+bool run(Arguments arguments, Loads& loads) {
   arguments.facility.pulses = arguments.seconds * 60;
   SimulatedFacility facility(arguments.facility);
   sim::World& world = facility.world();
@@ -142,6 +169,7 @@ bool run(Arguments arguments) {
   for (Duration at = 1s; at < length && arguments.verbose; at += HostLoad::kDrawInterval) {
     world.after(at, [&] { print_slow_hosts(facility, load); });
   }
+  watch_loads(facility, length, loads);
   const bool finished = facility.finish(length + 30s);
   fmt::print("seed {}: {} windows, {} miscounted{}\n", arguments.facility.seed,
              facility.arrivals().size(), facility.miscounted(), finished ? "" : ", STALLED");
@@ -164,6 +192,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--faults", arguments.faults, "One of them strikes a host for 2 s, every 5 s")
       ->delimiter(',')
       ->check(CLI::IsMember({"pause", "cut", "power", "none"}));
+  app.add_option("--hot-bank", arguments.facility.hot_share,
+                 "The share of one bank, which changes every 3 s")
+      ->check(CLI::Range(0.0, 0.99));
   app.add_option("--slow-hosts", arguments.slow_hosts);
   app.add_flag("--first-start", arguments.first_start, "Found the log, and time the start");
   app.add_flag("--slow-leader", arguments.slow_leader, "The first leading root's host is slow");
@@ -172,9 +203,11 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
   bool passed = true;
+  halvard::system::Loads loads;
   for (const uint64_t seed : seeds) {
     arguments.facility.seed = seed;
-    passed = halvard::system::run(arguments) && passed;
+    passed = halvard::system::run(arguments, loads) && passed;
   }
+  halvard::system::print_loads(loads);
   return passed ? 0 : 1;
 }

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "storage/pieces/messages.hpp"
+
 namespace halvard::system {
 namespace {
 
@@ -26,6 +28,29 @@ TEST_P(TheLeadersHost, FailsAndNoWindowWaits250Milliseconds) {
   for (const auto& [begin, arrival] : facility.arrivals()) {
     EXPECT_LT(arrival.arrived_ns - arrival.closed_ns, Duration(250ms).count()) << begin.value;
   }
+}
+
+TEST(AHotBankThatMoves, IsRelayedByMostHostsAndCountedExactlyThoughOneLosesPower) {
+  spdlog::set_level(spdlog::level::off);
+  SimulatedFacility facility({.hosts = 16,
+                              .pulses = 120,
+                              .processes = "workers = 16, nodes = 16",
+                              .hot_share = 0.8,
+                              .hot_pulses = 30});
+  ASSERT_TRUE(facility.start());
+  facility.world().run_for(490ms);
+  std::map<uint64_t, std::string> by_bytes;
+  uint64_t all = 0;
+  for (auto& [name, host] : facility.hosts()) {
+    all += host.sent[pieces::Put::kType].bytes;
+    by_bytes[host.sent[pieces::Put::kType].bytes] = name;
+  }
+  // Its own two stripes would each relay 40%.
+  EXPECT_LT(by_bytes.rbegin()->first, all / 6);
+  facility.strike(by_bytes.rbegin()->second, Fault::kPowerLoss, 1s);
+  ASSERT_TRUE(facility.finish(10s));
+  EXPECT_EQ(facility.arrivals().size(), 20U);
+  EXPECT_EQ(facility.miscounted(), 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(EachFault, TheLeadersHost,

@@ -32,7 +32,10 @@ Cluster::Adjust RackedHosts::adjust() {
 log::Roster RackedHosts::roster(bool changing) const {
   log::Roster now = facility_.roster();
   now.secret = "secret";
-  for (auto& [stream, layout] : now.layouts) layout.least_piece_bytes = 64;
+  for (auto& [stream, layout] : now.layouts) {
+    layout.least_piece_bytes = 64;
+    layout.most_piece_bytes = 256;
+  }
   if (!changing) return now;
   now.newer = [this, known = changes_] {
     return known == changes_ ? std::nullopt : std::optional(roster(true));

@@ -40,7 +40,7 @@ Batch batch_of(Pulse pulse, const SourceSpec& source, const std::vector<Event>& 
     if (!source.banks.empty()) pixels.push_back(event.pixel);
     tofs.push_back(event.tof_ns);
   }
-  return event_batch(pulse, pixels, tofs);
+  return sorted(event_batch(pulse, pixels, tofs));
 }
 
 /// One source's batches for a pulse. `previous` is the pulse before, unless there was a jump.

@@ -106,6 +106,16 @@ def _column(name: str, values: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:
     return np.ascontiguousarray(array, dtype=dtype)
 
 
+def _write_all(descriptor: int, parts: list[Any]) -> None:
+    """Writes a line and its columns, in one system call unless a signal interrupts it."""
+    written = os.writev(descriptor, parts)
+    if written == len(parts[0]) + sum(column.nbytes for column in parts[1:]):
+        return
+    rest = memoryview(b"".join(parts))[written:]
+    while rest:
+        rest = rest[os.write(descriptor, rest) :]
+
+
 class Source:
     """One life of the source `name` of `instrument`. Any thread may call any method.
 
@@ -457,8 +467,7 @@ class Source:
                 self.buffered_bytes += most
                 number = self._settled + len(self._unsettled)
             try:
-                self._input.writelines(parts)
-                self._input.flush()
+                _write_all(self._input.fileno(), parts)
             except BaseException as error:
                 # Part of a batch has gone out, so nothing can follow it.
                 with contextlib.suppress(OSError):

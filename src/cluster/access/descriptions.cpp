@@ -18,6 +18,7 @@
 #include "model/instrument/revision.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "platform/files.hpp"
+#include "storage/pieces/plan.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -101,8 +102,10 @@ void check_same_instrument(const toml::table& stored, const toml::table& table,
            "Places, calibrations and sensors can be edited, and histograms and masks are changed "
            "by commands");
   }
-  if (const std::string before = shares_of(stored); before != shares_of(table)) {
-    refuse("shares", "to change its workers or nodes, keep " + before);
+  if (!pieces::has_same_stripes(load_instrument(stored), load_instrument(table))) {
+    refuse("shares",
+           "these workers and nodes would change how a source's events are stored, so keep " +
+               shares_of(stored));
   }
 }
 

@@ -55,7 +55,7 @@ StreamKeepers possible_streams(const Instrument& instrument, size_t logs) {
   for (const std::string& stream : archive::streams_of(instrument)) keepers[stream];
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (!instrument.sources[source].has_events()) continue;
-    const size_t stripes = pieces::stripe_starts(instrument, source, logs).size();
+    const size_t stripes = pieces::stripe_count(instrument, source, logs);
     for (uint32_t stripe = 0; stripe < stripes; ++stripe) {
       keepers[pieces::stripe_stream(instrument.stream_of(source), stripe)];
     }

@@ -148,6 +148,11 @@ void Gathering::follow(const Coverage& cover, Pulse end) {
     for (const Share share : cover.shares) {
       frontier.at(share.value) = std::max(frontier.at(share.value), end);
     }
+    // It took over in the middle of a window, and so had to go on with the former shares.
+    const uint32_t wanted = instrument.sources[cover.source].shares;
+    if (leading_ && wanted > 0 && frontier.size() != wanted &&
+        cover.shares.size() == frontier.size())
+      resume_after(cover.source, {});
   }
 }
 

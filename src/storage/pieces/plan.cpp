@@ -21,6 +21,10 @@ constexpr size_t kThirdKeepers = 8;
 /// what workers are sized for. Pieces cost more messages, and pay once ingest's port would fill.
 constexpr uint64_t kInlineBytesPerShare = 2560;
 
+/// A source spreads its batches once each of its stripes has more than an even part of this, which
+/// is a little over twice the bytes of 40 M events a second.
+constexpr double kSpreadBytesPerSecond = 280e6;
+
 template <class T>
 void add_once(std::vector<T>& list, const T& item) {
   if (std::ranges::count(list, item) == 0) list.push_back(item);
@@ -34,6 +38,42 @@ Address add_host(Layout& layout, const log::Roster& roster, const Address& node)
   if (known != layout.hosts.end()) return *known;
   layout.racks.push_back(log::site_of(roster, node).rack);
   return layout.hosts.emplace_back(node);
+}
+
+void add_stripe(Layout& layout, const log::Roster& roster, Share first, size_t home, size_t turn) {
+  Stripe stripe{first};
+  for (const size_t log : keepers_from(home, roster, turn)) {
+    add_once(stripe.keepers, add_host(layout, roster, roster.logs[log]));
+  }
+  layout.stripes.push_back(std::move(stripe));
+}
+
+/// They follow `seat` in the ring, with their keepers close together, so that the source needs few
+/// links. The first round passes over hosts that relay one of its stripes already.
+void add_spare_stripes(Layout& layout, const log::Roster& roster, size_t seat, size_t count,
+                       size_t turn) {
+  const std::vector<size_t> ring = log::ring_of(roster);
+  for (size_t step = 1; layout.stripes.size() < count; ++step) {
+    const size_t home = ring[(seat + step) % ring.size()];
+    const auto is_there = [&](const Stripe& stripe) {
+      return stripe.keepers.front() == roster.logs[home];
+    };
+    if (step > ring.size() || std::ranges::none_of(layout.stripes, is_there))
+      add_stripe(layout, roster, Share{layout.shares}, home, turn % 2);
+  }
+}
+
+/// Leaves them out unless each of the source's nodes is beside one of the layout's hosts.
+void add_folding_hosts(Layout& layout, const log::Roster& roster, const Instrument& instrument,
+                       SourceIndex source, std::span<const std::optional<size_t>> beside) {
+  for (Share share; share.value < layout.shares; ++share) {
+    const uint32_t node = home_node(instrument, source, share);
+    const std::optional<size_t> log = node < beside.size() ? beside[node] : std::nullopt;
+    if (!log || std::ranges::count(layout.hosts, roster.logs[*log]) == 0)
+      return layout.folding.clear();
+    if (layout.folding.empty() || layout.folding.back().host != roster.logs[*log])
+      layout.folding.push_back({share, roster.logs[*log]});
+  }
 }
 
 }  // namespace
@@ -87,6 +127,25 @@ std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex sourc
   return starts;
 }
 
+size_t stripe_count(const Instrument& instrument, SourceIndex source, size_t logs) {
+  // Each of three log nodes gets every piece anyway.
+  const bool has_spares =
+      instrument.sources[source].kind == SourceKind::kDetector && logs > kCopies;
+  return has_spares ? std::min(logs, kStripesPerInstrument)
+                    : stripe_starts(instrument, source, logs).size();
+}
+
+bool has_same_stripes(const Instrument& one, const Instrument& other) {
+  for (SourceIndex source = 0; source < one.sources.size(); ++source) {
+    const std::optional<SourceIndex> same = other.find_source(one.sources[source].name);
+    if (!same || !one.sources[source].has_events()) continue;
+    for (size_t logs = kCopies; logs <= kStripesPerInstrument; ++logs) {
+      if (stripe_count(one, source, logs) != stripe_count(other, *same, logs)) return false;
+    }
+  }
+  return true;
+}
+
 std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, SourceIndex source,
                                                 size_t logs) {
   const std::vector<Share> starts = stripe_starts(instrument, source, logs);
@@ -113,15 +172,16 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
       const uint32_t node = home_node(instrument, source, share);
       home = (node < beside.size() ? beside[node] : std::nullopt)
                  .value_or(ring[dealt++ % ring.size()]);
-      Stripe stripe{share};
-      for (const size_t log : keepers_from(home, roster, turn)) {
-        add_once(stripe.keepers, add_host(layout, roster, logs[log]));
-      }
-      layout.stripes.push_back(stripe);
+      add_stripe(layout, roster, share, home, turn);
     }
     layout.least_piece_bytes = std::max(
         layout.least_piece_bytes, kInlineBytesPerShare * layout.shares / layout.stripes.size());
     const auto seat = static_cast<size_t>(std::ranges::find(ring, home) - ring.begin());
+    const auto stripes = static_cast<double>(std::min(logs.size(), kStripesPerInstrument));
+    layout.most_piece_bytes =
+        static_cast<uint64_t>(kSpreadBytesPerSecond / instrument.pulse_hz / stripes);
+    add_spare_stripes(layout, roster, seat, stripe_count(instrument, source, logs.size()), turn);
+    add_folding_hosts(layout, roster, instrument, source, beside);
     for (size_t step = 0; step < ring.size() && layout.hosts.size() < kLeastHosts; ++step) {
       add_host(layout, roster, logs[ring[(seat + step) % ring.size()]]);
     }

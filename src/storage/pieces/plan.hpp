@@ -12,11 +12,17 @@ namespace halvard::pieces {
 /// An instrument's detectors have about one stripe for each log node, and at most this many.
 inline constexpr size_t kStripesPerInstrument = 16;
 
-/// The first share of each of a source's stripes. A stripe is the shares of one or more whole
-/// nodes, if there are enough. Their number never falls, since neither log nodes nor shares do.
+/// The first share of each of a source's own stripes. A stripe is the shares of one or more whole
+/// nodes, if there are enough.
 std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs);
 
-/// For each of those stripes, the nodes that are home to its shares.
+/// With its spare ones. It must never fall, since only planned stripes are archived.
+size_t stripe_count(const Instrument& instrument, SourceIndex source, size_t logs);
+
+/// Whether two descriptions of the same sources give each as many stripes, on any number of hosts.
+bool has_same_stripes(const Instrument& one, const Instrument& other);
+
+/// For each of its own stripes, the nodes that are home to its shares.
 std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, SourceIndex source,
                                                 size_t logs);
 

@@ -38,7 +38,8 @@ void Ranking::set_layout(const Layout& layout) {
   }
   rule_ = planted(Bug::kPieceInOneRack) ? racks::Rule() : racks::Rule(sites);
   for (const Stripe& stripe : layout.stripes) {
-    keepers_.insert(stripe.keepers.begin(), stripe.keepers.end());
+    // A spare's are mostly sent nothing, and would seem quick.
+    if (!layout.is_spare(stripe)) keepers_.insert(stripe.keepers.begin(), stripe.keepers.end());
     std::vector<Host>& hosts = stripes_.emplace_back();
     for (const Address& keeper : stripe.keepers)
       hosts.push_back({keeper, site(keeper), hosts.size(), true});

@@ -9,6 +9,7 @@
 #include "compute/events/blocks.hpp"
 #include "formats/log_slicing.hpp"
 #include "runtime/durations.hpp"
+#include "storage/pieces/spreading.hpp"
 
 namespace halvard::pieces {
 namespace {
@@ -75,17 +76,18 @@ void Sender::set_layout(Layout layout) {
 }
 
 bool Sender::has_room() const {
-  const size_t flight = std::max(kLeastFlightBytes, layout_.stripes.size() * kFlightBytesPerStripe);
-  return unstored_bytes_ < flight &&
-         unstored_pieces_ < layout_.stripes.size() * window_.batches() &&
+  const size_t flight = std::max(kLeastFlightBytes, width_ * kFlightBytesPerStripe);
+  return unstored_bytes_ < flight && unstored_pieces_ < width_ * window_.batches() &&
          bytes_ < kMaxUnsettledBytes / 4;
 }
 
 void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
-  const std::vector<Stripe>& stripes = layout_.stripes;
-  if (stripes.empty() || blocks.size() < stripes.size() * layout_.least_piece_bytes) return;
   const std::optional<events::BlockIndex> index = events::index_blocks(blocks.span());
-  if (!index || index->ends.empty()) return;
+  if (!index) return;
+  const std::vector<PlannedPiece> planned =
+      plan_pieces(layout_, blocks.size(), static_cast<uint32_t>(index->ends.size()), blocks_);
+  if (planned.empty()) return;
+  width_ = planned.size();
   unsent_ = sequence + 1;
   Cut& cut = cuts_[sequence];
   cut.phase = std::exchange(blocks_, blocks_ + index->ends.size());
@@ -94,22 +96,17 @@ void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
   cut.waiting = waiting;
   bytes_ += cut.bytes;
   unstored_bytes_ += cut.bytes;
-  unstored_pieces_ += stripes.size();
+  unstored_pieces_ += width_;
 
   const bool backlog = backlog_.has_backlog(waiting, layout_.backlog_batches, env_.now());
-  const auto first_block = [&](size_t stripe) {
-    const Share share =
-        stripe < stripes.size() ? stripes[stripe].first_share : Share{layout_.shares};
-    return log::first_block(index->ends.size(), cut.phase, share, layout_.shares);
-  };
-  for (uint32_t stripe = 0; stripe < stripes.size(); ++stripe) {
-    const uint32_t begin = first_block(stripe);
-    const uint32_t end = first_block(stripe + 1);
+  for (uint32_t stripe = 0; stripe < width_; ++stripe) {
+    const auto& [begin, end, folding_host] = planned[stripe];
     Piece& piece = cut.pieces.emplace_back();
     piece.blocks = log::blocks_between(blocks, index->ends, begin, end);
     piece.label = {{stream_, {life_, sequence}, stripe, checksum(piece.blocks.span())},
                    end - begin,
                    events::index_blocks(piece.blocks.span()).value_or(events::BlockIndex{}).events};
+    piece.folding_host = folding_host;
     piece.backlog = backlog;
     send(piece);
     hedge(piece);
@@ -126,13 +123,32 @@ void Sender::send_echoes_behind(const Cut& cut) {
   if (!hosts.empty()) window_.sent_echoes(hosts.size(), env_.now());
 }
 
+bool Sender::is_reachable(const Address& host) const {
+  return links_.up(host) && links_.backlog_bytes(host) < kMaxQueuedBytes;
+}
+
+// The third keeper has no archive of the stripe, so its copy may as well save a node a fetch.
+void Sender::divert_third_copy(const Piece& piece, std::vector<Address>& route) const {
+  const Address& host = piece.folding_host;
+  if (host.empty() || route.size() != kCopies || std::ranges::count(route, host) != 0 ||
+      route.back() != layout_.stripes[piece.label.name.stripe].keepers.back() ||
+      !is_reachable(host) || ranking_.is_behind(host)) {
+    return;
+  }
+  const std::array others{ranking_.site(route[0]), ranking_.site(route[1])};
+  if (racks::crowding(ranking_.site(host), others) <=
+      racks::crowding(ranking_.site(route.back()), others))
+    route.back() = host;
+}
+
 void Sender::send(Piece& piece) {
   std::vector<Address> route =
-      ranking_.route(piece.label.name.stripe, piece.attempts, [this](const Address& host) {
-        return links_.up(host) && links_.backlog_bytes(host) < kMaxQueuedBytes;
-      });
+      ranking_.route(piece.label.name.stripe, piece.attempts,
+                     [this](const Address& host) { return is_reachable(host); });
   if (route.empty()) return;
   if (piece.backlog && piece.attempts.empty() && route.size() > kQuorum) route.resize(kQuorum);
+  if (piece.attempts.empty() && !cuts_.at(piece.sequence()).of_former_layout)
+    divert_third_copy(piece, route);
   for (const Address& host : route) piece.attempts.try_emplace(host);
   ++piece.attempts[route.front()].relayed;
   delays_.asked(route.front(), piece.sequence());
@@ -147,8 +163,7 @@ void Sender::send(Piece& piece) {
 void Sender::hedge(Piece& piece) {
   // With a backlog, the queue is the source's own or everyone's, and a duplicate only adds to it.
   const auto moved_since = [this, &piece](Instant since) {
-    return unstored_pieces_ > layout_.stripes.size() * kLivePiecesPerStripe &&
-           !piece.route.empty() &&
+    return unstored_pieces_ > width_ * kLivePiecesPerStripe && !piece.route.empty() &&
            relays_.moved_since(piece.route.front(), piece.sequence(), since);
   };
   const auto send_again = [this, &piece] {

@@ -15,7 +15,7 @@
 
 namespace halvard::pieces {
 
-/// One life of a source, as far as its pieces go. It cuts each batch into one for each stripe, and
+/// One life of a source, as far as its pieces go. It cuts each batch by `plan_pieces`, and
 /// sends them until two witnesses have synced each. A piece goes where `Ranking` says, and a late
 /// one goes again, to the next hosts in that order.
 class Sender {
@@ -55,6 +55,8 @@ class Sender {
   struct Piece {
     Label label;
     Bytes blocks;
+    /// As in `PlannedPiece`.
+    Address folding_host;
     bool backlog = false;
     bool stored = false;
     Attempts attempts;
@@ -84,6 +86,8 @@ class Sender {
   /// Whether too few hosts have been sent it, and not refused it, to store it.
   bool lacks_hosts(const Piece& piece) const;
   void send(Piece& piece);
+  bool is_reachable(const Address& host) const;
+  void divert_third_copy(const Piece& piece, std::vector<Address>& route) const;
   void hedge(Piece& piece);
   /// Doubts the host until it answers an echo.
   void call(const Address& host);
@@ -102,6 +106,8 @@ class Sender {
   std::function<void()> on_change_;
   /// How many blocks it has cut, so that each share gets every nth whatever a batch's size.
   uint64_t blocks_ = 0;
+  /// How many pieces the last batch had.
+  size_t width_ = 1;
   uint64_t unsent_ = 1;
   std::map<uint64_t, Cut> cuts_;
   /// Of the batches that it has cut and not forgotten.

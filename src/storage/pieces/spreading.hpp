@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "model/shares/stripe_layout.hpp"
+
+namespace halvard::pieces {
+
+/// The blocks of a batch from `begin` up to, but not including, `end`.
+struct PlannedPiece {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  /// The log node beside the workers that fold most of it, if the stripe's keepers may not be.
+  std::string folding_host;
+};
+
+/// How many of its stripes are not spare.
+size_t own_stripes(const Layout& layout);
+
+/// One piece for each of the first so many stripes, or none if the batch goes inline. A usual batch
+/// is cut by the shares of its source's own stripes. A large one takes spare stripes too, so that a
+/// bank with most of the events loads no host much more than the others.
+std::vector<PlannedPiece> plan_pieces(const Layout& layout, size_t bytes, uint32_t blocks,
+                                      uint64_t phase);
+
+}  // namespace halvard::pieces
