@@ -37,6 +37,14 @@ Ingest is on every frame's path, so it does not shake hands with 480 archivers. 
 
 Room is the sum over the archivers, and not the fullest one's, since any stands in for a full one.
 
+## Frames' bins
+
+They are 6% of the events, so with events kept for 72 h they are the larger part after seven weeks.
+
+- **Delete the entries.** Exports, reductions and late events read their heads, and a root that has lost every checkpoint replays them all.
+- **Empty the bodies, as for events.** A gateway takes an empty body for a frame with no counts, and would sum zeros.
+- **Put in a mark that decodes as nothing (taken).** Every reader fails on it unless it was taught otherwise. A sum says why, and a replay goes on, since that frame's run is retired.
+
 ## What the storm showed
 
 `storm_main --expiring` runs two exporters at once, restarts them with clocks a year ahead, and finds every second file damaged, while hosts

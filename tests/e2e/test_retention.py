@@ -1,8 +1,10 @@
 """Raw events expire by the operator's rule, and by nothing else."""
 
 import json
+import shutil
 import signal
 import time
+import urllib.error
 
 from harness import ROOT, wait_for
 
@@ -82,6 +84,32 @@ def test_the_oldest_runs_go_early_for_room(start_cluster, tmp_path):
     deleted = [is_deleted(cluster, run) for run in range(1, 6)]
     assert deleted == sorted(deleted, reverse=True)
     cluster.check_run(5, ledger)
+
+
+def test_old_frames_lose_their_bins_and_no_run_its_totals(start_cluster):
+    cluster = start_cluster(edit={NAME: f"{NAME}\nkeep_frames_hours = 0.0005\nbarrier_pulses = 60"})
+    ledger = cluster.generate(2)
+    cluster.check_run(1, ledger)
+    totals = cluster.bins("image", "run:1")[0]
+
+    def refusal(pulses):
+        try:
+            cluster.bins("image", f"pulses:{pulses[0]['pulse']}-{pulses[59]['pulse']}")
+        except urllib.error.HTTPError as error:
+            return error.code, "keep_frames_hours" in error.__notes__[0]
+
+    generator = cluster.start_generator(600)
+    wait_for(lambda: len(generator.ledger()) > 600, "ten seconds of the second run")
+
+    cluster.stop()
+    for checkpoints in cluster.data.glob("log-*/blobs"):
+        shutil.rmtree(checkpoints)
+    cluster.start()
+    assert generator.stop() == 0
+    cluster.check_run(2, generator.ledger())
+    assert wait_for(lambda: refusal(ledger), "the bins to expire") == (410, True)
+    cluster.check_run(1, ledger)
+    assert (cluster.bins("image", "run:1")[0] == totals).all()
 
 
 def test_an_instrument_past_its_quota_is_held_back_alone(start_cluster):

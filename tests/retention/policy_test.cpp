@@ -73,7 +73,7 @@ class Policy : public testing::Test {
       filed.insert(run);
       state.published = Pulse{100 * run + 80};
       ages.pass(hours(1));
-      ages.mark(state.published, filed);
+      ages.mark(state.published, filed, {Offset{10 * run}, state.published});
     }
   }
 
@@ -148,6 +148,19 @@ TEST_F(Policy, EventsOutsideRunsNeverGoForRoomOrBeforeTheyAreCounted) {
   ages.pass(hours(20));
   state.published = Pulse{60};
   EXPECT_THAT(clear(), testing::ElementsAre(PulseRange{{}, Pulse{60}}));
+}
+
+TEST_F(Policy, BinsStayForACheckpointAndForARunThatIsNotRetired) {
+  rule.keep_frames = hours(1);
+  const auto end_with = [this](uint64_t checkpoint) {
+    Situation now{rule, ages, runs, state};
+    now.checkpoint = Offset{checkpoint};
+    return std::get<archive::OffsetRange>(next_step(now)).end.value;
+  };
+  EXPECT_EQ(end_with(50), 40U);
+  EXPECT_EQ(end_with(33), 33U);
+  state.runs[3].plan.begin = Pulse{300};
+  EXPECT_EQ(end_with(50), 20U);
 }
 
 }  // namespace

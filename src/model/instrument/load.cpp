@@ -269,6 +269,7 @@ Instrument load_instrument(const toml::table& table) {
                                                            "export",
                                                            "keep_events_hours",
                                                            "keep_outside_runs_hours",
+                                                           "keep_frames_hours",
                                                            "keep_free_percent",
                                                            "quota_gb"}));
   Instrument instrument;

@@ -16,12 +16,14 @@ struct RetentionRule {
   std::optional<Duration> keep_events;
   /// From when they were counted.
   std::optional<Duration> keep_outside_runs;
+  /// For their bins, from when they were published.
+  std::optional<Duration> keep_frames;
   /// Runs with verified files go before their time to keep this part of the room free.
   double keep_free = 0;
   /// For all copies of its events. With 0 there is none.
   uint64_t quota_bytes = 0;
 
-  bool deletes() const { return keep_events || keep_outside_runs || keep_free > 0; }
+  bool deletes() const { return keep_events || keep_outside_runs || keep_frames || keep_free > 0; }
   bool operator==(const RetentionRule&) const = default;
 };
 

@@ -39,7 +39,8 @@ uint32_t StartDigests::of(const Process& process) const {
     text += cluster_.facility.instrument(process.instrument).export_pattern;
     const RetentionRule& rule = cluster_.facility.retention.at(process.instrument);
     text +=
-        fmt::format(" {} {} {} {}", rule.keep_events.value_or(-1s).count(),
+        fmt::format(" {} {} {} {} {}", rule.keep_frames.value_or(-1s).count(),
+                    rule.keep_events.value_or(-1s).count(),
                     rule.keep_outside_runs.value_or(-1s).count(), rule.keep_free, rule.quota_bytes);
   }
   if (process.role == "root") {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "formats/expired_bins.hpp"
 namespace halvard {
 namespace {
 
@@ -107,8 +108,16 @@ void Follower::take(const log::Delivery& entry, const std::optional<Commit>& com
                   entry.offset, instrument_.frame_stream());
     reader_.reset();
   };
-  const std::optional<CommitBody> body =
-      with_bins_ ? decode<CommitBody>(Bytes::join(entry.parts)) : CommitBody();
+  const Bytes bins = Bytes::join(entry.parts);
+  if (commit && bins.text() == kExpiredBins) {
+    // Every checkpoint has been lost. The frame's run is retired further on, with totals of its
+    // own.
+    frame_state_.apply(*commit);
+    if (!found_checkpoint_ && frame_state_.next.value % kLookAgainAfter == 0) restore();
+    if (events_.on_restored) events_.on_restored();
+    return;
+  }
+  const std::optional<CommitBody> body = with_bins_ ? decode<CommitBody>(bins) : CommitBody();
   if (!commit || !body || commit->format > kCommitFormat) return stop();
   if (events_.on_commit) events_.on_commit(*commit, *body);
 

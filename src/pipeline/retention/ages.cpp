@@ -4,7 +4,7 @@
 
 namespace halvard::retention {
 
-void Ages::mark(Pulse counted, std::set<RunId> filed) {
+void Ages::mark(Pulse counted, std::set<RunId> filed, Frames frames) {
   size_t runs = 0;
   for (Mark& old : marks_) {
     std::erase_if(old.filed, [&](RunId run) { return filed.erase(run) == 0; });
@@ -12,7 +12,7 @@ void Ages::mark(Pulse counted, std::set<RunId> filed) {
   }
   while (!filed.empty() && runs + filed.size() > kMaxRuns) filed.erase(std::prev(filed.end()));
   if (filed.empty() && counted <= (marks_.empty() ? Pulse{} : marks_.back().counted)) return;
-  marks_.push_back({now_ns_, counted, std::move(filed)});
+  marks_.push_back({now_ns_, counted, std::move(filed), frames});
   if (marks_.size() <= kMaxMarks) return;
   size_t spared = 1;
   const auto span = [this](size_t one) { return marks_[one + 1].at_ns - marks_[one - 1].at_ns; };
@@ -36,6 +36,15 @@ Ages::Mark Ages::older_than(Duration age) const {
     all.filed.insert(one.filed.begin(), one.filed.end());
   }
   return all;
+}
+
+Offset Ages::frames_older_than(Duration age, Pulse limit) const {
+  Offset end;
+  for (const Mark& one : marks_) {
+    if (Duration(now_ns_ - one.at_ns) < age || one.frames.published > limit) break;
+    end = one.frames.end;
+  }
+  return end;
 }
 
 }  // namespace halvard::retention

@@ -21,6 +21,13 @@ class Ages {
   /// Further runs begin to age when earlier ones have gone.
   static constexpr size_t kMaxRuns = 100'000;
 
+  /// The entries of the frame stream before `end`, whose windows all end by `published`.
+  struct Frames {
+    Offset end;
+    Pulse published;
+    MSGPACK_DEFINE(end, published)
+  };
+
   /// What had happened by some time.
   struct Mark {
     int64_t at_ns = 0;
@@ -28,7 +35,8 @@ class Ages {
     Pulse counted;
     /// The runs that got a verified file since the mark before.
     std::set<RunId> filed;
-    MSGPACK_DEFINE(at_ns, counted, filed)
+    Frames frames;
+    MSGPACK_DEFINE(at_ns, counted, filed, frames)
   };
 
   Ages() = default;
@@ -36,16 +44,20 @@ class Ages {
 
   void pass(Duration time) { now_ns_ += time.count(); }
   /// `filed` are all the runs that have a verified file and still have their events.
-  void mark(Pulse counted, std::set<RunId> filed);
+  void mark(Pulse counted, std::set<RunId> filed, Frames frames = {});
   /// All that is at least so old, as one mark.
   Mark older_than(Duration age) const;
+  /// Where the frames end that are at least so old, and have no pulse from `limit` on.
+  Offset frames_older_than(Duration age, Pulse limit) const;
 
   /// The first pulse that passed while this was kept.
   Pulse since() const { return since_; }
   /// Pulses in which no events outside runs are left.
   PulseRanges cleared;
+  /// The frames before it have lost their bins.
+  Offset bins_expired;
 
-  MSGPACK_DEFINE(now_ns_, marks_, since_, cleared)
+  MSGPACK_DEFINE(now_ns_, marks_, since_, cleared, bins_expired)
 
  private:
   int64_t now_ns_ = 0;

@@ -69,6 +69,13 @@ Step clear_outside_runs(const Situation& now, Duration age) {
                   pulses.end == end};
 }
 
+/// The totals of a run that is not retired are the sum of its frames' bins.
+archive::OffsetRange frames_to_expire(const Situation& now, Duration age) {
+  Pulse limit = now.state.complete_before();
+  for (const auto& [id, run] : now.state.runs) limit = std::min(limit, run.plan.begin);
+  return {now.ages.bins_expired, std::min(now.checkpoint, now.ages.frames_older_than(age, limit))};
+}
+
 Step delete_a_run(const Situation& now, Duration age) {
   for (const RunId run : now.ages.older_than(age).filed) {
     const auto known = now.runs.find(run);
@@ -107,6 +114,10 @@ Step next_step(const Situation& now) {
   if (now.rule.keep_outside_runs && now.clears) {
     Step step = clear_outside_runs(now, *now.rule.keep_outside_runs);
     if (std::holds_alternative<Clearing>(step)) return step;
+  }
+  if (now.rule.keep_frames) {
+    const archive::OffsetRange frames = frames_to_expire(now, *now.rule.keep_frames);
+    if (frames.begin < frames.end) return frames;
   }
   return delete_a_run(now,
                       now.lacks_room ? Duration() : now.rule.keep_events.value_or(Duration::max()));

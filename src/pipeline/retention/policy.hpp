@@ -64,10 +64,12 @@ struct Situation {
   bool clears = true;
   /// Those whose files have lately failed their check.
   std::set<RunId> passed_over;
+  /// The first frame that the newest checkpoint lacks, or 0 if frames are not due another turn.
+  Offset checkpoint;
 };
 
-/// A run goes only if its files prove whole just before.
-using Step = std::variant<std::monostate, Clearing, RunId>;
+/// Events outside runs, the bins of these frames, or a run's events if its files prove whole.
+using Step = std::variant<std::monostate, Clearing, archive::OffsetRange, RunId>;
 Step next_step(const Situation& now);
 
 }  // namespace halvard::retention

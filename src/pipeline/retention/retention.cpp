@@ -61,14 +61,15 @@ void Retention::take_round() {
   for (const RunId run : ages_->older_than({}).filed) {
     if (!runs_.contains(run)) filed.insert(run);
   }
-  ages_->mark(frames_.frame_state().complete_before(), std::move(filed));
+  const FrameState& state = frames_.frame_state();
+  ages_->mark(state.complete_before(), std::move(filed), {state.next, state.published});
   saved_ages_.save();
 }
 
 void Retention::rest(Duration time) {
   step_ = env_.after(time, [this] {
     errand_.reset();
-    catch_up([this] { choose(); });
+    catch_up([this] { find_checkpoint(); });
   });
 }
 
@@ -89,7 +90,13 @@ void Retention::await_frames(Offset end, const std::function<void()>& then) {
   waiting_ = catalogue_.catch_up([this, then] { step_ = env_.after({}, then); });
 }
 
-void Retention::choose() {
+void Retention::find_checkpoint() {
+  if (!rule_.keep_frames || env_.now() < next_bins_) return choose({});
+  step_ = blobs_->newest(checkpoint_name(instrument_),
+                         [this](uint64_t version) { choose(Offset{version}); });
+}
+
+void Retention::choose(Offset checkpoint) {
   const std::optional<Usage> usage = usage_.usage();
   if (ages_ == nullptr || !usage || !catalogue_.index().complete()) return rest(kRetentionRound);
   Situation now{rule_,
@@ -99,6 +106,7 @@ void Retention::choose() {
                 catalogue_.index().last().newest,
                 lacks_room(rule_, *usage),
                 env_.now() >= next_clearing_};
+  now.checkpoint = checkpoint;
   for (const auto& [run, failure] : failures_) {
     if (env_.now() < failure.retry_at) now.passed_over.insert(run);
   }
@@ -106,6 +114,7 @@ void Retention::choose() {
   at_rest_ = std::holds_alternative<std::monostate>(step);
   if (at_rest_) return rest(kRetentionRound);
   if (const RunId* run = std::get_if<RunId>(&step)) return judge_run(*run, {});
+  if (const auto* frames = std::get_if<archive::OffsetRange>(&step)) return expire_bins(*frames);
   auto& clearing = std::get<Clearing>(step);
   order(std::move(clearing.orders), "outside runs",
         [this, pulses = clearing.pulses, last = clearing.is_last] {
@@ -114,6 +123,13 @@ void Retention::choose() {
             next_clearing_ =
                 env_.now() + rule_.keep_outside_runs.value_or(Duration()) / kStepsPerKeeping;
         });
+}
+
+void Retention::expire_bins(archive::OffsetRange frames) {
+  order({{.entries = frames, .only = instrument_.frame_stream()}}, "", [this, frames] {
+    ages_->bins_expired = frames.end;
+    next_bins_ = env_.now() + rule_.keep_frames.value_or(Duration()) / kStepsPerKeeping;
+  });
 }
 
 void Retention::judge_run(RunId run, const Files& checked) {
@@ -180,15 +196,19 @@ void Retention::order(std::vector<archive::Deletion> orders, const char* detail,
     usage_.measure_again();
     rest(kFramesPoll);
   };
-  const Pulse end = std::ranges::max(orders, {}, &archive::Deletion::end).end;
+  // Offsets recur after a restore, so an order that names any needs the latest landmark there is.
+  const Pulse end = orders.front().takes_bins()
+                        ? frames_.frame_state().published
+                        : std::ranges::max(orders, {}, &archive::Deletion::end).end;
   waiting_ = deletion::search_landmark(
       log_, instrument_, end,
       [this, orders = std::move(orders), listing,
        finish](std::optional<log::Landmark> landmark) mutable {
+        if (!landmark && orders.front().takes_bins()) return rest(kFirstRetry);
         for (archive::Deletion& one : orders) {
           one.by = "retention";
           one.landmark = landmark;
-          one.listing = listing;
+          if (!one.takes_bins()) one.listing = listing;
         }
         errand_.emplace(env_, usage_.holders(), archive::DeleteRequest{instrument_.name, orders},
                         finish);

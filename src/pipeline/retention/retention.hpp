@@ -40,7 +40,9 @@ class Retention {
   /// Brings the frame state up to date, and after it the catalogue.
   void catch_up(std::function<void()> then);
   void await_frames(Offset end, const std::function<void()>& then);
-  void choose();
+  void find_checkpoint();
+  void choose(Offset checkpoint);
+  void expire_bins(archive::OffsetRange frames);
   /// `checked` are the files that have just proved whole.
   void judge_run(RunId run, const Files& checked);
   void judge_record(RunId run, Files checked);
@@ -62,6 +64,7 @@ class Retention {
   Ages* ages_ = nullptr;
   bool caught_up_ = false;
   Instant next_clearing_;
+  Instant next_bins_;
   KnownRuns runs_;
   /// Those whose records may not say so yet.
   std::set<RunId> deleted_;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "formats/expired_bins.hpp"
 #include "model/instrument/histogram.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/pictures/slice_divisors.hpp"
@@ -181,7 +182,12 @@ void Sums::read(Held& held, std::variant<Offset, Pulse> from,
   const auto goes_on = [&held, take](const log::Delivery& entry) {
     const std::optional<Contents> contents = contents_of(entry);
     held.seq = entry.offset.value + 1;
-    if (!contents) held.failure = fmt::format("frame {} cannot be decoded", held.seq);
+    if (!contents && Bytes::join(entry.parts).text() == kExpiredBins) {
+      held.failure =
+          "the bins of those frames have expired by `keep_frames_hours`; their runs' totals remain";
+    } else if (!contents) {
+      held.failure = fmt::format("frame {} cannot be decoded", held.seq);
+    }
     return contents && take(contents->commit, contents->body);
   };
   const auto on_entry = [this, &held, goes_on, take = std::move(take)](const log::Delivery& saved) {

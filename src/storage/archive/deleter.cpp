@@ -39,6 +39,7 @@ struct Deleter::Job {
   bool waits = false;
   bool finished = false;
   uint64_t freed_bytes = 0;
+  DeletionWalk::Ground frames;
 
   void save() const { save_deletions(*directory->files, directory->path, instrument, deletions); }
 
@@ -170,6 +171,14 @@ void Deleter::start() {
       for (const Deletion& order : orders) {
         job->walks.emplace_back(stream, DeletionWalk(ground, order, pass));
       }
+    }
+  }
+  if (const auto frames = directory_->streams.find(instrument_.frame_stream());
+      frames != directory_->streams.end()) {
+    job->frames = {frames->first, frames->second.get()};
+    for (const Deletion& order : restored_.empty() ? deletions_.pending : deletions_.all) {
+      if (order.takes_bins())
+        job->walks.emplace_back(frames->first, DeletionWalk(job->frames, order, Pass::kBins));
     }
   }
   step(job);

@@ -8,6 +8,7 @@ namespace halvard::archive {
 
 DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
                                          const std::optional<log::Ranges>& elsewhere) {
+  if (pass_ == Pass::kBins) return expire_bins(all);
   StreamFiles& files = *ground_->files;
   if (!cursor_) {
     if (writes()) files.secure();
@@ -42,6 +43,18 @@ DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
     visit_edge(*extent, all);
   }
   cursor_ = offsets.end;
+  return Step::kTaken;
+}
+
+DeletionWalk::Step DeletionWalk::expire_bins(const Deletions& all) {
+  StreamFiles& files = *ground_->files;
+  if (!cursor_) files.secure();
+  const std::optional<Extent> extent = files.extent_from(cursor_.value_or(order_.entries.begin));
+  if (!extent || extent->offsets.begin >= order_.entries.end) return Step::kOver;
+  const auto strip = [&](log::Entry& entry) { return all.strip_bins(ground_->stream, entry); };
+  std::vector<log::Entry> entries = files.read_all(extent->offsets);
+  if (std::ranges::any_of(entries, strip)) files.rewrite(*extent, strip);
+  cursor_ = extent->offsets.end;
   return Step::kTaken;
 }
 

@@ -46,7 +46,9 @@ class DeletionWalk {
     kRemove,
     kRewrite,
     /// It goes on to the stream's end, and takes out the late events of all deletions.
-    kLateEvents
+    kLateEvents,
+    /// The only one over the frame stream.
+    kBins
   };
 
   /// `ground` outlives it.
@@ -59,6 +61,7 @@ class DeletionWalk {
 
  private:
   bool writes() const { return pass_ != Pass::kRemove; }
+  Step expire_bins(const Deletions& all);
   void mark(const log::Ranges& holes, Pulse reach);
   bool can_go(const Extent& extent, const Deletions& all);
   void visit_edge(const Extent& extent, const Deletions& all);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "formats/expired_bins.hpp"
+#include "formats/frame_commit.hpp"
 #include "formats/source_record.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "storage/archive/marks.hpp"
@@ -70,6 +72,22 @@ bool Deletions::covers(std::string_view stream, const log::Entry& entry) const {
 bool Deletions::strip(std::string_view stream, log::Entry& entry) const {
   if (!covers(stream, entry)) return false;
   entry.body = {};
+  entry.block_ends.clear();
+  return true;
+}
+
+bool Deletions::strip_bins(std::string_view stream, log::Entry& entry) const {
+  const auto takes_it = [&](const Deletion& one) {
+    return one.takes_bins() && one.entries.begin <= entry.offset &&
+           entry.offset < one.entries.end && one.only == stream;
+  };
+  // Those that cover no pulses come first.
+  const auto end = std::ranges::upper_bound(all, Pulse{}, {}, &Deletion::end);
+  if (entry.body.size() <= kExpiredBins.size() || std::none_of(all.begin(), end, takes_it))
+    return false;
+  const std::optional<Commit> commit = decode<Commit>(entry.head);
+  if (!commit || !commit->frame || commit->finished || commit->backfilled) return false;
+  entry.body = Bytes::copy_of(kExpiredBins);
   entry.block_ends.clear();
   return true;
 }

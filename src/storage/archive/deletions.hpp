@@ -50,7 +50,8 @@ struct Deletion {
   std::optional<log::Landmark> landmark;
   /// Present if the history of orders may lack it.
   std::optional<Listing> listing;
-  /// If it names a source's stream, the other sources keep their events.
+  /// If it names a source's stream, the other sources keep their events. If it names the frame
+  /// stream, it covers no pulses, and the frames among `entries` lose their bins.
   std::string only;
   /// Without it, late events go whenever they come.
   std::optional<LateBound> late;
@@ -58,6 +59,8 @@ struct Deletion {
 
   /// `name` is that of a source's stream, or of one of its stripes.
   bool applies_to(std::string_view name) const;
+
+  bool takes_bins() const { return stream.empty() && entries.begin < entries.end; }
 
   /// Whether it is of that run, and not of another that had its number before a restore.
   bool is_of(RunId id, PulseRange pulses) const {
@@ -88,6 +91,8 @@ struct Deletions {
   bool covers(std::string_view stream, const log::Entry& entry) const;
   /// Takes the events out of an entry of a source, if they are deleted. Returns whether it did.
   bool strip(std::string_view stream, log::Entry& entry) const;
+  /// The same for the bins of an entry of the frame stream. A run's totals stay.
+  bool strip_bins(std::string_view stream, log::Entry& entry) const;
 };
 
 /// Both block. A list that is missing or damaged is empty, until a partner sends its own.

@@ -54,7 +54,9 @@ bool Stream::admit(std::span<log::Entry> entries) const {
   // room back only once this is archived.
   const std::vector<Deletion>& orders = deleter.deletions().all;
   const Pulse deleted_end = has_events && !orders.empty() ? orders.back().end : Pulse{};
+  const bool has_bins = name == instrument.frame_stream() && deleter.checked();
   for (log::Entry& entry : entries) {
+    if (has_bins) deleter.deletions().strip_bins(name, entry);
     if (has_events && !deleter.checked() && deleter.deletions().covers(name, entry)) return false;
     if (has_events && !deleter.deletions().strip(name, entry)) event_bytes += entry.body.size();
     if (!entry.body.empty() || entry.reach >= deleted_end) bytes += log::weight(entry);
