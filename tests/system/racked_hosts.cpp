@@ -92,7 +92,7 @@ size_t RackedHosts::blocks_in_too_few_racks(Cluster& cluster, size_t wanted, con
     for (const TimedBatch& saved :
          std::span(cluster.script().batches[source++]).first(receipts.saved)) {
       if (!contains(pulses, saved.batch.pulse)) continue;
-      for (const uint64_t block : pieces::checksums_of(saved.batch.blocks)) {
+      for (const uint64_t block : pieces::checksums_of(sorted(saved.batch).blocks)) {
         count += copies[block] < wanted ? 1 : 0;
       }
     }
