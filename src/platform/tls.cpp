@@ -47,7 +47,7 @@ class TlsContexts::Certificate {
     }
     SSL_CTX* const holder = holder_->native_handle();
     STACK_OF(X509)* chain = nullptr;
-    SSL_CTX_get0_chain_certs(holder, &chain);
+    SSL_CTX_get0_chain_certs(holder, static_cast<void*>(&chain));
     return SSL_use_cert_and_key(session, SSL_CTX_get0_certificate(holder),
                                 SSL_CTX_get0_privatekey(holder), chain, 1);
   }

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <msgpack/adaptor/set.hpp>
-
 #include <functional>
 
+#include "base/codec_sets.hpp"
 #include "cluster/healing/verdict.hpp"
 #include "runtime/polls.hpp"
 #include "runtime/role.hpp"

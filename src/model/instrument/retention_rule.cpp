@@ -1,5 +1,7 @@
 #include "model/instrument/retention_rule.hpp"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "model/instrument/strict_table.hpp"

@@ -4,11 +4,10 @@
 // steady clock of whichever process keeps this. So an outage, or the loss of all this, can only
 // make things seem younger than they are.
 
-#include <msgpack/adaptor/set.hpp>
-
 #include <set>
 #include <vector>
 
+#include "base/codec_sets.hpp"
 #include "base/pulse_ranges.hpp"
 #include "base/time.hpp"
 

@@ -1,0 +1,6 @@
+#pragma once
+
+#include "base/codec.hpp"
+
+// It needs what the codec includes.
+#include <msgpack/adaptor/set.hpp>
