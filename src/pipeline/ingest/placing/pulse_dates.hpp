@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/time.hpp"
 #include "formats/source_record.hpp"
 #include "pipeline/ingest/placing/reading_time.hpp"
 
