@@ -112,3 +112,11 @@ stream's chain back that much later.
 
 Links for pieces are bounded by a source's stripes, and not by the hosts. In the run above they were many: a
 log node had 134 connections on average, and an archiver 79. Gateways and `status` ask each process once. A log node still lists all chains when it starts.
+
+## Removing any instrument
+
+An instrument's place in the file decided its ports, its gateways and its third copies, so only the last could go.
+
+- **Keep the order in the places.** The operator would write nothing. But a new host, `halvard check` and a firewall's author have only the
+  file, and would each work out other ports.
+- **A `number` in the file (taken).** Only the instrument after a gap needs one, and the refusal gives the line to add. One machine has no fixed ports, and needs none.

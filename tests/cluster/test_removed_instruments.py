@@ -119,3 +119,39 @@ def test_a_removed_instruments_data_leaves_a_drained_host_and_fills_an_empty_one
     hosts.ups[emptied] = hosts.start(emptied)
     hosts.says("Nothing is wrong")
     recount_without_each_host()
+
+
+def test_the_first_instrument_is_removed_while_the_second_counts(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    without = cluster.config.read_text()
+    cluster.config.write_text(without.replace(SMALL, GUEST + SMALL))
+    hosts.start_all(1, 2, 3)
+    ledger = cluster.generate(0.5, name="guest")
+    cluster.audited_run(1, name="guest")
+    generator = cluster.start_generator(600)
+    wait_for(generator.ledger, "pulses")
+    before = {one["name"]: one["pid"] for one in cluster.status(instrument="small")}
+
+    cluster.config.write_text(without)
+    assert "give it `number = 1`" in cluster.run("reload", "--all", check=False).stderr
+    cluster.config.write_text(without.replace("pulse_hz", "number = 1\npulse_hz"))
+    cluster.run("reload", "--all")
+    hosts.says("Nothing is wrong")
+    assert not cluster.status(instrument="guest")
+    assert {one["name"]: one["pid"] for one in cluster.status(instrument="small")} == before
+
+    cluster.config.write_text(without.replace(SMALL, GUEST + SMALL))
+    cluster.run("reload", "--all")
+    assert generator.stop() == 0
+    cluster.check_run(1, generator.ledger())
+    cluster.check_run(1, ledger, name="guest")
+
+
+def test_one_machine_needs_no_number(start_cluster):
+    cluster = start_cluster(text=SMALL + GUEST)
+    ledger = cluster.generate(0.5, name="guest")
+    cluster.config.write_text(GUEST)
+    cluster.run("reload")
+    cluster.wait_for_health()
+    cluster.check_run(1, ledger, name="guest")

@@ -29,7 +29,7 @@ namespace fs = std::filesystem;
 constexpr auto kProcessKeys = std::to_array<std::string_view>(
     {"processes", "hosts", "shares", "stand_in", "snapshots", "shares_timing_clock",
      "silence_limit_s", "export", "keep_events_hours", "keep_outside_runs_hours",
-     "keep_frames_hours", "keep_free_percent", "quota_gb"});
+     "keep_frames_hours", "keep_free_percent", "quota_gb", "number"});
 
 void for_each_pixel_file(toml::table& instrument, const std::function<void(std::string&)>& visit) {
   for (toml::node& bank : *instrument["bank"].as_array()) {

@@ -175,7 +175,7 @@ void check_placement(const StrictTable& cluster, const Facility& facility) {
                  "hosts talk only through TLS, so [cluster] needs credentials = \"DIRECTORY\"; "
                  "`halvard init` then fills that directory");
   }
-  if (facility.first_port + (facility.instruments.size() + 1) * kPortsPerBlock > 65536) {
+  if (facility.first_port + (facility.numbers_used() + 1) * kPortsPerBlock > 65536) {
     cluster.fail(
         "first_port",
         fmt::format("each instrument needs {} ports, and they would pass 65535", kPortsPerBlock));
@@ -208,7 +208,13 @@ void add_instrument(const toml::table& table, Facility& facility) {
     if (!hosts->is_table()) fail_at(*hosts, "'hosts' must be a table of roles");
     load_hosts(*hosts->as_table(), kPlacedRoles.subspan(kSharedRoles), instrument.name, facility);
   }
-  facility.retention[instrument.name] = load_retention_rule(with_any_keys(table));
+  const StrictTable keys = with_any_keys(table);
+  if (keys.has("number")) {
+    const uint32_t least = facility.instruments.empty() ? 0 : facility.numbers_used();
+    facility.numbers[instrument.name] =
+        keys.count("number", least, std::max(least, 65536 / kPortsPerBlock));
+  }
+  facility.retention[instrument.name] = load_retention_rule(keys);
   facility.instruments.push_back(std::move(instrument));
 }
 
@@ -270,7 +276,7 @@ Facility load_facility(const toml::table& file) {
 
   if (!facility.pool.empty()) {
     // A pair for every two instruments.
-    const auto wanted = static_cast<uint32_t>(facility.instruments.size()) / 2 * 2;
+    const auto wanted = facility.numbers_used() / 2 * 2;
     facility.gateways = std::clamp(wanted, facility.gateways, most_of("gateway"));
   }
   facility.gateways = cluster.count("gateways", 1, most_of("gateway"), facility.gateways);

@@ -40,10 +40,6 @@ const Layout& layout_of(std::string_view role) {
   return *std::ranges::find(kLayouts, role, &Layout::role);
 }
 
-uint32_t position_of(const Facility& facility, std::string_view instrument) {
-  return static_cast<uint32_t>(&facility.instrument(instrument) - facility.instruments.data());
-}
-
 }  // namespace
 
 std::vector<std::string> alias_names(const Facility& facility) {
@@ -102,6 +98,17 @@ const Instrument& Facility::instrument(std::string_view name) const {
   throw Error("there is no instrument '{}'; {}", name, suggest(name, names));
 }
 
+uint32_t Facility::number_of(std::string_view instrument) const {
+  uint32_t number = 0;
+  for (const Instrument& one : instruments) {
+    if (const auto stated = numbers.find(one.name); stated != numbers.end())
+      number = stated->second;
+    if (one.name == instrument) break;
+    ++number;
+  }
+  return number;
+}
+
 uint32_t Facility::count_of(std::string_view role, std::string_view instrument) const {
   using Counts = std::map<std::string_view, uint32_t>;
   if (instrument.empty()) {
@@ -136,7 +143,7 @@ Process Facility::place(std::string_view role, std::string_view instrument, uint
   auto list = hosts.find(address_in(instrument, role));
   if (list == hosts.end()) {
     list = hosts.find(std::string(role));
-    if (!instrument.empty()) index += position_of(*this, instrument) * layout_of(role).stride;
+    if (!instrument.empty()) index += number_of(instrument) * layout_of(role).stride;
   }
   process.host = list->second[index % list->second.size()];
   return process;
@@ -198,8 +205,7 @@ std::optional<Process> Facility::find(std::string_view address) const {
 }
 
 uint16_t Facility::port_of(const Process& process) const {
-  const uint32_t block =
-      process.instrument.empty() ? 0 : 1 + position_of(*this, process.instrument);
+  const uint32_t block = process.instrument.empty() ? 0 : 1 + number_of(process.instrument);
   return static_cast<uint16_t>(first_port + block * kPortsPerBlock +
                                layout_of(process.role).first_port +
                                process.index % ports_of(process.role));

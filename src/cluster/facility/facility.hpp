@@ -60,6 +60,8 @@ struct Facility {
   std::vector<Instrument> instruments;
   /// By instrument.
   std::map<std::string, RetentionRule> retention;
+  /// For those that state one.
+  std::map<std::string, uint32_t, std::less<>> numbers;
   /// Those that have left the file, as far as a host's data directory knows. They have no
   /// processes.
   FormerInstruments former;
@@ -108,6 +110,11 @@ struct Facility {
 
   /// Throws an `Error` that lists the names if there is no such instrument.
   const Instrument& instrument(std::string_view name) const;
+  /// It decides the instrument's ports and places. Unless stated, it is one more than that of the
+  /// instrument before, and 0 for the first.
+  uint32_t number_of(std::string_view instrument) const;
+  /// One more than the last instrument's.
+  uint32_t numbers_used() const { return number_of(instruments.back().name) + 1; }
   /// Every process: the shared ones, and then each instrument's.
   std::vector<Process> processes() const;
   /// Those of one role: of the named instrument, or the shared ones.

@@ -6,9 +6,7 @@ namespace halvard::cluster {
 
 std::vector<Process> gateways_for(const Facility& facility, const Instrument& instrument) {
   std::vector<Process> gateways = facility.processes("gateway");
-  const auto position = static_cast<size_t>(
-      std::ranges::find(facility.instruments, instrument.name, &Instrument::name) -
-      facility.instruments.begin());
+  const size_t position = facility.number_of(instrument.name);
   const size_t first = (position - position % kOwnGateways) % gateways.size();
   std::ranges::rotate(gateways, gateways.begin() + static_cast<ptrdiff_t>(first));
   const auto apart = std::ranges::find_if(gateways, [&](const Process& gateway) {

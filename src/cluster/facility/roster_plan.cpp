@@ -112,13 +112,13 @@ void locate_logs(const Facility& facility, const std::vector<std::string>& hosts
 log::Roster plan_roster(const Facility& facility) {
   log::Roster roster{facility.addresses("log"), facility.addresses("archiver")};
   auto on_host = add_ring(facility, roster);
-  for (size_t turn = 0; const Instrument& instrument : facility.instruments) {
+  for (const Instrument& instrument : facility.instruments) {
     std::vector<std::optional<size_t>> beside;
     for (const Process& node : facility.processes("node", instrument.name)) {
       const std::vector<size_t>& local = on_host[node.host];
       beside.push_back(local.size() == 1 ? std::optional(local.front()) : std::nullopt);
     }
-    pieces::plan_stripes(roster, instrument, beside, turn++);
+    pieces::plan_stripes(roster, instrument, beside, facility.number_of(instrument.name));
   }
   facility.pool.empty() ? deal_seats(facility, roster) : seat_by_places(facility, on_host, roster);
   plan_archive(facility, roster);

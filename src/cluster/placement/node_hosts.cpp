@@ -22,7 +22,7 @@ std::vector<StripeNodes> stripes_of(const Facility& facility, const Places& plac
   const log::Roster roster = ring_roster(facility, places);
   const std::vector<std::string>& logs = places.at("log");
   std::vector<StripeNodes> stripes;
-  for (size_t turn = 0; const Instrument& instrument : facility.instruments) {
+  for (const Instrument& instrument : facility.instruments) {
     const std::vector<std::string>& hosts = places.at(address_in(instrument.name, "node"));
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
       if (instrument.sources[source].kind != SourceKind::kDetector) continue;
@@ -30,12 +30,12 @@ std::vector<StripeNodes> stripes_of(const Facility& facility, const Places& plac
         const size_t first = *std::ranges::find(roster.ring, hosts[nodes.front()],
                                                 [&](size_t log) { return logs[log]; });
         StripeNodes& stripe = stripes.emplace_back(StripeNodes{&instrument, nodes});
-        for (const size_t log : pieces::keepers_from(first, roster, turn)) {
+        for (const size_t log :
+             pieces::keepers_from(first, roster, facility.number_of(instrument.name))) {
           stripe.hosts.push_back(logs[log]);
         }
       }
     }
-    ++turn;
   }
   return stripes;
 }

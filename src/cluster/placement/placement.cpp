@@ -137,7 +137,8 @@ class Placer {
       return std::max(counts.roots, std::min(counts.ingests, 2U));
     };
     std::vector<Unit> units;
-    for (size_t family = 0; const Instrument& instrument : facility_.instruments) {
+    for (const Instrument& instrument : facility_.instruments) {
+      const size_t family = facility_.number_of(instrument.name);
       const ProcessCounts& counts = instrument.processes;
       for (size_t index = 0; index < hosts_of(counts); ++index) {
         const char* role = index < counts.roots ? "root" : "ingest";
@@ -145,7 +146,6 @@ class Placer {
         units.push_back({family, kRootWeight * counts.workers, before,
                          host_for_root(gateways, ring_, family, index, before)});
       }
-      ++family;
     }
     for (const std::string& host : next_["etcd"]) rooms_[numbers_.at(host)].avoided = true;
     spread_units(units, rooms_, Moves::kIfBetter);
@@ -210,8 +210,9 @@ class Placer {
   void place_nodes() {
     std::vector<Unit> units;
     std::map<std::string, std::vector<size_t>> units_of;
-    for (size_t family = 0; const Instrument& instrument : facility_.instruments) {
-      units_of[address_in(instrument.name, "node")] = group_nodes(instrument, family++, units);
+    for (const Instrument& instrument : facility_.instruments) {
+      units_of[address_in(instrument.name, "node")] =
+          group_nodes(instrument, facility_.number_of(instrument.name), units);
     }
     std::vector<bool> is_new(units.size());
     for (size_t unit = 0; unit < units.size(); ++unit) is_new[unit] = !units[unit].host;

@@ -271,7 +271,8 @@ Instrument load_instrument(const toml::table& table) {
                                                            "keep_outside_runs_hours",
                                                            "keep_frames_hours",
                                                            "keep_free_percent",
-                                                           "quota_gb"}));
+                                                           "quota_gb",
+                                                           "number"}));
   Instrument instrument;
   instrument.name = description.name("name");
   load_timing(description, instrument);

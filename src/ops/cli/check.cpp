@@ -113,9 +113,8 @@ int check(const CheckArguments& options) {
       cluster::put_places(facility, *parted);
   }
   if (facility.first_port != 0) {
-    fmt::print(
-        "The hosts must reach each other on TCP ports {} to {}.\n", facility.first_port,
-        facility.first_port + (facility.instruments.size() + 1) * cluster::kPortsPerBlock - 1);
+    fmt::print("The hosts must reach each other on TCP ports {} to {}.\n", facility.first_port,
+               facility.first_port + (facility.numbers_used() + 1) * cluster::kPortsPerBlock - 1);
     print_source_ports(facility);
   }
   for (const std::string& warning : cluster::placement_warnings(facility)) {

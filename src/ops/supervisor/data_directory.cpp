@@ -108,6 +108,32 @@ void pick_ports(Cluster& cluster, const std::map<Address, uint16_t>& earlier) {
   }
 }
 
+/// Sources and firewalls know an instrument's ports. And a new name in an old one's place is more
+/// likely a slip than a new instrument.
+std::optional<std::string> check_numbers(const Facility& before, const Facility& now) {
+  for (const Instrument& old : before.instruments) {
+    const uint32_t number = before.number_of(old.name);
+    const bool stays = std::ranges::count(now.instruments, old.name, &Instrument::name) > 0;
+    if (stays && now.first_port != 0 && now.number_of(old.name) != number) {
+      return fmt::format(
+          "'{}' would get other ports, since its place in the file has changed. Keep the order, "
+          "and give it `number = {}`",
+          old.name, number);
+    }
+    for (const Instrument& one : now.instruments) {
+      if (stays || now.number_of(one.name) != number ||
+          std::ranges::count(before.instruments, one.name, &Instrument::name) > 0) {
+        continue;
+      }
+      return fmt::format(
+          "'{}' stands where '{}' stood, and an instrument cannot be renamed. To have a new one in "
+          "its place, take the old one out first",
+          one.name, old.name);
+    }
+  }
+  return std::nullopt;
+}
+
 void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
   const auto refuse = [&](const std::string& cause) {
     throw Error("{} cannot be resumed: {}", cluster.data.string(), cause);
@@ -115,15 +141,7 @@ void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
   if (earlier.facility.first_port != cluster.facility.first_port) {
     refuse("'first_port', and whether hosts are named at all, cannot change");
   }
-  const std::vector<Instrument>& before = earlier.facility.instruments;
-  const std::vector<Instrument>& now = cluster.facility.instruments;
-  const auto moved = std::ranges::mismatch(before, now, {}, &Instrument::name, &Instrument::name);
-  if (moved.in1 != before.end() && moved.in2 != now.end()) {
-    refuse(
-        fmt::format("'{}' stands where '{}' stood. An instrument's place in the file decides its "
-                    "ports and its archiver, so add and remove instruments only at the end",
-                    moved.in2->name, moved.in1->name));
-  }
+  if (const auto cause = check_numbers(earlier.facility, cluster.facility)) refuse(*cause);
   if (earlier.host != cluster.host) refuse("it belongs to the host " + earlier.host);
   Facility placed = cluster.facility;
   keep_places(placed, places_of(earlier.facility));
