@@ -13,11 +13,14 @@ namespace halvard {
 /// pass that, it lists each sensor's last. The rest are tallied in `Gaps::unlisted`.
 inline constexpr size_t kMaxWindowReadings = size_t{1} << 18;
 
-/// Towards that limit, a reading with a text counts as five.
+/// Towards that limit, a reading with a text counts as this many.
+inline constexpr size_t kRoomForText = 5;
+
 inline size_t room_for(const std::vector<Reading>& readings) {
-  return readings.size() + 4 * std::ranges::count_if(readings, [](const Reading& one) {
-                             return one.text.has_value();
-                           });
+  return readings.size() +
+         (kRoomForText - 1) * std::ranges::count_if(readings, [](const Reading& one) {
+           return one.text.has_value();
+         });
 }
 
 /// Among a window's readings, one without a name stands for a `Record::interrupted_at`.

@@ -1,9 +1,25 @@
 #include "serve/recount/every_gap.hpp"
 
 #include "pipeline/frames/run_gaps.hpp"
+#include "pipeline/windows/listed_readings.hpp"
 #include "serve/recount/entries.hpp"
 
 namespace halvard::recount {
+namespace {
+
+/// A frame that lists only a sensor's last reading takes a gap to last until that one.
+Frame without_seeming_gaps(Frame frame) {
+  const auto gaps = frame.gaps | std::views::values;
+  if (std::ranges::none_of(gaps, &Gaps::unlisted) ||
+      std::ranges::any_of(gaps, [](const Gaps& one) { return !one.not_live.empty(); })) {
+    return frame;
+  }
+  for (PulseRanges& ranges : frame.sensor_gaps | std::views::values)
+    std::erase_if(ranges, [&](const PulseRange& gap) { return gap.end < frame.window.end; });
+  return frame;
+}
+
+}  // namespace
 void visit_last_frames(History& history, const Run& run,
                        const std::function<void(const Frame&)>& visit) {
   const auto take = [&](Commit& commit, const log::Entry& /*entry*/) {
@@ -34,13 +50,16 @@ std::vector<RunGap> every_gap(History& history, const Run& run) {
   return gaps;
 }
 
-std::map<std::string, PulseRanges> every_sensor_gap(History& history, const Run& run) {
+std::map<std::string, PulseRanges> every_sensor_gap(History& history, const Run& run,
+                                                    size_t readings) {
   const auto is_exact = [](const auto& gaps) { return std::ssize(gaps.second) < kMaxListedGaps; };
-  if (std::ranges::all_of(run.summary.sensor_gaps, is_exact)) return run.summary.sensor_gaps;
+  const bool all_were_listed = readings * kRoomForText <= kMaxWindowReadings;
+  if (all_were_listed && std::ranges::all_of(run.summary.sensor_gaps, is_exact))
+    return run.summary.sensor_gaps;
   RunSummary again;
   PulseRanges seen;
   visit_last_frames(history, run, [&](const Frame& frame) {
-    list_sensor_gaps(again, frame, PTRDIFF_MAX);
+    list_sensor_gaps(again, without_seeming_gaps(frame), PTRDIFF_MAX);
     add_range(seen, {frame.window.begin, frame.window.end});
   });
   // If frames are lost, gaps that are too long are the safe answer.

@@ -13,6 +13,7 @@ void visit_last_frames(History& history, const Run& run,
 std::vector<RunGap> every_gap(History& history, const Run& run);
 
 /// By sensor, exactly the pulses for which it had lost its value. The totals join some of them.
-std::map<std::string, PulseRanges> every_sensor_gap(History& history, const Run& run);
+std::map<std::string, PulseRanges> every_sensor_gap(History& history, const Run& run,
+                                                    size_t readings);
 
 }  // namespace halvard::recount

@@ -171,7 +171,9 @@ Series sensor_points(History& history, const Run& run) {
   read_opening(history, run, units, series);
   read_own(history, run, units, series);
   std::map<std::string, std::vector<FormerSensor>> ended = former_sensors(run);
-  std::map<std::string, PulseRanges> gaps = every_sensor_gap(history, run);
+  size_t readings = 0;
+  for (const auto& [name, points] : series) readings += points.size();
+  std::map<std::string, PulseRanges> gaps = every_sensor_gap(history, run, readings);
   for (auto& [name, points] : series)
     points = with_ends(std::move(points), ended[name], gaps[name]);
   return series;
