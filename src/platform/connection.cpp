@@ -151,9 +151,10 @@ size_t Connection::backlog_bytes() const {
 
 void Connection::move_socket_if_large(size_t message_bytes) {
   if (message_bytes < kLargeMessageBytes || loop_.link_threads == nullptr || !channel_ ||
-      traffic_ == nullptr || std::exchange(move_posted_, true)) {
+      traffic_ == nullptr || move_posted_ || !loop_.link_threads->are_wanted()) {
     return;
   }
+  move_posted_ = true;
   // Later, since this may be the middle of a read.
   loop_.post([this, self = shared_from_this()] {
     if (!open()) return;

@@ -123,8 +123,8 @@ void RealEnv::answer_reports(std::function<Report()> report) {
   });
 }
 
-void RealEnv::use_link_threads(size_t count) {
-  state_->loop.link_threads = &state_->link_threads.emplace(count);
+void RealEnv::use_link_threads(size_t count, double busy_share) {
+  state_->loop.link_threads = &state_->link_threads.emplace(count, busy_share);
 }
 
 asio::io_context& RealEnv::io() {

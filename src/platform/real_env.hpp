@@ -51,8 +51,9 @@ class RealEnv final : public Env {
   void answer(MessageType type, std::function<Packet(const Message&)> reply);
 
   /// From now on, a link that carries a large message has its socket calls and its TLS done on one
-  /// of this many other threads. Callbacks stay on this one. Call it at most once.
-  void use_link_threads(size_t count);
+  /// of this many other threads, if this one is busy for at least that share of the time. Callbacks
+  /// stay on this one. Call it at most once.
+  void use_link_threads(size_t count, double busy_share = 0);
 
   /// For code with descriptors of its own.
   Loop& loop();

@@ -49,7 +49,9 @@ namespace {
 
 /// Workers and nodes are many, and their messages are small.
 constexpr size_t kLittleFreedMemory = size_t{4} << 20;
-constexpr size_t kLinkThreads = 2;
+constexpr size_t kMaxLinkThreads = 8;
+/// All sources send at the same moment of a pulse, so a thread that is this busy makes them wait.
+constexpr double kBusyShare = 0.3;
 constexpr size_t kHostsPerEtcdThread = 8;
 constexpr Duration kOrphanCheckPause = 10s;
 
@@ -63,10 +65,12 @@ class LogProcess final : public Role {
                              std::bind_front(&LogProcess::adopt, this))) {
     env.access();
     shell::receive_onto_shelf(pieces::Put::kType);
-    // Log nodes that share a machine share its cores, and are better off with one thread each.
-    if (cluster.facility.first_port != 0 && cluster.roster().near.size() == 1) {
-      env.use_link_threads(kLinkThreads);
-    }
+    // Log nodes that share a machine share its cores. One with a host of its own gets all by TLS.
+    const size_t here = std::max<size_t>(cluster.roster().near.size(), 1);
+    const size_t cores = std::thread::hardware_concurrency() / here;
+    const bool alone = cluster.facility.first_port != 0 && here == 1;
+    if (cores >= 2)
+      env.use_link_threads(std::min(cores / 2, kMaxLinkThreads), alone ? 0 : kBusyShare);
   }
 
   Report report() const override {
@@ -143,6 +147,7 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
   for (const Instrument& instrument : options.instruments)
     archive_description(cluster.data, options.directory, instrument.name);
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
+  options.offload_in = std::bind_front(&shell::RealEnv::offload_in, &env);
   options.log_beside = log_beside(cluster, process);
   options.make_offline_service =
       [&env, &cluster](Env& /*own*/, const std::shared_ptr<archive::Directory>& directory,

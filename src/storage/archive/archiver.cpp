@@ -479,7 +479,7 @@ class Archiver : public Role {
   std::unique_ptr<log::ArchivePort> port_;
   std::unique_ptr<log::Client> log_;
   std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, options_.roster);
-  Neighbour neighbour_{env_, options_.file_system, options_.log_beside};
+  Neighbour neighbour_{env_, options_.file_system, options_.log_beside, options_.offload_in};
   StripeService stripes_;
   std::unique_ptr<OfflineService> offline_;
   NewLinks new_links_;

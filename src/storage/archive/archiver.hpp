@@ -6,6 +6,7 @@
 #include "runtime/role.hpp"
 #include "storage/archive/deletions.hpp"
 #include "storage/archive/feed.hpp"
+#include "storage/archive/neighbour.hpp"
 #include "storage/archive/offline_service.hpp"
 #include "storage/archive/stream_files.hpp"
 #include "storage/blobs/client.hpp"
@@ -31,6 +32,8 @@ struct Options {
   std::shared_ptr<FileSystem> file_system;
   /// If it is given, the archive takes over that node's files of pieces instead of copying them.
   LogBeside log_beside;
+  /// It may be empty.
+  OffloadIn offload_in;
   /// It may be empty.
   MakeOfflineService make_offline_service;
   /// For each instrument whose catalogue it archives. It may be empty. The references outlive the

@@ -3,6 +3,7 @@
 #include <system_error>
 
 #include "base/planted.hpp"
+#include "storage/log/placement.hpp"
 #include "storage/store/journal_file.hpp"
 
 namespace halvard::archive {
@@ -10,6 +11,7 @@ namespace {
 
 /// Pieces that follow each other share a read of up to this size, which stays in the cache.
 constexpr uint64_t kMaxReadBytes = uint64_t{1900} << 10;
+constexpr uint64_t kThreadsPerInstrument = 4;
 
 bool follows(const store::Whereabouts& next, const store::Whereabouts& last) {
   return next.salt == last.salt && next.position >= last.end() &&
@@ -20,31 +22,42 @@ bool follows(const store::Whereabouts& next, const store::Whereabouts& last) {
 
 Pending Neighbour::read(const pieces::Name& name, const store::Whereabouts& where, OnRead done) {
   auto [handle, guarded] = Pending::guard(std::move(done));
-  waiting_.push_back({name, where});
-  callers_.push_back(std::move(guarded));
-  if (!reading_.waiting()) reading_ = env_.after({}, [this] { start(); });
+  const std::string thread =
+      fmt::format("{}-{}", name.stream.substr(0, name.stream.find('/')),
+                  log::spread(name.stream, name.stripe) % kThreadsPerInstrument);
+  Line& line = lines_[thread];
+  line.waiting.push_back({name, where});
+  line.callers.push_back(std::move(guarded));
+  if (!line.reading.waiting()) line.reading = env_.after({}, [this, thread] { start(thread); });
   return std::move(handle);
 }
 
-void Neighbour::start() {
-  if (waiting_.empty()) return;
-  const auto reads = std::make_shared<std::vector<Read>>(std::exchange(waiting_, {}));
-  reading_ = env_.offload(
-      [reads, files = files_, directory = log_.directory] {
-        for (std::span left(*reads); !left.empty();) {
-          size_t count = 1;
-          while (count < left.size() && follows(left[count].where, left[count - 1].where) &&
-                 left[count].where.end() - left.front().where.position <= kMaxReadBytes) {
-            ++count;
-          }
-          read_together(*files, directory, left.first(count));
-          left = left.subspan(count);
-        }
-      },
-      [this, reads, callers = std::exchange(callers_, {})] {
-        start();
-        for (size_t one = 0; one < callers.size(); ++one) callers[one]((*reads)[one].found);
-      });
+void Neighbour::start(const std::string& thread) {
+  Line& line = lines_.at(thread);
+  if (line.waiting.empty()) return;
+  const auto reads = std::make_shared<std::vector<Read>>(std::exchange(line.waiting, {}));
+  const auto work = [reads, files = files_, directory = log_.directory] {
+    read_all(*files, directory, *reads);
+  };
+  const auto done = [this, thread, reads, callers = std::exchange(line.callers, {})] {
+    start(thread);
+    for (size_t one = 0; one < callers.size(); ++one) callers[one](std::move((*reads)[one].found));
+  };
+  line.reading =
+      offload_in_ ? offload_in_("pieces/" + thread, work, done) : env_.offload(work, done);
+}
+
+void Neighbour::read_all(store::FileSystem& files, const store::Path& directory,
+                         std::span<Read> reads) {
+  while (!reads.empty()) {
+    size_t count = 1;
+    while (count < reads.size() && follows(reads[count].where, reads[count - 1].where) &&
+           reads[count].where.end() - reads.front().where.position <= kMaxReadBytes) {
+      ++count;
+    }
+    read_together(files, directory, reads.first(count));
+    reads = reads.subspan(count);
+  }
 }
 
 void Neighbour::read_together(store::FileSystem& files, const store::Path& directory,
@@ -68,7 +81,9 @@ void Neighbour::read_together(store::FileSystem& files, const store::Path& direc
     const Bytes& blocks = stored->entry.body;
     if (checksum(blocks.span()) != name.hash && !planted(Bug::kTakenOverUnread)) continue;
     const auto position = static_cast<uint32_t>(first.position + (blocks.data() - bytes.data()));
-    found = {blocks, {path, position, name.hash}};
+    found = {blocks,
+             events::index_blocks(blocks.span()).value_or(events::BlockIndex()),
+             {path, position, name.hash}};
   }
 }
 

@@ -16,6 +16,17 @@ log::Entry stand_in(const StripeIndex::Piece& deleted, store::OffsetRange wanted
           .deleted = std::min(wanted.end, deleted.numbers.end) - wanted.begin};
 }
 
+log::Entry entry_for(const StripeIndex::Piece& piece, Bytes blocks, events::BlockIndex index) {
+  Record record{.closed = piece.closed, .pulse = piece.pulse, .events = index.events};
+  record.received_ns = piece.received_ns;
+  record.listing = {.mark = piece.mark, .pieces = {piece.listed}};
+  return {.offset = piece.numbers.begin,
+          .reach = piece.reach,
+          .head = encode(record),
+          .body = std::move(blocks),
+          .block_ends = std::move(index.ends)};
+}
+
 }  // namespace
 
 class StripeFeed::Reader final : public log::Reader {
@@ -140,24 +151,26 @@ Origins StripeFeed::take_origins(store::OffsetRange range) {
 
 pieces::Fetcher::Ticket StripeFeed::obtain(const StripeIndex::Piece& piece, const OnPiece& done) {
   struct Job {
-    pieces::Fetcher::Request plain;
+    StripeIndex::Piece piece;
+    OnPiece done;
     pieces::Fetcher::Ticket fetching;
     Pending reading;
   };
-  const auto job = std::make_shared<Job>(Job{request_for(piece, false, done)});
+  const auto job = std::make_shared<Job>(Job{piece, done});
   const auto on_read = [this, &job = *job](std::optional<Neighbour::Found> found) {
     if (!found) {
-      job.fetching = fetcher_.fetch(job.plain);
+      job.fetching = fetcher_.fetch(request_for(job.piece, false, job.done));
       return;
     }
-    origins_[job.plain.fetch.number] = std::move(found->origin);
+    origins_[job.piece.numbers.begin] = std::move(found->origin);
     // It destroys the job.
-    std::exchange(job.plain.on_parts, {})({std::move(found->blocks)});
+    std::exchange(job.done, {})(entry_for(job.piece, found->blocks, std::move(found->index)));
   };
-  pieces::Fetcher::Request request = job->plain;
+  pieces::Fetcher::Request request = request_for(piece, false, done);
   request.neighbour = neighbour_.address();
-  request.on_whereabouts = [this, &job = *job, on_read](const store::Whereabouts& where) {
-    job.reading = neighbour_.read(job.plain.fetch.name, where, on_read);
+  request.on_whereabouts = [this, &job = *job, name = request.fetch.name,
+                            on_read](const store::Whereabouts& where) {
+    job.reading = neighbour_.read(name, where, on_read);
   };
   job->fetching = fetcher_.fetch(std::move(request));
   return job;
@@ -166,17 +179,9 @@ pieces::Fetcher::Ticket StripeFeed::obtain(const StripeIndex::Piece& piece, cons
 pieces::Fetcher::Request StripeFeed::request_for(const StripeIndex::Piece& piece, bool keepers_only,
                                                  const OnPiece& done) {
   const Offset number = piece.numbers.begin;
-  const auto on_parts = [piece, number, done](std::vector<Bytes> parts) {
-    events::BlockIndex blocks =
-        events::index_blocks(parts[0].span()).value_or(events::BlockIndex{});
-    Record record{.closed = piece.closed, .pulse = piece.pulse, .events = blocks.events};
-    record.received_ns = piece.received_ns;
-    record.listing = {.mark = piece.mark, .pieces = {piece.listed}};
-    done(log::Entry{.offset = number,
-                    .reach = piece.reach,
-                    .head = encode(record),
-                    .body = std::move(parts[0]),
-                    .block_ends = std::move(blocks.ends)});
+  const auto on_parts = [piece, done](const std::vector<Bytes>& parts) {
+    done(entry_for(piece, parts[0],
+                   events::index_blocks(parts[0].span()).value_or(events::BlockIndex())));
   };
   const auto on_gone = [this, number, keepers_only, done](bool /*deleted*/) {
     if (!keepers_only) index_.note_gone(number);

@@ -1,7 +1,7 @@
 #include "storage/pieces/receipts.hpp"
 
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
+#include <openssl/params.h>
 
 #include <algorithm>
 #include <array>
@@ -13,12 +13,38 @@
 #include "storage/log/placement.hpp"
 
 namespace halvard::pieces {
+namespace {
+
+/// Setting a key up costs several times as much as a signature, so each thread keeps its last.
+EVP_MAC_CTX* keyed_with(std::string_view secret) {
+  thread_local std::string key;
+  thread_local std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> context(nullptr,
+                                                                            EVP_MAC_CTX_free);
+  if (context && key == secret) {
+    HALVARD_CHECK(EVP_MAC_init(context.get(), nullptr, 0, nullptr) == 1);
+    return context.get();
+  }
+  key = secret;
+  const std::unique_ptr<EVP_MAC, void (*)(EVP_MAC*)> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr),
+                                                          EVP_MAC_free);
+  HALVARD_CHECK(hmac != nullptr);
+  context.reset(EVP_MAC_CTX_new(hmac.get()));
+  std::string digest = "SHA256";
+  const std::array settings{OSSL_PARAM_construct_utf8_string("digest", digest.data(), 0),
+                            OSSL_PARAM_construct_end()};
+  HALVARD_CHECK(EVP_MAC_init(context.get(), reinterpret_cast<const uint8_t*>(key.data()),
+                             key.size(), settings.data()) == 1);
+  return context.get();
+}
+
+}  // namespace
 
 uint64_t sign(std::string_view secret, std::string_view host, const Label& label) {
   const Bytes text = encode(std::pair(std::string(host), label));
   std::array<uint8_t, EVP_MAX_MD_SIZE> digest{};
-  HALVARD_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), text.data(),
-                     text.size(), digest.data(), nullptr) != nullptr);
+  EVP_MAC_CTX* const context = keyed_with(secret);
+  HALVARD_CHECK(EVP_MAC_update(context, text.data(), text.size()) == 1 &&
+                EVP_MAC_final(context, digest.data(), nullptr, digest.size()) == 1);
   uint64_t signature = 0;
   std::memcpy(&signature, digest.data(), sizeof signature);
   return signature | 1;

@@ -24,8 +24,7 @@ Server::Server(Env& env, store::Store& store, log::Roster roster)
       journal_(store),
       restart_(env, roster_),
       trimmer_(env, roster_, store, journal_, restart_),
-      callers_(env, std::bind_front(&Server::handle, this)),
-      others_(env, {}) {}
+      callers_(env, std::bind_front(&Server::handle, this)) {}
 
 bool Server::handle(Callers::Id id, Link& link, const Message& message) {
   bool accepted = false;
@@ -64,9 +63,14 @@ void Server::watch(Callers::Id id, Link& link, const Watch& request) {
   for (const Stripe& stripe : roster_.layouts.at(request.stream).stripes) {
     if (std::ranges::count(stripe.keepers, env_.address()) == 0) continue;
     for (const Address& host : stripe.keepers) {
-      if (host != env_.address()) others_.dial(host);
+      if (host != env_.address()) relays_of(request.stream).dial(host);
     }
   }
+}
+
+Links& Server::relays_of(const std::string& stream) {
+  return relays_.try_emplace(stream.substr(0, stream.find('/')), env_, Links::Events())
+      .first->second;
 }
 
 bool Server::put(Link& link, Put request) {
@@ -88,10 +92,11 @@ bool Server::put(Link& link, Put request) {
                [this, label](bool synced) { finish_writing(label, synced); });
   if (request.others.empty()) return true;
   const Packet onward = Packet::of(Put{label, {}, std::move(request.blocks), request.backlog});
+  Links& relays = relays_of(label.name.stream);
   NotPassedOn missed{label.name.mark.sequence, label.name.stripe};
   for (const Address& host : request.others) {
-    if (is_peer(host) && others_.up(host) && others_.backlog_bytes(host) < kMaxRelayBacklogBytes) {
-      others_.send(host, onward);
+    if (is_peer(host) && relays.up(host) && relays.backlog_bytes(host) < kMaxRelayBacklogBytes) {
+      relays.send(host, onward);
     } else {
       missed.hosts.push_back(host);
     }

@@ -39,6 +39,7 @@ class Server {
   bool handle(Callers::Id id, Link& link, const Message& message);
   bool may_send(const Link& link, const std::string& stream) const;
   void watch(Callers::Id id, Link& link, const Watch& request);
+  Links& relays_of(const std::string& stream);
   bool put(Link& link, Put request);
   void send_receipt(const Label& label, bool synced);
   Receipt receipt_for(const Label& label, bool synced) const;
@@ -58,7 +59,8 @@ class Server {
                                    restart_.forget_removed_streams();
                                  }};
   Callers callers_;
-  Links others_;
+  /// To other log nodes. Each instrument has its own, so that it waits behind no other's pieces.
+  std::map<std::string, Links> relays_;
   /// By stream, the links that watch it, and for which life.
   std::map<std::string, std::map<Callers::Id, uint64_t>> watchers_;
   std::map<WritingKey, Writing> writing_;
