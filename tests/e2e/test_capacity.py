@@ -11,7 +11,6 @@ def main_thread_seconds(process):
     return int(Path(f"/proc/{process['pid']}/schedstat").read_text().split()[0]) / 1e9
 
 
-@open_bug("twelve-instruments-on-one-machine", race=True)
 def test_six_log_nodes_have_time_for_twelve_instruments(start_cluster):
     head, first, *others = (ROOT / "examples/facility.toml").read_text().split("[[instrument]]")
     cluster = start_cluster(text=f"{head}[[instrument]]{first}")
@@ -21,7 +20,7 @@ def test_six_log_nodes_have_time_for_twelve_instruments(start_cluster):
     before = sum(map(main_thread_seconds, logs))
     generator.wait()
     busy = (sum(map(main_thread_seconds, logs)) - before) / 4 / len(logs) * (1 + len(others))
-    expect(busy < 0.8, f"each would need {busy:.1f} s of its thread in a second")
+    assert busy < 0.8, f"each would need {busy:.1f} s of its thread in a second"
 
 
 @open_bug("slow-corrections-after-silence", race=True)
