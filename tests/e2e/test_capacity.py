@@ -1,6 +1,8 @@
 """Promises of time that are missed at scale. Each test runs a part of the load, and scales up."""
 
 import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import ROOT, wait_for
@@ -12,14 +14,20 @@ def main_thread_seconds(process):
 
 
 def test_six_log_nodes_have_time_for_twelve_instruments(start_cluster):
-    head, first, *others = (ROOT / "examples/facility.toml").read_text().split("[[instrument]]")
-    cluster = start_cluster(text=f"{head}[[instrument]]{first}")
+    text = (ROOT / "examples/facility.toml").read_text()
+    # One node of a machine follows the log for all the others, so they add nothing to its work.
+    cluster = start_cluster(
+        text=text.replace("workers = 200, nodes = 40", "workers = 8, nodes = 2")
+    )
     logs = cluster.status("log")
-    generator = cluster.start_generator(4, rate="4M")
-    wait_for(generator.ledger, "the first pulse")
-    before = sum(map(main_thread_seconds, logs))
-    generator.wait()
-    busy = (sum(map(main_thread_seconds, logs)) - before) / 4 / len(logs) * (1 + len(others))
+    before = list(map(main_thread_seconds, logs))
+    names = [one["name"] for one in tomllib.loads(text)["instrument"]]
+    with ThreadPoolExecutor(len(names)) as pool:
+        plays = pool.map(
+            lambda one: cluster.run("generate", one, "--rate=4M", "--seconds=4"), names
+        )
+        assert all("in 240 pulses" in play.stdout + play.stderr for play in plays)
+    busy = max(main_thread_seconds(log) - then for log, then in zip(logs, before, strict=True)) / 4
     assert busy < 0.8, f"each would need {busy:.1f} s of its thread in a second"
 
 
