@@ -42,7 +42,7 @@ class StoppedLog(HeldGateways):
             return super().ask(index, path, query, limit)
         if "/histograms/" in path:
             raise RefusedError(f"asked for frame {query['after']}", 400)
-        return json.dumps({"banks": [], "gateways": []}).encode()
+        return json.dumps({"banks": [], "gateways": [], "pulse_hz": 10}).encode()
 
 
 class Scripted(HeldGateways):

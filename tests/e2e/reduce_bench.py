@@ -74,7 +74,7 @@ class Bench:
             while time.monotonic() < until:
                 done = self.reduce("pattern") if stretch % 2 else time.sleep(0.1)
                 rates += [done["events"] / done["seconds"] / 1e6] if done else []
-            median, p99 = np.percentile(delays[-1], [50, 99])
+            median, p99 = np.percentile(delays[-1] or [np.nan], [50, 99])
             print(f"beside {np.median(rates):.0f} M events/s: {median:.1f} ms, p99 {p99:.1f} ms")
         beam.wait()
         watch.terminate()

@@ -85,7 +85,7 @@ test("a curve is made in a form, kept in the address, and downloaded", async (t)
   const first = await view(t, "sum=run:2");
   await shows(coverageOf(first), "Run 2");
   await press(first, "Reduced curve");
-  await first.getByLabel("Over runs").fill("1");
+  await first.getByLabel("Reference runs").fill("1");
   await press(first, "Show");
   await first.waitForURL(/recipe/);
   const curve = panel(await open(t, browser, first.url()), "Curve");

@@ -14,15 +14,15 @@ const SECTIONS: [title: string, rows: Key[][]][] = [
     "Runs",
     [
       [
-        ["background", "Less runs", "text"],
-        ["background_scale", "Times", "number"],
+        ["background", "Background runs", "text"],
+        ["background_scale", "Background's factor", "number"],
       ],
       [
-        ["reference", "Over runs", "text"],
-        ["reference_background", "Those less runs", "text"],
+        ["reference", "Reference runs", "text"],
+        ["reference_background", "Reference's background runs", "text"],
       ],
       [
-        ["also", "Add runs", "text"],
+        ["also", "More sample runs", "text"],
         ["per", "Per", "per"],
         ["scale", "Scale", "number"],
       ],

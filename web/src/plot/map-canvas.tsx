@@ -30,7 +30,7 @@ export function MapCanvas({ seq, onZoom, ...scene }: Props) {
   }, [scene.painting, size, drag]);
   const tile = scene.painting.tiles[0]?.tile;
   const under = ({ offsetX, offsetY }: PointerEvent): Point =>
-    tile ? binAt(size, tile, [offsetX, offsetY]) : [0, 0];
+    tile ? binAt(size, tile, scene, [offsetX, offsetY]) : [0, 0];
   return (
     <div class="chart map" ref={area}>
       <canvas

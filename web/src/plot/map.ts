@@ -11,15 +11,22 @@ import { THEME } from "./theme";
 import { linearTicks, logTicks } from "./ticks";
 
 type Context = CanvasRenderingContext2D;
+type Axes = Pick<MapScene, "across" | "up">;
 
-/** Where the cells lie on the canvas. */
-function frameIn({ width, height }: Size): Rectangle {
-  return [68, 12, Math.max(width - 76 - COLOUR_BAR_WIDTH, 1), Math.max(height - 56, 1)];
+/** Where the cells lie on the canvas. In a plane of Q, a ring stays round. */
+function frameIn(size: Size, tile: Tile, { across, up }: Axes): Rectangle {
+  const width = Math.max(size.width - 76 - COLOUR_BAR_WIDTH, 1);
+  const height = Math.max(size.height - 56, 1);
+  if (String([across.quantity, up.quantity].sort()) !== "qx,qy") return [68, 12, width, height];
+  const wide = edge(across, tile.x + tile.width) - edge(across, tile.x);
+  const high = edge(up, tile.y + tile.height) - edge(up, tile.y);
+  const scale = Math.min(width / wide, height / high);
+  return [68 + (width - scale * wide) / 2, 12, scale * wide, scale * high];
 }
 
 /** The bin under a point of the canvas, or the nearest. */
-export function binAt(size: Size, tile: Tile, [x, y]: Point): Point {
-  const [left, top, width, height] = frameIn(size);
+export function binAt(size: Size, tile: Tile, axes: Axes, [x, y]: Point): Point {
+  const [left, top, width, height] = frameIn(size, tile, axes);
   const along = (part: number, bins: number) =>
     Math.min(Math.max(Math.floor(part * bins), 0), bins - 1);
   return [
@@ -56,7 +63,7 @@ export function drawMap(
   const [painted] = painting.tiles;
   if (!painted) return;
   const { tile, canvas } = painted;
-  const [left, top, width, height] = frameIn(size);
+  const [left, top, width, height] = frameIn(size, tile, { across, up });
   const bottom = top + height;
   // The last cells may hold fewer bins than the others.
   const [columns, rows] = [tile.width / tile.step_x, tile.height / tile.step_y];
@@ -82,7 +89,7 @@ export function drawMap(
     context.fillText(text, left + place * width, bottom + 13);
   context.fillText(titleOf(across), left + width / 2, bottom + 33);
   context.save();
-  context.translate(14, top + height / 2);
+  context.translate(left - 54, top + height / 2);
   context.rotate(-Math.PI / 2);
   context.fillText(titleOf(up), 0, 0);
   context.restore();

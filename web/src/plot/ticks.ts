@@ -11,7 +11,7 @@ export function linearTicks(low: number, high: number, most: number, leastStep =
 /** The same for a logarithmic axis, which may span anything from a sliver to many decades. */
 export function logTicks(low: number, high: number, most: number): number[] {
   if (!(low > 0 && high < Infinity)) return [];
-  if (high / low < 4) return linearTicks(low, high, most);
+  if (high / low < 8) return linearTicks(low, high, most);
   const factors = Math.log10(high / low) * 3 > most ? [1] : [1, 2, 5];
   const ticks: number[] = [];
   for (let power = Math.floor(Math.log10(low)); 10 ** power <= high; power++) {
