@@ -34,6 +34,18 @@ A bin of wavelength is spread over the cells that it crosses. Putting it all at 
 A vanadium pixel that is masked in one run only makes the ratio wrong with no sign of it: 1.2 for 0.8 in the test. The gateway has only sums over pixels, so it cannot mend that.
 It refuses, and a [reduction](reducing-again.md) makes the runs alike. Another geometry gets only a note, since a direct beam is often measured with the arm elsewhere.
 
+## Motors
+
+The first version took a run's geometry from its description. But a motor's position is recorded only some windows after it comes to rest. So "move, then count" was
+refused, and a reduction, which places each pulse by its own reading, was silently divided by the solid angle of another place.
+Now the extremes of the motor's readings over the good pulses decide. A run has those anyway, and a reduction keeps its own.
+
+## Checks
+
+I(Q) equals that of esssans for the same counts. The generator's solvent comes out flat at its 0.05 /sr, with pulls of width 1.
+orsopy validates the ORSO file, and sasdata reads both kinds of NXcanSAS. No GSAS has read the FXYE file.
+From the command line on a busy machine, the first I(Q) of `examples/sans.toml` took 256 ms, and the next 34 ms.
+
 ## Left out
 
 Absorption, multiple scattering, smoothing vanadium, fitted transmissions, resolution and stitching angles. Each needs a model of the sample or a fit, which the programs that read these files have.

@@ -64,3 +64,8 @@ Buffers stayed at 0.4 to 0.5 MB, and the page at 488 to 493 nodes.
 
 With the gateway that sent the pictures killed 24 times, the page showed the third frame after each kill
 within 224 to 389 ms, where 200 to 300 ms is the wait with no fault. The machine's load was about 80.
+
+## Other runs and curves
+
+A run that is laid over a spectrum is one more view, with its own divisors. Subtracting is not done in the page: it asks for a [curve](curves.md), so that the errors and the refusals
+are the same as in Python. Slices side by side share one colour scale, since each with its own would hide what differs between them.

@@ -5,6 +5,7 @@
 
 #include "formats/exposure.hpp"
 #include "formats/late_part.hpp"
+#include "formats/run_plan.hpp"
 
 namespace halvard {
 
@@ -47,7 +48,9 @@ struct ReductionResult {
   std::vector<Tallies> late_tallies;
   /// Some of those events had been deleted.
   bool lacks_late = false;
-  MSGPACK_DEFINE(pulses, exposure, counts, late, late_counts, late_tallies, lacks_late)
+  /// By motor, the extremes of its readings in the good pulses.
+  std::map<std::string, ValueRange> motors;
+  MSGPACK_DEFINE(pulses, exposure, counts, late, late_counts, late_tallies, lacks_late, motors)
 };
 
 /// What a run's record says of one of its reductions.

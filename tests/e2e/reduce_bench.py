@@ -3,6 +3,7 @@
 Usage: reduce_bench.py PROGRAM SECONDS
 """
 
+import atexit
 import json
 import subprocess
 import sys
@@ -20,7 +21,7 @@ KINDS = {
     "pixels": "",
     "map": "--axis tof:0:16000:200 --axis d_spacing:0.3:2:1000",
 }
-LIVE_SECONDS = 4
+LIVE_SECONDS = 7
 
 
 class Bench:
@@ -58,6 +59,7 @@ class Bench:
         """Reductions run without a pause in every second stretch."""
         delays: list[list[float]] = [[]]
         watch = self.spawn("watch powder --json")
+        atexit.register(watch.terminate)
 
         def follow() -> None:
             for frame in map(json.loads, watch.stdout or ()):
@@ -77,7 +79,6 @@ class Bench:
             median, p99 = np.percentile(delays[-1] or [np.nan], [50, 99])
             print(f"beside {np.median(rates):.0f} M events/s: {median:.1f} ms, p99 {p99:.1f} ms")
         beam.wait()
-        watch.terminate()
         began = time.monotonic()
         self.run(f"histogram add powder filled --backfill {KINDS['pattern']}")
         events = json.loads(self.run("run stop powder --json"))["exposure"]["events"]

@@ -10,7 +10,7 @@ import halvard
 import numpy as np
 import pytest
 from halvard import Axis
-from harness.program import PATIENCE, PROGRAM, ROOT
+from harness.program import PATIENCE, PROGRAM, ROOT, wait_for
 from harness.with_scipp import run_with_scipp
 from pytest import approx
 
@@ -53,16 +53,22 @@ RUNS = {
 ID = {name: number for number, name in enumerate(RUNS, 1)}
 
 
+@contextlib.contextmanager
+def open_sources(cluster):
+    options = {"program": PROGRAM, "follow_timing": False}
+    with contextlib.ExitStack() as stack:
+        yield [
+            stack.enter_context(halvard.Source("x", name, cluster.client_file, **options))
+            for name in ("timing", "a", "m", "sample")
+        ]
+
+
 @pytest.fixture(scope="module")
 def lab(start_shared_cluster):
     cluster = start_shared_cluster(text=FACILITY)
     cluster.x = x = halvard.connect("x", cluster.client_file, patience=PATIENCE)
-    options = {"program": PROGRAM, "follow_timing": False}
-    with contextlib.ExitStack() as stack:
-        timing, bank, monitor, sample = sources = [
-            stack.enter_context(halvard.Source("x", name, cluster.client_file, **options))
-            for name in ("timing", "a", "m", "sample")
-        ]
+    with open_sources(cluster) as sources:
+        timing, bank, monitor, sample = sources
         for name, (mask, pulses) in RUNS.items():
             first = 6 * ID[name]
             x.set_mask(mask, at=first)
@@ -192,6 +198,48 @@ def test_scipp_gets_the_positions_mask_and_logs_of_the_sums_own_pulses(lab):
     assert (unit, values, times) == ("T", [24, 30, 31], [24e8, 30e8, 31e8])
     assert total == approx(0.3)
     assert pickle.loads(pickle.dumps(lab.x.histogram("image", run=3))).counts.sum() == 30
+
+
+SHIFTED = """
+sensor = [{ name = "z", unit = "m", drives = "shift", position = 0 }]
+histogram = [
+  { name = "image" },
+  { name = "q", axis = "q", range = [0, 1], bins = 1 },
+  { name = "m", axis = "wavelength", range = [4, 6], bins = 1, monitor = "m" },
+]
+"""
+
+
+def test_the_solid_angle_is_that_of_where_the_motor_was_read(start_cluster):
+    before, after = FACILITY.partition("sensor =")[0], FACILITY.partition("[[instrument.bank]]")
+    cluster = start_cluster(text=before + SHIFTED + after[1] + after[2])
+    x = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+    # The position is recorded during run 1, and never for runs 2 and 3.
+    shifts = [4] * 60 + [-2] * 6 + [4, -2] * 3 + [4] * 6
+    with open_sources(cluster) as (timing, bank, monitor, sample):
+        for pulse, shift in enumerate(shifts, 600):
+            if length := {600: 60, 660: 6, 666: 6}.get(pulse):
+                x.start_run(at=pulse)
+                cluster.run("run", "stop", "x", "--at", pulse + length, "--no-wait")
+            timing.send_pulse(pulse, 10**18 + pulse * 10**8, 1)
+            counts = 64 // (4 + shift) ** 2
+            flight_ns = FIVE_ANGSTROM_NS * (10 + shift) // 10
+            bank.send_events(pulse, [5] * counts, [flight_ns] * counts, last=True)
+            monitor.send_events(pulse, None, [FIVE_ANGSTROM_NS // 2], last=True)
+            sample.send_reading("z", shift, pulse)
+            sample.close_through(pulse)
+            if pulse == 629:
+                wait_for(lambda: "position/z" in x.changes()["parts"], "the position")
+            if run := {659: 1, 665: 2}.get(pulse):
+                x.wait_for_run(run, PATIENCE)
+    x.wait_for_run(3, PATIENCE)
+    for name, run, where in ("r", 1, {}), ("r", 2, {}), ("r", 3, {}), ("near", 3, {"z": (None, 0)}):
+        x.reduce(name, Axis("q", 0, 1, 1), run=run, where=where)
+    for name, run in ("q", 1), ("r", 1), ("r", 2), ("near", 3):
+        assert x.curve(name, run=run, incident="m").values == approx([64 / 220e-6], rel=1e-3)
+    with pytest.raises(halvard.RefusedError, match="a motor moved"):
+        x.curve("r", run=3, incident="m")
+    assert x.curve("r", run=1, background=2).notes == ["Run 2 had another position/z."]
 
 
 def test_a_solvent_is_flat_in_q_and_in_the_plane_within_its_errors_and_live(

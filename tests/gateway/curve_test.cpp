@@ -56,8 +56,7 @@ class SmallAngles : public testing::Test {
     const Counted incident = monitor(1, 2, {38840, 22241, 7938, 3204});
     const HistogramSpec spec{9, "q", Axis{Quantity::kQ, low, high, 1}};
     Counted detectors{spec, incident.extent, whole_of(instrument, spec), {0}, {72223}, 2};
-    auto acceptance =
-        std::make_shared<Acceptance>(instrument, spec, detectors.tile, wavelengths);
+    auto acceptance = std::make_shared<Acceptance>(instrument, spec, detectors.tile, wavelengths);
     for (size_t pixel = 0; pixel < places.size(); ++pixel) {
       const auto [x, y, z] = places[pixel];
       const double l2 = std::hypot(x, y, z);

@@ -10,7 +10,7 @@ import { eventually, PATIENCE_MS } from "./cluster";
 
 export const VIEWPORT = { width: 1440, height: 900 };
 
-export function launch(): Promise<Browser> {
+export function launch(...args: string[]): Promise<Browser> {
   const executablePath =
     process.env.CHROMIUM ??
     (process.env.PATH ?? "")
@@ -21,6 +21,7 @@ export function launch(): Promise<Browser> {
   // Users' browsers limit how often a page may change its address.
   return chromium.launch({
     executablePath,
+    args,
     ignoreDefaultArgs: ["--disable-ipc-flooding-protection"],
   });
 }

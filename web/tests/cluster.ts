@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn, type ChildProcessByStdio } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
-import { tmpdir } from "node:os";
+import { hostname, tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { Readable, Writable } from "node:stream";
@@ -75,6 +75,21 @@ export class Cluster {
     await writeFile(join(cluster.directory, "facility.toml"), facility);
     await cluster.resume();
     return cluster;
+  }
+
+  /** Under this machine's name, which is not loopback's, so that it acts as on several hosts. */
+  static async startExposed(): Promise<Cluster> {
+    const cluster = new Cluster(await mkdtemp(join(tmpdir(), "halvard-")));
+    await cluster.run("init", "facility.toml", "--hosts", hostname());
+    const ports = `first_port = ${10_000 + (process.pid % 20) * 1000}`;
+    const facility = (await cluster.read("facility.toml")).replace(/first_port = \d+/, ports);
+    await writeFile(join(cluster.directory, "facility.toml"), facility);
+    await cluster.resume();
+    return cluster;
+  }
+
+  read(file: string): Promise<string> {
+    return readFile(join(this.directory, file), "utf8");
   }
 
   async resume(): Promise<void> {

@@ -1,6 +1,7 @@
 #include "pipeline/reduction/planner.hpp"
 
 #include "base/error.hpp"
+#include "formats/slices.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/slicing.hpp"
 
@@ -11,6 +12,17 @@ namespace {
 constexpr uint64_t kLeastJobEvents = 16'000'000;
 constexpr uint64_t kJobEventsForEachBin = 8;
 constexpr size_t kMostJobWindows = 256;
+
+void widen_motors(const Frame& frame, std::map<std::string, ValueRange>& extremes) {
+  for (const auto& [name, in_step] : frame.motors) {
+    for (const PulseInfo& info : frame.window.pulses) {
+      const double reading = info.vetoed ? NAN : sensor_value(frame, name, info.pulse);
+      if (std::isnan(reading)) continue;
+      ValueRange& range = extremes.try_emplace(name, ValueRange{reading, reading}).first->second;
+      range = {std::min(range.low, reading), std::max(range.high, reading)};
+    }
+  }
+}
 
 }  // namespace
 
@@ -62,6 +74,7 @@ void Planner::take(Frame frame) {
   const Window& window = open_.windows.emplace_back(sieve_.sift(frame));
   result_.pulses = {std::min(result_.pulses.begin, window.begin), window.end};
   result_.exposure += exposure_of(frame);
+  widen_motors(frame, result_.motors);
   open_.jobs.resize(stripes_.size());
   for (SourceIndex source = 0; source < std::min(stripes_.size(), frame.tallies.size()); ++source) {
     Job& job = open_.jobs[source];

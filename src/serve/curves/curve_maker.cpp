@@ -175,7 +175,7 @@ class CurveMaker {
     for (const auto* term :
          {&all_.sample, &all_.background, &all_.reference, &all_.reference_background}) {
       for (const Measurement& one : *term) {
-        const auto unlike = unlike_parts(own_.spec, own_.parts, one.detectors.parts);
+        const auto unlike = unlike_parts(own_.spec.motors, own_.parts, one.detectors.parts);
         if (unlike.empty()) continue;
         notes.push_back(fmt::format("Run {} had another {}.", one.detectors.extent.run,
                                     fmt::join(unlike, ", ")));

@@ -171,10 +171,12 @@ class Gatherer {
     }
     if (found->changed && (needs_places || recipe_.ki_over_kf)) {
       throw Refusal(Status::kConflict,
-                    "the description changed during {}; sum the pulses since that change",
+                    "the description changed or a motor moved during {}; sum the pulses since "
+                    "then, or reduce the run again with a filter",
                     whose(counted));
     }
     counted.mask = std::move(found->masked.throughout);
+    counted.spec.motors = std::move(found->motors);
     counted.parts = std::move(found->parts);
   }
 

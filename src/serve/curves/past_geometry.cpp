@@ -2,22 +2,23 @@
 
 #include <ranges>
 
+#include "model/instrument/motors.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/pixels.hpp"
+#include "model/instrument/sensor_generations.hpp"
 #include "pipeline/ingest/orders/saved_description.hpp"
 
 namespace halvard::gateway {
 
-std::vector<std::string> unlike_parts(const HistogramSpec& spec, const Parts& one,
+std::vector<std::string> unlike_parts(std::span<const std::string> motors, const Parts& one,
                                       const Parts& other) {
   Parts all = one;
   all.insert(other.begin(), other.end());
   std::vector<std::string> names;
   for (const std::string& name : all | std::views::keys) {
     const PartName part(name);
-    const bool bears = part.kind->name == "position"
-                           ? std::ranges::count(spec.motors, part.name) > 0
-                           : part.kind->name != "sensor";
+    const bool bears = part.kind->name == "position" ? std::ranges::count(motors, part.name) > 0
+                                                     : part.kind->name != "sensor";
     if (bears &&
         !(one.contains(name) && other.contains(name) &&
           (one.at(name) == other.at(name) || same_part(name, one.at(name), other.at(name))))) {
@@ -42,11 +43,39 @@ std::optional<PastGeometry::Found> PastGeometry::of(const Summed& summed,
     if (version == settings->revision.version) continue;
     Revision revision{.parts = settings->revision.parts};
     if (summed.order) revise(revision, summed.order->parts, /*from_file=*/false);
-    if (version && !unlike_parts(spec, found.parts, revision.parts).empty()) found.changed = true;
+    if (version && !unlike_parts({}, found.parts, revision.parts).empty()) found.changed = true;
     version = settings->revision.version;
     found.parts = std::move(revision.parts);
   }
+  place_motors(summed, spec, found);
   return found;
+}
+
+void PastGeometry::place_motors(const Summed& summed, const HistogramSpec& spec, Found& found) {
+  const auto motors = motors_in(with_sensors_of(instrument_, {.parts = found.parts}));
+  if (motors.empty()) return;
+  found.motors = motors_of(revised(instrument_, found.parts), spec);
+  for (const NamedMotor& one : motors) {
+    if (std::ranges::count(found.motors, one.name) == 0) continue;
+    if (const auto read = summed.extremes.find(one.name); read != summed.extremes.end()) {
+      const auto [low, high] = read->second;
+      if (one.motor.stands_at(low) && one.motor.stands_at(high)) continue;
+      if (high - low <= 2 * one.motor.tolerance && can_follow(one.motor, (low + high) / 2)) {
+        found.parts = with_motors_at(std::move(found.parts), {{one.name, (low + high) / 2}});
+        continue;
+      }
+    }
+    // Only a live histogram that depends on a motor leaves out the windows that lagged it.
+    const auto versions = binnings_.in_force(summed.extent.begin, summed.extent.end);
+    const auto has_moved = [&](const Settings* then) {
+      return !unlike_parts({&one.name, 1}, then->revision.parts, versions.back()->revision.parts)
+                  .empty();
+    };
+    if (std::ranges::count(summed.spec.motors, one.name) == 0 ||
+        std::ranges::any_of(versions, has_moved)) {
+      found.changed = true;
+    }
+  }
 }
 
 bool PastGeometry::fill(Parts& parts) {

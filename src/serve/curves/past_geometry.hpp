@@ -16,6 +16,8 @@ class PastGeometry {
     /// Whether any of them that bears on the histogram changed during the sum.
     bool changed = false;
     Masked masked;
+    /// Those that bear on the histogram.
+    std::vector<std::string> motors;
   };
 
   /// `on_ready` is called when a table has come. The references outlive it.
@@ -31,6 +33,9 @@ class PastGeometry {
   void forget_tables() { tables_.clear(); }
 
  private:
+  /// A position is recorded only after its motor has come to rest, so the readings go first.
+  void place_motors(const Summed& summed, const HistogramSpec& spec, Found& found);
+
   log::Client& log_;
   const Instrument& instrument_;
   Binnings& binnings_;
@@ -41,8 +46,8 @@ class PastGeometry {
   std::optional<std::pair<uint64_t, std::string>> failure_;
 };
 
-/// The names of the parts that differ, among those that bear on the histogram.
-std::vector<std::string> unlike_parts(const HistogramSpec& spec, const Parts& one,
+/// The names of the parts that differ, but for sensors, and the positions of other motors.
+std::vector<std::string> unlike_parts(std::span<const std::string> motors, const Parts& one,
                                       const Parts& other);
 
 }  // namespace halvard::gateway

@@ -38,6 +38,8 @@ struct Summed {
   uint64_t changed = 0;
   /// Null unless it is a reduction.
   std::shared_ptr<const ReductionOrder> order;
+  /// By sensor, over its good pulses. Only a run knows them, and a reduction those of motors.
+  std::map<std::string, ValueRange> extremes;
 };
 
 /// Keeps the sum of the windows in a sliding span or a range up to date.

@@ -36,6 +36,7 @@ bool fill_from(const ReductionResult& result, const Instrument& instrument, RunI
   summed.bins = DenseBins(stored_size(instrument, summed.spec));
   summed.bins.assign(totals, summed.order->histogram.id);
   summed.changed = 1;
+  summed.extremes = result.motors;
   Extent& extent =
       summed.extent = {result.pulses.begin, result.pulses.end, run,
                        part == RunPart::kOnTime || !result.lacks_late, result.exposure};
@@ -285,6 +286,9 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
   summed.changed = changed;
   const bool complete = !frame_state_.open.any_of(id) && run.lost.empty();
   summed.extent = {histogram.begin, histogram.end, id, complete, histogram.exposure};
+  for (const auto& [name, sensor] : run.sensors) {
+    if (sensor.extremes) summed.extremes[name] = *sensor.extremes;
+  }
   if (follower_.totals().contains(id)) {
     if (!in_step) summed.bins.assign(follower_.totals().copy_of(id), summed.spec.id);
     held.seq = frame_state_.next.value;
