@@ -148,7 +148,7 @@ TEST(Generator, CutsAPulseIntoPacketsThatComeThroughoutItsPeriod) {
   for (const PlannedPacket& packet : packets) {
     EXPECT_EQ(packet.first, std::exchange(next, next + packet.events));
     EXPECT_TRUE(packet.events <= 12'000 && (packet.events >= 1000 || next == 90'000));
-    EXPECT_NEAR(packet.due, static_cast<double>(next) / 90'000 + 0.0625, 0.0626);
+    EXPECT_NEAR(packet.due, static_cast<double>(next) / 90'000 + 0.125, 0.126);
   }
   EXPECT_EQ(next, 90'000U);
   EXPECT_EQ(plan_packets(0, 0, {}, PulseRandom({1})).size(), 1U);

@@ -21,7 +21,7 @@ constexpr size_t kSpectrumSteps = 32768;
 /// The far end of the powder pattern.
 constexpr double kPatternReach = 3.94;
 /// So many events come from slots that follow each other.
-constexpr size_t kRunEvents = 48;
+constexpr size_t kRunEvents = 256;
 constexpr double kLineWidthNs = 15'000;
 /// The energy of the sample's level, as a part of a spectrometer's fixed energy.
 constexpr double kLevel = 0.4;

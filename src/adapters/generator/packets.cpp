@@ -7,7 +7,7 @@ namespace halvard::generator {
 namespace {
 
 /// Packets come in so many bursts a period at most, as from a card that gathers its interrupts.
-constexpr double kBursts = 8;
+constexpr double kBursts = 4;
 
 }  // namespace
 
