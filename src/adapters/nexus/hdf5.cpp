@@ -2,6 +2,7 @@
 
 #include <hdf5.h>
 
+#include <algorithm>
 #include <array>
 
 #include "adapters/nexus/hdf5_id.hpp"
