@@ -11,8 +11,8 @@ namespace halvard::tree {
 /// It goes as fast as its quickest subscriber.
 class FoldStream {
  public:
-  /// A backlog is worked off this many windows at a time.
-  static constexpr size_t kMaxUnstarted = 2;
+  /// A backlog is worked off this many windows at a time, which share their writes and wake-ups.
+  static constexpr size_t kMaxUnstarted = 16;
   /// One late worker holds the others up only once this much waits for it.
   static constexpr size_t kMaxUnfinished = 1024;
   static constexpr size_t kMaxUnfinishedBytes = size_t{64} << 20;

@@ -20,6 +20,7 @@ void Worker::connect() {
   const ProcessCounts& counts = instrument.processes;
   worker_context_.node = worker_context_.env.dial(
       address_in(instrument.name, node_name(node_of_worker(index_, counts.workers, counts.nodes))));
+  worker_context_.node->gather_sends();
   worker_context_.node->on_message = [this](const Message& message) { receive(message); };
   worker_context_.node->on_close = [this](const std::string& /*reason*/) { reconnect(); };
   worker_context_.node->send(Hello{index_});
