@@ -77,7 +77,7 @@ OwnShelf::Room OwnShelf::next_section() {
   const auto free =
       std::ranges::find_if(filled_, [](const Filled& one) { return one.section.use_count() == 1; });
   const bool can_grow = used_sections_ < max_sections_;
-  if (free != filled_.end() && (!can_grow || now - free->at >= kKeptFor)) {
+  if (free != filled_.end() && (!can_grow || now - free->at >= kShelfLife)) {
     // Dropping a copy orders this thread after the one that dropped the last.
     Room section = free->section;
     filled_.erase(free);

@@ -17,9 +17,6 @@ namespace halvard::shell {
 /// here, so the kernel lets nobody else write to it.
 class OwnShelf {
  public:
-  /// It grows rather than reuse a section sooner, so its size follows the traffic.
-  static constexpr Duration kKeptFor = 1s;
-
   // NOLINTNEXTLINE(*-avoid-c-arrays)
   using Room = std::shared_ptr<uint8_t[]>;
 

@@ -6,8 +6,12 @@
 #include <string>
 
 #include "base/codec.hpp"
+#include "base/time.hpp"
 
 namespace halvard {
+
+/// A shelf grows, up to a limit, rather than reuse memory sooner. So its size follows the traffic.
+inline constexpr Duration kShelfLife = 1s;
 
 /// Names bytes on the shelf of some process of this machine. It holds nothing there.
 struct ShelfPlace {

@@ -255,7 +255,10 @@ void serve(const Cluster& cluster, const Address& address) {
 
   const bool worker = process->role == "worker";
   if (worker || process->role == "node") shell::retain_freed_memory(kLittleFreedMemory);
-  shell::RealEnv env(address, cluster.network());
+  shell::Network network = cluster.network();
+  // It is not woken to see whether a peer has moved: its node cannot, and snapshots are hedged.
+  if (worker) network.edition = nullptr;
+  shell::RealEnv env(address, std::move(network));
   for (const int signal : {SIGINT, SIGTERM}) env.on_signal(signal, [&env] { env.stop(); });
   // Setting OpenSSL up takes long enough to make a window late, were it left to a first snapshot.
   if (cluster.facility.first_port != 0) env.tls_client_context();

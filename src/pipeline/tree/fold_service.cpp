@@ -5,12 +5,14 @@
 namespace halvard::tree {
 
 FoldService::FoldService(Env& env, FoldStreams& streams, Link& parent,
-                         const Subscribe& subscription, std::function<void()> end)
+                         const Subscribe& subscription, std::function<void()> end,
+                         std::shared_ptr<LastSum> last_sum)
     : env_(env),
       streams_(streams),
       parent_(parent),
       set_(subscription.set),
-      outbox_(env, parent, subscription, kNodeHold, std::move(end)) {
+      outbox_(env, parent, subscription, kNodeHold, std::move(end), std::move(last_sum)) {
+  parent.gather_sends();
   parent.on_drained = [this] { choose_stream(); };
   choose_stream();
 }

@@ -10,7 +10,7 @@ namespace halvard::tree {
 class FoldService final : public ParentService, FoldStream::Subscriber {
  public:
   FoldService(Env& env, FoldStreams& streams, Link& parent, const Subscribe& subscription,
-              std::function<void()> end);
+              std::function<void()> end, std::shared_ptr<LastSum> last_sum);
   ~FoldService() override;
 
   void skip(const Skip& skip) override;

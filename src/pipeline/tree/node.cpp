@@ -48,9 +48,10 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       streams_(context_, neighbours_, worker_group_, replayer_),
       services_(
           instrument,
-          [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
+          [this, last_sum = std::make_shared<LastSum>()](
+              Link& parent, const Subscribe& subscription, std::function<void()> end) {
             return std::make_unique<FoldService>(context_.env, streams_, parent, subscription,
-                                                 std::move(end));
+                                                 std::move(end), last_sum);
           },
           [this](Link& parent, const SumRequest& request) {
             return std::make_unique<WorkerSumService>(context_, worker_group_, replayer_, parent,

@@ -7,17 +7,20 @@
 namespace halvard::tree {
 
 Outbox::Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration hold,
-               std::function<void()> on_broken)
+               std::function<void()> on_broken, std::shared_ptr<LastSum> last_sum)
     : env_(env),
       parent_(parent),
       hold_(hold),
       on_broken_(std::move(on_broken)),
+      cut_(subscription.set.with({})),
+      last_sum_(std::move(last_sum)),
       sent_(subscription) {}
 
 void Outbox::add(Delta piece, Instant available_at) {
   if (sent_.fit(piece) == Frontier::Fit::kDuplicate) return;
   Held& held = held_.try_emplace(piece.begin, Held{.due = available_at + hold_}).first->second;
   if (std::ranges::count(held.pieces, piece.shares, &Delta::shares) > 0) return;
+  held.pieces.reserve(sent_.count_at(piece.begin));
   held.shares += piece.shares.size();
   held.pieces.push_back(std::move(piece));
   flush();
@@ -71,21 +74,27 @@ void Outbox::flush() {
 void Outbox::send(std::span<Delta> pieces) {
   Delta sum{.begin = pieces.front().begin, .end = pieces.front().end, .gaps = pieces.front().gaps};
   std::vector<Counts> parts;
+  parts.reserve(pieces.size());
   for (Delta& piece : pieces) {
     sum.shares.insert(sum.shares.end(), piece.shares.begin(), piece.shares.end());
     sum.stamps.raise(piece.stamps);
     parts.push_back(std::move(piece.counts));
   }
-  std::optional<Counts> counts = merge(parts);
-  if (!counts) {
-    spdlog::error("a malformed delta for pulse {} ends its subscription", sum.begin);
-    breaking_ = env_.after({}, on_broken_);
-    return;
-  }
-  sum.counts = std::move(*counts);
   std::ranges::sort(sum.shares);
+  if (ShareSet set = cut_.with(sum.shares); last_sum_->set != set ||
+                                            last_sum_->begin != sum.begin ||
+                                            last_sum_->folded_ns != sum.stamps.folded_ns) {
+    std::optional<Counts> counts = merge(parts);
+    if (!counts) {
+      spdlog::error("a malformed delta for pulse {} ends its subscription", sum.begin);
+      breaking_ = env_.after({}, on_broken_);
+      return;
+    }
+    sum.counts = std::move(*counts);
+    *last_sum_ = {std::move(set), sum.begin, sum.stamps.folded_ns, Packet::of(sum)};
+  }
   sent_.advance(sum);
-  parent_.send(sum);
+  parent_.send_packet(last_sum_->packet);
 }
 
 }  // namespace halvard::tree

@@ -7,6 +7,15 @@
 
 namespace halvard::tree {
 
+/// The last sum that a node made. Its parents mostly want the same one, just after each other.
+struct LastSum {
+  ShareSet set;
+  Pulse begin;
+  /// Tells it from the sum of another fold, which a parent may have asked for in its place.
+  int64_t folded_ns = 0;
+  Packet packet;
+};
+
 /// A child's side of one subscription. It sums the pieces of each window and sends them up, every
 /// share's windows in order. A late piece is waited for only briefly, and then travels with any
 /// others that are about as late.
@@ -17,7 +26,8 @@ class Outbox {
 
   /// `on_broken` is called from a timer if pieces cannot be summed; the subscription must then end.
   Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration hold,
-         std::function<void()> on_broken);
+         std::function<void()> on_broken,
+         std::shared_ptr<LastSum> last_sum = std::make_shared<LastSum>());
 
   /// Windows may come in any order. A piece that it has had before is ignored.
   /// The hold counts from `available_at`, when the log was known to have the whole window.
@@ -44,6 +54,9 @@ class Outbox {
   Link& parent_;
   Duration hold_;
   std::function<void()> on_broken_;
+  /// The subscription's source and count.
+  ShareSet cut_;
+  std::shared_ptr<LastSum> last_sum_;
   Frontier sent_;
   std::map<Pulse, Held> held_;
   Pending timer_;

@@ -34,9 +34,11 @@ size_t held_bytes(const Reading& reading) {
   return kItemOverheadBytes + reading.text_bytes();
 }
 
-EventReader::Pieces way_to_pieces(const AssemblerOptions& options) {
+EventReader::Pieces way_to_pieces(const Instrument& instrument, const AssemblerOptions& options) {
   if (options.background) return EventReader::Pieces::kFetchedInBackground;
-  return options.by_name ? EventReader::Pieces::kNamed : EventReader::Pieces::kFetched;
+  const bool folded_soon = instrument.window_period() + instrument.close_delay <= kShelfLife / 2;
+  return options.by_name && folded_soon ? EventReader::Pieces::kNamed
+                                        : EventReader::Pieces::kFetched;
 }
 
 }  // namespace
@@ -47,7 +49,7 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
       shares_(shares),
       has_events_(context.instrument.sources[shares.source].has_events()),
       on_gone_(options.on_gone),
-      pieces_(way_to_pieces(options)),
+      pieces_(way_to_pieces(context.instrument, options)),
       buffer_bytes_(options.buffer_bytes),
       from_(from),
       on_change_(std::move(on_change)),

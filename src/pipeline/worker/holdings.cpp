@@ -3,6 +3,12 @@
 #include "model/shares/tree_plan.hpp"
 
 namespace halvard::worker {
+namespace {
+
+/// A batch of such deltas is added in less time than it takes to wake up for it.
+constexpr uint64_t kMaxEventsAddedAtOnce = 32'768;
+
+}  // namespace
 
 Holdings::Holdings(WorkerContext& worker_context, uint32_t index)
     : worker_context_(worker_context), index_(index) {}
@@ -34,12 +40,14 @@ void Holdings::add(Task task, Counts delta) {
         env.after(std::max(stagger(), instrument.window_period() * 2 / 5), [this] { settle(); });
   }
   task.events = {};
+  const bool is_small = delta.tallies.saved <= kMaxEventsAddedAtOnce;
   held.unadded.emplace_back(std::move(task), std::move(delta), env.now());
   if (held.unadded.size() >= 2 * kMaxUnadded) return settle();
   // Workers take turns, so that they do not all add in the same window. But a gap is not kept
   // waiting, so that those who have it in common ask their node for it together.
   if ((after_gap || (held.windows + index_) % kMaxUnadded == 0) && !settling_.waiting()) {
-    settling_ = env.after(instrument.window_period() * 2 / 5, [this] { settle(); });
+    settling_ =
+        env.after(is_small ? Duration{} : instrument.window_period() * 2 / 5, [this] { settle(); });
   }
 }
 

@@ -7,7 +7,7 @@
 namespace halvard::worker {
 
 /// The shares whose totals a worker keeps: its own, and any that it has stood in for so long that
-/// their home seems gone. Deltas are added in batches, well after their windows have gone out, so
+/// their home seems gone. Deltas are added in batches, after their windows have gone out, so
 /// that the accumulators come into the cache once a batch and never delay a frame.
 class Holdings {
  public:
