@@ -1,0 +1,62 @@
+# One node follows the log for its machine
+
+## The problem
+
+At 14da856 each of 40 nodes read two streams at three log nodes. That was 712 of a window's 1,225 messages, and each node decoded every record of its two streams.
+
+Figures are cores for `examples/powder.toml` on one machine. Those of 14da856 are from a quiet one. The others are from samples of 3 to 4 s on a busy one, unless they say otherwise, and repeat within about 15%.
+
+## Who follows
+
+| option | verdict |
+| --- | --- |
+| A new role | It needs placement, supervision and status, and its pause is the same problem. |
+| The roots, which read every stream anyway | On separate machines it adds a hop between machines to every window. |
+| The log nodes, through shared memory | The best on one machine, with no further step. But on sixteen hosts the log node beside a node seldom has the stream. |
+| The first node, passing records on | Each node would still decode twelve records and put its window together, with cold caches. |
+| **The first node, passing whole windows on** | One message for each node and window. It also serves inline batches. |
+
+Only the last was built. A share's blocks are wrapped once by the follower, and opened only by the worker.
+
+## The way round
+
+A node cannot tell a paused follower from a silent source. Two followers at all times would double the cost for a rare fault. But the root reads the watermarks,
+so it now says when a window is overdue, even while it excuses the child because all are late.
+
+| step | the longest wait, in simulation, when the follower is paused |
+| --- | --- |
+| The other nodes go round it at once when told | 77 ms, where a paused node is allowed 60 |
+| They also tell the root whom they went round | under 50 ms |
+| They first give it 5 ms to say that it is fetching | 52 ms |
+
+**A wrong guess** was that the first step would cost the same as any paused node. The root asks for a stand-in only when a child is twice as late as its siblings, and the follower had made them all late.
+
+The third step is for a host whose port is full. Its follower is then late through no fault of its own, and two more readers would fetch the same pieces through the same port. It was added by reasoning, and its gain was not measured.
+
+`AfterTheNodesPortsWereFull` failed twice. It gives each node a network port, and the simulator charged the follower's for the links within its machine. Those now pass no port.
+It then still failed for seeds that had a follower but no shelves, where one node's port carried three nodes' events. Those seeds now have each node alone on its machine, as before.
+
+## What each change gained
+
+| | nodes at 0.02, 4 and 40 M/s | workers |
+| --- | --- | --- |
+| 14da856 | 0.20, 0.45, 0.55 | 0.20, 0.27, 0.36 |
+| Shelves, the follower, and workers that sleep | 0.11, 0.18, 0.20 | 0.11, 0.27, 0.36 |
+
+Sleeping is the workers' whole gain: at 0.02 M/s their wake-ups fell from over 2,000 a second to 1,070. It broke the spreading of snapshots at first, since a worker noticed a barrier only when it next added up its deltas.
+
+## Where the rest goes
+
+At 4 M events/s a task has 2,000 events, which fold in 4 µs when all is in cache. It takes 130 µs. No function has over 6% of that, and a build with `-O1` costs the same as one with `-O2`.
+A worker runs once in 100 ms, and finds nothing in any cache: its calls of `clock_gettime` take 3 µs a task, and those of `pthread_mutex_lock` 2.
+
+| tried, at 4 M/s | nodes | workers |
+| --- | --- | --- |
+| As built, twice | 0.20, 0.25 | 0.29, 0.27 |
+| Each node pinned to one core with its workers | 0.21 | 0.27 |
+| All on 4 cores; on 8 | 0.21; 0.19 | 0.26; 0.25 |
+| No address randomisation, twice | 0.20, 0.21 | 0.26, 0.25 |
+| Heaps in huge pages | 0.20 | 0.35 |
+
+None was kept. Tasks and results still pass through sockets. All system calls of nodes and workers but waiting and `pread` take 0.10 cores, and about half of that is the wake-up, which rings in shared memory would pay too.
+So rings might gain 0.05 cores of 0.45. They are not built. The next gain is in touching fewer pages and cache lines for each task: allocation takes 0.045 cores, in many small objects.
