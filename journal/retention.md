@@ -51,6 +51,12 @@ They are 6% of the events, so with events kept for 72 h they are the larger part
 are lost and replaced. At first it deleted nothing: the exporter read the archivers' reports, which only the real shell answers. They now
 have a message for it, which is also cheaper.
 
+## What a longer trial showed
+
+`test_unattended.py` passed with 20 runs, and with more the archives filled. One archiver's disk was full, so its deletions failed, and
+each order waited 5 s for it. By then more bins or events outside runs were due, which came first, so runs hardly got a turn. Runs now come first,
+and nothing waits for an archiver that says that it is failing.
+
 ## Limits
 
 Each run leaves two orders in every archiver's list for good, and each gap one. The list is written whole after each deletion. At a run a

@@ -111,7 +111,7 @@ TEST_F(Policy, WithNoRuleNothingGoes) {
 }
 
 TEST_F(Policy, RunsGoOldestFirstByAgeAndThenForRoom) {
-  rule.keep_events = hours(2);
+  rule.keep_events = rule.keep_outside_runs = hours(2);
   runs[2].standing = Standing::kNeeded;
   state.runs[5];
   EXPECT_THAT(delete_runs(false), testing::ElementsAre(1, 3));

@@ -77,6 +77,7 @@ class Member {
     // etcd does not replace the sockets that a killed member leaves behind.
     for (const char* port : {":1", ":2"})
       fs::remove(cluster_.run_directory() / (own_.name() + port));
+    refuse_to_be_a_copy();
     keep_out_of_another_cluster();
     const std::string state = await_start();
     note_hindrance(cluster_, own_.address(), std::nullopt);
@@ -230,11 +231,16 @@ class Member {
     return !records.empty() && std::ranges::none_of(records, ours);
   }
 
-  bool rejoin_through(const Process& other) {
-    // This process holds the member's place here, so whatever answers is on another machine.
-    if (call(own_, "maintenance/status", json::object(), kProbeLimit)) {
+  /// This process holds the member's place here, so whatever listens is on another machine. If
+  /// nothing does, that is known at once, so a busy one can be waited for.
+  void refuse_to_be_a_copy() {
+    if (call(own_, "maintenance/status", json::object()) || last_call_was_sent_) {
       throw Error("{} already runs at {}, so this machine is a copy of it", own_.name(), own_.host);
     }
+  }
+
+  bool rejoin_through(const Process& other) {
+    refuse_to_be_a_copy();
     // They may have started after this one.
     if (others_are_strangers()) keep_out_of_another_cluster();
     const std::optional<std::string> rightful = rightful_host();

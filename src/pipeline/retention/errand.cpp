@@ -18,11 +18,11 @@ Errand::Errand(Env& env, const std::vector<Address>& archivers,
                const std::optional<archive::DeleteReply> reply =
                    decode<archive::DeleteReply>(message.body);
                if (!reply || !awaited_.contains(archiver)) return;
-               if (reply->failure.empty()) awaited_[archiver] = env_.now();
-               if (!reply->done) return;
+               awaited_[archiver] = env_.now();
+               if (!reply->done && reply->failure.empty()) return;
                awaited_.erase(archiver);
                // One that has no part in the instrument does not keep the orders.
-               carried_out_ = carried_out_ || !reply->taken.empty();
+               carried_out_ = carried_out_ || (reply->done && !reply->taken.empty());
              }),
       round_(env.after({}, [this] { take_round(); })) {
   for (const Address& archiver : archivers) awaited_[archiver] = env.now();

@@ -7,8 +7,8 @@
 
 namespace halvard::retention {
 
-/// Gives orders to archivers until each has carried them out, or is away. Those learn of them from
-/// their partners.
+/// Gives orders to archivers until each has carried them out, has failed to, or is away. One that
+/// fails keeps trying by itself, and one that is away learns of them from its partners.
 class Errand {
  public:
   /// `done` is told whether any has carried them out, and may destroy this.
@@ -21,7 +21,7 @@ class Errand {
   Env& env_;
   Packet request_;
   std::function<void(bool)> done_;
-  /// Each with the time at which it last seemed to get on.
+  /// Each with the time at which it last answered.
   std::map<Address, Instant> awaited_;
   bool carried_out_ = false;
   Polls polls_;

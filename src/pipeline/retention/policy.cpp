@@ -111,6 +111,10 @@ bool lacks_room(const RetentionRule& rule, const Usage& usage) {
 
 // Events outside runs are in no file, so they never go before their time.
 Step next_step(const Situation& now) {
+  // Runs come first, since more of the rest is always due.
+  Step run = delete_a_run(
+      now, now.lacks_room ? Duration() : now.rule.keep_events.value_or(Duration::max()));
+  if (std::holds_alternative<RunId>(run)) return run;
   if (now.rule.keep_outside_runs && now.clears) {
     Step step = clear_outside_runs(now, *now.rule.keep_outside_runs);
     if (std::holds_alternative<Clearing>(step)) return step;
@@ -119,8 +123,7 @@ Step next_step(const Situation& now) {
     const archive::OffsetRange frames = frames_to_expire(now, *now.rule.keep_frames);
     if (frames.begin < frames.end) return frames;
   }
-  return delete_a_run(now,
-                      now.lacks_room ? Duration() : now.rule.keep_events.value_or(Duration::max()));
+  return {};
 }
 
 }  // namespace halvard::retention
