@@ -78,3 +78,35 @@ log node may therefore take a moved link for silent once. That costs a redial.
 - Handshakes took 11 to 15% of a core, on their own thread, in the measured seconds. We put that down to the workers' first snapshots, whose links are then kept, and did not check.
 - The archiver still gets each piece through a socket.
 - Sources and roots were not tried with link threads.
+
+## Twelve instruments on one machine
+
+Six log nodes on one machine had no link threads, and their protocol threads were the first limit for twelve instruments.
+
+**We did not divide the protocols between threads.** Each part would need its own links to the other log nodes, its own pings and its own reads of etcd, and one thread that serves many
+instruments shares its wake-ups. [Rounds](rounds.md) and the one follower had already removed most of the messages. What remained grows with bytes, so that went to other threads:
+
+- Link threads start as links need them, up to half of the log node's share of the cores. On a shared machine a link moves only while the protocol thread is over 30% busy. One instrument at 40 M events/s keeps it at 19%, and so pays nothing.
+- Each instrument relays over its own links.
+- Each stripe that is [taken over](taking-over.md) has a writer, and archivers read on up to four threads an instrument.
+- An archiver's stripes of one source share one reader of its records.
+- A thread keeps its HMAC key set up. Signing and checking receipts had taken 0.03 cores at 40 M events/s.
+
+One run each, on a quiet machine of 32 virtual cores, with the data in memory and every count exact:
+
+| twelve at 40 M events/s, for 8 s | log nodes' cores | stage "log": p50, p99 | the wait's p99 |
+| --- | --- | --- | --- |
+| no link threads | 7.8 | 23 s, 27 s | 39 s |
+| **link threads** | 5.5 | 139 ms, 381 ms | 35 s |
+
+**The rate is not held either way.** With link threads the first instrument's wait is before ingest, in getting pieces stored. The generators take 11 of the cores and the cluster 16, and
+the archives need 3 GB a second of pages that the virtual machine has never touched. We did not find out which of those binds.
+
+Once readers were behind, the protocol threads spent about a tenth of their time in the store's queue of reads, which was searched whole for each read that began or ended. It now looks 128 ahead. That change was not timed.
+
+Twelve at 4 M events/s with 150 viewers had a worst p99 of 24 ms among eleven. With the twelfth flooded at 120 M events/s it was 89 ms, which is 3.65 times, against an aim of 1.2.
+The cluster then took 20.6 cores without the generators, and all instruments' pulses fall at the same moment. So the cores are one suspect. The other is the shared journal, where a flood's third copies share batches of up to 6 MiB with everyone's records.
+
+## Memory
+
+A log node on its own host used to touch 960 MiB at its start, so that its cache would meet no fresh pages. Pieces now arrive on the shelf, and archivers read them from files, so the cache is 320 MiB at most and that step is gone.

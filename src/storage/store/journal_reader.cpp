@@ -39,7 +39,10 @@ Pending JournalReader::read_to_archive(const SegmentId& segment, Offset from, si
 Pending JournalReader::join(Line& line, const SegmentId& segment, Offset from, size_t max_bytes,
                             Answer answer) {
   auto [handle, guarded] = Pending::guard(std::move(answer));
-  std::erase_if(line.queue, [](const Waiter& queued) { return queued.wanted.expired(); });
+  if (line.queue.size() >= line.sweep_at_size) {
+    std::erase_if(line.queue, [](const Waiter& queued) { return queued.wanted.expired(); });
+    line.sweep_at_size = 2 * line.queue.size();
+  }
   fetch(line, {segment, from, max_bytes, std::move(guarded), handle.watch()});
   return std::move(handle);
 }
@@ -94,8 +97,16 @@ void JournalReader::wait_for_disk(Line& line, Waiter waiter) {
          const SharedLoad finished = std::move(*shared);
          line.loads.erase(shared);
          share(line, finished, file, entries);
-         for (Waiter& queued : std::exchange(line.queue, {})) fetch(line, std::move(queued));
+         move_up(line);
        });
+}
+
+void JournalReader::move_up(Line& line) {
+  std::list<Waiter> rest = std::exchange(line.queue, {});
+  for (; !rest.empty() && line.queue.size() < kLookedAhead; rest.pop_front()) {
+    fetch(line, std::move(rest.front()));
+  }
+  line.queue.splice(line.queue.end(), rest);
 }
 
 void JournalReader::share(Line& line, const SharedLoad& load, const JournalFile& file,

@@ -35,6 +35,8 @@ class JournalReader {
 
  private:
   static constexpr size_t kThreads = 2;
+  /// So many waiters may join each read that begins. Asking all would make a long queue slow.
+  static constexpr size_t kLookedAhead = 128;
 
   struct Waiter {
     SegmentId segment;
@@ -56,6 +58,7 @@ class JournalReader {
     std::list<SharedLoad> loads;
     /// At most one for each read that the store's caller has under way.
     std::list<Waiter> queue;
+    size_t sweep_at_size = 0;
     JobThreads job_threads{kThreads};
   };
 
@@ -63,6 +66,7 @@ class JournalReader {
   Pending join(Line& line, const SegmentId& segment, Offset from, size_t max_bytes, Answer answer);
   void fetch(Line& line, Waiter waiter);
   void wait_for_disk(Line& line, Waiter waiter);
+  void move_up(Line& line);
   void share(Line& line, const SharedLoad& load, const JournalFile& file,
              std::span<const log::Entry> entries);
   void load(Line& line, const SegmentId& segment, const std::vector<Place>& places,
