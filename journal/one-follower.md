@@ -45,6 +45,18 @@ It then still failed for seeds that had a follower but no shelves, where one nod
 
 Sleeping is the workers' whole gain: at 0.02 M/s their wake-ups fell from over 2,000 a second to 1,070. It broke the spreading of snapshots at first, since a worker noticed a barrier only when it next added up its deltas.
 
+## Backlogs
+
+After 25 s of silence at 1 M events/s, with one run each on a machine without an idle core:
+
+| windows in flight | the last correction | workers' wake-ups a second |
+| --- | --- | --- |
+| 2, built with `-O1` | 2.5 s | 13,200 |
+| 16, with gathered writes, built with `-O2` | 1.7 s | 7,700 |
+
+Using 16 from a backlog's first window failed two simulations, which strike in the middle of a backlog of 10 s. In one the backlog was over too soon, and in the other a standby took over from a leader that was paused for 200 ms.
+So the first 128 windows still go two at a time. A task is still one window. The follower, the root and a log node each spend about 1 ms on a window, which bounds a backlog at about 100 times real time.
+
 ## Where the rest goes
 
 At 4 M events/s a task has 2,000 events, which fold in 4 µs when all is in cache. It takes 130 µs. No function has over 6% of that, and a build with `-O1` costs the same as one with `-O2`.

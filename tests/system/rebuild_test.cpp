@@ -102,11 +102,7 @@ TEST_F(ARebuild, WaitsWhileABacklogIsWorkedOff) {
   for (const Address& log : cluster.processes().at("log")) world.set_paused(log, true);
   world.run_for(10s);
   restart_workers();
-  for (const Address& node : cluster.processes().at("node")) {
-    world.set_slow(node, 40ms);
-    // Many windows share each delay, so that alone does not make the backlog last.
-    world.set_bandwidth(node, 1e6);
-  }
+  for (const Address& node : cluster.processes().at("node")) world.set_slow(node, 40ms);
   const auto is_live = [&] {
     const auto& [at, frame] = cluster.arrivals().back();
     return at > world.now() - 1s && frame.complete && at - cluster.closed_at(frame.window) < 250ms;
@@ -117,7 +113,6 @@ TEST_F(ARebuild, WaitsWhileABacklogIsWorkedOff) {
   ASSERT_GT(world.now() - since, 1s) << "the backlog did not outlast the workers' wait for calm";
   EXPECT_EQ(replayed(), 0);
   world.heal();
-  for (const Address& node : cluster.processes().at("node")) world.set_bandwidth(node, 0);
   finish();
 }
 

@@ -35,7 +35,8 @@ void FoldStream::subscribe(Subscriber& subscriber) {
 }
 
 bool FoldStream::has_room() const {
-  return part_tickets_.empty() && unstarted_ < kMaxUnstarted &&
+  const size_t most_unstarted = quick_windows_ < kLongBacklog ? kFirstUnstarted : kMaxUnstarted;
+  return part_tickets_.empty() && unstarted_ < most_unstarted &&
          unfinished_bytes_ < kMaxUnfinishedBytes && windows_.size() < kMaxUnfinished &&
          std::ranges::any_of(subscribers_, &Subscriber::has_room);
 }
@@ -152,7 +153,9 @@ void FoldStream::finish(Folding& window) {
   // Commands cut windows short, and the extra ends say nothing about the rhythm.
   if (id_of(window.outline.end) % context_.instrument.window_pulses == 0) {
     const Instant now = context_.env.now();
-    replayer_.note_live_window(now - std::exchange(finished_at_, now));
+    const Duration interval = now - std::exchange(finished_at_, now);
+    quick_windows_ = 2 * interval < context_.instrument.window_period() ? quick_windows_ + 1 : 0;
+    replayer_.note_live_window(interval);
   }
   while (windows_.size() > kNearWindows && windows_.begin()->second.tickets.empty()) {
     windows_.erase(windows_.begin());

@@ -11,8 +11,11 @@ namespace halvard::tree {
 /// It goes as fast as its quickest subscriber.
 class FoldStream {
  public:
-  /// A backlog is worked off this many windows at a time, which share their writes and wake-ups.
+  /// A backlog is worked off this many windows at a time. Once it has lasted `kLongBacklog` windows
+  /// it takes more, which share their writes and wake-ups.
+  static constexpr size_t kFirstUnstarted = 2;
   static constexpr size_t kMaxUnstarted = 16;
+  static constexpr size_t kLongBacklog = 128;
   /// One late worker holds the others up only once this much waits for it.
   static constexpr size_t kMaxUnfinished = 1024;
   static constexpr size_t kMaxUnfinishedBytes = size_t{64} << 20;
@@ -91,6 +94,8 @@ class FoldStream {
   Pulse next_;
   size_t unfinished_bytes_ = 0;
   size_t unstarted_ = 0;
+  /// How many in a row were finished at over twice the usual pace.
+  size_t quick_windows_ = 0;
   /// A large window's parts are folded one after another. These are the tasks of the one under way,
   /// and each share's counts so far.
   std::map<Share, WorkerGroup::Ticket> part_tickets_;
