@@ -10,9 +10,9 @@ import sys
 import tempfile
 import threading
 import time
+from math import nan
 from pathlib import Path
-
-import numpy as np
+from statistics import median, quantiles
 
 POWDER = Path(__file__).parents[2] / "examples" / "powder.toml"
 KINDS = {
@@ -76,8 +76,9 @@ class Bench:
             while time.monotonic() < until:
                 done = self.reduce("pattern") if stretch % 2 else time.sleep(0.1)
                 rates += [done["events"] / done["seconds"] / 1e6] if done else []
-            median, p99 = np.percentile(delays[-1] or [np.nan], [50, 99])
-            print(f"beside {np.median(rates):.0f} M events/s: {median:.1f} ms, p99 {p99:.1f} ms")
+            seen = delays[-1] if len(delays[-1]) > 1 else [nan, nan]
+            p50, p99 = quantiles(seen, n=100, method="inclusive")[49::49]
+            print(f"beside {median(rates):.0f} M events/s: {p50:.1f} ms, p99 {p99:.1f} ms")
         beam.wait()
         began = time.monotonic()
         self.run(f"histogram add powder filled --backfill {KINDS['pattern']}")
