@@ -7,6 +7,7 @@ import time
 import urllib.error
 
 from harness import ROOT, wait_for
+from harness.site import site_of
 
 SMALL = (ROOT / "examples" / "small.toml").read_text()
 NAME = 'name = "small"'
@@ -73,6 +74,39 @@ def test_events_outside_runs_expire_and_a_run_without_a_file_stays(start_cluster
     wait_for(lambda: archived_bytes(cluster) < 5e6, "them to expire")
     cluster.check_run(1, ledger)
     assert not is_deleted(cluster, 1)
+
+
+def test_a_host_that_returns_with_a_revoked_rule_deletes_nothing(start_cluster, tmp_path):
+    rule = "keep_events_hours = 0.0001\nkeep_outside_runs_hours = 0.0001"
+    with site_of(start_cluster, 4, "") as site:
+        cluster = site.cluster
+        revoked = cluster.config.read_text().replace(NAME, f'{NAME}\nexport = "{tmp_path}/{{run}}"')
+        ruled = revoked.replace(NAME, f"{NAME}\n{rule}")
+        old_file = cluster.directory / "old.toml"
+        for file in (cluster.config, old_file):
+            file.write_text(ruled)
+        cluster.run("reload", "--all")
+        host = cluster.process(name="exporter-1")["host"]
+        # It may be the host whose `client.toml` the commands have used.
+        cluster.client_file = site.data(min(set(site.hosts) - {host})) / "client.toml"
+        cluster.env["HALVARD_CLUSTER"] = str(cluster.client_file)
+        site.kill(host)
+        cluster.config.write_text(revoked)
+        assert f"were not reloaded: {host}." in cluster.run("reload", "--all", check=False).stderr
+
+        site.start(host, old_file)
+        cluster.process(name="exporter-1", state="running")
+        cluster.generate(0.5, run=False)
+        ledger = cluster.generate(0.5)
+        wait_for(lambda: cluster.api("runs/1").get("export"), "its file")
+        time.sleep(8)
+        assert "retention" not in cluster.run("orders", "list", "small").stdout
+        cluster.check_run(1, ledger)
+        site.says("has another `export` or rule of retention")
+
+        cluster.config.write_text(ruled)
+        cluster.run("reload", "--all")
+        wait_for(lambda: is_deleted(cluster, 1), "run 1 to expire")
 
 
 def test_the_oldest_runs_go_early_for_room(start_cluster, tmp_path):

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "cluster/access/cluster_file.hpp"
+#include "cluster/facility/exporter_settings.hpp"
 #include "ops/roles/export_children.hpp"
 #include "ops/roles/file_checks.hpp"
 #include "pipeline/catalogue/sweep.hpp"
@@ -14,6 +16,17 @@
 namespace halvard::cluster {
 namespace {
 
+retention::RuleWatch::Hosts hosts_at_work(const Cluster& cluster) {
+  return [file = std::make_shared<ClusterFile>(cluster)] {
+    const std::shared_ptr<const Cluster> now = file->current();
+    std::map<Address, std::string> hosts;
+    for (const std::string& host : now->facility.host_names())
+      hosts[supervisor_address(host)] = host;
+    for (const std::string& host : now->facility.drained) hosts.erase(supervisor_address(host));
+    return hosts;
+  };
+}
+
 /// All that only the exporter on duty does.
 class Duty {
  public:
@@ -22,15 +35,18 @@ class Duty {
         log_(log::make_client(env, cluster.roster())),
         editor_(env, *log_, instrument_),
         files_(env, instrument_, editor_, export_in_children(env, cluster, process)),
+        hosts_(env, instrument_.name, exporter_settings(cluster.facility, instrument_.name),
+               hosts_at_work(cluster)),
         sweep_(env, *log_, instrument_, std::bind_front(&Duty::take, this)) {
     const RetentionRule& rule = cluster.facility.retention.at(instrument_.name);
     if (rule == RetentionRule()) return;
-    retention_.emplace(env, *log_, cluster.roster(), instrument_, rule,
+    retention_.emplace(env, *log_, cluster.roster(), instrument_, rule, hosts_,
                        check_files_in_threads(env));
   }
 
   void add_to(Report& report) const {
     files_.add_to(report);
+    hosts_.add_to(report);
     if (retention_) return retention_->add_to(report);
     report.metrics[retention::kQuotaMetric] = 0;
   }
@@ -45,6 +61,7 @@ class Duty {
   std::unique_ptr<log::Client> log_;
   catalogue::Editor editor_;
   exports::Queue files_;
+  retention::RuleWatch hosts_;
   std::optional<retention::Retention> retention_;
   catalogue::Sweep sweep_;
 };

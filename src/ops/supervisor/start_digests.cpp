@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "cluster/facility/exporter_settings.hpp"
 #include "cluster/facility/gateway_order.hpp"
 
 namespace halvard::cluster {
@@ -35,14 +36,7 @@ uint32_t StartDigests::of(const Process& process) const {
   if (process.role != "etcd") text += common_;
   if (const auto route = cluster_.route(process.address())) text += std::to_string(route->port);
   if (!process.instrument.empty()) text += instruments_.at(process.instrument);
-  if (process.role == "exporter") {
-    text += cluster_.facility.instrument(process.instrument).export_pattern;
-    const RetentionRule& rule = cluster_.facility.retention.at(process.instrument);
-    text +=
-        fmt::format(" {} {} {} {} {}", rule.keep_frames.value_or(-1s).count(),
-                    rule.keep_events.value_or(-1s).count(),
-                    rule.keep_outside_runs.value_or(-1s).count(), rule.keep_free, rule.quota_bytes);
-  }
+  if (process.role == "exporter") text += exporter_settings(cluster_.facility, process.instrument);
   if (process.role == "root") {
     for (const SourceSpec& source : cluster_.facility.instrument(process.instrument).sources)
       text += fmt::format(" {}", source.silence_limit.count());

@@ -12,6 +12,7 @@
 #include "cluster/access/facility_file.hpp"
 #include "cluster/access/label.hpp"
 #include "cluster/access/presence.hpp"
+#include "cluster/facility/exporter_settings.hpp"
 #include "cluster/healing/healer.hpp"
 #include "cluster/state/fill_forecast.hpp"
 #include "cluster/state/hindrance.hpp"
@@ -31,6 +32,7 @@
 #include "ops/supervisor/stray_watch.hpp"
 #include "ops/supervisor/supervisor.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
+#include "pipeline/retention/rule_watch.hpp"
 #include "platform/etcd_upkeep.hpp"
 #include "platform/process_setup.hpp"
 
@@ -96,6 +98,11 @@ class Up {
     env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
     env_.answer(RollCall::kType, [this](const Message& call) {
       return Packet::of(healer_.answer(decode<RollCall>(call.body).value_or(RollCall())));
+    });
+    env_.answer(retention::RuleRequest::kType, [this](const Message& message) {
+      const auto asked = decode<retention::RuleRequest>(message.body);
+      return Packet::of(retention::RuleReply{
+          exporter_settings(cluster_.facility, asked ? asked->instrument : "")});
     });
     take_orders(env_, std::bind_front(&Up::obey, this));
     offer_first_descriptions(env_, cluster_.data);

@@ -26,11 +26,13 @@ constexpr int kStepsPerKeeping = 16;
 }  // namespace
 
 Retention::Retention(Env& env, log::Client& log, const log::Roster& roster,
-                     const Instrument& instrument, RetentionRule rule, CheckFile check_file)
+                     const Instrument& instrument, RetentionRule rule, const RuleWatch& hosts,
+                     CheckFile check_file)
     : env_(env),
       log_(log),
       instrument_(instrument),
       rule_(rule),
+      hosts_(hosts),
       check_file_(std::move(check_file)),
       usage_(env, roster, instrument.name),
       blobs_(blobs::make_client(env, roster)) {
@@ -98,7 +100,8 @@ void Retention::find_checkpoint() {
 
 void Retention::choose(Offset checkpoint) {
   const std::optional<Usage> usage = usage_.usage();
-  if (ages_ == nullptr || !usage || !catalogue_.index().complete()) return rest(kRetentionRound);
+  if (ages_ == nullptr || !usage || !catalogue_.index().complete() || !hosts_.is_agreed())
+    return rest(kRetentionRound);
   Situation now{rule_,
                 *ages_,
                 runs_,
@@ -205,6 +208,7 @@ void Retention::order(std::vector<archive::Deletion> orders, const char* detail,
       [this, orders = std::move(orders), listing,
        finish](std::optional<log::Landmark> landmark) mutable {
         if (!landmark && orders.front().takes_bins()) return rest(kFirstRetry);
+        if (!hosts_.is_agreed()) return rest(kRetentionRound);
         for (archive::Deletion& one : orders) {
           one.by = "retention";
           one.landmark = landmark;

@@ -3,6 +3,7 @@
 #include "pipeline/catalogue/reader.hpp"
 #include "pipeline/frames/follower.hpp"
 #include "pipeline/retention/errand.hpp"
+#include "pipeline/retention/rule_watch.hpp"
 #include "pipeline/retention/saved_ages.hpp"
 #include "pipeline/retention/usage_watch.hpp"
 #include "runtime/role.hpp"
@@ -20,7 +21,7 @@ class Retention {
 
   /// The references outlive it.
   Retention(Env& env, log::Client& log, const log::Roster& roster, const Instrument& instrument,
-            RetentionRule rule, CheckFile check_file);
+            RetentionRule rule, const RuleWatch& hosts, CheckFile check_file);
 
   /// Is given each run's record, and again whenever that changes.
   void take(RunId run, const catalogue::Record& record);
@@ -54,6 +55,7 @@ class Retention {
   log::Client& log_;
   const Instrument& instrument_;
   RetentionRule rule_;
+  const RuleWatch& hosts_;
   CheckFile check_file_;
   UsageWatch usage_;
   std::unique_ptr<blobs::Client> blobs_;

@@ -21,9 +21,10 @@ class Site:
     def data(self, host):
         return self.cluster.data if host == self.own else self.cluster.directory / host
 
-    def start(self, host):
+    def start(self, host, config=None):
+        options = ("--data", self.data(host), "--host", host)
         with self.network.inside(host):
-            self.cluster.spawn("up", self.cluster.config, "--data", self.data(host), "--host", host)
+            self.cluster.spawn("up", config or self.cluster.config, *options)
 
     def kill(self, host):
         """As a loss of power would: none of its processes sees another die."""
