@@ -119,6 +119,39 @@ def test_old_disks_are_their_cluster_only_if_most_hosts_have_them_or_by_order(lo
     wait_for(lambda: identity() == first, "the old identity")
 
 
+def test_an_old_archive_on_one_of_many_hosts_holds_a_founding_up(loopback_hosts):
+    hosts, config = loopback_hosts, loopback_hosts.cluster.config
+    # The nodes' hosts never start, and only hide the archiver's among them.
+    hosts.describe([1, 2, 3], fronts=range(9, 109), archivers=[2, 3, 4])
+    config.write_text(
+        config.read_text().replace("workers = 4, nodes = 2", "workers = 100, nodes = 100")
+    )
+    ups = [hosts.start(host) for host in (1, 2, 3, 4)]
+    wait_for((hosts.data(4) / "archiver-2" / "identity").exists, "the founding")
+    for up in ups:
+        up.stop()
+    archive = shutil.move(hosts.data(4) / "archiver-2", config.parent)
+    for host in (1, 2, 3, 4):
+        shutil.rmtree(hosts.data(host))
+    hosts.data(4).mkdir(0o700)
+    shutil.move(archive, hosts.data(4))
+
+    ups = [hosts.start(host) for host in (2, 3, 4)]
+    wait_for(lambda: all(up.lines for up in ups), "the others to be ready")
+    for _ in range(3):
+        founder = hosts.start(1)
+        wait_for(lambda founder=founder: founder.lines, "the founder to be ready")
+        guessing = hosts.data(1) / "guessing"
+        wait_for(
+            lambda guessing=guessing: (
+                not guessing.exists() or "--adopt-disks" in hosts.status_of(1)
+            ),
+            "its verdict",
+        )
+        assert guessing.exists()
+        founder.stop()
+
+
 def test_a_log_disk_from_a_history_that_a_restore_undid_is_left_alone(cluster):
     first = cluster.generate(0.5)
     cluster.stop()

@@ -287,7 +287,7 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   const auto others = [&]() -> const HostRecords& {
     if (records) return *records;
     // A host that guesses goes on asking. At a first start, each would otherwise ask all others.
-    return records.emplace(is_guessing(cluster) ? ask_hosts(cluster, few_other_hosts(cluster))
+    return records.emplace(is_guessing(cluster) ? ask_hosts(cluster, hosts_to_ask(cluster, {}))
                                                 : ask_other_hosts(cluster));
   };
   fetch_first_descriptions(cluster, description, others);

@@ -64,6 +64,11 @@ std::vector<std::string> absent_from_founding(const Cluster& cluster, const Host
   return {hosts.begin(), hosts.end()};
 }
 
+std::vector<std::string> awaited_hosts(const Cluster& cluster, const HostRecords& heard) {
+  const std::string founder = founder_of(cluster);
+  return founder == cluster.host ? absent_from_founding(cluster, heard) : std::vector{founder};
+}
+
 /// The identity that most of these have, or `kNoIdentity` if there are none.
 uint64_t commonest(const std::map<std::string, uint64_t>& by_owner) {
   const auto identities = by_owner | std::views::values;
@@ -156,6 +161,18 @@ HostRecords without_guesses(HostRecords records) {
   return records;
 }
 
+std::vector<std::string> hosts_to_ask(const Cluster& cluster, const HostRecords& heard) {
+  std::set<std::string> hosts;
+  std::ranges::move(few_other_hosts(cluster), std::inserter(hosts, hosts.end()));
+  std::ranges::move(awaited_hosts(cluster, heard), std::inserter(hosts, hosts.end()));
+  if (founder_of(cluster) == cluster.host) {
+    for (const std::string& host : other_hosts(cluster)) {
+      if (!heard.contains(host)) hosts.insert(host);
+    }
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
 bool settles_guess(const Cluster& cluster, const HostRecords& records) {
   // Only a host of the cluster may make a change, since it can refuse it. Before that, this one's
   // processes would be empty doubles of those that work.
@@ -179,18 +196,10 @@ Guessing::Guessing(shell::RealEnv& env, const Cluster& cluster,
   ask();
 }
 
-std::vector<std::string> Guessing::awaited() const {
-  const std::string founder = founder_of(cluster_);
-  return founder == cluster_.host ? absent_from_founding(cluster_, heard_) : std::vector{founder};
-}
-
 void Guessing::ask() {
-  std::vector<std::string> hosts = other_hosts(cluster_);
-  const Duration pause = kGuessingPause + std::ssize(hosts) * kGuessingPauseForEachHost;
-  hosts.resize(std::min(hosts.size(), kHostsAskedAtOnce));
-  for (const std::string& host : awaited()) {
-    if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
-  }
+  const std::vector<std::string> hosts = hosts_to_ask(cluster_, heard_);
+  const Duration pause =
+      kGuessingPause + std::ssize(other_hosts(cluster_)) * kGuessingPauseForEachHost;
   asking_ = start_asking_hosts(env_, hosts, kHostAnswerLimit, [this, pause](HostRecords records) {
     records.merge(heard_);
     heard_ = std::move(records);
@@ -202,7 +211,7 @@ void Guessing::ask() {
 
 std::string Guessing::problem() const {
   if (!without_guesses(heard_).empty()) return kAwaitsReload;
-  if (awaited().empty() && old_disks_are_doubtful(cluster_, heard_)) {
+  if (awaited_hosts(cluster_, heard_).empty() && old_disks_are_doubtful(cluster_, heard_)) {
     const std::map<std::string, uint64_t> found = old_disks(cluster_, heard_);
     return fmt::format(
         "No host knows the cluster, but an earlier one's disks are on {}. To carry that cluster "
@@ -215,7 +224,7 @@ std::string Guessing::problem() const {
       "Its data directory is new, so its processes wait for `halvard up` on a host that knows the "
       "cluster. A new cluster begins once all hosts of etcd and the log have started with the "
       "same facility file; this one waits for {}.",
-      fmt::join(awaited(), ", "));
+      fmt::join(awaited_hosts(cluster_, heard_), ", "));
 }
 
 }  // namespace halvard::cluster

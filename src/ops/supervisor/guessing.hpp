@@ -32,6 +32,10 @@ void end_guessing(const Cluster& cluster);
 
 HostRecords without_guesses(HostRecords records);
 
+/// Whom a host that guesses asks next: a few at random, and those that it waits for. The founder
+/// also asks all that it has not heard, since any of them may know the cluster, or have its disks.
+std::vector<std::string> hosts_to_ask(const Cluster& cluster, const HostRecords& heard);
+
 /// Whether a host that knows has this one in its file, or this one is to found the cluster: it has
 /// the first member of etcd, and the hosts of all members and log nodes are as empty as itself. A
 /// few old disks among them hold the founding up.
@@ -49,7 +53,6 @@ class Guessing {
 
  private:
   void ask();
-  std::vector<std::string> awaited() const;
 
   shell::RealEnv& env_;
   const Cluster& cluster_;
