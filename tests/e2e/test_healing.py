@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+import halvard
 import pytest
 from harness import wait_for
 from harness.site import site_of
@@ -47,6 +48,28 @@ def test_dead_hosts_are_replaced_in_turn_and_taken_back(site):
     assert generator.stop() == 0
     cluster.check_run(2, generator.ledger())
     cluster.run("recount", "small", "--run", 1)
+
+
+def test_clients_find_the_gateways_after_all_have_moved(site):
+    cluster = site.cluster
+    file = cluster.directory / "desk.toml"
+    cluster.run("token", "create", "desk", "--watch", "small", "--output", file)
+    generator = cluster.start_generator(600)
+    viewer = cluster.watch("--cluster", file)
+    wait_for(viewer.records, "frames")
+    script = halvard.connect("small", file)
+    hosts = sorted(one["host"] for one in cluster.status("gateway"))
+    cluster.env["HALVARD_CLUSTER"] = str(cluster.config)
+    for count, host in enumerate(hosts, 1):
+        site.kill(host)
+        site.says(f"Replaced, until they answer again: {', '.join(hosts[:count])}")
+        site.says("Nothing is wrong")
+
+    assert "running" in cluster.run("run", "list", "small", "--cluster", file).stdout
+    assert [run.id for run in script.runs()] == [1]
+    assert [run.id for run in halvard.connect("small", file).runs()] == [1]
+    sent = generator.ledger()[-1]["pulse"]
+    wait_for(lambda: viewer.records()[-1]["last_pulse"] >= sent, "the viewer to go on")
 
 
 def test_a_sick_host_is_named(site):

@@ -18,6 +18,7 @@ from typing import Any, BinaryIO
 
 from ._errors import HalvardError, RefusedError, UnavailableError
 from ._loopback import GuardedConnection
+from ._moves import Whereabouts
 
 # Seconds. "Changing gateway" in docs/api.md gives the rule and its times.
 FIRST_TRY = 0.5
@@ -42,21 +43,29 @@ class ForgottenError(RefusedError):
 class Gateways:
     """Several threads may use one of these at once, and so may forked processes."""
 
-    def __init__(self, urls: Sequence[str], token: str, authority: str, patience: float) -> None:
-        self._urls = [urllib.parse.urlsplit(url) for url in urls]
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        authority: str,
+        patience: float,
+        hosts: Sequence[str] = (),
+    ) -> None:
+        """`hosts` are those to which a gateway may move."""
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
         self._authority = authority
-        secure = any(url.scheme == "https" for url in self._urls)
+        secure = bool(hosts) or any(urllib.parse.urlsplit(url).scheme == "https" for url in urls)
         self._trust = ssl.create_default_context(cadata=authority or None) if secure else None
+        self._places = [Whereabouts(url, hosts, self._trust) for url in urls]
         self.patience = patience
         self.order = list(range(len(urls)))
         """The gateways' numbers, in the order in which they are tried."""
         self.current = 0
         """The gateway that the next request goes to first."""
         self._lock = threading.Lock()
-        self._idle: list[list[http.client.HTTPConnection]] = [[] for _ in self._urls]
+        self._idle: list[list[http.client.HTTPConnection]] = [[] for _ in urls]
         _IN_USE.add(self)
 
     def leave_parent(self) -> None:
@@ -75,7 +84,11 @@ class Gateways:
             raise HalvardError(f"cannot read {path}: {error}") from error
         if not isinstance(table, dict) or not table.get("gateways"):
             raise HalvardError(f"{path} lists no gateways; use the client.toml of `halvard up`")
-        return cls(table["gateways"], table.get("token", ""), table.get("authority", ""), patience)
+        # With one list of hosts, each has a log node.
+        hosts = list(dict.fromkeys(table.get("places", {}).get("log", ())))
+        return cls(
+            table["gateways"], table.get("token", ""), table.get("authority", ""), patience, hosts
+        )
 
     def close(self) -> None:
         with self._lock:
@@ -90,12 +103,12 @@ class Gateways:
     def put_in_order(self, urls: Sequence[str]) -> None:
         """Takes an instrument's order. Gateways that are known here by other names come last."""
         places = {urllib.parse.urlsplit(url): place for place, url in enumerate(urls)}
-        self.order.sort(key=lambda index: places.get(self._urls[index], len(urls)))
+        self.order.sort(key=lambda index: places.get(self._places[index].url, len(urls)))
         self.current = self.order[0]
 
     def move_on(self) -> None:
         """Asks another gateway next, since one that is cut off from the log has no news."""
-        self.current = (self.current + 1) % len(self._urls)
+        self.current = (self.current + 1) % len(self._places)
 
     def request(
         self,
@@ -171,7 +184,8 @@ class Gateways:
                 index, target, content, given.get("wait", 0) + limit, into
             )
         except (OSError, http.client.HTTPException) as error:
-            place = self._urls[index].netloc
+            place = self._places[index].url.netloc
+            self._places[index].note_silence()
             raise NoAnswerError(f"no gateway answers ({place}: {error})") from error
         if status == http.HTTPStatus.SERVICE_UNAVAILABLE:
             raise UnavailableError(_cause_in(answer))
@@ -205,7 +219,7 @@ class Gateways:
         return response.status, answer
 
     def _open(self, index: int) -> http.client.HTTPConnection:
-        url = self._urls[index]
+        url = self._places[index].url
         if url.scheme == "https":
             return http.client.HTTPSConnection(url.netloc, context=self._trust)
         if "Authorization" in self._headers:

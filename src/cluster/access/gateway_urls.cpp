@@ -13,4 +13,16 @@ std::vector<std::string> gateway_urls_for(const Cluster& cluster, const Instrume
   return urls;
 }
 
+std::function<std::string(size_t)> gateway_finder(const Cluster& cluster,
+                                                  const Instrument& instrument) {
+  return [urls = gateway_urls_for(cluster, instrument),
+          gateways = gateways_for(cluster.facility, instrument),
+          route = cluster.network().route](size_t place) {
+    const std::string& url = urls.at(place);
+    const std::optional<shell::Route> now = route(gateways.at(place).address());
+    // A gateway has the same port on any host.
+    return now ? url.substr(0, url.find("//") + 2) + now->host + url.substr(url.rfind(':')) : url;
+  };
+}
+
 }  // namespace halvard::cluster

@@ -6,8 +6,9 @@
 namespace halvard::cluster {
 namespace {
 
-bool takes_events(const Address& address) {
-  return address.starts_with("log-") || address.find("/ingest-") != Address::npos;
+bool is_for_clients(const Address& address) {
+  return address.starts_with("gateway-") || address.starts_with("log-") ||
+         address.find("/ingest-") != Address::npos;
 }
 
 std::optional<shell::Route> route_by(const Routes& routes, const Cluster& cluster,
@@ -44,7 +45,7 @@ std::optional<Routes> ask_for_routes(const Cluster& cluster, const Routes& known
 }  // namespace
 
 bool answers_routes(const Process& process) {
-  return process.role == "gateway" || takes_events(process.address());
+  return is_for_clients(process.address());
 }
 
 void answer_routes(shell::RealEnv& env, const Cluster& cluster) {
@@ -58,6 +59,7 @@ void answer_routes(shell::RealEnv& env, const Cluster& cluster) {
       }
     };
     add(now->facility.processes("log"));
+    add(now->facility.processes("gateway"));
     for (const Instrument& instrument : now->facility.instruments) {
       add(now->facility.processes("ingest", instrument.name));
     }
@@ -66,7 +68,7 @@ void answer_routes(shell::RealEnv& env, const Cluster& cluster) {
 }
 
 std::optional<shell::Route> SourceRoutes::route(const Cluster& cluster, const Address& address) {
-  if (!takes_events(address)) return cluster.route(address);
+  if (!is_for_clients(address)) return cluster.route(address);
   if (asking_.valid() && asking_.wait_for(0s) == std::future_status::ready) {
     heard_ = asking_.get().value_or(heard_);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
-// A source's file says where the ingests and log nodes were when it was written. Gateways, ingests
-// and log nodes tell it where they are now.
+// A client's file says where the gateways, ingests and log nodes were when it was written. Any of
+// them tells it where they are now.
 
 #include <chrono>
 #include <future>
@@ -21,7 +21,7 @@ struct RoutesRequest {
 
 struct Routes {
   static constexpr MessageType kType = 0x03f1;
-  /// Of each ingest and log node.
+  /// Of each gateway, ingest and log node.
   std::map<Address, std::pair<std::string, uint16_t>> hosts_and_ports;
   MSGPACK_DEFINE(hosts_and_ports)
 };
@@ -31,7 +31,7 @@ bool answers_routes(const Process& process);
 void answer_routes(shell::RealEnv& env, const Cluster& cluster);
 
 /// The routes of a process whose file no `halvard up` keeps up to date. It asks for new ones, on a
-/// thread, when an ingest or log node is unknown or is dialled again.
+/// thread, when one of those is unknown or is dialled again.
 class SourceRoutes {
  public:
   std::optional<shell::Route> route(const Cluster& cluster, const Address& address);

@@ -14,11 +14,20 @@ struct Access {
   std::string token;
   /// For `https`: the certificate that the gateways' are signed by, as PEM text.
   std::string authority;
+  /// As `cluster::gateway_finder`. Without it, gateways do not move.
+  std::function<std::string(size_t)> finder = nullptr;
+
+  /// Brings the address of a gateway that has not answered up to date.
+  const std::string& find_again(size_t gateway) {
+    if (finder) urls[gateway] = finder(gateway);
+    return urls[gateway];
+  }
 };
 
 inline Access access_to(const cluster::Cluster& cluster, std::string_view instrument) {
-  return {gateway_urls_for(cluster, cluster.facility.instrument(instrument)),
-          cluster.credentials.token, cluster.credentials.authority};
+  const Instrument& described = cluster.facility.instrument(instrument);
+  return {gateway_urls_for(cluster, described), cluster.credentials.token,
+          cluster.credentials.authority, gateway_finder(cluster, described)};
 }
 
 }  // namespace halvard::client

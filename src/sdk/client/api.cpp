@@ -161,6 +161,7 @@ Api::File Api::call(const std::string& path, const std::string& body) {
     for (const size_t gateway : in_order_from(current_, access_.urls.size())) {
       if (std::exchange(current_, gateway) != gateway) connection_.reset();
       if (!connection_ || !connection_->usable()) {
+        if (!cause.empty()) access_.find_again(gateway);
         connection_ = std::make_unique<Connection>(parse_url(access_.urls[current_]), access_);
       }
       Reply reply = connection_->exchange(request, std::max(limit, std::exchange(least, {})));
@@ -170,6 +171,7 @@ Api::File Api::call(const std::string& path, const std::string& body) {
       if (reply.status != 0 && reply.status != 503) throw Refused(reply.status, cause_of(reply));
       explained = explained || reply.status != 0;
       if (reply.status != 0) cause = cause_of(reply);
+      if (reply.status == 0) access_.find_again(gateway);
       if (!explained) cause = fmt::format("no gateway answers ({})", reply.body);
       connection_.reset();
     }

@@ -105,6 +105,8 @@ class TwoGatewayViewer final : public Viewer {
   }
 
   void connect(Line& line) {
+    if (line.failed)
+      line.url = options_.access.find_again(static_cast<size_t>(&line - lines_.data()));
     line.heard = Clock::now();
     line.can_paint.reset();
     line.socket = open_socket(
