@@ -11,6 +11,7 @@ import h5py
 import halvard
 import numpy as np
 import pytest
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, ROOT, wait_for
 
 FACILITY = """
@@ -365,3 +366,108 @@ def test_a_replay_of_an_export_adds_a_motors_offset_once(moved, start_cluster, t
         halvard.connect("x", again.client_file).reduce("r", run=1, axes=axes, banks=["a"]).counts
     )
     assert (counts[1, 2500], counts[1, 500]) == (1, 99)
+
+
+def test_a_scan_divides_all_slices_counts_by_all_their_charge(stormy):
+    a, b, _ = exposures(stormy, "both")
+    counts = binned(stormy.events, AXES["both"])
+    expected = counts[:2].sum() / a.sum() + counts[2:].sum() / b.sum()
+    assert stormy.view.scan([1], histogram="both")["counts_per_uah"] == pytest.approx([expected])
+
+    stormy.view.reduce("periods", run=1, axes=[halvard.Axis("period", 0, 3, 3)], banks=["a"])
+    counts = binned(stormy.events, [PERIOD, (3, [0, 2])]).ravel()
+    charges = exposures(stormy, "spin")[0]
+    for first in 0, 1:
+        table = stormy.view.scan([1], histogram="periods", within=(first, None))
+        assert table["counts_per_uah"] == pytest.approx(sum(counts[first:]) / sum(charges[first:]))
+
+
+def test_a_reduction_follows_motors_that_only_its_parts_describe(start_cluster):
+    keys = MOTORS.replace("sensor = [", 'sensor = [{ name = "tilt", unit = "deg" },')
+    with open_lab(start_cluster, keys) as lab:
+        lab.view.start_run(at=600, seconds=1)
+        moves = {600: {"omega": -0.1, "arm": 0, "tilt": 90}, 640: {"arm": 0.0019}}
+        for pulse in range(600, 666):
+            lab.play(pulse, {"a": ([0], [TWO_ANGSTROM_NS]), "b": ([2], [TWO_ANGSTROM_NS])})
+            lab.read(pulse, **moves.get(pulse, {}))
+    lab.finish()
+
+    def reduce(name, bank, axes, parts):
+        return lab.view.reduce(name, run=1, axes=axes, banks=[bank], parts=parts).counts
+
+    hkl, chi = [halvard.Axis(one, -3.5, 3.5, 7) for one in "hkl"], {"unit": "deg", "drives": "chi"}
+    assert (np.argwhere(reduce("r", "a", hkl, {"sensor/tilt": chi})) - 3).tolist() == [[0, 2, 2]]
+    exact = {"sensor/arm": {"unit": "deg", "drives": "turn", "banks": ["b"], "tolerance": 0}}
+    assert list(reduce("s", "b", [halvard.Axis("two_theta", 1.999, 2.003, 2)], exact)) == [40, 20]
+    lab.finish()
+
+    turned = {"goniometer": {"goniometer": [90, 0, 0]}}
+    for parts, cause in (
+        ({"sensor/unread": chi}, "'unread' had no position"),
+        (turned, "'omega' drives omega"),
+        ({"position/omega": {"position": 90}}, "readings of 'omega' give"),
+        ({"calibration/b": {"difc": [100, 200]}}, "holds at only one place"),
+    ):
+        with pytest.raises(halvard.HalvardError, match=cause):
+            reduce("t", "a", hkl, parts)
+    with pytest.raises(halvard.RefusedError, match="'omega' drives omega"):
+        lab.view.set_description(turned)
+    lab.view.set_description({"goniometer": {"goniometer": [0, 45, 0]}})
+
+
+@pytest.fixture(scope="module")
+def chopped(start_shared_cluster):
+    """Each pulse with charge makes one neutron. The choppers move as run 1 begins.
+
+    In run 2 the beam comes on half way through the first slice.
+    """
+    keys = """
+    wavelength_start = 3
+    wavelength_end = 5
+    sensor = [
+      { name = "t", unit = "K" },
+      { name = "band", unit = "angstrom", drives = "wavelength_start", position = 3 },
+    ]
+    histogram = [
+      { name = "image" },
+      { name = "heat", axes = [{ sensor = "t", range = [0, 2], bins = 2 }] },
+    ]
+    """
+    with open_lab(start_shared_cluster, keys) as lab:
+        lab.view.start_run(at=606, seconds=1)
+        lab.view.start_run(at=720, seconds=1)
+        for pulse in range(600, 786):
+            if pulse == 642:
+                lab.flush()
+                wait_for(lambda: "position/band" in lab.view.changes()["parts"], "the new band")
+            # 15.2 angstrom, from two pulses before.
+            arrived = {} if 702 <= pulse < 737 else {"a": ([0], [5_000_000])}
+            lab.play(pulse, arrived, charge=int(not 700 <= pulse < 735))
+            lab.read(pulse, band=3 if pulse < 604 else 14, t=int(pulse >= 750))
+    lab.finish(2)
+    return lab
+
+
+def test_a_reduced_image_has_the_events_that_a_lagging_band_shut_out(chopped):
+    assert chopped.view.reduce("again", run=1).normalised().sum() == 1
+    chopped.finish()
+
+
+@open_bug("lagging-band-shuts-events-out")
+def test_a_lagging_band_lowers_no_rate(chopped):
+    rates = (
+        chopped.view.histogram("image", run=1).normalised()[0],
+        chopped.view.scan([1])["counts_per_uah"][0],
+    )
+    expect(not any(rate < 1 for rate in rates), f"the image and the run have {rates} per uAh")
+
+
+def test_a_filter_has_the_exact_rate_though_the_beam_starts_within_it(chopped):
+    assert chopped.view.reduce("cold", run=2, where={"t": (0, 1)}).normalised().sum() == 1
+
+
+@open_bug("slices-charge-under-a-band")
+def test_a_slice_in_which_the_beam_starts_has_the_right_rate_or_none(chopped):
+    rates = chopped.view.histogram("heat", run=2).normalised()
+    assert rates[1] == 1
+    expect(rates[0] == 1 or np.isnan(rates[0]), f"the first slice has {rates[0]} per uAh")

@@ -1,6 +1,7 @@
 """Runs are shown and steered by PVs."""
 
 import halvard
+import pytest
 from harness.program import PATIENCE, wait_for
 
 
@@ -63,3 +64,22 @@ def test_a_run_is_paused_resumed_and_stopped_while_a_write_waits(line):
     run = line.cluster.api("runs/1")
     assert (run["state"], len(run["paused_pulses"])) == ("finished", 1)
     assert float(line.get("H:COUNTS")) == run["exposure"]["counts"]
+
+
+def test_a_region_that_lacks_a_motors_lagging_pulses_has_a_rate_but_no_total(line):
+    line.start_bridge()
+    instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
+    arm = {"unit": "deg", "pv": "BL7:OMEGA", "drives": "turn"}
+    place = {"distance": 1, "two_theta": [10, 20]}
+    instrument.set_description({"sensor/omega": arm, "place/a": place})
+    region = halvard.Region.rectangle("a", 10, 10, 20, 20)
+    instrument.set_histogram("peak", halvard.Axis("two_theta", 0, 180, 9), region=region)
+    instrument.start_run()
+    wait_for(lambda: instrument.run(1).exposure.counts, "the run to begin")
+    line.put("BL7:OMEGA", 90)
+    wait_for(lambda: instrument.histogram("peak", run=1).counts[0, 5], "counts at the new angle")
+    instrument.stop_run()
+    wait_for(lambda: line.get("H:RUN") == "1" and line.get("H:STATE") == "idle", "the last PVs")
+    assert line.get("H:REGION:peak") in ("nan", None)
+    rate = instrument.histogram("peak", run=1).normalised().sum()
+    assert float(line.get("H:RATE:peak")) == pytest.approx(rate)

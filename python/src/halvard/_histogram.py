@@ -46,7 +46,7 @@ _UNITS = {
     **dict.fromkeys(("q", "qx", "qy", "qz", "q_lab_x", "q_lab_y", "q_lab_z"), "1/angstrom"),
     **dict.fromkeys(("h", "k", "l", "group", "period"), ""),
 }
-_OF_PULSE = ("period", "run_time", "sensor")
+OF_PULSE = ("period", "run_time", "sensor")
 
 
 def _charge(divisor: Json) -> Any:
@@ -197,7 +197,7 @@ class Histogram:
     @property
     def slices(self) -> Slices:
         """The exposure of each bin of its axes of the pulse: period, run_time and a sensor."""
-        shape = [axis.bins for axis in self.axes if axis.quantity in _OF_PULSE]
+        shape = [axis.bins for axis in self.axes if axis.quantity in OF_PULSE]
         if not shape:
             raise HalvardError(f"'{self.name}' has no axis of the pulse, and so no slices")
         banks = [-1] * (self.counts.ndim - len(self.axes))
@@ -280,7 +280,7 @@ class Histogram:
         if amounts.any() or self._refusal:
             amounts[amounts == 0] = np.nan
         if self._slice_pulses:
-            shape = [axis.bins if axis.quantity in _OF_PULSE else 1 for axis in self.axes]
+            shape = [axis.bins if axis.quantity in OF_PULSE else 1 for axis in self.axes]
             if self.counts.ndim == len(shape):
                 return amounts.reshape(shape)
             return np.repeat(amounts, len(self.counts) // len(amounts), 0).reshape([-1, *shape])

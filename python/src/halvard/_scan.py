@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._errors import HalvardError
-from ._histogram import Histogram
+from ._histogram import OF_PULSE, Histogram
 from ._records import Json, Run
 from ._run_options import Bounds
 
@@ -32,6 +32,20 @@ def _of_sources(run: Run, names: Sequence[str]) -> _Signal:
     )
 
 
+def _of_slices(histogram: Histogram, chosen: NDArray[np.bool_]) -> _Signal:
+    """Slices' counts add up, and so do their charges, but not their rates."""
+    charges = histogram.slices.charge_uah
+    if histogram.axes[-1].quantity in OF_PULSE:
+        charges = charges[..., chosen]
+    banks = len(charges) if histogram.counts.ndim > len(histogram.axes) else 1
+    charges = charges.reshape(banks, -1).sum(axis=1)
+    counts = histogram.counts[..., chosen].reshape(banks, -1).sum(axis=1)
+    if not (charges > 0).all() or histogram.partly_masked[..., chosen].any():
+        return _Signal(int(counts.sum()))
+    rates = counts / charges
+    return _Signal(int(counts.sum()), float(rates.sum()), math.sqrt((rates / charges).sum()))
+
+
 def _of_bins(histogram: Histogram, within: Bounds | None) -> _Signal:
     chosen = np.full(histogram.counts.shape[-1], True)
     low, high = within or (None, None)
@@ -40,6 +54,8 @@ def _of_bins(histogram: Histogram, within: Bounds | None) -> _Signal:
     if high is not None:
         chosen &= histogram.centres <= high
     counts = histogram.counts[..., chosen]
+    if any(axis.quantity in OF_PULSE for axis in histogram.axes):
+        return _of_slices(histogram, chosen)
     try:
         rates = histogram.normalised()[..., chosen]
     except HalvardError:

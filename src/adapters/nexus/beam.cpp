@@ -4,6 +4,7 @@
 
 #include "adapters/nexus/layout.hpp"
 #include "base/error.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/revision.hpp"
 
 namespace halvard::nexus {
@@ -48,6 +49,13 @@ std::optional<uint64_t> used_pulse_of(const Recording& recording, const ReplayOp
   return (band->phase + band->stride - first % band->stride) * recording.stride;
 }
 
+bool band_follows_log(const Instrument& instrument, const Recording& recording) {
+  return std::ranges::any_of(motors_in(instrument), [&](const NamedMotor& one) {
+    return one.motor.drives == Motor::Drives::kBandStart &&
+           std::ranges::count(recording.sensors, one.name, &SensorLog::name) > 0;
+  });
+}
+
 }  // namespace
 
 std::string beam_keys_of(const Recording& recording) {
@@ -82,9 +90,15 @@ void check_beam(const Instrument& instrument, const Recording& recording,
   if (!first || options.ignore_places) return;
   constexpr std::string_view kAdvice =
       "give --ignore-places to replay it by the instrument's description all the same";
-  const Instrument stated = beam_in(*first);
+  const auto fixed_beam_in = [&](const Node& stretch) {
+    Instrument beam = beam_in(stretch);
+    if (own && beam.band && band_follows_log(instrument, recording))
+      std::tie(beam.band->start, beam.band->end) = std::tie(own->start, own->end);
+    return beam;
+  };
+  const Instrument stated = fixed_beam_in(*first);
   for (size_t index = 1; const std::optional<Node> later = stretch_of(recording, index); ++index) {
-    if (beam_in(*later).band != stated.band)
+    if (fixed_beam_in(*later).band != stated.band)
       throw Error("the choppers' band changes during the file's run; {}", kAdvice);
   }
   if (stated.whole_times && own)

@@ -161,7 +161,8 @@ void write_histograms(const Node& entry, const Instrument& instrument, const rec
     const HistogramSpan span =
         write_ledger(entry, instrument, whole, run.totals, group_name(run, whole.spec));
     const std::string name = write_histogram(entry, instrument, run, span, run.totals);
-    if (run.late.at) write_histogram(late, instrument, run, span, run.late_totals);
+    if (run.late.at && !awaits_sensors(span.spec))
+      write_histogram(late, instrument, run, span, run.late_totals);
     // scippnexus cannot load an NXdata that holds a group.
     if (!span.spec.monitor.empty()) continue;
     write_bank_exposures(entry.child(kBankExposures).add_group(name, "NXcollection"), instrument,

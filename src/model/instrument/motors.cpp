@@ -8,6 +8,7 @@
 #include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/needs.hpp"
+#include "model/instrument/revision.hpp"
 #include "model/instrument/spelling.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "model/instrument/validate.hpp"
@@ -106,6 +107,15 @@ std::optional<std::string> check_motor(const Instrument& instrument, const Motor
   return std::nullopt;
 }
 
+/// What the description itself gives for each of `Drives` before `kShift`, or else NaN.
+std::vector<double> stated_values(Instrument first, Parts parts) {
+  first.motor_positions.clear();
+  std::erase_if(parts, [](const auto& part) { return part.first.starts_with("position/"); });
+  const Instrument stated = revised(std::move(first), parts);
+  return {stated.goniometer[0], stated.goniometer[1], stated.goniometer[2],
+          stated.band ? stated.band->start : NAN, stated.energy.incident};
+}
+
 }  // namespace
 
 std::optional<Motor> load_motor(const StrictTable& keys) {
@@ -195,12 +205,38 @@ std::optional<std::string> check_motors(const Instrument& instrument) {
   return std::nullopt;
 }
 
+std::optional<std::string> check_undriven(const Instrument& first, const Parts& before,
+                                          const Parts& after) {
+  if (before == after) return std::nullopt;
+  const std::vector<double> old = stated_values(first, before);
+  const std::vector<double> wanted = stated_values(first, after);
+  const std::vector<NamedMotor> earlier = motors_in(revised(first, before));
+  for (const auto& [name, source, motor] : motors_in(revised(first, after))) {
+    const auto index = static_cast<size_t>(motor.drives);
+    if (index >= wanted.size() || wanted[index] == old[index] ||
+        std::ranges::count(earlier, name, &NamedMotor::name) == 0 ||
+        motor.stands_at(wanted[index] / motor.scale - motor.offset)) {
+      continue;
+    }
+    return fmt::format(
+        "the sensor '{0}' drives {1}, so a value of {2} would have no effect; leave {1} at {3}, "
+        "and move the motor or change that sensor's 'offset' or 'drives'",
+        name, driven_by(motor).name, wanted[index], old[index]);
+  }
+  return std::nullopt;
+}
+
 std::vector<std::string> motors_of(const Instrument& instrument, const HistogramSpec& spec) {
   std::vector<std::string> names;
   for (const NamedMotor& one : motors_in(instrument)) {
     if (bears_on(instrument, one.motor, spec)) names.push_back(one.name);
   }
   return names;
+}
+
+std::vector<std::string> motors_of_reduction(const Instrument& instrument, HistogramSpec spec) {
+  if (!spec.axis) spec.set_axes({{Quantity::kTimeOfFlight, 0, 1, 1}});
+  return motors_of(instrument, spec);
 }
 
 Parts with_motors_at(Parts parts, const std::map<std::string, double>& readings) {

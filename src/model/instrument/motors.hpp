@@ -17,6 +17,9 @@ std::optional<Motor> load_motor(const StrictTable& keys);
 void apply_motors(Instrument& instrument);
 /// What the description lacks for its motors to drive, if anything.
 [[nodiscard]] std::optional<std::string> check_motors(const Instrument& instrument);
+/// Why a change would have no effect, if it sets what a motor drives to where that does not stand.
+[[nodiscard]] std::optional<std::string> check_undriven(const Instrument& first,
+                                                        const Parts& before, const Parts& after);
 
 struct NamedMotor {
   std::string name;
@@ -28,6 +31,9 @@ struct NamedMotor {
 std::vector<NamedMotor> motors_in(const Instrument& instrument);
 /// The names of those that the histogram's bins depend on, in order.
 std::vector<std::string> motors_of(const Instrument& instrument, const HistogramSpec& spec);
+/// The same for a reduction. It has no need to spare an image the wait for the motors that decide
+/// which events are in the band.
+std::vector<std::string> motors_of_reduction(const Instrument& instrument, HistogramSpec spec);
 bool moves(const Motor& motor, const Bank& bank);
 /// Whether any geometry goes with this reading.
 bool can_follow(const Motor& motor, double reading);

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "model/instrument/band.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/validate.hpp"
 #include "pipeline/ingest/orders/saved_description.hpp"
 #include "storage/log/record_reader.hpp"
@@ -31,8 +32,9 @@ std::shared_ptr<const Settings> PastSettings::of(const Window& window) {
        .from = window.settings_at,
        .on_gone = failing(version)},
       [this, &version, number = found->first](Offset /*at*/, Record record, const auto& /*body*/) {
-        if (record.settings && record.settings->version == number)
-          take(version, changed_by(order_, std::move(*record.settings)));
+        if (!record.settings || record.settings->version != number) return;
+        version.own_parts = without_values(record.settings->revision.parts);
+        take(version, changed_by(order_, std::move(*record.settings)));
       });
   return nullptr;
 }
@@ -60,7 +62,7 @@ void PastSettings::take(Version& version, Settings settings) {
     return;
   }
   try {
-    check(settings);
+    check(version.own_parts, settings);
     version.settings = std::make_shared<const Settings>(std::move(settings));
   } catch (const Error& error) {
     version.failure = error.what();
@@ -68,10 +70,17 @@ void PastSettings::take(Version& version, Settings settings) {
   conclude(version);
 }
 
-void PastSettings::check(const Settings& settings) const {
+void PastSettings::check(const Parts& own_parts, const Settings& settings) const {
   Instrument described = revised(instrument_, settings.revision.parts);
   described.settings.histograms = settings.histograms;
   if (const auto cause = check_band(described)) throw Error("{}", *cause);
+  if (const auto cause = check_undriven(instrument_, own_parts, settings.revision.parts))
+    throw Error("{}", *cause);
+  if (const auto cause = check_motors(described)) throw Error("{}", *cause);
+  for (const NamedMotor& one : motors_in(described)) {
+    if (order_.parts.contains("position/" + one.name))
+      throw Error("the readings of '{}' give its position; change its 'offset' instead", one.name);
+  }
   // Whoever took the order may not have known a sensor of these pulses, nor so its unit.
   HistogramSpec spec = order_.histogram;
   std::vector<Axis> axes = spec.axes();

@@ -27,6 +27,8 @@ class PastSettings {
 
  private:
   struct Version {
+    /// Before the order changed them.
+    Parts own_parts;
     std::shared_ptr<void> reading;
     std::shared_ptr<const Settings> settings;
     std::string failure;
@@ -34,7 +36,7 @@ class PastSettings {
 
   std::function<void(const std::string&)> failing(Version& version);
   void take(Version& version, Settings settings);
-  void check(const Settings& settings) const;
+  void check(const Parts& own_parts, const Settings& settings) const;
   void conclude(Version& version);
 
   Env& env_;

@@ -1,6 +1,7 @@
 #include "pipeline/reduction/pulse_notes.hpp"
 
 #include "base/error.hpp"
+#include "formats/reduction.hpp"
 #include "model/instrument/revision.hpp"
 
 namespace halvard::reduction {
@@ -11,7 +12,10 @@ std::shared_ptr<const Settings> MotorPlacer::place(std::shared_ptr<const Setting
   const auto [motors, is_new] = motors_.try_emplace(settings->version);
   if (is_new) {
     const Instrument described = revised(first_, settings->revision.parts);
-    const std::vector<std::string> names = motors_of(described, settings->histograms.front());
+    const HistogramSpec& spec = settings->histograms.front();
+    const bool is_backfill = (spec.id & Reduction::kIdBit) == 0;
+    const std::vector<std::string> names =
+        is_backfill ? motors_of(described, spec) : motors_of_reduction(described, spec);
     std::ranges::copy_if(
         motors_in(described), std::back_inserter(motors->second),
         [&](const NamedMotor& one) { return std::ranges::count(names, one.name) > 0; });

@@ -13,7 +13,8 @@ struct PulseNote {
   bool fails = false;
   /// The value on the histogram's axis of a sensor.
   std::optional<double> sensor;
-  /// The readings of the motors that the window's geometry lagged.
+  /// The readings of the motors that the window's geometry lagged, and of the sensors that the
+  /// order describes anew.
   std::map<std::string, double> motors;
   MSGPACK_DEFINE(fails, sensor, motors)
 };

@@ -1,9 +1,11 @@
 #include "pipeline/reduction/sieve.hpp"
 
 #include <cmath>
+#include <ranges>
 
 #include "base/error.hpp"
 #include "formats/slices.hpp"
+#include "model/instrument/parts.hpp"
 
 namespace halvard::reduction {
 namespace {
@@ -32,6 +34,12 @@ void Sieve::note(const Frame& frame, PulseNotes& notes) const {
     if (axis != nullptr) note.sensor = sensor_value(frame, axis->sensor, pulse);
     for (const auto& [name, in_step] : frame.motors) {
       if (!in_step) note.motors[name] = sensor_value(frame, name, pulse);
+    }
+    // The frame judged only the motors of its time, by their tolerances of that time.
+    for (const std::string& whole_name : order_.parts | std::views::keys) {
+      const PartName part(whole_name);
+      const std::string name(part.name);
+      if (part.kind->name == "sensor") note.motors[name] = sensor_value(frame, name, pulse);
     }
     if (note.fails || note.sensor || !note.motors.empty()) notes[pulse] = std::move(note);
   }

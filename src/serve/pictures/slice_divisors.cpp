@@ -102,7 +102,8 @@ void leave_out_lagging(const Instrument& instrument, Summed& summed) {
   Exposure& exposure = summed.extent.exposure;
   exposure.live.resize(instrument.sources.size());
   exposure.tallies.resize(instrument.sources.size());
-  for (const SourceIndex source : sources_of(instrument, summed.spec)) {
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (!instrument.sources[source].has_events()) continue;
     exposure.live[source] = placed.of(source);
     Tallies& tallies = exposure.tallies[source];
     if (instrument.sources[source].kind == SourceKind::kMonitor)

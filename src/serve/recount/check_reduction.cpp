@@ -69,7 +69,7 @@ void place_lagging(History& history, const HistogramSpec& spec, Run& run) {
   for (const auto& [version, settings] : run.settings) {
     const Instrument described = revised(history.instrument(), settings.revision.parts);
     for (const NamedMotor& one : motors_in(described)) {
-      if (std::ranges::count(motors_of(described, spec), one.name) > 0)
+      if (std::ranges::count(motors_of_reduction(described, spec), one.name) > 0)
         motors[version].push_back(one);
     }
   }

@@ -234,6 +234,7 @@ export interface Frame {
   events: number;
   run_events: number;
   absent: string[];
+  lagging?: string[];
   time_ns: number | null;
   close_ns: number | null;
   seconds: number;

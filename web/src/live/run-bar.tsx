@@ -98,9 +98,18 @@ export function RunBar({ session }: { session: Session }) {
   const beam = overall(recent ?? [], (slot) => ({ amount: slot.charge_uah, over: slot.seconds }));
   const frame = session.runFrame.value;
   const events = frame && frame.run === run?.id ? frame.run_events : run?.exposure.events;
+  const lagging = list(namesIn(recent ?? [], (slot) => slot.lagging));
   return (
     <section class="run-bar" aria-label="Run">
-      <div class="title">{session.state.value && <RunTitle session={session} run={run} />}</div>
+      <div class="title">
+        {session.state.value && <RunTitle session={session} run={run} />}
+        {lagging && (
+          <span class="warn" role="status">
+            {" "}
+            The geometry lags {lagging}, so histograms that depend on that are not counting.
+          </span>
+        )}
+      </div>
       {run && (
         <>
           <Figure label="Run time">{duration(run.exposure.seconds)}</Figure>

@@ -25,6 +25,8 @@ export interface Slot {
   incompleteSources: readonly string[];
   /** The sources that were not live for all of its pulses. */
   absent: readonly string[];
+  /** The motors that were not where its geometry has them. */
+  lagging: readonly string[];
   events: number;
   seconds: number;
   charge_uah: number;
@@ -151,6 +153,7 @@ export class History {
         ? (known?.incompleteSources ?? NOTHING)
         : frame.incomplete_sources,
       absent: frame.absent.length > 0 ? frame.absent : NOTHING,
+      lagging: frame.lagging?.length ? frame.lagging : NOTHING,
       events: frame.events,
       seconds: frame.seconds,
       charge_uah: frame.charge_uah,

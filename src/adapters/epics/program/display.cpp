@@ -1,6 +1,7 @@
 #include "adapters/epics/program/display.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "sdk/client/picture.hpp"
@@ -11,6 +12,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kDisplayPatience = 2s;
+constexpr double kRoundingS = 1e-4;
 constexpr std::array kStates{"idle", "planned", "running", "paused", "gated", "stopping"};
 
 double state_of(const json& run) {
@@ -19,6 +21,18 @@ double state_of(const json& run) {
     if (state == "running" && run.at(held)) state = held;
   }
   return static_cast<double>(std::ranges::find(kStates, state) - kStates.begin());
+}
+
+/// The `seconds` or `charge_uah` of the pulses that a picture has counts of. A lagging motor, a
+/// sensor's axis or a bank's gap makes those fewer than its run's.
+double own_amount(const json& header, const char* key) {
+  const json& own = header.at("divisors");
+  if (own.is_null()) return header.at("exposure").at(key);
+  if (!own.contains("slices")) return own.at("summed").at(key);
+  double sum = 0;
+  for (const json& slice : own.at("slices").at(0).at(key))
+    sum += slice.is_null() ? std::nan("") : slice.get<double>();
+  return sum;
 }
 
 }  // namespace
@@ -51,8 +65,11 @@ Display::Numbers Display::numbers_of(const json& run) {
     const std::string picture =
         api_->fetch(fmt::format("/histograms/{}?sum=run:{}&columns=1&rows=1", name, present_));
     const json header = client::parse_picture(picture).header;
+    if (const double charge_uah = own_amount(header, "charge_uah"); charge_uah > 0)
+      numbers["RATE:" + name] = header.at("total").get<double>() / charge_uah;
     if (header.at("first_pulse") == run.at("first_pulse") &&
-        header.at("exposure").at("pulses") >= exposure.at("pulses")) {
+        header.at("exposure").at("pulses") >= exposure.at("pulses") &&
+        own_amount(header, "seconds") + kRoundingS >= exposure.at("seconds").get<double>()) {
       numbers["REGION:" + name] = header.at("total");
     }
   }
