@@ -4,7 +4,6 @@ The physics is worked out here from the manual's words, and not by its printed r
 """
 
 import contextlib
-import os
 import signal
 import tomllib
 
@@ -44,7 +43,7 @@ histogram = [
   { name = "angle", banks = ["a"], axes = [{ quantity = "two_theta", range = [0, 90], bins = 90 }, { quantity = "q_lab_y", range = [-2, 2], bins = 99 }] },
   { name = "spin", axes = [{ quantity = "period", bins = 2 }, { quantity = "wavelength", range = [1, 6], bins = 50 }] },
   { name = "heat", banks = ["b"], axes = [{ sensor = "t", range = [0, 12], bins = 6 }, { quantity = "run_time", range = [0, 8], bins = 16 }, { quantity = "q", range = [0, 5], bins = 20 }] },
-  { name = "beam", monitor = "m", axes = [{ quantity = "wavelength", range = [1, 6], bins = 10 }, { quantity = "period", bins = 2 }] },
+  { name = "beam", monitor = "m", axes = [{ quantity = "wavelength", range = [1, 8], bins = 14 }, { quantity = "period", bins = 2 }] },
 ]
 """  # noqa: E501
 DIRECT = {
@@ -203,7 +202,7 @@ class Night:
 def night(request, start_shared_cluster, tmp_path_factory):
     export = f'export = "{tmp_path_factory.mktemp("files")}/{{run}}.nxs"'
     cluster = start_shared_cluster(text=FACILITY + export, edit=request.param)
-    night, random = Night(cluster), np.random.default_rng(int(os.environ.get("SEED", "1")))
+    night, random = Night(cluster), np.random.default_rng(1)
     night.edit = request.param
     view = night.view
     windows = view.windows(timeout=PATIENCE)
