@@ -45,6 +45,24 @@ The limit is instead 2.5 KiB for each share, since workers are sized for the ful
 It drew each event's pixel from a random place in a table of 1.3 MB for each bank. It now reads runs of a shuffled table from random starts.
 Each pixel has the same chance as before, and a test checks that counts still spread as they do by chance. A pool of ready events would be cheaper, but its picture would stop improving.
 
+## With real processes
+
+Only a machine with 3 to 6 times as many threads as cores was to be had. The cluster fell behind even in whole pulses, so these show neither waits nor limits.
+There were two runs, with the data in memory. The counts of the first three rows were checked, and were right.
+
+| measure | first run | second run |
+| --- | --- | --- |
+| Cores at 40 M events/s in whole pulses: cluster; generator | 1.70; 0.88 | 2.16; 0.82 |
+| In packets of 1,000 | 1.65; 1.31 | 1.62; 1.27 |
+| In packets of 12,000 | 1.26; 1.10 | 2.33; 1.19 |
+| One source in packets of 4,000, M events/s: C++; the pipe; Python | 68; 62; 76 | 85; 65; 76 |
+| A backlog of 180 s at 1 M events/s is shown after | 31 s | |
+| One of 15 s at 40 M events/s is saved at | 43 M events/s | |
+
+In those backlogs no thread ran for over 15% of the time. In a profile of the generator, drawing and the sort's dealing were a fifth each, and the kernel's switching a seventh.
+So in packets it is no cheaper than the 1.1 cores that whole pulses took before. We had expected drawing to take 1.5 ns an event, and it took about 5, probably in waiting for memory.
+To try: smaller slots, and not waking the source's thread for a packet that it will only hold.
+
 ## What we missed
 
 The storms with racks know events by their blocks' checksums, and failed once the library sorted batches that they had packed. We had run only the plain storm.
