@@ -57,6 +57,10 @@ have a message for it, which is also cheaper.
 each order waited 5 s for it. By then more bins or events outside runs were due, which came first, so runs hardly got a turn. Runs now come first,
 and nothing waits for an archiver that says that it is failing.
 
+It then took 70 runs in 8 minutes, all exact, which is 2.1 GB through three archives of 0.1 GB. The archives held 235 MB at most. They still grew
+by 1.3 MB for each run of 31, most likely in the heads of entries that stay. Memory rose from 671 to 807 MB over the last 50 runs, mostly in the
+archivers. Whether that ends at their cache's limit was not measured.
+
 ## Limits
 
 Each run leaves two orders in every archiver's list for good, and each gap one. The list is written whole after each deletion. At a run a
