@@ -41,3 +41,4 @@ At the lowest priority, the archivers got 2 to 3 cores.
 | A map of 200 by 1,000 | 195 to 273 | 90 to 100 |
 
 The recount did 134 M events/s there.
+That machine could not carry the live instrument even without a reduction, so the cost to live frames is not yet measured.
