@@ -4,6 +4,7 @@ import math
 import random
 import threading
 import time
+from itertools import pairwise
 
 from eras import era_of, id_of, in_era
 from sources import TOKEN_FILE, Sender, body_of, kind_of
@@ -99,9 +100,12 @@ class Beam:
                 self.lose(source, pulse)
             for age in range(min(self.open_pulses, len(self.pulses) - self.first_of_era)):
                 of, head = self.pulses[-1 - age], {"jump": jump}
+                *packets, last = self.next_packets(source)
+                for packet in packets:
+                    self.senders[source].add({"jump": jump}, pulse=of, **packet)
                 if age == self.open_pulses - 1:
                     head["closed"] = of + 1
-                self.senders[source].add(head, pulse=of, **self.next_events(source))
+                self.senders[source].add(head, pulse=of, **last)
 
     def fresh_events(self, source):
         mean = self.rate * self.strength / self.layout.hz / self.open_pulses
@@ -116,6 +120,15 @@ class Beam:
             return self.fresh_events(source)
         _, seed, count = self.draw.choice(list(pool))
         return {"count": count, "seed": seed}
+
+    def next_packets(self, source):
+        """One time in three, the events come as several packets, which the library joins."""
+        events = self.next_events(source)
+        if self.senders[source].pool or not events["count"] or self.draw.randrange(3):
+            return [events]
+        cuts = {0, events["count"], *(self.draw.randrange(events["count"]) for _ in range(3))}
+        counts = [end - start for start, end in pairwise(sorted(cuts))]
+        return [{"count": count, "seed": self.draw.getrandbits(60)} for count in counts]
 
     def send_bad_batches(self, source):
         """Events for a pulse that is closed, and for a wild one. Both must be refused."""

@@ -89,8 +89,8 @@ class Simulation {
   bool changes_hosts() const { return seed_ >= kFirstHostsSeed; }
 
   size_t draw_node_count() {
-    if (changes_hosts()) return 3 + world_.below(5);
     if (has_racks()) return 5 + world_.below(5);
+    if (changes_hosts()) return 3 + world_.below(5);
     return world_.below(3) == 0 ? 4 + world_.below(seed_ < kFirstWideSeed ? 2 : 5) : 3;
   }
 

@@ -135,6 +135,16 @@ def test_the_drafts_axes_end_where_the_flights_do(tmp_path, metres):
     assert ends["d_spacing"][1] == pytest.approx(wavelength / 2**0.5, rel=0.1)
 
 
+def test_the_draft_of_a_very_long_instrument_asks_for_the_choppers_band(tmp_path):
+    def add(entry):
+        add_panel(entry)["place"].attrs["vector"] = [1, 0, 0]
+        add_source(entry, [0, 0, -1], 300)
+
+    instrument, said = drafted(tmp_path, add)
+    assert not {"wavelength", "d_spacing"} & {one["name"] for one in instrument["histogram"]}
+    assert "wavelength_start" in said
+
+
 def square(entry):
     """The ids rise along y."""
     bank = add_panel(entry, (8, 8))

@@ -217,6 +217,35 @@ TEST_P(SettingAside, ABatchThatWasOnItsWayAtARestartIsKeptToo) {
   EXPECT_EQ(files.aside.size(), 1);
 }
 
+TEST_P(SettingAside, ALifeThatNeverJoinedLeavesNoOldIdsToTheNextEra) {
+  start();
+  play(60);
+  settle();
+  close();
+  start();
+  set_away(true);
+  play(60);
+  close();
+  restart_timing();
+  // The new IDs have passed the spool's first.
+  rig.play(rig.connect("timing"), 0, 90);
+  start_again();
+  EXPECT_THAT(packets_in(1), IsEmpty());
+  EXPECT_EQ(files.aside.size(), 60);
+}
+
+TEST_P(SettingAside, ASpoolOfAnEarlierEraThatEndsAStandbyCarriesOnInItsPlace) {
+  spool_around_a_restart(/*is_older=*/true);
+  Life& standby = rig.connect("left");
+  ASSERT_EQ(rig.send(standby, {.cursor = Bytes::copy_of("another way")}).reason, "");
+  start_again();
+  play(30);
+  settle();
+  EXPECT_EQ(failure, "");
+  EXPECT_EQ(files.aside.size(), 60);
+  expect_once_each(1, 30);
+}
+
 TEST_P(SettingAside, ASpoolOfAnEarlierReleaseStaysOutOfTheNextEra) {
   write_as_the_last_release();
   restart_timing();
