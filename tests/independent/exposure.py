@@ -1,7 +1,9 @@
 """Judges what counts are divided by: each source's live pulses and charge, and the gaps."""
 
 import math
+from itertools import groupby
 
+from binning import expand
 from judge import first_complete, span
 
 SOURCE_TALLIES = "pulses", "good_pulses", "charge_uah", "events", "counts", "vetoed"
@@ -59,6 +61,16 @@ def banks_are_divided_by_their_own_charge(record, truth):
                 yield f"{where} divides by {picture['charges']}, not {true}"
 
 
+def only_masked_pixels_lack_a_rate(record, truth):
+    for picture in record["pictures"] if "batches" in record else []:
+        if picture["complete"] and (left := set(picture.get("unrated", []))):
+            pulses = truth.between(*span(picture))
+            for mask, _ in groupby(truth.setting("mask", p, truth.first_mask) for p in pulses):
+                left -= set(expand(mask))
+            if left:
+                yield f"{picture['kind']} image {span(picture)} has no rate for {sorted(left)[:9]}"
+
+
 def exports_are_exact(record, truth):
     runs = {run["id"]: run for run in record["runs"]}
     exports = [(run["id"], run["exported"]) for run in runs.values() if "exported" in run]
@@ -109,6 +121,7 @@ CHECKS = (
     absences_are_named,
     runs_show_their_gaps,
     banks_are_divided_by_their_own_charge,
+    only_masked_pixels_lack_a_rate,
     exports_are_exact,
     late_events_are_tallied,
     late_events_go_with_their_run,

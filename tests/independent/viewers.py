@@ -18,17 +18,20 @@ PATIENCE = 300
 
 
 def charges_of(image, layout):
-    """What Python divides each bank of an image by, for the banks that have counts."""
+    """What Python divides each bank of an image by, and the ids with counts that get no rate."""
     if not image.counts.any():
-        return {}
-    rates = np.bincount(layout.bank, image.normalised())
-    counts = np.bincount(layout.bank, image.counts)
-    return {bank["name"]: counts[n] / rates[n] for n, bank in enumerate(layout.banks) if counts[n]}
+        return {}, []
+    normalised = image.normalised()
+    unrated = np.isnan(normalised)
+    rates = np.bincount(layout.bank, np.where(unrated, 0, normalised))
+    counts = np.bincount(layout.bank, np.where(unrated, 0, image.counts))
+    banks = {bank["name"]: counts[n] / rates[n] for n, bank in enumerate(layout.banks) if counts[n]}
+    return banks, layout.ids[unrated & (image.counts > 0)].tolist()
 
 
 def picture_of(histogram, kind, layout=None, **more):
     if layout and histogram.name == "image":
-        more["charges"] = charges_of(histogram, layout)
+        more["charges"], more["unrated"] = charges_of(histogram, layout)
     fields = (
         "era",
         "last_era",
