@@ -688,3 +688,24 @@ to its own bank, so swapped banks fail it. Neither file says which bank has whic
 The decks were shortened, and ran side by side at up to 100,000 events/s, beside compilers. The load reached 470, and syncs took up to 0.8 s. No saved event was lost or miscounted.
 `interface.py`, `gaps` with `--tamper` and `slow_takeover` passed. Four decks missed limits of time: `processes` (a wait of 5.5 s, and 503s for 14 s), `disks` (a wait of 1.9 s), `links` (waits of 7.6 s, and a
 repair of over 60 s) and `handovers` (a stall of 72 s in which etcd did not answer, and a fault that did not fire). The last passed with the same seed at half the rate. Slowing only etcd did not repeat its stall.
+
+## After the data path was rebuilt (28addad6 to 0bae53e7)
+
+Packets, shelves, shared appends, files that the archive takes over, and early bins all came within an hour. This check could not cut power, has no racks and no spool,
+so a second script was used too: six hosts in three racks, each on an ext4 image that loses its unsynced writes, with two nodes a host. One bank sent packets with cursors and one
+through a spool, with the watermark on the last packet, alone, or on the next pulse's. It judged every outcome, standing, frame and live picture, and recounted each run without each rack after a last power cut.
+
+Four seeds, with 790 M events in 358,000 packets, lost and miscounted nothing. Files that were taken over held over half of the archived pieces. A directory of 14da856
+that was killed with two runs only in its log opened whole, with 3, 5 and 6 log nodes. The load was 100 to 300, so no limit of time was judged.
+
+Three alarms were the checks' own:
+
+- This check took a partly masked pixel's NaN for a wrong divisor. It now leaves those out of the divisor, and requires each to have been masked.
+- It expected readings to stay in force through a restart of timing. They end there, as the manual says.
+- A copy of a host's `client.toml`, on that host's machine, is refused after `workers` changes, since the shares are part of the description's digest. A client that names no data directory is not.
+
+**The edited tests,** from reading. The log's simulation of racks drew 3 to 7 nodes and not the 5 to 9 that it states, because an earlier branch caught its seeds. With 5 to 9, 150 new seeds pass.
+Two tests of spools and a draft's case of 300 m had been dropped, and are back in today's terms. `AfterTheNodesPortsWereFull` now gives most seeds shelves; all six also pass without.
+
+One test is weaker, and cannot be restored. `AnIngestThatHearsLateOfARestartTakesANewerSpool` required a good spool to be sent by itself, and now fails.
+Its successor lets an operator send it. That is the price of [trusting no wall clock](setting-aside.md): nothing is lost, but those events are late.

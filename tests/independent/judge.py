@@ -6,6 +6,7 @@ from collections import Counter
 from itertools import pairwise
 
 import numpy as np
+from eras import era_of
 
 TALLIES = "events", "vetoed", "masked", "unknown", "pulses", "good_pulses"
 TALLIES += "undeclared", "not_live", "counts"
@@ -96,8 +97,10 @@ def clients_succeed(record, _):
 
 
 def frames_are_exact(record, truth):
-    in_force, before = {}, {}
+    in_force, before, era = {}, {}, 0
     for pulse in sorted({*truth.pulses, *truth.readings}):
+        if era_of(pulse) != era:
+            in_force, era = dict.fromkeys(in_force), era_of(pulse)
         before[pulse] = dict(in_force)
         in_force.update(truth.readings[pulse])
     for frame in real_frames(record):
