@@ -165,6 +165,14 @@ class Cluster:
     def wait_for_death(self, process):
         wait_for(lambda: process["pid"] not in {p.pid for p in self.members()}, f"{process} to die")
 
+    def says(self, words):
+        """Waits for `halvard status` to say so, and shows what it says if it never does."""
+        try:
+            wait_for(lambda: words in self.run("status").stdout, f"status to say {words!r}")
+        except AssertionError as error:
+            error.add_note(self.run("status").stdout)
+            raise
+
     def wait_for_health(self):
         """Waits until every process answers and has nothing to complain of."""
         unwell = []

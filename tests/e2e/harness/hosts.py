@@ -1,7 +1,7 @@
 import json
 import random
 
-from .program import ROOT, halvard, wait_for
+from .program import ROOT, halvard
 
 SMALL = (ROOT / "examples" / "small.toml").read_text()
 
@@ -43,7 +43,7 @@ class Hosts:
         self.cluster.start("--host", f"{self.stem}9").process("root", state="leader")
 
     def says(self, words):
-        wait_for(lambda: words in self.cluster.run("status").stdout, f"status to say {words!r}")
+        self.cluster.says(words)
 
     def status_of(self, number):
         own = self.data(number) / "client.toml"

@@ -6,7 +6,7 @@ import signal
 import psutil
 
 from .network import network_of
-from .program import ROOT, halvard, wait_for
+from .program import ROOT, halvard
 
 CLIENTS = "10.0.0.100"
 
@@ -45,11 +45,7 @@ class Site:
         return self.network.cut(ways + [way[::-1] for way in ways])
 
     def says(self, words):
-        try:
-            wait_for(lambda: words in self.cluster.run("status").stdout, f"status to say {words!r}")
-        except AssertionError as error:
-            error.add_note(self.cluster.run("status").stdout)
-            raise
+        self.cluster.says(words)
 
 
 def host_names(count):
