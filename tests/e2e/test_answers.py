@@ -163,7 +163,10 @@ def test_an_empty_word_is_not_taken_for_an_option_left_out(stepped):
 
 def test_a_thousands_separator_masks_no_other_pixels(stepped):
     for wrong, cause in (
-        *((ids, "thousands separator") for ids in ("1,001-1,100", "10,894", "5-1,200", "1,234,567")),
+        *(
+            (ids, "thousands separator")
+            for ids in ("1,001-1,100", "10,894", "5-1,200", "1,234,567")
+        ),
         (",", "give some pixels"),
     ):
         assert cause in stepped.cluster.run("mask", "set", "x", wrong, check=False).stderr

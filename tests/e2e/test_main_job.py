@@ -171,7 +171,9 @@ def test_a_row_of_speeds_is_measured_and_leaves_nothing(tmp_path):
     (tmp_path / "powder.toml").write_text((ROOT / "examples/small.toml").read_text())
     options = ["--halvard", PROGRAM, "--examples", tmp_path, "--disk", tmp_path]
     command = [sys.executable, ROOT / "tools/speed_rows.py", "bytes", "--seconds=1", "--rate=200k"]
-    name, *figures, verdict = subprocess.check_output(command + options, text=True).splitlines()[-1].split()
+    name, *figures, verdict = (
+        subprocess.check_output(command + options, text=True).splitlines()[-1].split()
+    )
     waits = {key: float(value) for key, value in (figure.split("=") for figure in figures)}
     assert (name, verdict) == ("bytes", "exact")
     assert 0 < waits["p99_ms"] <= waits["picture_p99_ms"]

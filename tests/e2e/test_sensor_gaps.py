@@ -154,7 +154,10 @@ def test_a_reading_goes_stale_at_its_sensors_age(cluster, tmp_path):
         in_force = beam.frame(first_pulse=618, complete=True)["in_force"]
         assert in_force == {"temperature": None, "field": 601}
         assert pulses_of(beam.small.wait_for_run(run, PATIENCE).sensor_gaps) == [(614, 639)]
-        assert export(beam, run, tmp_path / "run.nxs") == ([(601, 601), (614, None), (640, 640)], [])
+        assert export(beam, run, tmp_path / "run.nxs") == (
+            [(601, 601), (614, None), (640, 640)],
+            [],
+        )
         beam.pulse = 654
         beam.play(6)
         said = "no fresh, valid reading: temperature"

@@ -15,7 +15,7 @@
 namespace halvard::worker {
 namespace {
 
-constexpr Axis kFineAxis{.low = 10, .high = 16000, .bins = kMaxAxisBins, .logarithmic = true};
+const Axis kFineAxis{.low = 10, .high = 16000, .bins = kMaxAxisBins, .logarithmic = true};
 
 class WorkerTables : public testing::Test {
  protected:

@@ -8,11 +8,11 @@ namespace halvard::recount {
 namespace {
 
 /// A frame that lists only a sensor's last reading takes a gap to last until that one.
-Frame without_seeming_gaps(Frame frame) {
-  const auto gaps = frame.gaps | std::views::values;
-  if (std::ranges::none_of(gaps, &Gaps::unlisted) ||
-      std::ranges::any_of(gaps, [](const Gaps& one) { return !one.not_live.empty(); })) {
-    return frame;
+Frame without_seeming_gaps(const Instrument& instrument, Frame frame) {
+  if (std::ranges::none_of(frame.gaps | std::views::values, &Gaps::unlisted)) return frame;
+  for (const auto& [source, gaps] : frame.gaps) {
+    if (instrument.sources.at(source).kind == SourceKind::kSensors && !gaps.not_live.empty())
+      return frame;
   }
   for (PulseRanges& ranges : frame.sensor_gaps | std::views::values)
     std::erase_if(ranges, [&](const PulseRange& gap) { return gap.end < frame.window.end; });
@@ -59,7 +59,7 @@ std::map<std::string, PulseRanges> every_sensor_gap(History& history, const Run&
   RunSummary again;
   PulseRanges seen;
   visit_last_frames(history, run, [&](const Frame& frame) {
-    list_sensor_gaps(again, without_seeming_gaps(frame), PTRDIFF_MAX);
+    list_sensor_gaps(again, without_seeming_gaps(history.instrument(), frame), PTRDIFF_MAX);
     add_range(seen, {frame.window.begin, frame.window.end});
   });
   // If frames are lost, gaps that are too long are the safe answer.
