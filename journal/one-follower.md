@@ -45,6 +45,23 @@ It then still failed for seeds that had a follower but no shelves, where one nod
 
 Sleeping is the workers' whole gain: at 0.02 M/s their wake-ups fell from over 2,000 a second to 1,070. It broke the spreading of snapshots at first, since a worker noticed a barrier only when it next added up its deltas.
 
+On a quiet machine of 32 cores, `tools/speed_rows.py --seconds 4` was run three times, alternately with the commit before the follower. All runs were exact. Other changes lie between the two as well.
+
+| | before | after |
+| --- | --- | --- |
+| One instrument at 40 M/s: nodes | 0.51, 0.53, 0.55 | 0.23, 0.22, 0.24 |
+| Its workers | 0.43, 0.43, 0.45 | 0.46, 0.45, 0.46 |
+| All its roles | 2.48, 2.54, 2.67 | 2.21, 2.08, 2.22 |
+| Twelve at 4 M/s with 150 viewers: nodes | 4.4, 4.6, 5.1 | 2.7, 2.8, 2.7 |
+| Their workers | 3.4, 3.4, 3.7 | 3.4, 3.5, 3.3 |
+| All their roles | 17.9, 18.8, 20.1 | 16.9, 17.8, 16.9 |
+| Their worst p99, ms | 58, 91, 529 | 85, 89, 53 |
+
+The second column includes three small changes: a node sums a window once for both roots, a worker adds small deltas without waking up for it, and it no longer wakes each second to look at routes.
+Each was expected to gain about 0.01 cores, and none can be seen in these figures. Workers are slightly dearer at 40 M/s, probably since they now read cold memory where a socket's buffer was warm.
+
+With 12 M pixels at 100 M/s, nodes took 0.35 cores and workers 1.2. A backlog of 4 s at 40 M/s was worked off at 287, 281 and 269 M/s.
+
 ## Backlogs
 
 After 25 s of silence at 1 M events/s, with one run each on a machine without an idle core:
