@@ -20,7 +20,7 @@ struct Expiry::Exporter {
         log(log::make_client(env, owner.cluster_.logs().roster())),
         editor(env, *log, instrument),
         retention(env, *log, owner.cluster_.logs().roster(), instrument,
-                  {.keep_events = kKeptFor, .keep_outside_runs = kKeptFor},
+                  {.keep_events = kKeptFor, .keep_outside_runs = kKeptFor}, hosts,
                   std::bind_front(&Exporter::check, this)),
         sweep(env, *log, instrument, std::bind_front(&Exporter::take, this)) {}
 
@@ -60,6 +60,9 @@ struct Expiry::Exporter {
   const Instrument& instrument;
   std::unique_ptr<log::Client> log;
   catalogue::Editor editor;
+  /// No simulated host has a facility file, so there is none to ask.
+  retention::RuleWatch hosts{env, instrument.name, "",
+                             [] { return std::map<Address, std::string>(); }};
   retention::Retention retention;
   catalogue::Sweep sweep;
   std::map<RunId, Pending> filing;
