@@ -19,8 +19,11 @@ foreach(folder ${folders})
     # It saves a third of the time to compile them, and they spend little time in their own code.
     target_compile_options(${folder}_tests PRIVATE -Og)
     target_link_libraries(${folder}_tests PRIVATE halvard_testing GTest::gtest_main)
-    gtest_discover_tests(${folder}_tests WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
-                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES LABELS ${folder})
+    # The whole system's simulations take longest, so they begin first.
+    string(COMPARE EQUAL ${folder} system cost)
+    gtest_discover_tests(
+      ${folder}_tests WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} DISCOVERY_MODE PRE_TEST
+      DISCOVERY_TIMEOUT 120 PROPERTIES LABELS ${folder} COST ${cost})
     add_dependencies(unit_tests ${folder}_tests)
   endif()
 endforeach()

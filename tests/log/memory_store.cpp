@@ -78,7 +78,9 @@ void MemoryStore::finish_sync(size_t writes) {
 }
 
 void MemoryStore::keep(const store::SegmentId& segment, const log::Entry& entry) {
-  disk_.contents.entries[segment][entry.offset] = entry;
+  const auto [kept, is_new] = disk_.contents.entries[segment].try_emplace(entry.offset);
+  held_bytes_[segment] += log::weight(entry) - (is_new ? 0 : log::weight(kept->second));
+  kept->second = entry;
   disk_.contents.damaged.erase({segment, entry.offset});
   log::insert(held_[segment], entry.offset);
 }
@@ -86,7 +88,11 @@ void MemoryStore::keep(const store::SegmentId& segment, const log::Entry& entry)
 void MemoryStore::index(const store::SegmentId& segment) {
   held_.erase(segment);
   const auto found = disk_.contents.entries.find(segment);
-  for (const auto& [offset, entry] : found->second) log::insert(held_[segment], offset);
+  held_bytes_.erase(segment);
+  for (const auto& [offset, entry] : found->second) {
+    log::insert(held_[segment], offset);
+    held_bytes_[segment] += log::weight(entry);
+  }
 }
 
 Pending MemoryStore::read(const store::SegmentId& segment, Offset from, size_t max_bytes,
@@ -195,9 +201,7 @@ void MemoryStore::sync_notes(const std::function<void(store::WriteStatus)>& done
 
 uint64_t MemoryStore::used_bytes() const {
   uint64_t bytes = 0;
-  for (const auto& [segment, entries] : disk_.contents.entries) {
-    for (const auto& [offset, entry] : entries) bytes += log::weight(entry);
-  }
+  for (const auto& [segment, held] : held_bytes_) bytes += held;
   return bytes;
 }
 

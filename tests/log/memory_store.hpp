@@ -94,6 +94,7 @@ class MemoryStore : public store::Store {
   Env& env_;
   Disk& disk_;
   std::map<store::SegmentId, std::vector<store::OffsetRange>> held_;
+  std::map<store::SegmentId, uint64_t> held_bytes_;
   std::map<std::string, Bytes> notes_;
   std::map<store::SegmentId, std::deque<SharedFile>> shared_;
   std::deque<Write> unsynced_;
