@@ -161,8 +161,8 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
         for chunk in chunks_of(cluster, streams):
             chunk.unlink()
         wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
-        # Their sockets may hold the lost entries.
-        for victim in victims:
+        # Their sockets may hold the lost entries, and the log nodes' shelves the lost pieces.
+        for victim in (*([] if streams == "bank1" else cluster.status("log")), *victims):
             cluster.signal(victim, signal.SIGKILL)
     # An interrupted generator gives its backlog only 5 s.
     wait_for(

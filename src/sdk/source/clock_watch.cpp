@@ -17,11 +17,16 @@ void ClockWatch::take(const ToldTime& answer) {
   if (answer.question.clock != now.clock) return;
   const ClockMeeting meeting{now.clock, answer.clock, answer.question.steady_ns, now.steady_ns,
                              answer.steady_ns};
-  if (add_meeting(meetings_, meeting)) has_news_ = true;
+  add_meeting(meetings_, meeting);
 }
 
-ClockMeetings ClockWatch::take_news() {
-  return std::exchange(has_news_, false) ? meetings_ : ClockMeetings();
+ClockMeetings ClockWatch::take_news(const Known& then) {
+  // Later ones may be closer bounds, or with further ingests, which outweighs a little drift.
+  const bool were_nearer = !then.meetings.empty() &&
+                           meetings_.back().asked_ns - then.at_ns >
+                               then.at_ns - then.meetings.back().asked_ns + kLongestWait.count();
+  const ClockMeetings& nearest = were_nearer ? then.meetings : meetings_;
+  return std::exchange(told_, nearest) == nearest ? ClockMeetings() : nearest;
 }
 
 void ClockWatch::ask_all() {

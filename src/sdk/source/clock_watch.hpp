@@ -19,10 +19,17 @@ class ClockWatch {
   AskTime question() const { return {env_.clock(), env_.now().time_since_epoch().count()}; }
   void take(const ToldTime& answer);
 
-  /// The meetings, if they have changed since this was last called, and otherwise none.
-  ClockMeetings take_news();
+  /// What is known as a batch is given.
+  struct Known {
+    ClockMeetings meetings;
+    int64_t at_ns = 0;
+  };
+
+  Known known() const { return {meetings_, question().steady_ns}; }
+  /// The meetings that are nearest in time to a batch, or none if the last call gave the same.
+  ClockMeetings take_news(const Known& then);
   /// What was sent may not have been saved.
-  void repeat_news() { has_news_ = true; }
+  void repeat_news() { told_.clear(); }
 
  private:
   struct Peer {
@@ -39,7 +46,7 @@ class ClockWatch {
   Env& env_;
   std::vector<Peer> peers_;
   ClockMeetings meetings_;
-  bool has_news_ = false;
+  ClockMeetings told_;
   Pending asking_;
 };
 

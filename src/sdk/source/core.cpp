@@ -113,6 +113,7 @@ class Core final : public SourceCore {
     std::optional<std::string> too_large;
     /// While its events are being sorted on another thread.
     Pending sorting;
+    ClockWatch::Known clocks;
     Instant sent_at;
     /// Of its parcel, which is light if its events went as pieces.
     size_t sent_weight = 0;
@@ -144,6 +145,7 @@ class Core final : public SourceCore {
                                                    .batch = std::move(joined.batch),
                                                    .weight = joined.weight,
                                                    .events = std::move(joined.events)});
+    if (clocks_) added.clocks = clocks_->known();
     pushed_ += added.events.size();
     buffered_bytes_ += added.weight;
     added.pulse = added.batch.pulse;
@@ -378,7 +380,7 @@ class Core final : public SourceCore {
       if (next.sorting.waiting() || (sender_ && sequence > offered_)) break;
       std::optional<Parcel> parcel = parcel_for(sequence, next.batch);
       if (!parcel) break;
-      if (clocks_) parcel->meetings = clocks_->take_news();
+      if (clocks_) parcel->meetings = clocks_->take_news(next.clocks);
       if (next.batch.taken && !next.batch.readings.empty()) {
         parcel->given_age_ns = age_of(*next.batch.taken);
       }

@@ -127,7 +127,8 @@ Moment Placer::moment_of(const WaitingBatch& batch, const Reading& reading) cons
 }
 
 ReadingTime Placer::time_of(const Moment& moment) {
-  return {moment, shares_clock_, search().meetings_with(state_.meetings)};
+  return {moment, shares_clock_,
+          search().meetings_with(state_.meetings, std::max(state_.closed, newest_at_))};
 }
 
 Placer::Wait Placer::find(const WaitingBatch& batch, const ReadingTime& time, Bound bound,

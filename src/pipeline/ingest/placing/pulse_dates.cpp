@@ -16,6 +16,8 @@ void PulseDates::follow(const Record& record) {
   for (const PulseDate& date : record.dates) add(date);
   if (record.date_before_era) before_era_ = record.date_before_era;
   for (const ClockMeeting& meeting : record.meetings) add_meeting(meetings_, meeting);
+  if (earlier_meetings_.empty() || earlier_meetings_.rbegin()->second != meetings_)
+    earlier_meetings_[{id_of(record.windows.front().begin)}] = meetings_;
   for (const Window& window : record.windows) {
     const Pulse begin{id_of(window.begin)};
     is_whole_ = is_whole_ || begin == Pulse{};
@@ -32,6 +34,16 @@ void PulseDates::keep_last(size_t count) {
     is_whole_ = false;
     while (cuts_.size() > 1 && cuts_[1] <= dates_.front().pulse) cuts_.pop_front();
   }
+  while (earlier_meetings_.size() > 1 && std::next(earlier_meetings_.begin())->first <= origin())
+    earlier_meetings_.erase(earlier_meetings_.begin());
+}
+
+ClockMeetings PulseDates::meetings_for(Pulse near) const {
+  ClockMeetings both = meetings_;
+  const auto later = earlier_meetings_.upper_bound(near);
+  if (later == earlier_meetings_.end()) return both;
+  both.insert(both.end(), later->second.begin(), later->second.end());
+  return both;
 }
 
 Pulse PulseDates::origin() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/time.hpp"
 #include "formats/source_record.hpp"
@@ -43,8 +44,8 @@ class PulseDates {
   bool has_ended() const { return has_ended_; }
   /// The first pulse that it tells of.
   Pulse origin() const;
-  /// Those of the timing program.
-  const ClockMeetings& meetings() const { return meetings_; }
+  /// The timing program's newest, and those that it had at a pulse, since clocks drift apart.
+  ClockMeetings meetings_for(Pulse near) const;
 
   /// A pulse lasts for one period at most. Skipped IDs are counted through, and while the beam
   /// stands a moment is in the pulse that is to come.
@@ -69,6 +70,8 @@ class PulseDates {
   std::optional<PulseDate> before_era_;
   bool has_ended_ = false;
   ClockMeetings meetings_;
+  /// What they were from each of these pulses on.
+  std::map<Pulse, ClockMeetings> earlier_meetings_;
 };
 
 }  // namespace halvard::ingest

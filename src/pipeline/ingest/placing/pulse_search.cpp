@@ -1,5 +1,6 @@
 #include "pipeline/ingest/placing/pulse_search.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "formats/batch.hpp"
@@ -21,9 +22,9 @@ PulseSearch::PulseSearch(Env& env, log::Client& log, const Instrument& instrumen
       era_(era),
       on_progress_(std::move(on_progress)) {}
 
-ClockMeetings PulseSearch::meetings_with(ClockMeetings own) const {
-  own.insert(own.end(), recent_.meetings().begin(), recent_.meetings().end());
-  if (past_) own.insert(own.end(), past_->meetings().begin(), past_->meetings().end());
+ClockMeetings PulseSearch::meetings_with(ClockMeetings own, Pulse near) const {
+  std::ranges::copy(recent_.meetings_for(near), std::back_inserter(own));
+  if (past_) std::ranges::copy(past_->meetings_for(near), std::back_inserter(own));
   return own;
 }
 

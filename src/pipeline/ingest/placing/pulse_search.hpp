@@ -26,7 +26,7 @@ class PulseSearch {
   /// Where the era's windows are known to end.
   Pulse horizon() const { return recent_.era() == era_ ? recent_.horizon() : Pulse{}; }
   /// Timing's meetings, after those in `own`.
-  ClockMeetings meetings_with(ClockMeetings own) const;
+  ClockMeetings meetings_with(ClockMeetings own, Pulse near) const;
   /// Nothing while the log is being read. Open windows wait for the search, so it spends little
   /// time on the pulses before `closed`, and the result may then be `kEarlier`.
   std::optional<Position> find(const ReadingTime& time, Bound bound, Pulse closed);
