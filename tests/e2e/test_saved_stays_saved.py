@@ -157,12 +157,18 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     with cluster.paused(*victims):
         uncounted = len(generator.ledger())
         wait_for(lambda: len(generator.ledger()) > uncounted + 480, "the log to be trimmed")
+        if streams != "bank1":
+            # A log node's shelf still has a copy of the trimmed pieces.
+            for log in cluster.status("log"):
+                cluster.signal(log, signal.SIGKILL)
+            restarted = len(generator.ledger())
+            wait_for(lambda: len(generator.ledger()) > restarted + 480, "it to be trimmed again")
         shown_before = max(frame["first_pulse"] for frame in cluster.frames(stale="true"))
         for chunk in chunks_of(cluster, streams):
             chunk.unlink()
         wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
-        # Their sockets may hold the lost entries, and the log nodes' shelves the lost pieces.
-        for victim in (*([] if streams == "bank1" else cluster.status("log")), *victims):
+        # Their sockets may hold the lost entries.
+        for victim in victims:
             cluster.signal(victim, signal.SIGKILL)
     # An interrupted generator gives its backlog only 5 s.
     wait_for(

@@ -7,6 +7,16 @@ import type { Browser, Page } from "playwright-core";
 import { coverageOf, download, launch, open, panel, press, shows } from "./browser";
 import { Cluster, eventually, example, whilePaused } from "./cluster";
 
+/** Playwright's running clock can undo a leap that comes while it fires a timer. */
+async function skipTime(page: Page, milliseconds: number): Promise<void> {
+  const now = () => page.evaluate(() => performance.now());
+  const wanted = (await now()) + milliseconds;
+  while ((await now()) < wanted) {
+    await page.clock.fastForward(milliseconds);
+    await sleep(200);
+  }
+}
+
 let cluster: Cluster;
 let browser: Browser;
 before(async () => {
@@ -130,7 +140,7 @@ test("after an outage too long to replay, no window stays partial", async (t) =>
     await whilePaused(gateways, async () => {
       await shows(badge(page), "Disconnected");
       process.kill(worker.pid, "SIGCONT");
-      await page.clock.fastForward(70_000);
+      await skipTime(page, 70_000);
       // Every link that was dialled before then has been given up.
       await sleep(6000);
     });
@@ -155,7 +165,7 @@ for (const long of [false, true]) {
     for (const { pid } of gateways) process.kill(pid, "SIGSTOP");
     try {
       await shows(badge(page), "Disconnected");
-      if (long) await page.clock.fastForward(70_000);
+      if (long) await skipTime(page, 70_000);
       // More than the 20 windows that a gateway begins a region with.
       await sleep(6000);
     } finally {

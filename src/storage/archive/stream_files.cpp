@@ -199,11 +199,21 @@ void StreamFiles::give_up(const Chunk& chunk, OffsetRange offsets) {
   }
 }
 
+/// Files seldom vanish alone, and a loss must be known whole before anyone writes it off.
+void StreamFiles::give_up_vanished() {
+  for (auto extent = extent_from({}); extent; extent = extent_from(extent->offsets.end)) {
+    if (files_.size_of(extent->chunk)) continue;
+    const std::optional<Extent> now = extent_from(extent->offsets.begin);
+    if (now && now->chunk.key() == extent->chunk.key()) give_up(now->chunk, now->offsets);
+  }
+}
+
 std::vector<log::Entry> StreamFiles::read(Offset from, size_t max_bytes, Offset end) {
   const std::optional<Extent> extent = extent_from(from);
   if (!extent || from < extent->offsets.begin || from >= end) return {};
   end = std::min(end, extent->offsets.end);
   Offset bad_until = extent->offsets.end;
+  bool has_vanished = false;
   try {
     const SharedTable table = table_of(extent->chunk);
     const auto row = std::ranges::upper_bound(*table, from, {}, &Row::end);
@@ -225,8 +235,10 @@ std::vector<log::Entry> StreamFiles::read(Offset from, size_t max_bytes, Offset 
     // A bad sector fails every entry that is read together with it.
     if (max_bytes > 1) return read(from, 1, end);
     if (error.code() != std::errc::io_error) bad_until = extent->offsets.end;
+    has_vanished = error.code() == std::errc::no_such_file_or_directory;
   }
   give_up(extent->chunk, {from, bad_until});
+  if (has_vanished && writable_) give_up_vanished();
   return {};
 }
 

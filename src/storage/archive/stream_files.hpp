@@ -112,6 +112,7 @@ class StreamFiles {
   std::vector<log::Entry> read_rewritten(Chunk chunk, OffsetRange offsets, size_t max_bytes);
   void remember(const Chunk& chunk, SharedTable table);
   void give_up(const Chunk& chunk, OffsetRange offsets);
+  void give_up_vanished();
   size_t batch_bytes() const;
   /// Null unless the entry's body is in a file that is worth taking over, and has not been tried.
   const Path* new_file_of(const log::Entry& entry, const Origins& origins) const;
