@@ -222,7 +222,9 @@ def test_a_file_outlasts_its_writer_and_is_never_seen_in_part(start_exporting, t
         job.resume()
         wait_for(lambda: job.status() == psutil.STATUS_ZOMBIE, "the old job to end")
         exporter.resume()
-    assert (all_under(folder), path.read_bytes() == content) == ([path.name], True)
+    # Another writer may still be about to learn that the file is there.
+    wait_for(lambda: all_under(folder) == [path.name], "the file to be alone")
+    assert path.read_bytes() == content
     held = sum(one["events"] for one in small.run(1).file["sources"].values())
     assert held == sum(line["events"] for line in ledger)
 

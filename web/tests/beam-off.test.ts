@@ -2,7 +2,17 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { coverageOf, download, launch, open, panel, plotReads, press, shows } from "./browser";
+import {
+  coverageOf,
+  download,
+  launch,
+  linkOf,
+  open,
+  panel,
+  plotReads,
+  press,
+  shows,
+} from "./browser";
 import { eventually } from "./cluster";
 import { KnownSources, settled, startKnownCluster } from "./known-run";
 
@@ -69,7 +79,7 @@ test("a page that has seen only corrections clears its view from after the newes
   sources.play(202, 206, (name) => name === "south");
   await shows(coverageOf(page), /^2,086 counts/);
   await press(page, "Clear my view");
-  assert.match(page.url(), /since:220/);
+  assert.match(await linkOf(page), /since:220/);
 });
 
 test("without beam the counts age, and readings are plotted and saved", async (t) => {

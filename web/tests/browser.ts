@@ -168,3 +168,10 @@ export class BankOnScreen {
     return (await this.look(fromLeft, fromTop)).colour;
   }
 }
+
+/** The page writes its address at most every 125 ms, so this lets any write that is due come. */
+export function linkOf(page: Page): Promise<string> {
+  return page.evaluate(
+    () => new Promise<string>((resolve) => setTimeout(() => resolve(location.href), 150)),
+  );
+}

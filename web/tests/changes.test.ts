@@ -10,6 +10,7 @@ import {
   coverageOf,
   download,
   launch,
+  linkOf,
   open,
   panel,
   plotReads,
@@ -54,7 +55,7 @@ after(async () => {
 test("an open page moves on to a new run, but a link that was copied from it does not", async (t) => {
   const page = await view(t, "sum=run");
   await shows(coverageOf(page), "Run 1 · 1,010 counts");
-  const link = page.url();
+  const link = await linkOf(page);
 
   // In run 2, pixel 131 is masked for four pulses in the middle, and tof is rebinned after six.
   sources = await KnownSources.join(cluster);
@@ -70,7 +71,7 @@ test("an open page moves on to a new run, but a link that was copied from it doe
   await shows(coverageOf(page), "Run 2 · 1,700 counts");
 
   await shows(coverageOf(await open(t, browser, link)), "Run 1 · 1,010 counts");
-  await shows(coverageOf(await open(t, browser, page.url())), "Run 2 · 1,700 counts");
+  await shows(coverageOf(await open(t, browser, await linkOf(page))), "Run 2 · 1,700 counts");
 });
 
 test("a sum over two runs is named for both", async (t) => {
@@ -110,7 +111,7 @@ test("every binning of a run can be shown, linked to and downloaded", async (t) 
   await shows(coverageOf(page, "Spectrum"), /Run 2 · 1,270 counts.*pulses 216–229/);
   await page.getByLabel("Binning").selectOption("10 bins of Time of flight, pulses 210–215");
   await page.waitForURL(/binnings/);
-  const again = await open(t, browser, page.url());
+  const again = await open(t, browser, await linkOf(page));
   await shows(coverageOf(again, "Spectrum"), /Run 2 · 430 counts.*pulses 210–215/);
   await plotReads(panel(again, "Spectrum"), 0.15, "1500: 24 ± 4.9");
   const { name, content } = await download(panel(again, "Spectrum"), "CSV");

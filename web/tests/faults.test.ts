@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { coverageOf, download, launch, open, panel, press, shows } from "./browser";
+import { coverageOf, download, launch, linkOf, open, panel, press, shows } from "./browser";
 import { Cluster, eventually, example, whilePaused } from "./cluster";
 
 let cluster: Cluster;
@@ -157,7 +157,7 @@ test("no count goes backward when the gateway is killed or paused", async (t) =>
 test("a personal clear outlives its gateway", async (t) => {
   const page = await openLive(t, browser, cluster.url);
   await press(page, "Clear my view");
-  const since = /since:(\d+)/.exec(page.url())?.[1] ?? assert.fail();
+  const since = /since:(\d+)/.exec(await linkOf(page))?.[1] ?? assert.fail();
   await shows(coverageOf(page), `pulses ${since}–`);
   const neverFell = await recordCounts(page);
   process.kill((await activeGateway(page)).pid, "SIGKILL");

@@ -8,6 +8,7 @@ import {
   coverageOf,
   download,
   launch,
+  linkOf,
   open,
   panel,
   plotReads,
@@ -67,7 +68,7 @@ test("the image zooms to a single pixel, and the address restores the view", asy
   await shows(coverageOf(page), "2,500 counts");
   await page.waitForURL(/per=charge/);
 
-  const again = await open(t, browser, page.url());
+  const again = await open(t, browser, await linkOf(page));
   await shows(coverageOf(again), "2,500 counts");
   await (await BankOnScreen.find(again, [1, 1])).point(0.1, 0.9);
   await shows(again.getByLabel("Pixel"), "id 131 · 2,500 counts = 200 counts / µAh");
@@ -87,7 +88,7 @@ test("the wheel keeps the pixel under the pointer, all the way in and out again"
     // A single row is too flat to reach the pointer.
     if (!size.endsWith(",1")) await shows(page.getByLabel("Pixel"), "x 6, y 3");
   }
-  assert.match(page.url(), /zoom=%5B6,3,1,1%5D/);
+  assert.match(await linkOf(page), /zoom=%5B6,3,1,1%5D/);
   await page.mouse.wheel(0, 100);
   await eventually(() => assert.match(page.url(), /zoom=%5B\d,\d,2,2%5D/));
 });
@@ -251,7 +252,7 @@ test("past runs show their recount's verdict, and open", async (t) => {
   await shows(row, /equal\s*equal/);
   await page.getByRole("link", { name: "Run 1" }).click();
   await shows(coverageOf(page), "Run 1 · 2,625 counts");
-  assert.match(page.url(), /sum=run:1/);
+  assert.match(await linkOf(page), /sum=run:1/);
 });
 
 test("hostile titles, units and addresses stay text", async (t) => {

@@ -3,7 +3,17 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { coverageOf, download, launch, open, panel, plotReads, press, shows } from "./browser";
+import {
+  coverageOf,
+  download,
+  launch,
+  linkOf,
+  open,
+  panel,
+  plotReads,
+  press,
+  shows,
+} from "./browser";
 import type { Cluster } from "./cluster";
 import { KnownSources, settled, startKnownRun } from "./known-run";
 
@@ -54,7 +64,7 @@ test("a link keeps the chosen region", async (t) => {
   }));
   const page = await view(t, `regions=${JSON.stringify(regions)}`);
   await press(panel(page, "Region"), "A");
-  const again = await open(t, browser, page.url());
+  const again = await open(t, browser, await linkOf(page));
   await panel(again, "Region").getByRole("button", { name: "A", pressed: true }).waitFor();
 });
 
