@@ -25,7 +25,8 @@ endforeach()
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/halvard)
 install(EXPORT halvard NAMESPACE halvard:: FILE halvard-targets.cmake DESTINATION ${package_folder})
-write_basic_package_version_file(halvard-config-version.cmake COMPATIBILITY SameMinorVersion)
+# A program that asks for an earlier release builds unchanged. Only its binary needs the same one.
+write_basic_package_version_file(halvard-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES packaging/halvard-config.cmake ${PROJECT_BINARY_DIR}/halvard-config-version.cmake
         DESTINATION ${package_folder})
 
@@ -36,7 +37,8 @@ if(HALVARD_PAGE)
 endif()
 install(DIRECTORY examples packaging/prometheus DESTINATION share/halvard
         PATTERN __pycache__ EXCLUDE)
-install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/completion.bash DESTINATION share/bash-completion/completions
         RENAME halvard)
 install(FILES packaging/halvard.service packaging/halvard-bridge@.service

@@ -6,11 +6,13 @@ function(join_folders target)
 
   get_target_property(joined ${target} SOURCES)
   # Highway includes these files once for each CPU.
-  list(FILTER joined EXCLUDE REGEX "/src/(compute/.*|serve/(pictures/dense_bins|recount/axis_values)\\.cpp)$")
+  list(FILTER joined EXCLUDE REGEX "/src/(compute/.*|adapters/generator/event_table\\.cpp|serve/(pictures/(dense_bins|cell_loops)|recount/axis_values)\\.cpp)$")
   # These are slow enough by themselves.
   list(FILTER joined EXCLUDE REGEX "/src/(sdk/client/(api|socket)|serve/http/[a-z]*_session)\\.cpp$")
   # This one's header clashes with Asio's.
   list(FILTER joined EXCLUDE REGEX "/src/serve/http/taken_bytes\\.cpp$")
+  # tests/cluster/next_release has the linker wrap functions of these.
+  list(FILTER joined EXCLUDE REGEX "/src/(platform/framing|storage/log/chain)\\.cpp$")
   # The shared library has its own copies of these.
   list(FILTER joined EXCLUDE REGEX "/src/(formats/batch|sdk/source/source)\\.cpp$")
   foreach(source ${joined})

@@ -37,7 +37,7 @@ The streams share the log's files, so the slowest one decides what is freed.
 ## The fix
 
 The archiver's reads have two threads of their own on each log node, and give way to nothing. It still
-waits during a [rush](../docs/log.md#working-off-a-backlog), which is when commits need the whole disk.
+waits during a [rush](../docs/internals/priorities.md#working-off-a-backlog), which is when commits need the whole disk.
 Larger reads or a shorter wait were not tried, since either would leave it in a queue behind any number of readers.
 
 Each row is one run beside the neighbour, on a machine that other work kept at a load of 10 to 40.

@@ -27,7 +27,7 @@ Writing a file of hundreds of gigabytes again for seven late events would be abs
 
 ## Measurements
 
-`tests/e2e/scan_bench.py powder --rate 40M`, on an otherwise idle machine of 32 cores with one disk for everything. The cases took turns, three times each.
+A forerunner of `tools/science_rows.py files loop`, on an otherwise idle machine of 32 cores with one disk for everything. The cases took turns, three times each.
 
 | case | end to file, median (most), s | between points, median, ms | frames' wait, median, ms | p99, ms |
 | --- | --- | --- | --- | --- |
@@ -46,7 +46,51 @@ each look lists the log nodes' files again.
 The guess was that this listing, and the recount's threads, would be what hurts frames. The last row removes the first and puts the whole job under `SCHED_IDLE` with the lowest
 priority for the disk. The tail stayed, and files came 0.5 s later, so both were dropped. They were not tried apart.
 
-What is left is the disk, though that is not proved. An export syncs 64 MB at a time, which at 300 MB/s would hold a log's sync for about the 200 ms that is seen. The next steps are
-`--files` on another disk, to confirm it, and then smaller steps in `WriteBehind`.
-
 Python used to ask every 50 ms whether a run had finished, which alone was the whole budget between points. A gateway now answers when it has. That was not timed by itself.
+
+## What made frames late
+
+With the data and the files in memory, the loop's p99 was 46 ms against 41 without files. On the disk it was 733 against 58. So it is the disk.
+
+The guess was the export's syncs of 64 MB. A probe that syncs 1 MiB every 4 ms, as a log does, ran beside a file of 512 MiB, three times each.
+
+| the file | MB/s | the probe's p90, ms | its worst, ms |
+| --- | --- | --- | --- |
+| None | | 1.6 to 2.3 | 4 |
+| Synced every 64 MiB, as it was | 1,390 to 1,490 | 20 to 26 | 32 |
+| Synced every 8 MiB | 980 to 1,640 | 2.3 to 6.7 | 8 |
+| Synced every 2 MiB | 720 to 1,180 | 1.6 to 3.0 | 6 |
+| `sync_file_range` on 1 MiB at a time (chosen: it asks for no commit of the file system's journal) | 970 to 1,220 | 1.8 to 2.8 | 4 |
+| Read back with 32 MiB asked for ahead, as it was | 1,350 to 1,940 | 5 to 10 | 71 |
+| Read back with 2 MiB ahead (chosen) | 1,310 to 1,740 | 3.0 to 4.7 | 6 |
+
+In the cluster those two changes alone gained nothing that could be told from the noise. `/proc/PID/io` then showed the larger cause:
+**a job read 0.5 to 1.4 GB from the disk for a file of 0.1 GB.** Each look at the directories scans every open file of three log nodes and of the archives, past the page cache,
+and a job looked several times while it waited for its run. The earlier trial without the log nodes had kept the archives' scans.
+
+A job now asks the running archivers, which have their indexes in memory, and itself reads nothing but its own file. It falls back on the directories if that fails, or if an archiver of its host is down.
+A scan that goes on from where it stopped would also help `halvard export`, and was not built.
+
+These are single runs of `tools/science_rows.py --seconds 4` or `5`, on a machine that was busy with other work. Each figure is with files, and in brackets without.
+
+| row, and the machine's load | version | between points, ms | frames' wait, median, ms | p99, ms | end to file, median, s |
+| --- | --- | --- | --- | --- | --- |
+| `loop`, 25 to 45 | Before | 142 (33) | 75 (24) | 588 (42) | 3.2 |
+| | Small steps | 233 (50) | 111 (31) | 444 (60) | 4.2 |
+| | And from the archivers | 33 (33) | 24 (18) | 90 (43) | 1.6 |
+| `loop`, about 150 | Before | 500 (117) | 265 (54) | 772 (130) | 6.6 |
+| | Small steps | 367 (167) | 200 (78) | 747 (147) | 4.7 |
+| | And from the archivers | 167 (183) | 87 (81) | 183 (240) | 5.0 |
+| `files`, 25 to 45 | Before | 0 | 20 (21) | 97 (40) | 2.0 |
+| | Small steps | 0 | 53 (25) | 106 (45) | 4.1 |
+| | And from the archivers | 0 | 34 (36) | 151 (63) | 3.0 |
+| `files`, about 170 | And from the archivers | 0 | 217 (52) | 440 (94) | 4.8 |
+
+So the loop is mended, and queued points of 80 M events are not. Their files also came later, which may be the price of the small steps. They write 650 MB and read most of it back,
+and even in memory their p99 was 42 ms against 16. The recount's burst on every core is the next suspect.
+
+## A job that is called off
+
+Two exporters now find a run at the same moment, when the archive secures it. That showed an older race. One published the file and removed the other's hidden file, the other then began its own,
+and was killed as no longer wanted. The hidden file stayed for good. A job is now told by the end of its input, and removes its file before it ends
+(`test_a_job_that_is_called_off_leaves_nothing`).

@@ -34,7 +34,7 @@ slow, but right.
 `sin`, `pow` and `log` differ in the last bit between libraries, and glibc picks a version by CPU. One bit in
 one DIFC moves an event only very rarely, which is the worst kind of fault for an audit that compares every
 bin. So the rule has its own sine (a Taylor series) and its own root for logarithmic edges (repeated square
-roots), each a few lines of operations that IEEE 754 fixes. A test runs the Python in `docs/instrument.md`
+roots), each a few lines of operations that IEEE 754 fixes. A test runs the Python in `docs/reference/instrument.md`
 itself against a real run.
 
 Linear edges are `low + (high - low) * k / bins`, not `linspace`'s `low + k * step`. With bins of 0.1 us the

@@ -7,7 +7,7 @@ and a window's last fetch was a step of its wait. For the powder instrument at 4
 
 ## The design
 
-A log node receives a piece onto its *shelf*, a file in memory, and posts it in a hash table there. A task names the bytes. `docs/machine.md` has the rules.
+A log node receives a piece onto its *shelf*, a file in memory, and posts it in a hash table there. A task names the bytes. `docs/internals/machine.md` has the rules.
 
 | question | options | chosen, and why |
 | --- | --- | --- |

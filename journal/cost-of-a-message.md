@@ -78,7 +78,7 @@ Three idle members were half of an idle cluster's 0.18 cores. Their heartbeat ca
 | 2 | 0.142, 0.168 | 3,140, 3,740 |
 | **1** | 0.109, 0.125 | 2,090, 2,460 |
 
-A member gets one more thread for each 8 hosts, whose handshakes it must take at a start.
+Only a cluster on one machine has that limit. One more thread for each 8 hosts was too few for the [handshakes of a start](bugs/handshakes-drown-etcd.md).
 
 ## A message that should not have been there
 

@@ -33,6 +33,6 @@ shows that the protocols take few rounds, and not how long real machines take. I
 
 ## What is left
 
-- Each host still makes 280 to 370 links at a start on that machine. Many are repeated calls to a slow etcd, each with a handshake of its own, and they grow with the time that the start takes.
+- Each host still made 280 to 370 links at a start on that machine, many of them repeated calls to a slow etcd. With full instruments those [stopped a start altogether](bugs/handshakes-drown-etcd.md).
 - After etcd is emptied, every node with a history still asks all others.
 - Without etcd, the first fresh answer of a gateway among 480 hosts now waits about 6 s for its links.

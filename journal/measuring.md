@@ -38,13 +38,31 @@ and the archiver still carried out every cancelled read, on the one thread that 
 
 ## d31e269 against c06fc0c
 
-[performance.md](../docs/performance.md) has every run. The cluster takes 36% more cores than the release, where 20% was
+[earlier-figures.md](earlier-figures.md) has every run. The cluster takes 36% more cores than the release, where 20% was
 allowed, and the ranges do not overlap. The hope that pieces would shorten the wait on one machine did not hold: the
 median is 2 ms longer. We did not bisect either.
 
 The run with a p99 of 121 ms had its longest wait in the 5 s after the root was paused. That fault cost 52 and 66 ms in the
 other two runs. Ingest, log and commit all reached 80 to 98 ms in that run, and acknowledgements 186 ms, which a root takes
 no part in. So we suspect the shared disk, but did not show it.
+
+## f0e59404 and 19ea79ca against 14da856, the baseline and the peers
+
+[performance.md](../docs/performance.md) has the figures. The seeds were 5511 to 5513, and then 5521 to 5523.
+
+| side | each run's length, s | its virtual CPUs' wait for the host, s |
+| --- | --- | --- |
+| 14da856 | 177, 167, 168 | 110.7, 2.2, 7.0 |
+| f0e59404 | 267, 268, 272 | 3.7, 4.8, 5.5 |
+| The baseline, Flink and NATS | 78, 73, 70 | 72.6, 1.7, 0.9 |
+| 19ea79ca | 300, 371, 331 | 10.2, 3.4, 4.6 |
+
+- The host was far quieter than for bcd6daef, so the shorter waits since then cannot be credited to the code.
+- Ratios got worse on the quiet host. The examples' p99 of 23 to 35 ms is shorter than before, but the reference instrument's fell from 53 to 16 ms. In other rows it ranged from 16 to 27 ms, so one run cannot resolve 20%.
+- The slowest frame of each `faults` run came 0.1 s after a root was paused (45 ms in the commit), 0.2 s after a log node was killed (49 ms in the log, and 29 for the bare writer), and 3.4 s after a node was paused (79 ms from source to ingest, and 59 for the bare writer).
+- Of one instrument's 2.7 cores, log nodes take 1.15, archivers 0.47, workers 0.46 and nodes 0.25. Against 14da856 the gain is nearly all the nodes', which took 0.60.
+- The slowest file of `loop` took 11 s in all three runs, where the median took 1.8. So it is not noise. We did not look for the cause.
+- `packets_bench.py` ran too, but we kept only its last lines, which were the cluster's log and not the rates.
 
 ## Earlier figures for one machine
 
@@ -107,7 +125,7 @@ The tail under faults depends on the host's disk more than on the source. Here 9
 
 Run by run, snapshots cost 6, **26** and 6% of the frames' p99, and 3, 18 and 12% of the acknowledgements'. The
 target is 20%. In the worst run under faults, acknowledgements were slow too (p99 76 ms against 11), and the
-cause is not known. [promises.md](../docs/promises.md#after-an-outage) has the time to catch up after an outage.
+cause is not known. [performance.md](../docs/performance.md#catching-up-after-an-outage) has the time to catch up after an outage.
 
 #### The misses
 

@@ -76,6 +76,8 @@ So the first 128 windows still go two at a time. A task is still one window. The
 
 ## Where the rest goes
 
+These figures are from before [quiet sources woke few workers](quiet-sources.md).
+
 At 4 M events/s a task has 2,000 events, which fold in 4 µs when all is in cache. It takes 130 µs. No function has over 6% of that, and a build with `-O1` costs the same as one with `-O2`.
 A worker runs once in 100 ms, and finds nothing in any cache: its calls of `clock_gettime` take 3 µs a task, and those of `pthread_mutex_lock` 2.
 

@@ -61,7 +61,7 @@ There were two runs, with the data in memory. The counts of the first three rows
 
 In those backlogs no thread ran for over 15% of the time. In a profile of the generator, drawing and the sort's dealing were a fifth each, and the kernel's switching a seventh.
 So in packets it is no cheaper than the 1.1 cores that whole pulses took before. We had expected drawing to take 1.5 ns an event, and it took about 5, probably in waiting for memory.
-To try: smaller slots, and not waking the source's thread for a packet that it will only hold.
+[cost-of-a-source.md](cost-of-a-source.md) took up what was to try: smaller slots, and not waking the source's thread for a packet that it will only hold.
 
 ## What we missed
 

@@ -55,6 +55,15 @@ On one machine at 40 M events/s with 150 viewers, in two alternated runs of 10 s
 gateways took 0.54 and 0.55 cores before, and 0.56 and 0.55 after. From a complete frame to its picture was 24 and 39 ms in
 the median, and 51 and 148 at p99. The frames' own p99 was 87 and 295 ms in those runs, so these are a busy machine's figures.
 
+## Bins come once
+
+With four instruments at 40 M events/s on 16 machines, gateways got 68 MB/s from the roots and the same bins again, 70 MB/s, from the log. The second copy only confirmed the first, for which the head is enough.
+
+After 8 frames in a row have come early, a gateway reads only heads. If a saved frame has not come early within 25 ms, or a commit is no frame, it reads whole entries again from there.
+Going back at once was not built: on a full port the root's copy is often just behind the head, and both copies would then flow when there is least room.
+
+A simulation checks both switches. The bytes were not measured on separate machines. The standby root still reads whole frames, 36 MB/s in that test, though it has gathered the same bins itself.
+
 ## Old windows
 
 In [the independent check](independent-check-on-machines.md), Python's `windows()` managed four windows a second. Each picture of

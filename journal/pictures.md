@@ -67,6 +67,30 @@ remainder, nearly every page has one, and every picture then reads nine bytes a 
 halves hardly ever exist. A run's totals are now also kept up to date like any sum, where they used to be copied
 for each frame, and the shared running sum is gone.
 
+## Sixteen bits, and one pass
+
+With 12 viewers at 4 M events/s, changing sums was still 19% of the gateways' time, reducing them 22%, and the loops over a picture's cells 11%. A sliding sum was gone through twice for each frame, to add and to subtract.
+
+Now each page of a sum is 16 bits wide until a count needs more, so a hot pixel widens only its own page. Changes wait until the sum is read, and are then made page by page in one pass. An addition and its
+subtraction that both wait cancel out, so a sum that nobody reads costs nearly nothing. The loops over cells have lengths that the compiler makes vector code of.
+
+| side by side, 6 s, at a load average of 35 to 45 | both gateways, cores |
+| --- | --- |
+| Before; after | 0.24; 0.18 |
+| Before; after, and reading [only heads](own-gateways.md#bins-come-once) from the log | 0.23; 0.17 |
+| After; the same, but loading the next page ahead and painting one sum's views in a row | 0.11; 0.11 |
+
+The three parts were not measured apart. The last row's two changes were dropped: the loads only moved the misses to another function. Keeping sums in each view's own cells was estimated to gain 7% more, and was not built.
+The instrument of 12 M pixels could not be measured, since the machine was too busy for its source to keep up. In that run's profile the run's totals took about 17% of a gateway, on one thread and before any painting.
+
+## A viewer at its rate
+
+Among twelve instruments the worst p99 from close to picture was about 560 ms. The guess was a starved painting thread. But `crystal` alone gave 334 and 543 ms, while its frames took 41 and 30.
+The benchmark's viewers ask for 128 by 128 cells of each of its 20 banks, which is 3.3 MB/s, and a viewer gets 2. The page asks for at most 150,000 cells, and is not affected.
+
+Skipping pictures should have cost 160 ms. But the next picture was painted as soon as one had gone, then waited for the allowance, and nothing woke the viewer when that was back.
+Now a viewer rests on a timer, and asks only then, for the newest frame. Side by side, the p99 went from 543 to 176 ms.
+
 ## Python
 
 The package polls for frames and fetches bins over HTTP, and has no WebSocket. Debian's `websockets` has

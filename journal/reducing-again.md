@@ -30,7 +30,7 @@ A filter is a veto, since the fold already sends a slow neutron's veto back to t
 
 ## Speed
 
-`tests/e2e/reduce_bench.py` reduces a run of the reference instrument. These are of 480 M events in memory, on 32 cores with a load of about 90 from other work.
+`tools/science_rows.py reduce` reduces a run of the reference instrument. These are of 480 M events in memory, on 32 cores with a load of about 90 from other work.
 At the lowest priority, the archivers got 2 to 3 cores.
 
 | histogram | M events/s, three runs | M events for each core-second |

@@ -59,9 +59,8 @@ and nothing waits for an archiver that says that it is failing.
 
 It then took 70 runs in 8 minutes, all exact, which is 2.1 GB through three archives of 0.1 GB. The archives held 235 MB at most. They still grew
 by 1.3 MB for each run of 31, most likely in the heads of entries that stay. Memory rose from 671 to 807 MB over the last 50 runs, mostly in the
-archivers. Whether that ends at their cache's limit was not measured.
+archivers: see [their memory](bugs/archivers-memory-creeps.md). The list of deletions [is folded](folding-deletions.md).
 
 ## Limits
 
-Each run leaves two orders in every archiver's list for good, and each gap one. The list is written whole after each deletion. At a run a
-minute that is over 100 MB after a year, so neighbouring orders will have to be merged.
+That guess about the 1.3 MB was mostly wrong. [What stays for good](what-stays-for-good.md) has the causes, and what is left.

@@ -73,6 +73,6 @@ For bytes it is arithmetic. A minute at 40 M events/s is 15 GB in two copies, so
 over 3 GB/s between them. In a minute when this disk took 3.5 to 4 GB/s, such a backlog was corrected in 5.3 s.
 An hour later it took 2 GB/s, and 60 s without two log nodes needed 11.3 and 11.4 s at ee4fda0, alternating with
 11.8 and 14.1 s at a66b035. Those runs wrote about 2.6 copies, and we did not trace the excess over two.
-[promises.md](../docs/promises.md#after-an-outage) has today's figures.
+[performance.md](../docs/performance.md#catching-up-after-an-outage) has today's figures.
 
 A rush no longer exists: see [priorities](priorities.md).

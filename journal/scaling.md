@@ -1,6 +1,6 @@
 # From one machine to the whole facility: what broke at each size
 
-The figures that stand are in `docs/scaling.md`. This is how we got there. Nothing below ever cost a
+The figures that stand are in `docs/performance.md`. This is how we got there. Nothing below ever cost a
 count. Most failures were a loop in which the remedy for lateness made more lateness.
 
 ## One busy machine: the cliff behind the cache

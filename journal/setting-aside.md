@@ -14,13 +14,18 @@ A spool keeps the last era that it heard of. If it joins in that one, there is n
 opened empty, which is why clocks decided so often.
 
 Otherwise a batch is sent only if steady clocks prove it younger than the era. Ages cannot go altogether: every new spool in an era above 0 takes
-batches in the milliseconds before it joins. So each stream's state keeps for how long its writers have seen the era last. The time between writers on two machines is
-left out, which makes it a lower bound, and a lower bound can only set too much aside. The ingests' wall clocks used to give that age.
+batches in the milliseconds before it joins. So each stream's state keeps for how long its writers have seen the era last. The time between writers on two machines counts
+only as far as timing's meetings with their clocks bound it. So it is a lower bound, and a lower bound can only set too much aside. The ingests' wall clocks used to give that age.
 
 At first age alone decided. A test then showed a life that had joined the old era, and made one more batch before it heard of the restart. That batch was young enough, and entered
 the new era with an old ID. So no batch of such a life counts as proved.
 
 The spool used to be refused whole, and its source stayed down until someone moved the directory. Now the source carries on.
+
+Two tests had been weakened for this design, and a checker objected to both. Neither needed it.
+
+- A good spool was set aside if the ingest that knew the era's age died, and the other had been paused. The meetings that place readings carry that age from one clock to the other.
+- A spool of an old era ended a standby, as any good spool does. But its readout may still count in the old IDs, and the standby has joined with the new. It is refused again until the standby has left.
 
 ## Which watermark
 

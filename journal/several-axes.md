@@ -54,7 +54,19 @@ every constant of a pixel beforehand, and counts their quickest batch, against t
 | The median over numpy's | 3.6 | 2.4 | 2.3 | 2.1 | 1.9 |
 
 The last change touches only h, k and l, so its other columns show how large the noise is. A sensor's axis before a d-spacing keeps the fold for one axis, at 461 to 479.
-What is left is the rule's own divisions and square roots, and copying geometry into columns.
+
+A third profile of h, k and l gave 20% to copying geometry, 15% to finding bins and 5% to a start of 0 for every event. A pixel's place is now copied in one load and dealt out in vectors, the loop
+over bins makes no call, and a plain histogram looks up no starts. They were measured only together, as the best of 12 short runs, in three rounds at a load of 50 to 60.
+
+| M events/s | angle and d | qy and qx | Q and energy | h, k and l |
+| --- | --- | --- | --- | --- |
+| Before | 171, 232, 227 | 128, 110, 115 | 123, 162, 152 | 162, 108, 158 |
+| After | 227, 195, 237 | 115, 140, 117 | 186, 185, 183 | 143, 179, 171 |
+| numpy | 101, 97, 96 | 53, 66, 64 | 88, 82, 78 | 61, 63, 61 |
+| The median over numpy's | 2.3 | 1.8 | 2.3 | 2.8 |
+
+The gain is about 8% for h, k and l, which is within the noise: most of the better ratio is numpy having been slower than in the rounds above. By the same noise qy and qx fell below 2.
+What is left is the rule's own divisions and square roots.
 
 ## Conventions
 

@@ -96,3 +96,18 @@ takeover then waited for etcd's election, and windows waited 1.9 s. The standby'
 needs etcd too. An ingest now answers a source that it does not serve only if an up-to-date read of etcd has succeeded in the last
 30 ms, or once the next does. A read for every ping would have been priced nine times over, as part of the quickest round trip.
 `NoSourceLeavesForAStandbyThatCannotTakeOver` failed on every seed before. It was not measured again on machines.
+
+## A slow standby is priced too dearly
+
+In `facility_main 4 --hosts 16 --seconds 7 --faults pause`, frames wait 2.4 s. All eleven sources are at one ingest, whose host is paused for 2 s. The standby's host is slow, so a message takes 30 ms to enter it or leave it. We printed each source's decisions:
+
+| part of the wait | s | why |
+| --- | --- | --- |
+| The sources stay | 1.3 to 1.5 | The standby's quickest answer took 126 to 148 ms, and a move is priced at nine of those. |
+| The move | 0.4 to 0.5 | The challenge, the takeover and the first commit. |
+| Working off the backlog, on that slow host | 0.4 | |
+
+A standby's answer crosses its host's port in at least two round trips: with the source, with the log, and often with etcd. So the move really cost three or four such answers, where the price was nine. On a quick host a move is mostly syncs, which no ping meets, and there
+five was too few, as the table above says. One factor cannot fit both.
+
+**Not fixed.** The price should be a fixed part for the syncs, plus three or four answers. That would make this wait about 1.5 s, by arithmetic. But in an overload every standby looks as slow as this one, and a lower price there is what made sources herd. It needs a trial on an overloaded machine first.

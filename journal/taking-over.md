@@ -52,7 +52,7 @@ The figures for 14da856 are from other machines.
 | Archivers' writes at 40 M/s | about 275 MB/s | 19 MB/s | busy |
 
 The aim of 10.5 bytes is missed at 40 M events/s. Of 441 MB/s, pieces are 388, five copies of the frames 43, and padding, records and snapshots 10. Taking over the
-frame stream too would give 10.4. We left it, since a log node keeps each stream's last entry for good, and its entries must finish in order.
+frame stream too would give 10.4. We left it at first, since a log node keeps each stream's last entry for good, and its entries must finish in order. It was [built later](where-the-logs-bytes-go.md).
 
 At 40 M events/s in memory, the log nodes take 0.85 cores and the archivers 0.32, against about 0.3 for their bytes alone. In millicores, by the profile:
 

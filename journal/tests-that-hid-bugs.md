@@ -68,3 +68,15 @@ narrow storm in 1,700 that healed late in [the long runs](what-storms-missed.md)
 A model that had not written them checked the last three changes. The written-off test's bound by window is looser than
 one by `seq`, but rightly so: a new root may complete a window that the old one began, and its events are still compared
 exactly. Its wait for the generator, and the wrong watermark's second try after a stall, change no verdict.
+
+## Damage that missed, since archives take files over
+
+Two tests damaged a calibration of four sections by position, in any `.entries` file over 1 MiB. Both failed now and then after c6601651.
+Each archiver decides for each section whether it lies in the chunk (E) or in a taken file (P), and a taken file begins a new chunk. In 26 clusters, 10 had a P, and 7 of those had unlike copies, such as `EEPP` and `EPEE`.
+So the first test could find nothing between two sections. The second could damage another section in each copy, and the archivers then rightly mended each other.
+
+They now parse the records and follow their references. They passed in all 26, so the product is right in both layouts. They also load another table if no ticket came between the sections, which was luck too.
+
+A taken file also holds pieces that nothing refers to: those whose sync was over a second late, which the archiver wrote itself. Three tests damaged the middle of such a file, and now choose a piece that is referred to.
+One of them had failed once at a load average of 110. This is the likely cause, but that run's files were gone.
+Tests that delete `.entries` files are sound, since a taken file is nothing without its chunk.

@@ -71,6 +71,12 @@ the seconds from the cut to the takeover in the simulator, over four seeds:
 | its processes up to 120 ms slow | 0.60 to 1.40 | 0.60 to 0.92 |
 | paused for 80 ms in every 130 | 0.13 to 0.26 | the same |
 
+`ALeaderCutFromTheLogIsStillReplaced` later failed once, at 6d009e9b, and passed again when other changes drew other delays from its seeds. On 400 seeds, two
+passed its 1.4 s, with 1.61 and 1.82. We traced the second: two slow syncs in a row held the windows back for 0.48 s during the wait. That delay was compared with the wait
+*before* it had grown, so it both nearly doubled the wait and started it again. It is now compared afterwards, so only a delay that the wait could not grow to cover starts it again.
+The longest of the 400 is then 1.27 s, and the median stays 0.78. Takeovers with no cut did not change: 3 in those seeds, and 6 in 60 seeds with syncs of up to 400 ms.
+We did not build 6d009e9b again, so it is likely but not shown that this was its failure. `StuckLeaderTest` scripts the case.
+
 What remains is the wait itself, twice the log's longest recent delay. The 50 ms hold only for a log that keeps time.
 
 ## The summary's commit

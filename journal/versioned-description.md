@@ -55,12 +55,7 @@ unknown, it therefore reads to the end of the timing stream.
 
 ## Not built, and how it should go on
 
-- **New banks, monitors and sources.** A source's number is its place in the first description, and is in every
-  stored record. Appending keeps those numbers, so a part `source/NAME` should take the next, and a removed source
-  should keep its own. Image bins need the same: new banks at the end, under a new binning. The hard part is that
-  plans of the tree, stripes, keepers and ingests' streams are made when a process starts. The change must wait
-  until every process has restarted with the new source, or an old root would call a frame complete without it.
-  `Window::joins` already makes a source that has never joined harmless.
+- **New banks, monitors and sources** came later: see [instrument-grows](instrument-grows.md).
 - **The number of shares.** `Coverage::share_count` allows a change where all shares have one frontier. Workers'
   snapshots, audits and the layout of stripes do not, so it should first be allowed between runs.
 - **A place that follows a sensor.** Turning each reading into a change is easy, but wrong: the change takes

@@ -70,7 +70,7 @@ None of these was built.
 
 ## How the next steps fit
 
-None of this part is built. A copy is a range of one stream's offsets at one site, and every step keeps that.
+This part was written before any of it was built. [Handing terms on](handing-terms-on.md) took another way than the one below. A copy is a range of one stream's offsets at one site, and every step keeps that.
 
 **The archive takes over the log's files.** A stripe's keepers are beside its first two log nodes, so they come first in
 the order and can adopt files in place of fetching. That is another `Feed`, and changes no rule above. The log must

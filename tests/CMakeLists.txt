@@ -37,6 +37,8 @@ endforeach()
 # It includes the source library by its installed name.
 target_include_directories(consumer_main PRIVATE ${PROJECT_SOURCE_DIR}/src/sdk)
 
+add_subdirectory(cluster/next_release)
+
 # Without libFuzzer the fuzz targets are still compiled, so that they cannot rot.
 add_custom_target(fuzzers)
 file(GLOB_RECURSE fuzzers CONFIGURE_DEPENDS *_fuzz.cpp)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures Halvard on one machine, one row of docs/benchmarking.md at a time.
+"""Measures Halvard on one machine, one row of docs/internals/benchmarking.md at a time.
 
 Each row starts a cluster, checks every count, deletes the data, and prints one line of figures.
 It needs only this file, the program and its examples, so it can measure another release too.
@@ -7,12 +7,15 @@ It needs only this file, the program and its examples, so it can measure another
 
 import argparse
 import contextlib
+import itertools
 import json
+import os
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import tomllib
 from collections.abc import Callable
@@ -29,6 +32,14 @@ PATIENCE_SECONDS = 120
 LIVE_NS = 250e6
 STORM = ("--roles=ingest,worker,node,merger,root", "--every=1", "--for=0.5")
 UNEVEN = ("--hot-bank=0.5", "--hot-pixel=0.1")
+# The step of a frame's way that ends at each of its stamps.
+STEPS = {
+    "ingested_ns": "source to ingest",
+    "read_ns": "log",
+    "folded_ns": "fold",
+    "gathered_ns": "merge",
+    "served_ns": "commit",
+}
 
 Child = subprocess.Popen[bytes]
 Figures = dict[str, float]
@@ -95,6 +106,34 @@ def worst(verdicts: list[Any], wait: str, figure: str) -> float:
     return max(float(str(each[wait][figure]).removesuffix("inite")) for each in verdicts)
 
 
+class BareWriter:
+    """Syncs one block 50 times a second beside the cluster. No frame can wait less than it does."""
+
+    def __init__(self, file: Path, ends: contextlib.ExitStack) -> None:
+        # When each sync was due, and when it ended.
+        self.spans_ns: list[tuple[int, int]] = []
+        self.stopping = threading.Event()
+        thread = threading.Thread(target=self.write, args=(file,))
+        thread.start()
+        ends.callback(thread.join)
+        ends.callback(self.stopping.set)
+
+    def write(self, file: Path) -> None:
+        rest_ns = 20_000_000
+        with file.open("wb") as output:
+            due_ns = time.time_ns() + rest_ns
+            while not self.stopping.wait(rest_ns / 1e9):
+                os.pwrite(output.fileno(), os.urandom(4096), 0)
+                os.fdatasync(output)
+                self.spans_ns.append((due_ns, time.time_ns()))
+                due_ns = time.time_ns() + rest_ns
+
+    def waits_ms(self, from_ns: int, to_ns: int) -> list[float]:
+        """Of the syncs that were under way in that time, the shortest first."""
+        spans = [(due, end) for due, end in self.spans_ns if due < to_ns and end > from_ns]
+        return sorted((end - due) / 1e6 for due, end in spans) or [0]
+
+
 class Cluster:
     def __init__(self, program: Path, config: Path, scratch: Path, ends: contextlib.ExitStack):
         self.program, self.ends = program, ends
@@ -103,6 +142,7 @@ class Cluster:
         self.names = [each["name"] for each in tomllib.loads(config.read_text())["instrument"]]
         up = self.start(self.top / "up.log", "up", config, "--data", self.top / "data")
         self.until_ready(up, self.top / "up.log")
+        self.bare_writer = BareWriter(self.top / "bare", ends)
 
     def start(self, log: Path, *words: object) -> Child:
         with log.open("wb") as output:
@@ -211,13 +251,44 @@ class Play:
         for name, wait in waits.items():
             if all(each.get(wait) for each in self.verdicts):
                 figures[f"{name}_p99_ms"] = worst(self.verdicts, wait, "p99")
+        syncs = self.cluster.bare_writer.waits_ms(
+            self.resumed_ns, self.resumed_ns + self.row.seconds * 10**9
+        )
+        figures |= {"bare_p99_ms": syncs[len(syncs) * 99 // 100], "bare_max_ms": syncs[-1]}
         return figures | {"cores": self.verdicts[0]["cluster"]["cores"]}
+
+    def arrivals(self) -> list[tuple[Any, int]]:
+        """The first instrument's complete frames, each with when one viewer had it."""
+        seen = lines_of(self.first, "frames*.jsonl")
+        frames = {each["seq"]: each for each in seen if each.get("complete") and each["close_ns"]}
+        return [(frames[seq], at) for seq, at in seen[0]["arrivals"] if seq in frames]
+
+    def slowest(self) -> list[str]:
+        """Describes the three longest waits after the warm-up that are over a second apart."""
+        left = [(frame, at) for frame, at in self.arrivals() if at > self.resumed_ns]
+        faults = lines_of(self.first, "faults.jsonl")
+        lines: list[str] = []
+        while left and len(lines) < 3:
+            frame, at = max(left, key=lambda each: each[1] - each[0]["close_ns"])
+            left = [each for each in left if abs(each[1] - at) > 1e9]
+            close = frame["close_ns"]
+            stamps = itertools.accumulate([close, *(frame["stamps"][key] for key in STEPS)], max)
+            steps = [end - start for start, end in itertools.pairwise(stamps)]
+            took, step = max(zip(steps, STEPS.values(), strict=True))
+            words = [
+                f"{(at - close) / 1e6:.0f} ms at {(close - self.resumed_ns) / 1e9:.1f} s",
+                f"{step} {took / 1e6:.0f}",
+                f"bare writer {self.cluster.bare_writer.waits_ms(close, at)[-1]:.0f}",
+            ]
+            for fault in [each for each in faults if each["time_ns"] < at][-1:]:
+                since = (at - fault["time_ns"]) / 1e9
+                words.append(f"{since:.1f} s after {fault['kind']} {fault['name']}")
+            lines.append(", ".join(words))
+        return lines
 
     def catching_up(self) -> Figures:
         """Until the last window that was not live is complete."""
-        seen = lines_of(self.first, "frames*.jsonl")
-        closes = {each["seq"]: each["close_ns"] for each in seen if each.get("complete")}
-        arrivals = ((closes[seq], at) for seq, at in seen[0]["arrivals"] if closes.get(seq))
+        arrivals = ((frame["close_ns"], at) for frame, at in self.arrivals())
         closed_ns, at_ns = max((close, at) for close, at in arrivals if at - close > LIVE_NS)
         since_ns = self.resumed_ns - self.row.silence * 1e9
         ledger = lines_of(self.first, "ledger.jsonl")
@@ -255,6 +326,7 @@ def measure(row: Row, options: argparse.Namespace) -> Figures:
         print("cores:", *(f"{role} {cost['cores']:.2f}" for role, cost in first["roles"].items()))
         stages = first["stages_ms"].items()
         print("p50, p99:", "; ".join(f"{s} {ms['p50']:.1f}, {ms['p99']:.1f}" for s, ms in stages))
+        print("slowest:", "; ".join(play.slowest()))
         return figures
 
 

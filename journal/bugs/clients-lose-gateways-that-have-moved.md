@@ -18,6 +18,6 @@ asks its gateways. Other clients read the addresses once.
 
 Neither costs anything while the gateways answer.
 
-**What stays.** `halvard viewer` prints the address that its file has, and bookmarks need an alias. Python knows only the hosts that its file names.
+**What stays.** Bookmarks need an alias, though `halvard viewer` has since been made to print the present address. Python knows only the hosts that its file names.
 
 **Test.** `test_clients_find_the_gateways_after_all_have_moved`, which was seen to fail without the fix.

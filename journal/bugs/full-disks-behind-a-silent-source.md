@@ -24,5 +24,8 @@ worker saves none while it rebuilds. The first test's case with kills is expecte
 no new one, it fell back to the old reach after 10 s without progress. That leaves the race open for a restart just before the fallback. The test's case then often took about 40 s in place of 26,
 and no gain could be shown: the audit was equal in 12 of 12 tries without the change.
 
+**Why waiting for the workers would not do either** A restarted worker learns what it lacks only with its next window, and a source that is held back sends none. So it has nothing to rebuild or save
+until the deletion has made room. A cure needs an order that makes the workers save their totals at a given pulse. This is from reading the code, and nothing was built.
+
 **Tests** `test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog`, and
 `DeletionTest.AnOrderForOneSourceLeavesTheOthersTheirEvents`.

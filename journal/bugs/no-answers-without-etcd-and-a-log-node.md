@@ -10,18 +10,22 @@ Filed as `hosts/no-answers-without-etcd-and-a-log-node`.
 asked etcd, or else every log node.
 
 **Fix** Two members acknowledge each entry, so all nodes but one include one that knew of the move. But that one
-may have restarted on an old or empty disk. So each boot reads every stream's latest chain from etcd once, and
-its answer says whether its view is at least as new. All but one such answers are enough.
+may have restarted on an old or empty disk. So each boot lists the latest chains in etcd once, and
+its answer says whether its view is at least as new. All but one such answers are enough. A stream that was not
+listed began after that boot, so the node has forgotten nothing of it.
 
-**On the way** It was first left open. A listing is not trusted to be up to date, and a read that is, for each
-stream and node, makes about 100,000 at a start of 480 hosts. They are now spread out, and a node that has not
-yet read a chain counts as it did before.
+**On the way** It was first left open. A listing was not trusted to be up to date, and a read that is, for each
+stream and node, makes about 100,000 at a start of 480 hosts. The first fix spread them out at 50 a second, so
+the old wait held for half an hour there. But etcd makes a listing as up to date as a single read, unless it is
+told not to. Only our own interface lacked that call.
 
-**Cost** Up to 50 reads a second after a start, with over three log nodes, and one field in `Holdings`. On 480
-hosts the old wait holds for about half an hour after a start. The rule takes it that a replaced node's old
-process is given no new quorum once its successor runs, as a survey already takes its list of nodes to be whole.
+**Cost** One more listing at each start, with over three log nodes, and one field in `Holdings`. The rule takes it
+that a replaced node's old process is given no new quorum once its successor runs, as a survey already takes its
+list of nodes to be whole. If etcd is emptied under a running cluster, a node that then starts on an empty disk
+takes a chain for new until etcd has it again.
 
-**Test** `SurveyTest.FindsTheEndWithoutEtcdAndOneNode`. `HiddenMoveTest` and `StaleEtcdTest` hold that no old end
+**What stays** A node that starts while etcd is away cannot say what it has forgotten, so a survey then needs every node.
+An empty disk looks the same as one that was never in a quorum.
+
+**Test** `SurveyTest.FindsTheEndWithoutEtcdAndOneNode`, and the same `JustAfterAStart`. `HiddenMoveTest` and `StaleEtcdTest` hold that no old end
 passes for the latest.
-
-**Still open** Until the nodes have read the chain: `OpenBugFindsTheEndWithoutEtcdAndOneNodeJustAfterAStart`.

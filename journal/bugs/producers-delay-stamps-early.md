@@ -1,6 +1,7 @@
 # Beside the bridge, readings are early by the producers' delay
 
-This is open.
+This was open until readings were [saved first and placed afterwards](../placing-readings.md). Such a reading is now marked with its range, or is
+exact with `shares_timing_clock`. The rest of this entry is from before that.
 
 **Found by.** An independent test of the bridge, by a model.
 

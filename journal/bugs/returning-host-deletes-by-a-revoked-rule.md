@@ -20,7 +20,7 @@ Only the last was built. `RuleWatch` runs even in an exporter with no rule, sinc
 consulted when a step is chosen and again just before the order, as a file's check between them may take an hour.
 
 **What stays.** A stale exporter's `quota_gb` and `export` still act. They delete nothing, and the status now names the difference. Other keys
-of a stale file, such as `log_limit_gb` and `replace_after_s`, are still not compared.
+of a stale file, such as `log_limit_gb` and `replace_after_s`, were at first not compared. The status now names those too.
 
 **Cost.** One link from each exporter on duty to each host, with at most 50 small questions a second.
 

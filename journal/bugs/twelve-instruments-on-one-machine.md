@@ -22,6 +22,6 @@ had 2,123 readers. Nearly all the lag was before the acknowledgement: the median
 **Tried** Profiles of all twelve, and of the log nodes, were flat: the kernel's sockets, wake-ups and `malloc`, and no loop of ours.
 The loops that made [a backlog](slow-corrections-after-silence.md) feed itself are mended, but they only came on top of this. No fix of the cost
 was built. It would take one reader and one fetch for all the nodes of a machine, or fewer shares at low rates. Twelve were not run again
-afterwards, for want of a quiet machine. Separate machines have a log node each, and [keep up](../../docs/scaling.md).
+afterwards, for want of a quiet machine. Separate machines have a log node each, and [keep up](../../docs/performance.md#separate-machines).
 
 **Test** `test_six_log_nodes_have_time_for_twelve_instruments` is expected to fail. It runs one, and found 1.1 s for each second.

@@ -24,6 +24,7 @@ These were looked at again, and fail too:
 | Acknowledge only what three nodes hold. | Then one slow node delays every commit. A writer that falls back to two has a quorum of two, and the same doubt when one of those stays away. |
 | Let the third node know of each commit first. | The same: a commit must not wait for it. |
 | Let the two go on above a gap, and fill it when the third returns. | Readers take entries in order, so nothing would be shown, and a source could not be told what to send again. |
+| Count etcd's disk as a witness of how old each log disk is. | It can show that a disk is from before its last start, or its last note in etcd. A disk that has lost only what came after that looks sound. |
 | Ask the sources what was confirmed. | They lose power too, and have dropped what was confirmed. |
 
 The wait is needless only if no disk ever goes back unseen, and the log does not assume that.

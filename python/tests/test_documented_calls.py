@@ -8,7 +8,9 @@ from harness.program import ROOT
 
 
 def test_the_documented_arguments_of_a_source_may_be_given_in_their_order():
-    manual = (ROOT / "docs" / "sources.md").read_text().split("## Python")[1].split("\n## ")[0]
+    manual = (
+        (ROOT / "docs/reference/sources.md").read_text().split("## Python")[1].split("\n## ")[0]
+    )
     calls = re.findall(r"`(?:halvard\.)?(\w+)\((\w[^`]*)\)`", manual)
     assert {"Source", "send_pulse", "send_events"} <= {name for name, _ in calls}
     for name, arguments in calls:

@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import halvard
 import numpy as np
 import pytest
-from harness.program import PATIENCE, PROGRAM, ROOT
+from harness.program import PATIENCE, PROGRAM, ROOT, wait_for
+from harness.waiting import waiting_for_frames
 
 
 @pytest.fixture(scope="module")
@@ -35,6 +36,10 @@ def test_no_window_is_lost_or_repeated_when_gateways_fail(playing):
     frames += itertools.islice(windows, 10)
     with playing.paused(playing.process("gateway", name="gateway-1")):
         frames += itertools.islice(windows, 40)
+    wait_for(
+        lambda: any(line["pulse"] >= frames[-1].last_pulse for line in playing.generator.ledger()),
+        "the generator to hear that they are saved",
+    )
     ledger = {line["pulse"]: line["events"] for line in playing.generator.ledger()}
     for before, frame in itertools.pairwise(frames):
         assert frame.first_pulse == before.last_pulse + 1
@@ -52,6 +57,18 @@ def test_a_slow_loop_over_frames_skips_to_the_newest(playing):
     assert first.first_pulse < passed[-1].first_pulse <= second.first_pulse
     assert second["d_spacing"].counts.shape == (8, 2048)
     assert second["d_spacing"].first_pulse == second.first_pulse
+
+
+def test_a_slow_loop_skips_to_the_newest_though_an_answer_ends_before_it(playing, monkeypatch):
+    whole = halvard._polls.Polls.next
+
+    def outdated(*arguments):
+        answer = whole(*arguments)
+        first = answer["frames"][:1]
+        return {**answer, "frames": first, "seq": first[0]["seq"]} if first else answer
+
+    monkeypatch.setattr(halvard._polls.Polls, "next", outdated)
+    test_a_slow_loop_over_frames_skips_to_the_newest(playing)
 
 
 def test_counting_to_each_kind_of_preset(playing):
@@ -93,9 +110,12 @@ def test_waiting_for_counts_and_stopping(playing):
     assert 30_000 <= frame.run_events <= finished.exposure.events
     assert instrument.histogram("image").exposure == finished.exposure
 
-    instrument.start_run(seconds=1)
+    # A wait that began after the run had ended would be for the next one.
+    with playing.paused({"pid": playing.generator.pid}):
+        instrument.start_run(seconds=1)
+        waiting = waiting_for_frames(instrument.wait_for_counts, 10**12, PATIENCE)
     with pytest.raises(halvard.HalvardError, match="finished with only"):
-        instrument.wait_for_counts(10**12, timeout=PATIENCE)
+        waiting.result()
 
 
 def test_the_example_counts_at_each_temperature(playing):

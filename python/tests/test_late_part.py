@@ -101,11 +101,12 @@ def test_a_saved_late_event_counts_in_its_runs_totals(lab, tmp_path):
     instrument.set_histogram("tof", halvard.Axis("tof", 0, 2, 2), backfill=True)
     lab.play(18, 22)
     lab.end()
-    frames = cluster.frames()
+    # Each gateway stamps a frame with its own time.
+    frames = cluster.frames(gateway=0)
     cluster.signal(cluster.process("root", state="leader"), signal.SIGKILL)
     lab.send_without_beam(19, [4, 4])
     lab.await_late(7)
-    assert cluster.frames()[: len(frames)] == frames
+    assert cluster.frames(gateway=0)[: len(frames)] == frames
 
     cluster.kill_everything()
     cluster.start()

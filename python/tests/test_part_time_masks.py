@@ -44,3 +44,34 @@ def test_only_cells_with_a_partly_masked_pixel_lack_a_rate(cluster):
     before, after = (small.histogram("image", pulses=one) for one in [(600, 611), (612, 623)])
     assert (before.normalised()[0], after.normalised()[0]) == (EVENTS_PER_PULSE, 0)
     assert json.loads(run_with_scipp(cluster, MASKED_IN_SCIPP)) == [[1, 10131], [1], [1, 10131]]
+
+
+def test_a_run_under_one_mask_has_a_rate_however_often_other_settings_changed(cluster):
+    with ByHand(cluster) as beam:
+        small = beam.small
+        small.set_mask([2])
+        small.start_run(seconds=13, at=600)
+        for change in range(130):
+            beam.play(6)
+            beam.bank.send_events(beam.pulse, [2], [5_000_000])
+            small.set_veto_mask(1 + change % 2)
+        small.wait_for_run(1)
+
+    image = small.histogram("image", run=1)
+    assert image.counts[:2].tolist() == [780 * EVENTS_PER_PULSE, 0]
+    assert image.normalised()[0] == EVENTS_PER_PULSE
+
+
+def test_each_of_more_masks_than_a_gateway_keeps_is_allowed_for(cluster):
+    with ByHand(cluster) as beam:
+        small = beam.small
+        small.start_run(seconds=30, at=600)
+        for change in range(300):
+            small.set_mask([2, 10 + 2 * change])
+            beam.bank.send_events(beam.pulse, [2], [5_000_000])
+            beam.play(6)
+        small.wait_for_run(1)
+
+    rates = small.histogram("image", run=1).normalised()[:8192]
+    assert rates[:2].tolist() == [EVENTS_PER_PULSE, 0]
+    assert np.isnan(rates).nonzero()[0].tolist() == list(range(9, 609, 2))

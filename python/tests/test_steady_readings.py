@@ -145,3 +145,10 @@ def test_the_hold_begins_anew_after_a_gap(silence_is_steady, first_pulse):
     frames[1].sensor_gaps = [{"sensor": "t", "first_pulse": 7, "last_pulse": 9}]
     found = first_steady(iter(frames), "t", (299, 301), 0.2, 60, silence_is_steady)
     assert found.first_pulse == first_pulse
+
+
+def test_a_value_in_force_may_have_no_latest_pulse():
+    frames = list(windows({2: 300}, range(0, 60, 6), None))[1:]
+    for frame in frames:
+        frame.in_force_from = {"t": {"pulse": 2, "placement": "estimated", "latest_pulse": None}}
+    assert first_steady(iter(frames), "t", (299, 301), 0, 60, True).first_pulse == 6

@@ -8,6 +8,7 @@ import halvard
 import pytest
 from halvard._stream import Stream
 from harness.program import PATIENCE, wait_for
+from harness.waiting import waiting_for_frames
 
 
 def test_a_count_that_the_run_has_reached_is_not_waited_for(stepped):
@@ -47,13 +48,11 @@ def test_the_counts_of_the_run_before_end_no_wait(stepped):
     stepped.play(66, bank=False)
     stepped.shown(complete=False)
     second = instrument.start_run()
-    with ThreadPoolExecutor() as pool:
-        waiting = pool.submit(stepped.connect().wait_for_counts, 300, PATIENCE)
-        time.sleep(1)
-        stepped.play(6)
-        stepped.shown()
-        stepped.play(30)
-        assert waiting.result().run == second
+    waiting = waiting_for_frames(stepped.connect().wait_for_counts, 300, PATIENCE)
+    stepped.play(6)
+    stepped.shown()
+    stepped.play(30)
+    assert waiting.result().run == second
 
 
 def test_a_run_that_is_still_stopping_is_not_the_current_one(stepped):
@@ -71,13 +70,10 @@ def test_a_run_that_ends_short_ends_the_wait_though_no_frame_follows(stepped):
     stepped.play(6)
     stepped.timing.sign_off()
     stepped.shown()
-    waiter = stepped.connect()
-    with ThreadPoolExecutor() as pool:
-        polled = pool.submit(waiter.wait_for_counts, 1000, PATIENCE / 4)
-        time.sleep(2)
-        stepped.instrument.stop_run(timeout=PATIENCE)
-        with pytest.raises(halvard.HalvardError, match="only 60 events"):
-            polled.result()
+    waiting = waiting_for_frames(stepped.connect().wait_for_counts, 1000, PATIENCE / 4)
+    stepped.instrument.stop_run(timeout=PATIENCE)
+    with pytest.raises(halvard.HalvardError, match="only 60 events"):
+        waiting.result()
 
 
 @pytest.mark.parametrize("loop", ["frames", "windows"])

@@ -25,6 +25,7 @@ enum class Bug {
   kReleasedUnarchived,
   kTakenOverUnread,
   kTakenOverTwice,
+  kDroppedOutOfTurn,
   kLaggingArchiverTrusted,
   kReplacedSourceTrusted,
   kQuorumInOneRack,

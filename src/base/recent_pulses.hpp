@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <vector>
 
@@ -23,6 +24,10 @@ struct RecentPulses {
   bool is_declared(uint32_t lag) const { return ((declared >> lag) & 1) != 0; }
   bool is_vetoed(uint32_t lag) const { return ((vetoed >> lag) & 1) != 0; }
   uint32_t period(uint32_t lag) const { return lag < periods.size() ? periods[lag] : 0; }
+  /// A period holds through skipped IDs.
+  uint32_t period_in_force(uint32_t lag) const {
+    return period(lag + std::countr_zero(declared >> lag));
+  }
 
   /// Moves on by this many IDs that were not declared.
   void skip(uint64_t ids) {

@@ -33,7 +33,9 @@ struct SourceHolder {
   bool plays = false;
   /// For how long it has not been connected, at the least. Nothing if it is connected.
   std::optional<int64_t> away_ns;
-  MSGPACK_DEFINE(session, plays, away_ns)
+  /// Its watermark, if windows wait for it.
+  std::optional<Pulse> awaited_from;
+  MSGPACK_DEFINE(session, plays, away_ns, awaited_from)
 };
 
 /// An order to an instrument. It becomes a record, so it takes effect at one pulse everywhere.
@@ -140,7 +142,8 @@ struct CommandReply {
   Offset ticket;
   /// With a ticket of the timing stream, the entry of its newest `GivenOrder`.
   std::optional<Offset> last_order;
-  /// With a ticket for a file's edit, the description once all that is planned has happened.
+  /// With a ticket for a file's edit, the description once all that is planned has happened. `at`
+  /// is then the end of the era's last stopped run.
   std::optional<Revision> revision;
   /// For a source's join, as in a `Standing`.
   std::optional<int64_t> era_age_ns;

@@ -1,8 +1,25 @@
 #include "formats/exposure.hpp"
 
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
 #include "formats/frame_commit.hpp"
 
 namespace halvard {
+namespace {
+
+/// The beam that made its events, over its own.
+std::ranges::minmax_result<double> made_over_own(const Live& live) {
+  const auto [least, most] = live.surplus.range();
+  const double own =
+      std::max({live.charge_uah * kBeamUnitsPerUah, static_cast<double>(live.good_pulses), 1.0});
+  const auto [below, above] = live.leeway.value_or(Leeway());
+  return {1 + (static_cast<double>(least) - below) / own,
+          1 + (static_cast<double>(most) + above) / own};
+}
+
+}  // namespace
 
 void Live::add(const PulseInfo& pulse) {
   ++pulses;
@@ -13,7 +30,17 @@ void Live::add(const PulseInfo& pulse) {
   charge_uah += pulse.charge_uah;
 }
 
+double Live::doubt_by(const Live& monitor) const {
+  const auto [least, most] = made_over_own(*this);
+  const auto [monitors_least, monitors_most] = made_over_own(monitor);
+  if (monitors_least <= 0) return 1;
+  return std::min(std::max(most / monitors_least - 1, 1 - least / monitors_most), 1.0);
+}
+
 Live& Live::operator+=(const Live& more) {
+  surplus += more.surplus;
+  spells += more.spells;
+  leeway.reset();
   pulses += more.pulses;
   good_pulses += more.good_pulses;
   charge_uah += more.charge_uah;
@@ -25,11 +52,48 @@ Live& Live::operator+=(const Live& more) {
 
 Live Exposure::of(SourceIndex source) const {
   if (live.empty()) return whole();
-  return source < live.size() ? live[source] : Live{};
+  if (source >= live.size()) return {};
+  Live one = live[source];
+  if (!one.leeway && unrest.geometry) {
+    const Ends ends = ends_of(source);
+    Upsets upsets{.moved = unrest.moved, .misjudged = ends.stretches > 0 ? unrest.misjudged : 0};
+    const Overruns overruns = tallies_of(source).overruns;
+    if (overruns.show_hold() && !one.spells.end_holds_up_to(overruns.latest))
+      upsets.held = static_cast<double>(ends.stretches * overruns.at_ends.size()) * unrest.arriving;
+    one.leeway = tallies_of(source).stamps_ahead() ? Leeway{INFINITY, 0}
+                                                   : leeway_of(one.surplus, ends, upsets);
+  }
+  return one;
+}
+
+Ends Exposure::ends_of(SourceIndex source) const {
+  Ends ends = source < live.size() ? live[source].spells.ends() : Ends();
+  const double strayed = static_cast<double>(ends.stretches) * unrest.strayed;
+  return ends += {.flying_in = strayed, .flying_out = strayed};
 }
 
 Tallies Exposure::tallies_of(SourceIndex source) const {
   return source < tallies.size() ? tallies[source] : Tallies{};
+}
+
+double Exposure::beam_doubt() const {
+  double most = 0;
+  for (SourceIndex source = 0; source < live.size(); ++source)
+    most = std::max(most, of(source).beam_doubt());
+  return most;
+}
+
+double Exposure::monitor_doubt(const Instrument& instrument) const {
+  const size_t sources = std::min(live.size(), instrument.sources.size());
+  double most = 0;
+  for (SourceIndex monitor = 0; monitor < sources; ++monitor) {
+    if (!instrument.sources[monitor].is_monitor()) continue;
+    const Live its = of(monitor);
+    for (SourceIndex source = 0; source < sources; ++source) {
+      if (instrument.sources[source].has_events()) most = std::max(most, of(source).doubt_by(its));
+    }
+  }
+  return most;
 }
 
 Exposure& Exposure::operator+=(const Exposure& more) {
@@ -38,7 +102,8 @@ Exposure& Exposure::operator+=(const Exposure& more) {
   live.resize(sources, live.empty() ? whole() : Live{});
   tallies.resize(sources);
   for (SourceIndex source = 0; source < sources; ++source) {
-    live[source] += more.of(source);
+    if (source < more.live.size()) live[source] += more.live[source];
+    if (more.live.empty()) live[source] += more.whole();
     tallies[source] += more.tallies_of(source);
   }
   if (more.pulses > 0) {
@@ -49,8 +114,37 @@ Exposure& Exposure::operator+=(const Exposure& more) {
   good_pulses += more.good_pulses;
   charge_uah += more.charge_uah;
   held += more.held;
+  doubtful_pulses += more.doubtful_pulses;
   skipped += more.skipped;
+  unrest += more.unrest;
   return *this;
+}
+
+void add_flights(const Window& window, const Frame& frame, Exposure& exposure) {
+  Unrest unrest = unrest_of(window, frame.strays);
+  if (!unrest.geometry) return;
+  if (!frame.waited.empty() ||
+      !std::ranges::all_of(frame.motors | std::views::values, std::identity()))
+    unrest.unplaced = {{window.begin, window.end}};
+  exposure.unrest += unrest;
+  window.follow_flight([&](Pulse pulse, const Flight& flight) {
+    const Surplus surplus = flight.surplus_at(pulse);
+    const Passage passage = flight.passage_at(pulse);
+    const Spells::Spell spell{
+        {pulse, pulse + 1},
+        passage.anchors ? std::optional(pulse) : std::nullopt,
+        {1, static_cast<double>(passage.flying_in), static_cast<double>(passage.flying_out),
+         static_cast<double>(passage.skipped)}};
+    for (SourceIndex source = 0; source < exposure.live.size(); ++source) {
+      const auto gaps = frame.gaps.find(source);
+      if (gaps == frame.gaps.end() ? std::ranges::count(frame.unheard, source) > 0
+                                   : contains(gaps->second.not_live, pulse)) {
+        continue;
+      }
+      exposure.live[source].surplus += surplus;
+      exposure.live[source].spells.add(spell);
+    }
+  });
 }
 
 Exposure exposure_of(const Frame& frame) {
@@ -68,9 +162,13 @@ Exposure exposure_of(const Frame& frame) {
       if (!contains(gaps.not_live, pulse.pulse)) live[source].add(pulse);
     }
   }
-  return {whole.pulses,          whole.good_pulses,     whole.charge_uah,
-          frame.tallies,         whole.skipped,         std::move(live),
-          frame.window.revision, frame.window.revision, whole.held};
+  // Slow neutrons also arrive in a window of skipped IDs.
+  const uint64_t doubtful = frame.doubted_by ? std::max<uint64_t>(whole.pulses, 1) : 0;
+  Exposure exposure{whole.pulses,  whole.good_pulses, whole.charge_uah,      frame.tallies,
+                    whole.skipped, std::move(live),   frame.window.revision, frame.window.revision,
+                    whole.held,    doubtful};
+  add_flights(frame.window, frame, exposure);
+  return exposure;
 }
 
 }  // namespace halvard

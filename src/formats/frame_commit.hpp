@@ -15,6 +15,7 @@
 #include "formats/exposure.hpp"
 #include "formats/sensor_sum.hpp"
 #include "formats/source_record.hpp"
+#include "model/instrument/instrument.hpp"
 
 namespace halvard {
 
@@ -75,6 +76,10 @@ struct Frame {
   /// By sensor, how many pulses after the window its readings came, if that is over
   /// `kLeastWaitingWindows`. It is the most there can be if they were too many to list.
   std::map<std::string, uint64_t> waited;
+  /// The first source with a lagging motor that may have given events the wrong pulse's veto.
+  std::optional<SourceIndex> doubted_by;
+  /// Those of this window, and of the earlier ones whose neutrons may arrive in it.
+  Strays strays;
 
   bool is_last() const { return complete || given_up; }
   uint64_t events() const {
@@ -84,7 +89,7 @@ struct Frame {
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
                  in_force, run_events, stamps, unheard, gaps, lost, given_up, sensor_gaps, overdue,
-                 motors, waited)
+                 motors, waited, doubted_by, strays)
 };
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts
@@ -199,12 +204,26 @@ struct RunSummary {
   SensorSums sensors;
   PulseRanges paused;
   PulseRanges gated;
+  /// That of the instrument in all its windows. Nothing until it has one, or if a release that
+  /// knew only the first recorded it.
+  std::optional<uint32_t> makeup;
 
+  /// The instrument with the banks and sources that the run has, or will have.
+  const Instrument& counted_with(const Instrument& newest) const {
+    const bool has_begun = exposure.pulses > 0 || !histograms.empty() || totals_at;
+    return newest.under(makeup.value_or(has_begun ? 0 : newest.makeup));
+  }
+  /// Of `counted_with`. A source that was retired while it sent may have events in the next run.
+  bool has_source(const Instrument& instrument, SourceIndex source) const {
+    return source < instrument.sources.size() &&
+           (!instrument.sources[source].absent || exposure.tallies_of(source).saved > 0 ||
+            late.contains(source));
+  }
   uint64_t late_of(SourceIndex source) const {
     return late.contains(source) ? late.at(source).events : 0;
   }
   MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions,
-                 late, lost, sensor_gaps, presumed, sensors, paused, gated)
+                 late, lost, sensor_gaps, presumed, sensors, paused, gated, makeup)
 };
 
 /// From `at` on, a source has a sensor of this name, or no longer has it. A sensor that gets

@@ -23,8 +23,8 @@ struct Entry {
   Bytes body;
   /// Where each block of `body` ends.
   std::vector<uint32_t> block_ends;
-  /// Of B blocks, share i of n has those from (B * i + phase mod n) / n to where the next share's
-  /// begin.
+  /// Says which blocks each share has, by the rule at `first_block`. Its top 16 bits are the width,
+  /// or 0 for all shares.
   uint64_t phase = 0;
   /// Only in an archive. If not 0, this stands for so many entries that were deleted on purpose.
   uint64_t deleted = 0;

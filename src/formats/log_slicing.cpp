@@ -7,8 +7,9 @@ namespace halvard::log {
 namespace {
 
 constexpr size_t kOverheadBytes = 256;
+constexpr int kWidthShift = 48;
 
-Bytes blocks_of(const Entry& entry, Share share, uint64_t share_count) {
+Bytes blocks_of(const Entry& entry, Share share, uint32_t share_count) {
   const std::vector<uint32_t>& ends = entry.block_ends;
   return blocks_between(entry.body, ends, first_block(ends.size(), entry.phase, share, share_count),
                         first_block(ends.size(), entry.phase, share + 1, share_count));
@@ -16,8 +17,19 @@ Bytes blocks_of(const Entry& entry, Share share, uint64_t share_count) {
 
 }  // namespace
 
-uint32_t first_block(uint64_t blocks, uint64_t phase, Share share, uint64_t share_count) {
-  return static_cast<uint32_t>((blocks * share.value + phase % share_count) / share_count);
+uint64_t with_width(uint64_t phase, uint16_t width) {
+  return phase % (uint64_t{1} << kWidthShift) | uint64_t{width} << kWidthShift;
+}
+
+uint32_t width_of(uint64_t phase, uint32_t share_count) {
+  const auto width = static_cast<uint32_t>(phase >> kWidthShift);
+  return width == 0 ? share_count : std::min(width, share_count);
+}
+
+uint32_t first_block(uint64_t blocks, uint64_t phase, Share share, uint32_t share_count) {
+  const uint32_t width = width_of(phase, share_count);
+  if (share.value >= width) return static_cast<uint32_t>(blocks);
+  return static_cast<uint32_t>((blocks * share.value + phase % width) / width);
 }
 
 Bytes blocks_between(const Bytes& body, std::span<const uint32_t> block_ends, uint32_t begin,

@@ -65,7 +65,7 @@ struct Listing {
   /// For each stripe, how many pieces have been listed, this record's included. The archive keeps
   /// a stripe as a stream of its own, whose offsets are these numbers.
   std::vector<uint64_t> counts;
-  /// With pieces, both as in `log::Entry`.
+  /// With events, as in `log::Entry`. Only with pieces does it have the reach.
   uint64_t phase = 0;
   Pulse reach;
   /// By stripe. None if the record's events are in its own entry.

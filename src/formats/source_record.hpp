@@ -11,6 +11,7 @@
 
 #include "base/pulse_ranges.hpp"
 #include "base/recent_pulses.hpp"
+#include "formats/flight.hpp"
 #include "formats/piece_listing.hpp"
 #include "formats/placing.hpp"
 #include "formats/readings.hpp"
@@ -47,7 +48,16 @@ struct Window {
   RecentPulses earlier;
   /// If it has no pulses and ends a run: how many of the run's last IDs count as time.
   uint32_t skipped = 0;
+  /// As of the pulse before `begin`.
+  Flight flight;
 
+  /// As `Flight::follow`. Returns the flight as of its end.
+  Flight follow_flight(const Flight::Visit& visit) const {
+    Flight now = flight;
+    now.follow({begin, end}, pulses, visit);
+    return now;
+  }
+  Flight flight_at_end() const { return follow_flight({}); }
   /// As of one of its pulses, declared or not.
   RecentPulses recent_at(Pulse pulse) const {
     RecentPulses recent = earlier;
@@ -63,7 +73,7 @@ struct Window {
   }
   bool operator==(const Window&) const = default;
   MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses,
-                 records_gaps, revision, earlier, skipped)
+                 records_gaps, revision, earlier, skipped, flight)
 };
 
 /// An order to fill a histogram that was added at `end` from the start of its run.
@@ -157,9 +167,11 @@ struct Ordered {
   std::vector<PlannedChange> planned;
   /// The runs that were last cancelled before they began, as many as can be planned at once.
   std::vector<RunId> cancelled;
+  /// The number of the instrument's makeup.
+  uint32_t makeup = 0;
   bool operator==(const Ordered&) const = default;
   MSGPACK_DEFINE(settings_version, settings_at, mask_version, last_run, runs_end, planned,
-                 cancelled)
+                 cancelled, makeup)
 };
 
 /// A pulse that is added here must be added to `place_in_era` too.

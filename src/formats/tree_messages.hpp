@@ -17,7 +17,10 @@ struct Subscribe {
   ShareSet set;
   /// For each of the shares, the first pulse that the parent has not counted.
   std::vector<Pulse> frontier;
-  MSGPACK_DEFINE(set, frontier)
+  /// From this pulse on, the parent learns each window's width from the deltas of other shares. It
+  /// wants no delta for a window in which all of these are idle.
+  Pulse told_from = Pulse::max();
+  MSGPACK_DEFINE(set, frontier, told_from)
 };
 
 /// The counts of one window from exactly the shares that it names.
@@ -30,7 +33,9 @@ struct Delta {
   Stamps stamps;
   /// The source's in this window: the same for every share, and not summed.
   Gaps gaps;
-  MSGPACK_DEFINE(begin, end, shares, counts, stamps, gaps)
+  /// The source's shares from this one on are idle in this window, and so have no counts.
+  uint32_t width = UINT32_MAX;
+  MSGPACK_DEFINE(begin, end, shares, counts, stamps, gaps, width)
 };
 
 /// Asks for these shares' totals over a run from its first pulse to `end`.

@@ -88,6 +88,7 @@ void Connection::admit_member(const std::string& name) {
   member_ = true;
   traffic_ = &loop_.traffic[role_of(name)];
   inbox.max_message_bytes = kMaxMessageBytes;
+  inbox.from_member = true;
 }
 
 void Connection::admit_outsider(Principal principal) {

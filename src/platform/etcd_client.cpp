@@ -14,11 +14,16 @@ namespace {
 
 namespace http = boost::beast::http;
 
-/// Calls beyond this fail at once, so that a paused member ties up few sockets.
+/// Calls beyond this wait, so that a paused member ties up few sockets.
 constexpr size_t kMaxCallsPerMember = 128;
 constexpr size_t kMaxIdlePerMember = 16;
 constexpr size_t kMaxReplyBytes = size_t{256} << 20;
 constexpr Duration kWarmUpPause = 2s;
+/// A handshake or an answer that takes longer is not waited for.
+constexpr Duration kLongestWait = 8s;
+/// Between handshakes that overlap. A lost packet must not hold up every call.
+constexpr Duration kLeastOpeningPause = 100ms;
+constexpr Duration kMostOpeningPause = 500ms;
 
 std::string post_request(std::string_view path, const nlohmann::json& body) {
   http::request<http::string_body> request(http::verb::post, fmt::format("/v3/{}", path), 11,
@@ -33,9 +38,10 @@ std::string post_request(std::string_view path, const nlohmann::json& body) {
 struct EtcdClient::Call {
   Member* member = nullptr;
   std::string request;
+  /// Empty once its caller has given up.
   Done done;
+  std::function<bool()> is_wanted;
   size_t written = 0;
-  std::shared_ptr<void> opening;
   std::shared_ptr<Channel> channel;
   std::string unparsed;
   http::response_parser<http::string_body> parser;
@@ -44,35 +50,35 @@ struct EtcdClient::Call {
 
 EtcdClient::EtcdClient(Loop& loop, TlsContexts& tls, const Network& network)
     : loop_(loop), tls_(tls), network_(network) {
-  for (const Address& address : network.etcd) members_.push_back({address});
+  for (const Address& address : network.etcd) members_.emplace_back().address = address;
 }
 
 EtcdClient::~EtcdClient() {
-  for (const Call& call : calls_) {
-    if (call.channel) call.channel->close({});
+  for (const Member& member : members_) {
+    for (const Call& call : member.sent) call.channel->close({});
   }
 }
 
 void EtcdClient::warm_up() {
   for (Member& member : members_) {
-    if (!member.idle.empty() || Loop::now() < member.warmed_at + kWarmUpPause) continue;
+    if (!member.idle.empty() || !member.opening.empty() ||
+        Loop::now() < member.warmed_at + kWarmUpPause)
+      continue;
     member.warmed_at = Loop::now();
-    const std::optional<Route> route = network_.route(member.address);
-    if (!route) continue;
-    member.warming = open_channel(loop_, tls_, *route,
-                                  [&member](std::shared_ptr<Channel> channel, const std::string&) {
-                                    if (channel) member.idle.push_back(std::move(channel));
-                                  });
+    if (const std::optional<Route> route = network_.route(member.address)) open(member, *route);
   }
 }
 
-void EtcdClient::close_idle(size_t member) {
-  for (const auto& channel : std::exchange(members_.at(member).idle, {})) channel->close({});
+void EtcdClient::close_idle(size_t member, Instant before) {
+  std::erase_if(members_.at(member).idle, [&](const Idle& idle) {
+    if (idle.since <= before) idle.channel->close({});
+    return idle.since <= before;
+  });
 }
 
 std::shared_ptr<Channel> EtcdClient::take_idle(Member& member) {
   while (!member.idle.empty()) {
-    std::shared_ptr<Channel> channel = std::move(member.idle.back());
+    std::shared_ptr<Channel> channel = std::move(member.idle.back().channel);
     member.idle.pop_back();
     char byte = 0;
     const iovec into{&byte, 1};
@@ -82,30 +88,82 @@ std::shared_ptr<Channel> EtcdClient::take_idle(Member& member) {
 }
 
 void EtcdClient::call(size_t member, std::string_view path, const nlohmann::json& request,
-                      Duration limit, Done done) {
-  Call& call = calls_.emplace_back();
-  call.member = &members_.at(member);
+                      Duration limit, Done done, std::function<bool()> is_wanted) {
+  Member& to = members_.at(member);
+  Call& call = to.waiting.emplace_back();
+  call.member = &to;
   call.done = std::move(done);
+  call.is_wanted = std::move(is_wanted);
   call.request = post_request(path, request);
   call.parser.eager(true);
   call.parser.body_limit(kMaxReplyBytes);
+  call.deadline = loop_.after(limit, [this, &call] { give_up(call); });
+  serve(to);
+}
 
-  const bool crowded = ++call.member->calls > kMaxCallsPerMember;
-  call.deadline = loop_.after(limit, [this, &call] { finish(call, "it does not answer"); });
-  if (!crowded) call.channel = take_idle(*call.member);
-  if (call.channel) return write(call);
-  const std::optional<Route> route = network_.route(call.member->address);
-  if (crowded || !route) {
-    call.deadline = loop_.after({}, [this, &call] { finish(call, "it cannot be called"); });
-    return;
+void EtcdClient::serve(Member& member) {
+  while (!member.waiting.empty()) {
+    Call& call = member.waiting.front();
+    if (call.is_wanted && !call.is_wanted()) {
+      drop(call, "it is no longer needed");
+      continue;
+    }
+    std::shared_ptr<Channel> channel = take_idle(member);
+    if (!channel) return open_more(member);
+    member.sent.splice(member.sent.end(), member.waiting, member.waiting.begin());
+    call.channel = std::move(channel);
+    write(call);
   }
-  call.opening =
-      open_channel(loop_, tls_, *route,
-                   [this, &call](std::shared_ptr<Channel> channel, const std::string& failure) {
-                     if (!channel) return finish(call, failure);
-                     call.channel = std::move(channel);
-                     write(call);
-                   });
+}
+
+void EtcdClient::open_more(Member& member) {
+  const std::optional<Route> route = network_.route(member.address);
+  if (!route) return fail_waiting(member, "it cannot be called");
+  while (member.opening.size() < member.waiting.size()) {
+    if (member.sent.size() + member.opening.size() >= kMaxCallsPerMember) {
+      const auto unwanted = std::ranges::find_if(member.sent, [](auto& one) { return !one.done; });
+      if (unwanted == member.sent.end()) return;
+      unwanted->channel->close({});
+      member.sent.erase(unwanted);
+    }
+    if (route->socket.empty() && !member.opening.empty()) {
+      const Instant last = member.opening.back().began;
+      const Instant due = last + std::clamp<Duration>(last - member.opening.front().began,
+                                                      kLeastOpeningPause, kMostOpeningPause);
+      if (Loop::now() < due) {
+        member.next_opening = loop_.after(due - Loop::now(), [this, &member] { serve(member); });
+        return;
+      }
+    }
+    open(member, *route);
+  }
+}
+
+void EtcdClient::open(Member& member, const Route& route) {
+  const auto opening = member.opening.emplace(member.opening.end(), Opening{Loop::now()});
+  opening->deadline = loop_.after(kLongestWait, [this, &member, opening] {
+    member.opening.erase(opening);
+    serve(member);
+  });
+  opening->handle = open_channel(
+      loop_, tls_, route,
+      [this, &member, opening](std::shared_ptr<Channel> channel, const std::string& failure) {
+        const std::shared_ptr<void> running = std::move(opening->handle);
+        member.opening.erase(opening);
+        if (!channel) return fail_waiting(member, failure);
+        member.idle.push_back({std::move(channel), Loop::now()});
+        serve(member);
+      });
+}
+
+void EtcdClient::fail_waiting(Member& member, const std::string& failure) {
+  while (!member.waiting.empty()) drop(member.waiting.front(), failure);
+}
+
+void EtcdClient::drop(Call& call, const std::string& failure) {
+  Member& member = *call.member;
+  member.dropped.splice(member.dropped.end(), member.waiting, member.waiting.begin());
+  call.deadline = loop_.after({}, [this, &call, failure] { finish(call, failure); });
 }
 
 void EtcdClient::write(Call& call) {
@@ -141,6 +199,13 @@ void EtcdClient::read(Call& call) {
   call.channel->when_readable([this, &call] { read(call); });
 }
 
+void EtcdClient::give_up(Call& call) {
+  if (call.written == 0) return finish(call, "it does not answer");
+  // The answer may yet come, and free the connection.
+  call.deadline = loop_.after(kLongestWait, [this, &call] { finish(call, "it does not answer"); });
+  std::exchange(call.done, {})(nullptr, "it does not answer", true);
+}
+
 void EtcdClient::finish(Call& call, std::string failure) {
   nlohmann::json reply;
   if (failure.empty()) {
@@ -150,17 +215,20 @@ void EtcdClient::finish(Call& call, std::string failure) {
       failure = fmt::format("it answers {}: {:.200}", response.result_int(), response.body());
     }
   }
-  if (call.parser.is_done() && call.parser.keep_alive() &&
-      call.member->idle.size() < kMaxIdlePerMember) {
-    call.member->idle.push_back(call.channel);
+  Member& member = *call.member;
+  const bool sent = call.written > 0;
+  if (call.parser.is_done() && call.parser.keep_alive() && member.idle.size() < kMaxIdlePerMember) {
+    member.idle.push_back({call.channel, Loop::now()});
   } else if (call.channel) {
     call.channel->close({});
   }
-  --call.member->calls;
   const Done done = std::move(call.done);
-  const bool sent = call.written > 0;
-  calls_.remove_if([&call](const Call& other) { return &other == &call; });
-  done(failure.empty() ? &reply : nullptr, failure, sent);
+  const bool had_channel = call.channel != nullptr;
+  for (std::list<Call>* calls : {&member.dropped, &member.sent, &member.waiting}) {
+    if (calls->remove_if([&call](const Call& other) { return &other == &call; }) > 0) break;
+  }
+  if (had_channel) serve(member);
+  if (done) done(failure.empty() ? &reply : nullptr, failure, sent);
 }
 
 }  // namespace halvard::shell

@@ -116,7 +116,7 @@ void EtcdStore::try_next(const std::shared_ptr<Hedge>& hedge) {
   const size_t member = (hedge->first_member + hedge->tries++) % client_.members();
   const bool first_round = hedge->tries < client_.members();
   // It has left a copy unanswered. If that connection hangs, the idle ones are likely to as well.
-  if (hedge->tries > client_.members()) client_.close_idle(member);
+  if (hedge->tries > client_.members()) client_.close_idle(member, hedge->started);
   const Instant sent_at = Loop::now();
   if (hedge->may_be_stale && sent_at - hedge->started > kStaleReadAfter) {
     hedge->request["serializable"] = true;
@@ -153,7 +153,8 @@ void EtcdStore::try_next(const std::shared_ptr<Hedge>& hedge) {
     act();
   };
   client_.call(member, hedge->path, hedge->request,
-               timed ? kLongestAnswer : hedge->started + hedge->limit - sent_at, on_done);
+               timed ? kLongestAnswer : hedge->started + hedge->limit - sent_at, on_done,
+               [hedge] { return !hedge->finished; });
 }
 
 void EtcdStore::range(json request, Found found, bool latest) {
@@ -191,16 +192,28 @@ Pending EtcdStore::get_one(const std::string& key, bool latest,
 
 Pending EtcdStore::list(const std::string& prefix,
                         std::function<void(std::optional<std::vector<MetaValue>>)> done) {
+  return get_all(prefix, false, std::move(done));
+}
+
+Pending EtcdStore::list_latest(const std::string& prefix,
+                               std::function<void(std::optional<std::vector<MetaValue>>)> done) {
+  return get_all(prefix, true, std::move(done));
+}
+
+Pending EtcdStore::get_all(const std::string& prefix, bool latest,
+                           std::function<void(std::optional<std::vector<MetaValue>>)> done) {
   auto guarded = Pending::guard(std::move(done));
   // Keys are UTF-8, which never has the byte 0xff. etcd takes no empty key.
-  range({{"key", to_base64(prefix.empty() ? "\x01" : prefix)},
-         {"range_end", to_base64(prefix + '\xff')}},
-        [answer = guarded.second](const std::optional<std::vector<Stored>>& found) {
-          if (!found) return answer(std::nullopt);
-          std::vector<MetaValue> entries;
-          for (const Stored& stored : *found) entries.push_back(stored.entry);
-          answer(std::move(entries));
-        });
+  range(
+      {{"key", to_base64(prefix.empty() ? "\x01" : prefix)},
+       {"range_end", to_base64(prefix + '\xff')}},
+      [answer = guarded.second](const std::optional<std::vector<Stored>>& found) {
+        if (!found) return answer(std::nullopt);
+        std::vector<MetaValue> entries;
+        for (const Stored& stored : *found) entries.push_back(stored.entry);
+        answer(std::move(entries));
+      },
+      latest);
   return std::move(guarded.first);
 }
 

@@ -21,6 +21,8 @@ class EtcdStore final : public MetaStore {
                      std::function<void(std::optional<MetaValue>)> done) override;
   Pending list(const std::string& prefix,
                std::function<void(std::optional<std::vector<MetaValue>>)> done) override;
+  Pending list_latest(const std::string& prefix,
+                      std::function<void(std::optional<std::vector<MetaValue>>)> done) override;
   Pending swap(const std::string& key, int64_t revision, Bytes value,
                std::function<void(SwapResult)> done) override;
 
@@ -32,6 +34,8 @@ class EtcdStore final : public MetaStore {
 
   Pending get_one(const std::string& key, bool latest,
                   std::function<void(std::optional<MetaValue>)> done);
+  Pending get_all(const std::string& prefix, bool latest,
+                  std::function<void(std::optional<std::vector<MetaValue>>)> done);
   void range(nlohmann::json request, Found found, bool latest = false);
   void start(const std::shared_ptr<Hedge>& hedge);
   void try_next(const std::shared_ptr<Hedge>& hedge);

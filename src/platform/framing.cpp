@@ -36,15 +36,19 @@ std::span<const uint8_t> Inbox::take(std::span<const uint8_t> bytes) {
 void Inbox::start_body() {
   header_ = std::bit_cast<WireHeader>(header_bytes_);
   filled_ = 0;
-  if (header_.version != kWireVersion) {
-    error_ = fmt::format("a message has wire version {}, and this program speaks version {}",
-                         header_.version, kWireVersion);
+  const Level newest = has_level(header_.type) ? program_levels().newest : kBaseLevel;
+  if (header_.level == 0 || header_.level > newest) {
+    if (from_member && has_level(header_.type)) note_level_beyond(header_.level);
+    error_ = fmt::format(
+        "a message is of format level {}, and the program that got it has only levels up to {}",
+        header_.level, newest);
   } else if (header_.body_bytes > max_message_bytes) {
     error_ = fmt::format("a message of {} bytes is over the limit of {}", header_.body_bytes,
                          max_message_bytes);
   } else if (room && !reserve(header_.body_bytes)) {
     error_ = "too many large messages are on their way with this token";
   } else {
+    if (from_member) learn_level(header_.level);
     body_ = room_for_body(header_.type, header_.body_bytes);
   }
 }
@@ -66,7 +70,8 @@ std::span<const uint8_t> Outbox::Piece::span() const {
 size_t Outbox::push(Packet packet) {
   size_t size = 0;
   for (const Bytes& part : packet.body) size += part.size();
-  pieces_.push_back({.header = {static_cast<uint32_t>(size), packet.type}});
+  const Level level = has_level(packet.type) ? known_level() : kBaseLevel;
+  pieces_.push_back({.header = {static_cast<uint32_t>(size), packet.type, level}});
   for (Bytes& part : packet.body) {
     if (!part.empty()) pieces_.push_back({.body = std::move(part)});
   }

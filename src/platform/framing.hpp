@@ -33,6 +33,8 @@ class Inbox {
 
   std::deque<Message> messages;
   size_t max_message_bytes = kMaxMessageBytes;
+  /// Only a member's word raises this process's format level.
+  bool from_member = false;
   /// If set, the bytes left for unfinished messages, over all the inboxes that share it.
   std::shared_ptr<Room> room;
 

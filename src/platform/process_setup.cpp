@@ -69,6 +69,10 @@ void share_one_heap() {
             1);  // NOLINT(concurrency-mt-unsafe): called before there are other threads
 }
 
+void trim_heap() {
+  ::malloc_trim(0);
+}
+
 void allow_many_files() {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

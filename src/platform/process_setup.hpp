@@ -18,6 +18,10 @@ void retain_freed_memory(size_t bytes);
 /// hours.
 void share_one_heap();
 
+/// Returns the heap's free pages to the system, also those between the blocks that are in use.
+/// Otherwise a process keeps all that it has ever needed at once.
+void trim_heap();
+
 /// Raises the limit on open files as far as is allowed.
 void allow_many_files();
 

@@ -28,7 +28,7 @@ std::optional<TokenTable> TokenTable::from(const MetaValue& stored) {
   if (stored.value.empty()) return TokenTable();
   std::optional<TokenTable> table = decode<TokenTable>(stored.value);
   if (!table || table->format != TokenTable().format) return std::nullopt;
-  // Version 0.1 went by etcd's revisions.
+  // The release c06fc0c went by etcd's revisions.
   if (table->version == 0) table->version = stored.revision;
   return table;
 }

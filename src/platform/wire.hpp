@@ -8,17 +8,18 @@
 #include <cstdint>
 #include <string>
 
+#include "base/levels.hpp"
 #include "runtime/message.hpp"
 
 namespace halvard::shell {
-
-inline constexpr uint16_t kWireVersion = 1;
 
 /// Little-endian.
 struct WireHeader {
   uint32_t body_bytes = 0;
   MessageType type = 0;
-  uint16_t version = kWireVersion;
+  /// The format level that the sender knows to be in force, if the type `has_level`. So no program
+  /// takes a message that may be beyond it, and news of a level is never behind what it changes.
+  Level level = kBaseLevel;
 };
 static_assert(sizeof(WireHeader) == 8 && std::endian::native == std::endian::little);
 
@@ -59,6 +60,11 @@ inline constexpr size_t kMaxLinksPerToken = 512;
 /// Outsiders may speak the sources' and the commands' protocols, and no other.
 constexpr bool open_to_outsiders(MessageType type) {
   return type >> 8 == 3 || type >> 8 == 4;
+}
+
+/// Those, the greetings, reports and the supervisors' protocol are the same at every level.
+constexpr bool has_level(MessageType type) {
+  return !open_to_outsiders(type) && type >> 8 != 0 && type >> 8 != 6;
 }
 
 }  // namespace halvard::shell

@@ -38,6 +38,9 @@ class MetaStore {
                              std::function<void(std::optional<MetaValue>)> done) = 0;
   virtual Pending list(const std::string& prefix,
                        std::function<void(std::optional<std::vector<MetaValue>>)> done) = 0;
+  /// It is to `list` as `get_latest` is to `get`.
+  virtual Pending list_latest(const std::string& prefix,
+                              std::function<void(std::optional<std::vector<MetaValue>>)> done) = 0;
   /// Writes `value` if the key's revision is still `revision`.
   virtual Pending swap(const std::string& key, int64_t revision, Bytes value,
                        std::function<void(SwapResult)> done) = 0;

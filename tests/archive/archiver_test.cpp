@@ -71,6 +71,37 @@ TEST_F(ArchiverTest, AReaderStartsAtItsPulseInAChunkThatWasReadLately) {
   }
 }
 
+TEST_F(ArchiverTest, AReaderStartsNearItsPulseThoughAKeeperFilledUpLongBefore) {
+  ASSERT_TRUE(archive_runs({2}));
+  faults[0].full = true;
+  world.run_for(2s);
+  ASSERT_TRUE(archive_runs({60}));
+  const uint64_t start = first_for(story.streams[kBank][400].reach).value;
+  ASSERT_LE(start, 410);
+  EXPECT_GT(start, 400 - chunk_entries);
+}
+
+TEST_F(ArchiverTest, TheRoomOfEachDeletedRunGoesToTheOldestThatWaits) {
+  constexpr RunId kRuns = 5;
+  ASSERT_TRUE(archive_runs({60}));
+  limit_bytes = static_cast<uint64_t>(report(0).metrics["archive_used_bytes"]);
+  restart_all();
+  world.run_for(5s);
+  for (RunId run = 2; run <= kRuns; ++run) story.run(25);
+  commit();
+  world.run_for(5s);
+  // The waiting runs' frames have passed the limit.
+  limit_bytes = static_cast<uint64_t>(report(0).metrics["archive_used_bytes"]);
+  restart_all();
+  world.run_for(5s);
+  ASSERT_TRUE(problems().at(0).starts_with("The archive is full"));
+  for (RunId run = 2; run <= kRuns; ++run) {
+    ASSERT_TRUE(give(order_to_delete(run - 1)).done);
+    world.run_for(5s);
+    ASSERT_TRUE(recounts(run)) << run;
+  }
+}
+
 TEST_F(ArchiverTest, ACrowdOfReadersCostsTheDiskNoMoreThanOne) {
   story.run(30);
   commit();
@@ -82,6 +113,20 @@ TEST_F(ArchiverTest, ACrowdOfReadersCostsTheDiskNoMoreThanOne) {
   EXPECT_TRUE(crowd(300));
   EXPECT_GT(disks[0]->bytes_read(), before);
   EXPECT_LT(disks[0]->bytes_read() - before, disks[0]->total_bytes() / 2);
+}
+
+TEST_F(ArchiverTest, AScrubCountsAsAPassOnlyIfItHasReadEverything) {
+  ASSERT_TRUE(archive_runs({30}));
+  // Each start scrubs from another place.
+  for (size_t entry = 0; entry < 200; entry += 25) {
+    damage(0, entry);
+    restart_with(0, disks[0]);
+    ASSERT_TRUE(
+        world.run_until([&] { return report(0).metrics["archive_scrub_passes_total"] > 0; }, 30s));
+    auto metrics = report(0).metrics;
+    EXPECT_GT(metrics["archive_damaged_total"] + metrics["archive_repaired_entries_total"], 0);
+    ASSERT_TRUE(calm());
+  }
 }
 
 TEST_F(ArchiverTest, AFullLogIsRelievedAtOnceEvenByARestartedArchiver) {

@@ -337,16 +337,7 @@ TEST_F(CopiesTest, ABackupThatNeverRemovesFilesStaysGood) {
   ASSERT_TRUE(archive_runs({9, 40, 9}));
   const Disk backup = disks[0]->after_power_cut(0);
   ASSERT_TRUE(give(order_to_delete(2)).done);
-  for (const Path& path : disks[0]->find("")) {
-    const auto file = disks[0]->open(path, FileSystem::Mode::kRead);
-    backup->remove(path);
-    const auto copy = backup->open(path, FileSystem::Mode::kWrite);
-    const std::shared_ptr<uint8_t> blocks = store::allocate_blocks(file->size());
-    std::ranges::copy(file->read(0, file->size()).span(), blocks.get());
-    copy->write(0, {blocks.get(), file->size()});
-    copy->sync();
-    backup->sync_directory(path.parent_path());
-  }
+  for (const Path& path : disks[0]->find("")) backup->copy_from(*disks[0], path);
   restart_with(0, backup);
   EXPECT_TRUE(recounts(1, 0) && recounts(3, 0));
   EXPECT_TRUE(calm());

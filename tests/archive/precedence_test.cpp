@@ -56,10 +56,39 @@ TEST(Precedence, AnArchiverCatchesUpFromDisksThatServeNobodyElse) {
   const auto port = log::make_archive_port(env, archive, roster);
   uint64_t archived = 0;
   uint64_t replayed = 0;
-  const auto keeper = port->follow("bank", Offset{}, [&](const log::Entry&) { ++archived; });
+  const auto keeper = port->follow("bank", Offset{}, [&](const log::Entry&) { ++archived; }, {});
   const auto replay = client->read({"bank", Offset{}}, [&](const log::Delivery&) { ++replayed; });
   EXPECT_TRUE(world.run_until([&] { return archived == kEntries; }, 10s));
   EXPECT_EQ(replayed, 0);
+}
+
+TEST(Precedence, AnArchiversStreamsShareAFewDeliveriesASecond) {
+  sim::World world(1);
+  sim::LogNodes logs(world, 3);
+  const auto client = log::make_client(world.add_client("client"), logs.roster());
+  Env& env = world.add_client("archiver-0");
+  sim::Disk disk;
+  sim::MemoryStore archive(env, disk);
+  const auto port = log::make_archive_port(env, archive, logs.roster());
+  std::vector<std::unique_ptr<log::Writer>> writers;
+  std::vector<std::unique_ptr<log::Reader>> keepers;
+  std::vector<Instant> arrivals;
+  size_t open = 0;
+  for (const char* stream : {"a", "b", "c", "d", "e", "f"}) {
+    writers.push_back(
+        client->write(stream, {[&](Offset, const auto&) { ++open; }, [](Offset) {}, [] {}}));
+    keepers.push_back(port->follow(
+        stream, Offset{}, [&](const log::Entry&) { arrivals.push_back(world.now()); }, {}));
+  }
+  ASSERT_TRUE(world.run_until([&] { return open == writers.size(); }, 5s));
+  for (uint64_t entry = 0; entry < 300; ++entry) {
+    writers[entry % writers.size()]->append({.reach = Pulse{entry}, .wakes = true});
+    world.run_for(10ms);
+  }
+  EXPECT_TRUE(world.run_until([&] { return arrivals.size() == 300; }, 300ms));
+  const auto together = [](Instant one, Instant next) { return next - one < 5ms; };
+  // Each of three nodes may serve some.
+  EXPECT_LE(std::unique(arrivals.begin(), arrivals.end(), together) - arrivals.begin(), 3 * 13);
 }
 
 }  // namespace

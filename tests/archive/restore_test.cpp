@@ -10,15 +10,7 @@ namespace {
 void copy_back(const Site::Disk& backup, const Site::Disk& disk,
                const std::function<bool(const Path&)>& chosen = {}) {
   for (const Path& path : backup->find("")) {
-    if (chosen && !chosen(path)) continue;
-    const auto file = backup->open(path, FileSystem::Mode::kRead);
-    disk->remove(path);
-    const auto copy = disk->open(path, FileSystem::Mode::kWrite);
-    const std::shared_ptr<uint8_t> blocks = store::allocate_blocks(file->size());
-    std::ranges::copy(file->read(0, file->size()).span(), blocks.get());
-    copy->write(0, {blocks.get(), file->size()});
-    copy->sync();
-    disk->sync_directory(path.parent_path());
+    if (!chosen || chosen(path)) disk->copy_from(*backup, path);
   }
 }
 

@@ -29,6 +29,10 @@ class Records : public log::Client {
   store::OffsetRange gone;
   bool deleted = true;
   uint64_t work = 0;
+  /// The records from here on list no piece.
+  Offset inline_from = Offset::max();
+  /// How many have gone to paced readers.
+  uint64_t paced = 0;
 
  private:
   struct Reading : log::Reader {
@@ -52,7 +56,8 @@ class Records : public log::Client {
       deliver_later(offset + 1);
       Record record;
       record.listing = {.mark = {1, offset.value + 1}, .counts = {offset.value + 1}};
-      record.listing.pieces.emplace_back();
+      if (offset < records.inline_from) record.listing.pieces.emplace_back();
+      records.paced += options.paced ? 1 : 0;
       std::function{on_entry}({offset, encode(record)});
     }
 
@@ -110,6 +115,25 @@ TEST_F(StripeIndexTest, StripesThatHaveCaughtUpShareOneReader) {
   expect_to_have(0);
   EXPECT_EQ(spare.records_read(), records.end);
   EXPECT_EQ(records.work, 500U);
+}
+
+TEST_F(StripeIndexTest, RecordsAreNotPacedWhileTheyListItsPieces) {
+  index.start({});
+  records.end = records.inline_from = {1000};
+  world.run_for(10s);
+  EXPECT_EQ(records.paced, 1U);
+  records.end = {2000};
+  world.run_for(10s);
+  EXPECT_EQ(records.paced, 401U);
+  EXPECT_EQ(index.records_read(), records.end);
+}
+
+TEST_F(StripeIndexTest, ASpareStripesRecordsStayPaced) {
+  StripeIndex spare(shared, "one/bank", 1, [] {});
+  spare.start({});
+  records.end = {1000};
+  world.run_for(10s);
+  EXPECT_EQ(records.paced, 1000U);
 }
 
 TEST_F(StripeIndexTest, AnEmptyLogNodesWordDoesNotMakeItReadEverything) {

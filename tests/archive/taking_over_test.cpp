@@ -113,6 +113,36 @@ TEST_F(TakingOverTest, APieceThatIsDamagedInTheLogIsWrittenAfresh) {
   EXPECT_FALSE(has(*files, 8, 16));
 }
 
+TEST_F(TakingOverTest, AnEntryThatCameByALinkIsTakenOverOnlyIfTheLogsFileHasIt) {
+  save(0, 4);
+  const std::vector entries{piece(0), piece(1), piece(2), piece(3)};
+  Leads leads{.directory = "log"};
+  for (const log::Entry& entry : entries)
+    leads.unread[entry.offset] = store->share(stripe, entry.offset).value();
+  const store::Whereabouts second = leads.unread[Offset{1}];
+  disk->flip_bit("log" / Path(store::file_of(second).name()), second.position + kPiece / 2);
+  leads.unread[Offset{2}] = leads.unread[Offset{3}];
+  const Origins origins = origins_of(entries, leads, *disk);
+  EXPECT_THAT(origins, testing::ElementsAre(testing::Key(Offset{0}), testing::Key(Offset{3})));
+  const auto files = open_archive(disk);
+  files->write(entries, origins);
+  files->secure();
+  trim_log();
+  EXPECT_TRUE(has(*files, 0, 4));
+}
+
+TEST_F(TakingOverTest, ARewritingMayPutAnotherBodyInThePlaceOfOne) {
+  save(0, 4);
+  const auto files = open_archive(disk);
+  take(*files, 0, 4);
+  const Bytes other = Bytes::copy_of("expired");
+  files->rewrite(files->extent_from({}).value(), [&](log::Entry& entry) {
+    if (entry.offset == Offset{3}) entry.body = other;
+  });
+  EXPECT_TRUE(has(*files, 0, 3));
+  EXPECT_TRUE(files->read(Offset{3}, 1).at(0).body == other);
+}
+
 TEST_F(TakingOverTest, TwoArchivesNeverShareAFile) {
   const auto second = open_archive(disk, "second/bank/stripe-00");
   for (const uint64_t first : {0U, 8U}) {
@@ -171,16 +201,25 @@ TEST_F(TakingOverTest, ABackupHasWhatIsKeptWhicheverFilesItCopiedBeforeADeletion
     const auto backup = std::make_shared<sim::MemoryFileSystem>();
     for (size_t kind = 0; kind < kinds.size(); ++kind) {
       const Disk& from = (early >> kind & 1U) != 0 ? before : disk;
-      for (const Path& path : from->find(kinds.at(kind))) {
-        const Bytes bytes = from->open(path, FileSystem::Mode::kRead)->read(0, 1 << 20);
-        const auto blocks = store::allocate_blocks(bytes.size());
-        std::ranges::copy(bytes.span(), blocks.get());
-        backup->open(path, FileSystem::Mode::kWrite)->write(0, {blocks.get(), bytes.size()});
-      }
+      for (const Path& path : from->find(kinds.at(kind))) backup->copy_from(*from, path);
     }
     EXPECT_TRUE(has(*open_archive(backup, kDirectory, FileSystem::Mode::kRead), 3, 6)) << early;
     EXPECT_TRUE(has(*open_archive(backup), 3, 6)) << early;
   }
+}
+
+TEST_F(TakingOverTest, AChunkShrinksAsItsBodiesGoAndNeverHasTheSameSizeTwice) {
+  for (uint64_t number = 0; number < 8; ++number) {
+    save(number, number + 1);
+    take(*files, number, number + 1);
+  }
+  std::set<uint64_t> sizes{bytes_in(".entries")};
+  for (uint64_t first = 1; first <= 8; ++first) {
+    delete_all_but(first, 8);
+    EXPECT_TRUE(sizes.insert(bytes_in(".entries")).second);
+    EXPECT_TRUE(has(*open_archive(disk->after_power_cut(0)), first, 8));
+  }
+  EXPECT_LT(files->bytes(), 2 * store::kBlockBytes);
 }
 
 TEST_F(TakingOverTest, WhatTheLogWroteAfterARestartIsCutOffOnceTheLogHasLetGo) {

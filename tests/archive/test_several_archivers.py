@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from harness import ROOT, halvard, wait_for
-from harness.archived import data_files
+from harness.archived import bytes_of, data_files, stretches_of
 
 FACILITY = """
 [cluster]
@@ -69,8 +69,7 @@ def test_a_spread_run_is_recounted_exported_and_deleted_from_any_host(spread, tm
 
     def bank_bytes():
         return [
-            sum(chunk.stat().st_size for chunk in data_files(one, "streams/small/bank*/stripe-*"))
-            for one in spread.archives
+            bytes_of(data_files(one, "streams/small/bank*/stripe-*")) for one in spread.archives
         ]
 
     # A machine with an archiver, a log node and an etcd member goes.
@@ -102,13 +101,15 @@ def test_archivers_count_their_own_pieces_and_any_one_can_be_done_without(spread
 
     def counted_by_archivers(*options):
         def so_far():
-            archivers = spread.status("archiver", metrics=True)
+            archivers = spread.roll_call("--metrics", roles=["archiver"])
             return sum(one["metrics"]["archive_recounted_events_total"] for one in archivers)
 
         before = so_far()
         assert recounted(spread, 1, *options) == events
         return so_far() - before
 
+    # They count only what is archived already, and a recount from this host waits for the rest.
+    assert recounted(spread, 1) == events
     assert counted_by_archivers() > 0.9 * events
 
     # They must not count under a geometry other than that of whoever asks.
@@ -129,19 +130,16 @@ def test_archivers_count_their_own_pieces_and_any_one_can_be_done_without(spread
     with spread.paused(spread.process("archiver", name="archiver-1")):
         assert recounted(spread, 1) == events
 
-    def stripe_in(archive):
-        return data_files(archive, "streams/small/bank1/stripe-00")
+    def two_copies():
+        """A third archiver may have stood in for the paused one, and then gives its copy up."""
+        stripes = (one / "streams/small/bank1/stripe-00" for one in spread.archives)
+        copies = [chunks for one in stripes if (chunks := sorted(one.glob("*.entries")))]
+        return len(copies) == 2 and copies
 
     # Each copy lacks a part that the other has.
-    for archive, fifths in zip(
-        [one for one in spread.archives if stripe_in(one)], (1, 3), strict=True
-    ):
-        sizes = {one: one.stat().st_size for one in stripe_in(archive)}
-        blocks = [(one, at) for one, size in sizes.items() for at in range(0, size - 8191, 8192)]
-        chunk, position = blocks[len(blocks) * fifths // 5]
-        with chunk.open("r+b") as file:
-            file.seek(position)
-            file.write(b"\xff" * 8192)
+    for chunks, fifths in zip(wait_for(two_copies, "two copies"), (1, 3), strict=True):
+        pieces = [piece for chunk in chunks for piece in stretches_of(chunk)]
+        pieces[len(pieces) * fifths // 5].damage()
     assert counted_by_archivers() > 0.9 * events
 
 
@@ -172,7 +170,7 @@ def test_an_archiver_added_in_mid_run_takes_streams_over_and_nothing_is_missed(s
     cluster.check_run(1, generator.ledger())
 
     def bank_bytes():
-        return sum(one.stat().st_size for n in range(6) for one in chunks(f"archiver-{n}"))
+        return sum(bytes_of(chunks(f"archiver-{n}")) for n in range(6))
 
     before = bank_bytes()
     cluster.run("archive", "delete", "small", "--run", 1, "--yes")

@@ -261,5 +261,26 @@ TEST_F(CatalogueTest, TheArchiversDeletionsAreNotedOnceTheirRunsPulsesAreKnown) 
   EXPECT_FALSE(runs[6].contains("deleted"));
 }
 
+TEST_F(CatalogueTest, ADeletionIsNotedThoughOthersKeepComing) {
+  finish_runs(1, 1);
+  change(*root, 1, [](Record& record) {
+    record.summary = summary_of(1);
+    record.summary->plan.begin = Pulse{100};
+    record.summary->plan.end = Pulse{150};
+  });
+  settle();
+  const auto archiver = start();
+  DeletionNotes notes(archiver->env, *archiver->log, toy(),
+                      [] { return DeletionNotes::BegunRuns(); });
+  std::vector<archive::Deletion> all{{1, Pulse{100}, Pulse{150}, "retention"}};
+  for (uint64_t second = 0; second < 10; ++second) {
+    all.push_back({kNoRun, Pulse{200 + 2 * second}, Pulse{201 + 2 * second}, "retention"});
+    notes.take(all);
+    world.run_for(1s);
+  }
+  notes.take({});
+  EXPECT_EQ(all_runs(10)[1]["deleted"]["by"], "retention");
+}
+
 }  // namespace
 }  // namespace halvard::catalogue

@@ -1,5 +1,5 @@
 // Fills the etcd of the cluster that HALVARD_CLUSTER names with COUNT copies of an instrument's
-// first run, as version 0.1 catalogued them. It is for catalogue_bench.py.
+// first run, as c06fc0c catalogued them. It is for catalogue_bench.py.
 
 #include <deque>
 

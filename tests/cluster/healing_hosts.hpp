@@ -32,13 +32,22 @@ class HealingHosts {
     return report.problems;
   }
 
+  Healer& healer(const std::string& host) {
+    return world_.find<Up>(supervisor_address(host))->healer;
+  }
+
+  /// The `replace_after` of hosts whose facility files are stale.
+  std::map<std::string, Duration> stale;
   /// So many recorded decisions are lost before their makers act.
   int lost_acts = 0;
 
  private:
   struct Up {
     Up(Env& own, const std::string& host, HealingHosts& all)
-        : env(own), hosts(all), healer(env, host, std::bind_front(&HealingHosts::act, &all)) {
+        : env(own),
+          name(host),
+          hosts(all),
+          healer(env, host, std::bind_front(&HealingHosts::act, &all)) {
       env.listen([this](std::unique_ptr<Link> accepted) {
         const auto link = links.insert(links.end(), std::move(accepted));
         (*link)->on_message = [this, link](const Message& call) {
@@ -50,11 +59,14 @@ class HealingHosts {
     }
 
     void follow() {
-      healer.follow({hosts.facility_, 1, hosts.decisions_.size()});
+      Facility own = hosts.facility_;
+      if (hosts.stale.contains(name)) own.replace_after = hosts.stale.at(name);
+      healer.follow({own, 1, hosts.decisions_.size()});
       following = env.after(1s, [this] { follow(); });
     }
 
     Env& env;
+    std::string name;
     HealingHosts& hosts;
     Healer healer;
     std::list<std::unique_ptr<Link>> links;

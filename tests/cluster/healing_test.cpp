@@ -81,6 +81,27 @@ TEST(Healing, AHostThatKeepsRebootingIsLeftAlone) {
   EXPECT_THAT(site.hosts.decisions(), IsEmpty());
 }
 
+TEST(Healing, OneHostThatKnowsOfALeaveIsEnoughUntilThatEnds) {
+  HealingSite site;
+  const std::string away = site.without_etcd().front();
+  site.hosts.healer(site.member(1)).give_leave({away}, 200s);
+  site.lose(away);
+  site.world.run_for(200s);
+  EXPECT_THAT(site.hosts.decisions(), IsEmpty());
+  site.world.run_for(70s);
+  EXPECT_THAT(site.facility.replaced, ElementsAre(away));
+}
+
+TEST(Healing, AStaleFileWithAShorterTimeReplacesNobodySooner) {
+  for (const int after_s : {0, 600}) {
+    HealingSite site(kNineHosts, after_s);
+    site.hosts.stale[site.member(0)] = 10s;
+    site.lose(site.without_etcd().front());
+    site.world.run_for(500s);
+    EXPECT_THAT(site.hosts.decisions(), IsEmpty());
+  }
+}
+
 TEST(Healing, CanBeTurnedOff) {
   HealingSite site(kNineHosts, 0);
   site.lose("h4");

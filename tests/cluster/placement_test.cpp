@@ -58,17 +58,9 @@ std::string host_at(const Facility& facility, const Address& address) {
 }
 
 /// For each stream and stripe, the hosts of its two archives.
-/// Spare stripes are left out, since even traffic puts nothing in them.
 std::map<std::string, std::set<std::string>> archives_of(const Facility& facility) {
-  log::Roster roster = facility.roster();
-  for (const auto& [stream, layout] : roster.layouts) {
-    for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
-      if (layout.is_spare(layout.stripes[stripe]))
-        roster.keepers.erase(pieces::stripe_stream(stream, stripe));
-    }
-  }
   std::map<std::string, std::set<std::string>> archives;
-  for (const auto& [stream, keepers] : roster.keepers) {
+  for (const auto& [stream, keepers] : facility.roster().keepers) {
     archives[stream] = {host_at(facility, keepers[0]), host_at(facility, keepers[1])};
   }
   return archives;
@@ -220,10 +212,17 @@ TEST(Placement, CopiesLieInDifferentRacksAndStillEvenly) {
   const Facility without = on("'h[01-48]'");
   for (const Places& before : {Places(), places_of(without)}) {
     Facility facility = on("'h[01-48]'" + racks, twelve(), before);
+    const log::Roster roster = facility.roster();
+    // Even traffic puts nothing in spare stripes.
+    const auto is_own_stripe = [&](const std::string& stream) {
+      if (!pieces::is_stripe(stream)) return false;
+      const pieces::Layout& layout = roster.layouts.find(pieces::listing_stream(stream))->second;
+      return !layout.is_spare(layout.stripes.at(pieces::stripe_of(stream)));
+    };
     std::map<std::string, size_t> copies;
     for (const auto& [stream, hosts] : archives_of(facility)) {
       EXPECT_NE(facility.rack_of(*hosts.begin()), facility.rack_of(*hosts.rbegin()));
-      for (const std::string& host : hosts) copies[host] += pieces::is_stripe(stream) ? 1 : 0;
+      for (const std::string& host : hosts) copies[host] += is_own_stripe(stream) ? 1 : 0;
     }
     EXPECT_LE(std::ranges::max(copies | std::views::values), 26);
     if (before.empty()) expect_sound(facility);

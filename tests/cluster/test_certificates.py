@@ -51,8 +51,7 @@ def days_shown(cluster, name=None, **trust):
 
 
 def every_pid(cluster):
-    pids = [one["pid"] for one in cluster.status()]
-    return all(pids) and pids
+    return [one["pid"] for one in cluster.roll_call()]
 
 
 def overview(cluster, headers):
@@ -73,13 +72,13 @@ def test_certificates_are_renewed_in_mid_run_and_nothing_restarts(loopback_hosts
     hosts.says("expires in 9 days. Run `halvard init --renew`")
     cluster.wait_for_health()
     assert days_shown(cluster) == 10
-    before = wait_for(lambda: every_pid(cluster), "every host to answer")
+    before = every_pid(cluster)
 
     assert "4 new certificates" in halvard("init", cluster.config, "--renew").stdout
     hosts.says("Nothing is wrong")
     wait_for(lambda: 365 < days_shown(cluster) <= 825, "the gateway to show the new one")
     cluster.run("reload", "--all")
-    assert wait_for(lambda: every_pid(cluster), "every host to answer") == before
+    assert every_pid(cluster) == before
     assert generator.stop() == 0
     cluster.check_run(1, generator.ledger())
 

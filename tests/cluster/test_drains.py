@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 import urllib.request
 
 from harness import wait_for
@@ -35,6 +36,20 @@ def test_a_drain_does_not_wait_for_a_drained_host_that_is_off(loopback_hosts):
         assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}{number}").stdout
         hosts.ups[number].stop()
     cluster.check_run(1, ledger)
+
+
+def test_a_drain_outlasts_a_stall_of_its_host(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    hosts.start_all(1, 2, 3)
+    hosts.says("Nothing is wrong")
+    host = f"{hosts.stem}2"
+    with cluster.paused(*cluster.status(host=host), {"pid": hosts.ups[2].pid}):
+        drain = cluster.spawn("drain", "--host", host)
+        wait_for(lambda: host in cluster.client["places"]["drained"], "the order")
+        # Its first survey has ended by then.
+        time.sleep(4)
+    drain.wait()
 
 
 def test_a_drain_ends_with_advice_if_a_log_disk_is_lost(loopback_hosts):

@@ -96,7 +96,7 @@ def test_hosts_that_a_refused_file_adds_run_no_doubles(loopback_hosts, returning
         cluster.run("reload", "--all")
         hosts.says("Nothing is wrong")
         notes = [(cluster.data if n == 9 else hosts.data(n)) / "agreed-places" for n in numbers]
-        wait_for(lambda: not any(note.exists() for note in notes), "the hosts to agree")
+        assert not any(note.exists() for note in notes)
 
     if returning:
         change([1, 2, 5, 6, 9], 1, 2)

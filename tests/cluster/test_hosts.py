@@ -8,7 +8,7 @@ from harness import wait_for
 
 
 def processes(cluster):
-    return {one["name"]: (one["host"], one["pid"]) for one in cluster.status()}
+    return {one["name"]: (one["host"], one["pid"]) for one in cluster.roll_call()}
 
 
 def assert_only_the_moved_restarted(before, after):
@@ -54,7 +54,7 @@ def test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends(loop
                 {
                     one["host"]
                     for one in cluster.status("log", metrics=True)
-                    if one["metrics"]["pieces_received_bytes_total"] > 0
+                    if one["metrics"].get("pieces_received_bytes_total", 0) > 0
                 }
             )
             == 6
@@ -105,3 +105,16 @@ def test_a_source_outlasts_ingests_that_have_yet_to_learn_the_tokens(cluster):
     wait_for(lambda: len(generator.ledger()) > pulses + 60, "another second of pulses")
     assert generator.stop() == 0
     cluster.check_run(1, generator.ledger())
+
+
+def test_a_host_without_a_log_node_is_no_measure_for_the_others_disks(loopback_hosts):
+    loopback_hosts.describe([1, 2, 3])
+    loopback_hosts.start_all(1, 2, 3)
+
+    def hosts_with(metric):
+        return loopback_hosts.cluster.fetch("/metrics").decode().count(f"\nhalvard_{metric}{{")
+
+    wait_for(lambda: hosts_with("host_loss_ratio") == 4, "every host to have measured")
+    wait_for(lambda: hosts_with("host_delay_seconds") >= 3, "the log nodes to have answered")
+    assert hosts_with("host_delay_seconds") <= 3
+    assert hosts_with("host_sync_seconds") <= 3

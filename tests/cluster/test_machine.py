@@ -98,9 +98,14 @@ def test_disks_that_are_late_read_only_or_mounted_stop_nothing_else(private_moun
 
 
 @pytest.mark.parametrize(
-    "in_place", [True, pytest.param(False, marks=open_bug("full-host-is-not-drained"))]
+    "kind",
+    [
+        "in_place",
+        "copy_on_write",
+        pytest.param("snapshot", marks=open_bug("full-host-is-not-drained")),
+    ],
 )
-def test_a_host_whose_file_system_is_full_is_drained(private_mounts, loopback_hosts, in_place):
+def test_a_host_whose_file_system_is_full_is_drained(private_mounts, loopback_hosts, kind):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     sh = private_mounts(cluster)
     hosts.describe_as_one_list([1, 2, 3, 9])
@@ -113,9 +118,12 @@ def test_a_host_whose_file_system_is_full_is_drained(private_mounts, loopback_ho
     hosts.start_all(1, 2, 3)
     ledger = cluster.generate(0.5)
     hosts.says("Nothing is wrong")
-    if not in_place:
+    if kind != "in_place":
         # As with copy-on-write, writing over a spare file then takes new space.
         sh("sh", "-c", f"truncate -s 0 {hosts.data(2)}/spare/*")
+    if kind == "snapshot":
+        # Removing the file then frees nothing.
+        sh("ln", hosts.data(2) / "ballast", hosts.data(2) / "snapshot")
     sh("sh", "-c", f"! cat /dev/zero > {hosts.data(2)}/filler")
     drain = cluster.run("drain", "--host", f"{hosts.stem}2", check=False)
     expect("has not taken the new places" not in drain.stderr, drain.stderr)

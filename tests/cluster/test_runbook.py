@@ -1,4 +1,4 @@
-"""Procedures of docs/runbook.md, followed word for word and held against the sources' ledger."""
+"""docs/reference/runbook.md, followed word for word and held against the sources' ledger."""
 
 import shutil
 import signal

@@ -195,6 +195,7 @@ def hosts(start_cluster):
     cluster.ups = {number: cluster.start_host(number) for number in (1, 2, 3, 5)}
     cluster.start("--host", cluster.address(4))
     cluster.process("root", state="leader")
+    cluster.wait_for_health()
     yield cluster
     for up in cluster.ups.values():
         up.stop()

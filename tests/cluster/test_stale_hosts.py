@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+import tomllib
 
 import psutil
 import pytest
@@ -20,6 +21,14 @@ def etcd_log(hosts, number, name):
 def runs_nothing(up):
     assert up.running()
     return not psutil.Process(up.pid).children()
+
+
+def status_from_all_hosts(cluster):
+    def attempt():
+        shown = cluster.run("status").stdout
+        return "is out of reach" not in shown and shown
+
+    return wait_for(attempt, "every host to answer")
 
 
 def test_a_new_etcd_member_waits_for_the_other_hosts_to_change_their_files(loopback_hosts):
@@ -175,8 +184,8 @@ def test_hosts_that_return_beside_their_replacements_bring_their_archives(loopba
         hosts.ups |= {number: hosts.start(number) for number in new}
         wait_for(lambda: all(hosts.ups[number].lines for number in new), "the hosts that join")
         cluster.run("reload", "--all")
-        # Until then, the next file would only take this one back.
-        wait_for(lambda: not any(cluster.directory.glob("*/agreed-places")), "the hosts to agree")
+        # With such a note, the next file would only take this one back.
+        assert not any(cluster.directory.glob("*/agreed-places"))
 
     # They join later, and so have no member of etcd.
     stay = () if as_table else (5, 6)
@@ -242,6 +251,8 @@ def test_a_start_with_a_stale_file_moves_no_other_hosts_disk(loopback_hosts, emp
     hosts.says("other hosts for some processes")
     for name in own_members:
         cluster.process(name=name, state="running")
+    refused = cluster.run("reload", "--all", check=False)
+    assert f"the others' places of the processes: {hosts.stem}2." in refused.stderr
     shutil.copy(cluster.config, own_file)
     cluster.run("reload", "--all", "--cluster", cluster.config)
     hosts.says("Nothing is wrong")
@@ -258,14 +269,18 @@ def test_a_half_added_host_that_is_taken_back_leaves_its_log_node_and_stripes(lo
     new = hosts.start(4)
     wait_for(lambda: new.lines, "the new host")
     cluster.run("reload")
+    assert re.search("has yet to agree|other hosts for some", status_from_all_hosts(cluster))
     assert hosts.places()["log-3"][0] == 4
     new.stop()
 
     hosts.describe_as_one_list([1, 2, 9])
     cluster.run("reload", "--all", "--cluster", cluster.config)
+    files = [data / "client.toml" for data in (hosts.data(1), hosts.data(2), cluster.data)]
+    first, *others = (tomllib.loads(file.read_text())["client"]["places"] for file in files)
+    assert others == [first, first]
     hosts.says("Nothing is wrong")
-    for data in (hosts.data(1), hosts.data(2), cluster.data):
-        now = hosts.places("--cluster", data / "client.toml")
+    for file in files:
+        now = hosts.places("--cluster", file)
         assert {name: now[name][0] for name in before} == {n: on for n, (on, _) in before.items()}
         assert "log-3" in now
 
@@ -408,6 +423,20 @@ def test_a_reload_is_refused_by_a_host_of_another_protocol(loopback_hosts):
     assert f"{hosts.stem}2 runs a version" in up.errors()
 
 
+def test_a_host_that_returns_with_other_keys_is_named(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.start_all(1, 2)
+    hosts.ups[1].stop()
+    stale = cluster.directory / "stale.toml"
+    text = cluster.config.read_text().replace("[cluster]", "[cluster]\nreplace_after_s = 20")
+    stale.write_text(text.replace("silence_limit_s = 30", "silence_limit_s = 5"))
+    hosts.ups[1] = hosts.start(1, stale)
+    hosts.says(
+        f"{hosts.stem}1 has other values for replace_after_s, small/sample's silence_limit_s"
+    )
+
+
 def test_a_reload_reaches_the_hosts_after_one_that_is_down(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 9])
@@ -472,3 +501,18 @@ def test_an_empty_host_that_starts_first_takes_the_first_description(loopback_ho
     hosts.says("Nothing is wrong")
     kept = {(hosts.data(n) / "instruments" / "small.toml").read_text() for n in (1, 2)}
     assert len(kept) == 1
+
+
+def test_processes_that_wait_for_other_hosts_end_once_their_directory_is_deleted(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    for up in (*hosts.ups.values(), cluster.up):
+        up.stop()
+    cluster.start("--host", f"{hosts.stem}9")
+    for role in ("etcd", "log"):
+        cluster.process(role, state="waiting")
+    cluster.up.stop(signal.SIGKILL)
+    shutil.rmtree(cluster.data)
+    wait_for(lambda: not cluster.processes(), "them to end")

@@ -89,7 +89,7 @@ def test_a_description_that_contradicts_the_data_is_refused(cluster):
     text = cluster.config.read_text()
     for old, new, cause in [
         ("first_id = 10001", "first_id = 10002", "'bank' of the instrument 'small' contradicts"),
-        ('unit = "T"', 'source = "magnet"', "no source of sensors 'magnet', and none can be added"),
+        ('name = "bank2"', 'name = "bank3"', "bank 'bank3' would reuse pixel id 10001"),
         ("workers = 4", "workers = 2", "'shares' of the instrument 'small' contradicts"),
         ('name = "small"', 'name = "large"', "'large' stands where 'small' stood"),
     ]:

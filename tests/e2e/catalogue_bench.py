@@ -2,7 +2,7 @@
 
     /usr/bin/python3 tests/e2e/catalogue_bench.py OLD_PROGRAM 100 50000
 
-OLD_PROGRAM is a build of version 0.1. It takes one run, which `old_runs_main` copies in etcd.
+OLD_PROGRAM is a build of c06fc0c. It takes one run, which `old_runs_main` copies in etcd.
 """
 
 import argparse

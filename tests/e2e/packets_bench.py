@@ -1,7 +1,8 @@
-"""Measures how fast one source sends small packets, through C++, the pipe and Python.
+"""Measures how fast one source sends packets, through C++, the pipe and Python.
 
     ninja -C build halvard packets_main
-    PYTHONPATH=python/src /usr/bin/python3 tests/e2e/packets_bench.py [EVENTS_IN_A_PACKET]
+    export TMPDIR=/dev/shm PYTHONPATH=python/src
+    /usr/bin/python3 tests/e2e/packets_bench.py [PACKET_EVENTS]
 
 Every event is acknowledged before the clock stops. No timing system plays, so nothing is folded.
 """
@@ -68,4 +69,4 @@ def main(packet: int) -> None:
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]) if sys.argv[1:] else 100)
+    main(int(sys.argv[1]) if sys.argv[1:] else 4000)

@@ -1,17 +1,9 @@
 """Answers that must not depend on which gateway gives them, or on what it holds in memory."""
 
-import signal
-
 import halvard
 import pytest
 from harness.by_hand import ByHand
 from harness.program import PATIENCE, wait_for
-
-
-def restart_gateways(cluster):
-    for gateway in cluster.status("gateway"):
-        cluster.signal(gateway, signal.SIGKILL)
-        cluster.wait_for_death(gateway)
 
 
 def cancel(cluster, run):
@@ -34,7 +26,7 @@ def test_a_cancelled_run_never_becomes_the_newest(stepped):
     stepped.play(18)
     cluster.audited_run(running)
     cancel(cluster, planned)
-    restart_gateways(cluster)
+    cluster.kill_all("gateway")
     totals = instrument.histogram("image")
     assert (totals.run, totals.counts.sum()) == (running, 240)
     assert [run.id for run in instrument.runs()] == [3, 2, 1]
@@ -63,7 +55,7 @@ def test_nor_does_it_while_no_root_has_heard_of_its_cancelling(stepped, how):
         else:
             cluster.api("commands", {"command": how})
         cluster.api("commands", {"command": "set_veto_mask", "veto_mask": 1})
-        restart_gateways(cluster)
+        cluster.kill_all("gateway")
 
         def informed():
             state = cluster.api("state", stale="true")
@@ -118,7 +110,7 @@ def test_a_new_gateway_finds_a_binning_in_the_middle_of_a_range(stepped):
     for _ in range(3):
         stepped.cluster.audited_run(stepped.count(600).id)
     for first in (600, added):
-        restart_gateways(stepped.cluster)
+        stepped.cluster.kill_all("gateway")
         totals = instrument.histogram("fine", pulses=(first, stepped.pulse - 13))
         assert (totals.axis.bins, totals.counts.sum()) == (8, 120)
 
@@ -221,5 +213,5 @@ def test_the_window_before_timings_first_pulse_is_summed_though_it_came_late(clu
         beam.pulse = 612
         beam.play(1200)
         assert beam.frame(first_pulse=0, complete=True)["correction"]
-        restart_gateways(cluster)
+        cluster.kill_all("gateway")
         assert cluster.bins("image", "pulses:0-599")[1]["complete"]

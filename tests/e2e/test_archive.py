@@ -8,7 +8,7 @@ import signal
 import halvard
 import pytest
 from harness import wait_for
-from harness.archived import largest_of_each
+from harness.archived import bytes_of, largest_of_each, middle_of
 from harness.open_bugs import expect, open_bug
 from test_saved_stays_saved import quick
 
@@ -21,17 +21,15 @@ def limited(start_cluster, **limits):
 
 
 def size_of(directory):
-    total = 0
-    for file in directory.rglob("*"):
-        try:
-            total += file.stat().st_size
-        except FileNotFoundError:
-            continue
-    return total
+    return bytes_of(list(directory.rglob("*")))
 
 
 def problems(cluster, role):
     return " ".join(text for one in cluster.status(role) for text in one.get("problems", []))
+
+
+def is_held_back(cluster):
+    return "events are held back" in cluster.run("status", check=False).stdout
 
 
 def recounted(cluster, run, *options):
@@ -64,6 +62,26 @@ def test_a_run_several_times_the_log_stays_exact_while_the_archiver_is_killed(st
     assert size_of(cluster.data / "log-0") < 1.1 * LOG_LIMIT_GB * 1e9
 
 
+def test_large_frames_are_taken_over_and_outlast_the_logs_files(start_cluster):
+    cluster = start_cluster("small", edit={"bins = 2048": "bins = 131072"})
+    ledger = cluster.generate(3, rate="3M")
+    assert cluster.audited_run(1)["audit"] == "equal"
+    wait_for(
+        lambda: cluster.run("archive", "check", "small", check=False).returncode == 0, "copies"
+    )
+    assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
+    cluster.stop()
+    for log in cluster.data.glob("log-?"):
+        shutil.rmtree(log)
+    frames = list(cluster.data.glob("archiver-?/streams/small/frames/*"))
+    taken, written = (
+        sum(file.stat().st_size for file in frames if file.suffix == suffix)
+        for suffix in (".pieces", ".entries")
+    )
+    assert taken > 1e6 and taken > written / 2
+    assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
+
+
 @pytest.mark.sanitized
 @pytest.mark.parametrize("stream", ["small/bank1", "small/bank1/stripe-01"])
 def test_recount_needs_only_the_archive_and_no_cluster(cluster, stream):
@@ -82,7 +100,7 @@ def test_recount_needs_only_the_archive_and_no_cluster(cluster, stream):
     first, second = largest_of_each(sorted(cluster.data.glob("archiver-*")), stream)
     content = bytearray(first.read_bytes())
     # Compressed records take only a few blocks, of which the last stays whole.
-    end = min(len(content) // 2 + 8192, len(content) - 4096)
+    end = min(middle_of(first) + 8192, len(content) - 4096)
     for position in range(max(end - 8192, 0), end):
         content[position] ^= 1
     first.write_bytes(content)
@@ -130,6 +148,10 @@ def test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps(
     generator = cluster.start_generator(600, rate="3M")
     wait_for(lambda: "The archive is full" in problems(cluster, "archiver"), "the alarm")
     assert "Stop it first" in refusal(cluster, *delete)
+    # The first alarm ends again if the other archivers have room for all that has been saved.
+    wait_for(
+        lambda: len(generator.ledger()) > 12 * 60 or is_held_back(cluster), "more than they hold"
+    )
     fill_the_logs(True)
     wait_for(lambda: "timing cannot save" in cluster.run("status").stdout, "timing to stop")
     before = size_of(cluster.data / "archiver-0")
@@ -173,17 +195,13 @@ def test_a_run_under_way_is_not_deleted_because_the_ingests_are_paused(start_clu
 
 def test_raising_the_limit_of_a_full_log_lets_events_in_again(start_cluster):
     cluster = limited(start_cluster, log_limit_gb=0.03)
-
-    def held_back():
-        return "events are held back" in cluster.run("status", check=False).stdout
-
     with cluster.paused(*cluster.status("archiver")):
         generator = cluster.start_generator(4, rate="4M")
-        wait_for(held_back, "the log to fill")
+        wait_for(lambda: is_held_back(cluster), "the log to fill")
         cluster.config.write_text(cluster.config.read_text().replace("= 0.03", "= 1"))
         cluster.run("reload")
         generator.wait()
-        for log in cluster.status("log", metrics=True):
+        for log in cluster.roll_call("--metrics", roles=["log"]):
             assert log["metrics"]["log_disk_used_bytes"] <= size_of(cluster.data / log["name"])
     cluster.check_run(1, generator.ledger())
 

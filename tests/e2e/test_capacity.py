@@ -5,6 +5,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 from harness import ROOT, wait_for
 from harness.open_bugs import expect, open_bug
 
@@ -14,20 +15,42 @@ def main_thread_seconds(process):
 
 
 def test_six_log_nodes_have_time_for_twelve_instruments(start_cluster):
+    head, first, *others = (ROOT / "examples/facility.toml").read_text().split("[[instrument]]")
+    cluster = start_cluster(text=f"{head}[[instrument]]{first}")
+    logs = cluster.status("log")
+    generator = cluster.start_generator(4, rate="4M")
+    wait_for(generator.ledger, "the first pulse")
+    before = sum(map(main_thread_seconds, logs))
+    generator.wait()
+    busy = (sum(map(main_thread_seconds, logs)) - before) / 4 / len(logs) * (1 + len(others))
+    assert busy < 0.8, f"each would need {busy:.1f} s of its thread in a second"
+
+
+def test_six_log_nodes_have_time_for_twelve_small_instruments_at_once(start_cluster):
     text = (ROOT / "examples/facility.toml").read_text()
     # One node of a machine follows the log for all the others, so they add nothing to its work.
     cluster = start_cluster(
         text=text.replace("workers = 200, nodes = 40", "workers = 8, nodes = 2")
     )
     logs = cluster.status("log")
-    before = list(map(main_thread_seconds, logs))
+
+    def look():
+        return np.array(list(map(main_thread_seconds, logs))), time.monotonic()
+
+    rested, rested_at = look()
+    time.sleep(1)
+    before, began = look()
     names = [one["name"] for one in tomllib.loads(text)["instrument"]]
     with ThreadPoolExecutor(len(names)) as pool:
         plays = pool.map(
             lambda one: cluster.run("generate", one, "--rate=4M", "--seconds=4"), names
         )
         assert all("in 240 pulses" in play.stdout + play.stderr for play in plays)
-    busy = max(main_thread_seconds(log) - then for log, then in zip(logs, before, strict=True)) / 4
+    after, ended = look()
+    # The generators take far longer than their beams, and a log node is never quite idle.
+    at_rest = (before - rested) / (began - rested_at) * (ended - began - 4)
+    busy = max(after - before - at_rest) / 4
+    print(f"{busy:.2f} s in a second, besides {max(at_rest):.2f} s at rest")
     assert busy < 0.8, f"each would need {busy:.1f} s of its thread in a second"
 
 

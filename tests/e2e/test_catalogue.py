@@ -104,7 +104,10 @@ def test_the_last_releases_runs_no_longer_need_etcd(start_cluster):
     ]
     replace_etcd_disks(cluster)
     cluster.stop()
-    assert cluster.start().api("runs", before=3)["runs"] == before
+    cluster.start()
+    # The archivers add this note about a second after either start.
+    before[1]["deleted"] = wait_for(lambda: cluster.api("runs/1").get("deleted"), "the note")
+    assert cluster.api("runs", before=3)["runs"] == before
 
 
 def test_a_run_whose_summary_is_megabytes_is_audited_and_listed(start_cluster):
@@ -129,6 +132,8 @@ def test_a_run_whose_summary_is_megabytes_is_audited_and_listed(start_cluster):
 
 def test_a_viewer_is_told_of_a_restore_and_carries_on(cluster):
     cluster.generate(0.5)
+    # Otherwise the copy has windows left to publish, which would pass for frames from before.
+    cluster.audited_run(1)
     cluster.stop()
     copy = cluster.directory / "copy"
     shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run"), symlinks=True)

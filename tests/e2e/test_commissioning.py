@@ -1,6 +1,7 @@
 """What a detector engineer sees of a source, and masks by bank."""
 
 import json
+import re
 
 import numpy as np
 from halvard.source import Source
@@ -40,10 +41,12 @@ def test_sources_that_are_early_late_or_miscabled_show_it(cluster):
     wait_for(timing.ledger, "timing to run")
     with connect("bank1") as early, connect("bank2") as late:
         wait_for(shown, "the offsets and the unknown ids")
-        assert "25%  bank1" in cluster.run("source", "list", "small").stdout
-        ratio = 'halvard_source_unknown_ratio{instrument="small",role="root"'
-        lines = cluster.fetch("/metrics").decode().splitlines()
-        assert any(line.startswith(ratio) and line.endswith('"bank1"} 0.25') for line in lines)
+        # Each is a survey of its own, which the root may be too slow for.
+        wait_for(lambda: "25%  bank1" in cluster.run("source", "list", "small").stdout, "the table")
+        ratio = (
+            rb'(?m)^halvard_source_unknown_ratio{instrument="small",role="root".*"bank1"} 0\.25$'
+        )
+        wait_for(lambda: re.search(ratio, cluster.fetch("/metrics")), "the metric")
 
     cluster.run("mask", "set", "small", "bank2", "17")
     assert cluster.api("state")["mask"] == [[17, 17], [10001, 18192]]

@@ -260,12 +260,16 @@ def test_a_solvent_is_flat_in_q_and_in_the_plane_within_its_errors_and_live(
 
     line, plane = (sans.curve(name, **recipe) for name in ("q", "qxy"))
     for curve in (live, line, plane):
+        # The doubts, of the rate and of both runs' transmissions, move all cells alike.
+        own, empty = (curve.values * one.exposure.monitor_doubt for one in (curve, sans.run(1)))
+        scatter = np.sqrt(curve.errors**2 - 2 * own**2 - empty**2)
         # Choosing by the errors would favour the cells that happened to count more.
-        sure = curve.errors < 0.05 * 0.1
+        sure = scatter < 0.05 * 0.1
         sure &= sans.histogram(curve.name).counts.reshape(sure.shape) > 200
-        pulls = ((curve.values - 0.05)[sure]) / curve.errors[sure]
+        misses = (curve.values - 0.05)[sure]
         assert sure.sum() > 30
-        assert (pulls.mean(), pulls.std()) == (approx(0, abs=0.6), approx(1, abs=0.35))
+        assert (misses / np.hypot(scatter, own)[sure]).mean() == approx(0, abs=0.6)
+        assert (misses / scatter[sure]).std() == approx(1, abs=0.35)
 
     sans.save_curve(tmp_path / "q.h5", "q", thickness=0.1, **recipe)
     sans.save_curve(tmp_path / "qxy.h5", "qxy", **recipe)
@@ -276,12 +280,16 @@ def test_a_solvent_is_flat_in_q_and_in_the_plane_within_its_errors_and_live(
         assert two["sasentry01/sasdata01/Qx"][7] == approx(plane.centres)
 
 
-def test_vanadium_over_the_solid_angle_is_flat_in_d_for_each_angle(start_cluster):
+@pytest.mark.parametrize("lead_in", [0.2, 0], ids=["steady", "starting"])
+def test_vanadium_over_the_solid_angle_is_flat_in_d_for_each_angle(start_cluster, lead_in):
     cluster = start_cluster(text=(ROOT / "examples/diffractometer.toml").read_text())
-    cluster.generate(2, "--sample", "vanadium", rate="2M")
+    cluster.generate(2, "--sample", "vanadium", "--lead-in", lead_in, rate="2M")
     instrument = halvard.connect("diffractometer", cluster.client_file, patience=PATIENCE)
     instrument.wait_for_run(1, PATIENCE)
     curve = instrument.curve("angle_and_d", incident="monitor", scale=1e-3, columns=25, rows=6)
-    sure = (curve.errors > 0) & (curve.errors < 0.02 * 0.02)
+    # A beam that starts with the run leaves out up to 3 of its 120 pulses' neutrons.
+    doubt = instrument.run(1).exposure.monitor_doubt
+    assert doubt == approx(0 if lead_in else 3 / 117, abs=0.01)
+    sure = (curve.errors > 0) & (curve.errors < 0.02 * np.hypot(0.02, 0 if lead_in else doubt))
     assert sure.sum() > 20
     assert np.abs((curve.values - 0.02)[sure] / curve.errors[sure]).max() < 4.5

@@ -45,6 +45,7 @@ def spread(network, start_cluster):
     cluster = start_cluster(text=text, up=False)
     halvard("init", cluster.config)
     with network.running(cluster, HOSTS, WEBS[0]), network.inside(CLIENTS):
+        cluster.roll_call()
         cluster.process("root", state="leader")
         yield cluster
 

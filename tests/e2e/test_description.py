@@ -188,7 +188,10 @@ def test_calibrating_moving_and_adding_a_sensor_while_processes_fail(start_clust
 def test_a_wrong_change_is_refused_with_its_cause_and_changes_nothing(cluster):
     small = halvard.connect("small", cluster.client_file)
     for parts, cause in [
-        ({"place/bank3": {"distance": 1}}, "there is no bank 'bank3', and none can be added"),
+        (
+            {"place/bank3": {"distance": 1}},
+            "there is no bank 'bank3', and only the facility file adds",
+        ),
         ({"palce/bank1": {}}, "did you mean 'place'"),
         ({"place/bank1": {"distance": -1}}, "'distance' must be from"),
         ({"place/bank1": {"distance": 2}}, "d_spacing needs the DIFC of bank 'bank1'"),

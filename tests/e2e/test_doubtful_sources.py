@@ -1,5 +1,6 @@
 """What the cluster cannot yet tell of a source."""
 
+import re
 import time
 
 import halvard
@@ -114,9 +115,19 @@ def test_a_run_says_that_its_times_of_flight_contradict_the_description(start_cl
     text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nlongest_flight_time_ms = 33")
     stepped = Stepped(start_cluster(text=text))
     request.addfinalizer(stepped.close)
-    for _ in range(250):
-        stepped.play(1)
-    (omission,) = stepped.count(12).omissions
+
+    def writer():
+        return re.search(r"x/a: \w+, writer (\d+)", stepped.cluster.run("log", "list").stdout)[1]
+
+    def run_at_one_ingest():
+        # An ingest judges only the batches that it has had since the source came to it.
+        before = writer()
+        for _ in range(250):
+            stepped.play(1)
+        run = stepped.count(12)
+        return (run.omissions or writer() == before) and run
+
+    (omission,) = wait_for(run_at_one_ingest, "a run without a change of ingest").omissions
     assert (omission["source"], "lack whole periods" in omission["latest"]) == ("a", True)
 
     for _ in range(12):

@@ -85,6 +85,7 @@ def test_a_host_that_starts_beside_others_changes_no_description(loopback_hosts)
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe([9], fronts=[9, 4])
     hosts.start_all(4)
+    cluster.roll_call()
     own = cluster.directory / "host4.toml"
 
     def restart_with_the_file():

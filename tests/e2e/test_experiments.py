@@ -1,4 +1,4 @@
-"""Each example's script finds the numbers that docs/generator.md gives its samples."""
+"""Each example's script finds the numbers that docs/reference/generator.md gives its samples."""
 
 import subprocess
 import sys

@@ -211,7 +211,9 @@ def test_a_preset_of_counts_leaves_out_masked_events(beam):
     beam.declare(range(60))
     wait_for(lambda: beam.cluster.api(f"runs/{run}")["exposure"]["events"] == 1200, "the counts")
     beam.problems()
-    beam.declare(range(60, 120))
+    # A root that saw only some of these would stop the run at an earlier window.
+    with beam.cluster.paused(*beam.cluster.status("root")):
+        beam.declare(range(60, 120))
 
     assert beam.record(run)["exposure"]["counts"] == 1200
 
@@ -234,8 +236,10 @@ def test_what_reaches_no_histogram_shows_in_the_record_and_in_status(beam):
     assert (ours["events"], ours["late"], ours["left_out"]) == (1200, 10, 507)
     assert record["omissions"] == [{"source": "bank1", "count": 1, "latest": "a <damaged> message"}]
     assert beam.cluster.bins("image", f"run:{run}")[0].sum() == 1200
-    for words in ("bank2 have unknown pixel ids", "10 events of bank1", "507 events", "<damaged>"):
-        assert words in beam.problems()
+    told = ("bank2 have unknown pixel ids", "10 events of bank1", "507 events", "<damaged>")
+    assert [words for words in told if words not in beam.problems()] == []
+    with beam.cluster.paused(beam.cluster.process("root", state="leader")):
+        wait_for(lambda: all(words in beam.problems() for words in told), "the other root to tell")
 
 
 def test_an_invalid_reading_is_no_value(beam):

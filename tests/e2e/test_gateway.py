@@ -26,19 +26,24 @@ STOP_NO_RUN = json.dumps({"command": "stop_run", "run": 999})
 def playing(start_shared_cluster):
     cluster = start_shared_cluster()
     cluster.generator = cluster.start_generator(3600)
-    wait_for(lambda: len(cluster.api("frames", last=10)["frames"]) == 10, "frames")
+    wait_for(lambda: sum(frame["complete"] for frame in cluster.frames()) >= 10, "frames")
     return cluster
 
 
 def ask(cluster, path, body=None, token=None, **headers):
-    """The status, the text and the headers of gateway 1's answer."""
+    """The status, the text and the headers of gateway 1's first answer that is not "try again"."""
     if token:
         headers["Authorization"] = f"Bearer {token}"
     address = cluster.client["gateways"][1].removeprefix("http://")
-    with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE)) as connection:
-        connection.request("GET" if body is None else "POST", path, body, headers)
-        answer = connection.getresponse()
-        return answer.status, answer.read().decode(errors="replace"), answer.headers
+
+    def attempt():
+        with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE)) as link:
+            link.request("GET" if body is None else "POST", path, body, headers)
+            answer = link.getresponse()
+            text = answer.read().decode(errors="replace")
+            return answer.status != 503 and (answer.status, text, answer.headers)
+
+    return wait_for(attempt, f"an answer to {path[:100]}")
 
 
 def create_token(cluster, name, *rights):
@@ -100,7 +105,7 @@ def test_a_restarted_gateway_resumes_from_any_frame_and_shows_no_lower_count(pla
 
 
 def test_watch_repeats_and_skips_nothing_while_gateways_fail(playing):
-    watch = playing.watch()
+    watch = playing.spawn("watch", "small", "--json")
 
     def more_frames():
         seen = len(watch.lines)
@@ -125,7 +130,10 @@ def test_a_region_counts_its_pixels_in_each_window(playing):
 
     async def watch():
         async with viewer(playing, [{"histogram": "image", "region": shape}]) as socket:
-            return (await take(socket, "picture", 6))[-1]
+            picture = (await take(socket, "picture", 6))[-1]
+            while not any(window["complete"] for window in picture["windows"]):
+                (picture,) = await take(socket, "picture")
+            return picture
 
     picture = asyncio.run(watch())
     complete = [window for window in picture["windows"] if window["complete"]]
@@ -281,11 +289,20 @@ def test_health_and_metrics_name_a_paused_worker(playing):
 
 
 def test_viewers_are_told_why_frames_stall(playing):
+    # This takes a while, and whatever states came meanwhile would pass for answers to the pause.
+    logs = playing.status("log")[:2]
+
+    def explains(state):
+        # A survey that the third was too slow for rightly names it too, until the next one.
+        return state["problems"] and "log-0, log-1 and log-2" not in state["problems"][0]
+
     async def watch():
         async with viewer(playing) as socket:
             await take(socket, "frame")
-            with playing.paused(*playing.status("log")[:2]):
-                while not (state := (await take(socket, "state"))[0])["problems"]:
+            while not (state := (await take(socket, "state"))[0])["live"] or state["problems"]:
+                pass
+            with playing.paused(*logs):
+                while not explains(state := (await take(socket, "state"))[0]):
                     pass
             await take(socket, "frame")
             return state

@@ -96,12 +96,13 @@ def test_nothing_is_lost_when_ingests_are_paused_and_killed(cluster):
 
 
 def test_it_says_when_it_has_fallen_behind_and_catches_up(cluster):
-    generator = cluster.start_generator(3)
+    generator = cluster.start_generator(600)
     wait_for(generator.ledger, "a pulse")
-    generator.process.send_signal(signal.SIGSTOP)
-    time.sleep(1)
-    generator.process.send_signal(signal.SIGCONT)
-    generator.wait()
+    with cluster.paused({"pid": generator.pid}):
+        time.sleep(1)
+    woken_ns = time.time_ns()
+    wait_for(lambda: generator.ledger()[-1]["time_ns"] > woken_ns + 2e9, "it to catch up")
+    assert generator.stop() == 0
     assert "fell behind real time" in generator.errors()
     assert_run_is(cluster, 1, generator.ledger())
 

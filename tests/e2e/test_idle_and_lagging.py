@@ -76,7 +76,7 @@ def test_viewers_outlast_an_idle_beam_and_a_new_one_gets_a_whole_picture_at_once
     watch = cluster.watch("--after=0")
     first = cluster.generate(1)
     cluster.audited_run(1)
-    totals, _ = cluster.bins("image", "run:1")
+    totals, _ = cluster.bins("image", "run:1", gateway=1)
 
     async def first_picture():
         async with viewer(cluster, [RUN_IMAGE]) as socket:

@@ -47,6 +47,8 @@ def test_the_debian_package_holds_a_working_copy(start_cluster, tmp_path):
     assert (prefix / "lib/systemd/system/halvard.service").is_file()
     assert (prefix / "lib/systemd/system/halvard-bridge@.service").is_file()
     assert (prefix / "share/bash-completion/completions/halvard").is_file()
+    for page in ("README.md", "CHANGELOG.md", "docs/operator.md"):
+        assert (prefix / "share/doc/halvard" / page).is_file()
     runs_the_main_job(start_cluster, prefix)
 
 

@@ -1,12 +1,14 @@
 """Orders given mid-run, while processes die, against numpy's count of the events as sent."""
 
 import json
+import re
 import signal
 
 import halvard
 import numpy as np
 import pytest
 from harness import wait_for
+from harness.by_hand import EVENTS_PER_PULSE, ByHand
 
 EVENT = np.dtype(
     [("pulse", "<u8"), ("source", "<u4"), ("veto", "<u4"), ("pixel", "<u4"), ("tof_ns", "<i4")]
@@ -93,6 +95,7 @@ def test_a_silent_source_is_named_and_can_be_overridden(cluster):
     silent = halvard.Source("small", "bank2", cluster=cluster.client_file, program=cluster.program)
     published(cluster, order(cluster, "run", "start")["at"])
     silent.close()
+    wait_for(lambda: "bank2" in str(cluster.api("state")["problems"]), "timing to leave it behind")
 
     stopping = cluster.spawn("run", "stop", cluster.name)
     wait_for(lambda: "halvard source close small bank2" in stopping.errors(), "the offer")
@@ -100,6 +103,24 @@ def test_a_silent_source_is_named_and_can_be_overridden(cluster):
     cluster.run("source", "close", cluster.name, "bank2")
     stopping.wait()
     assert cluster.api("runs/1")["state"] == "finished"
+
+
+def test_nobody_is_told_to_close_a_source_while_its_log_nodes_are_down(start_cluster):
+    cluster = start_cluster(edit={"[[instrument]]": "[cluster]\nlogs = 9\n[[instrument]]"})
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        beam.small.start_run()
+        beam.play(6)
+        # At first, these are two of the bank's three. The streams that are written move away.
+        with cluster.paused(*(cluster.process(name=name) for name in ("log-1", "log-2"))):
+            beam.declare(beam.pulse, beam.pulse + 6)
+            stopping = cluster.spawn("run", "stop", "small")
+            wait_for(lambda: "Source bank1" in stopping.errors(), "the advice")
+            assert re.search("bank1 .* log nodes .*log-1, log-2", stopping.errors())
+            assert "source close" not in stopping.errors()
+        beam.count(beam.pulse, beam.pulse + 6)
+        stopping.wait()
+    assert cluster.audited_run(1)["exposure"]["events"] == 12 * EVENTS_PER_PULSE
 
 
 def test_a_repeated_command_takes_effect_once(cluster):

@@ -2,11 +2,13 @@
 
 import contextlib
 import signal
+import statistics
 import time
 
 import psutil
 import pytest
 from harness import wait_for
+from harness.history import FRAME_LIMIT_S
 
 ROLES = ["ingest", "log", "worker", "node", "merger", "root", "gateway", "archiver", "etcd"]
 
@@ -27,10 +29,25 @@ def test_processes_crawl(experiment):
 
 @pytest.mark.parametrize("role", ["worker", "node"])
 def test_frames_keep_coming_during_a_pause(experiment, role):
-    fault = experiment.strike(role, "pause", seconds=2)
-    start = fault["time_ns"]
-    during = [f for f in experiment.frames() if start < f["received_ns"] < start + 2e9]
-    assert len({frame["first_pulse"] for frame in during}) >= 17
+    cluster, schedule = experiment.cluster, experiment.schedule
+    victim = cluster.process(role)
+    its_workers = [{"pid": one.pid} for one in psutil.Process(victim["pid"]).children()]
+
+    def wait_s(frame):
+        return (frame["received_ns"] - schedule.time_ns(frame["last_pulse"] + 1)) / 1e9
+
+    def is_in_time(frame):
+        return frame["complete"] and frame["first_pulse"] >= end and wait_s(frame) < FRAME_LIMIT_S
+
+    with experiment.fault(), cluster.paused(victim, *its_workers):
+        begin = schedule.under_way()
+        end = begin + 120
+        wait_for(lambda: any(map(is_in_time, experiment.frames())), "a whole frame in time")
+    firsts = {frame["first_pulse"]: frame for frame in reversed(experiment.frames())}
+    waits = [wait_s(frame) for pulse, frame in firsts.items() if begin <= pulse < end]
+    assert len(waits) == 20
+    # The tail depends on what else the machine is doing, so the simulated cluster checks that.
+    assert statistics.median(waits) < FRAME_LIMIT_S
     experiment.finish()
 
 
@@ -99,7 +116,7 @@ def test_a_worker_in_a_crash_loop_backs_off_and_its_shares_move(experiment):
     with experiment.fault():
         # The pauses double from 25 ms, and the eleventh life starts after the longest, of 2 s.
         wait_for(lambda: crash() or len(deaths) >= 11, "eleven deaths")
-        assert "times in a row" in cluster.run("status").stdout
+        wait_for(lambda: crash() or "times in a row" in cluster.run("status").stdout, "the report")
         wait_for(lambda: crash() or shares_kept_by_others() > before, "its shares to be adopted")
         experiment.play()
         experiment.wait_for_replacements([worker])
@@ -140,10 +157,10 @@ def test_everything_is_killed_at_once(experiment):
 
 def test_a_redeploy_replaces_every_worker_mid_run(experiment):
     cluster = experiment.cluster
-    before = cluster.status("worker")
+    before = cluster.roll_call(roles=["worker"])
     with experiment.fault():
         cluster.run("redeploy", cluster.name)
-    after = cluster.status("worker")
+    after = cluster.roll_call(roles=["worker"])
     assert len(after) == len(before)
     assert not {worker["pid"] for worker in before} & {worker["pid"] for worker in after}
     experiment.finish()
@@ -164,7 +181,7 @@ def test_without_two_log_nodes_nothing_is_acknowledged(experiment):
 
 def test_frames_go_on_without_etcd(experiment):
     cluster = experiment.cluster
-    with experiment.fault(), cluster.paused(*cluster.status("etcd")):
+    with experiment.fault(), cluster.without_etcd():
         experiment.play(seconds=3)
         # Nor does a worker's restart need it.
         worker = cluster.process("worker")

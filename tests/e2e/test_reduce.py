@@ -5,6 +5,7 @@ import csv
 import json
 import signal
 
+import h5py
 import halvard
 import numpy as np
 import pytest
@@ -116,6 +117,27 @@ def test_a_filter_gives_each_pulse_and_its_charge_to_one_side(recorded):
         assert (exposure.pulses, exposure.charge_uah) == (pulses, charge)
         assert (exposure.seconds, exposure.monitors["m"]) == (pulses / 60, 3 * charge)
     assert {"low", "high", "early", "both"} <= set(recorded.recounted())
+
+
+def test_an_export_has_the_runs_reductions_with_their_own_charge(recorded, tmp_path):
+    x = recorded.x
+    filtered = x.reduce("filtered", TOF, run=1, where={"field": (10, None)})
+    sliced = x.reduce("sliced", halvard.Axis("sensor", 5, 15, 2, sensor="field"), run=1)
+    recorded.cluster.run("export", "x", "--run", 1, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as root:
+        own = root["entry/reductions/filtered"]
+        assert own["filtered_histogram/counts"][()].tolist() == filtered.counts[0].tolist()
+        assert own["filtered_histogram/proton_charge"][()] == 27
+        assert own["sources/m/saved"][()] - own["sources/m/vetoed"][()] == 3 * 27
+        assert b"field" in own["options"][()]
+        own = root["entry/reductions/sliced"]
+        assert own["sliced_histogram/counts"][()].tolist() == sliced.counts[0].tolist()
+        assert own["slice_exposures/sliced_histogram/a/proton_charge"][()].tolist() == [63, 27]
+
+
+def test_a_misspelt_histogram_of_a_run_is_told_the_right_name(recorded):
+    with pytest.raises(halvard.HalvardError, match="no histogram 'imgae'; did you mean 'image'"):
+        recorded.x.histogram("imgae", run=1)
 
 
 def test_under_a_trial_band_an_event_is_filtered_by_the_pulse_that_made_it(recorded):

@@ -200,13 +200,23 @@ def test_maps_and_csv_files_keep_each_axis_apart(stormy):
     layer = [int(row["counts"]) for row in table("--map", "--layer", 1)]
     assert layer == spin[:, 1].sum(axis=0).ravel().tolist()
 
-    focus = stormy.view.histogram("focus", run=1)
-    assert np.allclose(focus.normalised(), focus.counts / stormy.record["exposure"]["charge_uah"])
-    good = [its[1] for pulse, its in stormy.pulses.items() if 621 <= pulse < 791 and not its[0]]
-    by_period = stormy.view.histogram("spin", run=1)
-    assert np.allclose(by_period.normalised(), spin / np.bincount(good)[:, None, None])
-    beam = stormy.view.histogram("beam", run=1)
-    assert beam.slices.monitors["m"].tolist() == stormy.expected.counts["beam"].sum(0).tolist()
+    # Half the pulses go out of use at pulse 700, so only those before have one rate.
+    with pytest.raises(halvard.HalvardError, match="the band or a detector's distance changed"):
+        stormy.view.histogram("focus", run=1).normalised()
+    focus, by_period, beam = (
+        stormy.view.histogram(name, pulses=(621, 699)) for name in ("focus", "spin", "beam")
+    )
+    good = [its[1] for pulse, its in stormy.pulses.items() if 621 <= pulse < 700 and not its[0]]
+    assert np.allclose(focus.normalised(), focus.counts / len(good))
+    assert np.allclose(by_period.normalised(), by_period.counts / np.bincount(good)[:, None, None])
+    # Too much doubt leaves the second period no divisor. The export has both periods' counts.
+    assert beam.slices.monitor_doubt[0] < 0.1 < beam.slices.monitor_doubt[1]
+    expected = Reduction(stormy.pulses, stormy.tables)
+    for batch in stormy.sent:
+        if batch[2] < 700:
+            expected.add(*batch)
+    first = expected.counts["beam"][:, 0].sum()
+    np.testing.assert_array_equal(beam.slices.monitors["m"], [first, np.nan])
 
 
 def test_an_export_keeps_apart_the_events_that_a_bad_pulse_made(stormy, tmp_path):
@@ -215,6 +225,8 @@ def test_an_export_keeps_apart_the_events_that_a_bad_pulse_made(stormy, tmp_path
         entry = root["entry"]
         for name, counts in stormy.expected.counts.items():
             assert entry[f"{name}_histogram/counts"][()].tolist() == counts.tolist()
+        monitor = entry["slice_exposures/beam_histogram/m/counts"][()]
+        assert monitor.tolist() == stormy.expected.counts["beam"].sum(0).tolist()
         assert list(entry["spin_histogram"].attrs["axes"]) == [
             "group",
             "period",
@@ -237,8 +249,9 @@ def test_an_export_keeps_apart_the_events_that_a_bad_pulse_made(stormy, tmp_path
             start, stride, phase = (
                 stretch[key][()] for key in ("wavelength_start", "pulse_stride", "pulse_phase")
             )
+            end = stretch["wavelength_end"][()] if "wavelength_end" in stretch else np.nan
             flights.append(
-                RULE["unwrap"](stamps[its], times[its], 47, 60, start, np.nan, stride, phase)[1]
+                RULE["unwrap"](stamps[its], times[its], 47, 60, start, end, stride, phase)[1]
             )
     edges = edges_of({"quantity": "tof", "range": [20000, 60000], "bins": 400})
     assert (

@@ -154,6 +154,40 @@ def test_archives_of_a_shorter_history_do_not_pass_for_the_clusters(start_cluste
     assert "of another history" in refusal.stderr
 
 
+def test_a_copy_with_another_historys_pieces_is_passed_over(cluster, tmp_path):
+    """As in an archive that has set its sources' streams aside, but not yet their stripes."""
+    copy, undone = cluster.directory / "copy", cluster.directory / "undone"
+
+    def finish(seed):
+        ledger = cluster.start().generate(0.3, run=False, rate="1M", seed=seed)
+        cluster.run("run", "stop", "small")
+        mounts = [word for one in cluster.data.glob("archiver-?") for word in ("--archive", one)]
+        cluster.run(*RECOUNT, 1, *mounts)
+        cluster.stop()
+        return ledger, mounts
+
+    cluster.run("run", "start", "small")
+    before = cluster.generate(0.3, run=False, rate="1M")
+    cluster.stop()
+    shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run"))
+    finish(seed=2)
+    stripe = Path("streams/small/bank1/stripe-00")
+    shutil.copytree(
+        next(cluster.data.glob(f"archiver-?/{stripe}/*.entries")).parent, undone / stripe
+    )
+    shutil.rmtree(cluster.data)
+    copy.rename(cluster.data)
+    after, mounts = finish(seed=3)
+    shutil.copytree(
+        mounts[1], undone, ignore=shutil.ignore_patterns("stripe-*"), dirs_exist_ok=True
+    )
+
+    events, options = sum(one["events"] for one in before + after), ("--archive", undone, *mounts)
+    assert f"recounted {events} " in cluster.run(*RECOUNT, 1, *options).stdout
+    export = cluster.run("export", "small", "--run", 1, "--output", tmp_path / "1.nxs", *options)
+    assert f"{events} events" in export.stdout
+
+
 def test_a_backup_that_lacks_the_mark_of_a_finished_run_still_gives_it(cluster):
     cluster.check_run(1, cluster.generate(0.3))
     backup = cluster.directory / "backup"
@@ -279,13 +313,17 @@ def test_a_backup_that_listed_its_files_before_a_deletion_has_the_other_runs(clu
         cluster.generate(0.3)
         cluster.audited_run(run)
     cluster.run(*RECOUNT, 2, "--archive", archive)
-    files = [file for file in archive.rglob("*") if file.is_file()]
-    sizes = {file: file.stat().st_size for file in files}
+    with cluster.paused(cluster.process(name=archive.name)):
+        files = {file: file.stat().st_size for file in archive.rglob("*") if file.is_file()}
+
+    def is_replaced(file):
+        try:
+            return file.stat().st_size < files[file]
+        except FileNotFoundError:
+            return True
+
     cluster.run("archive", "delete", "small", "--run", 2, "--yes")
-    wait_for(
-        lambda: any(not file.exists() or file.stat().st_size < sizes[file] for file in files),
-        "a chunk to be replaced",
-    )
+    wait_for(lambda: any(map(is_replaced, files)), "a chunk to be replaced")
     cluster.run(*RECOUNT, 1, "--archive", archive)
     cluster.stop()
     for file in filter(Path.exists, files):

@@ -31,9 +31,9 @@ def change(cluster, old, new):
     cluster.run("reload")
 
 
-def archived_bytes(cluster):
-    reports = cluster.status("archiver", metrics=True)
-    return sum(one["metrics"].get("archive_events_bytes/small", 0) for one in reports)
+def archived_bytes(cluster, metric="archive_events_bytes/small"):
+    reports = cluster.roll_call("--metrics", roles=["archiver"])
+    return sum(one["metrics"].get(metric, 0) for one in reports)
 
 
 def test_a_run_expires_only_while_its_file_is_whole(start_cluster, tmp_path):
@@ -70,8 +70,9 @@ def test_events_outside_runs_expire_and_a_run_without_a_file_stays(start_cluster
     cluster.generate(2, rate="2M", run=False)
     ledger = cluster.generate(0.5)
     cluster.generate(2, rate="2M", run=False)
-    wait_for(lambda: archived_bytes(cluster) > 10e6, "the archive to have the last ones")
-    wait_for(lambda: archived_bytes(cluster) < 5e6, "them to expire")
+    written = "archive_written_bytes_total"
+    wait_for(lambda: archived_bytes(cluster, written) > 35e6, "the archive to take the last ones")
+    wait_for(lambda: 0 < archived_bytes(cluster) < 5e6, "them to expire")
     cluster.check_run(1, ledger)
     assert not is_deleted(cluster, 1)
 
@@ -114,6 +115,8 @@ def test_the_oldest_runs_go_early_for_room(start_cluster, tmp_path):
     cluster = with_rule(start_cluster, tmp_path, keys)
     for run in range(1, 6):
         ledger = cluster.generate(1, rate="2M", seed=run)
+        # Files are written side by side, and a run that has none yet is passed over.
+        wait_for(lambda run=run: cluster.api(f"runs/{run}").get("export"), "its file")
     wait_for(lambda: is_deleted(cluster, 2) and archived_bytes(cluster) < 40e6, "room")
     deleted = [is_deleted(cluster, run) for run in range(1, 6)]
     assert deleted == sorted(deleted, reverse=True)

@@ -49,6 +49,28 @@ def test_paused_pulses_are_saved_and_count_towards_nothing(cluster):
     cluster.run("recount", "small", "--run", run)
 
 
+@pytest.mark.parametrize("by", ["veto", "pause"])
+def test_a_sensors_mean_leaves_out_the_pulses_that_do_not_count(cluster, by):
+    """Of 100 pulses it reads 5 from before the run, and 10 in those from 40 to 69."""
+    with ByHand(cluster, "sample") as beam:
+        small, sample = beam.small, beam.sources["sample"]
+        small.start_run(at=606)
+        for pulse, value in (600, 5), (646, 10), (676, 5):
+            sample.send_reading("temperature", value, pulse=pulse)
+        for pulse in range(600, 714):
+            if by == "pause" and pulse in (642, 672):
+                beam.timing.flush(PATIENCE)
+                (small.pause if pulse == 642 else small.resume)(at=pulse + 4)
+            if pulse == 702:
+                cluster.run("run", "stop", "small", "--at", 706, "--no-wait")
+            beam.timing.send_pulse(pulse, None, 1, int(by == "veto" and 646 <= pulse < 676))
+        beam.count(600, 714)
+        sample.close_through(713)
+        record = small.wait_for_run(1, PATIENCE)
+    assert (record.exposure.pulses, record.exposure.good_pulses) == (100, 70)
+    assert record.sensors == {"temperature": halvard.SensorSummary(5, 5, 5, "K", 0, False)}
+
+
 def test_a_gate_follows_its_sensor_and_names_what_it_let_through(cluster):
     with ByHand(cluster, "sample") as beam:
         small, sample = beam.small, beam.sources["sample"]

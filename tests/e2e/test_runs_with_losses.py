@@ -63,7 +63,8 @@ def test_a_run_under_a_table_that_has_lost_a_later_section_is_named(start_cluste
                     found.append(file)
         return found
 
-    archived = "archiver-*/streams/x/timing/*.entries"
+    # An archiver copies so large an entry, or takes the log's file over.
+    archived = "archiver-*/streams/x/timing/*"
     wait_for(lambda: len(holders(archived)) == 2 and not holders("log-*/**/*"), "the log to trim")
     generator.stop()
     for file in holders(archived):

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import re
 import shutil
 import signal
 import time
@@ -12,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import halvard
 import pytest
 from harness import wait_for
-from harness.archived import data_files, largest_of_each
+from harness.archived import data_files, largest_of_each, middle_of, stretches_of
 from harness.open_bugs import expect, open_bug
 
 
@@ -53,6 +52,16 @@ def trimmed(cluster):
     parts = [part for one in logs for part in one["parts"]]
     busy = [part for part in parts if "bank" in part["name"] or "frames" in part["name"]]
     return min((part["metrics"]["log_archived_entries"] for part in busy), default=0)
+
+
+def play_until_trimmed(cluster):
+    """How many frames a given time lets the log give up depends on where its checkpoints fall."""
+    cluster.generate(3, run=False)
+
+    def play_on():
+        cluster.generate(0.5, run=False)
+
+    wait_for(lambda: trimmed(cluster) > 20 or play_on(), "the log to trim the run")
 
 
 def test_every_disk_is_lost_in_turn_under_load(start_cluster, tmp_path):
@@ -96,15 +105,42 @@ def check(cluster):
     return cluster.run("archive", "check", "small", check=False)
 
 
+def test_damage_that_a_log_node_finds_in_a_shared_file_is_repaired_in_the_archive(cluster):
+    cluster.generate(2, rate="2M")
+    cluster.audited_run(1)
+    wait_for(lambda: check(cluster).returncode == 0, "two copies")
+    # A shared file also has pieces that the archiver wrote itself, if their sync was late.
+    taken = cluster.data.glob("archiver-*/streams/small/*/stripe-*/*.pieces")
+    chunks = [one.with_suffix(".entries") for one in taken if one.stat().st_nlink > 1]
+    shared = [[one for one in stretches_of(chunk) if one.file != chunk] for chunk in chunks]
+    bodies = max(shared, key=len)
+    body = bodies[len(bodies) // 2]
+    (file,) = filter(body.file.samefile, cluster.data.glob("log-*/*-stripe.journal"))
+    log = cluster.process(name=file.parent.name)
+    name, note = log["name"].replace("log", "archiver"), file.parent / "damaged" / file.name
+    with cluster.paused(cluster.process(name=name)):
+        with cluster.paused({"pid": cluster.up.pid}):
+            cluster.signal(log, signal.SIGKILL)
+            cluster.wait_for_death(log)
+            body.damage()
+            file.with_name(file.name.replace("-stripe.journal", ".table")).unlink(missing_ok=True)
+        wait_for(note.exists, "the log node to find it")
+    wait_for(lambda: not note.exists(), "the archiver to read the file")
+    metrics = wait_for(lambda: cluster.status(name=name, metrics=True)[0].get("metrics"), name)
+    assert metrics["archive_damaged_total"] > 0
+    cluster.wait_for_health()
+    assert check(cluster).returncode == 0
+
+
 def test_a_damaged_stripe_is_found_and_copied_again(start_cluster):
     cluster = quick(start_cluster)
     ledger = cluster.generate(1, rate="1M")
-    cluster.generate(3, run=False)
-    wait_for(lambda: trimmed(cluster) > 20 and check(cluster).returncode == 0, "two copies")
+    play_until_trimmed(cluster)
+    wait_for(lambda: check(cluster).returncode == 0, "two copies")
     archives = sorted(cluster.data.glob("archiver-*"))
     first, second = largest_of_each(archives, "small/bank1/stripe-01")
     with first.open("r+b") as chunk:
-        chunk.seek(first.stat().st_size // 2)
+        chunk.seek(middle_of(first))
         chunk.write(b"\xff" * 8192)
 
     def repaired():
@@ -125,8 +161,7 @@ def test_a_damaged_stripe_is_found_and_copied_again(start_cluster):
 def test_the_loss_of_every_copy_is_named_and_the_instrument_carries_on(start_cluster, stream):
     cluster = quick(start_cluster)
     cluster.generate(1, rate="1M")
-    cluster.generate(3, run=False)
-    wait_for(lambda: trimmed(cluster) > 20, "the log to trim the run")
+    play_until_trimmed(cluster)
     for chunk in chunks_of(cluster, stream):
         chunk.unlink()
     later = cluster.generate(1)
@@ -258,10 +293,11 @@ def test_uncounted_timing_that_loses_every_copy_is_written_off(start_cluster):
 
 def test_saving_goes_on_without_etcd(start_cluster):
     cluster = quick(start_cluster, log_limit_gb=0.03)
-    generator = cluster.start_generator(6, rate="4M", run=False)
+    generator = cluster.start_generator(3600, rate="4M", run=False)
     wait_for(lambda: len(generator.ledger()) > 30, "some pulses")
-    with cluster.paused(*cluster.status("etcd")):
-        wait_for(lambda: len(generator.ledger()) == 360, "twice as much as the log holds")
+    with cluster.without_etcd():
+        goal = len(generator.ledger()) + 330
+        wait_for(lambda: len(generator.ledger()) >= goal, "twice as much as the log holds")
 
 
 def test_the_run_that_fills_every_disk_is_stopped_and_deleted_and_loses_no_event(start_cluster):
@@ -335,10 +371,41 @@ def test_an_archive_that_is_newer_than_a_restored_cluster_is_set_aside(cluster):
         wait_for(lambda aside=aside: list(cluster.data.glob(aside)), f"{stream} to be set aside")
 
 
-def lose_timing(cluster, **options):
+@contextlib.contextmanager
+def archivers_paused_in_a_beam(cluster):
+    """The log is left with room, the settings and the last windows. It gives the last pulse.
+
+    With the archivers at work, it would give those up a second or two after the beam's end.
+    """
+    before = cluster.api("ticket")["ticket"]
+    generator = cluster.start_generator(3600, run=False)
+    wait_for(
+        lambda: entries_trimmed(cluster, "timing") > before and len(generator.ledger()) > 60,
+        "the log to trim all that came before",
+    )
+    with cluster.paused(*cluster.status("archiver")):
+        played = len(generator.ledger())
+        wait_for(lambda: len(generator.ledger()) > played + 60, "another barrier")
+        assert generator.stop() == 0
+        yield generator.ledger()[-1]["pulse"]
+
+
+@contextlib.contextmanager
+def log_turned_over(cluster):
+    """The same, after more than the log holds has been played and counted."""
     cluster.generate(8, run=False, rate="2M")
     wait_for(lambda: trimmed(cluster) > 20, "the log to trim")
-    write_timing_off(cluster, **options)
+    with archivers_paused_in_a_beam(cluster) as last:
+        wait_for(
+            lambda: any(one["complete"] and one["last_pulse"] >= last for one in cluster.frames()),
+            "the last window",
+        )
+        yield
+
+
+def lose_timing(cluster, **options):
+    with log_turned_over(cluster):
+        write_timing_off(cluster, **options)
 
 
 def entries_trimmed(cluster, stream):
@@ -405,12 +472,55 @@ def test_a_run_finishes_once_a_lost_calibration_is_written_off(start_cluster):
     cluster.check_run(3, cluster.generate(0.5))
 
 
+def test_one_write_off_covers_uncounted_timing_and_the_calibration_after_it(start_cluster):
+    cluster = quick(start_cluster)
+    pixels = range(1, 128 * 64 + 1)
+    halvard.connect("small", cluster.client_file).load_calibration(pixels, [4321.0] * len(pixels))
+    with cluster.paused(*cluster.status("root")):
+        cluster.generate(0.5, run=False)
+        with archivers_paused_in_a_beam(cluster):
+            cluster.generate(0.5)
+            write_timing_off(cluster, also_kill=["worker", "node", "merger", "root"])
+    assert "bank1" in {lost["source"] for lost in cluster.audited_run(1)["lost"]}
+
+
 LARGE_BANK = range(10001, 10001 + 1024 * 512)
 LARGE_DIFC = [4000 + pixel % 99_991 / 997 for pixel in LARGE_BANK]
+SECTIONS = 4
 
 
-def damage_a_large_calibration(start_cluster, places_in):
-    """Other entries come between its sections. Both copies are damaged at `places_in(chunk)`."""
+def is_section(stretch):
+    return stretch.length > 2**19
+
+
+def copies_of_table(cluster, count):
+    """Of each archive with `count` tables, the last one's sections and the records between them."""
+    copies = []
+    for stream in cluster.data.glob("archiver-*/streams/small/timing"):
+        records = [one for chunk in sorted(stream.glob("*.entries")) for one in stretches_of(chunk)]
+        sections = [index for index, one in enumerate(records) if is_section(one)]
+        if len(sections) == count * SECTIONS:
+            copies.append(records[sections[-SECTIONS] : sections[-1] + 1])
+    return copies
+
+
+def load_among_tickets(cluster, small):
+    """Loads tables until a ticket has come between one's sections, and returns how many."""
+    for count in range(1, 6):
+        difc = [LARGE_DIFC[0] + count - 1, *LARGE_DIFC[1:]]
+        with ThreadPoolExecutor() as pool:
+            loading = pool.submit(small.load_calibration, LARGE_BANK, difc)
+            while not loading.done():
+                cluster.api("ticket")
+            loading.result()
+        copies = wait_for(lambda count=count: copies_of_table(cluster, count), "an archive of it")
+        if len(copies[0]) > SECTIONS:
+            return count
+    raise AssertionError("no ticket came between the sections")
+
+
+def damage_a_large_calibration(start_cluster, choose):
+    """Other entries come between its sections. In both copies, `choose` picks what is damaged."""
     edit = {
         "[[instrument]]": "[cluster]\nlog_limit_gb = 0.06\n[[instrument]]",
         "pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30",
@@ -419,39 +529,27 @@ def damage_a_large_calibration(start_cluster, places_in):
     }
     cluster = start_cluster("small", edit=edit)
     small = halvard.connect("small", cluster.client_file)
-    with ThreadPoolExecutor() as pool:
-        loading = pool.submit(small.load_calibration, LARGE_BANK, LARGE_DIFC)
-        while not loading.done():
-            cluster.api("ticket")
-        loading.result()
-    loaded = cluster.api("ticket")["ticket"]
-    cluster.generate(8, run=False, rate="2M")
-    wait_for(lambda: entries_trimmed(cluster, "timing") > loaded, "the log to trim the table")
+    tables = load_among_tickets(cluster, small)
 
     victims = [
         one for role in ("archiver", "worker", "node", "root") for one in cluster.status(role)
     ]
-    with cluster.paused({"pid": cluster.up.pid}):
+    with log_turned_over(cluster), cluster.paused({"pid": cluster.up.pid}):
         for victim in victims:
             cluster.signal(victim, signal.SIGKILL)
             cluster.wait_for_death(victim)
-        # Only the table's four sections make a file so large.
-        for path in cluster.data.glob("archiver-*/streams/small/timing/*.entries"):
-            if path.stat().st_size > 2**20:
-                with path.open("r+b") as chunk:
-                    for place in places_in(chunk.read()):
-                        chunk.seek(place)
-                        chunk.write(b"\xff" * 8)
+        copies = copies_of_table(cluster, tables)
+        assert len(copies) >= 2
+        for copy in copies:
+            assert choose(copy)
+            for stretch in choose(copy):
+                stretch.damage()
     return cluster, small
 
 
 def test_a_calibration_outlasts_the_loss_of_entries_between_its_sections(start_cluster):
-    def between_sections(chunk):
-        heads = [found.start() for found in re.finditer(b"HVRD\x01\x00", chunk)]
-        large = [at for at in heads if int.from_bytes(chunk[at + 8 : at + 12], "little") > 2**19]
-        places = [at + 32 for at in heads if large[0] < at < large[-1] and at not in large]
-        assert places
-        return places
+    def between_sections(copy):
+        return [one for one in copy if not is_section(one)]
 
     cluster, small = damage_a_large_calibration(start_cluster, between_sections)
     loaded = small.changes()["parts"]
@@ -465,7 +563,10 @@ def test_a_calibration_outlasts_the_loss_of_entries_between_its_sections(start_c
 
 
 def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
-    cluster, small = damage_a_large_calibration(start_cluster, lambda chunk: [len(chunk) * 3 // 8])
+    def second_section(copy):
+        return list(filter(is_section, copy))[1:2]
+
+    cluster, small = damage_a_large_calibration(start_cluster, second_section)
     (part,) = small.changes()["parts"]
     wait_for(lambda: cluster.run("run", "start", "small", check=False).returncode == 0, "a run")
     cluster.generate(0.5, run=False)
@@ -513,17 +614,14 @@ VETO = {"command": "set_veto_mask", "veto_mask": 1, "id": 7}
 @contextlib.contextmanager
 def new_ingests_and_a_stalled_archive(cluster, copy):
     """The log has trimmed the answers so far. Without `copy`, its nodes have lost theirs too."""
-    kept = cluster.api("ticket")["ticket"]
-    cluster.generate(8, run=False, rate="2M")
-    wait_for(lambda: entries_trimmed(cluster, "timing") > kept, "the log to trim the answer")
     ingests = cluster.status("ingest")
-    if not copy:
-        blobs = cluster.data.glob("log-*/**/????????????????.?")
-        copies = [blob for blob in blobs if b"small/answers" in blob.read_bytes()]
-        assert copies
-        for blob in copies:
-            blob.write_bytes(b"")
-    with cluster.paused(*cluster.status("archiver")):
+    with log_turned_over(cluster):
+        if not copy:
+            blobs = cluster.data.glob("log-*/**/????????????????.?")
+            copies = [blob for blob in blobs if b"small/answers" in blob.read_bytes()]
+            assert copies
+            for blob in copies:
+                blob.write_bytes(b"")
         for ingest in ingests:
             cluster.signal(ingest, signal.SIGKILL)
             cluster.wait_for_death(ingest)

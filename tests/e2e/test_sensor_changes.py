@@ -106,6 +106,7 @@ def test_a_waiting_reading_is_in_force_only_if_taken_after_a_new_unit(cluster, b
         time.sleep(1)
         if before:
             one.send_reading("field", 2.5)
+            one.flush(PATIENCE)
         time.sleep(1)
         beam.small.add_sensor("field", "mT")
         if not before:

@@ -11,7 +11,6 @@ import h5py
 import halvard
 import numpy as np
 import pytest
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, ROOT, wait_for
 
 FACILITY = """
@@ -443,7 +442,9 @@ def chopped(start_shared_cluster):
             # 15.2 angstrom, from two pulses before.
             arrived = {} if 702 <= pulse < 737 else {"a": ([0], [5_000_000])}
             lab.play(pulse, arrived, charge=int(not 700 <= pulse < 735))
-            lab.read(pulse, band=3 if pulse < 604 else 14, t=int(pulse >= 750))
+            # A root that gets many windows at once dates a motor's rest from their last reading.
+            band = {} if 630 <= pulse < 642 else {"band": 3 if pulse < 604 else 14}
+            lab.read(pulse, t=int(pulse >= 750), **band)
     lab.finish(2)
     return lab
 
@@ -453,21 +454,46 @@ def test_a_reduced_image_has_the_events_that_a_lagging_band_shut_out(chopped):
     chopped.finish()
 
 
-@open_bug("lagging-band-shuts-events-out")
 def test_a_lagging_band_lowers_no_rate(chopped):
     rates = (
         chopped.view.histogram("image", run=1).normalised()[0],
         chopped.view.scan([1])["counts_per_uah"][0],
     )
-    expect(not any(rate < 1 for rate in rates), f"the image and the run have {rates} per uAh")
+    assert rates == (1, 1)
+    assert chopped.view.run(1).sources["a"].out_of_band > 0
+
+
+@pytest.mark.parametrize("drives", ["wavelength_start", "shift"])
+def test_counts_that_a_lagging_band_may_have_vetoed_wrongly_say_so(start_cluster, drives):
+    """The motor moves as each run begins. Before run 2 the beam is off, and its pulses vetoed."""
+    unit, near, far = {"shift": ("m", 0, 37), "wavelength_start": ("angstrom", 3, 14)}[drives]
+    keys = f"""
+    sensor = [{{ name = "motor", unit = "{unit}", drives = "{drives}", position = {near} }}]
+    histogram = [{{ name = "image" }}]
+    """
+    with open_lab(
+        start_cluster, ("" if drives == "shift" else "wavelength_start = 3") + keys
+    ) as lab:
+        lab.view.set_description({"band": {"wavelength_start": 3}})
+        lab.view.start_run(at=672, seconds=0.5)
+        lab.view.start_run(at=720, seconds=0.5)
+        for pulse in range(600, 756):
+            off = 708 <= pulse < 720
+            arrived = {} if 710 <= pulse < 722 else {"a": ([0], [5_000_000])}
+            lab.play(pulse, arrived, veto=int(off))
+            lab.read(pulse, motor=near if pulse < 672 else far * (1 + pulse / 1e4))
+    lab.finish(2)
+    assert lab.view.scan([1, 2])["doubtful_pulses"].tolist() == [0, 30]
+    for span in {"run": 2}, {"pulses": (720, 749)}:
+        assert lab.view.histogram("image", **span).exposure.doubtful_pulses == 30
+    assert lab.view.reduce("again", run=2).exposure.doubtful_pulses == 0
 
 
 def test_a_filter_has_the_exact_rate_though_the_beam_starts_within_it(chopped):
     assert chopped.view.reduce("cold", run=2, where={"t": (0, 1)}).normalised().sum() == 1
 
 
-@open_bug("slices-charge-under-a-band")
 def test_a_slice_in_which_the_beam_starts_has_the_right_rate_or_none(chopped):
     rates = chopped.view.histogram("heat", run=2).normalised()
     assert rates[1] == 1
-    expect(rates[0] == 1 or np.isnan(rates[0]), f"the first slice has {rates[0]} per uAh")
+    assert rates[0] == 1 or np.isnan(rates[0])

@@ -15,10 +15,12 @@ from harness.history import FRAME_LIMIT_S, Batch
 def test_runs_follow_each_other_at_any_pulse(experiment):
     first = experiment.schedule.under_way() + 240
     cuts = [first + offset for offset in (0, 1, 8, 12, 31)]
+    # So that no cut passes before it is ordered.
+    experiment.players["timing"].fall_silent()
     for cut in cuts:
-        wait_for(lambda cut=cut: experiment.schedule.under_way() > cut - 240, "the time to ask")
         experiment.command("stop_run", at=cut)
         experiment.start_run(at=cut)
+    experiment.players["timing"].play()
     experiment.play(seconds=5)
 
     runs = experiment.finish().runs

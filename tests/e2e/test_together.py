@@ -82,8 +82,8 @@ class Night:
         self.charge, self.bits, self.period = np.zeros((3, 9000))
         self.values, self.sent, self.late, self.frames = {}, [], [], []
 
-    @np.errstate(all="ignore")
-    def quantities(self, source, pulse, ids, tofs_ns):
+    def places(self, source, pulse, ids):
+        """How far neutrons fly along the beam, and where they go from there."""
         at, l1, place = self.values[pulse], 36, np.zeros((len(ids), 3))
         for bank in self.keys["bank"]:
             if bank["name"] == source:
@@ -93,6 +93,19 @@ class Night:
         if source == "a":
             place[:, 2] += at["shift"] / 1000
             place = place @ (turned("y", at["turn"]) @ turned("x", -at["lift"])).T
+        return l1, place
+
+    def most_lag(self, pulse):
+        """How many pulses ago the slowest neutron at the furthest pixel was made."""
+        l1, place = self.places("a", pulse, np.arange(12))
+        _, others = self.places("b", pulse, np.arange(12, 24))
+        path = l1 + np.linalg.norm([*place, *others], axis=1).max()
+        periods = self.values[pulse]["band"] * path / H_OVER_M / PERIOD_S
+        return int(periods) + self.keys.get("pulse_stride", 1)
+
+    @np.errstate(all="ignore")
+    def quantities(self, source, pulse, ids, tofs_ns):
+        at, (l1, place) = self.values[pulse], self.places(source, pulse, ids)
         l2 = np.linalg.norm(place, axis=1)
         stride = self.keys.get("pulse_stride", 1)
         made = np.full(len(ids), pulse - (pulse - 1) % stride)
@@ -124,8 +137,8 @@ class Night:
                 good[held["first_pulse"] : held["last_pulse"] + 1] = False
         return good
 
-    def expected(self, name, run, batches, good, left_out=()):
-        """The counts, and the charge of each slice."""
+    def expected(self, name, run, batches, good, left_out=(), beam_from=0):
+        """The counts, and for each slice its charge, the same by lag, and whether lags held."""
         spec, first = self.specs[name], run["first_pulse"]
         pulses = set(range(first, run["last_pulse"] + 1)) - set(left_out)
 
@@ -144,9 +157,41 @@ class Night:
                 made, values = self.quantities(source, pulse, ids, tofs_ns)
                 counts += binned(pulse, values, 1.0 * good[made])
         charges = self.charge * good
-        return counts, sum(
-            binned(one, {"period": self.period[one]}, charges[[one]]) for one in pulses
+        most = {pulse: self.most_lag(pulse) for pulse in pulses}
+
+        def total(beam, lag=0, back=0):
+            parts = []
+            for pulse in pulses:
+                passed, made = (pulse - min(ago, most[pulse]) for ago in (back, lag))
+                parts.append(binned(pulse, {"period": self.period[passed]}, beam[[made]]))
+            return np.sum(parts, axis=0)
+
+        # A spectrometer's sample may take up any of a flight.
+        stride, ids = self.keys.get("pulse_stride", 1), np.arange(len(charges))
+        lags = 1 + max(most.values(), default=1)
+        backs = range(lags if "incident_energy" in self.keys else 2)
+        beam = np.where(ids < beam_from, good * 2.0**-24, charges)
+        in_use = stride * beam * ((ids - 1) % stride == 0)
+        made = [total(in_use, lag, back) for back in backs for lag in range(back, lags)]
+        # Slices of a sensor are short here, so one that spans a move has a pulse near it.
+        moving = np.isin(
+            ids, self.moving(replayed=beam_from > 0, reach=36 if name == "heat" else 6)
         )
+        moved = binned(first, {"period": 0}, np.zeros(1))
+        for pulse in range(first, run["last_pulse"] + 1):
+            moved = moved + binned(pulse, {"period": np.arange(2)}, np.full(2, 1.0 * moving[pulse]))
+        return counts, total(charges), np.array(made), moved == 0
+
+    def moving(self, replayed, reach):
+        """The pulses in which the band or the shift lagged, and some after those."""
+        lagged = [
+            pulse
+            for frame in self.frames
+            if {"band", "shift"} & set(frame.lagging)
+            for pulse in range(frame.first_pulse, frame.last_pulse + 1 + reach)
+        ]
+        # A fast replay may end before its description has followed the motors.
+        return [*self.values] if replayed else lagged
 
     def lagging(self, name):
         needs = {"hkl": set(TRAVEL), "heat": {"band", "ei"}, "beam": {"band"}}
@@ -164,7 +209,8 @@ class Night:
         chosen = {key: self.specs[name].get(key) for key in ("banks", "monitor")}
         return view.reduce(f"{name}_again", run=run, axes=axes, replace=True, **chosen, **options)
 
-    def play(self, sources, random, pulse):
+    def play(self, sources, random, pulse, calm=False):
+        """While it is `calm` no motor moves, and the beam repeats itself every 15 pulses."""
         readings = {
             name: random.uniform(*travel)
             for name, travel in TRAVEL.items()
@@ -174,12 +220,16 @@ class Night:
             readings["t"] = random.choice([*random.uniform(0, 12, 8).tolist(), None])
             if random.random() < 0.1:
                 readings["t"] = "overheated"
+        if calm:
+            readings = {"t": 5.0}
         for name, value in readings.items():
             sources["sample"].send_reading(name, value, pulse)
         sources["sample"].close_through(pulse)
         numbers = {key: one if isinstance(one, float) else np.nan for key, one in readings.items()}
         self.values[pulse] = self.values.get(pulse - 1, {}) | numbers
         charge, bits = random.uniform(0.5, 2), int(random.choice(3, p=[0.9, 0.05, 0.05]))
+        if calm:
+            charge, bits = 1 + pulse % 5 / 4, int(pulse % 15 == 0)
         period = int(pulse % 7 < 3)
         self.charge[pulse], self.bits[pulse], self.period[pulse] = charge, bits, period
         time_ns = round(1.7e18) + pulse * 16_666_667
@@ -189,6 +239,26 @@ class Night:
         if pulse > START and random.random() < 0.1:
             name, old = str(random.choice([*"abm"])), int(random.integers(START, pulse))
             self.late.append(self.send(sources, random, name, old, late=True))
+
+    def keep_up(self, sources, windows, pulse):
+        if pulse % 6 == 5:
+            for source in sources.values():
+                source.flush(PATIENCE)
+            while not self.frames or self.frames[-1].last_pulse < pulse - 12:
+                self.frames.append(next(windows))
+
+    def end_calmly(self, sources, windows, begin):
+        """Adds run 4, which has a rate wherever the others' windows lagged. Returns its end."""
+        end = None
+        for pulse in range(begin, 6000):
+            self.play(sources, np.random.default_rng(pulse), pulse, calm=True)
+            self.keep_up(sources, windows, pulse)
+            if pulse == end:
+                return end
+            if not end and self.frames[-1].first_pulse >= begin and not self.frames[-1].lagging:
+                self.view.start_run(at=pulse + 1, seconds=1)
+                end = pulse + 66
+        raise AssertionError("the geometry never caught up")
 
     def send(self, sources, random, name, pulse, **flags):
         count = random.integers(1, 60)
@@ -220,11 +290,7 @@ def night(request, start_shared_cluster, tmp_path_factory):
         faults = {700: "worker", 760: "root", 840: "ingest", 900: "exporter", 960: "gateway"}
         for pulse in range(FIRST, 3000):
             night.play(sources, random, pulse)
-            if pulse % 6 == 5:
-                for source in sources.values():
-                    source.flush(PATIENCE)
-                while not night.frames or night.frames[-1].last_pulse < pulse - 12:
-                    night.frames.append(next(windows))
+            night.keep_up(sources, windows, pulse)
             if pulse == 660:
                 stack.enter_context(cluster.paused(cluster.process("root", state="leader")))
             if role := faults.get(pulse):
@@ -234,40 +300,82 @@ def night(request, start_shared_cluster, tmp_path_factory):
                     cluster.signal(victim, signal.SIGKILL)
             if pulse % 30 == 29 and pulse > max(faults) and view.run(3).state == "finished":
                 break
+        pulse = night.end_calmly(sources, windows, pulse + 1)
     night.runs = [cluster.audited_run(run) for run in (1, 2, 3)]
     assert [run["audit"] for run in night.runs] == ["equal"] * 3
     while night.frames[-1].last_pulse < pulse:
         night.frames.append(next(windows))
     late = sum(len(ids) for _, old, ids, _ in night.late if old <= night.runs[-1]["last_pulse"])
     wait_for(
-        lambda: sum(run["late"]["events"] for run in cluster.api("runs")["runs"]) == late,
+        lambda: sum(run["late"]["events"] for run in cluster.api("runs", before=4)["runs"]) == late,
         "the late events to be counted",
     )
     return night
 
 
-def check(found, counts, charge):
+def doubt_of(charge, made):
+    return np.minimum(abs(made - charge).max(axis=0) / np.maximum(charge, 1e-9), 1)
+
+
+def check_doubt(stated, doubt, fixed):
+    """A move widens it. tests/instrument/unrest_test.cpp checks that it then is a bound."""
+    np.testing.assert_allclose(np.where(fixed, stated, np.minimum(stated, doubt)), doubt, atol=1e-6)
+
+
+def check(found, counts, charge, made, fixed):
     np.testing.assert_array_equal(found.counts, counts, found.name)
     if np.sum(charge) > 0:
         axes = [one.quantity in ("period", "run_time", "sensor") for one in found.axes]
         charge = np.reshape(charge, np.where(axes, counts.shape, 1))
-        rates = counts / np.where(charge > 0, charge, np.nan)
+        stated = found.slices.beam_doubt if any(axes) else found.exposure.beam_doubt
+        check_doubt(stated, doubt_of(charge.reshape(made.shape[1:]), made), fixed)
+        known = (charge > 0) & (np.reshape(stated, charge.shape) <= 0.1)
+        if not known.any():
+            with pytest.raises(halvard.HalvardError, match="normalise"):
+                found.normalised()
+            return False
+        rates = counts / np.where(known, charge, np.nan)
         np.testing.assert_allclose(found.normalised(), rates, 1e-9, err_msg=found.name)
+    return True
 
 
 def test_live_histograms_have_every_window_whose_motors_were_in_step(night):
     for name in night.specs:
-        total = 0
-        for run in night.runs:
+        total = rates = exact = 0
+        for run in *night.runs, night.cluster.audited_run(4):
             found = night.view.histogram(name, run=run["id"])
-            check(found, *night.expected(name, run, night.sent, night.good(), night.lagging(name)))
-            total += found.counts.sum()
-            if name == "hkl" and found.counts.any():
-                monitor, _ = night.expected(
+            expected = night.expected(name, run, night.sent, night.good(), night.lagging(name))
+            has_rate = check(found, *expected)
+            rates += has_rate and found.counts.any()
+            total += found.counts.sum() * (run in night.runs)
+            exact += np.sum(expected[3] & (expected[1] > 0))
+            if name == "hkl" and expected[1] > 0 and has_rate:
+                monitor, *_ = night.expected(
                     "beam", run, night.sent, night.good(), night.lagging(name)
                 )
-                np.testing.assert_allclose(found.normalised("m"), found.counts / monitor.sum())
+                doubt = expected[2].max() / expected[2].min() - 1
+                check_doubt(found.exposure.monitor_doubt, doubt, expected[3])
+                if found.exposure.monitor_doubt <= 0.1:
+                    np.testing.assert_allclose(found.normalised("m"), found.counts / monitor.sum())
+                else:
+                    with pytest.raises(halvard.HalvardError, match="doubt"):
+                        found.normalised("m")
         assert total > 100
+        assert exact or name != "heat"
+        # Periods are too short for a rate.
+        assert rates or name in ("spin", "beam")
+
+
+def test_a_file_has_the_charge_of_every_slice_though_its_doubt_leaves_it_no_rate(night):
+    for run in night.runs:
+        with h5py.File(night.view.wait_for_file(run["id"], timeout=PATIENCE)) as root:
+            for name, source in {"spin": "a", "heat": "b", "beam": "m"}.items():
+                _, charge, made, fixed = night.expected(
+                    name, run, [], night.good(), night.lagging(name)
+                )
+                found = root[f"entry/slice_exposures/{name}_histogram/{source}"]
+                np.testing.assert_allclose(found["proton_charge"][()], charge, 1e-9)
+                check_doubt(found["beam_doubt"][()], doubt_of(charge, made), fixed)
 
 
 def test_reductions_have_every_pulse_and_the_late_events(night):
@@ -276,7 +384,7 @@ def test_reductions_have_every_pulse_and_the_late_events(night):
             found = night.reduce(night.view, name, run["id"])
             check(found, *night.expected(name, run, night.sent, night.good()))
             late = night.view.histogram(found.name, run=run["id"], part="late")
-            expected, _ = night.expected(name, run, night.late, night.good())
+            expected, *_ = night.expected(name, run, night.late, night.good())
             np.testing.assert_array_equal(late.counts, expected, name)
         night.cluster.run("recount", "x", "--run", run["id"])
 
@@ -327,5 +435,7 @@ def test_a_replay_of_a_file_reduces_to_the_same_counts(night, start_cluster, num
     again.audited_run(1)
     view = halvard.connect("x", again.client_file)
     for name in night.specs:
-        expected = night.expected(name, night.runs[number - 1], night.sent, night.good())
+        run = night.runs[number - 1]
+        # A file has no charges from before its run.
+        expected = night.expected(name, run, night.sent, night.good(), beam_from=run["first_pulse"])
         check(night.reduce(view, name, 1), *expected)

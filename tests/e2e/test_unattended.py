@@ -1,31 +1,40 @@
-"""Runs, exports and retention on disks that hold a part of the data, through lasting faults.
+"""Runs, exports and retention on disks that hold a part of the data, through faults and an upgrade.
 
-`HALVARD_UNATTENDED_RUNS` sets how many runs of 5 s it takes at least. With 600 it lasts an hour.
+`HALVARD_UNATTENDED_MINUTES` sets how long it takes runs at least. It prints each run's figures.
 """
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 from harness import wait_for
+from harness.beam import waits_of
+from harness.program import NEXT_PROGRAM, PROGRAM
 from harness.site import host_names, site_of
 
-RUNS = int(os.environ.get("HALVARD_UNATTENDED_RUNS", "20"))
+RUNS = 20
+MINUTES = float(os.environ.get("HALVARD_UNATTENDED_MINUTES", "0"))
 ARCHIVE_BYTES = 100e6
 HOSTS = host_names(6)
 RACKS = {"a": HOSTS[:2], "b": HOSTS[2:4], "c": HOSTS[4:]}
 KEYS = f"replace_after_s = 10\narchive_limit_gb = {ARCHIVE_BYTES / 1e9}\n"
 KEYS += "".join(f"racks.{rack} = {hosts}\n" for rack, hosts in RACKS.items())
+# Archives that are so small always give these.
+USUAL_WARNINGS = ("nearly full", "keep_free_percent")
 
 
-def test_nobody_acts_while_hosts_die_a_disk_fills_and_a_rack_is_cut_off(start_cluster, tmp_path):
+def test_nobody_acts_while_hosts_die_a_disk_fills_a_rack_is_cut_off_and_all_is_upgraded(
+    start_cluster, tmp_path
+):
     rule = f'export = "{tmp_path}/{{run}}.nxs"\nkeep_events_hours = 1\nkeep_free_percent = 75\n'
     rule += "keep_outside_runs_hours = 0.003\nkeep_frames_hours = 0.003\n"
-    with site_of(start_cluster, 6, KEYS, {"pulse_hz": f"{rule}pulse_hz"}) as site:
+    with site_of(start_cluster, 6, KEYS, {"pulse_hz": f"{rule}pulse_hz"}, PROGRAM) as site:
         cluster, ledgers, faults_over = site.cluster, [], Event()
+        viewer, end = cluster.watch(), time.monotonic() + 60 * MINUTES
 
         def take_runs():
-            while len(ledgers) < RUNS or not faults_over.is_set():
+            while len(ledgers) < RUNS or not faults_over.is_set() or time.monotonic() < end:
                 ledgers.append(cluster.generate(5, rate="1M", seed=len(ledgers)))
                 for file in tmp_path.glob("[0-9]*.nxs"):
                     if cluster.api(f"runs/{file.stem}").get("deleted"):
@@ -37,10 +46,11 @@ def test_nobody_acts_while_hosts_die_a_disk_fills_and_a_rack_is_cut_off(start_cl
                 )
                 print(f"run {len(ledgers)}: {memory:.0f} MB of memory, {disk:.0f} MB archived")
 
+        said = []
+
         def is_whole():
-            """Archives that are so small always warn that they are nearly full."""
-            said = [problem for one in cluster.status() for problem in one["problems"]]
-            return all("nearly full" in one or "keep_free_percent" in one for one in said)
+            said[:] = [problem for one in cluster.status() for problem in one["problems"]]
+            return all(any(words in one for words in USUAL_WARNINGS) for one in said)
 
         def await_runs(count):
             wanted = len(ledgers) + count
@@ -53,11 +63,15 @@ def test_nobody_acts_while_hosts_die_a_disk_fills_and_a_rack_is_cut_off(start_cl
                 with site.cut_off(RACKS["b"]):
                     site.says("is not replaced, since 2 of 6 hosts are silent at once")
                     await_runs(1)
-                wait_for(is_whole, "the copies")
+                wait_for(is_whole, ("the copies", said))
                 for count, host in enumerate(lost := [HOSTS[2], HOSTS[4]], start=1):
                     site.kill(host)
                     site.says(f"Replaced, until they answer again: {', '.join(lost[:count])}")
-                    wait_for(is_whole, "the copies")
+                    wait_for(is_whole, ("the copies", said))
+                cluster.install(NEXT_PROGRAM)
+                despite = [f"--despite={words}" for words in USUAL_WARNINGS]
+                assert cluster.run("upgrade", *despite).stdout.count("upgrading") == len(RACKS)
+                assert "raised the format level" in cluster.run("level", "--raise", "--yes").stdout
                 own = ("--cluster", site.data(HOSTS[1]) / "client.toml", "--roles=archiver")
                 cluster.spawn("chaos", *own, "--kinds=full-disk", "--for=9999", "--count=1")
                 site.says("no room left")
@@ -66,7 +80,7 @@ def test_nobody_acts_while_hosts_die_a_disk_fills_and_a_rack_is_cut_off(start_cl
                 faults_over.set()
             runs.result()
 
-        written = 0
+        written, frames = 0, [one for one in viewer.records() if one["complete"]]
         for run, ledger in enumerate(ledgers, start=1):
             wait_for(lambda run=run: cluster.api(f"runs/{run}").get("recount"), "its file")
             record = cluster.audited_run(run)
@@ -75,5 +89,7 @@ def test_nobody_acts_while_hosts_die_a_disk_fills_and_a_rack_is_cut_off(start_cl
             filed = sum(source["events"] for source in record["export"]["sources"].values())
             assert filed == record["exposure"]["events"]
             written += 2 * 3 * filed
+            waits = waits_of([one for one in frames if one["run"] == run], ledger).values()
+            print(f"run {run}: {filed} events, waits in ms:", *(f"{one:.0f}" for one in waits))
         assert written > 1.5 * 3 * ARCHIVE_BYTES, "the three archives that are left would hold it"
         cluster.run("archive", "check", "small")

@@ -1,11 +1,11 @@
 """Cases where nothing but a clock, or nothing at all, is left to tell what came first."""
 
 import signal
-import subprocess
 
 from harness import wait_for
 from harness.by_hand import ByHand
 from harness.program import PATIENCE
+from harness.shim import Shim
 
 SLOW_CLOCK = """
 #define _GNU_SOURCE
@@ -23,15 +23,13 @@ int clock_gettime(clockid_t id, struct timespec* t) {
 def test_a_reading_from_before_a_new_unit_is_not_in_force_though_the_clock_went_back(
     start_cluster, tmp_path
 ):
-    flag, library = tmp_path / "slow", tmp_path / "clock.so"
-    command = ["cc", "-shared", "-fPIC", f'-DFLAG="{flag}"', "-xc", "-", "-o", library]
-    subprocess.run(command, input=SLOW_CLOCK, text=True, check=True)
-    with ByHand(start_cluster(env={"LD_PRELOAD": str(library)}), "sample") as beam:
+    clock = Shim(SLOW_CLOCK, tmp_path)
+    with ByHand(start_cluster(env=clock.env), "sample") as beam:
         sample = beam.sources["sample"]
         beam.play(12)
         sample.send_reading("temperature", 300, pulse=beam.pulse)
         sample.flush(PATIENCE)
-        flag.touch()
+        clock.flag.touch()
         beam.small.add_sensor("temperature", "mK")
         in_force = beam.play(12)["in_force"]
     assert in_force == {}

@@ -23,9 +23,7 @@ def kill(line, victim):
         assert line.bridge.stop(signal.SIGKILL) == -signal.SIGKILL
         line.start_bridge()
     elif victim in ("exporter", "root", "ingest"):
-        line.cluster.process(victim)
-        for process in line.cluster.status(victim):
-            line.cluster.signal(process, signal.SIGKILL)
+        line.cluster.kill_all(victim)
     else:
         line.cluster.signal(line.cluster.process(victim), signal.SIGKILL)
 

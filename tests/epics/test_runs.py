@@ -80,6 +80,28 @@ def test_a_region_that_lacks_a_motors_lagging_pulses_has_a_rate_but_no_total(lin
     wait_for(lambda: instrument.histogram("peak", run=1).counts[0, 5], "counts at the new angle")
     instrument.stop_run()
     wait_for(lambda: line.get("H:RUN") == "1" and line.get("H:STATE") == "idle", "the last PVs")
-    assert line.get("H:REGION:peak") in ("nan", None)
+    assert line.get("H:REGION:peak", seconds=1) in ("nan", None)
     rate = instrument.histogram("peak", run=1).normalised().sum()
     assert float(line.get("H:RATE:peak")) == pytest.approx(rate)
+
+
+def test_under_a_band_a_rate_comes_with_its_doubt(line):
+    line.start_bridge()
+    instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
+    band = {"wavelength_start": 1, "pulse_stride": 2, "pulse_phase": 0}
+    place = {"distance": 1, "two_theta": [10, 20]}
+    changed = instrument.set_description(
+        {"instrument": {"moderator_distance": 9}, "place/a": place, "band": band}
+    )
+    instrument.set_histogram(
+        "peak",
+        halvard.Axis("two_theta", 0, 180, 9),
+        region=halvard.Region.rectangle("a", 10, 10, 20, 20),
+    )
+    # So short a run has no rate if neutrons from before the change are still in flight.
+    next(one for one in instrument.summaries() if one.complete and one.first_pulse > changed + 6)
+    instrument.count(seconds=31 / 60)
+    wait_for(lambda: line.get("H:RUN") == "1" and line.get("H:STATE") == "idle", "the last PVs")
+    doubt = instrument.run(1).sources["a"].beam_doubt
+    assert doubt > 0
+    assert float(line.get("H:DOUBT:peak")) == pytest.approx(doubt)

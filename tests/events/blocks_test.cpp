@@ -17,7 +17,7 @@ uint32_t word_at(std::span<const uint8_t> bytes, size_t at) {
   return bytes[at] | bytes[at + 1] << 8 | bytes[at + 2] << 16 | uint32_t{bytes[at + 3]} << 24;
 }
 
-/// Reads the format bit by bit, as docs/folding.md describes it.
+/// Reads the format bit by bit, as docs/internals/folding.md describes it.
 PulseEvents naive_unpack(std::span<const uint8_t> blocks) {
   PulseEvents events;
   while (!blocks.empty()) {
@@ -202,6 +202,35 @@ TEST(Ticks, KeepTimesOfAnySize) {
   events.tofs_ns[1] = INT32_MIN;
   events.tofs_ns[699] = INT32_MAX;
   expect_round_trip(events);
+}
+
+TEST(Sorting, KeepsEveryEventOfManyPacketsHoweverTheyAreGrouped) {
+  for (const size_t pixel_bits : {0, 3, 9, 16, 18, 32}) {
+    for (const size_t tof_bits : {0, 9, 24, 31, 32}) {
+      SCOPED_TRACE(fmt::format("{} and {} bits", pixel_bits, tof_bits));
+      PulseEvents events = random_events(20'003, pixel_bits, tof_bits, false);
+      // A hot pixel, which leaves the last groups all but empty.
+      for (size_t at = 0; tof_bits == 9 && at < 19'800; ++at) events.pixels[at] = events.pixels[0];
+      expect_sorting_keeps(events);
+      std::vector<Bytes> parts;
+      for (size_t at = 0, size = 1; at < events.pixels.size(); at += size, size = size * 3 + 1) {
+        size = std::min(size, events.pixels.size() - at);
+        parts.push_back(pack_plainly(std::span(events.pixels).subspan(at, size),
+                                     std::span(events.tofs_ns).subspan(at, size)));
+      }
+      EXPECT_TRUE(sort_blocks(parts) == sort_and_pack(events.pixels, events.tofs_ns));
+    }
+  }
+}
+
+TEST(Sorting, GivesAFullBatchTheBytesThatEarlierReleasesDid) {
+  PulseEvents events;
+  for (uint64_t at = 0, bits = 1; at < size_t{4} << 20; ++at) {
+    bits = bits * 6364136223846793005 + 1442695040888963407;
+    events.pixels.push_back(static_cast<uint32_t>(bits >> 46));
+    events.tofs_ns.push_back(static_cast<int32_t>(bits >> 20 & 0xffffff));
+  }
+  EXPECT_EQ(checksum(sort_and_pack(events.pixels, events.tofs_ns).span()), 4697208687852175617U);
 }
 
 TEST(Blocks, AnyBitsAreAStair) {

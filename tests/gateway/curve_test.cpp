@@ -55,7 +55,7 @@ class SmallAngles : public testing::Test {
                                    {2000, 1188, 384, 160},  {1789, 1040, 345, 158}};
     const Counted incident = monitor(1, 2, {38840, 22241, 7938, 3204});
     const HistogramSpec spec{9, "q", Axis{Quantity::kQ, low, high, 1}};
-    Counted detectors{spec, incident.extent, whole_of(instrument, spec), {0}, {72223}, 2};
+    Counted detectors{spec, incident.extent, whole_of(instrument, spec), {0}, {72223}, {}, 2};
     auto acceptance = std::make_shared<Acceptance>(instrument, spec, detectors.tile, wavelengths);
     for (size_t pixel = 0; pixel < places.size(); ++pixel) {
       const auto [x, y, z] = places[pixel];

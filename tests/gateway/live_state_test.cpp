@@ -805,5 +805,20 @@ TEST_F(LiveStateTest, PicturesAreSkippedToStayWithinTheViewersRate) {
   EXPECT_THAT(screen.pictures.size(), testing::AllOf(testing::Ge(18), testing::Le(24)));
 }
 
+TEST_F(LiveStateTest, AViewerAtItsRateIsSentTheNewestPictureAndNotOneThatWaited) {
+  const Screen screen(start_gateway(), 0, kSinceEver, 2.0 * kToyPixels);
+  std::vector<uint64_t> frames_behind;
+  std::function<void()> look = [&] {
+    if (frames_behind.size() < screen.pictures.size())
+      frames_behind.push_back(screen.frames.back() - screen.pictures.back()["seq"].get<uint64_t>());
+    if (screen.frames.size() < 50) world_.after(1ms, look);
+  };
+  publish(1);
+  look();
+  publish(50);
+  EXPECT_GT(frames_behind.size(), 8);
+  EXPECT_THAT(frames_behind, testing::Each(testing::Le(1)));
+}
+
 }  // namespace
 }  // namespace halvard::gateway

@@ -38,7 +38,10 @@ Delta one_window() {
 void add(benchmark::State& state) {
   const Delta delta = one_window();
   DenseBins bins(kPixels);
-  while (state.KeepRunning()) delta.add_to(1, bins);
+  while (state.KeepRunning()) {
+    delta.add_to(1, bins);
+    bins.settle();
+  }
   state.counters["bytes"] = static_cast<double>(delta.bytes());
 }
 
@@ -47,7 +50,9 @@ void add_and_subtract(benchmark::State& state) {
   DenseBins bins(kPixels);
   while (state.KeepRunning()) {
     delta.add_to(1, bins);
+    bins.settle();
     delta.subtract_from(1, bins);
+    bins.settle();
   }
 }
 

@@ -1,6 +1,7 @@
 #include "serve/live/stall.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace halvard::gateway {
 namespace {
@@ -48,6 +49,12 @@ TEST_F(StallTest, AFaultThatStopsNothingLeavesAnIdleInstrumentIdle) {
   for (const char* name : {"log-0", "ingest-0", "root-1"}) pause(name);
   EXPECT_EQ(cause(), "idle");
   EXPECT_EQ(cause({.pulses_overdue = true}), "idle") << "the timing source has since signed off";
+}
+
+// journal/bugs/warning-taken-for-a-stall.md
+TEST_F(StallTest, OpenBugAWarningAboutEventsLeavesAnIdleInstrumentIdle) {
+  at("root-0").report.problems = {"1 events of a came too late for their frames"};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cause(), "idle"), "No frames are made");
 }
 
 TEST_F(StallTest, TwoLogNodesAreBlamedAndNotWhatTheyHoldUp) {

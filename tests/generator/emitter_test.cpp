@@ -1,6 +1,7 @@
 #include "adapters/generator/emitter.hpp"
 
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <map>
 #include <numeric>
@@ -101,6 +102,32 @@ TEST(Generator, ASeedAndAPulseFixTheEvents) {
   const Scene scene(instrument, {.seed = 7}, 60);
   EXPECT_EQ(play(scene, 5, 2).tofs_ns, play(Scene(instrument, {.seed = 7}, 60), 5, 2).tofs_ns);
   EXPECT_NE(play(scene, 5, 2).tofs_ns, play(Scene(instrument, {.seed = 8}, 60), 5, 2).tofs_ns);
+}
+
+TEST(Generator, DrawsTheSameEventsInAnyPacketsOnEveryCpu) {
+  const Instrument instrument = parse_instrument(R"([[instrument]]
+    name = "two"
+    pulse_hz = 60
+    bank = [{ name = "a", width = 3, height = 5, first_id = 0, source = "both" },
+            { name = "b", width = 200, height = 100, first_id = 100, source = "both" }])");
+  const Scene scene(instrument, {.prompt = 0.1}, 60);
+  const Emitter emitter(scene, 1);
+  Events whole;
+  emitter.draw(3, whole);
+  ASSERT_GT(whole.pixels.size(), 10'000);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    const Emitter::Drawing drawing(emitter, 3);
+    Events packet;
+    for (const PlannedPacket& one : plan_packets(0, drawing.size(), {1, 900}, PulseRandom({1}))) {
+      drawing.take(one.first, one.events, packet);
+      EXPECT_TRUE(std::ranges::equal(packet.pixels,
+                                     std::span(whole.pixels).subspan(one.first, one.events)));
+      EXPECT_TRUE(std::ranges::equal(packet.tofs_ns,
+                                     std::span(whole.tofs_ns).subspan(one.first, one.events)));
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(Generator, ShapesItsTrafficAsAsked) {

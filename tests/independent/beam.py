@@ -14,12 +14,15 @@ from cluster import in_background, wait_until
 # Above this rate the batches come from a pool, since numpy cannot draw them in real time.
 POOLED_RATE = 5e6
 POOL_SIZE = 16
+# What swinging sources multiply their rates by, and how long each of these lasts, in seconds.
+LEVELS = 0, 0.001, 0.02, 0.02, 0.2, 0.4, 0.6, 0.9, 1.3, 2
+SPELLS = 0, 0.05, 0.3, 1, 3, 9
 
 
 class Beam:
     """Makes each pulse's batches in real time. A pulse's events come over its whole flight."""
 
-    def __init__(self, cluster, layout, seed, rate):
+    def __init__(self, cluster, layout, seed, rate, swings=False):
         self.layout, self.rate, self.draw = layout, rate, random.Random(seed)
         rights = "--send", layout.name, "--output", cluster.folder / TOKEN_FILE
         cluster.run("token", "create", "sources", *rights).check_returncode()
@@ -31,6 +34,7 @@ class Beam:
         self.jumped_at = self.first_of_era = 0
         self.between_pulses, self.timing_gap = threading.Lock(), None
         self.undeclared, self.losing = [], set()
+        self.swings, self.levels, self.swings_at = swings, {}, {}
         for source in [*layout.detectors, *layout.monitors] if rate > POOLED_RATE else []:
             for batch in (self.fresh_events(source) for _ in range(POOL_SIZE)):
                 batch["source"] = source
@@ -107,12 +111,23 @@ class Beam:
                     head["closed"] = of + 1
                 self.senders[source].add(head, pulse=of, **last)
 
+    def swing_soon(self, seconds):
+        """Every source changes its rate then."""
+        self.swings_at = dict.fromkeys(self.swings_at, time.time() + seconds)
+
+    def level_of(self, source):
+        if self.swings and time.time() >= self.swings_at.get(source, 0):
+            self.levels[source] = self.draw.choice(LEVELS)
+            self.swings_at[source] = time.time() + self.draw.choice(SPELLS)
+        return self.levels.get(source, 1) * self.strength
+
     def fresh_events(self, source):
-        mean = self.rate * self.strength / self.layout.hz / self.open_pulses
+        mean = self.rate * self.level_of(source) / self.layout.hz / self.open_pulses
         share = 0.01 if source in self.layout.monitors else 1 / len(self.layout.detectors)
         edge = self.draw.choice([2, 255, 511, 512, 513, 1024, 4097])
         count = self.draw.randint(0, int(3 * mean * share))
-        count = self.draw.choice([0, 1, 256, 257, edge, *[count] * 10])
+        if self.levels.get(source) != 0:
+            count = self.draw.choice([0, 1, 256, 257, edge, *[count] * 10])
         return {"count": count, "seed": self.draw.getrandbits(60)}
 
     def next_events(self, source):

@@ -1,4 +1,4 @@
-"""The bin rule, written from docs/instrument.md alone."""
+"""The bin rule, written from docs/reference/instrument.md alone."""
 
 import tomllib
 

@@ -156,13 +156,13 @@ def make_record(options, cluster, layout):
         flags = "--rate", options.rate, "--seed", options.seed, "--run", "--ledger", ledger
         generator = cluster.spawn("generate", layout.name, *flags)
     else:
-        beam = Beam(cluster, layout, options.seed, options.rate)
+        beam = Beam(cluster, layout, options.seed, options.rate, options.swings)
     wait_until(lambda: record["frames"], 30)
     operator = beam and viewers.Operator(cluster, layout, options.seed, record["frames"])
     time.sleep(4)
     metrics = [process.get("metrics", {}) for process in cluster.processes("--metrics")]
     record["piece_bytes"] = sum(one.get("pieces_received_bytes_total", 0) for one in metrics)
-    if options.rate < PIECES_RATE * len(layout.detectors):
+    if options.swings or options.rate < PIECES_RATE * len(layout.detectors):
         record["piece_bytes"] = None
     players = beam, operator, audience.pid
     kind = OutsideFaults if options.outside else Faults
@@ -241,6 +241,7 @@ def main():
     add("--seconds", type=float, help="how long to strike; by default each fault once")
     add("--config", type=Path, default=HERE / "odd.toml")
     add("--rate", type=int, default=1_000_000, help="events a second")
+    add("--swings", action="store_true", help="each source's rate keeps changing, also at faults")
     add("--generate", action="store_true", help="play `halvard generate`, and judge by its ledger")
     add(
         "--faults",

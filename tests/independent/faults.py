@@ -120,6 +120,9 @@ class Faults(
     def strike(self, card):
         self.notes = {"name": " ".join(card), "victims": []}
         self.known = [process for process in self.cluster.processes() if process["pid"]]
+        if self.beam and self.beam.swings:
+            self.beam.swing_soon(self.draw.uniform(0, 0.4))
+            time.sleep(0.2)
         self.notes["start"] = time.time()
         fired = getattr(self, card[0])(*card[1:])
         return {"end": time.time(), **self.notes, "fired": bool(fired)}
@@ -128,6 +131,8 @@ class Faults(
         among = [p for p in self.known if p["role"] == role.removeprefix("whole-")]
         if count == 1 and role == "root":
             among = [p for p in among if p["state"] == "leader"] or among
+        if count == 1 and self.beam and self.beam.swings and self.draw.randrange(2):
+            among = among[:2]  # a quiet source's events go to its first shares
         chosen = self.draw.sample(among, min(count, len(among)))
         self.notes["victims"] += [process["name"] for process in chosen]
         crew = [p for p in self.known if chosen and p.get("node") == chosen[0]["name"]]

@@ -216,6 +216,20 @@ def regions_are_exact(record, truth):
                     yield f"{region['bank']} {region['rectangle']} has {window}, not {true}"
 
 
+def binning_of(picture, last, record, truth):
+    """A backfill that is ordered just after a run's last pulse, before its stop, covers it too."""
+    in_force = covering = truth.histogram_at(picture["name"], last)
+    for order in record.get("commands", []) if picture["kind"] == "total" else []:
+        if order.get("at") != last + 1:
+            continue
+        if order["kind"] == "stop":
+            return covering
+        value = order["value"] if order["kind"] == "histogram" else {}
+        if value.get("backfill") and value["name"] == picture["name"]:
+            covering = value
+    return in_force
+
+
 def bins_are_exact(record, truth):
     for picture in record["pictures"] if "batches" in record else []:
         first, last = picture.get("of") or span(picture)
@@ -231,7 +245,7 @@ def bins_are_exact(record, truth):
             if picture["counts"].any():
                 yield f"{where} has counts and no pulses"
             continue
-        histogram = truth.histogram_at(picture["name"], last)
+        histogram = binning_of(picture, last, record, truth)
         if not histogram or truth.layout.size_of(histogram) != picture["size"]:
             yield f"{where} does not have the binning in force"
             continue

@@ -1,4 +1,4 @@
-"""The pulses that a source was not live for, by the table in docs/sources.md alone."""
+"""The pulses that a source was not live for, by the table in docs/reference/sources.md alone."""
 
 import math
 

@@ -98,7 +98,7 @@ class Sender:
         self.silent = self.ended = self.abandoned = False
         # Without `connects` it starts no life, and while it is `away` the beam gives it nothing.
         self.connects, self.away = True, False
-        # docs/sources.md does not say what a batch of no events does to a source's live pulses.
+        # The manual does not say what a batch of no events does to a source's live pulses.
         self.never_empty = False
         self.first_of_era = self.taken = 0
         self.generation, self.news = 0, threading.Event()

@@ -127,6 +127,19 @@ TEST_F(Liveness, NoPulseThatIsLostIsPresumed) {
   EXPECT_EQ(gaps().presumed, ranges({{1, 5}, {20, 30}}));
 }
 
+TEST(ALifeThatDoesNotSay, LosesWhatACrashLeftOpenIfItIsClosedFirst) {
+  const auto lost = [](std::optional<bool> resumes) {
+    ingest::Liveness liveness;
+    liveness.restart({16}, true, resumes);
+    liveness.take({.closed = {11}, .cursor = Bytes::copy_of("here")}, {{10}, {11}});
+    liveness.join({{11}, {15}});
+    liveness.take(tagged_batch(15, 1), {{15}, {20}});
+    return liveness.take_closed({20});
+  };
+  EXPECT_EQ(lost(std::nullopt), ranges({{11, 16}}));
+  EXPECT_EQ(lost(true), ranges({{11, 15}}));
+}
+
 TEST(ALifeThatDoesNotSay, HasEveryPulseListedThatItWouldLoseBySayingNo) {
   std::mt19937 random(1);
   size_t presumed = 0;

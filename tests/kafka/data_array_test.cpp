@@ -14,13 +14,15 @@ namespace {
 
 using testing::ElementsAre;
 
-/// The `proton_charge` of each message for a sum in which the banks had 8 and 4 uAh.
-std::vector<std::vector<double>> charges_of(const HistogramSpec& spec) {
+/// That variable of each message for a sum in which the banks had 8 and 4 uAh.
+std::vector<std::vector<double>> charges_of(const HistogramSpec& spec,
+                                            const std::string& name = "proton_charge") {
   const Instrument instrument = sim::ingest_instrument();
   gateway::Summed summed{spec, gateway::DenseBins(shape_of(instrument, spec).size())};
   summed.extent.begin = {0};
   summed.extent.end = {8};
   summed.extent.exposure = {8, 8, 8, {{}, {}, {.saved = 1}}, 0, {{8, 8, 8}, {8, 8, 8}, {4, 4, 4}}};
+  summed.extent.exposure.live[1].surplus.steps = {0, static_cast<int64_t>(kBeamUnitsPerUah / 2)};
   gateway::Cells cells{gateway::plan_tiles(instrument, {}, spec)};
   gateway::reduce(summed, cells);
   std::string picture(sizeof(uint32_t), '\0');
@@ -30,7 +32,7 @@ std::vector<std::vector<double>> charges_of(const HistogramSpec& spec) {
   for (const Bytes& message : to_data_arrays(instrument, picture, 0)) {
     for (const auto* variable :
          *flatbuffers::GetRoot<wire::DataArray>(message.span().data())->variables()) {
-      if (variable->name()->str() != "proton_charge") continue;
+      if (variable->name()->str() != name) continue;
       std::vector<double>& charges = all.emplace_back(variable->data()->size() / sizeof(double));
       std::memcpy(charges.data(), variable->data()->data(), variable->data()->size());
     }
@@ -44,6 +46,8 @@ TEST(DataArrays, CarryTheChargeThatTheirBanksWereLiveFor) {
   EXPECT_THAT(charges_of({.axis = axis, .groups_per_bank = 2}),
               ElementsAre(ElementsAre(8, 8, 4, 4)));
   EXPECT_THAT(charges_of({.axis = axis}), ElementsAre(ElementsAre(testing::IsNan())));
+  EXPECT_THAT(charges_of({.axis = axis, .groups_per_bank = 2}, "beam_doubt"),
+              ElementsAre(ElementsAre(0.0625)));
 }
 
 }  // namespace

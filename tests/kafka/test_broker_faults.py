@@ -6,18 +6,10 @@ import time
 import pytest
 from harness import wait_for
 
-from .beam import TOPICS, Beam, bridge_file, plan, said, start, time_of
+from .beam import TOPICS, Beam, bridge_file, plan, said, start, time_of, wait_for_pulse
 from .facility import Kafka, ev44, read_da00
 
 UNKNOWN_TOPIC = 3
-
-
-def last_frame(cluster):
-    return (cluster.api("frames", last=1)["frames"] or [{"last_pulse": 0}])[0]
-
-
-def wait_for_pulse(cluster, pulse):
-    wait_for(lambda: last_frame(cluster)["last_pulse"] >= pulse, f"a frame of pulse {pulse}")
 
 
 def test_frames_go_on_as_partial_without_a_held_partition_which_then_loses_nothing(cluster, kafka):
@@ -69,7 +61,8 @@ def test_a_recreated_topic_is_read_from_its_beginning_and_reported(cluster, kafk
         beam = Beam(kafka)
         plan(kafka, "run", 0, 80)
         beam.play(66)
-        wait_for_pulse(cluster, 59)
+        wait_for_pulse(cluster, 53)
+        wait_for(lambda: cluster.api("frames", last=1)["frames"][0]["provisional"], "it to rest")
         with cluster.paused({"pid": bridge.pid}):
             kafka.set_brokers("down")
             successor.set_brokers("up")

@@ -10,20 +10,11 @@ import pytest
 from halvard import Source
 from harness import wait_for
 
-from .beam import IDS, Beam, bridge_file, plan, said, start, time_of
+from .beam import IDS, Beam, bridge_file, plan, said, start, time_of, wait_for_pulse
 from .facility import ev44, f144
 
 PATIENT = "disorder_ms = 100\nidle_ms = 600000"
 FIELD = '[[instrument.sensor]]\nname = "field"\nunit = "T"\n'
-
-
-def wait_for_pulse(cluster, pulse):
-    def reached():
-        return any(
-            frame["last_pulse"] >= pulse for frame in cluster.api("frames", last=1)["frames"]
-        )
-
-    wait_for(reached, f"a frame of pulse {pulse}")
 
 
 def expire(kafka, topic, partition=0, megabytes=7):

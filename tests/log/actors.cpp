@@ -131,10 +131,13 @@ ArchivingActor::ArchivingActor(Env& env, const Roster& roster, const std::string
   if (!from) return;
   from_ = *from;
   read_end_ = synced_end();
-  reader_ = port_->follow(stream, read_end_, [this](Entry entry) {
-    read_end_ = entry.offset + 1;
-    store_.append(archive_segment(stream_), std::move(entry), [](store::WriteStatus /*status*/) {});
-  });
+  reader_ = port_->follow(stream, read_end_,
+                          [this](Entry entry) {
+                            read_end_ = entry.offset + 1;
+                            store_.append(archive_segment(stream_), std::move(entry),
+                                          [](store::WriteStatus /*status*/) {});
+                          },
+                          {});
   release();
 }
 

@@ -1,7 +1,5 @@
 // A survey finds a stream's end wherever the stream has moved.
 
-#include <gtest/gtest-spi.h>
-
 #include "log/fixture.hpp"
 #include "storage/log/placement.hpp"
 
@@ -49,9 +47,8 @@ TEST_F(SurveyTest, FindsTheEndWithoutEtcdAndOneNode) {
   EXPECT_EQ(end_without_etcd_and_one_node(3s), Offset{2});
 }
 
-TEST_F(SurveyTest, OpenBugFindsTheEndWithoutEtcdAndOneNodeJustAfterAStart) {
-  const std::optional<Offset> found = end_without_etcd_and_one_node(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, Offset{2}), "found");
+TEST_F(SurveyTest, FindsTheEndWithoutEtcdAndOneNodeJustAfterAStart) {
+  EXPECT_EQ(end_without_etcd_and_one_node(0s), Offset{2});
 }
 
 /// Two of the stream's first nodes, which hear only each other and the gateway, believe that they
@@ -90,6 +87,9 @@ TEST_F(AbandonedQuorumTest, EtcdSaysWhereTheStreamWent) {
 
 TEST_F(AbandonedQuorumTest, WithoutEtcdEveryNodeMustAnswerUnlessTheyHaveReadTheChain) {
   world.set_etcd_up(false);
+  EXPECT_EQ(survey(), Offset{6});
+  world.kill(nodes[0]);
+  world.restart(nodes[0]);
   EXPECT_EQ(survey(), std::nullopt);
   world.mend(nodes[2], "gateway");
   EXPECT_EQ(survey(), Offset{6});

@@ -95,6 +95,19 @@ TEST(Refounding, AStaleNodeThatStartsFirstShutsNoOtherOut) {
   EXPECT_THAT(after.excluded(), testing::IsEmpty());
 }
 
+TEST(Refounding, ANodeThatLosesPowerWhileItIsAskedIsSoonAskedAgain) {
+  for (Duration phase = 100us; phase < 300ms; phase += phase / 32) {
+    Refounded first(Disks(3), 1);
+    for (const Address& node : first.logs.roster().logs) first.world.restart(node);
+    first.world.run_for(phase);
+    first.world.kill("log-2", true);
+    first.world.run_for(50ms);
+    first.start({"log-2"}).world.run_for(1s);
+    for (size_t node = 0; node < first.logs.size(); ++node)
+      EXPECT_EQ(first.logs.report(node).name, first.logs.address(node)) << phase / 1us;
+  }
+}
+
 TEST(Refounding, APowerCutRightAfterATakeoverLosesNoEntry) {
   // Notes are also saved twice a second.
   for (Duration phase{}; phase < 500ms; phase += 70ms) {

@@ -32,6 +32,24 @@ TEST_F(RestartTest, ANodeRejoinsAStreamThatHasNoWriter) {
   EXPECT_EQ(saved_chain().claimed, Epoch{3});
 }
 
+/// The parameter is when the next writer comes, in quarters of a second.
+class SlowRejoinTest : public RestartTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Times, SlowRejoinTest, testing::Range(0, 16));
+
+TEST_P(SlowRejoinTest, DisplacesNoWriterThatCameMeanwhile) {
+  write(open_writer("a"), 5);
+  world.run_for(1s);
+  world.set_etcd_sync(1s);
+  for (const char* process : {"a", "log-1"}) world.kill(process);
+  world.restart("log-1");
+  world.run_for(250ms * GetParam());
+  TestWriter& heir = start_writer("b");
+  world.run_for(20s);
+  EXPECT_FALSE(heir.fenced);
+  EXPECT_EQ(heir.opened_at, Offset{5});
+}
+
 TEST_F(RestartTest, ANodeThatTheLastWriterLeftOutRejoinsToo) {
   world.kill("log-1");
   write(open_writer("a"), 5);

@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import signal
+import subprocess
 from pathlib import Path
 
 import h5py
@@ -12,13 +14,36 @@ import psutil
 import pytest
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
 from harness.program import PATIENCE, wait_for
+from harness.shim import Shim
+
+HELD_SYNC = """
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+  char link[32], path[4096] = "";
+  sprintf(link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".partial"))
+    while (access(FLAG, F_OK) == 0) usleep(10000);
+  return syscall(SYS_fsync, file);
+}
+"""
+
+
+@pytest.fixture
+def hold(tmp_path_factory):
+    """No job can finish its file while the flag exists."""
+    shim = Shim(HELD_SYNC, tmp_path_factory.mktemp("hold"))
+    shim.flag.touch()
+    return shim
 
 
 @pytest.fixture
 def start_exporting(start_cluster, tmp_path):
-    def start(pattern="{instrument}_{run}.nxs"):
+    def start(pattern="{instrument}_{run}.nxs", env=None):
         key = f'export = "{tmp_path}/files/{pattern}"'
-        return start_cluster(edit={"pulse_hz = 60": f"pulse_hz = 60\n{key}"})
+        return start_cluster(edit={"pulse_hz = 60": f"pulse_hz = 60\n{key}"}, env=env)
 
     return start
 
@@ -191,9 +216,25 @@ def test_a_reload_turns_exports_on_and_adopts_the_same_file(cluster, tmp_path):
     assert (all_under(tmp_path), path.stat().st_ino) == (["1.nxs"], inode)
 
 
+def test_a_job_that_is_called_off_leaves_nothing(start_exporting, hold, tmp_path):
+    cluster = start_exporting(env=hold.env)
+    folder = tmp_path / "files"
+    folder.mkdir()
+    with cluster.paused(*cluster.status("exporter")):
+        cluster.generate(2, rate="3M")
+        cluster.audited_run(1)
+        command = [cluster.program, "export-job", "small", "--run=1", "--exporter=0"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, env=cluster.env) as job:
+            while not os.listdir(folder):
+                assert job.poll() is None
+        assert (job.returncode, os.listdir(folder)) == (1, [])
+
+
 @pytest.mark.parametrize("fault", ["the job is killed", "the exporter is killed", "its host hangs"])
-def test_a_file_outlasts_its_writer_and_is_never_seen_in_part(start_exporting, tmp_path, fault):
-    cluster = start_exporting()
+def test_a_file_outlasts_its_writer_and_is_never_seen_in_part(
+    start_exporting, hold, tmp_path, fault
+):
+    cluster = start_exporting(env=hold.env)
     small = halvard.connect("small", cluster.client_file)
     folder = tmp_path / "files"
     folder.mkdir()
@@ -205,7 +246,8 @@ def test_a_file_outlasts_its_writer_and_is_never_seen_in_part(start_exporting, t
         [job] = wait_for(exporter.children, "the job to start")
         while not os.listdir(folder):
             assert job.is_running()
-        job.suspend()
+        cluster.signal({"pid": job.pid}, signal.SIGSTOP)
+        hold.flag.unlink()
         [partial] = os.listdir(folder)
         assert partial.startswith(".")
         assert partial.endswith(".partial")

@@ -64,7 +64,7 @@ def test_the_file_has_every_pulse_and_event_and_the_totals(cluster, generated):
 @pytest.mark.filterwarnings("ignore:divide by zero")
 def test_the_documented_rule_gives_the_logarithmic_q_bins(generated):
     rule = {}
-    manual = (ROOT / "docs/instrument.md").read_text()
+    manual = (ROOT / "docs/reference/instrument.md").read_text()
     exec("\n".join(re.findall(r"```python\n(.*?)```", manual, re.S)), rule)
     edges = rule["bin_edges"](1.5, 40, 5000, True)
     counts = np.zeros(5000, int)

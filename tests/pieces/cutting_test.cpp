@@ -5,6 +5,7 @@
 #include <random>
 
 #include "formats/log_slicing.hpp"
+#include "model/shares/share_set.hpp"
 
 namespace halvard::pieces {
 namespace {
@@ -32,7 +33,7 @@ TEST(Cutting, AShareHasTheBlocksThatItWouldHaveInlineHoweverTheBatchWasCut) {
       entries.push_back(numbered_blocks(std::exchange(total, total + piece.blocks), piece.blocks));
     }
     log::Entry whole = numbered_blocks(0, total);
-    whole.phase = random();
+    whole.phase = log::with_width(random(), random() % 2 == 0 ? 0 : random() % 24);
     log::Slice slice{.share_count = static_cast<uint32_t>(1 + random() % 20)};
     for (Share share; share.value < slice.share_count; ++share) {
       if (random() % 2 == 0) slice.shares.push_back(share);
@@ -49,6 +50,20 @@ TEST(Cutting, AShareHasTheBlocksThatItWouldHaveInlineHoweverTheBatchWasCut) {
     for (size_t part = 0; part < runs.size(); ++part) {
       ASSERT_EQ(Bytes::join(runs[part]), total == 0 ? Bytes() : inline_parts.at(part)) << round;
     }
+  }
+}
+
+TEST(Cutting, TheSharesWithinTheWidthHaveEveryBlockOnceAndTheOthersNone) {
+  std::mt19937_64 random(2);
+  for (int round = 0; round < 2000; ++round) {
+    log::Entry entry = numbered_blocks(0, 1 + random() % 40);
+    const auto width = static_cast<uint16_t>(random() % 24);
+    entry.phase = log::with_width(random(), width);
+    const auto count = static_cast<uint32_t>(1 + random() % 20);
+    std::vector<Bytes> parts = log::cut(entry, {count, ShareSet::all(1, count).shares}).parts;
+    ASSERT_EQ(Bytes::join(parts), entry.body) << round;
+    parts.resize(width == 0 ? count : std::min<uint32_t>(width, count));
+    ASSERT_EQ(Bytes::join(parts), entry.body) << round;
   }
 }
 

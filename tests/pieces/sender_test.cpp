@@ -226,6 +226,58 @@ TEST_F(PieceSender, TwoSlowKeepersDoNotBecomeWhatIsUsual) {
   EXPECT_GT(all.passed_to["log-1"] + all.passed_to["log-2"], 0U) << "they still get last copies";
 }
 
+TEST_F(PieceSender, SlowKeepersThatFoldGetEveryPieceAndASilentOneNone) {
+  Layout layout = logs.roster().layouts.at(kStream);
+  layout.shares = 3;
+  layout.stripes.push_back({Share{2}, {"log-3", "log-4", "log-5"}});
+  layout.folding = {{Share{0}, "log-1"}, {Share{1}, "log-2"}, {Share{2}, "log-3"}};
+  sender.set_layout(layout);
+  for (const char* host : {"log-1", "log-2"}) world.set_slow(host, 30ms);
+  play(60);
+  world.run_for(100ms);
+  EXPECT_EQ(play(300).late(), 0);
+  world.run_for(100ms);
+  EXPECT_EQ(played.receipts["log-1"], 300U);
+  EXPECT_EQ(played.receipts["log-2"], 300U);
+
+  world.set_paused("log-2", true);
+  play(30);
+  size_t copies = 0;
+  for (const auto& [host, count] : play(60).passed_by) copies += count;
+  EXPECT_EQ(copies, 60 * layout.stripes.size() * (kCopies - 1));
+}
+
+/// Each batch takes a spare stripe too, and all is folded beside `log-2`.
+class HotPieceSender : public PieceSender {
+ protected:
+  void spread(std::vector<uint64_t> racks) {
+    Layout layout = logs.roster().layouts.at(kStream);
+    layout.stripes.push_back({Share{1}, {"log-3", "log-4", "log-5"}});
+    layout.most_piece_bytes = 1;
+    layout.folding = {{Share{0}, "log-2"}};
+    layout.racks = std::move(racks);
+    sender.set_layout(layout);
+    play(60);
+    world.run_for(100ms);
+    EXPECT_EQ(play(100).late(), 0);
+    world.run_for(100ms);
+  }
+};
+
+TEST_F(HotPieceSender, TheFoldingHostTakesTheThirdKeepersPlaceHoweverTheOthersRank) {
+  world.set_slow("log-3", 25ms);
+  spread({});
+  EXPECT_EQ(
+      played.receipts,
+      (Counts{{"log-0", 100}, {"log-1", 100}, {"log-2", 200}, {"log-3", 100}, {"log-4", 100}}));
+}
+
+TEST_F(HotPieceSender, AFoldingHostInAKeepersRackGetsAFourthCopy) {
+  spread({0, 1, 2, 2, 0, 1, 0, 1});
+  EXPECT_EQ(played.receipts["log-2"], 200U);
+  EXPECT_EQ(played.receipts["log-5"], 100U);
+}
+
 TEST_F(PieceSender, ASpareStandsInForOneOfTwoSilentKeepers) {
   for (const char* host : {"log-1", "log-2"}) world.set_paused(host, true);
   EXPECT_LT(play(12).longest(), kHedged);

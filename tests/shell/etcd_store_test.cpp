@@ -115,6 +115,20 @@ TEST_F(EtcdStoreTest, WithoutAMajorityTheLatestValueIsNotGiven) {
   EXPECT_FALSE(latest.has_value());
 }
 
+TEST_F(EtcdStoreTest, TheLatestListIsGivenOnlyWithAMajority) {
+  const auto list_latest = [this] {
+    std::optional<std::vector<MetaValue>> listed;
+    const Pending call =
+        env.meta().list_latest("k", [&](auto answer) { listed = std::move(answer); });
+    env.run_until([&] { return !call.waiting(); });
+    return listed;
+  };
+  swap("key", 0, {});
+  EXPECT_EQ(list_latest().value().size(), 1);
+  for (const size_t member : {0, 1}) etcd.signal(member, SIGKILL);
+  EXPECT_FALSE(list_latest().has_value());
+}
+
 TEST_F(EtcdStoreTest, WithoutAMajoritySwapsAreUnknownAndReadsGoOn) {
   const MetaValue stored = swap("key", 0, Bytes::copy_of("one"));
   const size_t leader = etcd.leader();
@@ -164,6 +178,25 @@ TEST(EtcdStore, TriesOnlyOneOfAMembersConnectionsThatHang) {
     ASSERT_TRUE(run_all({&env}, [&] { return serve(), !call.waiting(); }));
   }
   EXPECT_THAT(requests_lost, testing::AllOf(testing::Gt(0), testing::Le(calls)));
+}
+
+TEST(EtcdStore, CallsShareTheHandshakesOfAMemberThatIsTooBusyForThem) {
+  Rig rig(/*tls=*/true);
+  rig.network.etcd = {"busy"};
+  const Descriptor listener = listen_on_port(rig.route.host, rig.route.port);
+  RealEnv env("test", rig.network);
+  std::vector<Pending> calls(100);
+  size_t silences = 0;
+  const Instant began = env.now();
+  for (Pending& call : calls) call = env.meta().get("key", [&](auto) { ++silences; });
+  ASSERT_TRUE(run_all({&env}, [&] { return silences == calls.size(); }));
+  const auto tenths = (env.now() - began) / 100ms;
+
+  std::vector<Descriptor> connections;
+  for (int fd = 0; (fd = ::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK)) >= 0;) {
+    connections.emplace_back(fd);
+  }
+  EXPECT_THAT(connections.size(), testing::AllOf(testing::Gt(1), testing::Le(tenths + 1)));
 }
 
 TEST(EtcdStore, GivesASlowMemberTheTimeThatItNeeds) {

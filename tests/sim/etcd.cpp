@@ -22,17 +22,12 @@ class EtcdClient : public MetaStore {
 
   Pending list(const std::string& prefix,
                std::function<void(std::optional<std::vector<MetaValue>>)> done) override {
-    return call<std::optional<std::vector<MetaValue>>>(
-        [prefix](World::State& world) {
-          std::vector<MetaValue> values;
-          for (const auto& [key, value] : world.etcd) {
-            if (!key.starts_with(prefix)) continue;
-            if (MetaValue seen = read(world, key); seen.revision != 0) values.push_back(seen);
-          }
-          world.counts.values_listed += values.size();
-          return values;
-        },
-        std::move(done));
+    return get_all(prefix, false, std::move(done));
+  }
+
+  Pending list_latest(const std::string& prefix,
+                      std::function<void(std::optional<std::vector<MetaValue>>)> done) override {
+    return get_all(prefix, true, std::move(done));
   }
 
   Pending swap(const std::string& key, int64_t revision, Bytes bytes,
@@ -58,6 +53,22 @@ class EtcdClient : public MetaStore {
   static MetaValue read(World::State& world, const std::string& key) {
     const std::vector<MetaValue>& past = world.etcd_past[key];
     return world.etcd_stale && !past.empty() ? past[world.below(past.size())] : value(world, key);
+  }
+
+  Pending get_all(const std::string& prefix, bool latest,
+                  std::function<void(std::optional<std::vector<MetaValue>>)> done) {
+    return call<std::optional<std::vector<MetaValue>>>(
+        [prefix, latest](World::State& world) {
+          std::vector<MetaValue> values;
+          for (const auto& [key, value] : world.etcd) {
+            if (!key.starts_with(prefix)) continue;
+            if (MetaValue seen = latest ? value : read(world, key); seen.revision != 0)
+              values.push_back(seen);
+          }
+          world.counts.values_listed += values.size();
+          return values;
+        },
+        std::move(done));
   }
 
   /// A call that times out answers with a default `Result`. It may take effect even after that.

@@ -210,7 +210,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       end.inbound_bytes -= item.message.body.size();
       if (!limited(side)) end.received_bytes += item.message.body.size();
       if (backlogged && backlog_from(1 - side) == 0) tell_drained(1 - side);
-      deliver(side, item);
+      world_.guarded(end.process, [&] { deliver(side, item); });
     }
   }
 

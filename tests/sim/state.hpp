@@ -58,11 +58,21 @@ struct World::State {
 
   void at(Instant when, std::function<void()> action) { agenda.emplace(when, std::move(action)); }
   /// Runs `action` in the process's present life, once it is awake.
+  template <class Action>
+  void guarded(const Process* process, const Action& action) const {
+    if (!on_throw || process == nullptr) return action();
+    try {
+      action();
+    } catch (...) {
+      on_throw(process->address);
+    }
+  }
   void in_process(Process& process, Duration delay, std::function<void()> action);
 
   std::mt19937_64 random;
   Instant now{1000s};
   uint64_t fingerprint = 0;
+  std::function<void(const Address&)> on_throw;
   Counts counts;
   Duration least_latency = 50us;
   Duration most_latency = 500us;

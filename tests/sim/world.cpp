@@ -81,14 +81,21 @@ class SimEnv : public Env {
 
 void World::State::in_process(Process& process, Duration delay, std::function<void()> action) {
   if (process.slowness > Duration{}) delay += between({}, process.slowness);
-  at(now + delay, [&process, life = process.life, action = std::move(action)]() mutable {
+  at(now + delay, [this, &process, life = process.life, action = std::move(action)]() mutable {
     if (process.life != life) return;
     if (process.paused) {
       process.deferred.push_back(std::move(action));
     } else {
-      action();
+      guarded(&process, action);
     }
   });
+}
+
+void World::catch_exceptions(std::function<void(const Address&)> handler) {
+  state_->on_throw = [this, handler = std::move(handler)](const Address& address) {
+    kill(address);
+    handler(address);
+  };
 }
 
 World::World(uint64_t seed) : state_(std::make_unique<State>(seed)) {}

@@ -51,6 +51,8 @@ class World {
   void kill(const Address& address, bool silently = false);
   /// Starts a dead process again. Does nothing to a live one.
   void restart(const Address& address);
+  /// A process that throws is killed, and `handler` is called while the exception is current.
+  void catch_exceptions(std::function<void(const Address&)> handler);
   void set_paused(const Address& address, bool paused);
   /// They hold at once, and for its later lives. Only the wall clock of a live process may change.
   void set_clocks(const Address& address, const Clocks& clocks);

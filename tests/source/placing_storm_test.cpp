@@ -418,9 +418,14 @@ class PlacingStorm {
   std::vector<Window> windows_;
 };
 
+TEST(AStormOfSources, FindsALateReadingOfAnUndeclaredPulseWithinItsRange) {
+  StormTally tally;
+  PlacingStorm(154, tally).run();
+}
+
 TEST(AStormOfSources, LeavesEveryReadingInItsOwnWindowOrInItsMarkedRange) {
   uint64_t first = 0;
-  uint64_t count = 16;
+  uint64_t count = 18;
   if (const char* text = std::getenv("HALVARD_SEEDS")) {
     char colon = 0;
     std::istringstream(text) >> first >> colon >> count;

@@ -580,8 +580,7 @@ TEST(Places, HoldWhileTimingCatchesUpSlowly) {
     beam.start();
     beam.read(320, 103ms);
     beam.expect_honest();
-    // Without times, a backlog looks just like a stop of the beam.
-    if (tells_time) beam.expect_pulses_within(2);
+    beam.expect_pulses_within(2);
   }
 }
 
@@ -1170,6 +1169,27 @@ TEST(ASharedClock, PlacesReadingsByTheirOwnTimesInAnyOrder) {
   for (const Reading& reading : beam.readings()) {
     EXPECT_EQ(reading.placement, Placing::kExact);
     EXPECT_EQ(reading.pulse.value, reading.value);
+  }
+}
+
+TEST(Marks, SpanAJumpOfIdsInWhichARunBeginsIfTheReadingsPulseWasNotDeclared) {
+  for (const bool shares_clock : {false, true}) {
+    Thermometer beam(60, 6, 1, shares_clock);
+    beam.start();
+    beam.rig.world.run_for(1s);
+    const Pulse start{beam.now() + 500};
+    ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kStartRun, .at = start}).error, "");
+    beam.wait_for_phase(0.25);
+    // One period passes without a pulse, which may have been skipped on either side of the jump.
+    beam.stop_timing(1, 1003);
+    const uint64_t before = beam.now();
+    beam.rig.world.run_for(16667us);
+    beam.read(1, 1s);
+    ASSERT_EQ(beam.readings().size(), 1);
+    const Reading reading = beam.readings().front();
+    EXPECT_EQ(reading.placement, Placing::kEstimated);
+    EXPECT_EQ(reading.earliest.value, before + 1);
+    EXPECT_EQ(reading.latest.value, before + 1003);
   }
 }
 

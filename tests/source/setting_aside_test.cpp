@@ -234,10 +234,14 @@ TEST_P(SettingAside, ALifeThatNeverJoinedLeavesNoOldIdsToTheNextEra) {
   EXPECT_EQ(files.aside.size(), 60);
 }
 
-TEST_P(SettingAside, ASpoolOfAnEarlierEraThatEndsAStandbyCarriesOnInItsPlace) {
+TEST_P(SettingAside, ASpoolOfAnEarlierEraCarriesOnOnceAStandbyHasLeft) {
   spool_around_a_restart(/*is_older=*/true);
   Life& standby = rig.connect("left");
   ASSERT_EQ(rig.send(standby, {.cursor = Bytes::copy_of("another way")}).reason, "");
+  start_again();
+  EXPECT_THAT(std::exchange(failure, ""), HasSubstr("halvard source close"));
+  rig.world.kill("readout");
+  ASSERT_EQ(rig.send(standby, {.sign_off = true}).reason, "");
   start_again();
   play(30);
   settle();

@@ -210,6 +210,14 @@ TEST_P(SpoolingBesideAStandby, ASpoolThatWasPassedOverDoesNotEndIt) {
   expect_only_the_spool_refused("has run without this spool");
 }
 
+TEST_P(SpoolingBesideAStandby, ASpoolOfAnEarlierEraDoesNotEndIt) {
+  start();
+  set_away(true);
+  play(60);
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  expect_only_the_spool_refused("timing was restarted");
+}
+
 TEST_P(SpoolingBesideAStandby, AGoodSpoolTakesOverFromABusyOne) {
   Life& standby = rig.connect("left");
   standby.core->send({});
@@ -233,6 +241,21 @@ TEST_P(Spooling, BatchesFromAfterARestartAreSentThoughTheirLifeBeganBefore) {
   close();
   set_away(false);
   start();
+  finish();
+  EXPECT_EQ(saved.size(), 60);
+}
+
+TEST_P(Spooling, AnIngestThatHearsLateOfARestartTakesANewerSpool) {
+  rig.play(rig.connect("timing"), 0, 30);
+  const Address writer = rig.serving("timing");
+  const Address other = rig.ingests[rig.ingests[0] == writer ? 1 : 0];
+  rig.world.set_paused(other, true);
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  rig.world.run_for(4s);
+  rig.world.kill(writer);
+  start();
+  play(60);
+  rig.world.set_paused(other, false);
   finish();
   EXPECT_EQ(saved.size(), 60);
 }

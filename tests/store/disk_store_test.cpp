@@ -100,6 +100,24 @@ TEST_F(StoreTest, ReadersThatFallBehindTogetherLoadEachEntryOnce) {
   EXPECT_LT(metric("disk_read_bytes_total"), 41 * kLarge);
 }
 
+TEST_F(StoreTest, ReadsThatAreFarApartInTheQueueShareALoad) {
+  constexpr uint64_t kEntries = 1000;
+  append(kBank, 0, kEntries);
+  options.cache_bytes = 0;
+  open();
+  std::vector<Pending> reads;
+  size_t answered = 0;
+  for (uint64_t count = 0; count < 3 * kEntries; ++count) {
+    const uint64_t offset = count % kEntries;
+    reads.push_back(store->read(kBank, Offset{offset}, 1, [&, offset](const auto& entries) {
+      EXPECT_EQ(entries.at(0).head.text(), tag_of(offset));
+      ++answered;
+    }));
+  }
+  ASSERT_TRUE(mailbox.run_until([&] { return answered == reads.size(); }));
+  EXPECT_EQ(metric("disk_reads_total"), kEntries);
+}
+
 TEST_F(StoreTest, CancelledReadsDoNotReachTheDisk) {
   append(kBank, 0, 40, kLarge);
   for (uint64_t offset = 0; offset < 39; ++offset) {
@@ -146,6 +164,27 @@ TEST_F(StoreTest, OnlyTheArchiversReadsDoNotGiveWayToWrites) {
   const Pending replaying = reader.read(kBank, Offset{1}, 1, one);
   ASSERT_TRUE(mailbox.run_until([&] { return !replaying.waiting(); }));
   EXPECT_EQ(gave_way, 1);
+}
+
+TEST_F(StoreTest, QueuedReadsGiveWayTogether) {
+  constexpr uint64_t kEntries = 200;
+  append(kBank, 0, kEntries);
+  store.reset();
+  options.file_system = disk;
+  Catalog catalog(options.limit_bytes, [](const JournalFile&) {});
+  for (const JournalFile& file : list_journal(*disk, options.directory))
+    catalog.hold_all(file, survey_file(*disk, options.directory, file).contents);
+  std::atomic<int> gave_way = 0;
+  JournalReader reader(options, catalog, mailbox.post(), [&] { ++gave_way; });
+
+  std::vector<Pending> reads;
+  size_t entries_read = 0;
+  for (uint64_t offset = 0; offset < kEntries; ++offset) {
+    reads.push_back(reader.read(kBank, Offset{offset}, 1,
+                                [&](const auto& entries) { entries_read += entries.size(); }));
+  }
+  ASSERT_TRUE(mailbox.run_until([&] { return entries_read == kEntries; }));
+  EXPECT_LE(gave_way, 6);
 }
 
 TEST_F(StoreTest, ARestartReadsOnlyTablesAndTheLastFiles) {

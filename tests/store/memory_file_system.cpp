@@ -155,6 +155,13 @@ std::pair<store::Path, uint64_t> MemoryFileSystem::locate(std::string_view endin
   throw std::logic_error("no file holds that text");
 }
 
+void MemoryFileSystem::copy_from(MemoryFileSystem& other, const Path& path) {
+  const std::unique_ptr<store::File> file = other.open(path, Mode::kRead);
+  const std::string text(file->read(0, file->size()).text());
+  const std::lock_guard lock(mutex_);
+  names_[path] = synced_names_[path] = std::make_shared<Content>(Content{text, text});
+}
+
 void MemoryFileSystem::flip_bit(const Path& path, uint64_t position) {
   const std::lock_guard lock(mutex_);
   Content& content = *names_.at(path);

@@ -32,6 +32,8 @@ class MemoryFileSystem : public store::FileSystem,
   std::vector<Path> find(std::string_view ending) const;
   /// Where `text` first occurs in a file whose name ends so. Throws if it does not.
   std::pair<Path, uint64_t> locate(std::string_view ending, std::string_view text) const;
+  /// Durably puts a copy of the other disk's file in place of its own.
+  void copy_from(MemoryFileSystem& other, const Path& path);
   void flip_bit(const Path& path, uint64_t position);
   void zero(const Path& path, uint64_t position, size_t size);
   uint64_t total_bytes() const;

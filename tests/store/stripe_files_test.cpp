@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "storage/store/journal_file.hpp"
 #include "store/fixture.hpp"
 
@@ -82,6 +84,74 @@ TEST_F(StripeFilesTest, OneFailedSyncFailsEveryStream) {
   fail_sync = false;
   EXPECT_EQ(append(kBank, 1, 2), WriteStatus::kFailed);
   EXPECT_FALSE(store->share(kStripe, Offset{2}));
+}
+
+/// A stream that is no stripe, and that an archiver wants.
+class LargeEntriesTest : public StoreTest {
+ protected:
+  static constexpr size_t kLarge = 140'000;
+
+  LargeEntriesTest() {
+    options.limit_bytes = 256 << 20;
+    open();
+    store->share(kBank, Offset{});
+  }
+};
+
+TEST_F(LargeEntriesTest, OnlyTheyGoApartAndTheyOutlastAPowerCut) {
+  append_singly(kBank, 0, 2);
+  append_singly(kBank, 2, 4, kLarge);
+  append_singly(kBank, 4, 6);
+  append_singly(kTiming, 0, 1, kLarge);
+  disk = disk->after_power_cut(0);
+  open();
+  for (uint64_t offset = 0; offset < 6; ++offset) {
+    EXPECT_EQ(store->share(kBank, Offset{offset}).has_value(), offset / 2 == 1) << offset;
+  }
+  EXPECT_FALSE(store->share(kTiming, Offset{}));
+  expect_entries(kBank, 2, 4, kLarge);
+}
+
+TEST_F(LargeEntriesTest, TheyFinishInOrderAmongSmallOnes) {
+  std::mt19937_64 random(1);
+  uint64_t finished = 0;
+  size_t large = 0;
+  size_t apart = 0;
+  for (uint64_t offset = 0; offset < 600; ++offset) {
+    const bool is_large = random() % 2 == 0;
+    large += is_large ? 1 : 0;
+    store->append(kBank, make_entry(offset, is_large ? kLarge : 100),
+                  [&, offset, is_large](WriteStatus status) {
+                    EXPECT_EQ(status, WriteStatus::kSynced);
+                    EXPECT_EQ(offset, finished++);
+                    apart += store->share(kBank, Offset{offset}) && is_large ? 1 : 0;
+                  });
+    if (random() % 3 != 0 && offset < 599) continue;
+    ASSERT_TRUE(mailbox.run_until([&] { return finished > offset; }));
+  }
+  EXPECT_GT(apart, large / 4);
+  EXPECT_LT(apart, large);
+}
+
+TEST_F(LargeEntriesTest, OnAFullDiskTheyGoOnInTheSharedJournal) {
+  append_singly(kBank, 0, 1);
+  append_singly(kBank, 1, 2, kLarge);
+  full = true;
+  EXPECT_EQ(append(kBank, 2, 3, kLarge), WriteStatus::kFull);
+  full = false;
+  ASSERT_TRUE(mailbox.run_until([&] { return store->space() == Space::kPlenty; }));
+  append_singly(kBank, 2, 3, kLarge);
+  EXPECT_FALSE(store->share(kBank, Offset{2}));
+}
+
+TEST_F(LargeEntriesTest, TheLastEntryKeepsNoFileOpen) {
+  append_singly(kBank, 0, 3, kLarge);
+  store->trim(kBank, Offset{2});
+  append_singly(kBank, 3, 4, kLarge);
+  EXPECT_NE(store->share(kBank, Offset{2}).value().file,
+            store->share(kBank, Offset{3}).value().file);
+  store->trim(kBank, Offset{3});
+  EXPECT_TRUE(mailbox.run_until([&] { return disk->find("-stripe.journal").size() == 1; }));
 }
 
 }  // namespace

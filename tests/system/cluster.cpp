@@ -45,13 +45,17 @@ void plan(log::Roster& roster, const Instrument& instrument) {
 
 }  // namespace
 
+void keep_small_batches_inline(log::Roster& roster) {
+  for (auto& [stream, layout] : roster.layouts) layout.least_piece_bytes = 4096;
+}
+
 /// What a gateway does, as far as the promises go. The first goes by the frame stream alone, and
 /// the second takes bins early too.
 struct Cluster::Viewer {
   Viewer(Env& env, Cluster& cluster)
       : log(log::make_client(env, cluster.logs_.roster())),
         blobs(blobs::make_client(env, cluster.logs_.roster())),
-        follower(env, *log, *blobs, cluster.instrument_,
+        follower(env, *log, *blobs, cluster.known_to(env),
                  {.on_commit =
                       [this, &cluster](const Commit& commit, const CommitBody& body) {
                         cluster.show(follower.frame_state().next, commit);
@@ -91,7 +95,8 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
   processes_["log"] = logs_.roster().logs;
   for (const Address& address : processes_["ingest"] = ingest_addresses(instrument_)) {
     world_.add(address, [this](Env& env) {
-      return std::shared_ptr<Role>(make_ingest(env, instrument_, logs_.roster()));
+      return std::shared_ptr<Role>(
+          make_ingest(env, known_to(env), logs_.roster(), {}, on_outgrown));
     });
   }
   add_archivers();
@@ -106,7 +111,7 @@ void Cluster::add_role(const std::string& role, const std::string& name, uint32_
                        Options... options) {
   world_.add(processes_[role].emplace_back(address_in(instrument_.name, name)),
              [this, index, options...](Env& env) {
-               return std::make_shared<RoleType>(env, instrument_, logs_.roster(), index,
+               return std::make_shared<RoleType>(env, known_to(env), logs_.roster(), index,
                                                  options...);
              });
 }
@@ -137,7 +142,7 @@ void Cluster::add_archivers() {
       };
       return std::shared_ptr<Role>(
           archive::make_archiver(env, {.directory = "archive",
-                                       .instruments = {instrument_},
+                                       .instruments = {known_to(env)},
                                        .roster = roster,
                                        .kept_in_log_bytes = kept,
                                        .file_system = store::with_faults(disk, fault),
@@ -227,6 +232,18 @@ Offset Cluster::show_summary(const log::Delivery& entry) {
   const SummaryHead head = decode<SummaryHead>(entry.head).value();
   show(head.at, decode<Commit>(head.commit).value());
   return head.at;
+}
+
+void Cluster::begin_as(Instrument first) {
+  for (size_t source = first.sources.size(); source < receipts_.size(); ++source)
+    receipts_[source] = {.joined = true, .has_left = true};
+  first_ = std::move(first);
+  for (const auto& [role, addresses] : processes_) {
+    for (const Address& address : addresses) {
+      world_.kill(address);
+      world_.restart(address);
+    }
+  }
 }
 
 bool Cluster::start() {

@@ -26,6 +26,12 @@ class Cluster {
 
   /// Changes what the roles expect, but not what the sources do.
   void expect_close_delay(Duration delay) { instrument_.close_delay = delay; }
+  /// Before the start: every process knows only `first`, until it is put in `informed` and started
+  /// again. The sources that `first` lacks keep trying to join.
+  void begin_as(Instrument first);
+  std::set<Address> informed;
+  /// Called by an ingest that has seen a makeup which it does not know.
+  std::function<void()> on_outgrown;
   /// Lets the sources join, and starts the script. Returns false if they could not.
   [[nodiscard]] bool start();
   /// Sends a command, and notes the answer for the judge.
@@ -82,6 +88,9 @@ class Cluster {
   template <class RoleType, class... Options>
   void add_role(const std::string& role, const std::string& name, uint32_t index,
                 Options... options);
+  const Instrument& known_to(const Env& env) const {
+    return first_ && !informed.contains(env.address()) ? *first_ : instrument_;
+  }
   void add_archivers();
   void add_tree(size_t max_held, size_t part_bytes, bool one_machine);
   void add_sources();
@@ -97,6 +106,7 @@ class Cluster {
 
   std::mt19937_64 random_;
   Instrument instrument_;
+  std::optional<Instrument> first_;
   Script script_;
   std::optional<Instant> start_;
   std::vector<Receipts> receipts_;
@@ -120,5 +130,8 @@ class Cluster {
 
 /// The first few seeds whose instrument has mergers, and stand-ins or none.
 std::vector<uint64_t> seeds_with(bool stand_in, size_t count);
+
+/// A plan under which only bursts go as pieces. Those keep all their shares.
+void keep_small_batches_inline(log::Roster& roster);
 
 }  // namespace halvard::system

@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "storage/pieces/messages.hpp"
 #include "system/facility.hpp"
 #include "system/host_load.hpp"
 
@@ -73,8 +74,10 @@ void print_traffic(SimulatedFacility& facility, const Arguments& arguments) {
     }
   }
   const size_t seconds = arguments.seconds;
-  fmt::print("  hosts sent {} messages and {} MB a second\n", all.messages / seconds,
-             all.bytes / seconds / 1'000'000);
+  fmt::print("  hosts sent {} messages and {} MB a second, of which {:.1f} were fetched pieces\n",
+             all.messages / seconds, all.bytes / seconds / 1'000'000,
+             static_cast<double>(by_type[pieces::Fetched::kType].bytes) /
+                 static_cast<double>(seconds) / 1e6);
   if (!arguments.verbose) return;
   for (const auto& [type, traffic] : by_type) {
     fmt::print("    type {:#06x}: {:6} messages, {:7} kB\n", type, traffic.messages / seconds,

@@ -175,7 +175,8 @@ class Judge {
              name + " has the wrong pulses");
       for (const SourceIndex source : kEventSources) {
         const auto gaps = frame.gaps.find(source);
-        const bool live = gaps == frame.gaps.end() || !contains(gaps->second.not_live, pulse);
+        const bool live = source < frame.tallies.size() &&
+                          (gaps == frame.gaps.end() || !contains(gaps->second.not_live, pulse));
         if (!live) not_live_[pulse].insert(source);
         expect(truth.lost.contains(source) ? !live : live || truth.away.contains(source),
                fmt::format("{} is wrong on whether source {} was live at {}", name, source, pulse));

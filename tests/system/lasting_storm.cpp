@@ -214,6 +214,11 @@ class LastingStorm {
   }
 
   void count_copies() {
+    for (const std::string& host : hosts_.all()) {
+      const Role* const archiver = world_.find<Role>(archiver_on(host));
+      if (archiver != nullptr && archiver->report().metrics["archive_handed_on_entries_total"] > 0)
+        ++outcome_.faults["hand on"];
+    }
     if (healers_ && !std::ranges::equal(hosts_.facility().replaced, lost_))
       fail("the hosts that are replaced are not those that are lost");
     const PulseRanges kept = expiry_ ? expiry_->kept_pulses() : PulseRanges{{{}, Pulse::max()}};

@@ -99,6 +99,32 @@ TEST_F(LostBins, DelayNoPictureThoughTheLeaderChanges) {
   expect_all_made_good(0);
 }
 
+TEST_F(LostBins, AreReadFromTheLogOnlyByAGatewayThatIsNotSentThem) {
+  std::vector<bool> with_bins;
+  start(true);
+  world().run_for(1s);
+  world().tamper("gateway-1", [&](const Message& message) {
+    std::ignore = dispatch(message, [&](const log::Subscribe& wish) {
+      if (wish.stream == cluster->instrument().frame_stream() && wish.turn != 0 &&
+          (with_bins.empty() || with_bins.back() != wish.slice.whole)) {
+        with_bins.push_back(wish.slice.whole);
+      }
+    });
+  });
+  for (const Address& root : cluster->processes().at("root")) world().cut(root, "gateway-1");
+  for (int window = 0; window < 10; ++window) {
+    const uint64_t shown = cluster->arrivals().back().second.seq;
+    world().run_for(50ms);
+    EXPECT_GE(cluster->follower_of("gateway-1").frame_state().next.value, shown) << window;
+    world().run_for(50ms);
+  }
+  world().heal();
+  world().run_for(4s);
+  EXPECT_THAT(with_bins, testing::ElementsAre(true, false));
+  world().tamper("gateway-1", [](const Message& /*message*/) {});
+  expect_all_made_good(0);
+}
+
 TEST_F(LostBins, OfAFencedRootAreNotShownUnlessABugIsPlanted) {
   for (const Bug bug : {Bug::kNone, Bug::kEarlyBinsByNumber}) {
     start(true);

@@ -45,7 +45,15 @@ void Player::resume(const Standing& standing) {
   receipts_.saved = std::max(receipts_.saved, first_);
   open_ = {closed_, standing.open.empty() ? closed_ : standing.open.back().pulse + 1};
   if (receipts_.has_left) note_absence();
+  note_inheritance(!standing.closed_by.empty());
   play();
+}
+
+/// A player is only presumed to resume, so what a crash left open is lost if it is closed first.
+void Player::note_inheritance(bool was_closed) {
+  const PulseRange before = std::exchange(receipts_.inherited, was_closed ? PulseRange{} : open_);
+  if (!was_closed) return;
+  add_range(receipts_.away, {std::max(before.begin, open_.begin), std::min(before.end, open_.end)});
 }
 
 void Player::note_dismissal(const Standing& standing) {
@@ -119,6 +127,7 @@ void Player::settle(const Outcome& outcome) {
 
 void Player::fail(const std::string& reason) {
   if (receipts_.has_left && reason == "operator ordered this source closed") return return_later();
+  if (receipts_.has_left && reason.starts_with("sim has no source")) return return_later();
   if (batches_.back().era > receipts_.era && reason.find("restarted") != std::string::npos) {
     return return_later();
   }

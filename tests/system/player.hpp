@@ -21,7 +21,10 @@ struct Receipts {
   /// The batches that it sent empty, because their pulses had closed while it was away.
   std::set<size_t> missed;
   /// From the last pulse that it closed before leaving, to its first events after returning.
+  /// Also what it had inherited, and still left open when it was closed.
   PulseRanges away;
+  /// The pulses that its latest life found open, unless that came after an order to close it.
+  PulseRange inherited;
   /// How many batches it had sent each time that it signed off early.
   std::set<size_t> breaks;
   std::vector<Dismissal> dismissals;
@@ -43,6 +46,7 @@ class Player {
   void open();
   void resume(const Standing& standing);
   void note_absence();
+  void note_inheritance(bool was_closed);
   void note_dismissal(const Standing& standing);
   void play();
   void settle(const Outcome& outcome);

@@ -7,6 +7,8 @@
 namespace halvard::system {
 
 RackedHosts::RackedHosts(uint64_t seed) {
+  // So terms close every few seconds, and are handed on amid the faults.
+  facility_.archive_term_entries = 256;
   constexpr std::array<std::array<size_t, 3>, 5> kSizes{
       {{2, 2, 2}, {3, 3, 3}, {1, 3, 1}, {3, 2, 2}, {2, 1, 5}}};
   for (const size_t size : kSizes.at(seed % kSizes.size())) {

@@ -2,6 +2,7 @@
 
 #include "compute/events/blocks.hpp"
 #include "model/instrument/load.hpp"
+#include "pipeline/ingest/stream/width_chooser.hpp"
 
 namespace halvard::system {
 namespace {
@@ -159,6 +160,44 @@ void add_gaps(Script& script, const Instrument& instrument, uint64_t seed,
 }
 
 // Whenever a pulse's first batch is left out, so are its stragglers, which come last in its events.
+void cut_finely(Instrument& instrument, uint64_t seed) {
+  for (SourceSpec& source : instrument.sources) {
+    if (source.kind == SourceKind::kDetector) source.shares = 9;
+  }
+  if (seed % 2 == 1) instrument.processes.mergers = 0;
+}
+
+size_t add_bursts(Script& script, const Instrument& instrument, uint64_t seed) {
+  std::mt19937_64 random(seed ^ 0xb0057);
+  const uint64_t one_in = 8U << (random() % 4);
+  size_t bursts = 0;
+  for (SourceIndex source = 0; source < script.batches.size(); ++source) {
+    const SourceSpec& spec = instrument.sources[source];
+    if (spec.kind != SourceKind::kDetector) continue;
+    Pulse newest;
+    for (auto& [due, batch, era] : script.batches[source]) {
+      if (!batch.has_events() ||
+          batch.pulse <= std::exchange(newest, std::max(newest, batch.pulse)) ||
+          random() % one_in != 0) {
+        continue;
+      }
+      // The batch has the first of its pulse's events.
+      std::vector<Event>& all = script.pulses.at(batch.pulse).events.at(source);
+      const auto had = static_cast<ptrdiff_t>(events::index_blocks(batch.blocks.span())->events);
+      std::vector<Event> events(all.begin(), all.begin() + had);
+      while (events.size() < ingest::WidthChooser::kBusyEventsPerShare * spec.shares)
+        std::ranges::copy(draw_events(random, spec), std::back_inserter(events));
+      all.insert(all.begin() + had, events.begin() + had, events.end());
+      Batch burst = batch_of(batch.pulse, spec, events);
+      burst.closed = batch.closed;
+      burst.cursor = batch.cursor;
+      batch = std::move(burst);
+      ++bursts;
+    }
+  }
+  return bursts;
+}
+
 void leave_out(Script& script, SourceIndex source, size_t batch) {
   const Batch& unsent = script.batches[source][batch].batch;
   for (const Reading& reading : unsent.readings) script.pulses.at(reading.pulse).readings.clear();

@@ -66,6 +66,10 @@ void add_era(Script& script, const Instrument& instrument, uint64_t seed, size_t
 /// declare some stretches lost. Counts each in `faults`.
 void add_gaps(Script& script, const Instrument& instrument, uint64_t seed,
               std::map<std::string, uint64_t>& faults);
+/// Gives the detectors so many shares that the script's are quiet sources. Odd seeds lose mergers.
+void cut_finely(Instrument& instrument, uint64_t seed);
+/// Makes some of the detectors' pulses busy enough for all shares, and returns how many.
+size_t add_bursts(Script& script, const Instrument& instrument, uint64_t seed);
 /// Takes the events and readings of a batch that was never sent out of the script's pulses.
 void leave_out(Script& script, SourceIndex source, size_t batch);
 

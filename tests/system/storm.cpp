@@ -209,13 +209,19 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   // In the calms between storms, runs are audited, and can then be deleted.
   const int spells = keeping ? 2 * kKeepingStorms - 1 : 1;
   const int stretch = crowd == Crowd::kLingering ? kLingeringStretch : 1;
-  const bool meddling = crowd == Crowd::kMeddling || crowd == Crowd::kNarrow;
+  const bool bursting = crowd == Crowd::kBursting;
+  const bool meddling = crowd == Crowd::kMeddling || crowd == Crowd::kNarrow || bursting;
   const bool restarting = crowd == Crowd::kRestarting;
   sim::ChangingHosts hosts;
-  Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch * spells,
-                  meddling ? vary(seed) : Cluster::Adjust(), OpenWindows::kMaxHeld,
-                  restarting ? size_t{128} << (seed % 4) : kWindowPartBytes,
-                  keeping ? Keeper::plan(hosts) : Cluster::Plan());
+  const Cluster::Plan plan = bursting ? keep_small_batches_inline : Cluster::Plan();
+  const auto adjust = [&](Instrument& instrument) {
+    if (meddling) vary(seed)(instrument);
+    if (bursting) cut_finely(instrument, seed);
+  };
+  Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch * spells, adjust,
+                  OpenWindows::kMaxHeld, restarting ? size_t{128} << (seed % 4) : kWindowPartBytes,
+                  keeping ? Keeper::plan(hosts) : plan);
+  if (bursting) outcome.faults["burst"] = add_bursts(cluster.script(), cluster.instrument(), seed);
   if (meddling) add_gaps(cluster.script(), cluster.instrument(), seed, outcome.faults);
   if (restarting) add_era(cluster.script(), cluster.instrument(), seed, kPulses / 2);
   if (seed % 3 == 0) {

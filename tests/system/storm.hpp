@@ -31,6 +31,9 @@ enum class Crowd {
   /// As plain, but timing restarts halfway at lower pulse IDs, and nodes take a few hundred bytes
   /// for a large window, so that they fold most in parts and often have to read again.
   kRestarting,
+  /// As meddling, with many shares and quiet sources that have bursts, so that nodes sleep and
+  /// wake.
+  kBursting,
   /// Three plain storms with calms between, and the deletions, disks and hosts of a `Keeper`.
   kKeeping,
   /// Hosts in three racks. Racks lose power or are split off while sources see both sides, and then

@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
   if (option == "--lingering") crowd = Crowd::kLingering;
   if (option == "--narrow") crowd = Crowd::kNarrow;
   if (option == "--restarting") crowd = Crowd::kRestarting;
+  if (option == "--bursting") crowd = Crowd::kBursting;
   if (option == "--keeping") crowd = Crowd::kKeeping;
   if (option == "--racks") crowd = Crowd::kRacks;
   if (option == "--lasting") crowd = Crowd::kLasting;
@@ -22,7 +23,7 @@ int main(int argc, char** argv) {
     fmt::print(
         stderr,
         "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting | "
-        "--keeping | --racks | --lasting | --healing | --expiring]\n");
+        "--bursting | --keeping | --racks | --lasting | --healing | --expiring]\n");
     return 2;
   }
   const bool trace = argc == 2;

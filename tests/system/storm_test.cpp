@@ -148,7 +148,8 @@ TEST(Storm, HealsWhileWholeHostsAreLostAndReturn) {
         << "run `storm_main " << seed << " --healing`";
     for (const auto& [kind, count] : outcome.faults) done[kind] += count;
   }
-  for (const char* deed : {"lose whole host", "return", "move root", "move node", "recount"}) {
+  for (const char* deed :
+       {"lose whole host", "return", "move root", "move node", "hand on", "recount"}) {
     EXPECT_GT(done[deed], 0U) << deed << " never happened";
   }
 }
@@ -159,7 +160,7 @@ TEST(Storm, ExpiresOnlyWhatIsDueWhileHostsAreLostAndReturn) {
     StormOutcome outcome = run_storm(seed, Crowd::kExpiring);
     EXPECT_EQ(outcome.violations, std::vector<std::string>{})
         << "run `storm_main " << seed << " --expiring`";
-    for (const char* deed : {"lose whole host", "expired run", "recount"}) {
+    for (const char* deed : {"lose whole host", "expired run", "hand on", "recount"}) {
       EXPECT_GT(outcome.faults[deed], 0U) << deed << " never happened";
     }
   }

@@ -1,4 +1,4 @@
-"""Many instruments at full rate, on separate machines. See docs/benchmarking.md."""
+"""Many instruments at full rate, on separate machines. See docs/internals/benchmarking.md."""
 
 import argparse
 import shlex
@@ -25,6 +25,7 @@ def add_load_options(command: argparse.ArgumentParser) -> None:
     add("--packets", default="1000,12000", help="events in a packet; empty for whole pulses")
     add("--viewers", type=int, default=13, help="of each instrument")
     add("--pause", type=int, metavar="SEED", help="pause one host for 2 s in every 5")
+    add("--silence", type=int, default=0, help="stop the sources for so many seconds, early on")
     add("--traffic", type=shlex.split, default="", help="more options for `halvard generate`")
     add("--recount", action="store_true", help="count each run again from the archive")
     add("--linger", type=int, default=30, help="seconds after the load, for audits and recounts")
@@ -46,18 +47,20 @@ def parse() -> argparse.Namespace:
     add("--hosts", type=expand, required=True, help="the cluster's machines, such as rack[01-48]")
     add("--clients", type=expand, required=True, help="one more machine for each instrument")
     add("--processes", help="of each instrument, such as 'workers=80, nodes=16, mergers=0'")
+    add("--one-instrument", action="store_true", help="the clients share one's banks instead")
     add("--no-probe", action="store_true", help="do not compile the probe")
 
     run = command("run", "Run the test and the probe in turn on all machines, and report")
     run.add_argument("--launcher", default="ssh", help="is given a name and a shell command")
     run.add_argument("--runs", type=int, default=3)
-    run.add_argument("--lead", type=int, default=30, help="seconds for the cluster to start")
+    run.add_argument("--lead", type=int, default=30, help="the least seconds before the load")
     add_load_options(run)
 
     machine = command("machine", "Play this machine's part in one run")
     add = machine.add_argument
     add("--place", type=int, required=True, help="from 0, among the hosts and then the clients")
     add("--start", type=int, required=True, help="when the load begins, in seconds since 1970")
+    add("--await-others", action="store_true", help="print `ready`, then read when to begin")
     add("--probe", nargs="*", metavar="OPTION=VALUE", help="run the probe instead")
     add_load_options(machine)
 
@@ -68,7 +71,7 @@ def parse() -> argparse.Namespace:
 
 def main(options: argparse.Namespace) -> bool:
     if options.command == "prepare":
-        machines = Machines(options.hosts, options.clients)
+        machines = Machines(options.hosts, options.clients, options.one_instrument)
         prepare(options.directory, machines, options.processes, options.halvard)
         if not options.no_probe:
             build_probe(options.directory)

@@ -17,13 +17,15 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import host_load
-from setup import Failure, Machines, facility_of_run, name_in_run
+from setup import Failure, Machines, facility_of_run, name_in_run, sources_of
 
 # How far into --linger one run is recounted again, by itself.
 ALONE_AT = 2 / 3
+LONGEST_DELAY_SECONDS = 120
 PAUSE_SECONDS = 2
 # Not a whole number of windows, so that pauses begin at every phase of one.
 PAUSE_EVERY_SECONDS = 5.017
+SILENCE_AFTER_SECONDS = 5
 # The bytes of one pulse at this rate.
 PROBE_RATE, PROBE_PULSE_BYTES = 40e6, 2_070_000
 
@@ -49,6 +51,17 @@ def signal_all(pids: list[int], number: int) -> None:
             os.kill(pid, number)
 
 
+def hold(child: subprocess.Popen[bytes], moment: float, seconds: float) -> None:
+    sleep_until(moment - 0.5)
+    pids = with_descendants(child.pid)
+    sleep_until(moment)
+    try:
+        signal_all(pids, signal.SIGSTOP)
+        sleep_until(moment + seconds)
+    finally:
+        signal_all(pids, signal.SIGCONT)
+
+
 class Machine:
     def __init__(self, options: Namespace) -> None:
         self.options = options
@@ -57,7 +70,11 @@ class Machine:
             raise Failure(f"--place must be from 0 to {len(self.machines.names) - 1}")
         self.name = self.machines.names[options.place]
         self.is_host = options.place < len(self.machines.hosts)
-        self.end = options.start + options.seconds
+        # When the load begins. `options.start` goes on naming the run if this is put off.
+        self.begin = options.start
+        # Only a launcher can have the others wait for a machine that is late.
+        self.grace = LONGEST_DELAY_SECONDS if options.await_others else 0
+        self.ready_by = self.end + self.grace
         # A host that lost power finds these again.
         run = f"{options.start}-{options.place}"
         self.data = options.data / f"halvard-{run}"
@@ -65,14 +82,19 @@ class Machine:
         self.facility = self.records / "facility.toml"
         self.children = contextlib.ExitStack()
 
+    @property
+    def end(self) -> float:
+        return self.begin + self.options.seconds
+
+    def seconds_left(self) -> float:
+        return self.end + self.options.linger + self.grace - time.time()
+
     def run(self) -> None:
         """Leaves `records` as one archive, even if it fails or is told to end."""
         self.records.mkdir(parents=True, exist_ok=True)
         self.data.mkdir(parents=True, exist_ok=True)
         self.facility.write_text(facility_of_run(self.options.directory, self.options.start))
-        about = ("place", "start", "seconds", "probe", "rate", "recount")
-        about_run = {key: getattr(self.options, key) for key in about}
-        (self.records / "run.json").write_text(json.dumps(about_run))
+        self.describe_run()
         signal.signal(signal.SIGTERM, lambda *_: sys.exit())
         load = (self.name, self.records / "load.jsonl")
         threading.Thread(target=host_load.record, args=load, daemon=True).start()
@@ -87,6 +109,17 @@ class Machine:
         finally:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
             self.pack()
+
+    def describe_run(self) -> None:
+        about = ("place", "start", "seconds", "probe", "rate", "recount")
+        about_run = {key: getattr(self.options, key) for key in about} | {"begin": self.begin}
+        (self.records / "run.json").write_text(json.dumps(about_run))
+
+    def await_others(self) -> None:
+        if self.options.await_others:
+            print("ready", flush=True)
+            self.begin = int(sys.stdin.readline() or self.begin)
+            self.describe_run()
 
     def pack(self) -> None:
         with tarfile.open(f"{self.records}.tar.xz", "w:xz") as archive:
@@ -108,13 +141,13 @@ class Machine:
 
     def until_ready(self, child: subprocess.Popen[bytes], log: str) -> None:
         while "ready" not in (printed := (self.records / log).read_text()).split():
-            if child.poll() is not None or time.time() > self.end:
+            if child.poll() is not None or time.time() > self.ready_by:
                 raise Failure(f"{self.name} did not get ready:\n{printed[-2000:]}")
             time.sleep(0.1)
 
     def own_pauses(self) -> Iterator[float]:
         victims = random.Random(self.options.pause)
-        moment = self.options.start + PAUSE_EVERY_SECONDS / 2
+        moment = self.begin + PAUSE_EVERY_SECONDS / 2
         while self.options.pause is not None and moment < self.end - PAUSE_SECONDS:
             if victims.choice(self.machines.hosts) == self.name and moment > time.time():
                 yield moment
@@ -122,19 +155,13 @@ class Machine:
 
     def take_pauses(self, child: subprocess.Popen[bytes]) -> None:
         for moment in self.own_pauses() if self.is_host else ():
-            sleep_until(moment - 0.5)
-            pids = with_descendants(child.pid)
-            sleep_until(moment)
-            try:
-                signal_all(pids, signal.SIGSTOP)
-                sleep_until(moment + PAUSE_SECONDS)
-            finally:
-                signal_all(pids, signal.SIGCONT)
+            hold(child, moment, PAUSE_SECONDS)
             with (self.records / "pauses").open("a") as pauses:
                 print(moment, file=pauses)
 
     def run_probe(self) -> None:
         options = self.options
+        rate = options.rate * len(self.machines.instruments) / len(self.machines.clients)
         probe = self.start(
             "probe.json",
             options.directory.resolve() / "probe",
@@ -142,7 +169,7 @@ class Machine:
             f"start={options.start}",
             f"seconds={options.seconds}",
             f"hosts={len(self.machines.hosts)}",
-            f"bytes={round(PROBE_PULSE_BYTES * options.rate / PROBE_RATE)}",
+            f"bytes={round(PROBE_PULSE_BYTES * rate / PROBE_RATE)}",
             f"dir={self.data}",
             *options.probe,
             *self.machines.names,
@@ -157,13 +184,16 @@ class Machine:
         self.until_ready(up, "up.log")
         cluster = f"--cluster={self.data / 'client.toml'}"
         self.halvard("meter.log", "bench", "meter", "--records", self.records, cluster)
+        self.await_others()
         self.take_pauses(up)
         sleep_until(self.end + self.options.linger)
+        if self.options.await_others:
+            sys.stdin.read()
 
     def recount(self, name: str, common: tuple[str, str]) -> None:
         began = time.time()
         child = self.halvard(f"{name}.log", "recount", *common, "--run", 1, "--json")
-        code = child.wait(self.end + self.options.linger - began)
+        code = child.wait(self.seconds_left())
         outcome = {"equal": code == 0, "began": began, "seconds": time.time() - began, "events": 0}
         for line in (self.records / f"{name}.log").read_text().splitlines():
             if line.startswith("{"):
@@ -178,7 +208,7 @@ class Machine:
             try:
                 self.until_ready(viewers, "viewers.log")
             except Failure:
-                if time.time() > self.end:
+                if time.time() > self.ready_by:
                     raise
                 time.sleep(0.5)
             else:
@@ -186,22 +216,32 @@ class Machine:
 
     def run_client(self) -> None:
         options = self.options
-        instrument = self.machines.instruments[options.place - len(self.machines.hosts)]
+        client = options.place - len(self.machines.hosts)
+        shared = self.machines.one_instrument
+        instrument = self.machines.instruments[0 if shared else client]
+        leads = client == 0 or not shared
+        sources = sources_of(self.facility, client, len(self.machines.clients)) if shared else []
+        seed = len(self.machines.hosts) if shared else options.place
         common = (name_in_run(instrument, options.start), f"--cluster={self.facility}")
         viewers = self.start_viewers(common)
+        self.await_others()
         generator = self.halvard(
             "generator.log",
-            *("generate", *common, "--run", "--ledger", self.records / "ledger.jsonl"),
-            *("--rate", options.rate, "--seconds", options.seconds, "--seed", options.place),
-            *("--start-at", options.start, "--first-pulse", 6_000_000, *options.traffic),
+            *("generate", *common, "--ledger", self.records / "ledger.jsonl", *["--run"] * leads),
+            *("--rate", options.rate, "--seconds", options.seconds, "--seed", seed),
+            *(f"--sources={source}" for source in sources),
+            *("--start-at", self.begin, "--first-pulse", 6_000_000, *options.traffic),
             *([f"--packets={options.packets}"] if options.packets else []),
         )
+        if options.silence:
+            hold(generator, self.begin + SILENCE_AFTER_SECONDS, options.silence)
+            (self.records / "resumed").write_text(str(time.time_ns()))
         try:
             for child in (generator, viewers):
-                child.wait(self.end + options.linger - time.time())
-            if options.recount:
+                child.wait(self.seconds_left())
+            if options.recount and leads:
                 self.recount("recount", common)
-            if options.recount and instrument == self.machines.instruments[0]:
+            if options.recount and client == 0:
                 sleep_until(self.end + options.linger * ALONE_AT)
                 self.recount("recount-alone", common)
         except subprocess.TimeoutExpired as late:

@@ -17,6 +17,7 @@ WHOLE = "window close to complete frame"
 PICTURE = "window close to picture"
 # The probe has only this stage and the whole.
 SAVING = "source to ingest"
+LIVE_NS = 250e6
 Spread = dict[str, float]
 
 
@@ -28,6 +29,37 @@ def spread_of(figures: dict[str, Any] | list[float]) -> Spread:
 
 def read_json(file: Path) -> Any:
     return json.loads(file.read_text())
+
+
+def read_lines(file: Path) -> list[Any]:
+    return [json.loads(line) for line in file.read_text().splitlines()]
+
+
+def join_ledgers(folders: list[Path]) -> None:
+    """Makes the first one's the whole instrument's."""
+    pulses: dict[int, Any] = {}
+    for file in (file for folder in folders for file in folder.glob("ledger.jsonl")):
+        for line in read_lines(file):
+            whole = pulses.setdefault(line["pulse"], line | {"events": 0, "readings": []})
+            whole["events"] += line["events"]
+            whole["readings"] += line["readings"]
+            whole["acked_ns"] = max(whole["acked_ns"], line["acked_ns"])
+    text = "".join(json.dumps(line) + "\n" for line in pulses.values())
+    (folders[0] / "ledger.jsonl").write_text(text)
+
+
+def seconds_to_catch_up(folder: Path) -> float:
+    """From the sources' return until a viewer has every window up to a live one."""
+    resumed_ns = int((folder / "resumed").read_text())
+    seen = read_lines(next(folder.glob("frames*.jsonl")))
+    closes = {each["seq"]: each["close_ns"] for each in seen if each.get("complete")}
+    windows = sorted((closes[seq], at) for seq, at in seen[0]["arrivals"] if closes.get(seq))
+    latest_ns = 0
+    for close_ns, at_ns in windows:
+        latest_ns = max(latest_ns, at_ns)
+        if close_ns > resumed_ns and at_ns - close_ns <= LIVE_NS:
+            return (latest_ns - resumed_ns) / 1e9
+    return float("inf")
 
 
 class Run:
@@ -42,9 +74,10 @@ class Run:
             name: folders[place]
             for place, name in enumerate(machines.instruments, len(machines.hosts))
         }
+        self.senders = {name: folders[machines.names.index(name)] for name in machines.clients}
         self.about = read_json(folders[0] / "run.json")
         self.is_probe = self.about["probe"] is not None
-        span = (self.about["start"], self.about["start"] + self.about["seconds"])
+        span = (self.about["begin"], self.about["begin"] + self.about["seconds"])
         self.loads = {
             folder: host_load.load(folder / "load.jsonl", *span) for folder in folders.values()
         }
@@ -54,10 +87,14 @@ class Run:
         self.problems: list[str] = []
         self.verdicts: dict[str, Any] = {}
         # For each instrument and stage.
-        self.waits: dict[str, dict[str, Spread]] = {}
+        self.waits: dict[str, dict[str, Spread]] = {
+            name: {} for name in (self.senders if self.is_probe else self.clients)
+        }
         if self.is_probe:
             self.read_probe()
         else:
+            if machines.one_instrument:
+                join_ledgers(list(self.senders.values()))
             self.judge()
 
     def find_faults(self) -> list[tuple[float, str]]:
@@ -75,7 +112,7 @@ class Run:
         ]
 
     def read_probe(self) -> None:
-        for name, folder in self.clients.items():
+        for name, folder in self.senders.items():
             figures = read_json(folder / "probe.json")
             self.waits[name] = {
                 WHOLE: spread_of(figures["wait"]),
@@ -127,17 +164,17 @@ class Run:
         kind = " ".join(["probe", *about["probe"]]) if self.is_probe else "Halvard"
         rates = [verdict["events_per_s"] for verdict in self.verdicts.values()]
         events = sum(rates) or about["rate"] * len(self.clients)
-        sent = sum(self.rates(self.hosts, "sent_bytes") + self.rates(self.clients, "sent_bytes"))
+        sent = sum(self.rates(self.hosts, "sent_bytes") + self.rates(self.senders, "sent_bytes"))
         cores = self.rates(self.hosts, "busy_seconds")
         lines = [
             f"{kind}, at {about['start']}: {events / 1e6:.0f} M events/s on {len(self.hosts)} hosts"
             f" for {about['seconds']} s, with {len(self.faults)} faults",
             f"  {sent / events:.1f} bytes an event on the network; {sum(cores):.0f} cores on the"
             f" hosts, {max(cores):.1f} on the busiest, and"
-            f" {max(self.rates(self.clients, 'busy_seconds')):.1f} on the busiest client",
+            f" {max(self.rates(self.senders, 'busy_seconds')):.1f} on the busiest client",
         ]
         for figure in ("p50", "p99", "max"):
-            row = (self.waits[name][WHOLE][figure] for name in self.clients)
+            row = self.stage(WHOLE, figure)
             lines.append(f"  {figure} by instrument:" + "".join(f" {ms:5.0f}" for ms in row))
         if not self.is_probe:
             lines += self.details()
@@ -160,6 +197,9 @@ class Run:
         if self.problems:
             return lines + [f"  NOT EXACT: {problem}" for problem in self.problems]
         lines.append("  Every frame equals the ledger, and the workers' audits agree.")
+        if silent := [folder for folder in self.clients.values() if (folder / "resumed").exists()]:
+            times = "".join(f" {seconds_to_catch_up(folder):5.1f}" for folder in silent)
+            lines.append(f"  seconds to make up the silence:{times}")
         if self.about["recount"]:
             lines += self.recounts()
         return lines

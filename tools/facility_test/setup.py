@@ -3,10 +3,12 @@
 import json
 import re
 import subprocess
+import tomllib
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+REFERENCE = REPOSITORY / "examples/powder.toml"
 PROBE_SOURCE = REPOSITORY / "journal/alternatives/whole-path-probe.cpp"
 
 
@@ -29,10 +31,11 @@ def expand(patterns: str) -> list[str]:
 
 @dataclass
 class Machines:
-    """Hosts run the cluster. Each client plays and watches one instrument."""
+    """Hosts run the cluster. Each client plays and watches an instrument, or they all share one."""
 
     hosts: list[str]
     clients: list[str]
+    one_instrument: bool = False
 
     @staticmethod
     def load(directory: Path) -> "Machines":
@@ -44,13 +47,15 @@ class Machines:
 
     @property
     def instruments(self) -> list[str]:
+        if self.one_instrument:
+            return ["powder"]
         others = [f"powder{number}" for number in range(1, len(self.clients))]
         return [*others, "single"]
 
 
 def facility_text(machines: Machines, processes: str | None) -> str:
     """The reference instrument for each client. The last has all its banks on one source."""
-    table = (REPOSITORY / "examples/powder.toml").read_text()
+    table = REFERENCE.read_text()
     if processes:
         table = re.sub(r"(?m)^processes = .*", f"processes = {{ {processes} }}", table)
     text = f'[cluster]\ncredentials = "credentials"\nhosts = {json.dumps(machines.hosts)}\n'
@@ -69,6 +74,13 @@ def prepare(directory: Path, machines: Machines, processes: str | None, halvard:
     (directory / "machines.json").write_text(json.dumps(asdict(machines)))
     (directory / "facility.toml").write_text(facility_text(machines, processes))
     subprocess.run([halvard, "init", directory / "facility.toml"], check=True)
+
+
+def sources_of(facility: Path, client: int, clients: int) -> list[str]:
+    """A client's part of the one instrument."""
+    (instrument,) = tomllib.loads(facility.read_text())["instrument"]
+    banks = [bank["name"] for bank in instrument["bank"][client::clients]]
+    return banks + ["timing", "monitor", "sample"] * (client == 0)
 
 
 def name_in_run(instrument: str, start: int) -> str:

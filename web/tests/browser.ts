@@ -5,6 +5,7 @@ import { existsSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { delimiter, join } from "node:path";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, type Browser, type Locator, type Page } from "playwright-core";
 import { eventually, PATIENCE_MS } from "./cluster";
 
@@ -81,7 +82,7 @@ export async function plotReads(plot: Locator, part: number, text: string | RegE
   return eventually(async () => {
     await plot.scrollIntoViewIfNeeded();
     const box = await plot.locator(".u-over").boundingBox();
-    assert(box);
+    assert(box, "the plot is drawn");
     await plot.page().mouse.move(box.x + box.width * part, box.y + box.height / 2, { steps: 2 });
     const found = (await plot.locator(".read-out").allTextContents()).join();
     if (typeof text === "string") assert.equal(found, text);
@@ -91,6 +92,8 @@ export async function plotReads(plot: Locator, part: number, text: string | RegE
 }
 
 export async function download(within: Locator, button: "CSV" | "PNG" | "NeXus" | "XYE") {
+  // Chromium drops a page's downloads beyond ten in a second.
+  await sleep(100);
   const [file] = await Promise.all([within.page().waitForEvent("download"), press(within, button)]);
   return { name: file.suggestedFilename(), content: await readFile(await file.path()) };
 }

@@ -242,7 +242,7 @@ test("an open page follows a cluster that is restored from a copy, and says so",
   await shows(panel(page, "Regions against time"), "A: 1 pixel");
   await playRun(5, 420, 480);
   await shows(coverageOf(page), "Run 5 · 6,300 counts");
-  await eventually(async () => assert(await hasRegionCountAt(420)));
+  await eventually(async () => assert(await hasRegionCountAt(420), "it is counted"));
   await restore();
   await shows(page.getByRole("log"), "restored from a copy");
 
@@ -257,7 +257,7 @@ test("an open page follows a cluster that is restored from a copy, and says so",
   await sources.signOff();
   await settled(cluster, 5);
   await shows(page.getByLabel("Windows' state"), "All complete");
-  await eventually(async () => assert(await hasRegionCountAt(420)));
+  await eventually(async () => assert(await hasRegionCountAt(420), "it is counted"));
   await shows(coverageOf(page), "Run 5 · 420 counts");
 });
 

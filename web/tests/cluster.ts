@@ -16,10 +16,18 @@ const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 const PROGRAM = process.env.HALVARD ?? join(ROOT, "build/halvard");
 /** Only a hang takes this long, even on two busy cores. */
 export const PATIENCE_MS = 15_000;
+/** A start needs dozens of syncs, one after the other. */
+const START_PATIENCE_MS = 90_000;
 
-/** Tries until `check` stops throwing. */
-export async function eventually<Value>(check: () => Promise<Value> | Value): Promise<Value> {
-  const deadline = Date.now() + PATIENCE_MS;
+/**
+ * Tries until `check` stops throwing. Give its `assert` a message, or Node searches the source for
+ * one, which can take all the patience.
+ */
+export async function eventually<Value>(
+  check: () => Promise<Value> | Value,
+  patienceMs = PATIENCE_MS,
+): Promise<Value> {
+  const deadline = Date.now() + patienceMs;
   for (;;) {
     try {
       return await check();
@@ -28,6 +36,15 @@ export async function eventually<Value>(check: () => Promise<Value> | Value): Pr
       await sleep(50);
     }
   }
+}
+
+/** Asks again after a 503, which a gateway gives whenever the log takes a second. */
+function answerTo(url: string, options: RequestInit): Promise<Response> {
+  return eventually(async () => {
+    const response = await fetch(url, options);
+    if (response.status === 503) throw new Error(await response.text());
+    return response;
+  });
 }
 
 export function example(name: string): Promise<string> {
@@ -51,8 +68,8 @@ export class Child {
     this.ended = once(process, "exit").then(([code]) => code as number | null);
   }
 
-  async speaks(): Promise<void> {
-    await eventually(() => assert(this.lines.length > 0, this.errors));
+  async speaks(patienceMs = PATIENCE_MS): Promise<void> {
+    await eventually(() => assert(this.lines.length > 0, this.errors), patienceMs);
   }
 
   async stop(): Promise<void> {
@@ -67,14 +84,14 @@ export class Cluster {
   signedIn = "";
   private readonly children: Child[] = [];
   private up: Child | undefined;
+  private commands = 0;
 
   private constructor(private readonly directory: string) {}
 
   static async start(facility: string): Promise<Cluster> {
     const cluster = new Cluster(await mkdtemp(join(tmpdir(), "halvard-")));
     await writeFile(join(cluster.directory, "facility.toml"), facility);
-    await cluster.resume();
-    return cluster;
+    return cluster.setUp(() => cluster.resume());
   }
 
   /** Under this machine's name, which is not loopback's, so that it acts as on several hosts. */
@@ -84,17 +101,31 @@ export class Cluster {
     const ports = `first_port = ${10_000 + (process.pid % 20) * 1000}`;
     const facility = (await cluster.read("facility.toml")).replace(/first_port = \d+/, ports);
     await writeFile(join(cluster.directory, "facility.toml"), facility);
-    await cluster.resume();
-    return cluster;
+    return cluster.setUp(() => cluster.resume());
+  }
+
+  /** Closes it if the steps fail, since its processes would keep the test runner from ending. */
+  async setUp(steps: () => Promise<void>): Promise<this> {
+    try {
+      await steps();
+    } catch (error) {
+      await this.close();
+      throw error;
+    }
+    return this;
   }
 
   read(file: string): Promise<string> {
     return readFile(join(this.directory, file), "utf8");
   }
 
+  write(file: string, text: string): Promise<void> {
+    return writeFile(join(this.directory, file), text);
+  }
+
   async resume(): Promise<void> {
     this.up = this.spawn("up", "facility.toml", "--data", "data");
-    await this.up.speaks();
+    await this.up.speaks(START_PATIENCE_MS);
     this.signedIn = (await this.run("viewer")).trim();
     this.url = new URL("/", this.signedIn).href;
   }
@@ -164,17 +195,19 @@ export class Cluster {
 
   /** Gives a command as the operator. */
   async command(instrument: string, command: object): Promise<void> {
-    const response = await fetch(`${this.url}api/instruments/${instrument}/commands`, {
+    const ticket = await this.api<object>(`instruments/${instrument}/ticket`, this.token);
+    const response = await answerTo(`${this.url}api/instruments/${instrument}/commands`, {
       method: "POST",
       headers: { Authorization: `Bearer ${this.token}` },
-      body: JSON.stringify(command),
+      body: JSON.stringify({ ...command, ...ticket, id: ++this.commands }),
     });
     assert(response.ok, await response.text());
   }
 
-  /** A path under /api, as a viewer with no token. */
-  async api<Answer>(path: string): Promise<Answer> {
-    const response = await fetch(`${this.url}api/${path}`);
+  /** A path under /api, by default as a viewer with no token. */
+  async api<Answer>(path: string, token?: string): Promise<Answer> {
+    const headers = token === undefined ? undefined : { Authorization: `Bearer ${token}` };
+    const response = await answerTo(`${this.url}api/${path}`, { headers });
     assert(response.ok, `${path}: ${response.status}`);
     return (await response.json()) as Answer;
   }

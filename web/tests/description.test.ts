@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { coverageOf, download, launch, open, panel, shows } from "./browser";
 import { eventually } from "./cluster";
-import { settled, KnownSources, startKnownCluster } from "./known-run";
+import { settled, KnownSources, startKnownCluster, startKnownRun } from "./known-run";
 
 test("an open page says that a sum spans descriptions, and shows a new sensor", async (t) => {
   const cluster = await startKnownCluster();
@@ -53,4 +53,26 @@ test("a new page gives no reading from before a change of unit in the new unit",
     const column = headings.findIndex((heading) => heading.includes("temperature (mK)"));
     assert.deepEqual(new Set(rows.map((row) => row[column])), new Set(["", "300"]));
   });
+});
+
+test("a run is shown with the banks that it had, and the present with those of now", async (t) => {
+  const cluster = await startKnownRun();
+  t.after(() => cluster.close());
+  const facility = await cluster.read("facility.toml");
+  const south = 'name = "south", width = 4, height = 4, first_id = 501';
+  const west = 'name = "west", width = 2, height = 2, first_id = 901';
+  await cluster.write("facility.toml", facility.replace(south, west));
+  await cluster.run("reload");
+  const browser = await launch();
+  t.after(() => browser.close());
+
+  const old = await open(t, browser, `${cluster.url}#instrument=known&sum=run:1`);
+  await shows(coverageOf(old), /Run 1 · 2,625 counts/);
+  await shows(panel(old, "Detector"), /north\s*south/);
+  const { content } = await download(panel(old, "Detector"), "CSV");
+  assert.match(String(content), /south/);
+  assert.doesNotMatch(String(content), /west/);
+
+  const now = await open(t, browser, `${cluster.url}#instrument=known&sum=last:1`);
+  await shows(panel(now, "Detector"), /north\s*west/);
 });

@@ -130,11 +130,20 @@ test("the health view has every source and process", async (t) => {
 test("no count goes backward when the gateway is killed or paused", async (t) => {
   const page = await openLive(t, browser, cluster.url);
   const neverFell = await recordCounts(page);
+  const { gateways } = await cluster.api<{ gateways: string[] }>("cluster");
   for (let kill = 0; kill < 2; kill++) {
     const victim = await activeGateway(page);
+    // The views may move back once it has restarted.
+    const titles = await connection(page).evaluateHandle((element: HTMLElement) => {
+      const seen: string[] = [];
+      new MutationObserver(() => seen.push(element.title)).observe(element, { attributes: true });
+      return seen;
+    });
     process.kill(victim.pid, "SIGKILL");
     await keepsCounting(page);
-    await eventually(async () => assert.notEqual((await activeGateway(page)).name, victim.name));
+    const other = gateways[victim.name === "gateway-0" ? 1 : 0] ?? assert.fail();
+    const seen = (await titles.jsonValue()).join("\n");
+    assert(seen.includes(other), seen);
   }
   await whilePaused([await activeGateway(page)], () => keepsCounting(page));
   await keepsCounting(page);

@@ -67,11 +67,11 @@ function send(source: Child, batch: object, events: [number, number, number][] =
   source.process.stdin.write(new Uint8Array(tofs.buffer));
 }
 
-function play(name: string, source: Child, pulse: number): void {
+function play(name: string, source: Child, pulse: number, charge_uah: number): void {
   const closed = pulse + 1;
   if (name === "timing") {
     const time_ns = 1_700_000_000e9 + pulse * 1e8;
-    const pulses = [{ pulse, time_ns, charge_uah: 0.5, veto_bits: pulse === VETOED ? 1 : 0 }];
+    const pulses = [{ pulse, time_ns, charge_uah, veto_bits: pulse === VETOED ? 1 : 0 }];
     send(source, { pulses, closed });
   } else if (name === "sample") {
     const temperature = { pulse, name: "temperature", value: pulse < 112 ? 200 : 300 };
@@ -83,6 +83,8 @@ function play(name: string, source: Child, pulse: number): void {
 
 /** The sources of the instrument `known`, which send only when a test tells them to. */
 export class KnownSources {
+  chargeOf: (pulse: number) => number = () => 0.5;
+
   private constructor(private readonly sources: Map<string, Child>) {}
 
   static async join(cluster: Cluster): Promise<KnownSources> {
@@ -97,7 +99,8 @@ export class KnownSources {
   /** Sends the pulses from `first` until before `end`. */
   play(first: number, end: number, chosen: (name: string) => boolean = () => true): void {
     for (const [name, child] of this.sources) {
-      for (let pulse = first; pulse < end && chosen(name); pulse++) play(name, child, pulse);
+      for (let pulse = first; pulse < end && chosen(name); pulse++)
+        play(name, child, pulse, this.chargeOf(pulse));
     }
   }
 
@@ -146,11 +149,12 @@ export function settled(cluster: Cluster, id: number): Promise<void> {
 
 export async function startKnownRun(): Promise<Cluster> {
   const cluster = await startKnownCluster();
-  const sources = await KnownSources.join(cluster);
-  await cluster.run("run", "start", "known", `--at=${FIRST}`, `--title=${HOSTILE_TITLE}`);
-  await cluster.run("run", "stop", "known", `--at=${END}`, "--no-wait");
-  sources.play(FIRST, END);
-  await sources.signOff();
-  await settled(cluster, 1);
-  return cluster;
+  return cluster.setUp(async () => {
+    const sources = await KnownSources.join(cluster);
+    await cluster.run("run", "start", "known", `--at=${FIRST}`, `--title=${HOSTILE_TITLE}`);
+    await cluster.run("run", "stop", "known", `--at=${END}`, "--no-wait");
+    sources.play(FIRST, END);
+    await sources.signOff();
+    await settled(cluster, 1);
+  });
 }

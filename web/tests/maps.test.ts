@@ -35,7 +35,7 @@ test("a map is zoomed, cut along either axis, and given a third axis", async (t)
   });
   const part = await eventually(async () => {
     const counts = await countsIn("Map");
-    assert(counts > 0 && counts < all && counts === (await countsIn("Cut")));
+    assert(counts > 0 && counts < all && counts === (await countsIn("Cut")), `${counts}`);
     return counts;
   });
   await cut.getByLabel("Direction").selectOption("Along Scattering angle");
@@ -63,7 +63,7 @@ test("a map is zoomed, cut along either axis, and given a third axis", async (t)
   await map.getByLabel("Last layer").fill("9");
   await map.getByLabel("Last layer").press("Enter");
   await shows(map, "29 to 49 °");
-  await eventually(async () => assert((await countsIn("Map")) < everyLayer / 2));
+  await eventually(async () => assert((await countsIn("Map")) < everyLayer / 2, "fewer layers"));
 });
 
 test("a sensor's slices are added in the dialog, and each is divided by its own charge", async (t) => {

@@ -37,8 +37,6 @@ const REGION = `regions=${JSON.stringify([{ index: 0, shape: { bank: "bank1", re
 
 /** The first and the last pulse of each window that the regions' plot has. */
 async function countedWindows(page: Page): Promise<[first: number, last: number][]> {
-  // Chromium drops a page's downloads beyond ten in a second.
-  await sleep(100);
   const { content } = await download(panel(page, "Regions against time"), "CSV");
   const [heading = [], ...rows] = content
     .toString()
@@ -52,9 +50,19 @@ async function countedWindows(page: Page): Promise<[first: number, last: number]
 async function countsAtLeast(page: Page, windows: number) {
   return eventually(async () => {
     const counted = await countedWindows(page);
-    // Without a message, Node searches the source for one, which can take all the patience.
     assert(counted.length >= windows, `${counted.length} windows are counted`);
     return counted;
+  });
+}
+
+/** The page may also have filled in windows from before the `earlier` ones. */
+function goesOnUnbroken(page: Page, earlier: [number, number][], more: number): Promise<void> {
+  return eventually(async () => {
+    const counted = await countedWindows(page);
+    const start = counted.findIndex(([first]) => first === earlier[0]?.[0]);
+    assert.deepEqual(counted[start], earlier[0]);
+    assert(counted.length - start >= earlier.length + more, `${counted.length} are counted`);
+    counted.slice(1).forEach(([first], index) => assert.equal(first - 1, counted[index]?.[1]));
   });
 }
 
@@ -111,18 +119,13 @@ test("regions keep their counts through a pause of both gateways, and a new sens
     await shows(badge(page), "Disconnected");
     await sleep(4000);
   });
-  const unbroken = async (windows: number) => {
-    const counted = await countsAtLeast(page, windows);
-    assert.deepEqual(counted[0], earlier[0]);
-    counted.slice(1).forEach(([first], index) => assert.equal(first - 1, counted[index]?.[1]));
-  };
-  await eventually(() => unbroken(earlier.length + 60));
+  await goesOnUnbroken(page, earlier, 60);
   await cluster.command("small", {
     command: "set_description",
     parts: { "sensor/pressure": { unit: "bar" } },
   });
   await shows(page.getByRole("group", { name: "Sensors" }), "pressure");
-  await eventually(() => unbroken(earlier.length + 60));
+  await goesOnUnbroken(page, earlier, 60);
 });
 
 test("after an outage too long to replay, no window stays partial", async (t) => {
@@ -172,11 +175,7 @@ for (const long of [false, true]) {
       for (const { pid } of gateways) process.kill(pid, "SIGKILL");
     }
     await shows(badge(page), "Live");
-    await eventually(async () => {
-      const counted = await countsAtLeast(page, earlier.length + 80);
-      assert.deepEqual(counted[0], earlier[0]);
-      counted.slice(1).forEach(([first], index) => assert.equal(first - 1, counted[index]?.[1]));
-    });
+    await goesOnUnbroken(page, earlier, 80);
   });
 }
 

@@ -56,7 +56,7 @@ test("every kind of shortfall is named, with its sources and its size", () => {
     "Not binned: 1,007 events with unknown pixel ids (bank1, bank2).",
     "Not binned: 5,400 events of undeclared pulses (bank1).",
     "Not binned: 3 events of pulses with a loss (bank2).",
-    "Not binned: 2 events outside the choppers' band (bank2).",
+    "Counted with no time of flight: 2 events outside the choppers' band (bank2).",
     "Counted apart: 1 event that came late (bank1).",
     "Not binned: 9 events that were never sent (monitor).",
     "monitor left input out 2 times: A message could not be read.",

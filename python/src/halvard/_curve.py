@@ -26,7 +26,7 @@ Runs = int | Sequence[int]
 
 
 class CurveOptions(TypedDict, total=False):
-    """docs/curves.md gives their meanings."""
+    """docs/reference/curves.md gives their meanings."""
 
     run: int
     last: int

@@ -20,7 +20,7 @@ from ._errors import HalvardError, RefusedError, UnavailableError
 from ._loopback import GuardedConnection
 from ._moves import Whereabouts
 
-# Seconds. "Changing gateway" in docs/api.md gives the rule and its times.
+# Seconds. "Changing gateway" in docs/reference/api.md gives the rule and its times.
 FIRST_TRY = 0.5
 BETWEEN_ROUNDS = 0.1
 PER_BYTE = 0.5e-6

@@ -47,6 +47,7 @@ _UNITS = {
     **dict.fromkeys(("h", "k", "l", "group", "period"), ""),
 }
 OF_PULSE = ("period", "run_time", "sensor")
+MOST_BEAM_DOUBT = 0.1
 
 
 def _charge(divisor: Json) -> Any:
@@ -121,6 +122,9 @@ class Slices:
     seconds: NDArray[np.float64]
     charge_uah: NDArray[np.float64]
     monitors: Mapping[str, NDArray[np.float64]]
+    beam_doubt: NDArray[np.float64]
+    monitor_doubt: NDArray[np.float64]
+    """Both as in `Exposure`. A charge or a monitor's count whose doubt is above 0.1 is NaN."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -163,11 +167,15 @@ class Histogram:
 
     @classmethod
     def from_picture(
-        cls, picture: bytes, banks: Mapping[str, Json], context: Context | None = None
+        cls,
+        picture: bytes,
+        banks_of: Callable[[int], Mapping[str, Json]],
+        context: Context | None = None,
     ) -> Histogram:
         header, body = split_picture(picture)
         cells = np.frombuffer(body, f"<u{int(header['dtype'][1:]) // 8}")
         spec = header["histogram"]
+        banks = banks_of(spec["makeup"])
         exposure = Exposure(**known_fields(Exposure, header["exposure"]))
         axis = Axis.from_json(spec["axis"]) if spec["axis"] else None
         divisors = [header["exposure"]]
@@ -210,6 +218,8 @@ class Histogram:
             amounts(lambda divisor: divisor["seconds"]),
             amounts(_charge),
             {name: amounts(_counts_of(name)) for name in self.exposure.monitors},
+            amounts(lambda divisor: divisor["beam_doubt"]),
+            amounts(lambda divisor: divisor["monitor_doubt"]),
         )
 
     @property
@@ -255,6 +265,7 @@ class Histogram:
 
         Each bank and slice is divided by what it was live for, or is NaN without any. A sum over
         banks that were live for different charges is refused. What is `partly_masked` is NaN.
+        Under a band, a rate may be off by its `beam_doubt` or `monitor_doubt`.
         """
         if self._refusal:
             raise HalvardError(self._refusal)
@@ -266,6 +277,8 @@ class Histogram:
         divisor = self._divisor(_charge if monitor is None else _counts_of(monitor))
         if not (divisor > 0).any():
             what = "proton charge" if monitor is None else "monitor counts"
+            if (self._doubts("monitor_doubt" if monitor else "beam_doubt") > MOST_BEAM_DOUBT).any():
+                what += f" with a doubt of at most {MOST_BEAM_DOUBT}"
             raise HalvardError(f"these pulses have no {what} to normalise by")
         rates = np.asarray((self.counts.T / divisor.T).T, dtype=np.float64)
         rates[self.partly_masked] = np.nan
@@ -300,7 +313,8 @@ class Histogram:
         coordinates `proton_charge`, `duration` and `<monitor>_counts`. They are not aligned, so
         arithmetic between two runs drops those that differ, and adding drops them all. If some
         source was not live throughout, they give what each group or pixel was live for.
-        scipp's functions, unlike the array's methods, drop them all too.
+        scipp's functions, unlike the array's methods, drop them all too. If a rate has a doubt,
+        `beam_doubt` or `monitor_doubt` is the greatest.
 
         With `context` it asks the cluster for more. An image gets the mask `masked`, and the
         coordinates `position`, `sample_position` and `source_position` if those stood still. Each
@@ -312,6 +326,12 @@ class Histogram:
             exposure |= {
                 name: one for name, one in logs.items() if name not in (*array.coords, *exposure)
             }
+        for name in ("beam_doubt", "monitor_doubt"):
+            doubts = self._doubts(name)
+            if name == "monitor_doubt" and len(self.exposure.monitors) > 1:
+                doubts = np.minimum(doubts, MOST_BEAM_DOUBT)  # Another may still give a rate.
+            if doubt := doubts[doubts <= MOST_BEAM_DOUBT].max(initial=0):
+                exposure[name] = scipp().scalar(float(doubt))
         for name, amounts in exposure.items():
             array.coords[name] = amounts
             array.coords.set_aligned(name, False)
@@ -321,10 +341,13 @@ class Histogram:
         """A `scipp.DataGroup` of `counts` and their exposure, so that adding runs adds both."""
         array, exposure = self._scipp_parts(bank, context)
         unequal = self._slice_pulses and None in _charge(self._divisors[0])
-        if not (self._refusal or unequal):
+        if not (self._refusal or unequal or (self._doubts() > MOST_BEAM_DOUBT).any()):
             for amounts in exposure.values():
                 amounts.values = np.nan_to_num(amounts.values)
         return scipp().DataGroup(counts=array, **exposure)
+
+    def _doubts(self, name: str = "beam_doubt") -> NDArray[np.float64]:
+        return np.array([one.get(name, 0) for one in self._divisors], dtype=np.float64)
 
     def _scipp_parts(self, bank: str | None, context: bool) -> tuple[Any, dict[str, Any]]:
         sc = scipp()

@@ -190,7 +190,7 @@ class Instrument(Viewer):
         )
 
     def set_description(self, parts: Mapping[str, Json | None], *, at: int | None = None) -> int:
-        """Replaces these parts of the description in one step. docs/instrument.md lists them."""
+        """Replaces these parts of the description in one step. See docs/reference/instrument.md."""
         pulse = int(self._command("set_description", parts=parts, at=at)["at"])
         self.changes()
         return pulse
@@ -225,12 +225,12 @@ class Instrument(Viewer):
         at: int | None = None,
     ) -> int:
         """Gives each pixel id its DIFC. A bank that has any of the ids must have all of its own."""
-        parts = calibration_parts(self._banks.values(), ids, difc, difa, tzero)
+        parts = calibration_parts(self._banks_now(), ids, difc, difa, tzero)
         return self.set_description(parts, at=at)
 
     def load_grouping(self, ids: ArrayLike, groups: ArrayLike, *, at: int | None = None) -> int:
         """Gives each pixel id its number on a `group` axis: from 1, or 0 for none."""
-        return self.set_description(grouping_parts(self._banks.values(), ids, groups), at=at)
+        return self.set_description(grouping_parts(self._banks_now(), ids, groups), at=at)
 
     def move_bank(self, bank: str, *, at: int | None = None, **place: Any) -> int:
         """Gives a bank its whole place, by a facility file's keys, and ends its calibration."""
@@ -260,11 +260,11 @@ class Instrument(Viewer):
         self, ids: ArrayLike, difc: ArrayLike, *, difa: ArrayLike = 0, tzero: ArrayLike = 0
     ) -> dict[str, Json]:
         """What `load_calibration` would change, as `parts` for `reduce`."""
-        return calibration_parts(self._banks.values(), ids, difc, difa, tzero)
+        return calibration_parts(self._banks_ever(), ids, difc, difa, tzero)
 
     def grouping_parts(self, ids: ArrayLike, groups: ArrayLike) -> dict[str, Json]:
         """The same for `load_grouping`."""
-        return grouping_parts(self._banks.values(), ids, groups)
+        return grouping_parts(self._banks_ever(), ids, groups)
 
     def reduce(
         self,

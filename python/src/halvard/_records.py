@@ -49,6 +49,12 @@ class Exposure:
     first_description: int = 0
     last_description: int = 0
     """The versions of the description at its first and its last pulse."""
+    doubtful_pulses: int = 0
+    """Those whose events may have another pulse's veto, because the band lagged its motor."""
+    beam_doubt: float = 0
+    """By what fraction a rate by charge may be off, as slow neutrons arrive after later pulses."""
+    monitor_doubt: float = 0
+    """The same for a rate by any monitor."""
 
 
 @dataclass(frozen=True)
@@ -69,6 +75,8 @@ class SourceTally:
     late: int
     left_out: int
     out_of_band: int = 0
+    beam_doubt: float = 0
+    """As in `Exposure`."""
 
 
 @dataclass(frozen=True)
@@ -156,6 +164,9 @@ class Frame:
     written_off: bool = False
     """It lacks only what has been written off, so no correction follows."""
     out_of_band: int = 0
+    beam_doubt: float = 0
+    monitor_doubt: float = 0
+    """Both as in `Exposure`."""
     mark: str = field(default="", repr=False, compare=False)
     in_force_from: Mapping[str, Json] = field(default_factory=dict, repr=False)
     """For each value in force, its reading's `pulse`, `age_s` and any mark of its placement."""

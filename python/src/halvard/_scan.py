@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
@@ -10,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._errors import HalvardError
-from ._histogram import OF_PULSE, Histogram
-from ._records import Json, Run
+from ._histogram import MOST_BEAM_DOUBT, OF_PULSE, Histogram
+from ._records import Run
 from ._run_options import Bounds
 
 
@@ -19,11 +20,15 @@ class _Signal(NamedTuple):
     counts: int
     per_uah: float = math.nan
     error: float = math.nan
+    doubt: float = 0
+    """Of a histogram, which may have other pulses than its run."""
 
 
 def _of_sources(run: Run, names: Sequence[str]) -> _Signal:
     sources = [run.sources[name] for name in names]
-    if not sources or any(one.charge_uah == 0 for one in sources):
+    if not sources or any(
+        one.charge_uah == 0 or one.beam_doubt > MOST_BEAM_DOUBT for one in sources
+    ):
         return _Signal(run.exposure.counts)
     return _Signal(
         run.exposure.counts,
@@ -34,16 +39,19 @@ def _of_sources(run: Run, names: Sequence[str]) -> _Signal:
 
 def _of_slices(histogram: Histogram, chosen: NDArray[np.bool_]) -> _Signal:
     """Slices' counts add up, and so do their charges, but not their rates."""
-    charges = histogram.slices.charge_uah
+    slices = histogram.slices
+    charges, doubts = slices.charge_uah, slices.beam_doubt
     if histogram.axes[-1].quantity in OF_PULSE:
-        charges = charges[..., chosen]
+        charges, doubts = charges[..., chosen], doubts[..., chosen]
     banks = len(charges) if histogram.counts.ndim > len(histogram.axes) else 1
+    doubted = (charges * doubts).reshape(banks, -1).sum(axis=1)
     charges = charges.reshape(banks, -1).sum(axis=1)
     counts = histogram.counts[..., chosen].reshape(banks, -1).sum(axis=1)
     if not (charges > 0).all() or histogram.partly_masked[..., chosen].any():
         return _Signal(int(counts.sum()))
     rates = counts / charges
-    return _Signal(int(counts.sum()), float(rates.sum()), math.sqrt((rates / charges).sum()))
+    error = math.sqrt((rates / charges).sum())
+    return _Signal(int(counts.sum()), float(rates.sum()), error, float((doubted / charges).max()))
 
 
 def _of_bins(histogram: Histogram, within: Bounds | None) -> _Signal:
@@ -61,13 +69,14 @@ def _of_bins(histogram: Histogram, within: Bounds | None) -> _Signal:
     except HalvardError:
         return _Signal(int(counts.sum()))
     variance = (rates**2 / np.maximum(counts, 1)).sum()
-    return _Signal(int(counts.sum()), float(rates.sum()), math.sqrt(variance))
+    doubt = histogram.exposure.beam_doubt
+    return _Signal(int(counts.sum()), float(rates.sum()), math.sqrt(variance), doubt)
 
 
 class Scan(dict[str, NDArray[Any]]):
     """Columns by name, with a row for each run. `pandas.DataFrame` takes it as it is.
 
-    What is not known is NaN, or None in a column of text. docs/scans.md lists the columns.
+    What is not known is NaN, or None in a column of text. docs/reference/scans.md has the columns.
     """
 
     def __init__(self, runs: Sequence[Run], signals: Sequence[_Signal]) -> None:
@@ -82,6 +91,11 @@ class Scan(dict[str, NDArray[Any]]):
         self._add("counts", [signal.counts for signal in signals])
         self._add("counts_per_uah", [signal.per_uah for signal in signals])
         self._add("error_per_uah", [signal.error for signal in signals])
+        if any(doubtful := [run.exposure.doubtful_pulses for run in runs]):
+            self._add("doubtful_pulses", doubtful)
+        pairs = zip(runs, signals, strict=True)
+        if any(doubts := [max(run.exposure.beam_doubt, signal.doubt) for run, signal in pairs]):
+            self._add("beam_doubt", doubts)
         self._add("file", [(run.file or {}).get("path") for run in runs])
         for name in dict.fromkeys(name for run in runs for name in run.sensors):
             self._add_sensor(name)
@@ -91,10 +105,19 @@ class Scan(dict[str, NDArray[Any]]):
             self._add(name, [run.fields.get(name) for run in runs])
 
     @classmethod
-    def of_detectors(cls, runs: Sequence[Run], description: Json) -> Scan:
+    def of_detectors(cls, runs: Sequence[Run]) -> Scan:
         """Each is divided by its own charge. One that had none in any run is left out."""
-        names = [one["name"] for one in description["sources"] if one["kind"] == "detector"]
-        used = [name for name in names if any(run.sources[name].charge_uah for run in runs)]
+        used = list(
+            dict.fromkeys(
+                name
+                for run in runs
+                for name, source in run.sources.items()
+                if source.charge_uah and name not in run.exposure.monitors
+            )
+        )
+        for run, name in itertools.product(runs, used):
+            if name not in run.sources:
+                raise HalvardError(f"run {run.id} has no '{name}', which the others have counted")
         return cls(runs, [_of_sources(run, used) for run in runs])
 
     @classmethod

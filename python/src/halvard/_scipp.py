@@ -38,7 +38,10 @@ def unit_or_none(text: str) -> Any:
 
 
 def _is_exposure(name: str, coord: Any) -> bool:
-    return not coord.aligned and (name in ("proton_charge", "duration") or name.endswith("_counts"))
+    return not coord.aligned and (
+        name in ("proton_charge", "duration", "beam_doubt", "monitor_doubt")
+        or name.endswith("_counts")
+    )
 
 
 def _exposure_in(array: Any) -> dict[str, Any]:

@@ -75,9 +75,8 @@ class Viewer:
         # it, since the log may stop before it has their bins.
         self._pictured = 0
         self.description: Json = self._get_newest("")
-        """Its banks, sources, monitors and sensors, as in docs/api.md."""
+        """Its banks, sources, monitors and sensors, as in docs/reference/api.md."""
         gateways.put_in_order(self.description["gateways"])
-        self._banks = {bank["name"]: bank for bank in self.description["banks"]}
         self._context = Context(gateways, self._path, self.description["pulse_hz"])
 
     def _get(self, path: str, **query: Any) -> Any:
@@ -292,11 +291,16 @@ class Viewer:
         shown = (0, 0)
         while True:
             # After a long pause in the loop, only the last few frames matter.
-            stream.after = max(stream.after, self._now(deadline) - 50)
+            now = self._now(deadline)
+            stream.after = max(stream.after, now - 50)
             rewinds = stream.rewinds
-            batch = stream.poll()
+            batch = more = stream.poll()
+            # A second gateway's answer may have waited here since before that pause.
+            while more and stream.after < now and not deadline.passed:
+                more = stream.poll(0)
+                batch = batch + more
             if stream.rewinds > rewinds:
-                shown = (0, 0)
+                shown, batch = (0, 0), more
             real = [one for one in batch if not one.provisional and one.start >= shown]
             if real:
                 frame = max(real, key=lambda one: (one.start, one.seq))
@@ -395,8 +399,23 @@ class Viewer:
         path = f"{self._path}/curves/{urllib.parse.quote(histogram, safe='')}"
         return self._gateways.request(path, query | lists)
 
+    def _banks_of(self, makeup: int) -> dict[str, Json]:
+        if makeup > self.description["makeup"]:
+            self.description = self._get("")
+        banks = [*self.description["earlier_makeups"], self.description][makeup]["banks"]
+        return {bank["name"]: bank for bank in banks}
+
+    def _banks_now(self) -> list[Json]:
+        self.description = self._get("")
+        return list(self.description["banks"])
+
+    def _banks_ever(self) -> list[Json]:
+        now = self._banks_now()
+        earlier = [bank for one in self.description["earlier_makeups"] for bank in one["banks"]]
+        return list({bank["name"]: bank for bank in earlier + now}.values())
+
     def _unpack(self, picture: bytes) -> Histogram:
-        histogram = Histogram.from_picture(picture, self._banks, self._context)
+        histogram = Histogram.from_picture(picture, self._banks_of, self._context)
         self._pictured = max(self._pictured, histogram.seq)
         return histogram
 
@@ -455,7 +474,7 @@ class Viewer:
         if not points:
             raise HalvardError(f"{self.name} has no finished run of the scan {runs!r}")
         if histogram is None:
-            return Scan.of_detectors(points, self.description)
+            return Scan.of_detectors(points)
         bins = (self.histogram(histogram, run=run.id) for run in points)
         return Scan.of_histograms(points, bins, within)
 

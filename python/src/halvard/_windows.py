@@ -142,7 +142,8 @@ def first_steady(
             origin = window.in_force_from.get(sensor, {})
             # A reading from before a restart of timing may have any pulse.
             in_era = origin.get("pulse", 0) < window.first_pulse
-            doubt = max(0, origin.get("latest_pulse", 0) - window.first_pulse) if in_era else 0
+            latest = origin.get("latest_pulse") or 0
+            doubt = max(0, latest - window.first_pulse) if in_era else 0
             seen.insert(0, _Sight(window.in_force.get(sensor, math.nan), passed, passed + doubt))
             seen.append(_Sight(seen[-1].value, end, end))
         passed = end

@@ -15,13 +15,10 @@ namespace halvard::generator {
 namespace {
 
 constexpr uint64_t kEventPurpose = 200;
-constexpr int kQuantileBits = 13;
-constexpr size_t kQuantiles = size_t{1} << kQuantileBits;
+constexpr size_t kQuantiles = 8192;
 constexpr size_t kSpectrumSteps = 32768;
 /// The far end of the powder pattern.
 constexpr double kPatternReach = 3.94;
-/// So many events come from slots that follow each other.
-constexpr size_t kRunEvents = 256;
 constexpr double kLineWidthNs = 15'000;
 /// The energy of the sample's level, as a part of a spectrometer's fixed energy.
 constexpr double kLevel = 0.4;
@@ -118,22 +115,22 @@ Emitter::Emitter(const Scene& scene, SourceIndex source)
     const double longest_ns = std::max(slowness_of(4) * spec.flight_path_m,
                                        band_end_ns(scene.instrument(), *band, spec.flight_path_m));
     const Pixel pixel{0, static_cast<float>(longest_ns)};
-    Target& target = targets_.emplace_back(
-        Target{0, make_slots({&pixel, 1}, {1}), quantiles_of(moderator_weights(kSpectrumSteps))});
+    Target& target = targets_.emplace_back(Target{0, alias_slots<Pixel>({&pixel, 1}, {1}),
+                                                  quantiles_of(moderator_weights(kSpectrumSteps))});
     target.passbands = {passband_of(target, *band, pixel, spec.flight_path_m)};
     return;
   }
   if (monitor_) {
     const Pixel pixel{0, static_cast<float>(frame_ns(scene.instrument()))};
-    targets_.push_back(
-        {0, make_slots({&pixel, 1}, {1}), quantiles_of(moderator_weights(kSpectrumSteps))});
+    tables_.emplace_back(alias_slots<Pixel>({&pixel, 1}, {1}),
+                         quantiles_of(moderator_weights(kSpectrumSteps)));
   }
   const std::vector<uint32_t>& banks = scene.instrument().sources[source].banks;
   const double unit = banks.empty() ? 1 : pattern_unit(scene.instrument());
-  for (const uint32_t bank : banks) targets_.push_back(make_bank(bank, unit));
+  for (const uint32_t bank : banks) tables_.push_back(make_bank(bank, unit));
 }
 
-Emitter::Target Emitter::make_bank(uint32_t bank, double unit) const {
+EventTable Emitter::make_bank(uint32_t bank, double unit) const {
   const Instrument& instrument = scene_.instrument();
   const std::vector<double> slowness = slownesses(instrument, bank, 1);
   const double reach =
@@ -142,18 +139,8 @@ Emitter::Target Emitter::make_bank(uint32_t bank, double unit) const {
   for (const uint32_t id : pixel_ids(instrument.banks[bank])) {
     pixels.push_back({id, static_cast<float>(reach * slowness[pixels.size()])});
   }
-  return {bank, make_slots(pixels, pixel_weights(scene_, bank)),
+  return {alias_slots<Pixel>(pixels, pixel_weights(scene_, bank)),
           quantiles_of(powder_weights(reach / unit, kSpectrumSteps))};
-}
-
-std::vector<Emitter::Slot> Emitter::make_slots(std::span<const Pixel> pixels,
-                                               std::vector<double> weights) {
-  std::vector<Slot> slots = alias_slots(pixels, std::move(weights));
-  // Slots are read in runs, whose pixels must lie anywhere.
-  PulseRandom order({kEventPurpose});
-  for (size_t left = slots.size(); left > 1; --left)
-    std::swap(slots[left - 1], slots[order.next() % left]);
-  return slots;
 }
 
 Emitter::Target Emitter::make_chopped_bank(uint32_t bank, const Band& band) {
@@ -172,7 +159,7 @@ Emitter::Target Emitter::make_chopped_bank(uint32_t bank, const Band& band) {
     target.passbands.back().lines_ns = {inelastic_flight_ns(scene_.instrument(), pixel, 0),
                                         inelastic_flight_ns(scene_.instrument(), pixel, kLevel)};
   }
-  target.slots = make_slots(pixels, pixel_weights(scene_, bank));
+  target.slots = alias_slots<Pixel>(pixels, pixel_weights(scene_, bank));
   return target;
 }
 
@@ -223,9 +210,7 @@ void Emitter::add_arrivals(uint64_t index, uint32_t lag, double strength, Events
   const double stretch = monitor_ ? 1 : scene_.stretch(index);
   PulseRandom pulse_random({scene_.traffic().seed, kEventPurpose, source_, index});
   for (const Target& target : targets_) {
-    const double mean =
-        monitor_ ? scene_.monitor_events(index)
-                 : scene_.detector_events(index) * scene_.share_of_bank(target.bank, index);
+    const double mean = mean_events(target.bank, index);
     for (size_t left = draw_count(strength * mean, pulse_random); left > 0; --left) {
       const uint64_t where = pulse_random.next();
       const Slot& slot = target.slots[((where >> 32) * target.slots.size()) >> 32];
@@ -251,63 +236,60 @@ void Emitter::draw_chopped(const Band& band, uint64_t index, Events& events, Pul
   if (monitor_) events.pixels.clear();
 }
 
-void Emitter::draw(uint64_t index, Events& events, Pulse first) const {
-  if (const Beamline* beamline = scene_.beamline())
-    return beamline->draw(scene_, source_, index, first, events);
-  if (band_) return draw_chopped(*band_, index, events, first);
-  PulseRandom pulse_random({scene_.traffic().seed, kEventPurpose, source_, index});
-  std::vector<size_t> counts;
-  for (const Target& target : targets_) {
-    counts.push_back(draw_count(
-        monitor_ ? scene_.monitor_events(index)
-                 : scene_.detector_events(index) * scene_.share_of_bank(target.bank, index),
-        pulse_random));
-  }
-  events.tofs_ns.resize(std::accumulate(counts.begin(), counts.end(), size_t{0}));
-  events.pixels.resize(events.tofs_ns.size());
-  const auto stretch = static_cast<float>(monitor_ ? Scene::kMostStretch : scene_.stretch(index));
-  for (size_t target = 0, at = 0; target < targets_.size(); at += counts[target++]) {
-    fill(targets_[target], stretch, PulseRandom({pulse_random.next()}),
-         std::span(events.pixels).subspan(at, counts[target]),
-         std::span(events.tofs_ns).subspan(at, counts[target]));
-  }
-  if (monitor_) events.pixels.clear();
+double Emitter::mean_events(uint32_t bank, uint64_t index) const {
+  return monitor_ ? scene_.monitor_events(index)
+                  : scene_.detector_events(index) * scene_.share_of_bank(bank, index);
 }
 
-void Emitter::fill(const Target& target, float stretch, PulseRandom pulse_random,
-                   std::span<uint32_t> pixels, std::span<int32_t> tofs_ns) const {
-  const Slot* const slots = target.slots.data();
-  const uint64_t slot_count = target.slots.size();
-  const float* const quantiles = target.quantiles.data();
-  const auto draw_start = [&] { return ((pulse_random.next() >> 32) * slot_count) >> 32; };
-  // A large bank's slots do not fit the cache. A run from a random start gives each slot the same
-  // chance as drawing them one by one, and the next run is fetched meanwhile.
-  // It is a small part of the bank, or counts would spread less than they do by chance.
-  const size_t run = std::clamp<size_t>(slot_count / 64, 1, kRunEvents);
-  uint64_t next_start = draw_start();
-  for (size_t event = 0; event < pixels.size();) {
-    uint64_t at = std::exchange(next_start, draw_start());
-    const Slot* soon = slots + std::min(next_start, slot_count - run);
-    for (const size_t end = std::min(event + run, pixels.size()); event < end; ++event) {
-      __builtin_prefetch(soon++);
-      const uint64_t dice = pulse_random.next();
-      const Slot& slot = slots[at];
-      if (++at == slot_count) at = 0;
-      const Pixel pixel = slot.items[static_cast<uint32_t>(dice) >= slot.split ? 1 : 0];
-      const float* const quantile = quantiles + (dice >> (64 - kQuantileBits));
-      const float between = static_cast<float>(static_cast<uint16_t>(dice >> 32)) * 0x1p-16F;
-      const float place = quantile[0] + between * (quantile[1] - quantile[0]);
-      pixels[event] = pixel.id;
-      tofs_ns[event] = static_cast<int32_t>(place * stretch * pixel.longest_ns);
+void Emitter::draw(uint64_t index, Events& events, Pulse first) const {
+  const Drawing drawing(*this, index, first);
+  drawing.take(0, drawing.size(), events);
+}
+
+Emitter::Drawing::Drawing(const Emitter& emitter, uint64_t index, Pulse first) : emitter_(emitter) {
+  const Scene& scene = emitter.scene_;
+  if (const Beamline* beamline = scene.beamline()) {
+    beamline->draw(scene, emitter.source_, index, first, drawn_);
+  } else if (emitter.band_) {
+    emitter.draw_chopped(*emitter.band_, index, drawn_, first);
+  }
+  size_ = drawn_.tofs_ns.size();
+  stretch_ = static_cast<float>(emitter.monitor_ ? Scene::kMostStretch : scene.stretch(index));
+  PulseRandom pulse_random({scene.traffic().seed, kEventPurpose, emitter.source_, index});
+  const std::vector<uint32_t>& banks = scene.instrument().sources[emitter.source_].banks;
+  for (size_t table = 0; table < emitter.tables_.size(); ++table) {
+    const size_t events =
+        draw_count(emitter.mean_events(emitter.monitor_ ? 0 : banks[table], index), pulse_random);
+    const double prompt = scene.traffic().prompt * static_cast<double>(events);
+    const auto flash_events = static_cast<size_t>(prompt + pulse_random.uniform());
+    parts_.push_back({events, flash_events, pulse_random.next()});
+    size_ += events;
+  }
+}
+
+void Emitter::Drawing::take(size_t first, size_t count, Events& events) const {
+  events.tofs_ns.resize(count);
+  events.pixels.resize(count);
+  if (parts_.empty() && count > 0) {
+    std::copy_n(&drawn_.tofs_ns[first], count, events.tofs_ns.begin());
+    if (!drawn_.pixels.empty()) std::copy_n(&drawn_.pixels[first], count, events.pixels.begin());
+  }
+  for (size_t table = 0, done = 0; table < parts_.size(); ++table) {
+    const Part& part = parts_[table];
+    const size_t skipped = std::min(first, part.events);
+    const size_t wanted = std::min(part.events - skipped, count - done);
+    const std::span tofs_ns = std::span(events.tofs_ns).subspan(done, wanted);
+    emitter_.tables_[table].fill(part.key, stretch_, skipped,
+                                 std::span(events.pixels).subspan(done, wanted), tofs_ns);
+    const float flash_ns = std::min(kPromptNs, emitter_.tables_[table].any_longest_ns());
+    for (size_t at = skipped; at < std::min(part.flash_events, skipped + wanted); ++at) {
+      PulseRandom flash({kEventPurpose, part.key, at});
+      tofs_ns[at - skipped] = static_cast<int32_t>(flash_ns * flash.uniform() * flash.uniform());
     }
+    first -= skipped;
+    done += wanted;
   }
-  // The flash comes first, as it does in time.
-  const double prompt = scene_.traffic().prompt * static_cast<double>(pixels.size());
-  const float flash_ns = std::min(kPromptNs, slots[0].items[0].longest_ns);
-  for (int32_t& tof :
-       tofs_ns.first(std::min(size_t(prompt + pulse_random.uniform()), pixels.size()))) {
-    tof = static_cast<int32_t>(flash_ns * pulse_random.uniform() * pulse_random.uniform());
-  }
+  if (emitter_.monitor_) events.pixels.clear();
 }
 
 }  // namespace halvard::generator

@@ -23,6 +23,10 @@ constexpr Duration kWatchInterval = 200ms;
 constexpr Duration kWindDown = 5s;
 constexpr double kMaxPulseEvents = 2e8;
 
+std::optional<uint64_t> plus(std::optional<uint64_t> pulses, uint64_t more) {
+  return pulses ? std::optional(*pulses + more) : std::nullopt;
+}
+
 std::vector<SourceIndex> chosen_sources(const Instrument& instrument, const Options& options) {
   for (const std::string& name : options.sources) {
     if (auto cause = check_source_name(instrument, name)) throw Error("{}", *cause);
@@ -78,7 +82,8 @@ class Play {
         watch_(watch),
         instrument_(cluster.instrument_to_send(options.instrument)),
         sources_(chosen_sources(instrument_, options)),
-        pulses_(count_pulses(instrument_, options)),
+        lead_in_(std::llround(options.lead_in_seconds * instrument_.pulse_hz)),
+        pulses_(plus(count_pulses(instrument_, options), lead_in_)),
         scene_(instrument_, options.traffic, pulses_),
         vacancy_(find_vacancy(cluster, instrument_, sources_, options)),
         ledger_(sources_.size(), options.ledger, options.events_out) {}
@@ -137,11 +142,13 @@ class Play {
     if (!options_.run) return;
 
     // If an earlier generator was killed, its run keeps the pulses that were planned for it.
-    const CommandReply started = command(
-        {.kind = Command::Kind::kStartRun, .at = options_.first_pulse, .name = options_.title});
+    const CommandReply started =
+        command({.kind = Command::Kind::kStartRun,
+                 .at = lead_in_ > 0 ? first + lead_in_ : options_.first_pulse,
+                 .name = options_.title});
     if (!started.error.empty()) throw Error("cannot start a run: {}", started.error);
     progress_.run = started.run;
-    if (std::exchange(first, started.at) != started.at) jump();
+    if (std::exchange(first, started.at - lead_in_) != started.at - lead_in_) jump();
     if (pulses_) stop_run(*pulses_);
   }
 
@@ -226,6 +233,8 @@ class Play {
   const std::function<bool(const Progress&)>& watch_;
   const Instrument instrument_;
   const std::vector<SourceIndex> sources_;
+  const uint64_t lead_in_;
+  /// With the lead-in.
   const std::optional<uint64_t> pulses_;
   const Scene scene_;
   /// It comes before the ledger, which empties its files.

@@ -20,6 +20,8 @@ struct Options {
   std::optional<double> seconds;
   /// Puts exactly the pulses played in a new run.
   bool run = false;
+  /// Is played first, and is not in that run.
+  double lead_in_seconds = 0;
   std::string title;
   /// With none, all of them.
   std::vector<std::string> sources;

@@ -55,7 +55,6 @@ Ledger::Ledger(size_t sources, std::filesystem::path lines, std::filesystem::pat
       events_(create(events_path_)) {}
 
 void Ledger::sent(SourceIndex source, const PulseInfo& pulse, const Events& events) {
-  if (events_path_.empty()) return;
   std::vector<SentEvent> rows;
   for (size_t event = 0; event < events.tofs_ns.size(); ++event) {
     rows.push_back({pulse.pulse.value, source, pulse.veto_bits,

@@ -31,6 +31,7 @@ class Ledger {
   /// Either path may be empty.
   Ledger(size_t sources, std::filesystem::path lines, std::filesystem::path events);
 
+  bool lists_events() const { return !events_path_.empty(); }
   /// Appends to the file of events, 24 bytes for each.
   void sent(SourceIndex source, const PulseInfo& pulse, const Events& events);
   /// Writes the pulse's line once every source's part is in.

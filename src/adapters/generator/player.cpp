@@ -78,10 +78,16 @@ void Player::play(Schedule& schedule) {
     part.pulse.pulse = first + index;
     part.pulse.time_ns = schedule.time_ns(index);
     PulseMaker::Piece& piece = pulse_maker.next(flies && lateness() > kLate);
-    ledger_.sent(index_, part.pulse, piece.events);
-    part.events = piece.events.tofs_ns.size();
-    Batch last = packets_ ? send_packets(first + index, piece.events, due_ns)
-                          : send_whole(piece.batches, due_ns);
+    if (ledger_.lists_events()) {
+      emitter_.draw(index, piece.scratch, first);
+      ledger_.sent(index_, part.pulse, piece.scratch);
+    }
+    part.events = piece.events;
+    for (size_t at = 0; at < piece.batches.size(); ++at) {
+      wait_until(due_ns - std::llround((1 - piece.dues[at]) * 1e9 / instrument.pulse_hz));
+      if (at + 1 < piece.batches.size()) send(std::move(piece.batches[at]), std::nullopt);
+    }
+    Batch& last = piece.batches.back();
     complete(index, last, part);
     send(std::move(last), std::move(part));
     most_lateness_ = std::max(most_lateness_.load(), lateness());
@@ -91,42 +97,32 @@ void Player::play(Schedule& schedule) {
   (void)source_.flush();
 }
 
-size_t Player::saved_of(Pulse pulse, const Events& events) const {
+size_t Player::saved_of(Pulse pulse) const {
   const std::vector<OpenPulse>& open = source_.standing().open;
   const auto begun = std::ranges::find(open, pulse, &OpenPulse::pulse);
-  return begun == open.end() ? 0 : std::min(begun->events, events.tofs_ns.size());
+  return begun == open.end() ? 0 : begun->events;
 }
 
 void Player::make(Pulse pulse, uint64_t index, PulseMaker::Piece& piece) const {
-  emitter_.draw(index, piece.events, pulse - index);
-  if (packets_) return;
-  const auto& [pixels, tofs_ns] = piece.events;
-  const size_t saved = saved_of(pulse, piece.events);
-  piece.batches = event_batches(pulse, std::span(pixels).subspan(pixels.empty() ? 0 : saved),
-                                std::span(tofs_ns).subspan(saved));
-}
-
-Batch Player::send_whole(std::vector<Batch>& batches, int64_t due_ns) {
-  wait_until(due_ns);
-  for (Batch& batch : std::span(batches).first(batches.size() - 1))
-    send(std::move(batch), std::nullopt);
-  return std::move(batches.back());
-}
-
-Batch Player::send_packets(Pulse pulse, const Events& events, int64_t due_ns) {
-  const auto when_due = [&](const PlannedPacket& packet) {
-    wait_until(due_ns - std::llround((1 - packet.due) * 1e9 / scene_.instrument().pulse_hz));
-    const auto part_of = [&](const auto& all) {
-      return all.empty() ? std::span(all) : std::span(all).subspan(packet.first, packet.events);
-    };
-    return event_batch(pulse, part_of(events.pixels), part_of(events.tofs_ns));
-  };
-  const std::vector<PlannedPacket> packets =
-      plan_packets(saved_of(pulse, events), events.tofs_ns.size(), packets_.value_or(PacketSizes()),
-                   PulseRandom({scene_.traffic().seed, index_, pulse.value}));
-  for (const PlannedPacket& packet : std::span(packets).first(packets.size() - 1))
-    send(when_due(packet), std::nullopt);
-  return when_due(packets.back());
+  const Emitter::Drawing drawing(emitter_, index, pulse - index);
+  const size_t saved = std::min(saved_of(pulse), drawing.size());
+  const auto& [pixels, tofs_ns] = piece.scratch;
+  piece.events = drawing.size();
+  piece.batches.clear();
+  piece.dues.clear();
+  if (!packets_) {
+    drawing.take(saved, drawing.size() - saved, piece.scratch);
+    piece.batches = event_batches(pulse, pixels, tofs_ns);
+    piece.dues.assign(piece.batches.size(), 1);
+    return;
+  }
+  for (const PlannedPacket& packet :
+       plan_packets(saved, drawing.size(), *packets_,
+                    PulseRandom({scene_.traffic().seed, index_, pulse.value}))) {
+    drawing.take(packet.first, packet.events, piece.scratch);
+    piece.batches.push_back(event_batch(pulse, pixels, tofs_ns));
+    piece.dues.push_back(packet.due);
+  }
 }
 
 void Player::complete(uint64_t index, Batch& last, Part& part) const {

@@ -69,10 +69,7 @@ class Player {
  private:
   void make(Pulse pulse, uint64_t index, PulseMaker::Piece& piece) const;
   /// How many of the pulse's events an earlier life has saved.
-  size_t saved_of(Pulse pulse, const Events& events) const;
-  /// Each of these sends all but the pulse's last batch by `due_ns`, and returns that.
-  Batch send_whole(std::vector<Batch>& batches, int64_t due_ns);
-  Batch send_packets(Pulse pulse, const Events& events, int64_t due_ns);
+  size_t saved_of(Pulse pulse) const;
   void complete(uint64_t index, Batch& last, Part& part) const;
   void wait_until(int64_t due_ns);
   void send(Batch batch, std::optional<Part> completes);

@@ -18,7 +18,7 @@ constexpr size_t kHugePulseEvents = 1'000'000;
 }  // namespace
 
 PulseMaker::Piece& PulseMaker::next(bool late) {
-  const size_t events = current_.events.tofs_ns.size();
+  const size_t events = current_.events;
   size_t wanted = events >= (late ? kSmallPulseEvents : kLargePulseEvents) ? kThreads : 0;
   if (events >= kHugePulseEvents) wanted = 2;
   while (ahead_.size() < wanted) {

@@ -18,8 +18,12 @@ namespace halvard::generator {
 class PulseMaker {
  public:
   struct Piece {
-    Events events;
+    size_t events = 0;
     std::vector<Batch> batches;
+    /// For each batch, the part of the period that has passed when it is sent.
+    std::vector<double> dues;
+    /// The last events that were packed.
+    Events scratch;
   };
   /// Fills a piece for the pulse numbered `index`. Several threads may call it at once.
   using Make = std::function<void(uint64_t index, Piece& piece)>;

@@ -1,7 +1,7 @@
 #pragma once
 
-// The physics of the samples that the generator can put in the beam. docs/generator.md gives their
-// numbers.
+// The physics of the samples that the generator can put in the beam. docs/reference/generator.md
+// gives their numbers.
 
 #include <string>
 #include <vector>

@@ -28,7 +28,7 @@ struct TopicUse {
 
 using Properties = std::map<std::string, std::string>;
 
-/// A bridge file, as docs/kafka.md describes it.
+/// A bridge file, as docs/reference/kafka.md describes it.
 struct Config {
   std::map<std::string, TopicUse> topics;
   /// The monitor or sensor of each Kafka source name that is not itself the name of one.

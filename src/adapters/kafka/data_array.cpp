@@ -128,6 +128,8 @@ std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view
     } else {
       array.add("proton_charge", "uAh", {"group"}, {std::ssize(charges)}, charges);
     }
+    if (const double doubt = header.at("exposure").value("beam_doubt", 0.0); doubt > 0)
+      array.add_scalar("beam_doubt", "dimensionless", doubt);
     messages.push_back(array.finish(source, time_ns));
   }
   return messages;

@@ -69,7 +69,12 @@ size_t Splitter::split(const std::string& topic, const std::string& producer,
     tofs_ns = changed_.tofs_ns;
   }
   last_pixels_ = pixels;
-  event_distributor_.deal(pixels, tofs_ns, event_distributor_.first_source(), by_source_);
+  const SourceIndex fallback = event_distributor_.first_source();
+  if (const auto source = event_distributor_.only_source(pixels, fallback)) {
+    pack_pieces(*source, pixels, tofs_ns.first(pixels.size()), pieces);
+    return events - pixels.size();
+  }
+  event_distributor_.deal(pixels, tofs_ns, fallback, by_source_);
   for (SourceIndex source = 0; source < by_source_.size(); ++source) {
     auto& [ids, tofs] = by_source_[source];
     pack_pieces(source, ids, tofs, pieces);

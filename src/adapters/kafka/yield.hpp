@@ -57,7 +57,7 @@ struct Record {
 /// Something that the bridge could not pass on as it came.
 struct Incident {
   Origin origin;
-  /// One of the kinds in docs/kafka.md.
+  /// One of the kinds in docs/reference/kafka.md.
   std::string kind;
   std::string cause;
   int64_t time_ns = 0;

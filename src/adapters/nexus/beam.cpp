@@ -126,11 +126,17 @@ std::vector<PulseInfo> pulses_before(Pulse first, const Recording& recording) {
   const std::optional<Node> stretch = stretch_of(recording);
   const std::optional<Node> field = stretch ? stretch->find(kEarlierPulses) : std::nullopt;
   const std::vector<uint32_t> rows = field ? field->read<uint32_t>() : std::vector<uint32_t>();
+  const std::optional<Node> charged = stretch ? stretch->find(kEarlierCharges) : std::nullopt;
+  std::vector<double> charges = charged ? charged->read<double>() : std::vector<double>();
+  charges.resize(rows.size() / 3);
   std::vector<PulseInfo> pulses;
   for (size_t at = 0; at + 2 < rows.size(); at += 3) {
     const uint64_t back = rows[at] * recording.stride;
     if (back == 0 || back > RecentPulses::kLags) continue;
-    pulses.push_back({.pulse = first - back, .vetoed = rows[at + 1] != 0, .period = rows[at + 2]});
+    pulses.push_back({.pulse = first - back,
+                      .charge_uah = charges[at / 3],
+                      .vetoed = rows[at + 1] != 0,
+                      .period = rows[at + 2]});
   }
   return pulses;
 }

@@ -19,7 +19,7 @@ void check_beam(const Instrument& instrument, const Recording& recording,
 /// before `free` can be taken to have made its events.
 Pulse first_pulse_under(const Band& band, Pulse free, const Recording& recording,
                         const ReplayOptions& options);
-/// The pulses before an export's run that made its first events, with no charge and no time.
+/// The pulses before an export's run that made its first events, with no time.
 std::vector<PulseInfo> pulses_before(Pulse first, const Recording& recording);
 
 }  // namespace halvard::nexus

@@ -69,7 +69,7 @@ size_t mend_order(std::vector<int64_t>& index) {
 
 }  // namespace
 
-void slice_by_index(EventStream& stream, const Note& note) {
+void slice_by_index(EventStream& stream, bool exported, const Note& note) {
   const Node field = required_field(stream.group, "event_index");
   std::vector<int64_t> index = field.read<int64_t>();
   std::vector<int64_t>& times = stream.times_ns;
@@ -83,7 +83,9 @@ void slice_by_index(EventStream& stream, const Note& note) {
     if (!index.empty()) index.push_back(index.back());
   } else if (index.size() == times.size()) {
     if (size > 0) field.require_stored();
-    if (index.size() >= kManyPulses && stream.size > kLoneEvents && std::ranges::max(index) == 0)
+    // An export keeps events apart by their pulses' vetoes and masks, which is not by chance.
+    const bool is_spread = !exported && index.size() >= kManyPulses && stream.size > kLoneEvents;
+    if (is_spread && std::ranges::max(index) == 0)
       field.fail("every entry is 0, so the events are in no known pulse");
     index.push_back(size);
   } else if (index.size() != times.size() + 1 || index.back() != size) {

@@ -1,16 +1,16 @@
 #include "adapters/nexus/export.hpp"
 
-#include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <climits>
-#include <future>
 #include <limits>
 #include <numeric>
 
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
+#include "adapters/nexus/write_behind.hpp"
 #include "base/error.hpp"
 #include "compute/fold/bins.hpp"
 #include "formats/slices.hpp"
@@ -18,6 +18,7 @@
 #include "model/instrument/pixels.hpp"
 #include "pipeline/frames/summed_sources.hpp"
 #include "platform/files.hpp"
+#include "serve/recount/entries.hpp"
 #include "serve/recount/every_gap.hpp"
 
 namespace halvard::nexus {
@@ -26,6 +27,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kSliceExposures = "slice_exposures";
+constexpr const char* kReductions = "reductions";
 
 void write_axes(const Node& data, const Instrument& instrument, const HistogramSpec& spec) {
   std::vector<std::string> axes;
@@ -56,7 +58,7 @@ void write_slices(const Node& group, const Instrument& instrument, const Histogr
     if (is_of_pulse(axis)) shape.push_back(axis.bins);
   }
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (!instrument.sources[source].has_events()) continue;
+    if (!instrument.sources[source].has_events() || instrument.sources[source].absent) continue;
     const Node own = add_named_group(group, instrument.sources[source].name, "NXcollection");
     const auto add = [&](const char* name, auto amount) {
       std::vector<decltype(amount(slices.front()))> values;
@@ -68,38 +70,36 @@ void write_slices(const Node& group, const Instrument& instrument, const Histogr
     add("proton_charge", [&](const Exposure& one) {
       return one.of(source).charge_uah;
     }).set("units", "uAh");
+    add("beam_doubt", [&](const Exposure& one) { return one.of(source).beam_doubt(); });
     if (instrument.sources[source].kind == SourceKind::kMonitor)
       add("counts", [&](const Exposure& one) { return one.tallies_of(source).counted(); });
   }
 }
 
-/// With its ledger.
-std::vector<uint64_t> stored_bins(const Instrument& instrument, const HistogramSpec& spec,
-                                  const Counts& totals) {
-  std::vector<uint64_t> counts(stored_size(instrument, spec));
+/// Adds its stored bins from `first` on to `counts`.
+void read_bins(const Instrument& instrument, const HistogramSpec& spec, const Counts& totals,
+               uint32_t first, std::span<uint64_t> counts) {
   for (const HistogramCounts& histogram : totals.histograms) {
-    if (histogram.id == spec.id &&
-        (histogram.size != counts.size() || !bins::add_to(histogram, 0, counts))) {
+    if (histogram.id == spec.id && (histogram.size != stored_size(instrument, spec) ||
+                                    !bins::add_to(histogram, first, counts))) {
       throw Error("the totals of histogram '{}' do not fit the instrument's description",
                   spec.name);
     }
   }
-  return counts;
 }
 
 /// Writes its slices' exposures, and returns it with only the pulses that are in any of them.
 HistogramSpan write_ledger(const Node& entry, const Instrument& instrument, HistogramSpan span,
                            const Counts& totals, const std::string& name) {
   if (slice_count(span.spec) == 0) return span;
-  const std::vector<uint64_t> stored = stored_bins(instrument, span.spec, totals);
-  const std::vector<Exposure> slices =
-      slices_of(instrument, std::span(stored).subspan(ledger_begin(instrument, span.spec)));
+  const std::vector<Exposure> slices = slices_of(
+      instrument, span.spec, span.exposure, [&](uint32_t first, std::span<uint64_t> bins) {
+        read_bins(instrument, span.spec, totals, first, bins);
+      });
   if (has_pulse_axis(span.spec))
     write_slices(add_named_group(entry.child(kSliceExposures), name, "NXcollection"), instrument,
                  span.spec, slices);
-  Exposure placed;
-  for (const Exposure& slice : slices) placed += slice;
-  span.exposure.live = placed.live;
+  keep_only_sliced(instrument, slices, span.exposure);
   return span;
 }
 
@@ -117,8 +117,8 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
                             const Counts& totals) {
   const HistogramSpec& spec = span.spec;
   const HistogramShape shape = shape_of(instrument, spec);
-  std::vector<uint64_t> counts = stored_bins(instrument, spec, totals);
-  counts.resize(shape.size());
+  std::vector<uint64_t> counts(shape.size());
+  read_bins(instrument, spec, totals, 0, counts);
   const Node data = add_named_group(parent, group_name(run, spec), "NXdata");
   Shape dimensions;
   if (spec.groups_per_bank > 0) dimensions.push_back(shape.groups);
@@ -129,6 +129,8 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
   write_axes(data, instrument, spec);
   data.add_scalar("first_pulse", id_of(span.begin));
   data.add_scalar("end_pulse", id_of(span.end));
+  if (span.exposure.doubtful_pulses > 0 && spec.motors.empty())
+    data.add_scalar("doubtful_pulses", span.exposure.doubtful_pulses);
   data.add_scalar("first_description", span.exposure.first_revision);
   data.add_scalar("last_description", span.exposure.last_revision);
   const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
@@ -137,6 +139,14 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
       sources_of(instrument, spec), span.exposure, [](const Live& one) { return one.charge_uah; });
   const bool by_slice = has_pulse_axis(spec);
   live.charge_uah = charge && !by_slice ? *charge : std::numeric_limits<double>::quiet_NaN();
+  live.surplus = {};
+  live.leeway.reset();
+  for (const SourceIndex source : sources_of(instrument, spec)) {
+    const Live its = span.exposure.of(source);
+    if (!charge || by_slice || its.beam_doubt() <= live.beam_doubt()) continue;
+    live.surplus = its.surplus;
+    live.leeway = its.leeway;
+  }
   write_live(data, live);
   if (by_slice) {
     data.child("proton_charge").set("note", "each slice has its own charge; see slice_exposures");
@@ -167,6 +177,57 @@ void write_histograms(const Node& entry, const Instrument& instrument, const rec
     if (!span.spec.monitor.empty()) continue;
     write_bank_exposures(entry.child(kBankExposures).add_group(name, "NXcollection"), instrument,
                          span.exposure);
+  }
+}
+
+/// `group` gets the same layout as the entry has for its own histograms.
+void write_reduction(const Node& group, const Instrument& instrument, const recount::Run& run,
+                     const ReductionOrder& order, const ReductionResult& result) {
+  for (const char* name : {kSources, kBankExposures, kSliceExposures, kLatePart})
+    group.add_group(name, "NXcollection");
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (!instrument.sources[source].has_events()) continue;
+    const Node own =
+        group.child(kSources).add_group(instrument.sources[source].name, "NXcollection");
+    write_live(own, result.exposure.of(source));
+    write_tallies(own, result.exposure.tallies_of(source));
+  }
+  const HistogramSpan span = write_ledger(
+      group, instrument, {order.histogram, result.pulses.begin, result.pulses.end, result.exposure},
+      result.counts, group_name(run, order.histogram));
+  const std::string name = write_histogram(group, instrument, run, span, result.counts);
+  if (span.spec.monitor.empty()) {
+    write_bank_exposures(group.child(kBankExposures).add_group(name, "NXcollection"), instrument,
+                         span.exposure);
+  }
+  if (!result.late.at) return;
+  const Node late = group.child(kLatePart);
+  write_histogram(late, instrument, run, span, result.late_counts);
+  if (result.lacks_late || result.late.at != run.late.at)
+    late.add_text("note", "it lacks some of the run's late events");
+}
+
+void write_reductions(const Node& entry, const Instrument& instrument, recount::History& history,
+                      const recount::Run& run) {
+  std::optional<Node> all;
+  for (const Reduction& reduction : run.reductions) {
+    if (!reduction.result_at) continue;
+    if (!all) all = entry.add_group(kReductions, "NXcollection");
+    const Node group = add_named_group(*all, reduction.spec.name, "NXcollection");
+    group.add_text("options", reduction.options);
+    group.add_text("ordered_by", reduction.by);
+    ReductionOrder order;
+    ReductionResult result;
+    try {
+      order = recount::catalogued_body<ReductionOrder>(history, reduction.order_at);
+      result = recount::catalogued_body<ReductionResult>(history, *reduction.result_at);
+    } catch (const Error& error) {
+      // It can be made again, and must not keep the events from their file.
+      spdlog::warn("the reduction '{}' is left out: {}", reduction.spec.name, error.what());
+      group.add_text("error", error.what());
+      continue;
+    }
+    write_reduction(group, instrument, run, order, result);
   }
 }
 
@@ -204,9 +265,12 @@ WrittenEvents write_file(recount::History& history, const recount::Run& run, con
         kUndeclaredEvents, kLateEvents, kUnplacedEvents, kLatePart})
     entry.add_group(name, "NXcollection");
   write_histograms(entry, instrument, run);
+  write_reductions(entry, instrument, history, run);
   std::map<SourceIndex, Node> monitors;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
+    if (instrument.sources[source].kind != SourceKind::kMonitor ||
+        !run.summary.has_source(instrument, source))
+      continue;
     monitors.emplace(source, write_monitor(entry, instrument, instrument.sources[source],
                                            static_cast<int32_t>(monitors.size() + 1)));
   }
@@ -215,36 +279,6 @@ WrittenEvents write_file(recount::History& history, const recount::Run& run, con
   return write_events(entry, detectors, monitors, history, run, which == ExportedEvents::kOnlyLate,
                       progress);
 }
-
-/// Sends a file to the disk as it grows, and out of the page cache. Otherwise a large export would
-/// fill the memory, and then hold up every other sync on its disk while it is flushed.
-class WriteBehind {
- public:
-  explicit WriteBehind(fs::path file) : file_(std::move(file)) {}
-
-  void note(uint64_t events) {
-    if (events < flushed_events_ + kFlushEvents) return;
-    flushed_events_ = events;
-    wait();
-    flushing_ = std::async(std::launch::async, [this] {
-      shell::sync_path(file_);
-      const shell::Descriptor file(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
-      ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-    });
-  }
-
-  /// Throws if a sync has failed, which a later one might not tell.
-  void wait() {
-    if (flushing_.valid()) flushing_.get();
-  }
-
- private:
-  static constexpr uint64_t kFlushEvents = 8'000'000;
-
-  fs::path file_;
-  uint64_t flushed_events_ = 0;
-  std::future<void> flushing_;
-};
 
 }  // namespace
 
@@ -280,17 +314,17 @@ catalogue::Manifest export_partial(recount::History& history, const recount::Run
   if (with_events) recount::refuse_if_lost(history.instrument(), run);
   catalogue::Manifest manifest;
   try {
-    WriteBehind behind(partial);
+    std::optional<WriteBehind> behind;
     WrittenEvents written;
     Node::create(partial, [&](const Node& root) {
+      behind.emplace(partial);
       written = write_file(history, run, root, which, [&](uint64_t events) {
-        behind.note(events);
+        behind->keep_up();
         progress(events);
       });
       write_label(root, identity_of(history.instrument(), run), written);
     });
-    behind.wait();
-    shell::sync_path(partial);
+    behind.value().finish();
     manifest = read_back(partial, history.instrument(), written);
   } catch (...) {
     std::error_code ignored;

@@ -229,7 +229,7 @@ class EventWriter {
     for (size_t at = 0; at < ids.size(); ++at) {
       if (at == 0 || ids[at] != ids[at - 1]) path_m = origins_.flight_path_m(source, ids[at]);
       const uint32_t lag = rule(tofs_ns[at], path_m).lag;
-      const bool counted = lag != Unwrapped::kOutOfBand && recent.is_declared(lag) &&
+      const bool counted = lag != Unwrapped::kTooOld && recent.is_declared(lag) &&
                            !recent.is_vetoed(lag) && std::in_range<int32_t>(tofs_ns[at] + moved_ns);
       EventList& list = counted ? counted_ : uncounted_;
       list.ids.push_back(ids[at]);
@@ -282,7 +282,8 @@ WrittenEvents write_events(const Node& entry, const std::vector<Node>& homes,
   EventWriter writer(entry, history, run, progress);
   const std::vector<SourceSpec>& sources = history.instrument().sources;
   for (SourceIndex source = 0; source < sources.size(); ++source) {
-    if (!sources[source].has_events()) continue;
+    if (!sources[source].has_events() || !run.summary.has_source(history.instrument(), source))
+      continue;
     if (!only_late) {
       monitors.contains(source) ? writer.write_monitor(source, monitors.at(source))
                                 : writer.write_detector(source, homes);

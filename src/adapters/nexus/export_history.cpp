@@ -89,13 +89,17 @@ void write_beam(const Node& group, const Instrument& instrument) {
 }
 
 /// The pulses just before the run, which may have made some of its first events.
-void write_earlier_pulses(const Node& group, const RecentPulses& earlier) {
+void write_earlier_pulses(const Node& group, const Window& first) {
+  const RecentPulses& earlier = first.earlier;
   std::vector<int64_t> rows;
+  std::vector<double> charges;
   for (uint32_t lag = RecentPulses::kLags; lag-- > 0;) {
-    if (earlier.is_declared(lag))
-      rows.insert(rows.end(), {lag + 1, earlier.is_vetoed(lag) ? 1 : 0, earlier.period(lag)});
+    if (!earlier.is_declared(lag)) continue;
+    charges.push_back(first.flight.charge_uah_at(lag));
+    rows.insert(rows.end(), {lag + 1, earlier.is_vetoed(lag) ? 1 : 0, earlier.period(lag)});
   }
   group.add(kEarlierPulses, rows, {rows.size() / 3, 3});
+  group.add(kEarlierCharges, charges).set("units", "uAh");
 }
 
 }  // namespace
@@ -144,7 +148,7 @@ void write_history(const Node& history, const Instrument& first, const recount::
     const bool changed = before.version != settings->revision.version;
     if (index == 0 || changed) instrument = revised(first, settings->revision.parts);
     write_beam(group, instrument);
-    if (index == 0 && instrument.band) write_earlier_pulses(group, run.windows.front().earlier);
+    if (index == 0 && instrument.band) write_earlier_pulses(group, run.windows.front());
     if (changed) write_geometry_changes(group, instrument, before.parts, settings->revision.parts);
   }
 }

@@ -15,7 +15,9 @@ constexpr const char* kIdentityLabel = "halvard_run";
 /// For each source: its number, its events, its late events, and those that had been deleted.
 constexpr const char* kHeldLabel = "halvard_events";
 constexpr off_t kChecksumStepBytes = off_t{1} << 20;
-constexpr off_t kReadAheadBytes = off_t{32} << 20;
+/// A log's writes on the same disk wait for as much.
+constexpr off_t kReadAheadBytes = off_t{2} << 20;
+constexpr off_t kKeptHeadBytes = off_t{32} << 20;
 
 uint64_t events_in(const Node& root, const std::vector<std::string>& groups) {
   uint64_t events = 0;
@@ -41,6 +43,7 @@ uint64_t checksum_of_file(const std::filesystem::path& file) {
   XXH3_64bits_reset(state.get());
   const shell::Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
   std::vector<char> step(kChecksumStepBytes);
+  ::posix_fadvise(in.get(), 0, 0, POSIX_FADV_RANDOM);
   // Most of the file has left the page cache, and should not fill it again.
   for (off_t done = 0, asked = 0;;) {
     for (; asked < done + kReadAheadBytes; asked += kChecksumStepBytes)
@@ -49,7 +52,7 @@ uint64_t checksum_of_file(const std::filesystem::path& file) {
     if (got < 0) throw Error("cannot read {} back: {}", file.string(), shell::last_error());
     if (got == 0) return XXH3_64bits_digest(state.get());
     XXH3_64bits_update(state.get(), step.data(), static_cast<size_t>(got));
-    if (done >= kReadAheadBytes) ::posix_fadvise(in.get(), done, got, POSIX_FADV_DONTNEED);
+    if (done >= kKeptHeadBytes) ::posix_fadvise(in.get(), done, got, POSIX_FADV_DONTNEED);
     done += got;
   }
 }

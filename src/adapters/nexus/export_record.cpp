@@ -64,6 +64,8 @@ PulseRanges pulses_held_by(const recount::Run& run, uint8_t bit) {
 
 void write_holds(const Node& entry, const recount::Run& run) {
   const RunSummary& summary = run.summary;
+  if (const uint64_t doubtful = summary.exposure.doubtful_pulses; doubtful > 0)
+    entry.add_scalar("doubtful_pulses", doubtful);
   if (summary.exposure.held == 0 && summary.plan.gates.empty()) return;
   const Node holds = entry.add_group("holds", "NXcollection");
   add_pulse_rows(holds, "paused_pulses", pulses_held_by(run, PulseInfo::kPaused));

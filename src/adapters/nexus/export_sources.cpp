@@ -30,6 +30,7 @@ void write_live(const Node& group, const Live& live) {
   group.add_scalar("raw_frames", live.pulses);
   group.add_scalar("good_frames", live.good_pulses);
   group.add_scalar("proton_charge", live.charge_uah).set("units", "uAh");
+  if (live.beam_doubt() > 0) group.add_scalar("beam_doubt", live.beam_doubt());
 }
 
 void write_tallies(const Node& group, const Tallies& tallies) {
@@ -56,6 +57,7 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
   const Exposure& exposure = run.summary.exposure;
   const Node sources = entry.child(kSources);
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (!run.summary.has_source(instrument, source)) continue;
     const SourceSpec& spec = instrument.sources[source];
     const Node group = sources.add_group(spec.name, "NXcollection");
     if (const auto said = run.summary.omissions.find(source); said != run.summary.omissions.end()) {

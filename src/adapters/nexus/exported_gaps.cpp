@@ -51,8 +51,8 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
   const std::optional<Node> sources = recording.contents.entry.find(kSources);
   if (!sources) return;
   const auto renumber = [&](uint64_t id) {
-    const auto next = numbers.lower_bound(id);
-    return Pulse{next == numbers.end() ? recording.length : next->second};
+    const std::optional<int64_t> found = renumbered(recording, static_cast<int64_t>(id));
+    return Pulse{found ? static_cast<uint64_t>(std::max<int64_t>(*found, 0)) : recording.length};
   };
   const auto read_pulses = [&](const Node& dataset) {
     PulseRanges ranges;
@@ -80,6 +80,44 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
       for (const uint64_t events : source.child(tally).read<uint64_t>()) loss.events += events;
     }
     recording.losses.push_back(std::move(loss));
+  }
+}
+
+bool has_counted_events(const Recording& recording, const EventStream& stream, const Loss& of) {
+  using enum EventStream::Kind;
+  if (stream.kind == kMonitor || stream.kind == kMasked) return stream.name == of.source;
+  const auto is_its_bank = [&](const Node& detector) {
+    const std::optional<Node> numbers = pixel_numbers_of(detector);
+    if (!numbers || !is_of(stream, detector)) return false;
+    const std::vector<uint32_t> ids = numbers->read<uint32_t>();
+    return std::ranges::find_first_of(ids, of.pixels) != ids.end();
+  };
+  return stream.kind == kDetector && std::ranges::any_of(recording.contents.detectors, is_its_bank);
+}
+
+/// Under a band, a skipped ID's counted events are listed under the pulse before. If their source
+/// lost that pulse, they go to the ID at which the loss ended, where they count again.
+void move_out_of_loss(Recording& recording, const Loss& loss) {
+  const std::vector<PulseInfo>& pulses = recording.pulses;
+  std::map<uint64_t, uint64_t> moves;
+  for (const PulseRange& gap : loss.not_live) {
+    const auto next = std::ranges::upper_bound(pulses, gap.end, {}, &PulseInfo::pulse);
+    if (next == pulses.begin() || gap.end.value >= recording.length) continue;
+    if (const Pulse listed = std::prev(next)->pulse; gap.contains(listed))
+      moves[listed.value] = gap.end.value;
+  }
+  if (moves.empty()) return;
+  const double id_ns = recording.period_ns / static_cast<double>(recording.stride);
+  for (EventStream& stream : recording.streams) {
+    if (!has_counted_events(recording, stream, loss)) continue;
+    for (Slice& slice : stream.slices) {
+      const auto move = moves.find(slice.pulse);
+      if (move == moves.end()) continue;
+      const double earlier_ns = static_cast<double>(move->second - move->first) * id_ns;
+      slice.pulse = move->second;
+      slice.earlier_ns = static_cast<int32_t>(std::llround(std::fmin(earlier_ns, INT32_MAX)));
+    }
+    std::ranges::stable_sort(stream.slices, {}, &Slice::pulse);
   }
 }
 
@@ -123,6 +161,8 @@ void read_exported_gaps(Recording& recording, double pulse_hz) {
     for (Slice& slice : stream.slices) slice.pulse = numbers[slice.pulse];
   }
   read_losses(recording, numbers);
+  if (!band) return;
+  for (const Loss& loss : recording.losses) move_out_of_loss(recording, loss);
 }
 
 std::optional<int64_t> renumbered(const Recording& recording, int64_t own_id) {

@@ -13,6 +13,11 @@ constexpr uint64_t kManyEvents = 16384;
 /// Each is from the stream with that number.
 using EventsBySource = std::vector<std::pair<size_t, EventList>>;
 
+void count_from_later(EventList& events, int32_t by_ns) {
+  for (int32_t& tof_ns : events.tofs_ns)
+    tof_ns = std::max(tof_ns, std::numeric_limits<int32_t>::min() + by_ns) - by_ns;
+}
+
 Feed::Helping pack_helping(const Instrument& instrument, const Router& router, Pulse pulse,
                            EventsBySource parts, bool ends_pulse) {
   Feed::Helping helping{.ends_pulse = ends_pulse};
@@ -57,6 +62,7 @@ void Feed::start_helping() {
       const Slice& slice = slices[place.slice];
       const uint64_t count = std::min(slice.count - place.done, room);
       parts.emplace_back(stream, read(stream, slice.first + place.done, count));
+      if (slice.earlier_ns > 0) count_from_later(parts.back().second, slice.earlier_ns);
       room -= count;
       place.done = (place.done + count) % slice.count;
       if (place.done == 0) ++place.slice;

@@ -38,6 +38,7 @@ inline constexpr const char* kHistory = "description_history";
 /// In the first of those, under a band: for each declared pulse just before the run, a row of how
 /// many IDs before it was, whether it was vetoed, and its period.
 inline constexpr const char* kEarlierPulses = "earlier_pulses";
+inline constexpr const char* kEarlierCharges = "earlier_charges";
 /// In each, under a band: a field for each monitor whose times are not unwrapped.
 inline constexpr const char* kWholeTimeMonitors = "monitor_times_from";
 /// It counts from 1, as NeXus does.

@@ -1,6 +1,7 @@
 #include "adapters/nexus/present_instrument.hpp"
 
 #include "base/error.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/revision.hpp"
 #include "sdk/client/api.hpp"
@@ -11,8 +12,11 @@ Instrument present_instrument(const cluster::Cluster& cluster, const std::string
                               const Note& note) {
   const Instrument& first = cluster.facility.instrument(name);
   nlohmann::json described;
+  uint32_t makeup = 0;
   try {
-    described = client::Api(client::access_to(cluster, name), name).get("/description");
+    client::Api api(client::access_to(cluster, name), name);
+    described = api.get("/description");
+    makeup = api.get("").value("makeup", 0U);
   } catch (const Error& error) {
     note(
         fmt::format("changes to the description of {} are not known, so it is taken from "
@@ -31,7 +35,7 @@ Instrument present_instrument(const cluster::Cluster& cluster, const std::string
       if (key == PartName(part_name).kind->file_key) part.table.emplace();
     }
   }
-  return revised(first, parts);
+  return without_absent_sources(with_parts(first.under(makeup), parts));
 }
 
 }  // namespace halvard::nexus

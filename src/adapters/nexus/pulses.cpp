@@ -127,7 +127,7 @@ void find_pulses(Recording& recording, const ReadOptions& options, double pulse_
     const Node field = required_field(stream.group, "event_time_zero");
     guessed = guessed || (options.pulse_time_unit.empty() && field.attribute("units").empty());
     stream.times_ns = recording.clock.read_pulses(field);
-    slice_by_index(stream, note);
+    slice_by_index(stream, is_export(recording.contents.entry), note);
     if (!stream.times_ns.empty() && stream.kind != EventStream::Kind::kUndeclared)
       lists.push_back(&stream.times_ns);
   }

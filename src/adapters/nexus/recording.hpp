@@ -18,10 +18,12 @@ namespace halvard::nexus {
 
 /// Consecutive events of one pulse.
 struct Slice {
-  /// The ID of one of `Recording::pulses`.
+  /// The ID of one of `Recording::pulses`. In an export it may be one between them.
   uint64_t pulse = 0;
   uint64_t first = 0;
   uint64_t count = 0;
+  /// How long before that pulse the file's times count from.
+  int32_t earlier_ns = 0;
 };
 
 /// One NXevent_data.
@@ -171,7 +173,7 @@ void keep_pulses_of_run(Recording& recording, const Note& note);
 void read_sensors(Recording& recording, const Note& note);
 
 /// Cuts a stream by its `event_index`. Each slice's pulse is a position in its own pulse times.
-void slice_by_index(EventStream& stream, const Note& note);
+void slice_by_index(EventStream& stream, bool exported, const Note& note);
 /// The log of the pulses' charges. It is empty if there is none that can be read.
 Series charge_series_of(const Recording& recording);
 

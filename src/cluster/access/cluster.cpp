@@ -11,6 +11,7 @@
 #include "cluster/access/host_record.hpp"
 #include "cluster/access/presence.hpp"
 #include "cluster/access/source_routes.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/strict_table.hpp"
 
@@ -114,8 +115,12 @@ shell::LinkIdentity Cluster::identify(const Address& from, const Address& to) co
 }
 
 Instrument Cluster::instrument_to_send(const std::string& name) const {
-  return revised(facility.instrument(name),
-                 filed_sensors.contains(name) ? filed_sensors.at(name) : Parts());
+  const Instrument& newest = facility.instrument(name);
+  Parts parts = filed_sensors.contains(name) ? filed_sensors.at(name) : Parts();
+  // The file may have banks and sources that are not in force.
+  std::erase_if(parts,
+                [&](const auto& part) { return !has_subject(newest, part.first, part.second); });
+  return without_absent_sources(with_parts(newest, parts));
 }
 
 log::Roster Cluster::roster() const {

@@ -28,10 +28,11 @@ struct Cluster {
   uint64_t identity = 0;
   /// For each instrument, a digest of what decides its bins. Empty away from a data directory.
   std::map<std::string, uint64_t> descriptions;
-  /// By instrument, how the facility file's sensors and band differ from the first description's.
+  /// By instrument, how the facility file's sensors and band differ from the first description's,
+  /// and where it puts added banks and monitors.
   std::map<std::string, Parts> filed_sensors;
 
-  /// For a source: the first description, with the facility file's sensors.
+  /// For a source: the newest makeup, with `filed_sensors`.
   Instrument instrument_to_send(const std::string& name) const;
 
   /// For `shell::RealEnv`. Its routes follow later changes to the file.

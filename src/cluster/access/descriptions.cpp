@@ -14,6 +14,7 @@
 #include "cluster/access/facility_file.hpp"
 #include "model/instrument/filed_parts.hpp"
 #include "model/instrument/load.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/reach.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/strict_table.hpp"
@@ -32,6 +33,7 @@ constexpr auto kProcessKeys = std::to_array<std::string_view>(
      "keep_frames_hours", "keep_free_percent", "quota_gb", "number"});
 
 void for_each_pixel_file(toml::table& instrument, const std::function<void(std::string&)>& visit) {
+  if (!instrument.contains("bank")) return;
   for (toml::node& bank : *instrument["bank"].as_array()) {
     for (auto&& [key, value] : *bank.as_table()) {
       if (auto* path = value.as_string(); path != nullptr && key.str().ends_with("_file"))
@@ -46,7 +48,9 @@ std::map<std::string, std::string> fixed_part(toml::table table) {
   for_each_pixel_file(table, [](std::string& path) { path = fs::path(path).filename(); });
   std::map<std::string, std::string> texts;
   for (const auto& [key, value] : table) {
-    if (std::ranges::count(kProcessKeys, key.str()) > 0) continue;
+    if (std::ranges::count(kProcessKeys, key.str()) > 0 || key == kMakeupsKey ||
+        key == kRetiredSourcesKey)
+      continue;
     toml::table alone;
     alone.insert(key, value);
     // As JSON, inline tables and those with headers read alike.
@@ -77,10 +81,74 @@ std::optional<Parts> applied_parts(const fs::path& data, const std::string& inst
 
 std::string shares_of(const toml::table& table) {
   std::vector<std::string> shares;
-  for (const SourceSpec& source : load_instrument(table).sources) {
-    if (source.shares > 0) shares.push_back(fmt::format("\"{}\" = {}", source.name, source.shares));
+  const Instrument newest = load_instrument(table);
+  for (const SourceSpec& source : newest.under(0).sources) {
+    if (source.shares > 0 && !source.absent)
+      shares.push_back(fmt::format("\"{}\" = {}", source.name, source.shares));
   }
   return fmt::format("shares = {{ {} }}", fmt::join(shares, ", "));
+}
+
+/// The first description as a host's processes get it: with the file's keys that decide no bins.
+toml::table with_process_keys(toml::table first, const toml::table& filed) {
+  const toml::table* stated = first["shares"].as_table();
+  const toml::table first_shares = stated != nullptr ? *stated : toml::table();
+  for (const std::string_view key : kProcessKeys) {
+    first.erase(key);
+    if (const toml::node* value = filed.get(key)) first.insert(key, *value);
+  }
+  if (makeup_text(first, filed).empty()) return first;
+  first.insert(kMakeupsKey, toml::array());
+  // A retired source's shares still decide how the others' events are stored.
+  const Instrument wanted = load_instrument(filed);
+  for (const auto& [source, shares] : first_shares) {
+    if (wanted.find_source(source.str())) continue;
+    first.insert("shares", toml::table());
+    first["shares"].as_table()->insert(source, shares);
+  }
+  return first;
+}
+
+/// Takes the items that the file lacks out of a list of the first description. With `in_both`, it
+/// does the reverse too.
+template <class Same>
+void keep_common(toml::table& first, toml::table& filed, std::string_view key, bool in_both,
+                 Same same) {
+  const auto keep = [&](toml::table& own, const toml::table& other) {
+    toml::array* list = own[key].as_array();
+    const toml::array* others = other[key].as_array();
+    if (list == nullptr) return;
+    for (auto item = list->begin(); item != list->end();) {
+      const auto is_same = [&](const toml::node& one) { return same(one, *item); };
+      const bool stays = others != nullptr && std::any_of(others->begin(), others->end(), is_same);
+      item = stays ? item + 1 : list->erase(item);
+    }
+    if (list->empty()) own.erase(key);
+  };
+  keep(first, filed);
+  if (in_both) keep(filed, first);
+}
+
+/// The keys in which the file contradicts the first description.
+std::vector<std::pair<std::string, std::string>> contradictions(toml::table first,
+                                                                toml::table filed) {
+  const auto by_name = [](const toml::node& one, const toml::node& other) {
+    return name_of(*one.as_table()) == name_of(*other.as_table());
+  };
+  const auto by_value = [](const toml::node& one, const toml::node& other) {
+    return toml::node_view(one) == toml::node_view(other);
+  };
+  const bool remade = !makeup_text(first, filed).empty();
+  for (const char* key : {"bank", "monitor"}) keep_common(first, filed, key, true, by_name);
+  // Those that name what is retired cannot stay in a file.
+  for (const char* key : {"histogram", "mask"}) {
+    if (remade) keep_common(first, filed, key, false, by_value);
+  }
+  std::vector<std::pair<std::string, std::string>> changed;
+  std::ranges::set_symmetric_difference(fixed_part(without_parts(std::move(first))),
+                                        fixed_part(without_parts(std::move(filed))),
+                                        std::back_inserter(changed));
+  return changed;
 }
 
 void check_same_instrument(const toml::table& stored, const toml::table& table,
@@ -92,17 +160,14 @@ void check_same_instrument(const toml::table& stored, const toml::table& table,
                     "under {}; {}",
                     key, table["name"].value_or(""), data.string(), *stored.source().path, advice));
   };
-  std::vector<std::pair<std::string, std::string>> changed;
-  std::ranges::set_symmetric_difference(fixed_part(without_parts(stored)),
-                                        fixed_part(without_parts(table)),
-                                        std::back_inserter(changed));
-  if (!changed.empty()) {
+  if (const auto changed = contradictions(stored, table); !changed.empty()) {
     refuse(changed.front().first,
            "put it back, or use another instrument name or data directory. "
-           "Places, calibrations and sensors can be edited, and histograms and masks are changed "
-           "by commands");
+           "Places, calibrations and sensors can be edited, banks and monitors can be added or "
+           "taken out, and histograms and masks are changed by commands");
   }
-  if (!pieces::has_same_stripes(load_instrument(stored), load_instrument(table))) {
+  if (!pieces::has_same_stripes(load_instrument(stored),
+                                load_instrument(with_process_keys(stored, table)))) {
     refuse("shares",
            "these workers and nodes would change how a source's events are stored, so keep " +
                shares_of(stored));
@@ -123,6 +188,8 @@ Edit compare_description(const toml::table& instrument, const fs::path& data) {
   const toml::table first = first_description(data, name_of(instrument));
   check_same_instrument(first, instrument, data);
   Edit edit{name_of(instrument), parts_of(first), parts_of(instrument)};
+  if (std::string text = makeup_text(first, instrument); !text.empty())
+    edit.filed[kMakeupPart] = {std::move(text)};
   edit.applied = applied_parts(data, edit.instrument).value_or(edit.first);
   if (edit.filed == edit.first && edit.applied == edit.first) return edit;
 
@@ -139,10 +206,12 @@ Edit compare_description(const toml::table& instrument, const fs::path& data) {
   edit.filed = without_values(std::move(edit.filed));
 
   const Instrument as_first = load_instrument(first);
-  if (const auto cause = check_parts(as_first, edit.unlike_first)) {
+  Parts asked = edit.unlike_first;
+  asked.try_emplace(kMakeupPart);
+  if (const auto cause = check_parts(as_first, asked)) {
     fail_at(instrument, fmt::format("{}: {}", edit.instrument, *cause));
   }
-  if (const auto cause = check_changed_description(as_first, load_instrument(instrument)))
+  if (const auto cause = check_changed_description(as_first.under(0), load_instrument(instrument)))
     fail_at(instrument, *cause);
   return edit;
 }
@@ -183,15 +252,23 @@ std::vector<Edit> keep_descriptions(toml::table& facility, const fs::path& data)
       continue;
     }
     edits.push_back(compare_description(table, data));
-    toml::table first = first_description(data, name);
-    for (const std::string_view key : kProcessKeys) {
-      first.erase(key);
-      if (const toml::node* value = table.get(key)) first.insert(key, *value);
-    }
-    table = std::move(first);
+    table = with_process_keys(first_description(data, name), table);
   }
   for (const auto& [file, text] : added) shell::write_private_file(file, text);
   return edits;
+}
+
+void keep_makeups(toml::table& facility, const fs::path& data, const std::string& instrument,
+                  const std::vector<std::string>& texts) {
+  toml::array list;
+  for (const std::string& text : texts) list.push_back(text);
+  toml::table kept = parse_toml_file(description_file(data, instrument));
+  kept.insert_or_assign(kMakeupsKey, list);
+  shell::write_private_file(description_file(data, instrument), to_toml(kept));
+  for (toml::node& node : *facility["instrument"].as_array()) {
+    if (name_of(*node.as_table()) == instrument)
+      node.as_table()->insert_or_assign(kMakeupsKey, list);
+  }
 }
 
 void note_applied(const fs::path& data, const std::string& instrument, const Parts& filed) {

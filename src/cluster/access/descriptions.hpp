@@ -49,6 +49,11 @@ Edit compare_description(const toml::table& instrument, const std::filesystem::p
 /// of each edited one in its place in `facility`. Throws `Error` as `compare_description` does.
 std::vector<Edit> keep_descriptions(toml::table& facility, const std::filesystem::path& data);
 
+/// Puts the texts of an instrument's makeups into its kept description, and into `facility`, which
+/// is that of a `client.toml`.
+void keep_makeups(toml::table& facility, const std::filesystem::path& data,
+                  const std::string& instrument, const std::vector<std::string>& texts);
+
 void note_applied(const std::filesystem::path& data, const std::string& instrument,
                   const Parts& filed);
 /// Undoes `write_description_files`.

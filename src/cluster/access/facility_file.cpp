@@ -26,6 +26,7 @@ constexpr size_t kMaxHostLength = 240;
 constexpr Duration kLeastReplaceAfter = 10s;
 constexpr Duration kMostReplaceAfter = std::chrono::days(365);
 constexpr double kLeastLimitGb = 0.03;
+constexpr uint32_t kLeastTermEntries = 64;
 /// Every role but the workers and the exporters, which run where their node or root does.
 constexpr std::span<const std::string_view> kPlacedRoles(kRoles.data(), kRoles.size() - 2);
 
@@ -244,10 +245,11 @@ std::vector<std::string> expand_hosts(std::string_view pattern) {
 
 Facility load_facility(const toml::table& file) {
   const StrictTable top(file, {"cluster", "instrument", "client"});
-  const StrictTable cluster(top.table("cluster"),
-                            {"logs", "archivers", "gateways", "log_limit_gb", "archive_limit_gb",
-                             "hosts", "racks", "first_port", "credentials", "replace_after_s",
-                             "gateway_aliases", "gateway_certificate", "gateway_key"});
+  const StrictTable cluster(
+      top.table("cluster"),
+      {"logs", "archivers", "gateways", "log_limit_gb", "archive_limit_gb", "archive_term_entries",
+       "hosts", "racks", "first_port", "credentials", "replace_after_s", "gateway_aliases",
+       "gateway_certificate", "gateway_key"});
   Facility facility;
   facility.logs = cluster.count("logs", 3, most_of("log"), facility.logs);
   facility.archivers_asked =
@@ -257,6 +259,8 @@ Facility load_facility(const toml::table& file) {
     if (cluster.has(key))
       *bytes = static_cast<uint64_t>(1e9 * cluster.number(key, kLeastLimitGb, 1e9));
   }
+  facility.archive_term_entries = cluster.count("archive_term_entries", kLeastTermEntries,
+                                                UINT32_MAX, facility.archive_term_entries);
   facility.replace_after = 1s * cluster.integer("replace_after_s", 0, kMostReplaceAfter / 1s,
                                                 facility.replace_after / 1s);
   if (facility.replace_after != Duration() && facility.replace_after < kLeastReplaceAfter) {

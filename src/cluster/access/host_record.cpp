@@ -33,13 +33,20 @@ void note_agreed_places(const Cluster& cluster, const std::optional<AgreedPlaces
 }
 
 HostRecord record_of(const Cluster& cluster) {
+  std::map<std::string, uint32_t> makeups;
+  for (const Instrument& instrument : cluster.facility.instruments) {
+    if (instrument.makeup > 0) makeups[instrument.name] = instrument.makeup;
+  }
   return {.cluster = cluster.identity,
           .places = places_of(cluster.facility),
           .changes = read_label(cluster.data).value_or(Label()).serial,
           .descriptions = cluster.descriptions,
           .agreed = read_agreed_places(cluster),
           .former = cluster.facility.former,
-          .hosts = cluster.facility.host_names()};
+          .hosts = cluster.facility.host_names(),
+          .makeups = std::move(makeups),
+          .level = read_level(cluster.data),
+          .keys = shared_keys(cluster.facility)};
 }
 
 bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility) {

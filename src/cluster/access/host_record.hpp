@@ -8,6 +8,8 @@
 #include <memory>
 
 #include "cluster/access/cluster.hpp"
+#include "cluster/access/level_record.hpp"
+#include "cluster/access/shared_keys.hpp"
 #include "cluster/placement/agreed_places.hpp"
 #include "platform/real_env.hpp"
 
@@ -23,16 +25,6 @@ struct EtcdStart {
   /// With this start.
   EtcdPast past;
   MSGPACK_DEFINE(cluster, member, past)
-};
-
-/// To a host's `halvard up`.
-struct HostRecordRequest {
-  static constexpr MessageType kType = 0x0605;
-  /// If set, that host has new places, and is to be asked for them.
-  std::string changed_host;
-  /// For the disks of its own members.
-  std::optional<EtcdStart> etcd_start;
-  MSGPACK_DEFINE(changed_host, etcd_start)
 };
 
 struct HostRecord {
@@ -51,7 +43,12 @@ struct HostRecord {
   FormerInstruments former;
   /// Those that its facility file names.
   std::vector<std::string> hosts;
-  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed, etcd_disks, former, hosts)
+  /// By instrument, the newest makeup that it knows, if that is not the first.
+  std::map<std::string, uint32_t> makeups;
+  LevelRecord level;
+  SharedKeys keys;
+  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed, etcd_disks, former, hosts,
+                 makeups, level, keys)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;
@@ -60,6 +57,16 @@ inline constexpr size_t kHostsAskedAtOnce = 8;
 
 /// By host.
 using HostRecords = std::map<std::string, HostRecord>;
+
+/// To a host's `halvard up`.
+struct HostRecordRequest {
+  static constexpr MessageType kType = 0x0605;
+  /// Records that it takes in before it answers with its own.
+  HostRecords news;
+  /// For the disks of its own members.
+  std::optional<EtcdStart> etcd_start;
+  MSGPACK_DEFINE(news, etcd_start)
+};
 
 /// That of the host whose `client.toml` this is.
 HostRecord record_of(const Cluster& cluster);

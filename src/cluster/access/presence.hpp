@@ -2,7 +2,7 @@
 
 // A live process holds locks on a file named after it. The kernel drops them when it dies, so they
 // cannot go stale, and they can be read while it is paused. Their ranges carry two numbers: its id,
-// and its recipe, which is a digest of the program and the settings that it started with.
+// and its recipe, which is a digest of the settings that it started with.
 
 #include <cstdint>
 #include <filesystem>

@@ -6,6 +6,9 @@
 namespace halvard::cluster {
 namespace {
 
+/// Each asks processes drawn at random, which may all be on lost hosts.
+constexpr int kRouteTries = 3;
+
 bool is_for_clients(const Address& address) {
   return address.starts_with("gateway-") || address.starts_with("log-") ||
          address.find("/ingest-") != Address::npos;
@@ -65,6 +68,13 @@ void answer_routes(shell::RealEnv& env, const Cluster& cluster) {
     }
     return Packet::of(routes);
   });
+}
+
+std::optional<shell::Route> ask_for_route(const Cluster& cluster, const Address& address) {
+  std::optional<Routes> routes;
+  for (int tries = 0; tries < kRouteTries && !routes && cluster.facility.first_port != 0; ++tries)
+    routes = ask_for_routes(cluster, {});
+  return route_by(routes.value_or(Routes()), cluster, address);
 }
 
 std::optional<shell::Route> SourceRoutes::route(const Cluster& cluster, const Address& address) {

@@ -30,6 +30,10 @@ bool answers_routes(const Process& process);
 /// Has `env` answer by the cluster's file as it is at the time.
 void answer_routes(shell::RealEnv& env, const Cluster& cluster);
 
+/// Waits for the cluster to say where one of its gateways, ingests or log nodes is now. If it does
+/// not, that is where the file says.
+std::optional<shell::Route> ask_for_route(const Cluster& cluster, const Address& address);
+
 /// The routes of a process whose file no `halvard up` keeps up to date. It asks for new ones, on a
 /// thread, when one of those is unknown or is dialled again.
 class SourceRoutes {

@@ -164,6 +164,10 @@ uint32_t count_archivers(const Facility& facility) {
 void plan_archive(const Facility& facility, log::Roster& roster) {
   if (facility.archivers == 0) return;
   Planner planner(facility, roster);
+  // Three hosts have no fourth to even out with, and on one the archives share a disk.
+  if (count_hosts(facility.processes("archiver")) > log::kCopies &&
+      roster.logs.size() > log::kCopies)
+    roster.term_entries = facility.archive_term_entries;
   for (const Process& archiver : facility.processes("archiver")) {
     roster.beside[archiver.address()] = planner.log_beside(archiver).address();
     roster.archiver_sites[archiver.address()] = planner.site_of(archiver);

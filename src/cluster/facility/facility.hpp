@@ -76,6 +76,9 @@ struct Facility {
   uint64_t log_limit_bytes = 16'000'000'000;
   /// The same for each archiver. With 0, what its disk has free.
   uint64_t archive_limit_bytes = 0;
+  /// At 60 Hz that is 73 minutes, and 3.3 GB of a stripe at full rate. Shorter terms even disks out
+  /// more finely, and lengthen the lists of ranges that archivers send each other.
+  uint32_t archive_term_entries = 1U << 18;
 
   /// The hosts over which a role's processes are dealt, by `role` or by `instrument/role`.
   std::map<std::string, std::vector<std::string>> hosts;

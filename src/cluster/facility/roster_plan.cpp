@@ -2,6 +2,7 @@
 
 #include "cluster/facility/archive_plan.hpp"
 #include "cluster/facility/gateway_order.hpp"
+#include "model/instrument/names.hpp"
 #include "storage/archive/stream_files.hpp"
 #include "storage/log/placement.hpp"
 #include "storage/pieces/plan.hpp"
@@ -109,16 +110,28 @@ void locate_logs(const Facility& facility, const std::vector<std::string>& hosts
   if (machines.size() == 1) roster.machines.clear();
 }
 
+std::string second_keepers_of(const Instrument& instrument) {
+  return address_in(instrument.name, "second-keeper");
+}
+
 log::Roster plan_roster(const Facility& facility) {
   log::Roster roster{facility.addresses("log"), facility.addresses("archiver")};
   auto on_host = add_ring(facility, roster);
+  const auto log_on = [&](const std::string& host) {
+    const std::vector<size_t>& local = on_host[host];
+    return local.size() == 1 ? std::optional(local.front()) : std::nullopt;
+  };
   for (const Instrument& instrument : facility.instruments) {
     std::vector<std::optional<size_t>> beside;
     for (const Process& node : facility.processes("node", instrument.name)) {
-      const std::vector<size_t>& local = on_host[node.host];
-      beside.push_back(local.size() == 1 ? std::optional(local.front()) : std::nullopt);
+      beside.push_back(log_on(node.host));
     }
-    pieces::plan_stripes(roster, instrument, beside, facility.number_of(instrument.name));
+    std::vector<std::optional<size_t>> seconds;
+    if (const auto hosts = facility.hosts.find(second_keepers_of(instrument));
+        hosts != facility.hosts.end()) {
+      for (const std::string& host : hosts->second) seconds.push_back(log_on(host));
+    }
+    pieces::plan_stripes(roster, instrument, beside, facility.number_of(instrument.name), seconds);
   }
   facility.pool.empty() ? deal_seats(facility, roster) : seat_by_places(facility, on_host, roster);
   plan_archive(facility, roster);

@@ -11,4 +11,8 @@ log::Roster plan_roster(const Facility& facility);
 void locate_logs(const Facility& facility, const std::vector<std::string>& hosts,
                  log::Roster& roster);
 
+/// A key of `Places`, on many hosts. For each of the instrument's nodes, it has the host of the
+/// second keeper of the stripe that begins with that node, or else the node's own host.
+std::string second_keepers_of(const Instrument& instrument);
+
 }  // namespace halvard::cluster

@@ -53,17 +53,27 @@ bool Healer::calls_the_roll() const {
 
 RollAnswer Healer::answer(const RollCall& call) {
   RollAnswer answer{standing_.cluster, standing_.changes, basis_};
+  const int64_t own_s = standing_.facility.replace_after / 1s;
+  const bool hasty = own_s == 0 || call.replace_after_s < own_s;
   for (const std::string& host : call.suspects) {
     if (standing_.cluster == 0 || !processes_.contains(host)) continue;
     Watch& watch = watches_[host];
     watch.asked_for = kSilentAfter;
-    if (watch.quiet_for >= kSilentAfter) {
-      answer.misses.insert(host);
+    if (on_leave_.contains(host)) {
+      // The caller may have started since the leave was given.
+      answer.hears.insert(host);
+    } else if (watch.quiet_for >= kSilentAfter) {
+      if (!hasty) answer.misses.insert(host);
     } else if (watch.ever_heard) {
       answer.hears.insert(host);
     }
   }
   return answer;
+}
+
+void Healer::give_leave(std::set<std::string> hosts, Duration length) {
+  on_leave_ = std::move(hosts);
+  leave_left_ = length;
 }
 
 void Healer::take_round() {
@@ -73,6 +83,8 @@ void Healer::take_round() {
     watch.quiet_for += kRound;
     watch.asked_for -= std::min(watch.asked_for, kRound);
   }
+  leave_left_ -= std::min(leave_left_, kRound);
+  if (leave_left_ == Duration()) on_leave_.clear();
   verdict_ = {};
   if (calls_the_roll()) {
     take_sightings();
@@ -122,19 +134,20 @@ void Healer::take_sightings() {
     seen.in_step = answer.basis == basis_;
     seen.ahead = answer.changes > standing_.changes;
     seen.misses = answer.misses;
+    seen.on_leave = on_leave_.contains(host);
     seen.silent = watch.quiet_for >= kSilentAfter;
     seen.silent_for = std::min(seen.silent_for + kRound, watch.quiet_for);
     seen.in_step_for = seen.in_step ? seen.in_step_for + kRound : Duration();
   }
   const bool in_majority = hears_most(standing_.facility, sightings_);
   for (auto& [host, seen] : sightings_) {
-    if (!in_majority || heard_elsewhere.contains(host)) seen.silent_for = {};
+    if (!in_majority || seen.on_leave || heard_elsewhere.contains(host)) seen.silent_for = {};
   }
 }
 
 RollCall Healer::next_call() const {
   const Facility& facility = standing_.facility;
-  RollCall call;
+  RollCall call{.replace_after_s = facility.replace_after / 1s};
   if (sightings_.empty() || facility.replace_after == Duration()) return call;
   for (const std::string& host : working_hosts(facility)) {
     const Sighting& seen = sightings_.at(host);

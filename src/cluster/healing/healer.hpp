@@ -14,7 +14,9 @@ struct RollCall {
   static constexpr MessageType kType = 0x0607;
   /// The hosts that it is to try to reach.
   std::set<std::string> suspects;
-  MSGPACK_DEFINE(suspects)
+  /// By the caller's facility file, which may be stale.
+  int64_t replace_after_s = 0;
+  MSGPACK_DEFINE(suspects, replace_after_s)
 };
 
 struct RollAnswer {
@@ -50,6 +52,9 @@ class Healer {
 
   void follow(Standing standing);
   RollAnswer answer(const RollCall& call);
+  /// These hosts are being rebooted, so their silence does not count for this long. It ends the
+  /// leave of any others.
+  void give_leave(std::set<std::string> hosts, Duration length);
   void add_to(Report& report) const;
 
  private:
@@ -82,6 +87,8 @@ class Healer {
   std::map<std::string, std::vector<Address>> processes_;
   std::map<Address, std::string> hosts_;
   std::map<std::string, Watch> watches_;
+  std::set<std::string> on_leave_;
+  Duration leave_left_{};
   Sightings sightings_;
   HostsVerdict verdict_;
   Polls polls_;

@@ -53,6 +53,11 @@ class HostsJudge {
   void judge_working(const std::string& host) {
     const Sighting& seen = sightings_.at(host);
     if (!seen.silent || facility_.replace_after == Duration()) return;
+    if (seen.on_leave) {
+      verdict_.spared.insert(host);
+      verdict_.problems.push_back(fmt::format("{} is being rebooted.", host));
+      return;
+    }
     const size_t witnesses =
         count_working([&](const Sighting& other) { return other.misses.contains(host); });
     const bool due = seen.silent_for >= facility_.replace_after;

@@ -22,7 +22,10 @@ struct Sighting {
   std::set<std::string> misses;
   /// Whether none of its processes answers.
   bool silent = false;
-  /// For how long that has been so, while most hosts answered and none said otherwise.
+  /// Whether it is being rebooted.
+  bool on_leave = false;
+  /// For how long that has been so, while most hosts answered and none said otherwise or gave it
+  /// leave.
   Duration silent_for{};
   Duration in_step_for{};
 };

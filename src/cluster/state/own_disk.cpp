@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "cluster/access/label.hpp"
+#include "cluster/access/level_record.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/survey.hpp"
 #include "platform/files.hpp"
@@ -41,8 +42,8 @@ bool is_mount_point(const fs::path& directory) {
 
 class DiskAdmission {
  public:
-  DiskAdmission(const Cluster& cluster, const Process& process)
-      : cluster_(cluster), own_(process), env_(process.address(), cluster.network()) {}
+  DiskAdmission(shell::RealEnv& env, const Cluster& cluster, const Process& process)
+      : cluster_(cluster), own_(process), env_(env) {}
 
   void run() {
     note_hindrance(cluster_, own_.address(), std::nullopt);
@@ -62,6 +63,8 @@ class DiskAdmission {
   std::optional<std::string> try_to_take() {
     try {
       if (auto objection = disk_objection(cluster_, own_.address())) return objection;
+      if (const auto cause = why_too_old(program_levels(), read_level(directory())))
+        return fmt::format("{} is left untouched, since {}.", directory().string(), *cause);
       const std::optional<Label> label = read_label(directory());
       const bool known = own_.role != "log" || (label && label == read_label(in_use()));
       const log::Continuity history = known ? log::Continuity() : check_history();
@@ -120,6 +123,7 @@ class DiskAdmission {
   void leave_marks() {
     const Label label{cluster_.identity, directory().filename(), env_.random()};
     write_label(directory(), label);
+    raise_level(directory(), read_level(cluster_.data));
     shell::make_private_directory(in_use());
     write_label(in_use(), label);
     const fs::path marker = mount_marker(cluster_, own_.address());
@@ -148,7 +152,7 @@ class DiskAdmission {
 
   const Cluster& cluster_;
   const Process& own_;
-  shell::RealEnv env_;
+  shell::RealEnv& env_;
   std::shared_ptr<store::FileSystem> files_ = store::local_file_system();
   std::string problem_;
   store::NoDisk no_disk_{env_};
@@ -184,8 +188,8 @@ bool holds_own_data(const Cluster& cluster, const Address& address) {
   return !disk_objection(cluster, address) && !(hindrance && hindrance->state == kExcludedState);
 }
 
-void await_own_disk(const Cluster& cluster, const Process& process) {
-  DiskAdmission(cluster, process).run();
+void await_own_disk(shell::RealEnv& env, const Cluster& cluster, const Process& process) {
+  DiskAdmission(env, cluster, process).run();
 }
 
 void forget_disks_in_use(const fs::path& run_directory) {

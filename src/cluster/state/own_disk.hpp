@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/access/cluster.hpp"
+#include "platform/real_env.hpp"
 
 namespace halvard::cluster {
 
@@ -20,8 +21,8 @@ bool holds_own_data(const Cluster& cluster, const Address& address);
 /// Returns once the process may use its directory, which is then labelled and private. Until then
 /// it leaves the directory alone, and notes a `Hindrance`. A log node's must also continue the
 /// history in etcd, unless that very disk has been in use here since `halvard up` last
-/// started.
-void await_own_disk(const Cluster& cluster, const Process& process);
+/// started. `env` may be left listening, and must not run again.
+void await_own_disk(shell::RealEnv& env, const Cluster& cluster, const Process& process);
 
 /// For each start of `halvard up`: the directory may have been restored or cloned since the last. A
 /// process that is left over, as one that is slow to die, does not show that it has not.

@@ -116,6 +116,12 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     return part == found->second.parts.end() ? nullptr : &*part;
   }
 
+  bool has_stood_down(const std::string& host) const {
+    const auto up = reports_.find(supervisor_address(host));
+    return up != reports_.end() &&
+           std::ranges::count(up->second.parts, kStoodDownPart, &Report::name) > 0;
+  }
+
   Report explain_silence(const Process& process, const Address& address) const {
     const auto say = [](std::string state, std::string problem) {
       return Report{.state = std::move(state), .problems = {std::move(problem)}};
@@ -140,6 +146,8 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       return say(
           seen, "A signal has paused it. `kill -CONT` wakes it, and `kill -KILL` has it replaced.");
     }
+    if (seen == "dead" && has_stood_down(process.host))
+      return say(seen, "It has been stopped for a reboot of its host.");
     if (seen == "dead") {
       const std::string keeper = worker ? parent : "`halvard up`";
       return say(seen, supervised
@@ -172,6 +180,29 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     return finding;
   }
 
+  /// A host itself notices that only when it next asks the others.
+  void name_hosts_with_other_places(Survey& result) const {
+    std::map<double, std::vector<Finding*>> camps;
+    for (Finding& up : result.supervisors) {
+      if (!up.answered) continue;
+      for (const Report& part : reports_.at(up.report.name).parts) {
+        if (part.name == kHostsPart && part.problems.empty() &&
+            part.metrics.contains(kPlacesDigest))
+          camps[part.metrics.at(kPlacesDigest)].push_back(&up);
+      }
+    }
+    const auto largest =
+        std::ranges::max_element(camps, {}, [](const auto& camp) { return camp.second.size(); });
+    for (const auto& [digest, ups] : camps) {
+      if (digest == largest->first) continue;
+      for (Finding* up : ups) {
+        up->report.problems.push_back(
+            fmt::format("It has yet to agree with {} on where the processes run.",
+                        largest->second.front()->process.host));
+      }
+    }
+  }
+
   void finish() {
     Survey result;
     for (const Process& process : processes_) {
@@ -191,6 +222,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       }
       result.supervisors.push_back(std::move(up));
     }
+    name_hosts_with_other_places(result);
     name_slow_hosts(result);
     warn_of_filling(result);
     waiting_.clear();

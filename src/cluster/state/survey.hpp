@@ -28,6 +28,13 @@ struct Observations {
 /// The state of a host that has been replaced and is still away, and of its processes.
 inline constexpr const char* kReplacedState = "replaced";
 
+/// A part of the report of a `halvard up` that has ended its processes for a reboot.
+inline constexpr const char* kStoodDownPart = "reboot";
+
+/// Another, on how it differs from other hosts. Its one metric is equal on those with equal places.
+inline constexpr const char* kHostsPart = "hosts";
+inline constexpr const char* kPlacesDigest = "places_digest";
+
 struct Finding {
   /// A host's `halvard up` has the role `up`.
   Process process;

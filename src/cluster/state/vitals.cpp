@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 namespace halvard::cluster {
 namespace {
@@ -88,7 +89,11 @@ void Vitals::add_to(Report& report) const {
     for (size_t round = 0; round < kRoundsKept; ++round)
       values.push_back(rounds_[round].contains(metric) ? rounds_[round].at(metric) : 0);
     std::ranges::sort(values);
-    report.metrics[metric] = values[kRoundsKept / 2];
+    // A host that has no log node, or has only just started, is no measure for the others.
+    const auto measured = std::count_if(rounds_.begin(), rounds_.begin() + kRoundsKept,
+                                        [&](const auto& round) { return round.contains(metric); });
+    if (std::cmp_greater(measured, kRoundsKept / 2))
+      report.metrics[metric] = values[kRoundsKept / 2];
   }
 }
 

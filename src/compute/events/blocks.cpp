@@ -195,20 +195,20 @@ HWY_INLINE std::optional<Header> header_of(std::span<const uint8_t> blocks) {
   return header.sound() && header.bytes() <= blocks.size() ? std::optional(header) : std::nullopt;
 }
 
-Bytes pack_with(Packer::Effort effort, std::span<const uint32_t> pixels,
-                std::span<const int32_t> tofs_ns) {
+Bytes pack_with(bool plainly, std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
+  static constexpr std::array<uint32_t, kBlockEvents> kMonitorPixels{};
   HALVARD_CHECK(pixels.empty() || pixels.size() == tofs_ns.size());
   if (tofs_ns.empty()) return {};
-  Packer packer(tofs_ns.size(), effort == Packer::kPlain ? std::nullopt : find_clock(tofs_ns),
-                effort);
+  Packer packer(tofs_ns.size(), plainly ? std::nullopt : find_clock(tofs_ns));
   Block& block = scratch_block();
   for (size_t first = 0; first < tofs_ns.size(); first += kBlockEvents) {
     block.events = std::min(kBlockEvents, tofs_ns.size() - first);
-    if (pixels.empty()) {
-      std::fill_n(block.pixels.begin(), block.events, 0);
-    } else {
-      std::copy_n(&pixels[first], block.events, block.pixels.begin());
+    const uint32_t* const ids = pixels.empty() ? kMonitorPixels.data() : &pixels[first];
+    if (plainly && block.events == kBlockEvents) {
+      packer.add_plainly(ids, &tofs_ns[first]);
+      continue;
     }
+    std::copy_n(ids, block.events, block.pixels.begin());
     std::copy_n(&tofs_ns[first], block.events, block.tofs_ns.begin());
     packer.add(block);
   }
@@ -218,11 +218,11 @@ Bytes pack_with(Packer::Effort effort, std::span<const uint32_t> pixels,
 }  // namespace
 
 Bytes pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
-  return pack_with(Packer::kShortest, pixels, tofs_ns);
+  return pack_with(/*plainly=*/false, pixels, tofs_ns);
 }
 
 Bytes pack_plainly(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
-  return pack_with(Packer::kPlain, pixels, tofs_ns);
+  return pack_with(/*plainly=*/true, pixels, tofs_ns);
 }
 
 std::optional<BlockIndex> index_blocks(std::span<const uint8_t> blocks) {

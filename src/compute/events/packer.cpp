@@ -1,6 +1,8 @@
 #include "compute/events/packer.hpp"
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 #include "compute/events/header.hpp"
 
@@ -15,9 +17,12 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-using Words = hn::CappedTag<uint32_t, kLanes>;
+using Row = hn::CappedTag<uint32_t, kLanes>;
+/// A loop over these may take one row too many, which `Packer::add` has padded.
+using Words = hn::CappedTag<uint32_t, 2 * kLanes>;
 using Times = hn::RebindToSigned<Words>;
 
+constexpr size_t kFullRows = kBlockEvents / kLanes;
 /// A stair with more rises than this for each event is longer than a wider column.
 constexpr size_t kMaxRises = 2;
 /// One that alone tells the pixels is quicker to count, which is worth up to half a bit.
@@ -40,49 +45,75 @@ struct Range {
 };
 
 template <class T>
-Range<T> range_of(const T* values, size_t rows) {
-  const hn::CappedTag<T, kLanes> tag;
-  auto least = hn::Load(tag, values);
+HWY_INLINE Range<T> range_of(const T* values, size_t rows) {
+  const hn::Rebind<T, Words> tag;
+  auto least = hn::LoadU(tag, values);
   auto most = least;
+#pragma GCC unroll 4
   for (size_t at = 0; at < rows * kLanes; at += hn::Lanes(tag)) {
-    least = hn::Min(least, hn::Load(tag, values + at));
-    most = hn::Max(most, hn::Load(tag, values + at));
+    least = hn::Min(least, hn::LoadU(tag, values + at));
+    most = hn::Max(most, hn::LoadU(tag, values + at));
   }
   return {hn::GetLane(hn::MinOfLanes(tag, least)), hn::GetLane(hn::MaxOfLanes(tag, most))};
 }
 
-void pack_column(const uint32_t* values, size_t rows, Extent extent, uint8_t* out) {
-  const Words tag;
-  const auto base = hn::Set(tag, extent.base);
-  const auto mask = hn::Set(tag, low_mask(extent.bits));
+/// Where `rows` and `bits` are constants, this is about five instructions a row.
+HWY_INLINE void pack_rows(const uint32_t* HWY_RESTRICT values, size_t rows, uint32_t base, int bits,
+                          uint8_t* HWY_RESTRICT out) {
+  const Row tag;
+  const auto mask = hn::Set(tag, low_mask(bits));
   for (size_t lane = 0; lane < kLanes; lane += hn::Lanes(tag)) {
     uint8_t* to = out + lane * sizeof(uint32_t);
     auto word = hn::Zero(tag);
     int filled = 0;
+#if HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_NEON
+#pragma GCC unroll 32
+#endif
     for (size_t row = 0; row < rows; ++row) {
       const auto offset =
-          hn::And(hn::Sub(hn::LoadU(tag, values + row * kLanes + lane), base), mask);
+          hn::And(hn::Sub(hn::LoadU(tag, values + row * kLanes + lane), hn::Set(tag, base)), mask);
       word = hn::Or(word, hn::ShiftLeftSame(offset, filled));
-      filled += extent.bits;
+      filled += bits;
       if (filled < 32) continue;
       hn::StoreU(word, tag, reinterpret_cast<uint32_t*>(to));
       to += kRowBytes;
       filled -= 32;
-      word = filled == 0 ? hn::Zero(tag) : hn::ShiftRightSame(offset, extent.bits - filled);
+      word = filled == 0 ? hn::Zero(tag) : hn::ShiftRightSame(offset, bits - filled);
     }
     if (filled > 0) hn::StoreU(word, tag, reinterpret_cast<uint32_t*>(to));
   }
 }
 
+template <int kBits>
+void pack_full_column(const uint32_t* values, uint32_t base, uint8_t* out) {
+  pack_rows(values, kFullRows, base, kBits, out);
+}
+
+template <int... kBits>
+constexpr auto full_column_packers(std::integer_sequence<int, kBits...> /*widths*/) {
+  return std::array{&pack_full_column<kBits>...};
+}
+
+void pack_column(const uint32_t* values, size_t rows, Extent extent, uint8_t* out) {
+  static constexpr auto kPackers = full_column_packers(std::make_integer_sequence<int, 33>());
+  if (rows == kFullRows) return kPackers[extent.bits](values, extent.base, out);
+  pack_rows(values, rows, extent.base, extent.bits, out);
+}
+
+/// The row after the last gets steps too, which widen no range.
 void steps_of(const uint32_t* values, size_t rows, uint32_t* steps) {
-  const Words tag;
+  const Row tag;
   for (size_t lane = 0; lane < kLanes; lane += hn::Lanes(tag)) {
     auto before = hn::Set(tag, values[0]);
+    auto step = before;
+#pragma GCC unroll 4
     for (size_t at = lane; at < rows * kLanes; at += kLanes) {
       const auto row = hn::LoadU(tag, values + at);
-      hn::StoreU(hn::Sub(row, before), tag, steps + at);
+      step = hn::Sub(row, before);
+      hn::StoreU(step, tag, steps + at);
       before = row;
     }
+    if (rows < kFullRows) hn::StoreU(step, tag, steps + rows * kLanes + lane);
   }
 }
 
@@ -164,10 +195,19 @@ void pack_stair(const Block& block, const Header& header, uint8_t* out) {
   HWY_ALIGN std::array<uint8_t, (1 + kMaxPixelRises) * kBlockEvents> marks{};
 #pragma GCC unroll 8
   for (const uint32_t mark : std::span(places).first(block.events)) marks[mark] = 1;
+#if HWY_TARGET == HWY_SCALAR
   constexpr uint64_t kGatherLowBits = 0x0102040810204080;
   for (size_t at = 0; at < stair.words * sizeof(uint32_t); ++at) {
     out[at] = static_cast<uint8_t>(load_bytes<uint64_t>(&marks[8 * at]) * kGatherLowBits >> 56);
   }
+#else
+  const hn::CappedTag<uint8_t, 32> bytes;
+  for (size_t at = 0; at < size_t{32} * stair.words; at += hn::Lanes(bytes)) {
+    std::array<uint8_t, 8> bits;
+    hn::StoreMaskBits(bytes, hn::Eq(hn::Load(bytes, &marks[at]), hn::Set(bytes, 1)), bits.data());
+    std::copy_n(bits.begin(), hn::Lanes(bytes) / 8, out + at / 8);
+  }
+#endif
 }
 
 /// Replaces the times with their counts, if a scale gives them all back.
@@ -197,8 +237,7 @@ Header shortest_layout(const Block& block, Header plain, Range<uint32_t> pixels,
 }
 
 /// Returns the end of the block.
-uint8_t* pack_block(Block& block, const std::optional<TickClock>& clock, Packer::Effort effort,
-                    uint8_t* out) {
+uint8_t* pack_block(Block& block, const std::optional<TickClock>& clock, uint8_t* out) {
   const std::optional<TickScale> scale = clock ? take_out_ticks(*clock, block) : std::nullopt;
   Header header{.ticked = scale.has_value(), .last_event = static_cast<uint8_t>(block.events - 1)};
   const size_t rows = header.rows();
@@ -207,8 +246,7 @@ uint8_t* pack_block(Block& block, const std::optional<TickClock>& clock, Packer:
   header = with_columns(header, pixels.whole(), tofs.whole());
   const auto* times = reinterpret_cast<const uint32_t*>(block.tofs_ns.data());
   HWY_ALIGN std::array<uint32_t, kBlockEvents> steps;
-  if (effort == Packer::kShortest)
-    header = shortest_layout(block, header, pixels, tofs, steps.data());
+  header = shortest_layout(block, header, pixels, tofs, steps.data());
 
   out = store_bytes(out, header);
   if (scale) out = store_bytes(out, *scale);
@@ -221,6 +259,18 @@ uint8_t* pack_block(Block& block, const std::optional<TickClock>& clock, Packer:
   return out + header.stair().words * sizeof(uint32_t);
 }
 
+uint8_t* pack_plain_block(const uint32_t* pixels, const int32_t* tofs_ns, uint8_t* out) {
+  const Extent pixel = range_of(pixels, kFullRows).whole();
+  const Extent tof = range_of(tofs_ns, kFullRows).whole();
+  const Header header =
+      with_columns(Header{.ticked = false, .last_event = kBlockEvents - 1}, pixel, tof);
+  out = store_bytes(out, header);
+  pack_column(pixels, kFullRows, pixel, out);
+  out += header.column_bytes(pixel.bits);
+  pack_column(reinterpret_cast<const uint32_t*>(tofs_ns), kFullRows, tof, out);
+  return out + header.column_bytes(tof.bits);
+}
+
 }  // namespace
 }  // namespace halvard::events::packer::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -231,18 +281,27 @@ namespace packer {
 namespace {
 
 HWY_EXPORT(pack_block);
+HWY_EXPORT(pack_plain_block);
 
-uint8_t* write_block(Block& block, const std::optional<TickClock>& clock, Packer::Effort effort,
-                     uint8_t* out) {
-  return HWY_DYNAMIC_DISPATCH(pack_block)(block, clock, effort, out);
+uint8_t* write_block(Block& block, const std::optional<TickClock>& clock, uint8_t* out) {
+  return HWY_DYNAMIC_DISPATCH(pack_block)(block, clock, out);
+}
+
+uint8_t* write_plain_block(const uint32_t* pixels, const int32_t* tofs_ns, uint8_t* out) {
+  return HWY_DYNAMIC_DISPATCH(pack_plain_block)(pixels, tofs_ns, out);
+}
+
+/// Asks for the memory that the block after next will be written to.
+void fetch_ahead(const uint8_t* begin, const uint8_t* end) {
+  const ptrdiff_t ahead = 2 * (end - begin);
+  for (const uint8_t* at = begin; at < end; at += 64) __builtin_prefetch(at + ahead, 1);
 }
 
 }  // namespace
 }  // namespace packer
 
-Packer::Packer(size_t events, std::optional<TickClock> clock, Effort effort)
+Packer::Packer(size_t events, std::optional<TickClock> clock)
     : clock_(clock),
-      effort_(effort),
       buffer_((events / kBlockEvents + 1) *
                   (sizeof(Header) + sizeof(TickScale) + sizeof(uint32_t)) +
               (events / kLanes + 1) * 2 * kRowBytes),
@@ -257,7 +316,14 @@ void Packer::add(Block& block) {
   };
   pad(block.pixels);
   pad(block.tofs_ns);
-  end_ = packer::write_block(block, clock_, effort_, end_);
+  const uint8_t* const begin = std::exchange(end_, packer::write_block(block, clock_, end_));
+  packer::fetch_ahead(begin, end_);
+}
+
+void Packer::add_plainly(const uint32_t* pixels, const int32_t* tofs_ns) {
+  const uint8_t* const begin =
+      std::exchange(end_, packer::write_plain_block(pixels, tofs_ns, end_));
+  packer::fetch_ahead(begin, end_);
 }
 
 }  // namespace halvard::events

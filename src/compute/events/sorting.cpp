@@ -1,20 +1,42 @@
 // A stair needs order only in the bits that it holds, and is shortest with about one rise for each
 // event. So one counting sort, into about as many buckets as there are events, is all that it
 // takes.
+//
+// Its writes go anywhere, so it is quick only within the cache, which a source finds empty at each
+// pulse. Events are therefore dealt as four bytes each where they fit, into memory that has just
+// been fetched.
 
 #include "compute/events/sorting.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 #include <vector>
 
 #include "base/check.hpp"
+#include "compute/events/header.hpp"
 #include "compute/events/packer.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "compute/events/sorting.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
+
+#ifndef HALVARD_SORTING_ONCE
+#define HALVARD_SORTING_ONCE
+namespace halvard::events::sorting {
+namespace {
+
+/// Events, either packed or in two arrays of one length.
+struct Unsorted {
+  std::span<const Bytes> parts;
+  std::span<const uint32_t> pixels;
+  std::span<const int32_t> tofs_ns;
+};
+
+}  // namespace
+}  // namespace halvard::events::sorting
+#endif
 
 HWY_BEFORE_NAMESPACE();
 namespace halvard::events::sorting::HWY_NAMESPACE {
@@ -34,6 +56,14 @@ constexpr uint32_t kCrowdedEvents = 2 * kBlockEvents;
 constexpr size_t kCachedEvents = 300'000;
 constexpr size_t kPartEvents = 16'384;
 constexpr size_t kBucketsAtOnce = 32;
+/// So many events are grouped. The bytes of a full batch must stay as they are from one release to
+/// the next, since ingest knows by their checksum that a new life repeats it.
+constexpr size_t kLeastGrouped = 4096;
+constexpr size_t kMostGrouped = size_t{3} << 20;
+/// Groups are taken up again once they hold so many events.
+constexpr size_t kGroupedAtOnce = 2048;
+/// If groups must be sorted in their turn, there are so many, or as many more as make events fit.
+constexpr size_t kUsualGroups = 256;
 
 struct Events {
   const uint32_t* pixels = nullptr;
@@ -54,7 +84,16 @@ struct Scratch {
   std::vector<int32_t> tofs_ns;
   std::vector<int32_t> counts;
   std::vector<std::span<Pair>> crowded;
+  std::vector<uint32_t> grouped;
+  std::vector<uint32_t> group_ends;
+  Block unpacked;
+  Block block;
 };
+
+Scratch& thread_scratch() {
+  thread_local Scratch scratch;
+  return scratch;
+}
 
 template <class T>
 T* room_for(size_t size, std::vector<T>& values) {
@@ -62,9 +101,15 @@ T* room_for(size_t size, std::vector<T>& values) {
   return values.data();
 }
 
+using Limits = std::pair<int64_t, int64_t>;
+
 template <class T>
-std::pair<int64_t, int64_t> limits_of(const T* values, size_t size) {
+Limits limits_of(const T* values, size_t size) {
   const hn::Rebind<T, Words> tag;
+  if (size < hn::Lanes(tag)) {
+    const auto [least, most] = std::ranges::minmax(std::span(values, size));
+    return {least, most};
+  }
   auto least = hn::LoadU(tag, values + size - hn::Lanes(tag));
   auto most = least;
   for (size_t at = 0; at + hn::Lanes(tag) < size; at += hn::Lanes(tag)) {
@@ -76,10 +121,10 @@ std::pair<int64_t, int64_t> limits_of(const T* values, size_t size) {
 
 /// Values in equal slabs whose width is a power of two, as narrow as `most_slabs` allows.
 struct Slabs {
-  template <class T>
-  Slabs(const T* values, size_t size, size_t most_slabs) {
+  Slabs() = default;
+  Slabs(Limits limits, size_t most_slabs) {
     if (most_slabs < 2) return;
-    const auto [least, most] = limits_of(values, size);
+    const auto [least, most] = limits;
     while ((most >> shift) - (least >> shift) >= static_cast<int64_t>(most_slabs)) ++shift;
     first = static_cast<uint32_t>(least >> shift);
     count = static_cast<uint32_t>((most >> shift) - (least >> shift) + 1);
@@ -90,7 +135,20 @@ struct Slabs {
   uint32_t count = 1;
 };
 
-/// Calls `visit(event's position, its bucket)` for each event.
+HWY_INLINE void count_buckets(const uint32_t* buckets, size_t size, uint32_t* counts) {
+#pragma GCC unroll 8
+  for (size_t at = 0; at < size; ++at) ++counts[buckets[at]];
+}
+
+/// Puts each item in the next place of its bucket.
+template <class Item>
+HWY_INLINE void fill_buckets(const uint32_t* buckets, const Item* items, size_t size,
+                             uint32_t* next, Item* out) {
+#pragma GCC unroll 8
+  for (size_t at = 0; at < size; ++at) out[next[buckets[at]]++] = items[at];
+}
+
+/// Calls `visit(first event, their buckets, how many)` for each stretch of the events.
 template <class Visit>
 HWY_INLINE void for_each_bucket(Events events, Slabs pixels, Slabs times, Visit visit) {
   const Words tag;
@@ -108,8 +166,7 @@ HWY_INLINE void for_each_bucket(Events events, Slabs pixels, Slabs times, Visit 
     const size_t first = std::min(done, events.size - kFewEvents);
     for (size_t at = 0; at < kFewEvents; at += hn::Lanes(tag))
       hn::Store(bucket_at(first + at), tag, &buckets[at]);
-#pragma GCC unroll 8
-    for (size_t at = done - first; at < kFewEvents; ++at) visit(first + at, buckets[at]);
+    visit(done, &buckets[done - first], first + kFewEvents - done);
   }
 }
 
@@ -158,10 +215,13 @@ void find_starts(std::span<uint32_t> buckets, std::span<Pair> out, Scratch& scra
   }
 }
 
-/// Deals at least `kFewEvents` into buckets in `out`.
-void deal(Events events, const std::optional<TickClock> clock, Pair* out, Scratch& scratch) {
+/// Deals at least `kFewEvents` into buckets in `out`. Those are 2^`widest` pixels wide at most.
+void deal(Events events, const std::optional<TickClock> clock, int widest, Pair* out,
+          Scratch& scratch) {
   const size_t most = events.size > kCachedEvents ? events.size / kPartEvents : events.size * 5 / 4;
-  const Slabs pixels(events.pixels, events.size, most);
+  const Limits ids = limits_of(events.pixels, events.size);
+  const auto needed = static_cast<size_t>((ids.second >> widest) - (ids.first >> widest) + 1);
+  const Slabs pixels(ids, events.size > kCachedEvents ? most : std::max(most, needed));
   const size_t most_times = pixels.shift == 0 ? most / pixels.count : 1;
   if (clock && most_times > 1) {
     int32_t* const counts = room_for(events.size, scratch.counts);
@@ -172,39 +232,295 @@ void deal(Events events, const std::optional<TickClock> clock, Pair* out, Scratc
     }
     events.stored_times = counts;
   }
-  const Slabs times(events.stored_times, events.size, most_times);
+  const Slabs times =
+      most_times > 1 ? Slabs(limits_of(events.stored_times, events.size), most_times) : Slabs();
   scratch.buckets.assign(hwy::RoundUpTo(size_t{pixels.count} * times.count, kBucketsAtOnce), 0);
   uint32_t* const next = scratch.buckets.data();
-  for_each_bucket(events, pixels, times, [next](size_t, uint32_t bucket) { ++next[bucket]; });
+  for_each_bucket(events, pixels, times,
+                  [next](size_t, const uint32_t* buckets, size_t size)
+                      HWY_ATTR { count_buckets(buckets, size, next); });
   find_starts(scratch.buckets, {out, events.size}, scratch);
-  for_each_bucket(events, pixels, times, [=](size_t at, uint32_t bucket) {
-    const uint64_t pair =
-        uint64_t{static_cast<uint32_t>(events.tofs_ns[at])} << 32 | events.pixels[at];
-    out[next[bucket]++] = pair;
+  for_each_bucket(events, pixels, times,
+                  [=](size_t first, const uint32_t* buckets, size_t size) HWY_ATTR {
+                    const Words tag;
+                    const size_t overlap = kFewEvents - size;
+                    const uint32_t* const ids = events.pixels + first - overlap;
+                    const auto* const tofs =
+                        reinterpret_cast<const uint32_t*>(events.tofs_ns + first - overlap);
+                    HWY_ALIGN std::array<Pair, kFewEvents> pairs;
+                    for (size_t at = 0; at < kFewEvents; at += hn::Lanes(tag)) {
+                      hn::StoreInterleaved2(hn::LoadU(tag, ids + at), hn::LoadU(tag, tofs + at),
+                                            tag, reinterpret_cast<uint32_t*>(&pairs[at]));
+                    }
+                    fill_buckets(buckets, &pairs[overlap], size, next, out);
+                  });
+}
+
+/// Sorts stretches of events, each of which has later pixels than the last, and packs them.
+class Sorter {
+ public:
+  Sorter(size_t events, std::optional<TickClock> clock, Scratch& scratch)
+      : clock_(clock), scratch_(scratch), packer_(events, clock) {
+    scratch.block.events = 0;
+  }
+
+  /// They may lie in the scratch's `pixels` and `tofs_ns`.
+  void add(Events events, int widest = kAnyWidth) {
+    Pair* const pairs = room_for(events.size, scratch_.pairs);
+    scratch_.crowded.clear();
+    for (deal(events, clock_, widest, pairs, scratch_); !scratch_.crowded.empty();) {
+      const std::span<Pair> bucket = scratch_.crowded.back();
+      scratch_.crowded.pop_back();
+      split(bucket.data(), bucket.size(), room_for(bucket.size(), scratch_.pixels),
+            room_for(bucket.size(), scratch_.tofs_ns));
+      deal({scratch_.pixels.data(), scratch_.tofs_ns.data(), bucket.size()}, clock_, kAnyWidth,
+           bucket.data(), scratch_);
+    }
+    fill_blocks(events.size, [&](size_t at, size_t size, uint32_t* pixels, int32_t* tofs_ns) {
+      split(pairs + at, size, pixels, tofs_ns);
+    });
+  }
+
+  void add_sorted(Events events) {
+    fill_blocks(events.size, [&](size_t at, size_t size, uint32_t* pixels, int32_t* tofs_ns) {
+      std::copy_n(events.pixels + at, size, pixels);
+      std::copy_n(events.tofs_ns + at, size, tofs_ns);
+    });
+  }
+
+  Bytes finish() {
+    if (scratch_.block.events > 0) packer_.add(scratch_.block);
+    return packer_.finish();
+  }
+
+ private:
+  static constexpr int kAnyWidth = 32;
+
+  template <class Copy>
+  void fill_blocks(size_t size, Copy copy) {
+    Block& block = scratch_.block;
+    for (size_t done = 0; done < size;) {
+      const size_t more = std::min(kBlockEvents - block.events, size - done);
+      copy(done, more, &block.pixels[block.events], &block.tofs_ns[block.events]);
+      done += more;
+      block.events += more;
+      if (block.events < kBlockEvents) break;
+      packer_.add(block);
+      block.events = 0;
+    }
+  }
+
+  std::optional<TickClock> clock_;
+  Scratch& scratch_;
+  Packer packer_;
+};
+
+/// Calls `visit` with the events of each block. It may read a block's worth of them.
+template <class Visit>
+HWY_INLINE void for_each_block(const Unsorted& all, Block& block, Visit visit) {
+  for (const Bytes& part : all.parts) {
+    for (std::span<const uint8_t> rest = part.span(); !rest.empty();) {
+      HALVARD_CHECK(unpack_next(rest, block));
+      visit(Events{block.pixels.data(), block.tofs_ns.data(), block.events});
+    }
+  }
+  for (size_t first = 0; first < all.tofs_ns.size(); first += kBlockEvents) {
+    const size_t size = std::min(kBlockEvents, all.tofs_ns.size() - first);
+    if (size == kBlockEvents) {
+      visit(Events{&all.pixels[first], &all.tofs_ns[first], size});
+    } else {
+      std::copy_n(&all.pixels[first], size, block.pixels.begin());
+      std::copy_n(&all.tofs_ns[first], size, block.tofs_ns.begin());
+      visit(Events{block.pixels.data(), block.tofs_ns.data(), size});
+    }
+  }
+}
+
+/// What a first look at all the events shows.
+struct Survey {
+  Survey(const Unsorted& all, Block& block) {
+    const auto widen = [](Limits& limits, Limits more) {
+      limits = {std::min(limits.first, more.first), std::max(limits.second, more.second)};
+    };
+    for_each_block(all, block, [&](Events events) HWY_ATTR {
+      const Limits ids = limits_of(events.pixels, events.size);
+      is_in_order = is_in_order && pixels.second <= ids.first &&
+                    std::is_sorted(events.pixels, events.pixels + events.size);
+      widen(pixels, ids);
+      widen(times, limits_of(events.tofs_ns, events.size));
+      size += events.size;
+    });
+  }
+
+  size_t size = 0;
+  Limits pixels{INT64_MAX, INT64_MIN};
+  Limits times{INT64_MAX, INT64_MIN};
+  bool is_in_order = true;
+};
+
+/// Pixels in groups, in which an event is one word: the low bits of its pixel, and below them its
+/// time. The groups of a run share the other bits.
+struct Grouping {
+  /// Nothing if that would take too many runs.
+  static std::optional<Grouping> of(const Survey& survey) {
+    const auto [earliest, latest] = survey.times;
+    Grouping grouping{
+        .time_bits = static_cast<int>(std::bit_width(static_cast<uint64_t>(latest - earliest))),
+        .earliest = static_cast<uint32_t>(earliest)};
+    const size_t most = survey.size * 5 / 4;
+    const Slabs fine(survey.pixels, most);
+    grouping.finest = fine.shift;
+    grouping.is_final = survey.size <= kCachedEvents && (fine.shift > 0 || most < 2 * fine.count);
+    const int low_bits =
+        std::min(32 - grouping.time_bits, Slabs(survey.pixels, kUsualGroups).shift);
+    const auto [least, highest] = survey.pixels;
+    grouping.runs = static_cast<size_t>((highest >> low_bits) - (least >> low_bits) + 1);
+    if (grouping.time_bits == 32 || grouping.runs > survey.size / 8 || low_bits < fine.shift)
+      return std::nullopt;
+    grouping.low_bits = low_bits;
+    grouping.shift = grouping.is_final ? fine.shift : low_bits;
+    grouping.first_pixel = static_cast<uint32_t>(least) & ~low_mask(low_bits);
+    return grouping;
+  }
+
+  size_t groups_in_run() const { return size_t{1} << (low_bits - shift); }
+
+  int time_bits = 0;
+  uint32_t earliest = 0;
+  uint32_t first_pixel = 0;
+  size_t runs = 0;
+  /// How many bits of a pixel are left out by its run, its group, and the final order at most.
+  int low_bits = 0;
+  int shift = 0;
+  int finest = 0;
+  /// Whether groups that are not crowded need no sorting.
+  bool is_final = false;
+};
+
+/// Fills the scratch's `grouped` and `group_ends`.
+void group(const Unsorted& all, size_t size, const Grouping grouping, Scratch& scratch) {
+  const Words tag;
+  uint32_t* const out = room_for(size + hn::Lanes(tag), scratch.grouped);
+  scratch.group_ends.assign(
+      hwy::RoundUpTo(grouping.runs * grouping.groups_in_run(), kBucketsAtOnce), 0);
+  uint32_t* const next = scratch.group_ends.data();
+  HWY_ALIGN std::array<uint32_t, kBlockEvents> own;
+  HWY_ALIGN std::array<uint32_t, kBlockEvents> words;
+  const auto find_groups = [&](Events events) HWY_ATTR {
+    for (size_t at = 0; at < kBlockEvents; at += hn::Lanes(tag)) {
+      const auto pixel =
+          hn::Sub(hn::LoadU(tag, events.pixels + at), hn::Set(tag, grouping.first_pixel));
+      hn::Store(hn::ShiftRightSame(pixel, grouping.shift), tag, &own[at]);
+    }
+  };
+  const uint32_t* unfetched = out;
+  for_each_block(all, scratch.unpacked, [&](Events events) HWY_ATTR {
+    for (size_t at = 0; at < events.size; at += 16) __builtin_prefetch(unfetched + at, 1, 2);
+    unfetched += events.size;
+    find_groups(events);
+    count_buckets(own.data(), events.size, next);
+  });
+  find_starts(scratch.group_ends, {}, scratch);
+  for_each_block(all, scratch.unpacked, [&](Events events) HWY_ATTR {
+    find_groups(events);
+    const auto* const times = reinterpret_cast<const uint32_t*>(events.tofs_ns);
+    for (size_t at = 0; at < kBlockEvents; at += hn::Lanes(tag)) {
+      const auto low =
+          hn::And(hn::LoadU(tag, events.pixels + at), hn::Set(tag, low_mask(grouping.low_bits)));
+      hn::Store(hn::Or(hn::ShiftLeftSame(low, grouping.time_bits),
+                       hn::Sub(hn::LoadU(tag, times + at), hn::Set(tag, grouping.earliest))),
+                tag, &words[at]);
+    }
+    fill_buckets(own.data(), words.data(), events.size, next, out);
   });
 }
 
-Bytes sort_then_pack(const uint32_t* pixels, const int32_t* tofs_ns, size_t size) {
-  thread_local Scratch scratch;
-  Pair* const pairs = room_for(size, scratch.pairs);
-  scratch.crowded.clear();
-  const std::optional<TickClock> clock = find_clock({tofs_ns, size});
-  for (deal({pixels, tofs_ns, size}, clock, pairs, scratch); !scratch.crowded.empty();) {
-    const std::span<Pair> bucket = scratch.crowded.back();
-    scratch.crowded.pop_back();
-    split(bucket.data(), bucket.size(), room_for(bucket.size(), scratch.pixels),
-          room_for(bucket.size(), scratch.tofs_ns));
-    deal({scratch.pixels.data(), scratch.tofs_ns.data(), bucket.size()}, clock, bucket.data(),
-         scratch);
+/// Where a run's words begin.
+size_t start_of(size_t run, const Grouping& grouping, const Scratch& scratch) {
+  return run == 0 ? 0 : scratch.group_ends[run * grouping.groups_in_run() - 1];
+}
+
+bool has_crowded_group(size_t run, const Grouping& grouping, const Scratch& scratch) {
+  size_t start = start_of(run, grouping, scratch);
+  if (start_of(run + 1, grouping, scratch) - start < kCrowdedEvents) return false;
+  const size_t groups = grouping.groups_in_run();
+  return std::ranges::any_of(
+      std::span(scratch.group_ends).subspan(run * groups, groups),
+      [&start](size_t end) { return end - std::exchange(start, end) >= kCrowdedEvents; });
+}
+
+/// Gives back the events of the runs from `first` up to `end`.
+Events ungroup(const Grouping grouping, size_t first, size_t end, Scratch& scratch) {
+  const Words tag;
+  const size_t begin = start_of(first, grouping, scratch);
+  const size_t size = start_of(end, grouping, scratch) - begin;
+  uint32_t* const pixels = room_for(size + hn::Lanes(tag), scratch.pixels);
+  int32_t* const tofs_ns = room_for(size + hn::Lanes(tag), scratch.tofs_ns);
+  const uint32_t* const words = &scratch.grouped[begin];
+  for (size_t run = first; run < end; ++run) {
+    const auto high = hn::Set(tag, grouping.first_pixel + (run << grouping.low_bits));
+    const size_t stop = start_of(run + 1, grouping, scratch) - begin;
+    for (size_t at = start_of(run, grouping, scratch) - begin; at < stop; at += hn::Lanes(tag)) {
+      const auto word = hn::LoadU(tag, words + at);
+      const auto time = hn::Add(hn::And(word, hn::Set(tag, low_mask(grouping.time_bits))),
+                                hn::Set(tag, grouping.earliest));
+      hn::StoreU(hn::Or(high, hn::ShiftRightSame(word, grouping.time_bits)), tag, pixels + at);
+      hn::StoreU(hn::BitCast(Times(), time), Times(), tofs_ns + at);
+    }
   }
-  Packer packer(size, clock);
-  Block block;
-  for (size_t first = 0; first < size; first += kBlockEvents) {
-    block.events = std::min(kBlockEvents, size - first);
-    split(&pairs[first], block.events, block.pixels.data(), block.tofs_ns.data());
-    packer.add(block);
+  return {pixels, tofs_ns, size};
+}
+
+Bytes sort_in_groups(const Unsorted& all, const Survey& survey, const Grouping grouping,
+                     Scratch& scratch) {
+  group(all, survey.size, grouping, scratch);
+  std::array<int32_t, kBlockEvents> sample{};
+  for (size_t at = 0; at < sample.size(); ++at) {
+    const uint32_t word = scratch.grouped[at * (survey.size / sample.size())];
+    sample[at] = static_cast<int32_t>((word & low_mask(grouping.time_bits)) + grouping.earliest);
   }
-  return packer.finish();
+  Sorter sorter(survey.size, find_clock(sample), scratch);
+  bool is_sorted = grouping.is_final;
+  for (size_t first = 0, end = 1; end <= grouping.runs; ++end) {
+    is_sorted = is_sorted && !has_crowded_group(end - 1, grouping, scratch);
+    const size_t done = start_of(end, grouping, scratch);
+    const bool is_enough = done - start_of(first, grouping, scratch) >= kGroupedAtOnce &&
+                           survey.size - done >= kFewEvents;
+    if (end < grouping.runs && !is_enough) continue;
+    const Events events = ungroup(grouping, std::exchange(first, end), end, scratch);
+    // Dark pixels are sorted as finely as the rest, since blocks in exact order fold faster.
+    is_sorted ? sorter.add_sorted(events) : sorter.add(events, grouping.finest);
+    is_sorted = grouping.is_final;
+  }
+  return sorter.finish();
+}
+
+Bytes sort_then_pack(Unsorted all) {
+  Scratch& scratch = thread_scratch();
+  const Survey survey(all, scratch.unpacked);
+  const bool has_one_pixel = survey.pixels.first == survey.pixels.second;
+  if (survey.size >= kLeastGrouped && survey.size <= kMostGrouped && !survey.is_in_order) {
+    if (const auto grouping = Grouping::of(survey))
+      return sort_in_groups(all, survey, *grouping, scratch);
+  }
+  if (!all.parts.empty()) {
+    uint32_t* const pixels = room_for(survey.size, scratch.pixels);
+    int32_t* const tofs_ns = room_for(survey.size, scratch.tofs_ns);
+    size_t done = 0;
+    for_each_block(all, scratch.unpacked, [&](Events events) {
+      std::copy_n(events.pixels, events.size, pixels + done);
+      std::copy_n(events.tofs_ns, events.size, tofs_ns + done);
+      done += events.size;
+    });
+    all = {.pixels = {pixels, done}, .tofs_ns = {tofs_ns, done}};
+  }
+  if (survey.size < kFewEvents ||
+      (has_one_pixel ? std::ranges::is_sorted(all.tofs_ns) : survey.is_in_order)) {
+    return pack(all.pixels, all.tofs_ns);
+  }
+  Sorter sorter(survey.size, find_clock(all.tofs_ns), scratch);
+  sorter.add({all.pixels.data(), all.tofs_ns.data(), survey.size});
+  return sorter.finish();
 }
 
 }  // namespace
@@ -218,8 +534,8 @@ namespace {
 
 HWY_EXPORT(sort_then_pack);
 
-Bytes run(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
-  return HWY_DYNAMIC_DISPATCH(sort_then_pack)(pixels.data(), tofs_ns.data(), tofs_ns.size());
+Bytes run(const Unsorted& all) {
+  return HWY_DYNAMIC_DISPATCH(sort_then_pack)(all);
 }
 
 }  // namespace
@@ -227,21 +543,13 @@ Bytes run(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
 
 Bytes sort_and_pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
   HALVARD_CHECK(pixels.empty() || pixels.size() == tofs_ns.size());
-  const bool in_order = pixels.empty()
-                            ? std::ranges::is_sorted(tofs_ns)
-                            : std::ranges::is_sorted(pixels) && pixels.front() < pixels.back();
-  if (tofs_ns.size() < kBlockEvents || in_order) return pack(pixels, tofs_ns);
-  if (!pixels.empty()) return sorting::run(pixels, tofs_ns);
-  return sorting::run(std::vector<uint32_t>(tofs_ns.size()), tofs_ns);
+  if (tofs_ns.size() < kBlockEvents) return pack(pixels, tofs_ns);
+  if (!pixels.empty()) return sorting::run({.pixels = pixels, .tofs_ns = tofs_ns});
+  return sorting::run({.pixels = std::vector<uint32_t>(tofs_ns.size()), .tofs_ns = tofs_ns});
 }
 
 Bytes sort_blocks(std::span<const Bytes> parts) {
-  thread_local std::vector<uint32_t> pixels;
-  thread_local std::vector<int32_t> tofs_ns;
-  pixels.clear();
-  tofs_ns.clear();
-  for (const Bytes& part : parts) HALVARD_CHECK(unpack(part.span(), pixels, tofs_ns));
-  return sort_and_pack(pixels, tofs_ns);
+  return sorting::run({.parts = parts});
 }
 
 }  // namespace halvard::events

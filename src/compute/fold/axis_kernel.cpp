@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <cstddef>
 #include <numbers>
 #include <utility>
 
@@ -167,6 +168,32 @@ struct Neutrons {
   size_t at = 0;
 };
 
+/// Copies four numbers of a pixel at once, and then deals them out to their columns.
+void places_on(const PixelGeometry* pixels, const uint32_t* slots, EventColumns& events) {
+  static_assert(offsetof(PixelGeometry, flight_path_m) == sizeof(Position));
+  constexpr size_t kFields = 4;
+  const Doubles tag;
+  const size_t count = (events.count + hn::Lanes(tag) - 1) / hn::Lanes(tag) * hn::Lanes(tag);
+  HWY_ALIGN std::array<double, kFields * events::kBlockEvents> rows;
+#pragma GCC unroll 8
+  for (size_t at = 0; at < count; ++at) {
+    const PixelGeometry& pixel = pixels[slots[at]];
+    const hn::CappedTag<double, kFields> row;
+    for (size_t field = 0; field < kFields; field += hn::Lanes(row))
+      hn::Store(hn::LoadU(row, reinterpret_cast<const double*>(&pixel) + field), row,
+                &rows[kFields * at + field]);
+    events.l2_m[at] = pixel.l2_m;
+  }
+  for (size_t at = 0; at < count; at += hn::Lanes(tag)) {
+    std::array<V, kFields> its;
+    hn::LoadInterleaved4(tag, &rows[kFields * at], its[0], its[1], its[2], its[3]);
+    hn::Store(its[0], tag, &events.x[at]);
+    hn::Store(its[1], tag, &events.y[at]);
+    hn::Store(its[2], tag, &events.z[at]);
+    hn::Store(its[3], tag, &events.path_m[at]);
+  }
+}
+
 void values_on(const AxisKernel& kernel, EventColumns& events) {
   const double fixed_k =
       std::sqrt(std::max(kernel.fixed.incident, kernel.fixed.final) / kWaveFactor);
@@ -186,30 +213,42 @@ void values_on(const AxisKernel& kernel, EventColumns& events) {
 
 /// A value's place on the axis gives its bin, unless it is so near an edge that the edges must
 /// decide.
-void bins_on(const AxisKernel& kernel, EventColumns& events) {
+template <bool kLogarithmic>
+void bins_by(const AxisKernel& kernel, EventColumns& events) {
   const Doubles tag;
   const Axis& axis = kernel.axis;
+  const V low = all(axis.low);
+  const V high = all(axis.high);
   const V density = all(kernel.density);
   const V stride = all(kernel.stride);
   // No bin is narrower than 1e-8 of its value, and a logarithmic edge has the errors of all before
   // it.
-  const V margin = all(1e-6 + (axis.logarithmic ? 1e-13 * axis.bins * kernel.density : 0));
+  const V margin = all(1e-6 + (kLogarithmic ? 1e-13 * axis.bins * kernel.density : 0));
+  std::array<size_t, events::kBlockEvents> doubts;
+  size_t* doubt = doubts.data();
   for (size_t at = 0, count = events.count; at < count; at += hn::Lanes(tag)) {
     const V value = hn::Load(tag, &events.values[at]);
-    const auto inside = hn::And(hn::Ge(value, all(axis.low)), hn::Lt(value, all(axis.high)));
-    const V safe = hn::IfThenElse(inside, value, all(axis.low));
-    const V place =
-        Mul(axis.logarithmic ? hn::Log(tag, Div(safe, all(axis.low))) : Sub(safe, all(axis.low)),
-            density);
+    const auto inside = hn::And(hn::Ge(value, low), hn::Lt(value, high));
+    const V place = Mul(
+        kLogarithmic ? hn::Log(tag, Div(hn::IfThenElse(inside, value, low), low)) : Sub(value, low),
+        density);
     const V bin = hn::Floor(Add(place, margin));
     if (HWY_LIKELY(hn::AllFalse(tag, hn::And(inside, hn::Le(Sub(place, margin), bin))))) {
       const V step = hn::IfThenElse(inside, Mul(bin, stride), all(NAN));
       hn::Store(Add(hn::Load(tag, &events.bins[at]), step), tag, &events.bins[at]);
       continue;
     }
+    *doubt++ = at;
+  }
+  // A call within that loop would keep its constants out of the registers.
+  for (const size_t at : std::span(doubts.data(), doubt)) {
     for (size_t one = at; one < at + hn::Lanes(tag); ++one)
       events.bins[one] += kernel.step_of(events.values[one]);
   }
+}
+
+void bins_on(const AxisKernel& kernel, EventColumns& events) {
+  kernel.axis.logarithmic ? bins_by<true>(kernel, events) : bins_by<false>(kernel, events);
 }
 
 size_t list_on(const EventColumns& events, uint32_t origin, uint32_t* offsets, PixelRange& reach) {
@@ -252,6 +291,7 @@ HWY_AFTER_NAMESPACE();
 namespace halvard {
 namespace {
 
+HWY_EXPORT(places_on);
 HWY_EXPORT(values_on);
 HWY_EXPORT(bins_on);
 HWY_EXPORT(list_on);
@@ -322,6 +362,10 @@ double AxisKernel::step_of(double value) const {
   while (value < (*edges)[bin]) --bin;
   while (value >= (*edges)[bin + 1]) ++bin;
   return bin * stride;
+}
+
+void gather_places(const PixelGeometry* pixels, const uint32_t* slots, EventColumns& events) {
+  HWY_DYNAMIC_DISPATCH(places_on)(pixels, slots, events);
 }
 
 std::span<const uint32_t> list_bins(const EventColumns& events, uint32_t origin, uint32_t* offsets,

@@ -1,13 +1,14 @@
 #pragma once
 
-// The bin rule of docs/instrument.md for a block of events, operation for operation, in vectors of
-// double precision.
+// The bin rule of docs/reference/instrument.md for a block of events, operation for operation, in
+// vectors of double precision.
 
 #include <array>
 
 #include "base/recent_pulses.hpp"
 #include "compute/events/blocks.hpp"
 #include "compute/fold/lasting_tables.hpp"
+#include "model/instrument/geometry.hpp"
 
 namespace halvard {
 
@@ -65,6 +66,9 @@ struct AxisKernel {
   /// What ki - kf is projected on.
   Position row;
 };
+
+/// Fills the columns from `x` to `path_m`. `slots` go on to the end of their last vector.
+void gather_places(const PixelGeometry* pixels, const uint32_t* slots, EventColumns& events);
 
 /// Writes the bins of the events that have one, less `origin`, and returns them. `offsets` has room
 /// for a block and a vector more.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "model/instrument/validate.hpp"
+#include "model/instrument/slicing.hpp"
 
 namespace halvard::bins {
 namespace {
@@ -35,8 +35,7 @@ bool ends_by(const Page& page, uint32_t end) {
 }  // namespace
 
 bool list_pages(const HistogramCounts& histogram, std::vector<Page>& pages) {
-  // A ledger may be as large as the histogram.
-  if (histogram.size > 2 * kMaxHistogramBins) return false;
+  if (histogram.size > kMaxStoredBins) return false;
   uint32_t next = 0;
   for (std::span<const uint8_t> rest = histogram.bins.span(); !rest.empty();) {
     if (rest.size() < sizeof(PageHeader)) return false;

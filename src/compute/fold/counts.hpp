@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "base/codec.hpp"
+#include "compute/fold/overruns.hpp"
 
 namespace halvard {
 
 /// Where events went before any histogram saw them. For each histogram,
-/// binned + outside + masked + unknown + vetoed + undeclared + not_live + out_of_band = saved.
+/// binned + outside + masked + unknown + vetoed + undeclared + not_live = saved.
 struct Tallies {
   uint64_t saved = 0;
   uint64_t vetoed = 0;
@@ -20,13 +21,15 @@ struct Tallies {
   uint64_t undeclared = 0;
   /// Of pulses that their source was not live for.
   uint64_t not_live = 0;
-  /// Slower than the choppers' band allows, so that no pulse can be said to have made them.
+  /// Of the counted ones, those that the choppers' band cannot explain. They have no time of
+  /// flight.
   uint64_t out_of_band = 0;
+  Overruns overruns;
 
   /// Those that reach the histograms.
-  uint64_t counted() const {
-    return saved - vetoed - unknown - masked - undeclared - not_live - out_of_band;
-  }
+  uint64_t counted() const { return saved - vetoed - unknown - masked - undeclared - not_live; }
+  /// If so, nothing bounds its lags.
+  bool stamps_ahead() const { return overruns.early > saved / kEventsForEachStraggler; }
   Tallies& operator+=(const Tallies& more) {
     saved += more.saved;
     vetoed += more.vetoed;
@@ -35,10 +38,11 @@ struct Tallies {
     undeclared += more.undeclared;
     not_live += more.not_live;
     out_of_band += more.out_of_band;
+    overruns += more.overruns;
     return *this;
   }
   bool operator==(const Tallies&) const = default;
-  MSGPACK_DEFINE(saved, vetoed, unknown, masked, undeclared, not_live, out_of_band)
+  MSGPACK_DEFINE(saved, vetoed, unknown, masked, undeclared, not_live, out_of_band, overruns)
 };
 
 struct HistogramCounts {

@@ -136,7 +136,8 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
     }
     results += append(Unsigned(), result, hn::RebindMask(Unsigned(), sure), results);
     const auto off_axis = hn::Or(hn::Lt(most, hn::Zero(tag)), hn::Gt(least, end));
-    const auto doubtful = hn::AndNot(hn::Or(sure, off_axis), hn::Eq(scale, scale));
+    const auto has_value = hn::And(hn::Eq(scale, scale), hn::Eq(time, time));
+    const auto doubtful = hn::AndNot(hn::Or(sure, off_axis), has_value);
     doubts +=
         append(Unsigned(), hn::Iota(Unsigned(), at), hn::RebindMask(Unsigned(), doubtful), doubts);
   };

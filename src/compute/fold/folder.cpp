@@ -32,9 +32,10 @@ struct Target {
 struct Folder::State {
   State(LastingTables& tables, SourceIndex source, const Settings& settings, bool sensors_known)
       : instrument(tables.described(source, settings.revision)),
-        locator(instrument, instrument.sources[source], tables.pixels_of(source), settings.mask),
+        locator(instrument, instrument.sources[source], tables.pixels_of(source, instrument.makeup),
+                settings.mask),
         layout{instrument, instrument.sources[source], locator.slots()} {
-    const PixelMap& pixels = tables.pixels_of(source);
+    const PixelMap& pixels = tables.pixels_of(source, instrument.makeup);
     for (const uint32_t bank : layout.source.banks) {
       layout.banks.push_back(
           {bank, pixels.first_bin_of(bank) - locator.origin(), {instrument, bank}});
@@ -45,7 +46,7 @@ struct Folder::State {
     for (const HistogramSpec& ordered : settings.histograms) {
       const HistogramSpec spec = sensors_known ? ordered : as_folded(instrument, ordered);
       Target& target = targets.emplace_back(target_for(spec, pixels, tables));
-      if (slice_count(spec) == 0) continue;
+      if (slice_count(spec) == 0 || source >= instrument.counted_sources()) continue;
       target.slicer = std::make_unique<Slicer>(layout, spec, sensors_known, tables);
       if (target.slicer->needs_columns()) columns().serve({Quantity::kPeriod});
     }
@@ -108,14 +109,22 @@ struct Folder::State {
 
   void fold_block(const PulseBlocks& pulse, Tallies& tallies) {
     Hits hits = locator.locate(block, tallies);
-    if (unwrapper && !hits.slots.empty())
-      hits = unwrapper->unwrap(hits, pulse.pulse, pulse.recent, tallies);
+    LongTimes long_times;
+    if (unwrapper && !hits.slots.empty()) {
+      long_times = unwrapper->note_overruns(hits, pulse, tallies.overruns);
+      for (Target& target : targets) {
+        if (target.slicer) target.slicer->count_overruns(long_times.overruns, pulse.at_end);
+      }
+      hits = unwrapper->unwrap(hits, pulse, tallies);
+    }
     if (hits.slots.empty()) return;
     if (grid_input) grid_input->gather(hits);
     for (Target& target : targets) {
       const std::optional<uint32_t> offset = target.slicer ? target.slicer->offset() : 0;
       if (!offset) continue;
-      if (target.slicer) target.slicer->count(hits, grid_input.get(), pulse.recent);
+      if (target.slicer)
+        target.slicer->count(hits, grid_input.get(), pulse.recent,
+                             target.grid && long_times.all > 0);
       if (target.binner) {
         target.binner->count_from(target.collector->origin() - *offset);
         target.collector->add(target.binner->bin(hits, estimates), target.binner->reach_of(hits));

@@ -27,9 +27,14 @@ struct PulseBlocks {
   std::vector<uint64_t> exposure;
   /// Only where sensors are known. Without it, it is in no histogram that awaits them.
   std::optional<double> sensor;
+  /// How many IDs later timing's next pulse is due. With 0, no `Overruns` are tallied.
+  uint32_t spacing = 0;
+  /// Whether it was declared, and is within a stride of its window's end.
+  bool at_end = false;
 
   bool is_binned() const { return !vetoed && !undeclared && !not_live; }
-  MSGPACK_DEFINE(blocks, vetoed, undeclared, not_live, pulse, recent, into_run, exposure, sensor)
+  MSGPACK_DEFINE(blocks, vetoed, undeclared, not_live, pulse, recent, into_run, exposure, sensor,
+                 spacing, at_end)
 };
 
 /// Turns one source's events into counts under one version of the settings.

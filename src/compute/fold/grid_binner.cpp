@@ -29,13 +29,8 @@ void GridInput::gather(const Hits& hits) {
     for (size_t at = 0; at < count; ++at) columns(at, pixels[slots[at]]);
   };
   if ((needs_ & kNeedPlace) != 0) {
-    copy([this](size_t at, const PixelGeometry& pixel) {
-      events.x[at] = pixel.position[0];
-      events.y[at] = pixel.position[1];
-      events.z[at] = pixel.position[2];
-    });
-  }
-  if ((needs_ & (kNeedPath | kNeedPeriodDistance)) != 0) {
+    gather_places(pixels, hits.slots.data(), events);
+  } else if ((needs_ & (kNeedPath | kNeedPeriodDistance)) != 0) {
     copy([this](size_t at, const PixelGeometry& pixel) {
       events.l2_m[at] = pixel.l2_m;
       events.path_m[at] = pixel.flight_path_m;
@@ -96,11 +91,15 @@ float GridBinner::start_of(uint32_t slot) const {
 
 void GridBinner::bin(const Hits& hits, EventColumns& events, const RecentPulses& recent,
                      uint32_t offset, Collector& collector) {
-  const float* const starts =
-      starts_.of(*layout_, hits, [this](uint32_t slot) { return start_of(slot); });
-  double* bin = events.bins.data();
+  if (region_.empty() && spec_.groups_per_bank == 0 && pixel_axes_.empty()) {
+    events.bins.fill(offset);
+  } else {
+    const float* const starts =
+        starts_.of(*layout_, hits, [this](uint32_t slot) { return start_of(slot); });
+    double* bin = events.bins.data();
 #pragma GCC unroll 8
-  for (const uint32_t slot : hits.slots) *bin++ = starts[slot] + static_cast<double>(offset);
+    for (const uint32_t slot : hits.slots) *bin++ = starts[slot] + static_cast<double>(offset);
+  }
   for (const AxisKernel& kernel : event_axes_) {
     kernel.axis.quantity == Quantity::kPeriod ? kernel.find_periods(events, hits.lags, recent)
                                               : kernel.find_values(events);

@@ -2,21 +2,25 @@
 
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/revision.hpp"
 
 namespace halvard {
 
-const PixelMap& LastingTables::pixels_of(SourceIndex source) {
-  return pixels_.try_emplace(source, first_, first_.sources[source].banks).first->second;
+const PixelMap& LastingTables::pixels_of(SourceIndex source, uint32_t makeup) {
+  const Instrument& made = first_.under(makeup);
+  return pixels_.try_emplace({source, makeup}, made, made.sources[source].banks).first->second;
 }
 
 Instrument LastingTables::described(SourceIndex source, const Revision& revision) {
+  require_makeups(first_, revision.parts);
   Instrument instrument = revised(first_, revision.parts);
-  for (const uint32_t bank : first_.sources[source].banks) {
-    const auto fill = [&](TableSource& table, std::map<uint32_t, Bytes>& known, auto read) {
+  for (const uint32_t bank : instrument.sources[source].banks) {
+    const std::string& name = instrument.banks[bank].name;
+    const auto fill = [&](TableSource& table, std::map<std::string, Bytes>& known, auto read) {
       if (!table || table.values) return;
-      if (!known.contains(bank)) known[bank] = read(first_, bank);
-      table.values = known[bank];
+      if (!known.contains(name)) known[name] = read(first_.under(instrument.makeup), bank);
+      table.values = known[name];
     };
     fill(instrument.banks[bank].placement.positions, positions_, position_table);
     fill(instrument.banks[bank].calibration.table, difcs_, difc_table);

@@ -18,7 +18,7 @@ class LastingTables {
   explicit LastingTables(const Instrument& first) : first_(first) {}
 
   /// Of the source's banks.
-  const PixelMap& pixels_of(SourceIndex source);
+  const PixelMap& pixels_of(SourceIndex source, uint32_t makeup);
   /// The description in which the pixel files of the source's banks have been read.
   Instrument described(SourceIndex source, const Revision& revision);
   /// They last for as long as somebody holds them.
@@ -26,11 +26,11 @@ class LastingTables {
 
  private:
   const Instrument& first_;
-  std::map<SourceIndex, PixelMap> pixels_;
-  /// By bank, what the first description's files hold.
-  std::map<uint32_t, Bytes> positions_;
-  std::map<uint32_t, Bytes> difcs_;
-  std::map<uint32_t, Bytes> groups_;
+  std::map<std::pair<SourceIndex, uint32_t>, PixelMap> pixels_;
+  /// By the bank's name, what the first description's files hold.
+  std::map<std::string, Bytes> positions_;
+  std::map<std::string, Bytes> difcs_;
+  std::map<std::string, Bytes> groups_;
   std::vector<std::pair<Axis, Edges::weak_type>> edges_;
 };
 

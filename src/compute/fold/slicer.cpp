@@ -15,7 +15,8 @@ Slicer::Slicer(const SourceLayout& layout, const HistogramSpec& spec, bool senso
       takes_readings_(sensors_known && awaits_sensors(spec)),
       first_entry_(ledger_begin(instrument_, spec) +
                    static_cast<uint32_t>(&layout.source - instrument_.sources.data()) *
-                       kLedgerFields) {
+                       kLedgerFields),
+      sheet_size_(sheet_size(instrument_, spec)) {
   const std::vector<Axis> axes = spec.axes();
   uint32_t slices = 1;
   uint32_t other_bins = 1;
@@ -39,8 +40,9 @@ double Slicer::value_of(Quantity quantity, const PulseBlocks& pulse) const {
 
 void Slicer::add(double slice, uint32_t field, uint64_t amount) {
   if (std::isnan(slice) || amount == 0) return;
-  const auto entries = static_cast<uint32_t>(instrument_.sources.size()) * kLedgerFields;
-  ledger_[first_entry_ + static_cast<uint32_t>(slice) * entries + field] += amount;
+  const auto entries = instrument_.counted_sources() * kLedgerFields;
+  const uint32_t entry = first_entry_ + static_cast<uint32_t>(slice) * entries;
+  ledger_[field / kLedgerFields * sheet_size_ + entry + field % kLedgerFields] += amount;
 }
 
 void Slicer::take(const PulseBlocks& pulse) {
@@ -52,17 +54,29 @@ void Slicer::take(const PulseBlocks& pulse) {
     offset += step * bins_per_slice;
   }
   offset_ = std::isnan(slice_) ? std::nullopt : std::optional(static_cast<uint32_t>(offset));
-  const double own = slice_ + (passing_ ? passing_->step_of(pulse.recent.period(0)) : 0);
-  for (uint32_t field = 0; field < std::min<size_t>(pulse.exposure.size(), kLedgerFields); ++field)
-    add(own, field, pulse.exposure[field]);
+  const uint32_t period = pulse.recent.period_in_force(0);
+  const double own = slice_ + (passing_ ? passing_->step_of(period) : 0);
+  const size_t fields =
+      std::min(pulse.exposure.size(), passing_ ? SIZE_MAX : size_t{kPassingSheet} * kLedgerFields);
+  for (uint32_t field = 0; field < fields; ++field) {
+    // Unrest bears on every period, even if the pulse's own is off the axis.
+    const bool is_unrest = field >= kLedgerIds && field < kStepsSheet * kLedgerFields;
+    add(is_unrest ? slice_ : own, field, pulse.exposure[field]);
+  }
 }
 
-void Slicer::count(const Hits& hits, GridInput* input, const RecentPulses& recent) {
-  if (!is_monitor_) return;
-  if (!passing_) return add(slice_, kLedgerCounts, hits.slots.size());
+void Slicer::count(const Hits& hits, GridInput* input, const RecentPulses& recent, bool may_lack) {
+  if (!passing_) return add(slice_, kLedgerCounts, is_monitor_ ? hits.slots.size() : 0);
+  add(slice_, kLedgerEvents, hits.slots.size());
+  if (!is_monitor_ && !may_lack) return;
   passing_->find_periods(input->events, hits.lags, recent);
-  for (const double period : std::span(input->events.values).first(hits.slots.size()))
-    add(slice_ + passing_->step_of(period), kLedgerCounts, 1);
+  uint64_t lacking = 0;
+  for (size_t at = 0; at < hits.slots.size(); ++at) {
+    const double period = input->events.values[at];
+    lacking += std::isnan(period) && !std::isnan(hits.flight_ns(at)) ? 1 : 0;
+    if (is_monitor_) add(slice_ + passing_->step_of(period), kLedgerCounts, 1);
+  }
+  if (may_lack) add(slice_, kLedgerWithoutPeriod, lacking);
 }
 
 Bytes Slicer::finish(const Bytes& bins) const {

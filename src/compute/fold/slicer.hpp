@@ -22,8 +22,12 @@ class Slicer {
   void take(const PulseBlocks& pulse);
   /// What the axes that go by the stamp add to each event's bin. Nothing if the pulse is off one.
   std::optional<uint32_t> offset() const { return offset_; }
-  /// Notes a monitor's events.
-  void count(const Hits& hits, GridInput* input, const RecentPulses& recent);
+  /// Notes a monitor's events, and those of any source that have no period. Only where `may_lack`
+  /// is set are those looked for, and the columns must then serve a period axis.
+  void count(const Hits& hits, GridInput* input, const RecentPulses& recent, bool may_lack);
+  void count_overruns(uint64_t events, bool at_end) {
+    add(slice_, at_end ? kLedgerOverrunsAtEnds : kLedgerOverrunsElsewhere, events);
+  }
   /// Returns the histogram's encoded bins with the ledger after them.
   Bytes finish(const Bytes& bins) const;
 
@@ -35,7 +39,7 @@ class Slicer {
   };
 
   double value_of(Quantity quantity, const PulseBlocks& pulse) const;
-  /// Unless `slice` is NaN.
+  /// Unless `slice` is NaN. `field` counts on through the sheets.
   void add(double slice, uint32_t field, uint64_t amount);
 
   const Instrument& instrument_;
@@ -43,6 +47,7 @@ class Slicer {
   bool takes_readings_;
   /// Of the source's entry in slice 0.
   uint32_t first_entry_;
+  uint32_t sheet_size_;
   std::vector<StampAxis> axes_;
   /// A period axis under a band, on which each event has its own value.
   std::optional<AxisKernel> passing_;

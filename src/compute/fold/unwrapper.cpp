@@ -1,5 +1,8 @@
 #include "compute/fold/unwrapper.hpp"
 
+#include <algorithm>
+#include <cmath>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "compute/fold/unwrapper.cpp"
 #include <hwy/foreach_target.h>
@@ -18,7 +21,7 @@ PixelRange unwrap_all(const UnwrapRule& given, const int32_t* tofs_ns, size_t co
   const hn::CappedTag<double, kEventLanes> tag;
   const hn::Rebind<int32_t, decltype(tag)> whole;
   const hn::Rebind<float, decltype(tag)> single;
-  const auto none = hn::Set(tag, Unwrapped::kOutOfBand);
+  const auto none = hn::Set(tag, Unwrapped::kTooOld);
   const auto frame = hn::Set(tag, rule.frame_ns);
   auto least = none;
   auto most = hn::Zero(tag);
@@ -33,15 +36,26 @@ PixelRange unwrap_all(const UnwrapRule& given, const int32_t* tofs_ns, size_t co
     const auto flight = hn::Add(tof, hn::Mul(lag, hn::Set(tag, rule.period_ns)));
     const auto end = hn::Mul(hn::Set(tag, rule.end_slowness), path);
     const auto out = hn::Or(hn::Ge(flight, end), hn::Lt(hn::Add(flight, frame), end));
-    const auto result = hn::IfThenElse(out, none, hn::Min(lag, none));
+    const auto result = hn::Min(lag, none);
+    const auto known = hn::IfThenElse(out, hn::NaN(tag), flight);
     least = hn::Min(least, result);
     most = hn::Max(most, result);
-    hn::Store(flight, tag, &events.flights_ns[at]);
-    hn::Store(hn::DemoteTo(single, flight), single, &events.rounded_ns[at]);
+    hn::Store(known, tag, &events.flights_ns[at]);
+    hn::Store(hn::DemoteTo(single, known), single, &events.rounded_ns[at]);
     hn::Store(hn::DemoteTo(whole, result), whole, &events.lags[at]);
   }
   return {static_cast<uint32_t>(hn::GetLane(hn::MinOfLanes(tag, least))),
           static_cast<uint32_t>(hn::GetLane(hn::MaxOfLanes(tag, most)))};
+}
+
+size_t count_later(const int32_t* tofs_ns, size_t count, int32_t limit_ns) {
+  const hn::CappedTag<int32_t, kEventLanes> tag;
+  size_t later = 0;
+  for (size_t at = 0; at < count; at += hn::Lanes(tag)) {
+    const auto is_later = hn::Gt(hn::Load(tag, tofs_ns + at), hn::Set(tag, limit_ns));
+    later += hn::CountTrue(tag, hn::And(is_later, hn::FirstN(tag, count - at)));
+  }
+  return later;
 }
 
 }  // namespace
@@ -53,33 +67,67 @@ namespace halvard {
 namespace {
 
 HWY_EXPORT(unwrap_all);
+HWY_EXPORT(count_later);
+
+/// The part of a period by which a pulse may be off its time.
+constexpr double kPulseJitter = 1e-3;
 
 }  // namespace
 
-Hits Unwrapper::unwrap(Hits hits, Pulse stamp, const RecentPulses& recent, Tallies& tallies) {
+LongTimes Unwrapper::note_overruns(const Hits& hits, const PulseBlocks& pulse,
+                                   Overruns& overruns) const {
+  if (pulse.spacing == 0) return {};
+  const UnwrapRule rule(band_, layout_.instrument.pulse_hz, pulse.pulse);
+  const auto later_than = [&](double periods) -> uint64_t {
+    const double limit_ns = std::fmin((periods + kPulseJitter) * rule.period_ns, INT32_MAX);
+    return HWY_DYNAMIC_DISPATCH(count_later)(hits.tofs_ns, hits.slots.size(),
+                                             static_cast<int32_t>(limit_ns));
+  };
+  overruns.early += hits.slots.size() - later_than(-2 * kPulseJitter);
+  const uint64_t long_times = later_than(1);
+  const uint64_t all = long_times > 0 ? later_than(pulse.spacing) : 0;
+  if (all > 0 && pulse.at_end) overruns.latest = std::max(overruns.latest, pulse.pulse);
+  uint64_t left = all;
+  for (uint32_t due = 0; left > 0; ++due) {
+    const uint64_t later = due < RecentPulses::kLags ? later_than((due + 2.0) * pulse.spacing) : 0;
+    overruns.add(pulse.at_end, due, left - later);
+    left = later;
+  }
+  overruns.not_latest_used =
+      overruns.not_latest_used || rule.least_lag > 0 || (all > 0 && later_than(rule.stride) > 0);
+  return {long_times, all};
+}
+
+Hits Unwrapper::unwrap(Hits hits, const PulseBlocks& pulse, Tallies& tallies) {
+  const RecentPulses& recent = pulse.recent;
   const double* const paths_m = paths_m_.of(
       layout_, hits, [this](uint32_t slot) { return layout_.pixel_at(slot).flight_path_m; });
   double* path_m = events_.paths_m.data();
 #pragma GCC unroll 8
   for (const uint32_t slot : hits.slots) *path_m++ = paths_m[slot];
-  const UnwrapRule rule(band_, layout_.instrument.pulse_hz, stamp);
+  const UnwrapRule rule(band_, layout_.instrument.pulse_hz, pulse.pulse);
   const auto [least, most] =
       HWY_DYNAMIC_DISPATCH(unwrap_all)(rule, hits.tofs_ns, hits.slots.size(), events_);
   hits.tofs_ns = nullptr;
   hits.flights_ns = events_.flights_ns.data();
   hits.rounded_ns = events_.rounded_ns.data();
   hits.lags = events_.lags.data();
+  if (bool& not_own = tallies.overruns.not_own; !not_own && most > 0 && pulse.spacing > 0)
+    not_own = std::ranges::any_of(std::span(hits.lags, hits.slots.size()), std::identity());
   const uint64_t bad = recent.vetoed | ~recent.declared;
-  if (most == Unwrapped::kOutOfBand ||
+  if (most == Unwrapped::kTooOld ||
       ((bad >> least) << (RecentPulses::kLags - 1 - (most - least))) != 0)
     sift(hits, recent, tallies);
+  if (band_.end) {
+    tallies.out_of_band += std::ranges::count_if(std::span(hits.rounded_ns, hits.slots.size()),
+                                                 [](float ns) { return std::isnan(ns); });
+  }
   return hits;
 }
 
 void Unwrapper::sift(Hits& hits, const RecentPulses& recent, Tallies& tallies) {
   const uint64_t good = recent.declared & ~recent.vetoed;
   size_t kept = 0;
-  size_t in_band = 0;
   size_t vetoed = 0;
   // Without branches, since good and bad events are mixed.
   for (size_t at = 0; at < hits.slots.size(); ++at) {
@@ -88,14 +136,12 @@ void Unwrapper::sift(Hits& hits, const RecentPulses& recent, Tallies& tallies) {
     events_.flights_ns[kept] = events_.flights_ns[at];
     events_.rounded_ns[kept] = events_.rounded_ns[at];
     events_.lags[kept] = events_.lags[at];
-    const uint64_t counts = lag < Unwrapped::kOutOfBand ? 1 : 0;
-    in_band += counts;
-    kept += counts & (good >> (lag % RecentPulses::kLags));
-    vetoed += counts & (recent.vetoed >> (lag % RecentPulses::kLags));
+    const uint64_t is_recent = lag < Unwrapped::kTooOld ? 1 : 0;
+    kept += is_recent & (good >> (lag % RecentPulses::kLags));
+    vetoed += is_recent & (recent.vetoed >> (lag % RecentPulses::kLags));
   }
-  tallies.out_of_band += hits.slots.size() - in_band;
   tallies.vetoed += vetoed;
-  tallies.undeclared += in_band - vetoed - kept;
+  tallies.undeclared += hits.slots.size() - vetoed - kept;
   if (kept == hits.slots.size()) return;
   for (size_t at = kept; at % kEventLanes != 0; ++at) events_.slots[at] = hits.reach.first;
   hits.slots = std::span(events_.slots).first(kept);

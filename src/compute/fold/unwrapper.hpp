@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "compute/fold/folder.hpp"
 #include "compute/fold/locator.hpp"
 #include "compute/fold/source_layout.hpp"
 #include "model/instrument/band.hpp"
@@ -17,6 +18,12 @@ struct UnwrappedEvents {
   alignas(64) std::array<uint32_t, events::kBlockEvents> slots{};
 };
 
+/// How many of a block's times are over a period, and how many of those overran.
+struct LongTimes {
+  uint64_t all = 0;
+  uint64_t overruns = 0;
+};
+
 /// Finds the pulse that made each of one source's events, and its whole flight.
 class Unwrapper {
  public:
@@ -24,9 +31,11 @@ class Unwrapper {
   Unwrapper(const SourceLayout& layout, const Band& band)
       : layout_(layout), band_(band), paths_m_(layout.slots) {}
 
-  /// Leaves out the events that are out of band, or whose own pulse is vetoed or undeclared, and
-  /// adds them to `tallies`. The result lasts until the next call.
-  Hits unwrap(Hits hits, Pulse stamp, const RecentPulses& recent, Tallies& tallies);
+  /// Leaves out the events whose own pulse is vetoed or undeclared, and adds them to `tallies`.
+  /// Those that are out of band stay, with a flight of NaN. The result lasts until the next call.
+  Hits unwrap(Hits hits, const PulseBlocks& pulse, Tallies& tallies);
+  /// Of hits that are not unwrapped yet.
+  LongTimes note_overruns(const Hits& hits, const PulseBlocks& pulse, Overruns& overruns) const;
 
  private:
   void sift(Hits& hits, const RecentPulses& recent, Tallies& tallies);

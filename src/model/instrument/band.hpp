@@ -13,6 +13,9 @@
 
 namespace halvard {
 
+/// Under a band, no pixel that a table places is further than this from the sample.
+inline constexpr double kFurthestTabledM = 40;
+
 /// The band by which a source's times are unwrapped, or null.
 inline const Band* band_of(const Instrument& instrument, const SourceSpec& source) {
   return instrument.band && !source.whole_times ? &*instrument.band : nullptr;
@@ -27,14 +30,15 @@ inline double slowness_of(double wavelength) {
 }
 
 struct Unwrapped {
-  static constexpr uint32_t kOutOfBand = RecentPulses::kLags;
+  static constexpr uint32_t kTooOld = RecentPulses::kLags;
 
-  /// How many IDs before its stamp the pulse that made it is, or `kOutOfBand`.
+  /// How many IDs before its stamp the pulse that made it is, or `kTooOld`.
   uint32_t lag = 0;
+  /// NaN if it is out of band.
   double flight_ns = 0;
 };
 
-/// The rule of docs/instrument.md, for the events that are stamped with one pulse.
+/// The rule of docs/reference/instrument.md, for the events that are stamped with one pulse.
 struct UnwrapRule {
   UnwrapRule(const Band& band, double pulse_hz, Pulse stamp)
       : period_ns(1e9 / pulse_hz),
@@ -49,9 +53,9 @@ struct UnwrapRule {
     const double lag = least_lag + stride * std::max(std::ceil(early_ns / frame_ns), 0.0);
     const double flight_ns = tof_ns + lag * period_ns;
     const double end_ns = end_slowness * flight_path_m;
-    const bool out =
-        !(lag < RecentPulses::kLags) || flight_ns >= end_ns || flight_ns + frame_ns < end_ns;
-    return {out ? Unwrapped::kOutOfBand : static_cast<uint32_t>(lag), flight_ns};
+    const bool out = flight_ns >= end_ns || flight_ns + frame_ns < end_ns;
+    return {lag < RecentPulses::kLags ? static_cast<uint32_t>(lag) : Unwrapped::kTooOld,
+            out ? NAN : flight_ns};
   }
 
   double period_ns;

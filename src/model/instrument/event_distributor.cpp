@@ -45,19 +45,28 @@ std::optional<SourceIndex> EventDistributor::source_of(uint32_t id) const {
   return sources_[stretch_of(id)];
 }
 
+std::optional<SourceIndex> EventDistributor::only_source(std::span<const uint32_t> ids,
+                                                         SourceIndex fallback) const {
+  // Stretches of a constant length are compiled to vector code.
+  constexpr size_t kAtOnce = 64;
+  if (ids.empty()) return fallback;
+  const size_t stretch = stretch_of(ids.front());
+  const uint32_t first = starts_[stretch];
+  const uint32_t span = (stretch + 1 < starts_.size() ? starts_[stretch + 1] : 0) - 1 - first;
+  for (; ids.size() >= kAtOnce; ids = ids.subspan(kAtOnce)) {
+    uint32_t outside = 0;
+    for (size_t at = 0; at < kAtOnce; ++at) outside |= ids[at] - first > span ? 1 : 0;
+    if (outside != 0) return std::nullopt;
+  }
+  if (std::ranges::any_of(ids, [&](uint32_t id) { return id - first > span; })) return std::nullopt;
+  return sources_[stretch].value_or(fallback);
+}
+
 void EventDistributor::deal(std::span<const uint32_t> ids, std::span<const int32_t> tofs_ns,
                             SourceIndex fallback, std::vector<EventList>& by_source) const {
   if (ids.empty()) return;
-  uint32_t low = ids.front();
-  uint32_t high = low;
-  for (const uint32_t id : ids) {
-    low = std::min(low, id);
-    high = std::max(high, id);
-  }
-  if (const size_t stretch = stretch_of(low); stretch == stretch_of(high)) {
-    by_source[sources_[stretch].value_or(fallback)].append(ids, tofs_ns);
-    return;
-  }
+  if (const auto source = only_source(ids, fallback))
+    return by_source[*source].append(ids, tofs_ns);
   for (size_t event = 0; event < ids.size(); ++event) {
     EventList& dealt = by_source[source_of(ids[event]).value_or(fallback)];
     dealt.ids.push_back(ids[event]);

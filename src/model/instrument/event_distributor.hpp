@@ -28,6 +28,8 @@ class EventDistributor {
   SourceIndex first_source() const { return first_source_; }
   /// Nothing if no bank has the id.
   std::optional<SourceIndex> source_of(uint32_t id) const;
+  /// The source that `deal` gives them all to, if they lie in one stretch of its ids.
+  std::optional<SourceIndex> only_source(std::span<const uint32_t> ids, SourceIndex fallback) const;
   /// Appends each event to its source's. Those that no bank has go to `fallback`, which will count
   /// them as unknown.
   void deal(std::span<const uint32_t> ids, std::span<const int32_t> tofs_ns, SourceIndex fallback,

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "model/instrument/load.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/revision.hpp"
 
@@ -57,8 +58,9 @@ Parts changed_parts(const Parts& before, const Parts& now) {
 }
 
 void read_tables(const toml::table& description, Parts& parts) {
-  const Instrument instrument = load_instrument(description);
+  const Instrument instrument = load_instrument(description).under(0);
   for (auto& [whole_name, part] : parts) {
+    if (is_makeup_part(whole_name)) continue;
     const PartName name(whole_name);
     if (!toml::parse(part.keys).contains(name.kind->file_key)) continue;
     part.table = name.kind->read_file(instrument, bank_named(instrument, name.name));

@@ -35,10 +35,10 @@ class BankGeometry {
   PixelGeometry at(uint32_t position) const;
   /// Whether its calibration has DIFA and TZERO.
   bool has_three_terms() const { return file_difc_.size() > bank_->pixels() * sizeof(double); }
-
- private:
+  /// Where a pixel is while the bank's motors are at 0.
   Position position_of(uint32_t position) const;
 
+ private:
   const Bank* bank_;
   double moderator_distance_m_;
   /// An arc's first row.

@@ -55,7 +55,8 @@ double root_of(double ratio, uint32_t bins) {
 
 }  // namespace
 
-HistogramShape shape_of(const Instrument& instrument, const HistogramSpec& spec) {
+HistogramShape shape_of(const Instrument& newest, const HistogramSpec& spec) {
+  const Instrument& instrument = newest.under(spec.makeup);
   if (!spec.axis) return {1, pixel_count(instrument)};
   HistogramShape shape{
       std::max(1U, spec.groups_per_bank * static_cast<uint32_t>(instrument.banks.size())),

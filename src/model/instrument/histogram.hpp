@@ -20,7 +20,8 @@ struct HistogramShape {
   uint32_t size() const { return rows() * bins; }
 };
 
-HistogramShape shape_of(const Instrument& instrument, const HistogramSpec& spec);
+/// It goes by the histogram's own makeup.
+HistogramShape shape_of(const Instrument& newest, const HistogramSpec& spec);
 /// Over all the histograms.
 uint64_t bins_in(const Instrument& instrument, const Settings& settings);
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -94,6 +95,8 @@ struct Bank {
 /// The wavelengths that the choppers let through. They tell which pulse made a neutron whose time
 /// counts from the latest one. See `band.hpp`.
 struct Band {
+  static constexpr uint32_t kMaxStride = 16;
+
   /// In angstrom.
   double start = 0;
   std::optional<double> end;
@@ -133,7 +136,10 @@ struct SourceSpec {
   bool shares_timing_clock = false;
   /// For sensors: windows go on without them after this long a silence. With 0 they never do.
   Duration silence_limit{};
+  /// It has been retired, or comes only with a later makeup. It keeps its number and its stream.
+  bool absent = false;
 
+  bool is_monitor() const { return kind == SourceKind::kMonitor && !absent; }
   bool has_events() const { return kind == SourceKind::kDetector || kind == SourceKind::kMonitor; }
 };
 
@@ -152,6 +158,27 @@ struct ProcessCounts {
 /// The timing system is always the first source.
 inline constexpr SourceIndex kTimingSource = 0;
 inline constexpr const char* kTimingName = "timing";
+
+struct Makeups;
+
+/// Those of an instrument that has had several. See `makeup.hpp`. Each of them has such a handle
+/// too, so only a copy keeps them alive.
+class MakeupsHandle {
+ public:
+  MakeupsHandle() = default;
+  explicit MakeupsHandle(const Makeups& all) : all_(&all) {}
+  MakeupsHandle(const MakeupsHandle& other);
+  MakeupsHandle& operator=(const MakeupsHandle& other);
+  MakeupsHandle(MakeupsHandle&&) noexcept = default;
+  MakeupsHandle& operator=(MakeupsHandle&&) noexcept = default;
+  ~MakeupsHandle() = default;
+
+  const Makeups* get() const { return all_; }
+
+ private:
+  const Makeups* all_ = nullptr;
+  std::shared_ptr<const Makeups> owner_;
+};
 
 /// A checked description. It is cheap to load: per-pixel tables are made on demand, by bank.
 struct Instrument {
@@ -179,7 +206,8 @@ struct Instrument {
   std::map<std::string, double> motor_positions;
   std::vector<Bank> banks;
   BanksById banks_by_id{banks};
-  /// The timing system, then the detectors, the monitors and the sensor sources.
+  /// The timing system, then the detectors, the monitors and the sensor sources. Those that were
+  /// added follow, in the order of their coming.
   std::vector<SourceSpec> sources;
   /// The settings that it starts with.
   Settings settings;
@@ -189,7 +217,16 @@ struct Instrument {
   bool snapshots = true;
   /// Where each run's file is written, or empty. See `export_pattern.hpp`.
   std::string export_pattern;
+  /// The number of the makeup whose banks and sources these are. A process has the newest.
+  uint32_t makeup = 0;
+  /// How many of the last sources came with later ones.
+  uint32_t later_sources = 0;
+  MakeupsHandle makeups;
 
+  /// With the banks and sources of that makeup. Throws `UnknownMakeup`.
+  const Instrument& under(uint32_t number) const;
+  /// Those that have a place in a ledger.
+  uint32_t counted_sources() const { return static_cast<uint32_t>(sources.size()) - later_sources; }
   Duration window_period() const {
     return Duration(static_cast<int64_t>(1e9 * window_pulses / pulse_hz));
   }

@@ -17,8 +17,16 @@ std::optional<std::string> check_source_name(const Instrument& instrument, std::
   if (instrument.find_source(name)) return std::nullopt;
   if (auto cause = check_name(name)) return "that is not a source's name: " + *cause;
   std::vector<std::string_view> names;
-  for (const SourceSpec& source : instrument.sources) names.emplace_back(source.name);
+  for (const SourceSpec& source : instrument.sources) {
+    if (!source.absent) names.emplace_back(source.name);
+  }
   return fmt::format("{} has no source '{}'; {}", instrument.name, name, suggest(name, names));
+}
+
+std::optional<std::string> check_may_join(const Instrument& instrument, std::string_view name) {
+  if (auto cause = check_source_name(instrument, name)) return cause;
+  if (!instrument.sources[*instrument.find_source(name)].absent) return std::nullopt;
+  return fmt::format("the source '{}' of {} has been retired", name, instrument.name);
 }
 
 }  // namespace halvard

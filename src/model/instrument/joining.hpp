@@ -18,4 +18,8 @@ std::vector<Address> ingest_addresses(const Instrument& instrument);
 [[nodiscard]] std::optional<std::string> check_source_name(const Instrument& instrument,
                                                            std::string_view name);
 
+/// The same, or that it has been retired.
+[[nodiscard]] std::optional<std::string> check_may_join(const Instrument& instrument,
+                                                        std::string_view name);
+
 }  // namespace halvard

@@ -119,7 +119,7 @@ TableRules rules_of(const fs::path& table) {
 std::vector<std::string> keep_pixel_tables(
     toml::table& description, const fs::path& folder,
     const std::function<bool(const toml::table&)>& has_data) {
-  const Instrument instrument = load_instrument(description);
+  const Instrument instrument = load_instrument(description).under(0);
   const std::vector<TableUse> uses = examine_all(description, instrument);
   const auto refused = std::ranges::find_if(uses, [](const auto& use) { return !!use.refusal; });
   const std::optional<std::string> refusal =

@@ -9,6 +9,7 @@
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/load_banks.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/motors.hpp"
 #include "model/instrument/names.hpp"
 #include "model/instrument/parts.hpp"
@@ -50,25 +51,40 @@ void load_monitors(const StrictTable& description, Instrument& instrument) {
   }
 }
 
-std::vector<std::string_view> sources_of_sensors(const Instrument& instrument) {
+/// In a host's copy, the keys that go by source are those of the newest file. They may name
+/// sources that are not the first description's, or not in force yet.
+std::vector<std::string_view> other_names(const toml::table& description, std::string_view key) {
   std::vector<std::string_view> names;
+  if (!description.contains(kMakeupsKey)) return names;
+  if (const toml::table* table = description[key].as_table()) {
+    for (const auto& [name, value] : *table) names.push_back(name.str());
+  } else if (const toml::array* list = description[key].as_array()) {
+    for (const toml::node& name : *list) names.push_back(name.value_or(std::string_view()));
+  }
+  return names;
+}
+
+std::vector<std::string_view> sources_of_sensors(const Instrument& instrument,
+                                                 std::vector<std::string_view> names) {
   for (const SourceSpec& source : instrument.sources) {
     if (source.kind == SourceKind::kSensors) names.emplace_back(source.name);
   }
   return names;
 }
 
-void load_silence_limits(const StrictTable& description, bool is_by_source,
+void load_silence_limits(const StrictTable& description, const toml::table& whole,
                          Instrument& instrument) {
   constexpr std::string_view kKey = "silence_limit_s";
+  const bool is_by_source = whole[kKey].is_table();
   const auto limit_in = [](const StrictTable& table, std::string_view key) {
     return Duration(std::llround(table.number(key, 1, 1e6) * 1e9));
   };
   for (SourceSpec& source : instrument.sources) {
-    if (source.kind != SourceKind::kSensors || !description.has(kKey)) continue;
+    if (source.kind != SourceKind::kSensors || source.absent || !description.has(kKey)) continue;
     if (!is_by_source) {
       source.silence_limit = limit_in(description, kKey);
-    } else if (const StrictTable limits(description.table(kKey), sources_of_sensors(instrument));
+    } else if (const StrictTable limits(description.table(kKey),
+                                        sources_of_sensors(instrument, other_names(whole, kKey)));
                limits.has(source.name)) {
       source.silence_limit = limit_in(limits, source.name);
     }
@@ -84,15 +100,26 @@ void load_export(const StrictTable& description, Instrument& instrument) {
     description.fail("export", *cause);
 }
 
-void load_shared_clocks(const StrictTable& description, Instrument& instrument) {
+void load_shared_clocks(const StrictTable& description, const toml::table& whole,
+                        Instrument& instrument) {
   constexpr std::string_view kKey = "shares_timing_clock";
-  const std::vector<std::string_view> names = sources_of_sensors(instrument);
+  const std::vector<std::string_view> names =
+      sources_of_sensors(instrument, other_names(whole, kKey));
   for (const std::string& name : description.texts(kKey)) {
     if (std::ranges::count(names, name) == 0) {
       description.fail(
           kKey, fmt::format("'{}' is not a source of sensors; {}", name, suggest(name, names)));
     }
-    instrument.sources[*instrument.find_source(name)].shares_timing_clock = true;
+    if (const auto source = instrument.find_source(name))
+      instrument.sources[*source].shares_timing_clock = true;
+  }
+}
+
+void check_retired_sources(const StrictTable& description, const Instrument& instrument) {
+  for (const std::string& name : description.texts(kRetiredSourcesKey)) {
+    if (!instrument.find_source(name)) continue;
+    description.fail(kRetiredSourcesKey,
+                     fmt::format("to retire '{}', take its sensors or its table out too", name));
   }
 }
 
@@ -142,8 +169,8 @@ void spread_workers(const std::vector<SourceSpec*>& sources, uint32_t workers,
   for (SourceSpec* source : sources) source->shares = std::max(source->shares, 1U);
 }
 
-void load_shares(const StrictTable& description, Instrument& instrument) {
-  std::vector<std::string_view> names;
+void load_shares(const StrictTable& description, const toml::table& whole, Instrument& instrument) {
+  std::vector<std::string_view> names = other_names(whole, "shares");
   for (const SourceSpec& source : instrument.sources) {
     if (source.has_events()) names.push_back(source.name);
   }
@@ -272,7 +299,9 @@ Instrument load_instrument(const toml::table& table) {
                                                            "keep_frames_hours",
                                                            "keep_free_percent",
                                                            "quota_gb",
-                                                           "number"}));
+                                                           "number",
+                                                           kRetiredSourcesKey,
+                                                           kMakeupsKey}));
   Instrument instrument;
   instrument.name = description.name("name");
   load_timing(description, instrument);
@@ -288,12 +317,15 @@ Instrument load_instrument(const toml::table& table) {
   load_sensors(description, instrument);
   if (const auto cause = check_motors(instrument)) description.fail("sensor", *cause);
   apply_motors(instrument);
-  load_shared_clocks(description, instrument);
-  load_silence_limits(description, table["silence_limit_s"].is_table(), instrument);
+  check_retired_sources(description, instrument);
   instrument.processes = load_processes(description);
   load_export(description, instrument);
-  load_shares(description, instrument);
+  load_shares(description, table, instrument);
   instrument.settings = load_settings(description, instrument);
+  instrument =
+      with_makeups(instrument, description.texts(kMakeupsKey), description.table("shares"));
+  load_shared_clocks(description, table, instrument);
+  load_silence_limits(description, table, instrument);
   return instrument;
 }
 

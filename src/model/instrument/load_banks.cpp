@@ -77,26 +77,6 @@ void forbid_with(const StrictTable& table, std::string_view key,
   }
 }
 
-Bank load_bank(const StrictTable& table, const Instrument& instrument) {
-  Bank bank{table.name("name"), table.count("width", 1, kMaxPixels),
-            table.count("height", 1, kMaxPixels)};
-  if (std::ranges::count(instrument.banks, bank.name, &Bank::name) > 0) {
-    table.fail("name", fmt::format("two banks are named '{}'", bank.name));
-  }
-  const uint64_t pixels = uint64_t{bank.width} * bank.height + pixel_count(instrument);
-  if (pixels > kMaxPixels) {
-    table.fail("width",
-               fmt::format("with this bank the instrument has {} pixels, and the limit is {}",
-                           pixels, kMaxPixels));
-  }
-  bank.id_order = load_id_order(table);
-  bank.ids = BankIds(load_ids(table, bank));
-  bank.placement = load_placement(table);
-  bank.calibration = load_calibration(table);
-  bank.groups = load_groups(table);
-  return bank;
-}
-
 void check_ids_are_distinct(const Instrument& instrument,
                             const std::vector<const toml::table*>& tables) {
   const PixelMap pixels(instrument);
@@ -168,6 +148,33 @@ std::vector<PixelRange> load_ranges(const StrictTable& table, std::string_view k
   return ranges;
 }
 
+const std::vector<std::string_view>& lasting_bank_keys() {
+  static const std::vector<std::string_view> kKeys{"name",   "source",   "width",
+                                                   "height", "first_id", "row_stride",
+                                                   "ids",    "id_order", "alternating"};
+  return kKeys;
+}
+
+Bank load_bank(const StrictTable& table, const Instrument& instrument) {
+  Bank bank{table.name("name"), table.count("width", 1, kMaxPixels),
+            table.count("height", 1, kMaxPixels)};
+  if (std::ranges::count(instrument.banks, bank.name, &Bank::name) > 0) {
+    table.fail("name", fmt::format("two banks are named '{}'", bank.name));
+  }
+  const uint64_t pixels = uint64_t{bank.width} * bank.height + pixel_count(instrument);
+  if (pixels > kMaxPixels) {
+    table.fail("width",
+               fmt::format("with this bank the instrument has {} pixels, and the limit is {}",
+                           pixels, kMaxPixels));
+  }
+  bank.id_order = load_id_order(table);
+  bank.ids = BankIds(load_ids(table, bank));
+  bank.placement = load_placement(table);
+  bank.calibration = load_calibration(table);
+  bank.groups = load_groups(table);
+  return bank;
+}
+
 SourceSpec& add_source(Instrument& instrument, const StrictTable& table, std::string_view key,
                        std::string name, SourceKind kind) {
   if (name == "frames" || name == "timing") {
@@ -188,9 +195,7 @@ void load_banks(const StrictTable& description, Instrument& instrument) {
         "bank", fmt::format("an instrument needs 1 to {} [[instrument.bank]] tables", kMaxBanks));
   }
   for (const toml::table* entry : tables) {
-    const StrictTable table(
-        *entry, with_part_keys("bank", {"name", "source", "width", "height", "first_id",
-                                        "row_stride", "ids", "id_order", "alternating"}));
+    const StrictTable table(*entry, with_part_keys("bank", lasting_bank_keys()));
     Bank bank = load_bank(table, instrument);
     const std::string name = table.name("source", bank.name);
     const SourceIndex known = instrument.find_source(name).value_or(kTimingSource);

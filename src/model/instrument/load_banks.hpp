@@ -22,6 +22,11 @@ TableSource load_groups(const StrictTable& table);
 /// A list whose items are single ids or [first, last] pairs.
 std::vector<PixelRange> load_ranges(const StrictTable& table, std::string_view key);
 
+/// Those of a bank's keys that never change.
+const std::vector<std::string_view>& lasting_bank_keys();
+/// `instrument` has the banks before it.
+Bank load_bank(const StrictTable& table, const Instrument& instrument);
+
 /// Adds the `[[instrument.bank]]` tables' banks, and their sources.
 void load_banks(const StrictTable& description, Instrument& instrument);
 

@@ -170,6 +170,8 @@ void apply_motors(Instrument& instrument) {
       const bool known =
           recorded != instrument.motor_positions.end() && can_follow(motor, recorded->second);
       motor.position = known ? recorded->second : NAN;
+      motor.unwraps =
+          instrument.band && (motor.drives == Drives::kBandStart || motor.drives == Drives::kShift);
       if (known) drive(instrument, motor, motor.value_at(motor.position));
     }
   }

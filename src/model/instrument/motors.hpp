@@ -32,7 +32,7 @@ std::vector<NamedMotor> motors_in(const Instrument& instrument);
 /// The names of those that the histogram's bins depend on, in order.
 std::vector<std::string> motors_of(const Instrument& instrument, const HistogramSpec& spec);
 /// The same for a reduction. It has no need to spare an image the wait for the motors that decide
-/// which events are in the band.
+/// which pulse made an event.
 std::vector<std::string> motors_of_reduction(const Instrument& instrument, HistogramSpec spec);
 bool moves(const Motor& motor, const Bank& bank);
 /// Whether any geometry goes with this reading.

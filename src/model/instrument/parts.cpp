@@ -18,7 +18,6 @@ namespace {
 /// In angstrom.
 constexpr double kMaxWavelength = 1000;
 constexpr double kMaxCellEdge = 1e6;
-constexpr uint32_t kMaxStride = 16;
 
 void apply_own_keys(Instrument& instrument, const PartInput& part) {
   instrument.moderator_distance_m = load_distance(part.keys, "moderator_distance");
@@ -61,7 +60,7 @@ void apply_band(Instrument& instrument, const PartInput& part) {
   if (keys.has("wavelength_end")) band.end = keys.number("wavelength_end", 0, kMaxWavelength);
   if (band.end && *band.end <= band.start)
     keys.fail("wavelength_end", "'wavelength_end' must be above 'wavelength_start'");
-  band.stride = keys.count("pulse_stride", 1, kMaxStride, 1);
+  band.stride = keys.count("pulse_stride", 1, Band::kMaxStride, 1);
   if (band.stride > 1 && !keys.has("pulse_phase")) {
     keys.fail("pulse_stride",
               "'pulse_stride' needs 'pulse_phase': the remainder that it leaves of the IDs of the "
@@ -265,17 +264,18 @@ uint32_t bank_named(const Instrument& instrument, std::string_view name) {
     if (bank.name == name) return static_cast<uint32_t>(names.size());
     names.emplace_back(bank.name);
   }
-  throw Error("there is no bank '{:.64}', and none can be added; {}", name, suggest(name, names));
+  throw Error("there is no bank '{:.64}', and only the facility file adds one; {}", name,
+              suggest(name, names));
 }
 
 SourceSpec& source_named(Instrument& instrument, SourceKind kind, std::string_view name) {
   std::vector<std::string_view> names;
   for (SourceSpec& source : instrument.sources) {
-    if (source.kind != kind) continue;
+    if (source.kind != kind || source.absent) continue;
     if (source.name == name) return source;
     names.emplace_back(source.name);
   }
-  throw Error("there is no {} '{:.64}', and none can be added; {}",
+  throw Error("there is no {} '{:.64}', and only the facility file adds one; {}",
               kind == SourceKind::kMonitor ? "monitor" : "source of sensors", name,
               suggest(name, names));
 }

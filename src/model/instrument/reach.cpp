@@ -143,6 +143,20 @@ std::optional<std::string> check_time_origin(const Instrument& instrument) {
 std::optional<std::string> check_lags(const Instrument& instrument) {
   if (!instrument.band) return std::nullopt;
   const Band& band = *instrument.band;
+  for (uint32_t number = 0; number < instrument.banks.size(); ++number) {
+    const Bank& bank = instrument.banks[number];
+    if (!bank.placement.positions) continue;
+    const BankGeometry geometry(instrument, number);
+    for (uint32_t pixel = 0; pixel < bank.pixels(); ++pixel) {
+      const auto [x, y, z] = geometry.position_of(pixel);
+      if (const double far_m = std::sqrt(x * x + y * y + z * z); far_m > kFurthestTabledM) {
+        return fmt::format(
+            "{}: the 'position_file' of bank '{}' has a pixel {:g} m from the sample, and with a "
+            "'wavelength_start' the limit is {:g} m",
+            instrument.name, bank.name, far_m, kFurthestTabledM);
+      }
+    }
+  }
   double pulses = 0;
   const auto is_too_far = [&](const PixelGeometry& pixel) {
     pulses = std::ceil(slowness_of(band.start) * pixel.flight_path_m * instrument.pulse_hz / 1e9) +

@@ -25,7 +25,8 @@ inline constexpr double kLeastPlainBand = 2;
 /// The same for the histograms that the instrument starts with.
 [[nodiscard]] std::optional<std::string> check_time_origin(const Instrument& instrument);
 
-/// The pulses that make the band's neutrons must be among those that a window remembers.
+/// The pulses that make the band's neutrons must be among those that a window remembers,
+/// and that its `FlightPlan` follows.
 [[nodiscard]] std::optional<std::string> check_lags(const Instrument& instrument);
 
 /// All of them.

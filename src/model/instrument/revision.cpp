@@ -8,6 +8,8 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "model/instrument/load_banks.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/motors.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/validate.hpp"
@@ -18,6 +20,7 @@ namespace {
 constexpr size_t kMaxSuperseded = 4096;
 
 void apply_part(Instrument& instrument, const std::string& whole_name, const Part& part) {
+  if (is_makeup_part(whole_name) || is_of_absent(instrument, whole_name)) return;
   const PartName name(whole_name);
   toml::table parsed;
   try {
@@ -37,6 +40,7 @@ void apply_part(Instrument& instrument, const std::string& whole_name, const Par
 
 void check_table(const Instrument& instrument, const std::string& whole_name,
                  const PixelTable& table) {
+  if (is_of_absent(instrument, whole_name)) return;
   const PartName name(whole_name);
   const Bank& bank = instrument.banks[bank_named(instrument, name.name)];
   size_t columns = name.kind->columns + name.kind->more_columns;
@@ -56,6 +60,15 @@ void check_table(const Instrument& instrument, const std::string& whole_name,
   }
 }
 
+Instrument with_makeup_asked(const Instrument& first, const Parts& parts) {
+  const auto asked = parts.find(kMakeupPart);
+  MakeupTexts texts = makeups_known(first);
+  if (asked == parts.end() || asked->second.keys == (texts.empty() ? "" : texts.back()))
+    return first;
+  texts.push_back(asked->second.keys);
+  return with_makeups(first, std::move(texts));
+}
+
 std::string content_of(const std::string& name, const Part& part) {
   if (!part.table) return part.keys;
   toml::table keys = toml::parse(part.keys);
@@ -73,7 +86,41 @@ void supersede(Revision& revision, const std::string& name) {
 
 }  // namespace
 
+bool has_subject(const Instrument& instrument, const std::string& whole_name, const Part& part) {
+  const PartName name(whole_name);
+  const auto has_source = [&](std::string_view wanted) {
+    const std::optional<SourceIndex> source = instrument.find_source(wanted);
+    return source && !instrument.sources[*source].absent;
+  };
+  if (name.kind->list == "bank")
+    return std::ranges::count(instrument.banks, name.name, &Bank::name) > 0;
+  if (name.kind->list == "monitor") return has_source(name.name);
+  return name.kind->name != "sensor" || part.keys.empty() ||
+         has_source(toml::parse(part.keys)["source"].value_or(std::string(kDefaultSensorSource)));
+}
+
+bool is_of_absent(const Instrument& instrument, const std::string& part) {
+  const Makeups* makeups = instrument.makeups.get();
+  if (makeups == nullptr || is_makeup_part(part)) return false;
+  const PartName name(part);
+  if (name.kind->list == "monitor") {
+    const std::optional<SourceIndex> source = instrument.find_source(name.name);
+    return source && instrument.sources[*source].absent;
+  }
+  return name.kind->list == "bank" &&
+         std::ranges::count(makeups->banks, name.name, &Bank::name) >
+             std::ranges::count(instrument.banks, name.name, &Bank::name);
+}
+
 Instrument revised(Instrument first, const Parts& parts) {
+  if (!knows_makeups(first, parts))
+    return with_parts(with_makeups(first, makeups_in(parts)), parts);
+  if (const uint32_t makeup = makeup_of(parts); makeup != first.makeup)
+    return with_parts(first.under(makeup), parts);
+  return with_parts(std::move(first), parts);
+}
+
+Instrument with_parts(Instrument first, const Parts& parts) {
   for (const auto& [name, part] : parts) apply_part(first, name, part);
   apply_motors(first);
   size_t sensors = 0;
@@ -90,7 +137,9 @@ Instrument revised(Instrument first, const Parts& parts) {
 std::optional<std::string> check_parts(const Instrument& first, const Parts& parts) {
   size_t table_bytes = 0;
   for (const auto& [name, part] : parts) {
-    if (name.size() + part.keys.size() > kMaxPartKeyBytes) {
+    if (is_makeup_part(name)) {
+      if (name != kMakeupPart || part.table) return "a makeup is asked for by its text alone";
+    } else if (name.size() + part.keys.size() > kMaxPartKeyBytes) {
       return fmt::format("{:.100}: a part has at most {} bytes of keys", name, kMaxPartKeyBytes);
     }
     if (part.table) table_bytes += part.table->values.size();
@@ -100,9 +149,9 @@ std::optional<std::string> check_parts(const Instrument& first, const Parts& par
                        kMaxTableBytes / sizeof(double));
   }
   try {
-    revised(first, parts);
+    const Instrument described = with_parts(with_makeup_asked(first, parts), parts);
     for (const auto& [name, part] : parts) {
-      if (part.table) check_table(first, name, *part.table);
+      if (part.table) check_table(described, name, *part.table);
     }
   } catch (const Error& error) {
     return error.what();
@@ -124,6 +173,7 @@ void revise(Revision& revision, const Parts& parts, bool from_file) {
   const auto take = [&](const std::string& whole_name) {
     set(whole_name);
     if (from_file) supersede(revision, whole_name);
+    if (is_makeup_part(whole_name)) return record_makeup(next);
     const PartName name(whole_name);
     if (!name.kind->outdates.empty()) set(fmt::format("{}/{}", name.kind->outdates, name.name));
   };

@@ -19,6 +19,12 @@ inline constexpr size_t kMaxPartKeyBytes = 1024;
 /// Throws `Error` if a part is wrong. Tables need not have been fetched until a `BankGeometry`
 /// is made.
 Instrument revised(Instrument first, const Parts& parts);
+/// The same, but it keeps the makeup that it has, whatever the parts say.
+Instrument with_parts(Instrument first, const Parts& parts);
+/// Whether the instrument has the bank, monitor or source of sensors that the part is about.
+bool has_subject(const Instrument& instrument, const std::string& whole_name, const Part& part);
+/// Whether the part is about a bank or monitor of another makeup. It then has no effect.
+bool is_of_absent(const Instrument& instrument, const std::string& part);
 
 /// What is wrong with the parts of a command, whose tables have their values, if anything.
 [[nodiscard]] std::optional<std::string> check_parts(const Instrument& first, const Parts& parts);

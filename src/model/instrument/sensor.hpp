@@ -44,6 +44,8 @@ struct Motor {
   double position = NAN;
   /// From that unit to the description's.
   double scale = 0;
+  /// Whether it bears on which pulse an event is taken to come from.
+  bool unwraps = false;
 
   double value_at(double reading) const { return (reading + offset) * scale; }
   bool stands_at(double reading) const { return std::abs(reading - position) <= tolerance; }

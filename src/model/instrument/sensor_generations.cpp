@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/validate.hpp"
 
@@ -35,7 +36,7 @@ void note_sensor_changes(const Instrument& first, const Instrument& before, Sens
   }
   for (SourceIndex source = 0; source < now.sources.size(); ++source) {
     for (const Sensor& sensor : now.sources[source].sensors) {
-      if (!has_sensor_like(before.sources[source], sensor))
+      if (source >= before.sources.size() || !has_sensor_like(before.sources[source], sensor))
         revision.sensor_starts[sensor.name] = change;
     }
   }
@@ -44,7 +45,8 @@ void note_sensor_changes(const Instrument& first, const Instrument& before, Sens
 Revision only_sensors(const Revision& revision) {
   Parts parts = revision.parts;
   std::erase_if(parts, [](const auto& part) {
-    return !part.first.starts_with("sensor/") && !part.first.starts_with("position/");
+    return !part.first.starts_with("sensor/") && !part.first.starts_with("position/") &&
+           !is_makeup_part(part.first);
   });
   return {.parts = std::move(parts),
           .former_sensors = revision.former_sensors,
@@ -52,7 +54,11 @@ Revision only_sensors(const Revision& revision) {
 }
 
 Instrument with_sensors_of(const Instrument& first, const Revision& revision) {
-  Instrument described = revised(first, only_sensors(revision).parts);
+  Parts parts = only_sensors(revision).parts;
+  // Motors must know whether there is one.
+  if (const auto band = revision.parts.find("band"); band != revision.parts.end())
+    parts.insert(*band);
+  Instrument described = revised(first, parts);
   for (SourceSpec& source : described.sources) {
     for (Sensor& sensor : source.sensors) {
       const auto start = revision.sensor_starts.find(sensor.name);

@@ -19,7 +19,7 @@ struct PixelRange {
   MSGPACK_DEFINE(first, last)
 };
 
-/// docs/instrument.md gives each one's unit and formula.
+/// docs/reference/instrument.md gives each one's unit and formula.
 enum class Quantity : uint8_t {
   kTimeOfFlight,
   kWavelength,
@@ -78,6 +78,8 @@ struct HistogramSpec {
   std::vector<std::string> banks;
   /// Its `motors_of`. Ingest fills them in, and begins a new binning if they change.
   std::vector<std::string> motors;
+  /// That of the instrument whose banks and sources it is laid out for. It is filled in likewise.
+  uint32_t makeup = 0;
 
   std::vector<Axis> axes() const {
     std::vector<Axis> all = outer_axes.value_or(std::vector<Axis>());
@@ -91,7 +93,8 @@ struct HistogramSpec {
     outer_axes = std::move(all);
   }
   bool operator==(const HistogramSpec&) const = default;
-  MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor, outer_axes, banks, motors)
+  MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor, outer_axes, banks, motors,
+                 makeup)
 };
 
 /// Doubles for each pixel of a bank, by position. They are saved once, as the bodies of entries of

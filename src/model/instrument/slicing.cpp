@@ -56,8 +56,19 @@ uint32_t ledger_begin(const Instrument& instrument, const HistogramSpec& spec) {
          kLedgerAlignment;
 }
 
+uint32_t sheet_count(const HistogramSpec& spec) {
+  constexpr uint32_t kPassingSteps = RecentPulses::kLags * (RecentPulses::kLags - 1) / 2;
+  static_assert(kPassingSteps % kStepsPerSheet == 0);
+  const auto is_period = [](const Axis& axis) { return axis.quantity == Quantity::kPeriod; };
+  return kPassingSheet + (axis_where(spec, is_period) ? kPassingSteps / kStepsPerSheet : 0);
+}
+
+uint32_t sheet_size(const Instrument& instrument, const HistogramSpec& spec) {
+  return slice_count(spec) * instrument.under(spec.makeup).counted_sources() * kLedgerFields;
+}
+
 uint32_t ledger_size(const Instrument& instrument, const HistogramSpec& spec) {
-  return slice_count(spec) * static_cast<uint32_t>(instrument.sources.size()) * kLedgerFields;
+  return sheet_size(instrument, spec) * sheet_count(spec);
 }
 
 uint32_t stored_size(const Instrument& instrument, const HistogramSpec& spec) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/needs.hpp"
 #include "model/instrument/pixels.hpp"
 #include "model/instrument/slicing.hpp"
@@ -52,7 +53,7 @@ Cause check_monitor(const Instrument& instrument, const HistogramSpec& spec) {
   const std::string& name = spec.monitor;
   std::vector<std::string_view> monitors;
   for (const SourceSpec& source : instrument.sources) {
-    if (source.kind != SourceKind::kMonitor) continue;
+    if (!source.is_monitor()) continue;
     monitors.push_back(source.name);
     if (source.name != name) continue;
     if (std::ranges::all_of(spec.axes(), suits)) return {};
@@ -127,6 +128,15 @@ Cause check_size(const Instrument& instrument, const HistogramSpec& spec) {
   if (slices > kMaxSlices)
     return fmt::format("its axes of the pulse make {:.0f} slices, and the limit is {}", slices,
                        kMaxSlices);
+  const uint64_t entries =
+      uint64_t{std::max(slice_count(spec), slice_count(as_folded(instrument, spec)))} *
+      instrument.counted_sources();
+  const uint32_t most_entries =
+      (kMaxStoredBins - kMaxHistogramBins) / kLedgerFields / sheet_count(spec);
+  if (entries > most_entries) {
+    return fmt::format("its slices times the instrument's sources make {}, and the limit is {}",
+                       entries, most_entries);
+  }
   if (size <= kMaxHistogramBins) return std::nullopt;
   return fmt::format("it would have {:.0f} bins, and the limit is {}", size, kMaxHistogramBins);
 }
@@ -190,9 +200,12 @@ Cause check_ranges(const Instrument& instrument, std::span<const PixelRange> ran
   if (ranges.size() > kMaxRanges) {
     return fmt::format("there are {} ranges, and the limit is {}", ranges.size(), kMaxRanges);
   }
+  // A retired bank stays masked, for when it returns.
+  const Makeups* makeups = instrument.makeups.get();
   for (const auto& [first, last] : ranges) {
     if (first > last) return fmt::format("the range {} to {} runs backward", first, last);
     if (!instrument.banks_by_id.touching({first, last}).empty()) continue;
+    if (makeups != nullptr && !makeups->banks_by_id.touching({first, last}).empty()) continue;
     return first == last ? fmt::format("no pixel has the id {}", first)
                          : fmt::format("no pixel has an id from {} to {}", first, last);
   }

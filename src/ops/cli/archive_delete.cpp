@@ -277,7 +277,7 @@ class DeleteCommand {
                            : "Give the order again once the run has finished");
   }
 
-  /// The catalogue lacks the runs of version 0.1 until they are copied from etcd, if that has them.
+  /// The catalogue lacks the runs of c06fc0c until they are copied from etcd, if that has them.
   void require_every_run() {
     const RunId next = runs_.newest() + 1;
     recount::History history(instrument_, recount::directories_of(cluster_, instrument_));
@@ -341,6 +341,7 @@ class DeleteCommand {
       }
     }
 
+    for (Deletion& one : deletions) one.given_at = runs_.frame_state().published;
     std::map<Address, archive::DeleteReply> done;
     for (FailurePatience patience(kFailurePatience); !working.empty();
          env_.run_for(kProgressPoll)) {

@@ -149,6 +149,9 @@ class Losses {
   void write_off() {
     settings().replace();
     tell_roots(orders());
+    // The windows that follow lost timing are published only now, and may lack a table.
+    settings().await_windows();
+    tell_roots(settings().orders());
     archive::DeleteRequest request{instrument_.name};
     // The history has one order for each stream.
     std::map<std::string, archive::Deletion> listed;

@@ -1,10 +1,12 @@
 // One job of an exporter, in a process of its own: HDF5 may crash, and its disk may hang.
 
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include "adapters/nexus/automatic_file.hpp"
@@ -20,17 +22,36 @@ namespace {
 /// A larger file is not written again for its late events.
 constexpr uint64_t kMaxRewrittenEvents = 100'000'000;
 constexpr int kJobNiceness = 5;
+constexpr unsigned kTidyingSeconds = 10;
 
 struct JobOptions : RunChoice {
   uint32_t exporter = 0;
   bool amends = false;
 };
 
+/// The hidden file that the job is writing. Another exporter may have finished the run's file and
+/// tidied up already, so a job that is called off must not leave it behind.
+struct BegunFile {
+  /// Held until the file exists, so that it is not made just after it was removed.
+  std::mutex mutex;
+  std::filesystem::path path;
+};
+
+BegunFile& begun_file() {
+  // It outlives `main`, as the thread that uses it may.
+  static auto* const file = new BegunFile;  // NOLINT(*-owning-memory)
+  return *file;
+}
+
 /// The exporter holds the other end of the standard input for as long as it wants the job.
 void end_with_exporter() {
   std::thread([] {
     for (char ignored = 0; ::read(STDIN_FILENO, &ignored, 1) < 0 && errno == EINTR;) {
     }
+    // The disk may hang.
+    ::alarm(kTidyingSeconds);
+    const std::scoped_lock lock(begun_file().mutex);
+    ::unlink(begun_file().path.c_str());
     ::_exit(1);
   }).detach();
 }
@@ -58,10 +79,12 @@ nlohmann::json recount_for_file(recount::History& history, const recount::Run& r
                       to_seconds(std::chrono::steady_clock::now() - start));
 }
 
-exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOptions& options) {
-  RunChoice::Saved saved = options.open(cluster);
+exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOptions& options,
+                                RunChoice::Saved saved) {
   recount::History& history = saved.history;
-  const recount::Run run = options.load(cluster, history);
+  recount::Run run = options.load(cluster, history);
+  // They come and go, and a second try must give the same bytes.
+  run.reductions.clear();
   const std::string lack = why_without_events(history.instrument(), run);
   exports::Outcome outcome;
   auto which = nexus::ExportedEvents::kAll;
@@ -74,8 +97,11 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   }
   const nexus::AutomaticFile file(cluster.facility.instrument(options.instrument), run,
                                   outcome.is_supplement, options.exporter);
+  std::unique_lock making(begun_file().mutex);
+  begun_file().path = file.partial();
   std::future<nlohmann::json> recounting;
   const auto begin_recount = [&](uint64_t /*events*/) {
+    if (making) making.unlock();
     // Not before the file has been begun, since it cannot be called off.
     if (which != nexus::ExportedEvents::kAll || recounting.valid()) return;
     recounting = std::async(std::launch::async, [&] { return recount_for_file(history, run); });
@@ -90,6 +116,19 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   outcome.manifest.automatic = true;
   outcome.manifest.path = file.publish(outcome.manifest);
   return outcome;
+}
+
+/// Looking at the directories costs a busy disk a gigabyte of reads, so that comes second.
+exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOptions& options) {
+  if (auto archivers =
+          recount::archivers_of(cluster, cluster.facility.instrument(options.instrument))) {
+    try {
+      return write_run_file(cluster, options, options.open(cluster, std::move(*archivers)));
+    } catch (const Error& error) {
+      spdlog::info("trying the log and the archive on this host, after: {}", error.what());
+    }
+  }
+  return write_run_file(cluster, options, options.open(cluster));
 }
 
 Action define_export_job(CLI::App& command) {

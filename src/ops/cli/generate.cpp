@@ -154,6 +154,11 @@ Action define_generate(CLI::App& command) {
       ->check(between(1e-3, 1e9));
   auto* run = command.add_flag("--run", options->run, "Put exactly these pulses in a new run");
   command.add_option("--title", options->title, "That run's title")->needs(run);
+  command
+      .add_option("--lead-in", options->lead_in_seconds,
+                  "Seconds of beam before that run, so that slow neutrons are already on their way")
+      ->check(between(0, 60))
+      ->needs(run);
   command.add_option("--ledger", options->ledger, "Write a JSON line for each acknowledged pulse");
   command.add_option("--events-out", options->events_out, "Write every event as it is sent");
   command.add_flag("--displace", options->displace, "Take the places of live sources");

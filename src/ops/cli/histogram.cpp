@@ -127,7 +127,7 @@ void rebin(Call& call, const HistogramOptions& options) {
   for (json& axis : old["axes"]) axis.erase("unit");
   if (old["axes"].is_array()) old.erase("axis");
   old["if_version"] = old["id"];
-  for (const char* key : {"id", "groups", "region_pixels"}) old.erase(key);
+  for (const char* key : {"id", "groups", "region_pixels", "makeup"}) old.erase(key);
   set(call, options, old);
 }
 

@@ -119,9 +119,17 @@ void LostSettings::replace() {
     throw Error("{} was not cleared: {}. Remove any histogram that needs it, and try again",
                 fmt::join(cleared | std::views::keys, " and "), reply.error);
   }
-  const Pulse end = in_era(reply.era, reply.at);
-  env_.run_until([&] { return frame_state_.complete_before() >= end; }, kCountingPatience);
+  cleared_at_ = in_era(reply.era, reply.at);
+  env_.run_until([&] { return frame_state_.complete_before() >= cleared_at_; }, kCountingPatience);
   history_.refresh();
+}
+
+void LostSettings::await_windows() {
+  for (Pulse reached = frame_state_.published; reached < cleared_at_;
+       reached = frame_state_.published) {
+    if (!env_.run_until([&] { return frame_state_.published > reached; }, kCountingPatience))
+      return;
+  }
 }
 
 std::vector<WriteOff> LostSettings::orders() const {

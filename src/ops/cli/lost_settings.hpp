@@ -23,6 +23,8 @@ class LostSettings {
   /// Puts in force the settings that frames last showed, if the present ones are lost, and clears
   /// the parts whose tables are.
   void replace();
+  /// Waits for the frames of the pulses before those tables were cleared, as long as any come.
+  void await_windows();
   /// For the windows that sources are waiting in, and that have a lost table of theirs.
   std::vector<WriteOff> orders() const;
 
@@ -44,6 +46,7 @@ class LostSettings {
   Ordered ordered_;
   bool statement_lost_ = false;
   Parts tables_;
+  Pulse cleared_at_;
 };
 
 }  // namespace halvard::cli

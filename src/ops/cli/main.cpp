@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/levels.hpp"
 #include "ops/cli/command.hpp"
 #include "ops/cli/whole_numbers.hpp"
 #include "platform/process_setup.hpp"
@@ -51,10 +52,17 @@ int main(int argc, char** argv) {
   halvard::shell::retain_freed_memory(halvard::shell::kUsualFreedMemory);
   // The standard output is for results.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("halvard"));
+  int status = 1;
   try {
-    return halvard::cli::run(argc, argv);
+    status = halvard::cli::run(argc, argv);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "halvard: %s\n", error.what());
-    return 1;
+    // Whatever then seemed missing or silent is not.
+    if (halvard::level_beyond() == 0) std::fprintf(stderr, "halvard: %s\n", error.what());
   }
+  if (halvard::level_beyond() == 0) return status;
+  std::fprintf(stderr,
+               "halvard: the cluster works at format level %d, which this program lacks, so it "
+               "could not read the answers. Use a newer program\n",
+               halvard::level_beyond());
+  return 1;
 }

@@ -54,7 +54,7 @@ json table_part(const Bytes& table) {
   return {{"table", values}};
 }
 
-json parts_from(const ReduceOptions& options, const cluster::Cluster& cluster, const json& banks) {
+json parts_from(ReduceOptions& options, const cluster::Cluster& cluster, const json& banks) {
   json parts;
   for (const std::string& text : options.parts) {
     const auto [name, keys] = name_and_value(text, "PART=JSON");
@@ -62,7 +62,9 @@ json parts_from(const ReduceOptions& options, const cluster::Cluster& cluster, c
     if (!parts[name].is_object()) throw Error("'{}' is not a JSON object", keys);
   }
   if (options.calibration.empty() && options.grouping.empty()) return parts;
-  Instrument instrument = cluster.facility.instrument(options.call.instrument);
+  const json run = options.call.api.value().get(fmt::format("/runs/{}", options.run));
+  Instrument instrument =
+      cluster.facility.instrument(options.call.instrument).under(run.value("makeup", 0U));
   for (uint32_t index = 0; index < instrument.banks.size(); ++index) {
     Bank& bank = instrument.banks[index];
     if (!banks.empty() && std::count(banks.begin(), banks.end(), bank.name) == 0) continue;

@@ -18,6 +18,7 @@ using Clock = std::chrono::steady_clock;
 /// A run that is still not finished this long after its last pulse gets an explanation.
 constexpr Duration kExplainAfter = 2s;
 constexpr uint64_t kRunsAtOnce = 200;
+constexpr size_t kFramesToExplain = 1000;
 
 struct RunOptions {
   std::string title;
@@ -87,28 +88,49 @@ std::string search_of(const RunOptions& options) {
 }
 
 /// The sources that are connected to an ingest, with what it says is wrong.
-std::map<std::string, std::string> connected_sources(Call& call) {
+std::map<std::string, std::string> connected_sources(const json& processes) {
   std::map<std::string, std::string> sources;
-  const json processes = call.api->get("/health")["processes"];
   for (const json& process : processes) {
     if (process["role"] != "ingest") continue;
     for (const json& source : process["parts"]) {
       if (source["state"] == "absent") continue;
       std::string& words = sources[source["name"].get<std::string>()];
       for (const json& problem : source["problems"]) words += " " + problem.get<std::string>();
+      if (words.empty() && source["state"] == "opening") words = " Its stream is being opened.";
     }
   }
   return sources;
 }
 
-/// What holds back the windows of the newest frames, in words.
-std::string explain_delay(Call& call) {
-  const json frames = call.api->get("/frames?last=1&stale=true")["frames"];
-  std::set<std::string> missing;
-  if (!frames.empty()) missing = frames.back()["missing"].get<std::set<std::string>>();
+std::vector<std::string> log_nodes_down(const json& processes) {
+  std::vector<std::string> names;
+  for (const json& process : processes) {
+    if (process["role"] == "log" && process["state"] != "running")
+      names.push_back(process["name"].get<std::string>());
+  }
+  return names;
+}
+
+/// What the newest frames lack. A timing source that fell silent after the run does not hold it up.
+std::set<std::string> missing_for(Call& call, const json& run) {
+  const json frames =
+      call.api->get(fmt::format("/frames?last={}&stale=true", kFramesToExplain))["frames"];
+  const auto is_real = [](const json& frame) { return frame.at("provisional") == false; };
+  const auto real = std::find_if(frames.rbegin(), frames.rend(), is_real);
+  const json& last = run.at("last_pulse");
+  if (real != frames.rend() && !last.is_null() && real->at("last_pulse") >= last)
+    return real->at("missing");
+  return frames.empty() ? json::array() : frames.back().at("missing");
+}
+
+/// What holds back a run's windows, in words.
+std::string explain_delay(Call& call, const json& run) {
+  std::set<std::string> missing = missing_for(call, run);
   std::string words;
   const json sources = call.api->get("")["sources"];
-  const std::map<std::string, std::string> connected = connected_sources(call);
+  const json processes = call.api->get("/health")["processes"];
+  const std::map<std::string, std::string> connected = connected_sources(processes);
+  const std::vector<std::string> down = log_nodes_down(processes);
   for (const json& source : sources) {
     const auto name = source["name"].get<std::string>();
     if (missing.erase(name) == 0) continue;
@@ -117,6 +139,14 @@ std::string explain_delay(Call& call) {
           "Source {} is connected and keeps what it has yet to send, so do not close it.{} "
           "`halvard status` says what to do.\n",
           name, connected.at(name));
+      continue;
+    }
+    // Any two may be most of its stream's. What it has saved there cannot be read either.
+    if (down.size() >= 2) {
+      words += fmt::format(
+          "Source {} may only be held up by the log nodes {}, which are down or out of reach, so "
+          "do not close it yet. `halvard status` says what to do.\n",
+          name, fmt::join(down, ", "));
       continue;
     }
     words += fmt::format(
@@ -166,14 +196,17 @@ void await_finish(Call& call, uint64_t id, double timeout_seconds) {
       return call.print(*run, fmt::format("run {} finished with {} events in {} pulses", id,
                                           exposure["events"].dump(), exposure["pulses"].dump()));
     }
-    if (Clock::now() - explained > kExplainAfter) {
+    const bool gives_up =
+        timeout_seconds > 0 && to_seconds(Clock::now() - started) > timeout_seconds;
+    // A gateway looks for the cause only once it is asked, so its first answer may have none.
+    if (Clock::now() - explained > kExplainAfter || (gives_up && explained != started)) {
       const std::string words =
-          (run != nullptr ? explain_delay(call) : std::get<std::string>(answer) + "\n") +
+          (run != nullptr ? explain_delay(call, *run) : std::get<std::string>(answer) + "\n") +
           list_problems(call);
       if (std::exchange(told, words) != words) fmt::print(stderr, "{}", words);
       explained = Clock::now();
     }
-    if (timeout_seconds > 0 && to_seconds(Clock::now() - started) > timeout_seconds) {
+    if (gives_up) {
       throw Error("run {} has not finished after {} s; it will once every source has closed it", id,
                   timeout_seconds);
     }

@@ -74,8 +74,12 @@ std::function<cluster::Cluster()> RunChoice::define_cluster(CLI::App& command) c
 }
 
 RunChoice::Saved RunChoice::open(const cluster::Cluster& cluster) const {
-  recount::Directories directories = recount::directories_of(
-      cluster, cluster.facility.instrument(instrument), archives, recount::Wait::kForAllButOne);
+  return open(cluster, recount::directories_of(cluster, cluster.facility.instrument(instrument),
+                                               archives, recount::Wait::kForAllButOne));
+}
+
+RunChoice::Saved RunChoice::open(const cluster::Cluster& cluster,
+                                 recount::Directories directories) const {
   const auto described = recount::archived_instrument(cluster, instrument, archives, directories);
   return {described, {*described, std::move(directories)}};
 }

@@ -40,6 +40,7 @@ struct RunChoice {
     recount::History history;
   };
   Saved open(const cluster::Cluster& cluster) const;
+  Saved open(const cluster::Cluster& cluster, recount::Directories directories) const;
 
   /// The run, with its late part and all the late events that are known by now.
   recount::Run load(const cluster::Cluster& cluster, recount::History& history) const;

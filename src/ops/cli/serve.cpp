@@ -16,7 +16,7 @@ Action define_serve(CLI::App& command) {
     shell::start_logging(*address);
     try {
       cluster::serve(load(), *address);
-    } catch (const std::runtime_error& error) {
+    } catch (const std::exception& error) {
       spdlog::error("{}", error.what());
       return 1;
     }

@@ -10,15 +10,14 @@
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
 #include "ops/supervisor/host_drain.hpp"
-#include "ops/supervisor/protocol.hpp"
+#include "ops/supervisor/host_level.hpp"
 #include "ops/supervisor/rollout.hpp"
 #include "ops/supervisor/spawn.hpp"
+#include "ops/supervisor/spreading.hpp"
 #include "platform/process_setup.hpp"
 
 namespace halvard::cli {
 namespace {
-
-constexpr Duration kHostPatience = 30s;
 
 void announce(const cluster::Cluster& cluster) {
   const std::string line = fmt::format("ready {}/\n", cluster.gateway_urls().front());
@@ -32,6 +31,7 @@ void announce(const cluster::Cluster& cluster) {
 
 Action define_up(CLI::App& command) {
   auto options = std::make_shared<cluster::UpOptions>();
+  options->version = HALVARD_VERSION;
   command.add_option("config", options->facility_file, "The facility file")
       ->required()
       ->type_name("FILE");
@@ -81,7 +81,7 @@ Action define_reload(CLI::App& command) {
   return [all, at, load = cluster_option(command)] {
     const cluster::Cluster cluster = load();
     shell::RealEnv env("reload", cluster.network());
-    cluster::require_own_protocol(env, cluster, cluster.facility.host_names());
+    cluster::require_level(env, cluster, cluster.facility.host_names());
     const auto reload = [&env, &at](const std::string& host) {
       const auto pulse = *at ? std::optional(Pulse{**at}) : std::nullopt;
       const std::string described = cluster::reload_host(env, host, pulse, [&host](size_t left) {
@@ -94,21 +94,37 @@ Action define_reload(CLI::App& command) {
     if (!cluster.host.empty()) reload(cluster.host);
     if (!*all && !cluster.host.empty()) return 0;
     const cluster::Cluster now = load();
+    std::vector<std::string> reloaded;
     std::vector<std::string> silent;
     for (const std::string& host : now.facility.host_names()) {
-      if (host == cluster.host) continue;
-      if (now.facility.is_replaced(host) && cluster::ask_hosts(now, {host}).empty()) {
+      if (host == cluster.host) {
+        reloaded.push_back(host);
+      } else if (now.facility.is_replaced(host) && cluster::ask_hosts(now, {host}).empty()) {
         fmt::print("{} is away and replaced. It reads its file when it starts\n", host);
-        continue;
+      } else if (cluster::ask_hosts(now, {host}, cluster::kHostPatience).empty()) {
+        silent.push_back(host);
+      } else {
+        reload(host);
+        reloaded.push_back(host);
       }
-      cluster::ask_hosts(now, {host}, kHostPatience).empty() ? silent.push_back(host)
-                                                             : reload(host);
     }
+    // A new host may have had its turn before any host that could admit it.
+    for (const auto& [host, record] : cluster::ask_hosts(now, reloaded, cluster::kHostPatience)) {
+      if (record.guessed) reload(host);
+    }
+    const auto [moved, differing] = cluster::spread_places(load(), reloaded);
+    for (const std::string& host : moved) cluster::await_replacements(env, host, [](size_t) {});
     if (!silent.empty()) {
       throw Error(
           "these hosts do not answer, and were not reloaded: {}. Each reads its file when it "
           "starts",
           fmt::join(silent, ", "));
+    }
+    if (!differing.empty()) {
+      throw Error(
+          "these hosts do not take the others' places of the processes: {}. Give every host the "
+          "same facility file, or see what their `halvard up` prints",
+          fmt::join(differing, ", "));
     }
     cluster::part_etcd(env, cluster);
     return 0;

@@ -22,7 +22,7 @@ struct Call {
   std::optional<uint64_t> at;
   std::optional<client::Api> api;
 
-  /// Gives a command of docs/api.md, at the pulse that `--at` names.
+  /// Gives a command of docs/reference/api.md, at the pulse that `--at` names.
   nlohmann::json order(nlohmann::json body) {
     if (at) body["at"] = *at;
     return api->command(std::move(body));

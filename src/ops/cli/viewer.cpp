@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "cluster/access/gateway_urls.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
 
@@ -10,7 +11,7 @@ Action define_viewer(CLI::App& command) {
   return [load = cluster_option(command)] {
     const cluster::Cluster cluster = load();
     // A browser sends nothing after the '#', so the token reaches no server's log.
-    fmt::print("{}/#token={}\n", cluster.gateway_urls().at(0), cluster.credentials.token);
+    fmt::print("{}/#token={}\n", cluster::first_gateway_url(cluster), cluster.credentials.token);
     return 0;
   };
 }

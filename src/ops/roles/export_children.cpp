@@ -29,7 +29,8 @@ struct ExportChild {
   void abandon() {
     const std::scoped_lock lock(mutex);
     done = nullptr;
-    if (pid != 0) ::kill(pid, SIGKILL);
+    // It then removes what it has begun, and ends.
+    ::shutdown(socket.get(), SHUT_WR);
   }
 
   void await() {

@@ -56,7 +56,7 @@ class NodeProcess final : public Role {
  private:
   /// It outlasts this process, so that a restart undoes no order.
   fs::path program_note() const {
-    return cluster_.run_directory() / "programs" / flat_name(own_.address());
+    return workers_programs(cluster_.run_directory()) / flat_name(own_.address());
   }
 
   void obey(const SupervisorOrder& order) {

@@ -5,11 +5,14 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <stdexcept>
+#include <thread>
 
 #include "adapters/nexus/cansas.hpp"
 #include "base/error.hpp"
 #include "cluster/access/cluster_file.hpp"
 #include "cluster/access/descriptions.hpp"
+#include "cluster/access/level_record.hpp"
 #include "cluster/access/presence.hpp"
 #include "cluster/access/source_routes.hpp"
 #include "cluster/placement/places.hpp"
@@ -20,7 +23,8 @@
 #include "ops/roles/node_process.hpp"
 #include "ops/roles/retention.hpp"
 #include "ops/supervisor/etcd_member.hpp"
-#include "ops/supervisor/protocol.hpp"
+#include "ops/supervisor/host_level.hpp"
+#include "ops/supervisor/makeup_learner.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/start_digests.hpp"
 #include "pipeline/catalogue/deletion_notes.hpp"
@@ -52,8 +56,9 @@ constexpr size_t kLittleFreedMemory = size_t{4} << 20;
 constexpr size_t kMaxLinkThreads = 8;
 /// All sources send at the same moment of a pulse, so a thread that is this busy makes them wait.
 constexpr double kBusyShare = 0.3;
-constexpr size_t kHostsPerEtcdThread = 8;
-constexpr Duration kOrphanCheckPause = 10s;
+constexpr Duration kDirectoryCheckPause = 10s;
+/// `halvard up` ends such a process sooner, once it has learnt the new makeup.
+constexpr Duration kOutgrownWait = 5s;
 
 class LogProcess final : public Role {
  public:
@@ -149,6 +154,7 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   options.offload_in = std::bind_front(&shell::RealEnv::offload_in, &env);
   options.log_beside = log_beside(cluster, process);
+  options.trim_heap = shell::trim_heap;
   options.make_offline_service =
       [&env, &cluster](Env& /*own*/, const std::shared_ptr<archive::Directory>& directory,
                        const std::vector<Instrument>& instruments) {
@@ -190,12 +196,34 @@ std::function<std::string()> quota_check(Env& env, const Cluster& cluster,
       [gate = std::make_shared<retention::QuotaGate>(env, keepers)] { return gate->objection(); };
 }
 
-/// Nobody can find or stop a process whose data directory has been deleted.
-void end_if_orphaned(shell::RealEnv& env, const shell::Descriptor& claim, Pending& timer) {
-  struct stat facts {};
-  if (::fstat(claim.get(), &facts) == 0 && facts.st_nlink == 0) env.stop();
-  timer = env.after(kOrphanCheckPause, [&] { end_if_orphaned(env, claim, timer); });
-}
+/// Follows the host's format level, and throws out of `env`'s loop if the process must not go on,
+/// whatever it is waiting for. Nobody can find or stop one whose data directory has been deleted.
+class DirectoryWatch {
+ public:
+  DirectoryWatch(Env& env, const Cluster& cluster, const shell::Descriptor& claim)
+      : env_(env), cluster_(cluster), claim_(claim) {
+    check();
+  }
+
+ private:
+  void check() {
+    struct stat facts {};
+    if (::fstat(claim_.get(), &facts) == 0 && facts.st_nlink == 0)
+      throw Unwanted("its data directory has been deleted");
+    const LevelRecord record = read_level(cluster_.data);
+    if (const auto cause = why_too_old(program_levels(), record)) throw Unwanted(*cause);
+    learn_level(record.level);
+    timer_ = env_.after(kDirectoryCheckPause, [this] { check(); });
+  }
+
+  /// Not an `Error`, after which a wait would try again.
+  using Unwanted = std::domain_error;
+
+  Env& env_;
+  const Cluster& cluster_;
+  const shell::Descriptor& claim_;
+  Pending timer_;
+};
 
 }  // namespace
 
@@ -213,7 +241,8 @@ std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
   const log::Roster roster = cluster.roster();
   if (role == "ingest") {
     env.access();
-    return make_ingest(env, instrument, roster, quota_check(env, cluster, instrument.name));
+    return make_ingest(env, instrument, roster, quota_check(env, cluster, instrument.name),
+                       [&cluster, &instrument] { note_outgrown(cluster, instrument.name); });
   }
   if (role == "root") return std::make_unique<root::Root>(env, instrument, roster, process.index);
   if (role == "merger")
@@ -221,22 +250,53 @@ std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
   return std::make_unique<worker::Worker>(env, instrument, roster, process.index);
 }
 
+namespace {
+
+void run_role(const Cluster& cluster, const Process& process, const shell::Descriptor& claim,
+              bool has_disk) {
+  const Address address = process.address();
+  const bool worker = process.role == "worker";
+  if (worker || process.role == "node") shell::retain_freed_memory(kLittleFreedMemory);
+  shell::Network network = cluster.network();
+  // It is not woken to see whether a peer has moved: its node cannot, and snapshots are hedged.
+  if (worker) network.edition = nullptr;
+  shell::RealEnv env(address, std::move(network));
+  for (const int signal : {SIGINT, SIGTERM}) env.on_signal(signal, [&env] { env.stop(); });
+  const DirectoryWatch directory_watch(env, cluster, claim);
+  // Setting OpenSSL up takes long enough to make a window late, were it left to a first snapshot.
+  if (cluster.facility.first_port != 0) env.tls_client_context();
+  const std::unique_ptr<Role> role = make_role(env, cluster, process);
+  if (!worker) env.answer_reports([&role] { return role->report(); });
+  if (cluster.facility.first_port != 0 && answers_routes(process)) answer_routes(env, cluster);
+  std::optional<DiskWatch> disk_watch;
+  if (has_disk) disk_watch.emplace(env, cluster.data_of(address));
+  if (!worker) spdlog::info("started");
+  env.run();
+}
+
+}  // namespace
+
 void serve(const Cluster& cluster, const Address& address) {
   own_program();
   const std::optional<Process> process = cluster.facility.find(address);
   if (!process || process->host != cluster.host)
     throw Error("{} does not run on this host", address);
-  require_own_protocol(cluster.run_directory());
-  const shell::Descriptor claim = claim_presence(
-      cluster.run_directory(), address, StartDigests(cluster, "/proc/self/exe").of(*process));
+  require_level(cluster.data);
+  const shell::Descriptor claim =
+      claim_presence(cluster.run_directory(), address, StartDigests(cluster).of(*process));
   if (!claim) throw Error("{} is already running", address);
 
   const bool has_disk = std::ranges::count(kRolesWithDisks, process->role) > 0;
   if (process->role == "log" || process->role == "archiver") shell::share_one_heap();
-  if (has_disk) await_own_disk(cluster, *process);
+  if (has_disk) {
+    shell::RealEnv env(address, cluster.network());
+    const DirectoryWatch watch(env, cluster, claim);
+    await_own_disk(env, cluster, *process);
+  }
 
   if (process->role == "etcd") {
     shell::RealEnv env(address, cluster.network());
+    const DirectoryWatch watch(env, cluster, claim);
     const std::vector<std::string> command = prepare_etcd_member(env, cluster, *process);
     // etcd inherits the claim, and makes its sockets in its working directory.
     ::fcntl(claim.get(), F_SETFD, 0);
@@ -246,31 +306,21 @@ void serve(const Cluster& cluster, const Address& address) {
     // Members must reach each other directly, whatever proxy the user's shell names.
     ::setenv("NO_PROXY", "*", 1);  // NOLINT(concurrency-mt-unsafe)
     // Go wakes a spare thread for each message, which is a quarter of an idle member's cost.
-    const size_t threads = 1 + cluster.facility.hosts.size() / kHostsPerEtcdThread;
-    ::setenv("GOMAXPROCS", std::to_string(threads).c_str(), 0);  // NOLINT(concurrency-mt-unsafe)
+    // With hosts, it needs them all for the handshakes of a start.
+    if (cluster.facility.hosts.empty())
+      ::setenv("GOMAXPROCS", "1", 0);  // NOLINT(concurrency-mt-unsafe)
     // etcd takes these for flags.
     unset_variables("ETCD_");
     become(command);
   }
 
-  const bool worker = process->role == "worker";
-  if (worker || process->role == "node") shell::retain_freed_memory(kLittleFreedMemory);
-  shell::Network network = cluster.network();
-  // It is not woken to see whether a peer has moved: its node cannot, and snapshots are hedged.
-  if (worker) network.edition = nullptr;
-  shell::RealEnv env(address, std::move(network));
-  for (const int signal : {SIGINT, SIGTERM}) env.on_signal(signal, [&env] { env.stop(); });
-  // Setting OpenSSL up takes long enough to make a window late, were it left to a first snapshot.
-  if (cluster.facility.first_port != 0) env.tls_client_context();
-  const std::unique_ptr<Role> role = make_role(env, cluster, *process);
-  if (!worker) env.answer_reports([&role] { return role->report(); });
-  if (cluster.facility.first_port != 0 && answers_routes(*process)) answer_routes(env, cluster);
-  Pending orphan_check;
-  end_if_orphaned(env, claim, orphan_check);
-  std::optional<DiskWatch> disk_watch;
-  if (has_disk) disk_watch.emplace(env, cluster.data_of(address));
-  if (!worker) spdlog::info("started");
-  env.run();
+  try {
+    run_role(cluster, *process, claim, has_disk);
+  } catch (const UnknownMakeup& unknown) {
+    spdlog::info("{}, so this process waits to be replaced", unknown.what());
+    note_outgrown(cluster, unknown.instrument);
+    std::this_thread::sleep_for(kOutgrownWait);
+  }
 }
 
 }  // namespace halvard::cluster

@@ -18,10 +18,13 @@
 #include "cluster/facility/archive_plan.hpp"
 #include "cluster/placement/placement.hpp"
 #include "model/instrument/kept_tables.hpp"
+#include "model/instrument/makeup.hpp"
+#include "model/instrument/parts.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "ops/supervisor/dropped_hosts.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
 #include "ops/supervisor/guessing.hpp"
+#include "ops/supervisor/host_level.hpp"
 #include "platform/files.hpp"
 #include "platform/local_port.hpp"
 #include "platform/sockets.hpp"
@@ -207,6 +210,11 @@ void keep_log_nodes(Facility& facility, uint32_t logs) {
   keep_places(facility, places);
 }
 
+bool is_of_bank_or_monitor(const std::string& part) {
+  const std::string_view list = PartName(part).kind->list;
+  return list == "bank" || list == "monitor";
+}
+
 /// Writes the host's label and its `client.toml`, which then says where each process is. The host
 /// has worked with so many `logs`.
 Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord& basis,
@@ -223,6 +231,15 @@ Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord&
   if (cluster.facility.first_port != 0)
     stock_spare_files(cluster.data, fs::file_size(cluster.file));
   return load_cluster(cluster.file);
+}
+
+/// For a host that has just found its cluster, and whose disks were of `own_identity`. Nothing
+/// older need be able to run in one that is new.
+LevelRecord first_level(const Cluster& cluster, uint64_t own_identity, const HostRecords& others) {
+  const auto belongs = [&](const auto& one) { return one.second.cluster == cluster.identity; };
+  if (own_identity == cluster.identity || std::ranges::any_of(others, belongs))
+    return highest_level(cluster, others);
+  return {program_levels().newest};
 }
 
 /// What a file is applied to. A change that was this host's alone must move nothing once it is
@@ -294,7 +311,9 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   std::vector<Edit> edits = keep_descriptions(description, data);
   for (const Edit& edit : edits) {
     for (const auto& [name, part] : edit.unlike_first) {
-      if (name.starts_with("sensor/") || name == "band")
+      const bool places_added = !edit.first.contains(name) && !part.table && !is_makeup_part(name);
+      if (name.starts_with("sensor/") || name == "band" ||
+          (places_added && is_of_bank_or_monitor(name)))
         cluster.filed_sensors[edit.instrument][name] = part;
     }
   }
@@ -310,12 +329,22 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   if (guessing) learn_all_former(cluster, basis.cluster, without_guesses(others()));
   cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis),
                          earlier ? earlier->facility.logs : 0);
-  if (guessing && settles_guess(cluster, others())) end_guessing(cluster);
+  if (guessing && settles_guess(cluster, others())) {
+    raise_level(data, first_level(cluster, identity, others()));
+    end_guessing(cluster);
+  }
   return {std::move(cluster), problems, std::move(edits)};
 }
 
 Cluster apply_file_to(const Cluster& cluster, const HostRecord& record) {
   return adopt_places(cluster, basis_for_file(cluster.facility, record));
+}
+
+Cluster adopt_makeups(const Cluster& cluster, const std::string& instrument,
+                      const std::vector<std::string>& texts) {
+  toml::table description = parse_toml_file(cluster.file);
+  keep_makeups(description, cluster.data, instrument, texts);
+  return put_in_force(cluster, std::move(description), record_of(cluster), cluster.facility.logs);
 }
 
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {

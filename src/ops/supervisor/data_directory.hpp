@@ -28,6 +28,9 @@ PreparedDirectory prepare_data_directory(const std::filesystem::path& facility_f
 
 /// Writes `client.toml` again, with the places of another host's record.
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record);
+/// The same, with the makeups that the log has for an instrument.
+Cluster adopt_makeups(const Cluster& cluster, const std::string& instrument,
+                      const std::vector<std::string>& texts);
 /// The same, for a record that may be of another facility file.
 Cluster apply_file_to(const Cluster& cluster, const HostRecord& record);
 

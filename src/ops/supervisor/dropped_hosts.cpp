@@ -7,6 +7,7 @@
 
 #include "cluster/access/host_record.hpp"
 #include "cluster/placement/held_archives.hpp"
+#include "cluster/state/hindrance.hpp"
 #include "cluster/state/survey.hpp"
 #include "ops/supervisor/guessing.hpp"
 
@@ -28,6 +29,12 @@ bool has_any(const Finding& finding, std::initializer_list<const char*> metrics)
   return std::ranges::any_of(metrics, [&](const char* name) {
     return finding.report.metrics.contains(name) && finding.report.metrics.at(name) > 0;
   });
+}
+
+/// Its host is starting it, so what it lacks is not known yet.
+bool is_about_to_work(const Finding& disk) {
+  const std::string& state = disk.report.state;
+  return state == "dead" || state == "starting" || state == kWaitingState;
 }
 
 /// If one of the cluster's hosts has made the change already, refusing saves nothing.
@@ -64,7 +71,7 @@ Stakes survey_stakes(const Cluster& running, const Facility& file,
   for (const Finding& disk : survey(env, running, disks, kHostAnswerLimit).processes) {
     const std::string& host = disk.process.host;
     if (keeps_its_place(file, disk.process)) {
-      if (disk.report.state == "starting" ||
+      if (is_about_to_work(disk) ||
           has_any(disk, {"archive_streams_filling", "log_missing_entries"})) {
         stakes.filling = disk.report.name;
       }

@@ -19,6 +19,24 @@ bool is_edited(const Edit& edit) {
   return !edit.unapplied().empty();
 }
 
+/// The sources that the instrument lacks once the command has changed `parts`.
+std::vector<std::string> absent_after(const Instrument* own, Parts parts, const Command& command) {
+  if (own == nullptr || std::ranges::count(command.edited, kMakeupPart) == 0) return {};
+  refile(parts, {kMakeupPart}, command.parts);
+  record_makeup(parts);
+  std::vector<std::string> names;
+  try {
+    const Instrument remade = with_makeups(*own, makeups_in(parts));
+    for (const SourceSpec& source : remade.sources) {
+      if (source.absent) names.push_back(source.name);
+    }
+  } catch (const Error&) {
+    // Ingest refuses it for the same cause.
+    return {};
+  }
+  return names;
+}
+
 }  // namespace
 
 void EditSender::start(const Cluster& cluster, std::vector<Edit> edits, bool fresh) {
@@ -60,6 +78,7 @@ void EditSender::compare(Sending& sending, const CommandReply& reply) {
   }
   if (!reply.revision)
     return settle(sending, reply.error.empty() ? "ingest is older" : reply.error);
+  learner_.compare({{sending.edit.instrument, makeup_of(reply.revision->parts)}});
   const auto [edited, outdated] = compare_with_reloads(sending.edit, *reply.revision);
   if (!outdated.empty()) {
     return settle(sending, fmt::format("a newer file has changed {}. Copy that file to this host "
@@ -81,7 +100,30 @@ void EditSender::compare(Sending& sending, const CommandReply& reply) {
                   .from_file = true,
                   .edited = edited};
   refile(command.parts, edited, sending.edit.unlike_first);
-  order(sending, command);
+  order_unless_awaited(
+      sending, command, reply,
+      absent_after(learner_.find(sending.edit.instrument), reply.revision->parts, command));
+}
+
+void EditSender::order_unless_awaited(Sending& sending, const Command& command,
+                                      const CommandReply& runs, std::vector<std::string> retiring) {
+  if (retiring.empty()) return order(sending, command);
+  const std::string source = std::move(retiring.back());
+  retiring.pop_back();
+  const auto judge = [=, this, &sending](const CommandReply& reply) {
+    if (reply.in_doubt) return ask(sending);
+    if (!reply.holder || reply.era != runs.era ||
+        reply.holder->awaited_from.value_or(runs.at) >= runs.at) {
+      return order_unless_awaited(sending, command, runs, retiring);
+    }
+    sending.refusal = fmt::format(
+        "a stopped run still waits for '{0}', which would be retired. Let it send the rest, or "
+        "give that up with `halvard source close {1} {0}`, and reload again",
+        source, sending.edit.instrument);
+    ask(sending);
+  };
+  sending.step = sending.client->send(
+      {.kind = Command::Kind::kAskForHolder, .name = source, .wants_ticket = true}, judge);
 }
 
 void EditSender::order(Sending& sending, const Command& command) {
@@ -89,6 +131,8 @@ void EditSender::order(Sending& sending, const Command& command) {
     if (reply.in_doubt) return order(sending, command);
     if (reply.error.empty()) {
       sending.holds_from = reply.at;
+      if (std::ranges::count(command.edited, kMakeupPart) > 0)
+        learner_.ask(sending.edit.instrument);
       return settle(sending, "");
     }
     // Another host may have ordered the same just now.

@@ -5,6 +5,7 @@
 #include "cluster/access/cluster.hpp"
 #include "cluster/access/descriptions.hpp"
 #include "formats/commands.hpp"
+#include "ops/supervisor/makeup_learner.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
 #include "runtime/role.hpp"
 
@@ -16,7 +17,8 @@ class EditSender {
  public:
   static constexpr const char* kReportName = "descriptions";
 
-  explicit EditSender(Env& env) : env_(env) {}
+  /// `learner` outlives it, and is told of the makeups that it orders or sees.
+  EditSender(Env& env, MakeupLearner& learner) : env_(env), learner_(learner) {}
 
   /// It orders edits only if the whole cluster was stopped, so that a restart changes nothing.
   /// `fresh` says that this host was. Call it before this host answers any other.
@@ -45,10 +47,15 @@ class EditSender {
   void begin(const Cluster& cluster, std::vector<Edit> edits, bool orders);
   void ask(Sending& sending);
   void compare(Sending& sending, const CommandReply& reply);
+  /// Retiring a source gives up what it has not sent, so none of `retiring` may owe a run anything.
+  /// `runs` is timing's answer.
+  void order_unless_awaited(Sending& sending, const Command& command, const CommandReply& runs,
+                            std::vector<std::string> retiring);
   void order(Sending& sending, const Command& command);
   void settle(Sending& sending, std::string problem);
 
   Env& env_;
+  MakeupLearner& learner_;
   std::filesystem::path data_;
   bool reloaded_ = false;
   std::optional<Pulse> at_;

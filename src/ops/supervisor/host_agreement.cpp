@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/bytes.hpp"
 #include "cluster/access/former_instruments.hpp"
+#include "cluster/state/survey.hpp"
 #include "ops/supervisor/etcd_member.hpp"
 #include "ops/supervisor/etcd_starts.hpp"
 #include "ops/supervisor/guessing.hpp"
@@ -20,18 +22,20 @@ HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet m
       learn_(std::move(learn)) {
   env_.answer(HostRecordRequest::kType, [this](const Message& message) {
     const auto request = decode<HostRecordRequest>(message.body).value_or(HostRecordRequest());
-    if (!request.changed_host.empty()) {
-      asking_back_ = start_asking_hosts(env_, {request.changed_host}, kHostAnswerLimit,
-                                        std::bind_front(&HostAgreement::hear, this));
-    }
+    if (!request.news.empty()) hear(request.news);
     if (request.etcd_start) {
       saving_ = env_.offload(std::bind_front(save_start, cluster_, *request.etcd_start), [] {});
     }
-    HostRecord own = record_of(cluster_);
-    own.guessed = outside_ || is_guessing(cluster_);
+    HostRecord own = own_record();
     own.etcd_disks = etcd_disks_with_data(cluster_);
     return Packet::of(own);
   });
+}
+
+HostRecord HostAgreement::own_record() const {
+  HostRecord own = record_of(cluster_);
+  own.guessed = outside_ || is_guessing(cluster_);
+  return own;
 }
 
 void HostAgreement::compare() {
@@ -45,17 +49,19 @@ void HostAgreement::compare() {
     if (std::ranges::count(hosts, unasked_.back()) == 0) hosts.push_back(unasked_.back());
     unasked_.pop_back();
   }
-  asking_ = start_asking_hosts(env_, hosts, kHostAnswerLimit,
-                               std::bind_front(&HostAgreement::hear, this));
+  asking_ = start_asking_hosts(env_, hosts, kHostAnswerLimit, [this](const HostRecords& records) {
+    differing_.clear();
+    hear(records);
+  });
 }
 
 void HostAgreement::announce_change() {
-  announcing_ = start_asking_hosts(env_, other_hosts(cluster_), kHostAnswerLimit,
-                                   [](const HostRecords& /*earlier*/) {}, {cluster_.host});
+  const HostRecordRequest request{.news = {{cluster_.host, own_record()}}};
+  announcing_ = start_asking_hosts(
+      env_, other_hosts(cluster_), kHostAnswerLimit, [](const HostRecords& /*theirs*/) {}, request);
 }
 
 void HostAgreement::hear(const HostRecords& records) {
-  differing_.clear();
   if (is_guessing(cluster_)) return;
   HostRecord own = record_of(cluster_);
   for (const auto& [host, record] : without_guesses(records)) {
@@ -66,6 +72,7 @@ void HostAgreement::hear(const HostRecords& records) {
       own = record_of(cluster_);
     }
     if (lacks_former(own, record)) learn_(host, record);
+    differing_.erase(host);
     if (!difference(own, record).empty()) differing_[host] = record;
     if (record.cluster == own.cluster) weigh_change(own, host, record);
   }
@@ -102,23 +109,26 @@ std::string HostAgreement::difference(const HostRecord& own, const HostRecord& o
            "fetch "
            "or save it, and its `halvard up` prints why";
   }
-  if (own.places == other.places) return {};
-  return "other hosts for some processes. Give every host the same facility "
-         "file, and run `halvard reload --all`";
+  const std::vector<std::string> keys = differing_keys(own.keys, other.keys);
+  if (own.places == other.places && keys.empty()) return {};
+  return fmt::format(
+      "other {}. Give every host the same facility file, and run `halvard reload --all`",
+      own.places == other.places ? fmt::format("values for {}", fmt::join(keys, ", "))
+                                 : "hosts for some processes");
 }
 
-std::vector<std::string> HostAgreement::problems() const {
+Report HostAgreement::report() const {
   const HostRecord own = record_of(cluster_);
   std::map<std::string, std::vector<std::string>> hosts;
   for (const auto& [host, record] : differing_) hosts[difference(own, record)].push_back(host);
   hosts.erase("");
-  std::vector<std::string> problems;
-  problems.reserve(hosts.size());
+  Report part{.name = kHostsPart};
+  part.metrics[kPlacesDigest] = static_cast<uint32_t>(checksum(encode(own.places).span()));
   for (const auto& [what, names] : hosts) {
-    problems.push_back(fmt::format("Unlike this host, {} {} {}.", fmt::join(names, ", "),
-                                   names.size() == 1 ? "has" : "have", what));
+    part.problems.push_back(fmt::format("Unlike this host, {} {} {}.", fmt::join(names, ", "),
+                                        names.size() == 1 ? "has" : "have", what));
   }
-  return problems;
+  return part;
 }
 
 }  // namespace halvard::cluster

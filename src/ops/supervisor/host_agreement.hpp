@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/access/host_record.hpp"
+#include "runtime/role.hpp"
 
 namespace halvard::cluster {
 
@@ -23,13 +24,15 @@ class HostAgreement {
   void compare();
   /// Takes answers that came by another way.
   void hear(const HostRecords& records);
-  /// Has every host ask this one at once.
+  /// Sends its record to every host at once.
   void announce_change();
-  std::vector<std::string> problems() const;
+  /// The part `kHostsPart`.
+  Report report() const;
   /// Nobody goes by the word of a host that is outside the cluster.
   void set_outside(bool outside) { outside_ = outside; }
 
  private:
+  HostRecord own_record() const;
   /// What is wrong between this host and one with that record, or nothing.
   std::string difference(const HostRecord& own, const HostRecord& other) const;
   bool lacks_former(const HostRecord& own, const HostRecord& other) const;
@@ -49,7 +52,6 @@ class HostAgreement {
   std::vector<std::string> unasked_;
   HostRecords differing_;
   std::shared_ptr<void> asking_;
-  std::shared_ptr<void> asking_back_;
   std::shared_ptr<void> announcing_;
   Pending saving_;
 };

@@ -8,6 +8,7 @@
 #include "cluster/placement/placement.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/survey.hpp"
+#include "ops/supervisor/spreading.hpp"
 #include "storage/log/chain.hpp"
 
 namespace halvard::cluster {
@@ -22,14 +23,28 @@ constexpr Duration kEtcdMoveLimit = 60s;
 constexpr size_t kHostsTried = 3;
 constexpr const char* kOvertaken = "another order has moved a member of etcd meanwhile";
 
-/// Asks those of the processes that have disks, by the places of the moment.
-Survey survey_disks(const Cluster& now) {
-  std::vector<Process> processes = now.facility.processes();
+std::vector<Process> processes_with_disks(const Facility& facility) {
+  std::vector<Process> processes = facility.processes();
   std::erase_if(processes, [](const Process& process) {
     return std::ranges::count(kRolesWithDisks, process.role) == 0;
   });
+  return processes;
+}
+
+/// Asks those of the processes that have disks, by the places of the moment.
+Survey survey_disks(const Cluster& now) {
   shell::RealEnv env("survey", now.network());
-  return survey(env, now, std::move(processes), kHostAnswerLimit);
+  return survey(env, now, processes_with_disks(now.facility), kHostAnswerLimit);
+}
+
+/// A busy host misses a survey, so one that has missed `found` is asked again, with patience.
+bool is_gone(const Cluster& now, const std::string& host, const Survey& found) {
+  const auto runs_there = [&](const Finding& one) { return one.process.host == host && one.pid; };
+  if (std::ranges::any_of(found.processes, runs_there)) return false;
+  std::vector<Process> own = processes_with_disks(now.facility);
+  std::erase_if(own, [&](const Process& process) { return process.host != host; });
+  shell::RealEnv env("survey", now.network());
+  return std::ranges::none_of(survey(env, now, own, kHostPatience).processes, runs_there);
 }
 
 bool is_idle_member(const Finding& finding) {
@@ -60,17 +75,24 @@ bool is_overtaken(const Error& error) {
 /// in for one that cannot take it, as when its disk has failed.
 void order_places(shell::RealEnv& env, const Cluster& cluster, const SupervisorOrder& order) {
   HostRecords records = ask_hosts(cluster, cluster.facility.host_names());
+  if (records.empty()) records = ask_hosts(cluster, cluster.facility.host_names(), kHostPatience);
   if (records.empty()) throw Error("no host's `halvard up` answers");
+  std::vector<std::string> present = cluster.facility.host_names();
+  std::erase_if(present, [&](const std::string& host) {
+    return host != cluster.host && !records.contains(host);
+  });
   const uint64_t most =
       std::ranges::max(records | std::views::values, {}, &HostRecord::changes).changes;
   std::erase_if(records, [most](const auto& item) { return item.second.changes < most; });
   for (size_t left = std::min(records.size(), kHostsTried); const auto& [host, record] : records) {
     try {
-      return give_order(env, supervisor_address(host), order);
+      give_order(env, supervisor_address(host), order);
+      break;
     } catch (const Error& error) {
       if (is_overtaken(error) || --left == 0) throw;
     }
   }
+  spread_places(cluster, present);
 }
 
 /// Gives an order that moves a member of etcd, once the others work and none has moved since.
@@ -209,7 +231,6 @@ void part_etcd(shell::RealEnv& env, const Cluster& cluster) {
     const Cluster now = load_cluster(cluster.file);
     if (!with_etcd_parted(now.facility)) return;
     order_etcd_move(env, now, {SupervisorOrder::Kind::kPartEtcd});
-    env.run_for(kDrainPause);
     await_etcd(env, now);
   }
 }
@@ -224,7 +245,6 @@ void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& 
       .host = host};
   if (!draining) {
     order_places(env, cluster, order);
-    env.run_for(kDrainPause);
     return part_etcd(env, cluster);
   }
   try {
@@ -251,9 +271,7 @@ void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::strin
       const std::string& on = finding.process.host;
       return on != host && std::ranges::count(now.facility.drained, on) > 0;
     });
-    if (std::ranges::none_of(found.processes, [&](const Finding& finding) {
-          return finding.process.host == host && finding.pid;
-        })) {
+    if (is_gone(now, host, found)) {
       throw Error(
           "{} is given no more work, but it does not answer. The others copy its data from their "
           "own copies. If it is gone for good, take it out of the facility file",

@@ -98,8 +98,13 @@ void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instr
 
 std::string reload_host(shell::RealEnv& env, const std::string& host, std::optional<Pulse> at,
                         const std::function<void(size_t left)>& progress) {
+  give_order(env, supervisor_address(host), {.kind = SupervisorOrder::Kind::kReload, .at = at});
+  return await_replacements(env, host, progress);
+}
+
+std::string await_replacements(shell::RealEnv& env, const std::string& host,
+                               const std::function<void(size_t left)>& progress) {
   const Address up = supervisor_address(host);
-  give_order(env, up, {.kind = SupervisorOrder::Kind::kReload, .at = at});
   std::string described;
   for (std::optional<size_t> said; said != 0; env.run_for(kPollPause)) {
     Report report = ask<Report>(env, up, ReportRequest{});

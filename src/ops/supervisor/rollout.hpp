@@ -32,5 +32,8 @@ void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instr
 /// Returns a line for each edited description that it has put in force, from `at` or at once.
 std::string reload_host(shell::RealEnv& env, const std::string& host, std::optional<Pulse> at,
                         const std::function<void(size_t left)>& progress);
+/// The same, without the order.
+std::string await_replacements(shell::RealEnv& env, const std::string& host,
+                               const std::function<void(size_t left)>& progress);
 
 }  // namespace halvard::cluster

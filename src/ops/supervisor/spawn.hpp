@@ -14,6 +14,11 @@ inline constexpr Duration kEndingGrace = 2s;
 /// Where this program was when it was first asked. An upgrade puts a new one at the same path.
 const std::filesystem::path& own_program();
 
+/// Has a file for each node whose workers have been told to run another program.
+inline std::filesystem::path workers_programs(const std::filesystem::path& run) {
+  return run / "programs";
+}
+
 /// Starts a child with no input, and returns its id. Its output is appended to `log`, or if that is
 /// empty goes where this process's goes. A `socket` becomes its standard input and output. Throws
 /// `Error`.

@@ -1,32 +1,21 @@
 #include "ops/supervisor/start_digests.hpp"
 
-#include <sys/stat.h>
-
 #include "cluster/facility/exporter_settings.hpp"
 #include "cluster/facility/gateway_order.hpp"
+#include "model/instrument/makeup.hpp"
 
 namespace halvard::cluster {
-namespace {
 
-namespace fs = std::filesystem;
-
-std::string identity_of(const fs::path& file) {
-  struct stat facts {};
-  ::stat(file.c_str(), &facts);
-  return fmt::format("{} {} {}", facts.st_ino, facts.st_size, facts.st_mtime);
-}
-
-}  // namespace
-
-StartDigests::StartDigests(const Cluster& cluster, const fs::path& program)
+StartDigests::StartDigests(const Cluster& cluster)
     : cluster_(cluster),
-      common_(fmt::format("{} {}", identity_of(program),
-                          checksum(Bytes::copy_of(cluster.credentials.token).span()))) {
+      common_(std::to_string(checksum(Bytes::copy_of(cluster.credentials.token).span()))) {
   for (const Instrument& instrument : cluster.facility.instruments) {
     const ProcessCounts& counts = instrument.processes;
     instruments_[instrument.name] = fmt::format(
         "{} {} {} {} {} {} {} {};", instrument.name, counts.workers, counts.nodes, counts.mergers,
         counts.roots, counts.ingests, instrument.stand_in, instrument.snapshots);
+    for (const std::string& text : makeups_known(instrument))
+      instruments_[instrument.name] += text + ";";
   }
 }
 
@@ -49,6 +38,9 @@ uint32_t StartDigests::of(const Process& process) const {
   if (process.role == "gateway" || process.role == "archiver") {
     for (const auto& [name, recipe] : instruments_)
       text += process.role == "gateway" ? recipe : name;
+    for (const Instrument& instrument : cluster_.facility.instruments) {
+      if (instrument.makeup > 0) text += fmt::format(" {} {}", instrument.name, instrument.makeup);
+    }
   }
   if (process.role == "archiver") {
     for (const auto& [name, keepers] : cluster_.facility.former) text += " former " + name;
@@ -67,7 +59,10 @@ uint32_t StartDigests::of(const Process& process) const {
     }
   }
   if (process.role == "log") text += std::to_string(cluster_.facility.log_limit_bytes);
-  if (process.role == "archiver") text += std::to_string(cluster_.facility.archive_limit_bytes);
+  if (process.role == "archiver") {
+    text += fmt::format("{} {}", cluster_.facility.archive_limit_bytes,
+                        cluster_.facility.archive_term_entries);
+  }
   return static_cast<uint32_t>(checksum(Bytes::copy_of(text).span()));
 }
 

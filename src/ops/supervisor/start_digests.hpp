@@ -1,6 +1,6 @@
 #pragma once
 
-#include <filesystem>
+#include <map>
 #include <string>
 
 #include "cluster/access/cluster.hpp"
@@ -10,7 +10,7 @@ namespace halvard::cluster {
 /// A digest of all that a process reads when it starts. When it changes, the process is replaced.
 class StartDigests {
  public:
-  StartDigests(const Cluster& cluster, const std::filesystem::path& program);
+  explicit StartDigests(const Cluster& cluster);
   uint32_t of(const Process& process) const;
 
  private:

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "cluster/access/presence.hpp"
+#include "ops/supervisor/installed_program.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/start_digests.hpp"
 #include "platform/local_port.hpp"
@@ -49,17 +50,29 @@ void Supervisor::supervise(const Cluster& cluster, const std::vector<Process>& p
   for (const Process& process : processes) wanted.insert(process.address());
   std::erase_if(children_, [&](const auto& entry) {
     if (wanted.contains(entry.first)) return false;
+    // Its owner finds those to end by their presence, which this one has yet to claim.
+    if (entry.second.pid != 0 && !find_presence(run_, entry.first)) ask_to_end(entry.second.pid);
     if (entry.second.watch) entry.second.watch->close({});
     return true;
   });
 
-  const StartDigests start_digests(cluster, program_);
+  const StartDigests start_digests(cluster);
+  const std::string installed = identity_of_program(program_);
+  if (wanted_program_.empty()) wanted_program_ = installed;
+  const auto is_outdated = [&](const Child& child) {
+    const std::optional<Presence> running = find_presence(run_, child.process.address());
+    // One that has only just been started may have read the file from before.
+    if (!running) return child.pid != 0 && child.started_by != child.recipe;
+    if (running->recipe != child.recipe) return true;
+    const std::string runs = identity_of_running(running->pid);
+    return child.process.role != "etcd" && runs != wanted_program_ && runs != installed;
+  };
   outdated_.clear();
   for (const Process& process : processes) {
     const Address address = process.address();
-    const std::optional<Presence> running = find_presence(run_, address);
-    if (running && running->recipe != start_digests.of(process)) outdated_.push_back(address);
     const auto [entry, added] = children_.try_emplace(address, Child{process});
+    entry->second.recipe = start_digests.of(process);
+    if (is_outdated(entry->second)) outdated_.push_back(address);
     entry->second.plain_route.reset();
     if (process.role == "gateway" && !cluster.exposed()) {
       entry->second.plain_route = cluster.web_route(process);
@@ -88,6 +101,7 @@ void Supervisor::start(Child& child) {
   hold_port(child);
   const Address address = child.process.address();
   child.started = env_.now();
+  child.started_by = child.recipe;
   try {
     const std::optional<Presence> running = find_presence(run_, address);
     child.pid = running ? running->pid

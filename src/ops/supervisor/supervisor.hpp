@@ -30,9 +30,13 @@ class Supervisor {
   Supervisor& operator=(const Supervisor&) = delete;
 
   /// Makes these its processes, to be run by `program`. Any that runs with another recipe is
-  /// replaced, one at a time. Those that are no longer listed are left to themselves.
+  /// replaced, one at a time. Those that are no longer listed are left to themselves, if they are
+  /// present. A program that has been installed since the first call is no reason to replace any,
+  /// as all hosts might then do so at once.
   void supervise(const Cluster& cluster, const std::vector<Process>& processes,
                  std::filesystem::path program);
+  /// The next `supervise` counts as the first.
+  void take_up_installed_program() { wanted_program_.clear(); }
   void set_program(std::filesystem::path program) { program_ = std::move(program); }
   /// Replaces a process at once. Returns false if it is not one of its own.
   bool replace(const Address& address);
@@ -47,6 +51,9 @@ class Supervisor {
   struct Child {
     Process process;
     int pid = 0;
+    /// The recipe by the latest `supervise`, and what that was when the process was started.
+    uint32_t recipe = 0;
+    uint32_t started_by = 0;
     Instant started{};
     uint32_t quick_exits = 0;
     bool asked_to_end = false;
@@ -69,6 +76,8 @@ class Supervisor {
   std::filesystem::path logs_;
   Probe probe_;
   std::filesystem::path program_;
+  /// Its `identity_of_program` at the first `supervise`.
+  std::string wanted_program_;
   std::filesystem::path client_file_;
   std::filesystem::path run_;
   std::map<Address, Child> children_;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/error.hpp"
+#include "cluster/access/level_record.hpp"
 #include "platform/real_env.hpp"
 
 namespace halvard::cluster {
@@ -24,6 +25,12 @@ struct SupervisorOrder {
     kDrainHost,
     kUndrainHost,
     kPartEtcd,
+    /// To `halvard up`: become the installed program, and replace the processes by it.
+    kUpgrade,
+    /// To `halvard up`: hand the work over and end the processes, for a reboot. And take that back.
+    kStandDown,
+    kResume,
+    kRaiseLevel,
   };
 
   Kind kind = Kind::kReload;
@@ -36,7 +43,11 @@ struct SupervisorOrder {
   std::vector<Address> nodes;
   /// For an order that may move a member of etcd: where the sender saw them at work.
   std::vector<std::string> etcd_hosts;
-  MSGPACK_DEFINE(kind, worker, program, host, at, nodes, etcd_hosts)
+  /// The hosts that stand down together, and for how long at most.
+  std::vector<std::string> leaving;
+  int64_t limit_ns = 0;
+  LevelRecord level;
+  MSGPACK_DEFINE(kind, worker, program, host, at, nodes, etcd_hosts, leaving, limit_ns, level)
 };
 
 struct SupervisorReply {

@@ -27,11 +27,13 @@
 #include "ops/supervisor/guessing.hpp"
 #include "ops/supervisor/host_agreement.hpp"
 #include "ops/supervisor/host_drain.hpp"
-#include "ops/supervisor/protocol.hpp"
+#include "ops/supervisor/host_level.hpp"
+#include "ops/supervisor/installed_program.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/stray_watch.hpp"
 #include "ops/supervisor/supervisor.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
+#include "ops/supervisor/turn_keeper.hpp"
 #include "pipeline/retention/rule_watch.hpp"
 #include "platform/etcd_upkeep.hpp"
 #include "platform/process_setup.hpp"
@@ -81,7 +83,7 @@ void refuse_another_version(const Cluster& cluster) {
   const std::vector<std::string> hosts = few_other_hosts(cluster);
   if (hosts.empty()) return;
   shell::RealEnv env("version", cluster.network());
-  require_own_protocol(env, cluster, hosts);
+  require_level(env, cluster, hosts);
 }
 
 class Up {
@@ -94,6 +96,7 @@ class Up {
         on_ready_(std::move(on_ready)) {
     for (const int signal : {SIGINT, SIGTERM}) env_.on_signal(signal, [this] { env_.stop(); });
     if (!is_ignored(SIGHUP)) env_.on_signal(SIGHUP, [this] { env_.stop(); });
+    resume_signals();
     env_.answer_reports([this] { return report(); });
     env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
     env_.answer(RollCall::kType, [this](const Message& call) {
@@ -114,6 +117,7 @@ class Up {
     first_ = first;
     if (fresh && !is_guessing(cluster_)) {
       const HostRecords others = without_guesses(ask_other_hosts(cluster_));
+      take_level(highest_level(cluster_, others));
       left_out_ = is_left_out(cluster_, others);
       if (may_be_stray) {
         stray_watch_.note_return();
@@ -129,6 +133,9 @@ class Up {
     env_.run();
   }
 
+  /// Why it has stopped by itself, if it has.
+  const std::optional<std::string>& too_old() const { return too_old_; }
+
  private:
   fs::path logs() const { return cluster_.data / "logs"; }
 
@@ -141,6 +148,8 @@ class Up {
   }
 
   void apply() {
+    if (!is_guessing(cluster_)) take_level({});
+    if (too_old_ || turns_.stands_down()) return supervisor_.supervise(cluster_, {}, own_program());
     agreement_.set_outside(is_outside());
     if (!is_guessing(cluster_)) {
       guessing_.reset();
@@ -159,6 +168,17 @@ class Up {
     vitals_.watch(by_role["log"]);
     growth_.watch(by_role["archiver"]);
     inform_healer();
+  }
+
+  void take_level(const LevelRecord& heard) {
+    too_old_ = why_too_old(program_levels(), heard);
+    try {
+      too_old_ = why_too_old(program_levels(), record_level(cluster_, heard));
+    } catch (const Error& error) {
+      // The other hosts go on telling it.
+      spdlog::error("{}", error.what());
+    }
+    if (too_old_) env_.stop();
   }
 
   void inform_healer() {
@@ -183,13 +203,22 @@ class Up {
   }
 
   void obey(const SupervisorOrder& order) {
+    if (turns_.obey(order)) return;
+    if (order.kind == SupervisorOrder::Kind::kRaiseLevel) {
+      if (guessing_) throw Error("it has yet to join the cluster");
+      if (const auto cause = why_too_old(program_levels(), order.level)) throw Error("{}", *cause);
+      spdlog::info("{}", record_level(cluster_, order.level).sentence());
+      return agreement_.announce_change();
+    }
     if (order.kind == SupervisorOrder::Kind::kReload) {
+      require_fit_program(options_.facility_file, options_.data);
       if (is_outside())
         left_out_ = is_left_out(cluster_, without_guesses(ask_other_hosts(cluster_)));
       read_file_again(std::nullopt, order.at);
       if (replaced_in_) cluster_ = apply_file_to(cluster_, *replaced_in_);
       replaced_in_.reset();
       stray_watch_.note_reload();
+      supervisor_.take_up_installed_program();
       spdlog::info("read {} again", options_.facility_file.string());
     } else {
       if (guessing_ || is_outside()) throw Error("it has yet to join the cluster");
@@ -205,6 +234,7 @@ class Up {
                                                      cluster_.host, std::move(records));
     const Cluster before = std::exchange(cluster_, std::move(again.cluster));
     table_problems_ = std::move(again.table_problems);
+    turns_.note_facility_file();
     if (before.facility.former != cluster_.facility.former) agreement_.announce_change();
     // The ingests may be among the processes that wait for the other hosts, which order the edits.
     if (!guessed && !left_out_) return edits_.reload(cluster_, std::move(again.edits), at);
@@ -212,7 +242,10 @@ class Up {
     if (before.identity != cluster_.identity && before.identity != kNoIdentity)
       spdlog::info("joining the other hosts' cluster, since this one has stored nothing");
     if (before.identity != cluster_.identity || before.descriptions != cluster_.descriptions) {
-      for (const Process& process : own_) supervisor_.replace(process.address());
+      for (const Process& process : own_) {
+        if (supervisor_.replace(process.address()))
+          spdlog::info("replacing {}, now that this host knows its cluster", process.address());
+      }
     }
   }
 
@@ -225,7 +258,29 @@ class Up {
     apply();
   }
 
+  /// What counts the instrument has stopped at the change, so it is replaced all at once. Ingests,
+  /// archivers and gateways take turns.
+  void remake(const std::string& instrument, const MakeupTexts& texts) {
+    try {
+      cluster_ = adopt_makeups(cluster_, instrument, texts);
+    } catch (const std::runtime_error& error) {
+      return spdlog::error("{}", error.what());
+    }
+    spdlog::info("the banks or sources of {} have changed", instrument);
+    remade_ = true;
+    agreement_.announce_change();
+    for (const Process& process : own_) {
+      if (process.instrument != instrument || process.role == "ingest") continue;
+      if (supervisor_.replace(process.address())) continue;
+      if (const std::optional<int> worker = cluster_.pid_of(process.address())) ask_to_end(*worker);
+    }
+    apply();
+  }
+
   void meet(const std::string& host, const HostRecord& record) {
+    if (record.cluster == cluster_.identity) makeups_.compare(record.makeups);
+    if (record.cluster == cluster_.identity && record.level.level > read_level(cluster_.data).level)
+      take_level(record.level);
     if (left_out_ && counts_on(record, cluster_)) {
       left_out_ = false;
       // That host's places are taken first.
@@ -295,18 +350,19 @@ class Up {
     Report report;
     supervisor_.add_to(report);
     edits_.add_to(report);
-    report.metrics["replacements_left"] += static_cast<double>(edits_.left());
+    report.metrics["replacements_left"] += static_cast<double>(edits_.left() + makeups_.left());
     report.metrics[kFoundedMetric] = fs::exists(founded_marker(cluster_)) ? 1 : 0;
     report.metrics[kEmptyEtcdMetric] = etcd_disks_are_empty(cluster_) ? 1 : 0;
     report.metrics[kDoubtedEtcdMetric] = static_cast<double>(doubted_etcd_disks(cluster_));
-    report.metrics[kProtocolMetric] = noted_protocol(cluster_.run_directory());
+    report.metrics[kWorkingLevelMetric] = working_level(cluster_.data);
     // These pass while a change goes from host to host, so they must not stop it.
-    report.parts.push_back({.name = "hosts", .problems = agreement_.problems()});
+    report.parts.push_back(agreement_.report());
     if (guessing_) report.parts.back().problems = {guessing_->problem()};
     if (left_out_) report.parts.back().problems = {kAwaitsReload};
     if (replaced_in_) report.parts.back().problems = {kReplaced};
     healer_.add_to(report.parts.emplace_back(Report{.name = "healing"}));
     report.metrics.merge(report.parts.back().metrics);
+    turns_.add_to(report);
     vitals_.add_to(report);
     growth_.add_to(report);
     certificates_.add_to(report);
@@ -355,7 +411,9 @@ class Up {
       for (const Finding& finding : found.processes) {
         if (!is_ready(finding, found)) late.push_back(&finding);
       }
-      const bool described = edits_.left() == 0 || cluster_.facility.host_names().size() > 1;
+      const size_t left =
+          edits_.left() + makeups_.left() + (remade_ ? supervisor_.replacements_left() : 0);
+      const bool described = left == 0 || cluster_.facility.host_names().size() > 1;
       if (late.empty() && described) return on_ready_(cluster_);
       for (const Finding* finding : late) give_up_if_hopeless(finding->report.name);
       if (!late.empty() && env_.now() >= next_progress_) {
@@ -399,6 +457,7 @@ class Up {
   void keep_house() {
     house_step_ = env_.after(kHousekeepingPause, [this] { keep_house(); });
     agreement_.compare();
+    makeups_.take_notes();
     inform_healer();
     std::error_code ignored;
     for (const fs::directory_entry& log : fs::directory_iterator(logs(), ignored)) {
@@ -425,6 +484,7 @@ class Up {
   HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::meet, this),
                            std::bind_front(&Up::adopt, this), std::bind_front(&Up::learn, this)};
   Healer healer_{env_, cluster_.host, std::bind_front(&Up::heal, this)};
+  TurnKeeper turns_{env_, options_, cluster_, healer_, std::bind_front(&Up::apply, this)};
   Vitals vitals_{env_};
   ArchiveGrowth growth_{env_};
   CertificateWatch certificates_{env_, cluster_};
@@ -434,7 +494,12 @@ class Up {
   std::optional<HostRecord> replaced_in_;
   /// Its file names it, but no other host's does yet. It would run doubles of their processes.
   bool left_out_ = false;
-  EditSender edits_{env_};
+  /// The cluster's format level is beyond this program's.
+  std::optional<std::string> too_old_;
+  MakeupLearner makeups_{env_, cluster_, std::bind_front(&Up::remake, this)};
+  /// Whether a new makeup has been put in force since the start.
+  bool remade_ = false;
+  EditSender edits_{env_, makeups_};
   std::vector<Process> own_;
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
   /// Whether nothing was running before.
@@ -471,10 +536,10 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
     return address != kUpPresence && find_presence(run, address);
   });
   if (fresh) {
-    fs::remove_all(run / "programs");
-    note_protocol(run);
+    fs::remove_all(workers_programs(run));
+    note_fresh_start(options.data);
   }
-  require_own_protocol(run);
+  require_level(options.data);
   forget_disks_in_use(run);
   allow_adoption(options.data, options.adopt_disks);
   const bool first = !fs::exists(options.data / kClientFile);
@@ -500,6 +565,7 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
       failure = std::current_exception();
     }
     end_everything(run);
+    if (up.too_old()) throw Error("{}", *up.too_old());
   }
   if (failure) std::rethrow_exception(failure);
 }

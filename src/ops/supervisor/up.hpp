@@ -14,6 +14,8 @@ struct UpOptions {
   /// Which of the file's hosts this is. If empty, it is found by this machine's addresses.
   std::string host;
   bool adopt_disks = false;
+  /// The program's, for `halvard level`.
+  std::string version;
 };
 
 /// Runs this host's processes until SIGINT, SIGTERM or a SIGHUP that is not ignored, and then ends

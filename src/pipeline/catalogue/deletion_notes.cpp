@@ -23,8 +23,16 @@ bool lacks_note(const Record& record, const std::optional<RunPlan>& begun,
 
 void DeletionNotes::take(const std::vector<archive::Deletion>& deletions) {
   open_.clear();
+  auto settled = std::exchange(settled_, {});
   for (const archive::Deletion& one : deletions) {
-    if (one.run != kNoRun && !settled_.contains(one.key())) open_.push_back(one);
+    if (one.run != kNoRun && !settled_.insert(settled.extract(one.key())).inserted)
+      open_.push_back({one.run, std::make_shared<archive::Deletion>(one)});
+    if (!one.summary) continue;
+    const auto summary = std::make_shared<archive::Deletion>(one);
+    for (const auto [begin, end] : log::without(one.summary->runs, settled_in_summaries_)) {
+      for (Offset run = begin; run < end; ++run)
+        open_.push_back({static_cast<RunId>(run.value), summary});
+    }
   }
   rest();
 }
@@ -35,8 +43,13 @@ void DeletionNotes::rest() {
   search_.reset();
   catching_up_.reset();
   reader_.reset();
-  if (open_.empty()) begun_runs_ = {};
-  if (!open_.empty()) step_ = env_.after(kPassRest, [this] { begin_pass(); });
+  if (open_.empty()) {
+    begun_runs_ = {};
+    pass_due_.reset();
+    return;
+  }
+  if (!pass_due_) pass_due_ = env_.now() + kPassRest;
+  step_ = env_.after(std::max(*pass_due_ - env_.now(), Duration()), [this] { begin_pass(); });
 }
 
 void DeletionNotes::begin_pass() {
@@ -46,7 +59,10 @@ void DeletionNotes::begin_pass() {
 }
 
 void DeletionNotes::advance() {
-  if (next_ == open_.end()) return rest();
+  if (next_ == open_.end()) {
+    pass_due_.reset();
+    return rest();
+  }
   if (!search_) search_.emplace(reader_->index(), next_->run, 0, [this] { advance(); });
   const Search::Found* const found = search_->poll();
   if (found == nullptr) return;
@@ -55,14 +71,14 @@ void DeletionNotes::advance() {
   const bool settled = found->lost || record.summary || record.notes.contains(kDeletedNote);
   if (!settled && !begun_runs_) begun_runs_ = follow_runs_();
   const std::optional<RunPlan> begun = settled ? std::nullopt : begun_runs_(next_->run);
-  const bool lacks = lacks_note(record, begun, *next_);
+  const bool lacks = lacks_note(record, begun, *next_->deletion);
   search_.reset();
   lacks ? write(begun) : go_on(settled);
 }
 
 void DeletionNotes::write(const std::optional<RunPlan>& begun) {
-  const nlohmann::json note{{"by", next_->by}, {"time_ns", label_ns(env_)}};
-  const auto add = [deletion = *next_, begun,
+  const nlohmann::json note{{"by", next_->deletion->by}, {"time_ns", label_ns(env_)}};
+  const auto add = [deletion = *next_->deletion, begun,
                     text = note.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)](
                        Record& record, bool /*lost*/) {
     return lacks_note(record, begun, deletion) && record.notes.emplace(kDeletedNote, text).second;
@@ -75,7 +91,11 @@ void DeletionNotes::write(const std::optional<RunPlan>& begun) {
 }
 
 void DeletionNotes::go_on(bool settled) {
-  if (settled) settled_.insert(next_->key());
+  if (settled && next_->deletion->summary) {
+    log::insert(settled_in_summaries_, Offset{next_->run});
+  } else if (settled) {
+    settled_.insert(next_->deletion->key());
+  }
   next_ = settled ? open_.erase(next_) : std::next(next_);
   step_ = env_.after({}, [this] { advance(); });
 }

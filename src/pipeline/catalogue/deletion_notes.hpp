@@ -10,7 +10,7 @@
 namespace halvard::catalogue {
 
 /// Gives each run whose events the archivers have deleted its note, if it lacks one: because the
-/// command was interrupted, was given in version 0.1, or the catalogue has been restored since.
+/// command was interrupted, was given in c06fc0c, or the catalogue has been restored since.
 /// It takes the stream over only if a note is missing, and holds nothing open while it has no work.
 class DeletionNotes {
  public:
@@ -26,6 +26,12 @@ class DeletionNotes {
   void take(const std::vector<archive::Deletion>& deletions);
 
  private:
+  struct Open {
+    RunId run = kNoRun;
+    /// A summary has many runs.
+    std::shared_ptr<const archive::Deletion> deletion;
+  };
+
   void rest();
   void begin_pass();
   void advance();
@@ -39,10 +45,14 @@ class DeletionNotes {
   /// Only while a deletion's run is unfinished.
   BegunRuns begun_runs_;
   /// Those whose runs have not been seen with their notes, and the one that is being looked at.
-  std::list<archive::Deletion> open_;
-  std::list<archive::Deletion>::iterator next_;
+  std::list<Open> open_;
+  std::list<Open>::iterator next_;
+  /// The orders that are still in the list, and the numbers of the runs in its summaries.
   std::set<decltype(archive::Deletion().key())> settled_;
+  log::Ranges settled_in_summaries_;
 
+  /// Until a pass has ended. Further deletions do not put it off, however often they come.
+  std::optional<Instant> pass_due_;
   std::optional<Reader> reader_;
   std::shared_ptr<void> catching_up_;
   std::optional<Search> search_;

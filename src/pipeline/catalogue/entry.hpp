@@ -59,7 +59,8 @@ struct Entry {
   std::map<Branch, Offset> branches;
   /// The highest run that has a summary.
   RunId newest = kNoRun;
-  /// Version 0.1 catalogued runs in etcd. Those before this one have been copied from there.
+  /// The release c06fc0c catalogued runs in etcd. Those before this one have been copied from
+  /// there.
   RunId imported_before = 0;
   /// The highest run that has a summary and was not cancelled, unless that is `newest`.
   std::optional<RunId> newest_if_cancelled;

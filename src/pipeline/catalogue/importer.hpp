@@ -6,7 +6,7 @@
 
 namespace halvard::catalogue {
 
-/// Copies the summaries and verdicts that version 0.1 kept in etcd into the catalogue, a hundred
+/// Copies the summaries and verdicts that c06fc0c kept in etcd into the catalogue, a hundred
 /// runs at a time. It carries on where an earlier importer stopped, and leaves etcd as it is.
 class Importer {
  public:

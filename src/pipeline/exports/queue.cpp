@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <deque>
+
+#include "model/instrument/pixels.hpp"
 #include "pipeline/exports/run_files.hpp"
 #include "runtime/back_off.hpp"
 #include "runtime/wall_clock_uses.hpp"
@@ -17,6 +21,9 @@ constexpr Duration kLongestCommonRest = 4s;
 /// A job is reported if it takes this much longer than its events explain.
 constexpr double kJobPatienceS = 30;
 constexpr double kLeastEventsPerSecond = 5e6;
+/// Of all jobs under way, in events. A pixel takes as much memory as several.
+constexpr uint64_t kMaxWeight = 256'000'000;
+constexpr uint64_t kPixelWeight = 8;
 
 }  // namespace
 
@@ -32,8 +39,16 @@ void Queue::take(RunId run, const catalogue::Record& record) {
   if (!is_new) return;
   for (const Tallies& source : record.summary.value().exposure.tallies)
     wanted.events += source.saved;
+  wanted.is_fresh = run > newest_ && !job->amends;
+  newest_ = std::max(newest_, run);
   wanted.at = env_.now() + (job->amends ? kLateGathering : Duration{});
   advance_soon();
+}
+
+uint64_t Queue::weight_of(const Wanted& wanted) const {
+  if (!wanted.is_fresh) return kMaxWeight / kMaxJobs;
+  return std::clamp(wanted.events + kPixelWeight * pixel_count(instrument_),
+                    kMaxWeight / kMaxLightJobs, kMaxWeight / kMaxJobs);
 }
 
 void Queue::advance_soon() {
@@ -43,25 +58,32 @@ void Queue::advance_soon() {
 void Queue::advance() {
   const Instant now = env_.now();
   Instant wake_at = Instant::max();
-  size_t jobs =
-      std::ranges::count_if(wanted_, [](const auto& one) { return one.second.writing != nullptr; });
+  uint64_t weight = 0;
+  std::deque<std::pair<RunId, Wanted*>> line;
   for (auto& [run, wanted] : wanted_) {
-    if (jobs == kMaxJobs) return;
-    if (wanted.writing || wanted.noting.waiting()) continue;
-    const bool is_fresh = run == wanted_.begin()->first && wanted.tries == 0;
-    if (const Instant due = is_fresh ? wanted.at : std::max(wanted.at, rested_at_); due > now) {
+    if (wanted.writing) {
+      weight += weight_of(wanted);
+    } else if (!wanted.noting.waiting()) {
+      line.emplace(wanted.is_fresh ? line.begin() : line.end(), run, &wanted);
+    }
+  }
+  for (const auto& [run, wanted] : line) {
+    const bool rests = run != wanted_.begin()->first || wanted->tries > 0;
+    if (const Instant due = rests ? std::max(wanted->at, rested_at_) : wanted->at; due > now) {
       wake_at = std::min(wake_at, due);
       continue;
     }
-    ++jobs;
-    wanted.at = now;
-    wanted.writing = start_(wanted.job, std::bind_front(&Queue::finish, this, run));
+    weight += weight_of(*wanted);
+    if (weight > kMaxWeight) return;
+    wanted->at = now;
+    wanted->writing = start_(wanted->job, std::bind_front(&Queue::finish, this, run));
   }
   if (wake_at != Instant::max()) waking_ = env_.after(wake_at - now, [this] { advance(); });
 }
 
 void Queue::finish(RunId run, const Outcome& outcome) {
   Wanted& wanted = wanted_.at(run);
+  wanted.is_fresh = false;
   wanted.at = env_.now() + doubled(kFirstRetry, wanted.tries++, kLongestRunRest);
   const bool is_repeat = std::exchange(wanted.error, outcome.error) == outcome.error;
   if (outcome.error.empty()) {

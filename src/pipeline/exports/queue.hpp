@@ -11,11 +11,14 @@ namespace halvard::exports {
 /// While an exporter's report has this above 0, the next one tries too.
 inline constexpr const char* kTroubledRunsMetric = "export_troubled_runs";
 
-/// Has a file written for each run that needs one, newest first, and notes what came of it. It
-/// keeps nothing that must survive, and several may work at once.
+/// Has a file written for each run that needs one, and notes what came of it. Runs that have just
+/// ended go first, in their order. Earlier runs and further tries follow, newest first.
+/// It keeps nothing that must survive, and several may work at once.
 class Queue {
  public:
   static constexpr size_t kMaxJobs = 4;
+  /// Of small runs that have just ended, whose jobs mostly wait for the archive.
+  static constexpr size_t kMaxLightJobs = 16;
 
   /// Calls back once, later, unless the handle is dropped. That ends the job.
   using Start = std::function<std::shared_ptr<void>(const Job&, std::function<void(Outcome)>)>;
@@ -32,6 +35,8 @@ class Queue {
     Job job;
     uint64_t events = 0;
     uint64_t tries = 0;
+    /// It came after all earlier runs, and no try has ended.
+    bool is_fresh = false;
     /// When it is next tried, or since when it is being written.
     Instant at;
     std::string error;
@@ -39,6 +44,7 @@ class Queue {
     Pending noting;
   };
 
+  uint64_t weight_of(const Wanted& wanted) const;
   void advance_soon();
   void advance();
   void finish(RunId run, const Outcome& outcome);
@@ -48,6 +54,7 @@ class Queue {
   catalogue::Editor& editor_;
   Start start_;
   std::map<RunId, Wanted, std::greater<>> wanted_;
+  RunId newest_ = kNoRun;
   /// In a row. All but the newest run wait after each, as the cause is often common to them.
   uint64_t failures_ = 0;
   Instant rested_at_;

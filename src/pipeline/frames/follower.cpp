@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "formats/expired_bins.hpp"
+#include "model/instrument/makeup.hpp"
 namespace halvard {
 namespace {
 
@@ -27,11 +28,16 @@ std::vector<const HistogramSpec*> awaiting_sensors(const FrameState& frame_state
   return specs;
 }
 
+bool may_come_early(const std::optional<Commit>& commit) {
+  return commit && commit->frame && !commit->write_off;
+}
+
 }  // namespace
 
 Follower::Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
                    Events events, bool with_bins)
-    : log_(log),
+    : env_(env),
+      log_(log),
       checkpoints_(env, blobs, instrument),
       instrument_(instrument),
       events_(std::move(events)),
@@ -46,8 +52,10 @@ void Follower::restore() {
     return !following || version >= frame_state_.next.value + kLookAgainAfter;
   };
   checkpoints_.load({with_bins_, wanted, [this](std::optional<Checkpoint> saved) {
-                       if (!saved) return follow();
-                       reader_.reset();
+                       if (!saved ||
+                           !knows_makeups(instrument_, saved->frame_state.settings.revision.parts))
+                         return follow();
+                       stop_reading();
                        unsaved_.clear();
                        totals_ = std::move(saved->totals);
                        frame_state_ = std::move(saved->frame_state);
@@ -63,27 +71,67 @@ void Follower::hold_at_most(size_t frames) {
 }
 
 void Follower::set_reading(bool reading) {
-  if (std::exchange(reading_, reading) != reading) reading ? follow() : reader_.reset();
+  if (std::exchange(reading_, reading) != reading) reading ? follow() : stop_reading();
 }
 
 void Follower::follow() {
   if (reader_ || !reading_) return;
-  reader_ = log_.read({instrument_.frame_stream(), frame_state_.next, {.whole = with_bins_}},
+  const Offset from = unsaved_.empty() ? frame_state_.next : unsaved_.front().offset;
+  reader_ = log_.read({instrument_.frame_stream(), from, {.whole = with_bins_ && !leaves_bins()}},
                       [this](const log::Delivery& entry) { apply(entry); });
 }
 
+void Follower::stop_reading() {
+  reader_.reset();
+  early_in_a_row_ = 0;
+  heads_.clear();
+  awaiting_early_.cancel();
+}
+
+void Follower::read_bins_again() {
+  stop_reading();
+  follow();
+}
+
 void Follower::apply(const log::Delivery& entry) {
-  if (entry.offset == frame_state_.next) return take(entry, decode<Commit>(entry.head));
-  if (unsaved_.empty() || entry.offset != unsaved_.front().offset) return;
-  entry.head == unsaved_.front().head ? unsaved_.pop_front() : start_afresh();
+  if (!unsaved_.empty() && entry.offset == unsaved_.front().offset) return confirm(entry);
+  if (entry.offset != frame_state_.next + heads_.size()) return;
+  if (leaves_bins()) {
+    heads_.push_back(entry);
+    if (heads_.size() == 1) await_early();
+    return;
+  }
+  early_in_a_row_ = 0;
+  take(entry, decode<Commit>(entry.head));
+}
+
+void Follower::confirm(const log::Delivery& entry) {
+  if (entry.head != unsaved_.front().head) return start_afresh();
+  unsaved_.pop_front();
+  if (++early_in_a_row_ != kEarlyToLeaveBins) return;
+  reader_.reset();
+  follow();
+}
+
+void Follower::await_early() {
+  if (heads_.empty()) return awaiting_early_.cancel();
+  if (!may_come_early(decode<Commit>(heads_.front().head))) return read_bins_again();
+  awaiting_early_ = env_.after(kWaitForEarly, [this] { read_bins_again(); });
 }
 
 void Follower::apply_early(const log::Delivery& entry) {
   if (!reader_ || entry.offset != frame_state_.next || unsaved_.size() == kMaxAppliedEarly) return;
   const std::optional<Commit> commit = decode<Commit>(entry.head);
-  if (!commit || !commit->frame || commit->write_off) return;
-  unsaved_.push_back(entry);
+  if (!may_come_early(commit)) return;
+  if (heads_.empty()) {
+    unsaved_.push_back(entry);
+  } else if (heads_.front().head == entry.head) {
+    heads_.pop_front();
+  } else {
+    return read_bins_again();
+  }
   take(entry, commit);
+  await_early();
 }
 
 const log::Delivery* Follower::find_unsaved(Offset offset) const {
@@ -92,7 +140,7 @@ const log::Delivery* Follower::find_unsaved(Offset offset) const {
 }
 
 void Follower::start_afresh() {
-  reader_.reset();
+  stop_reading();
   unsaved_.clear();
   totals_ = {};
   frame_state_ = {};
@@ -106,8 +154,13 @@ void Follower::take(const log::Delivery& entry, const std::optional<Commit>& com
   const auto stop = [&] {
     spdlog::error("cannot read entry {} of {}: it is malformed, or from a newer release",
                   entry.offset, instrument_.frame_stream());
-    reader_.reset();
+    stop_reading();
   };
+  if (commit && commit->settings && !knows_makeups(instrument_, commit->settings->revision.parts)) {
+    spdlog::info("the banks or sources of {} have changed, so this process is soon replaced",
+                 instrument_.name);
+    return reader_.reset();
+  }
   const Bytes bins = Bytes::join(entry.parts);
   if (commit && bins.text() == kExpiredBins) {
     // Every checkpoint has been lost. The frame's run is retired further on, with totals of its

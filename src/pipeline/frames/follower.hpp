@@ -13,6 +13,11 @@ namespace halvard {
 /// applies every later commit of the frame stream, for ever.
 class Follower {
  public:
+  /// Once so many entries in a row have come early, it reads only the stream's heads. It reads the
+  /// bins again when an entry that is saved has not come early within this wait.
+  static constexpr size_t kEarlyToLeaveBins = 8;
+  static constexpr Duration kWaitForEarly = 25ms;
+
   struct Events {
     /// A commit has arrived. Neither the frame state nor the totals include it yet.
     std::function<void(const Commit&, const CommitBody&)> on_commit;
@@ -52,7 +57,13 @@ class Follower {
   void start_afresh();
   void restore();
   void follow();
+  void confirm(const log::Delivery& entry);
+  void await_early();
+  bool leaves_bins() const { return early_in_a_row_ >= kEarlyToLeaveBins; }
+  void stop_reading();
+  void read_bins_again();
 
+  Env& env_;
   log::Client& log_;
   Checkpoints checkpoints_;
   const Instrument& instrument_;
@@ -62,6 +73,10 @@ class Follower {
   FrameState frame_state_;
   RunTotals totals_;
   std::deque<log::Delivery> unsaved_;
+  size_t early_in_a_row_ = 0;
+  /// While it leaves the bins: the saved entries that it has yet to apply, without them.
+  std::deque<log::Delivery> heads_;
+  Pending awaiting_early_;
   std::unique_ptr<log::Reader> reader_;
   bool reading_ = true;
   bool found_checkpoint_ = false;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "model/instrument/instrument.hpp"
+#include "model/instrument/makeup.hpp"
 #include "pipeline/frames/run_gaps.hpp"
 
 namespace halvard {
@@ -34,9 +35,22 @@ Exposure added_by(const Commit& commit, const Frame& frame, bool first,
   const Exposure so_far = exposure_of(frame);
   Exposure added = first ? so_far : Exposure{.live = std::vector<Live>(so_far.live.size())};
   for (const SourceIndex source : heard) added.live[source] = so_far.live[source];
+  added.unrest = so_far.unrest;
+  if (!first) added.unrest.flips = {.moving = so_far.unrest.flips.moving};
+  if (!first && added.unrest.moved) {
+    Strays known = frame.strays;
+    std::erase_if(
+        known, [&](const auto& one) { return std::ranges::count(heard, one.second.source) > 0; });
+    const Unrest counted = unrest_of(frame.window, known);
+    added.unrest.misjudged -= counted.misjudged;
+    added.unrest.flips.moving -= counted.flips.moving;
+  }
   added.tallies.clear();
-  for (const Coverage& cover : commit.covers)
+  added.doubtful_pulses = 0;
+  for (const Coverage& cover : commit.covers) {
     grown_to(added.tallies, cover.source) += cover.tallies;
+    if (cover.source == frame.doubted_by) added.doubtful_pulses = so_far.doubtful_pulses;
+  }
   return added;
 }
 
@@ -49,6 +63,7 @@ HistogramSpan* span_of(RunSummary& run, HistogramId id) {
 void extend(RunSummary& run, const Window& window, const Settings& settings) {
   run.plan.id = window.run;
   run.plan.begin = window.run_begin;
+  run.makeup = makeup_of(settings.revision.parts);
   list_holds(run, window);
   if (!window.pulses.empty()) {
     if (run.exposure.pulses == 0) run.start_ns = window.pulses.front().time_ns;
@@ -63,10 +78,15 @@ void extend(RunSummary& run, const Window& window, const Settings& settings) {
   }
 }
 
-void advance(FrameState& frame_state, const Coverage& cover, const Window& window) {
+void advance(FrameState& frame_state, const Coverage& cover, const Frame& frame) {
+  const Window& window = frame.window;
+  const auto is_its = [&](const auto& one) { return one.second.source == cover.source; };
+  std::erase_if(frame_state.strays, is_its);
+  for (const auto& stray : frame.strays | std::views::filter(is_its))
+    frame_state.strays.insert(stray);
   std::vector<Pulse>& frontier = grown_to(frame_state.frontier, cover.source);
   if (frontier.size() != cover.share_count) {
-    frontier.assign(cover.share_count, frontier.empty() ? Pulse{} : Pulse(frontier.front()));
+    frontier.assign(cover.share_count, frontier.empty() ? window.begin : Pulse(frontier.front()));
   }
   for (const Share share : cover.shares) grown_to(frontier, share.value) = window.end;
   if (!window.pulses.empty())
@@ -130,7 +150,7 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   if (first) frame_state.published = window.end;
   if (first && std::ranges::count(frame.lost, kTimingSource) > 0)
     note_lost(frame_state, kTimingSource, {window.begin, window.end});
-  for (const Coverage& cover : commit.covers) advance(frame_state, cover, window);
+  for (const Coverage& cover : commit.covers) advance(frame_state, cover, frame);
   const std::vector<SourceIndex> heard = newly_heard(frame, frame_state.open.outline(window.begin));
   frame_state.open.update(frame);
   for (const SourceIndex source : heard) tally_late(frame_state, frame, source, commit.late_due);

@@ -46,6 +46,8 @@ struct FrameState {
   LateBacklog late_backlog;
   /// By source, the last declared pulse of the windows that were covered last.
   std::vector<PulseInfo> last_pulses;
+  /// As in the frame of each source's last covered window.
+  Strays strays;
 
   /// What viewers know the last commit by.
   uint64_t number() const { return next.value + leap; }
@@ -59,7 +61,7 @@ struct FrameState {
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
                  timing_next, window_at, late, write_offs, sensors, leap, sensors_known,
-                 open.shelf(), late_backlog, last_pulses)
+                 open.shelf(), late_backlog, last_pulses, strays)
 };
 
 }  // namespace halvard

@@ -1,5 +1,7 @@
 #include "pipeline/frames/window_sorter.hpp"
 
+#include <set>
+
 #include "compute/fold/bins.hpp"
 #include "model/instrument/histogram.hpp"
 
@@ -28,12 +30,14 @@ Fate fate_of(const HistogramSpec& spec, const Frame& frame, bool has_values, uin
 class PulseMover {
  public:
   PulseMover(const Instrument& instrument, const HistogramSpec& spec, const Axis& axis,
-             const Window& window, std::span<const double> values)
+             const Frame& frame, std::span<const double> values)
       : sensor_bins_(axis.bins),
         folded_ledger_(ledger_begin(instrument, as_folded(instrument, spec))),
         ledger_(ledger_begin(instrument, spec)),
-        ledger_stride_(static_cast<uint32_t>(instrument.sources.size()) * kLedgerFields),
+        ledger_stride_(instrument.under(spec.makeup).counted_sources() * kLedgerFields),
+        folded_sheet_(sheet_size(instrument, as_folded(instrument, spec))),
         targets_(instrument.window_pulses) {
+    const Window& window = frame.window;
     const std::vector<Axis> axes = spec.axes();
     for (auto inner = axes.rbegin(); inner->quantity != Quantity::kSensor; ++inner) {
       stride_ *= inner->bins;
@@ -45,8 +49,10 @@ class PulseMover {
       const double value = values[std::min(index, values.size() - 1)];
       if (!(value >= axis.low && value < axis.high)) continue;
       const auto bin = std::ranges::upper_bound(edges, value) - edges.begin() - 1;
-      targets_[id_of(window.begin + index) % targets_.size()].emplace().bin =
-          static_cast<uint32_t>(bin);
+      Target& target = targets_[id_of(window.begin + index) % targets_.size()].emplace();
+      target.bin = static_cast<uint32_t>(bin);
+      target.enters =
+          index < values.size() && enters_bin(frame, axis.sensor, edges, window.begin + index);
     }
   }
 
@@ -65,6 +71,7 @@ class PulseMover {
  private:
   struct Target {
     uint32_t bin;
+    bool enters;
     uint64_t events;
     bins::Writer writer;
   };
@@ -76,6 +83,10 @@ class PulseMover {
     const auto pulses = static_cast<uint32_t>(targets_.size());
     std::optional<Target>& target = targets_[place / stride % pulses];
     if (!target) return;
+    if (in_ledger && !target->enters &&
+        place / folded_sheet_ * kLedgerFields + place % kLedgerFields == kLedgerEntries) {
+      return;
+    }
     const uint32_t row = place / stride / pulses * sensor_bins_ + target->bin;
     target->writer.add((in_ledger ? ledger_ : 0) + row * stride + place % stride, count);
     if (!in_ledger) target->events += count;
@@ -87,9 +98,38 @@ class PulseMover {
   /// Of a step along the sensor's axis.
   uint32_t stride_ = 1;
   uint32_t ledger_stride_;
+  uint32_t folded_sheet_;
   /// By the bin that the pulse was folded into.
   std::vector<std::optional<Target>> targets_;
 };
+
+/// Whether the readings of the histogram's motors tell of flights that the window does not.
+bool has_strayed(const HistogramSpec& spec, const Frame& frame) {
+  Strays own = frame.strays;
+  std::erase_if(own,
+                [&](const auto& one) { return std::ranges::count(spec.motors, one.first) == 0; });
+  return !own.empty() &&
+         Flight(frame.window.flight).allow_for(own, frame.window.begin, /*placed=*/false);
+}
+
+/// Says so in each entry of the ledger that has any IDs. Returns false if the bins are malformed.
+bool mark_strayed(const Instrument& instrument, const HistogramSpec& spec, Counts& folded) {
+  const uint32_t sheet = sheet_size(instrument, spec);
+  const uint32_t ids = ledger_begin(instrument, spec) + sheet;
+  constexpr uint32_t kFurther = kLedgerStrayed - kLedgerIds;
+  std::set<uint32_t> marks;
+  const auto mark = [&](uint32_t bin, uint64_t /*count*/) {
+    if (bin >= ids && bin < ids + sheet && (bin - ids) % kLedgerFields == 0)
+      marks.insert(bin + kFurther / kLedgerFields * sheet + kFurther % kLedgerFields);
+  };
+  for (const HistogramCounts& part : folded.histograms) {
+    if (!bins::read(part, mark)) return false;
+  }
+  bins::Writer writer;
+  for (const uint32_t bin : marks) writer.add(bin, 1);
+  folded.histograms.push_back({spec.id, stored_size(instrument, spec), 0, 0, writer.finish()});
+  return true;
+}
 
 }  // namespace
 
@@ -114,6 +154,10 @@ std::optional<Counts> WindowSorter::take(const Instrument& instrument, const His
   const auto values = axis != nullptr ? sensor_values(frame, axis->sensor) : std::nullopt;
   const Fate fate = fate_of(spec, frame, values.has_value(), patience);
   if (fate == Fate::kLeftOut || folded.histograms.empty()) return sorted;
+  if (fate == Fate::kPlaced && has_strayed(spec, frame) &&
+      !mark_strayed(instrument, as_folded(instrument, spec), folded)) {
+    return std::nullopt;
+  }
   if (fate == Fate::kPlaced && !values) {
     for (const HistogramCounts& part : folded.histograms)
       sorted.histograms.emplace_back(part).outside = -part.binned;
@@ -125,7 +169,7 @@ std::optional<Counts> WindowSorter::take(const Instrument& instrument, const His
     waiting_[end] = std::move(*whole);
     return sorted;
   }
-  PulseMover mover(instrument, spec, *axis, frame.window, *values);
+  PulseMover mover(instrument, spec, *axis, frame, *values);
   return mover.move(whole->histograms.front(), size, sorted) ? std::optional(std::move(sorted))
                                                              : std::nullopt;
 }

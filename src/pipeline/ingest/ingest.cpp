@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/instrument/joining.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/names.hpp"
 #include "pipeline/ingest/connections/connection.hpp"
 #include "pipeline/ingest/connections/etcd_echo.hpp"
@@ -33,8 +34,9 @@ std::vector<Address> other_ingests(const Instrument& instrument, const Address& 
 class Ingest final : public Role {
  public:
   Ingest(Env& env, Instrument instrument, log::Roster roster,
-         std::function<std::string()> objection)
+         std::function<std::string()> objection, std::function<void()> on_outgrown)
       : env_(env),
+        on_outgrown_(std::move(on_outgrown)),
         instrument_(std::move(instrument)),
         roster_(std::move(roster)),
         log_(log::make_client(env, roster_)),
@@ -92,6 +94,7 @@ class Ingest final : public Role {
   /// Returns false if the link is to be closed.
   bool receive(uint64_t id, const Message& message) {
     Peer& peer = peers_.at(id);
+    bool can_judge = true;
     const bool understood = dispatch(
         message,
         [&](source::Parcel parcel) {
@@ -102,14 +105,21 @@ class Ingest final : public Role {
           peer.link->send(
               source::ToldTime{question, env_.clock(), env_.now().time_since_epoch().count()});
         },
-        [&](const source::Open& open) { open_source(peer, open); },
-        [&](Command command) { take_command(peer, std::move(command)); },
+        [&](const source::Open& open) {
+          can_judge = !is_outgrown_ || !check_may_join(instrument_, open.source);
+          if (can_judge) open_source(peer, open);
+        },
+        [&](Command command) {
+          can_judge = !is_outgrown_ || !check_command(instrument_, command);
+          if (can_judge) take_command(peer, std::move(command));
+        },
         [&](Forward forward) { take_forward(peer, std::move(forward)); });
     if (!understood) {
       peer.link->send(source::Rejected{
           fmt::format("a message of type {:#06x} is malformed or unknown", message.type)});
     }
-    return understood && peer.commands.size() + peer.forwards.size() <= kMaxLinkCommands &&
+    return understood && can_judge &&
+           peer.commands.size() + peer.forwards.size() <= kMaxLinkCommands &&
            peer.link->backlog_bytes() <= kMaxUnreadBytes;
   }
 
@@ -133,7 +143,11 @@ class Ingest final : public Role {
 
   void open_source(Peer& peer, const source::Open& open) {
     auto cause = check_right(*peer.link, Right::kSend, "send data to");
-    if (!cause) cause = check_source_name(instrument_, open.source);
+    // One that was connected is told which of its batches were saved.
+    if (!cause) {
+      cause = open.established ? check_source_name(instrument_, open.source)
+                               : check_may_join(instrument_, open.source);
+    }
     if (!cause && open.session == 0) cause = "a source needs a session";
     if (!cause && open.protocol != source::kProtocol) {
       cause =
@@ -186,7 +200,7 @@ class Ingest final : public Role {
   }
 
   bool sound(const WriterTask& order) const {
-    if (order.described) {
+    if (order.described || order.retires) {
       return !order.join && !order.restart && order.command.kind == Command().kind &&
              order.stream != kTimingSource && order.stream < streams_.size();
     }
@@ -227,6 +241,9 @@ class Ingest final : public Role {
     dates_.follow(*record);
     dates_.keep_last(kKeptDates);
     stragglers_.follow(era_of(record->closed));
+    stragglers_.sign_off_retired(*record);
+    if (record->ordered) is_outgrown_ = record->ordered->makeup > instrument_.makeup;
+    if (is_outgrown_ && on_outgrown_) std::exchange(on_outgrown_, {})();
     if (!timing_.follow(instrument_, *record, env_.now())) return;
     for (auto& [id, peer] : peers_) {
       if (peer.connection) peer.connection->on_timing();
@@ -236,6 +253,10 @@ class Ingest final : public Role {
   }
 
   Env& env_;
+  std::function<void()> on_outgrown_;
+  /// The log has a later makeup. What this one would refuse may be about a source of that, so it
+  /// closes the link instead, and the sender turns to another ingest or to its successor.
+  bool is_outgrown_ = false;
   Instrument instrument_;
   log::Roster roster_;
   log::RosterWatch roster_watch_{env_, roster_, [this] { follow_roster(); }};
@@ -261,9 +282,10 @@ class Ingest final : public Role {
 }  // namespace ingest
 
 std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster,
-                                  std::function<std::string()> objection) {
+                                  std::function<std::string()> objection,
+                                  std::function<void()> on_outgrown) {
   return std::make_unique<ingest::Ingest>(env, std::move(instrument), std::move(roster),
-                                          std::move(objection));
+                                          std::move(objection), std::move(on_outgrown));
 }
 
 }  // namespace halvard

@@ -45,6 +45,9 @@ void RunAddition::judge_liveness(SourceIndex first) {
     PulseRanges listed = run_.lost.contains(source) ? run_.lost.at(source) : PulseRanges();
     const auto gaps = std::ranges::equal_range(run_.gaps, source, {}, &RunGap::source);
     for (const RunGap& gap : gaps) add_range(listed, gap.pulses);
+    // A run lists no gaps of a source that was added after it.
+    if (source >= means_.context.instrument.under(run_.makeup.value_or(0)).counted_sources())
+      add_range(listed, pulses);
     mark_not_live(source, listed);
     if (std::ssize(gaps) >= kMaxListedGaps) return read_gaps(source, pulses);
   }

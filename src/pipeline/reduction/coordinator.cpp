@@ -1,6 +1,7 @@
 #include "pipeline/reduction/coordinator.hpp"
 
 #include "base/error.hpp"
+#include "formats/slices.hpp"
 #include "model/instrument/reach.hpp"
 #include "model/instrument/spelling.hpp"
 #include "pipeline/reduction/late_reader.hpp"
@@ -23,6 +24,8 @@ void check_intent(const Instrument& described, const ReductionOrder& order) {
                 suggest(range.sensor, sensors));
   }
   if (const auto cause = check_reach(described, order.histogram)) throw Error("{}", *cause);
+  if (const auto cause = order.parts.empty() ? std::nullopt : check_lags(described))
+    throw Error("{}", *cause);
 }
 
 }  // namespace
@@ -33,7 +36,7 @@ Coordinator::Coordinator(Host& host, const Instrument& instrument, Request reque
       instrument_(instrument),
       request_(std::move(request)),
       done_(std::move(done)),
-      settings_(host.env, *host.log, instrument, order_, [this] { check_order(); }) {
+      settings_(host.env, *host.log, instrument, order_, [this] { plan(); }) {
   request_.order ? begin(*request_.order) : read_order();
 }
 
@@ -88,14 +91,43 @@ void Coordinator::read_frames() {
   advance();
 }
 
-void Coordinator::take(const log::Delivery& entry) try {
+void Coordinator::take(const log::Delivery& entry) {
   ++progress_.steps;
-  const std::optional<Commit> commit = decode<Commit>(entry.head);
-  if (!commit || commit->format > kCommitFormat)
-    throw Error("entry {} of {} cannot be decoded", entry.offset, instrument_.frame_stream());
-  for (auto& [jobs, windows] : planner_->add(*commit)) {
-    if (std::exchange(needs_check_, false)) unchecked_ = windows.front();
-    dealer_->add(std::move(jobs), std::move(windows));
+  std::optional<Commit> commit = decode<Commit>(entry.head);
+  if (!commit || commit->format > kCommitFormat) {
+    return fail(
+        fmt::format("entry {} of {} cannot be decoded", entry.offset, instrument_.frame_stream()));
+  }
+  unplanned_.push_back(std::move(*commit));
+  plan();
+}
+
+bool Coordinator::describe_flight(Frame& frame) {
+  Window& window = frame.window;
+  const PulseRange wanted = pulses_to_read(order_);
+  if (order_.parts.empty() || window.end <= wanted.begin || window.begin >= wanted.end) return true;
+  if (!flight_plans_.contains(window.settings_version)) {
+    const std::shared_ptr<const Settings> settings = settings_.of(window);
+    if (!settings) return false;
+    const Instrument described = revised(instrument_, settings->revision.parts);
+    flight_plans_[window.settings_version] = {flight_plan(described, settings->revision.parts),
+                                              motors_in(described)};
+  }
+  const auto& [plan, motors] = flight_plans_[window.settings_version];
+  window.flight.suppose(plan);
+  for (const NamedMotor& motor : motors) note_stray(motor, frame);
+  return true;
+}
+
+void Coordinator::plan() try {
+  if (ending_.waiting()) return;
+  for (; !unplanned_.empty() && !planner_->has_all_frames(); unplanned_.pop_front()) {
+    Commit& commit = unplanned_.front();
+    if (commit.frame && !describe_flight(*commit.frame)) break;
+    for (auto& [jobs, windows] : planner_->add(commit)) {
+      if (std::exchange(needs_check_, false)) unchecked_ = windows.front();
+      dealer_->add(std::move(jobs), std::move(windows));
+    }
   }
   check_order();
   advance();
@@ -141,7 +173,8 @@ void Coordinator::offload(std::function<void()> work) {
 void Coordinator::advance() try {
   if (ending_.waiting()) return;
   if (!planner_->has_all_frames())
-    return reader_->set_paused(dealer_->is_full() || offloaded_.size() > kMostUnadded);
+    return reader_->set_paused(!unplanned_.empty() || dealer_->is_full() ||
+                               offloaded_.size() > kMostUnadded);
   reader_.reset();
   if (unchecked_ || !dealer_->is_idle() || !offloaded_.empty()) return;
   if (std::exchange(is_summed_, true)) return end({{}, progress_.events, sums_->result});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "compute/fold/totals.hpp"
 #include "pipeline/reduction/dealer.hpp"
@@ -32,6 +33,9 @@ class Coordinator {
   void read_late_from(SourceIndex first);
   void read_frames();
   void take(const log::Delivery& entry);
+  /// By the description that the order tries out. False means not yet.
+  bool describe_flight(Frame& frame);
+  void plan();
   void check_order();
   void add(const Job& job, JobReply reply);
   /// Whatever `work` throws ends the reduction.
@@ -46,6 +50,9 @@ class Coordinator {
   std::function<void(Outcome)> done_;
   ReductionOrder order_;
   PastSettings settings_;
+  /// By version of the settings.
+  std::map<uint64_t, std::pair<FlightPlan, std::vector<NamedMotor>>> flight_plans_;
+  std::deque<Commit> unplanned_;
   /// The first window, until the order has been checked against its description.
   std::optional<Window> unchecked_;
   /// A backfill's was checked when it was given.

@@ -55,7 +55,10 @@ Item JobRun::item_of(PulseBlocks pulse, size_t index) {
   Item item{std::move(pulse), settings_[index]};
   const auto note = job_.notes.find(window.pulses.empty() ? window.begin : item.pulse.pulse);
   if (note == job_.notes.end()) return item;
-  item.pulse.sensor = note->second.sensor;
+  if (!apply_note(note->second, note->first, item.pulse)) {
+    item.pulse.exposure.clear();
+    return item;
+  }
   try {
     if (item.pulse.exposure.empty())
       item.settings = placer_.place(item.settings, note->first, note->second);
@@ -70,11 +73,8 @@ void JobRun::mark_pulses() {
     return;
   has_read_all_ = job_.events == 0;
   for (size_t index = 0; index < job_.windows.size(); ++index) {
-    for (PulseBlocks& mark : exposure_marks(job_.windows[index], job_.not_live)) {
-      const auto note = job_.notes.find(mark.pulse);
-      if (note == job_.notes.end() || !note->second.fails)
-        items_.push_back(item_of(std::move(mark), index));
-    }
+    for (PulseBlocks& mark : exposure_marks(job_.windows[index], job_.not_live))
+      items_.push_back(item_of(std::move(mark), index));
   }
 }
 

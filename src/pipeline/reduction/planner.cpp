@@ -33,6 +33,7 @@ Planner::Planner(const Instrument& instrument, const ReductionOrder& order, Late
       wanted_(pulses_to_read(order)),
       job_events_(std::max(kLeastJobEvents,
                            kJobEventsForEachBin * shape_of(instrument, order.histogram).size())),
+      counted_sources_(instrument.under(order.histogram.makeup).counted_sources()),
       has_ledger_(slice_count(order.histogram) > 0),
       sieve_(order),
       result_{.pulses = {wanted_.begin, wanted_.begin},
@@ -73,12 +74,20 @@ void Planner::take(Frame frame) {
   sieve_.note(frame, notes_);
   const Window& window = open_.windows.emplace_back(sieve_.sift(frame));
   result_.pulses = {std::min(result_.pulses.begin, window.begin), window.end};
-  result_.exposure += exposure_of(frame);
+  // Each pulse goes by its motors' own readings here.
+  frame.doubted_by.reset();
+  Exposure exposure = exposure_of(frame);
+  add_flights(window, frame, exposure);
+  exposure.unrest.unplaced.clear();
+  result_.exposure += exposure;
   widen_motors(frame, result_.motors);
   open_.jobs.resize(stripes_.size());
-  for (SourceIndex source = 0; source < std::min(stripes_.size(), frame.tallies.size()); ++source) {
+  for (SourceIndex source = 0; source < stripes_.size(); ++source) {
     Job& job = open_.jobs[source];
     job.source = source;
+    // One that was added after the run may still send late events of it.
+    if (source >= counted_sources_) add_range(job.not_live, {window.begin, window.end});
+    if (source >= frame.tallies.size()) continue;
     job.events += frame.tallies[source].saved;
     for (const PulseRange& range : frame.gaps[source].not_live) add_range(job.not_live, range);
   }

@@ -44,6 +44,7 @@ class Planner {
   std::vector<uint32_t> stripes_;
   PulseRange wanted_;
   uint64_t job_events_;
+  uint32_t counted_sources_;
   bool has_ledger_;
   Sieve sieve_;
   ReductionResult result_;

@@ -3,8 +3,16 @@
 #include "base/error.hpp"
 #include "formats/reduction.hpp"
 #include "model/instrument/revision.hpp"
+#include "model/instrument/slicing.hpp"
 
 namespace halvard::reduction {
+
+bool apply_note(const PulseNote& note, Pulse noted, PulseBlocks& pulse) {
+  pulse.sensor = note.sensor;
+  if (pulse.exposure.size() > kLedgerEntries && (!note.enters || pulse.pulse != noted))
+    pulse.exposure[kLedgerEntries] = 0;
+  return pulse.exposure.empty() || !note.fails || pulse.exposure[kLedgerPulses] == 0;
+}
 
 std::shared_ptr<const Settings> MotorPlacer::place(std::shared_ptr<const Settings> settings,
                                                    Pulse pulse, const PulseNote& note) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "compute/fold/folder.hpp"
 #include "model/instrument/motors.hpp"
 
 namespace halvard::reduction {
@@ -16,8 +17,13 @@ struct PulseNote {
   /// The readings of the motors that the window's geometry lagged, and of the sensors that the
   /// order describes anew.
   std::map<std::string, double> motors;
-  MSGPACK_DEFINE(fails, sensor, motors)
+  /// Whether `sensor` has just come into its bin.
+  bool enters = false;
+  MSGPACK_DEFINE(fails, sensor, motors, enters)
 };
+
+/// `noted` is the pulse that the note is of. Returns false for a mark that the filter leaves out.
+bool apply_note(const PulseNote& note, Pulse noted, PulseBlocks& pulse);
 
 /// Only of the pulses that have anything to note.
 using PulseNotes = std::map<Pulse, PulseNote>;

@@ -2,9 +2,11 @@
 
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 #include "base/error.hpp"
 #include "formats/slices.hpp"
+#include "model/instrument/histogram.hpp"
 #include "model/instrument/parts.hpp"
 
 namespace halvard::reduction {
@@ -27,11 +29,18 @@ PulseRange pulses_to_read(const ReductionOrder& order) {
           std::min(end, std::min(end, wanted.end) + RecentPulses::kLags)};
 }
 
+Sieve::Sieve(const ReductionOrder& order) : order_(order) {
+  if (const Axis* axis = sensor_axis(order.histogram)) sensor_edges_ = bin_edges(*axis);
+}
+
 void Sieve::note(const Frame& frame, PulseNotes& notes) const {
   const Axis* axis = sensor_axis(order_.histogram);
   for (const Pulse pulse : sensed_pulses(frame.window)) {
     PulseNote note{.fails = !passes(order_.filter, frame, pulse)};
-    if (axis != nullptr) note.sensor = sensor_value(frame, axis->sensor, pulse);
+    if (axis != nullptr) {
+      note.sensor = sensor_value(frame, axis->sensor, pulse);
+      note.enters = enters_bin(frame, axis->sensor, sensor_edges_, pulse);
+    }
     for (const auto& [name, in_step] : frame.motors) {
       if (!in_step) note.motors[name] = sensor_value(frame, name, pulse);
     }
@@ -58,7 +67,11 @@ Window Sieve::sift(Frame& frame) {
     const bool from_start =
         window.begin == order_.pulses.begin && passes(order_.filter, frame, window.begin);
     vetoed_ = from_start ? window.earlier.vetoed : window.earlier.declared;
+    flight_ = from_start ? window.flight : window.flight.vetoed();
   }
+  flight_.describe(window.flight);
+  window.flight = flight_;
+  frame.window.flight = {};
   window.earlier.vetoed = *vetoed_ & window.earlier.declared;
   frame.window.pulses.clear();
   for (PulseInfo& info : window.pulses) {
@@ -71,6 +84,10 @@ Window Sieve::sift(Frame& frame) {
   }
   if (!passes(order_.filter, frame, window.end - 1)) frame.window.skipped = 0;
   vetoed_ = window.recent_at(window.end - 1).vetoed;
+  flight_ = window.flight_at_end();
+  std::erase_if(strays_, [&](const auto& one) { return !one.second.bears_on(window.begin); });
+  for (const auto& [name, stray] : std::exchange(frame.strays, {})) add_stray(strays_, name, stray);
+  window.flight.allow_for(strays_, window.begin, /*placed=*/true);
   return window;
 }
 

@@ -13,7 +13,7 @@ PulseRange pulses_to_read(const ReductionOrder& order);
 class Sieve {
  public:
   /// `order` outlives it.
-  explicit Sieve(const ReductionOrder& order) : order_(order) {}
+  explicit Sieve(const ReductionOrder& order);
 
   /// Adds the frame's, before it is sifted.
   void note(const Frame& frame, PulseNotes& notes) const;
@@ -23,8 +23,13 @@ class Sieve {
 
  private:
   const ReductionOrder& order_;
+  std::vector<double> sensor_edges_;
   /// As in the next window's `earlier`.
   std::optional<uint64_t> vetoed_;
+  /// Of the pulses that pass.
+  Flight flight_;
+  /// Frames remember only those of the recorded motors.
+  Strays strays_;
 };
 
 }  // namespace halvard::reduction

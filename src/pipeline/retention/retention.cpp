@@ -212,6 +212,7 @@ void Retention::order(std::vector<archive::Deletion> orders, const char* detail,
         for (archive::Deletion& one : orders) {
           one.by = "retention";
           one.landmark = landmark;
+          one.given_at = frames_.frame_state().published;
           if (!one.takes_bins()) one.listing = listing;
         }
         errand_.emplace(env_, usage_.holders(), archive::DeleteRequest{instrument_.name, orders},

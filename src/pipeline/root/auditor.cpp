@@ -24,6 +24,10 @@ Bytes comparable(const Totals& totals, const RunSummary& run) {
     if (awaits_sensors(span.spec) && its != counts.histograms.end())
       *its = {.id = its->id, .outside = its->binned + its->outside};
   }
+  // A worker that slept through a histogram's windows does not list it.
+  std::erase_if(counts.histograms, [](const HistogramCounts& histogram) {
+    return histogram.binned == 0 && histogram.outside == 0 && histogram.bins.empty();
+  });
   return encode(counts);
 }
 

@@ -183,6 +183,14 @@ class SensorWalk {
   std::map<std::string, Held> held_;
 };
 
+/// Whether some of the pulses that can have made the window's events count, and some do not.
+bool origin_matters(const Window& window) {
+  const RecentPulses& earlier = window.earlier;
+  const uint64_t good = earlier.declared & ~earlier.vetoed;
+  const uint64_t own_good = std::ranges::count(window.pulses, false, &PulseInfo::vetoed);
+  return (good != 0 || own_good > 0) && (~good != 0 || own_good < window.end - window.begin);
+}
+
 /// Notes what histograms that await the source's sensors go by.
 void judge_sensors(const Instrument& instrument, const FrameState& frame_state,
                    const Coverage& cover, Frame& frame) {
@@ -191,6 +199,10 @@ void judge_sensors(const Instrument& instrument, const FrameState& frame_state,
       gaps != frame.gaps.end() && gaps->second.unlisted > 0
           ? UINT64_MAX
           : std::max(frame_state.published, frame.window.end) - frame.window.end;
+  for (const auto& [name, stray] : frame_state.strays) {
+    if (stray.source == cover.source && stray.bears_on(frame.window.begin))
+      frame.strays.emplace(name, stray);
+  }
   for (const auto& [name, sensor] : *cover.sensors) {
     if (waited > kLeastWaitingWindows * instrument.window_pulses) frame.waited[name] = waited;
     if (!sensor.motor) continue;
@@ -198,6 +210,10 @@ void judge_sensors(const Instrument& instrument, const FrameState& frame_state,
     frame.motors[name] =
         !values.empty() &&
         std::ranges::all_of(values, std::bind_front(&Motor::stands_at, *sensor.motor));
+    note_stray({name, cover.source, *sensor.motor}, frame);
+    if (!frame.doubted_by && sensor.motor->unwraps && !frame.motors[name] &&
+        origin_matters(frame.window))
+      frame.doubted_by = cover.source;
   }
 }
 

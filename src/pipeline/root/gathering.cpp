@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/sensor_generations.hpp"
 #include "runtime/wall_clock_uses.hpp"
 
@@ -32,6 +33,8 @@ Gathering::Gathering(Context& context, const FrameState& frame_state, tree::Peer
       timing_(
           context, frame_state.published, frame_state.window_at, [this] { changed(); },
           std::bind_front(&Gathering::take_record, this)) {
+  // It would call windows complete without the sources that it does not know.
+  require_makeups(context.instrument, frame_state.settings.revision.parts);
   peers_.accepts = [this](const tree::Delta& delta) { return accepts(delta); };
   // The frame state may be about to move on by much, which nobody need fold again.
   for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
@@ -90,7 +93,9 @@ void Gathering::rewind(SourceIndex source) {
   std::vector<Pulse>& frontier = progress_[source].frontier;
   frontier =
       source < frame_state_.frontier.size() ? frame_state_.frontier[source] : std::vector<Pulse>();
-  if (frontier.empty()) frontier = {frame_state_.complete_before()};
+  if (frontier.empty()) frontier.emplace_back();
+  // A root that did not know of a new source may have completed windows from before it came.
+  for (Pulse& next : frontier) next = std::max(next, frame_state_.complete_before());
   // The stream can be cut into a new number of shares only where all the old ones stand level.
   if (const Pulse level = lowest(source); level == std::ranges::max(frontier)) {
     frontier.assign(std::max(context_.instrument.sources[source].shares, 1U), level);
@@ -116,6 +121,7 @@ void Gathering::subscribe(SourceIndex source) {
 }
 
 void Gathering::on_published(const Commit& commit) {
+  if (commit.settings) require_makeups(context_.instrument, commit.settings->revision.parts);
   if (commit.passed || (commit.write_off && commit.write_off->source == kTimingSource))
     return restart();
   if (!commit.frame || commit.provisional) return;

@@ -117,9 +117,9 @@ void LeaderWatch::update(const Readiness& own) {
   if (own.window_at && own_.window_at) {
     const Duration late = *own.window_at - *own_.window_at - instrument_.window_period();
     if (late > 2 * kLeastWait) {
-      // Delays that the wait already allows for may come so often that it would never end.
-      if (2 * late > waits_.for_log.value(now)) log_resumed_at_ = now;
       waits_.for_log.allow_for(late, now);
+      // A delay that the wait has grown to cover must not also start it again.
+      if (2 * late > waits_.for_log.value(now)) log_resumed_at_ = now;
     }
   }
   own_ = own;

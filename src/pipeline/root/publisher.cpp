@@ -28,7 +28,6 @@ Publisher::Publisher(Context& context, Gathering& gathering, Appender& appender,
                      gathering_.resume_put_off();
                      advance();
                    }),
-      event_problems_(context.instrument),
       pace_(context.instrument.window_period()),
       published_at_(context.env.now()) {
   gathering.lead();
@@ -217,8 +216,6 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
       commit.settings = *first->settings;
   }
   ++frames_;
-  if (commit.frame && commit.frame->complete)
-    event_problems_.see(*commit.frame, context_.env.now());
   if (commit.frame && !commit.frame->complete && !commit.hidden) ++partial_frames_;
   if (commit.frame) {
     commit.frame->seq = frame_state_.next.value + 1;
@@ -289,7 +286,6 @@ void Publisher::add_to(Report& report) const {
         fmt::format("{} windows are incomplete for want of {}; they are corrected when it arrives",
                     frame_state_.open.size(), fmt::join(frame_state_.open.newest().missing, ", ")));
   }
-  event_problems_.add_to(report, context_.env.now());
   open_frames_.add_to(report);
   gathering_.add_to(report);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "pipeline/root/appender.hpp"
-#include "pipeline/root/event_problems.hpp"
 #include "pipeline/root/gathering.hpp"
 #include "pipeline/root/open_frames.hpp"
 
@@ -60,7 +59,6 @@ class Publisher {
   Tracer& tracer_;
   const FrameState& frame_state_;
   OpenFrames open_frames_;
-  EventProblems event_problems_;
   CorrectionPace pace_;
   Patience patience_{kPartialAfter, kLatestPartial};
   /// The end of a window that went out without a late source, and when it was due.

@@ -127,11 +127,15 @@ void Root::open_frames() {
 
 void Root::on_summary(const SummaryHead& head) {
   summarised_ = std::max(summarised_, head.at + 1);
+  if (!first_summarised_) first_summarised_ = summarised_;
   advance();
 }
 
 void Root::on_saved(const Commit* commit) {
   const FrameState& saved = follower_.frame_state();
+  const bool is_recent = term_ || saved.next > first_summarised_.value_or(saved.next);
+  if (is_recent && commit != nullptr && commit->frame && commit->frame->complete)
+    event_problems_.see(*commit->frame, context_.env.now());
   if (term_ && term_->controller && commit != nullptr) {
     term_->controller->advance();
     if (commit->retired ||
@@ -310,6 +314,7 @@ Report Root::report() const {
   tracer_.add_to(report);
   if (term_) {
     term_->publisher.add_to(report);
+    event_problems_.add_to(report, context_.env.now());
     term_->saver.add_to(report);
     if (term_->controller) term_->controller->add_to(report);
   }

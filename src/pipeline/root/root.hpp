@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pipeline/frames/follower.hpp"
+#include "pipeline/root/event_problems.hpp"
 #include "pipeline/root/published_state.hpp"
 #include "pipeline/root/publisher.hpp"
 #include "pipeline/root/run_controller.hpp"
@@ -78,6 +79,8 @@ class Root : public Role {
   RecentSummaries recent_;
   /// The frame stream's offset after the newest summary that is known.
   Offset summarised_;
+  /// The same when it first read a summary. Earlier frames may be from long ago.
+  std::optional<Offset> first_summarised_;
   Offset checkpoint_at_;
   uint64_t takeovers_ = 0;
   bool has_seen_a_leader_ = false;
@@ -90,6 +93,8 @@ class Root : public Role {
   ProgressSender progress_;
   BinsSender early_bins_;
   Tracer tracer_;
+  /// A standby keeps these too, so that they outlast a change of the leader.
+  EventProblems event_problems_{context_.instrument};
   std::optional<uint32_t> former_leader_;
   std::unique_ptr<Term> term_;
   /// Only for frames that 8c0f843 left.

@@ -1,5 +1,7 @@
 #include "pipeline/supply/feed.hpp"
 
+#include "runtime/durations.hpp"
+
 namespace halvard::supply {
 
 Feed::Feed(Context& context, ShareSet set, Pulse from, std::function<void()> on_idle)
@@ -8,9 +10,17 @@ Feed::Feed(Context& context, ShareSet set, Pulse from, std::function<void()> on_
       unbegun_(from),
       on_idle_(std::move(on_idle)),
       assembler_(context, set_, from, [this] { pump(); },
-                 {.by_name = true, .on_table = [this](const std::string& part, Offset first) {
-                    for (const Taker& taker : takers_) taker.link->send(ComingTable{part, first});
-                  }}) {}
+                 {.by_name = true,
+                  .on_table =
+                      [this](const std::string& part, Offset first) {
+                        for (const Taker& taker : takers_)
+                          taker.link->send(ComingTable{part, first});
+                      },
+                  .on_run_end =
+                      [this](Pulse end) {
+                        run_ends_.insert(end);
+                        wake_for_audit();
+                      }}) {}
 
 void Feed::leave_all_behind() {
   for (const Taker& taker : takers_) taker.link->send(LeftBehind{});
@@ -30,13 +40,23 @@ void Feed::add(std::unique_ptr<Link> link, const Follow& request) {
   for (const Share share : request.set.shares) {
     taker.shares.push_back(std::ranges::lower_bound(set_.shares, share) - set_.shares.begin());
   }
+  taker.first_share = request.set.shares.front();
+  taker.taken_at = context_.env.now();
   taker.link->gather_sends();
   taker.link->on_close = [this, &taker](const std::string& /*reason*/) { drop(taker); };
   taker.link->on_message = [this, &taker](const Message& message) {
     const bool understood = dispatch(
         message,
-        [&](Taken taken) { taker.owed_weight -= std::min(taken.weight, taker.owed_weight); },
+        [&](Taken taken) {
+          taker.owed_weight -= std::min(taken.weight, taker.owed_weight);
+          taker.taken_at = context_.env.now();
+        },
+        [&](MayPostpone leave) {
+          taker.may_postpone = leave.may;
+          send_postponed(taker);
+        },
         [&](StillFetching question) {
+          send_postponed(taker);
           if (assembler_.is_fetching()) taker.link->send(question);
         });
     understood ? pump() : drop(taker);
@@ -50,14 +70,36 @@ void Feed::drop(const Taker& taker) {
   if (takers_.empty()) idling_ = context_.env.after({}, on_idle_);
 }
 
+// Idle nodes are always quick, and in a backlog they would leave the busy ones behind.
+bool Feed::is_wanted() {
+  bool idle_has_room = false;
+  Instant busy_until;
+  for (const Taker& taker : takers_) {
+    if (taker.first_share.value >= width_) {
+      idle_has_room = idle_has_room || taker.has_room();
+    } else if (taker.has_room()) {
+      return true;
+    } else {
+      busy_until = std::max(busy_until, taker.taken_at + tree::kLongestWait);
+    }
+  }
+  const Instant now = context_.env.now();
+  if (!idle_has_room || now >= busy_until) return idle_has_room;
+  if (!waiting_for_busy_.waiting())
+    waiting_for_busy_ = context_.env.after(busy_until - now, [this] { pump(); });
+  return false;
+}
+
 void Feed::pump() {
   while (true) {
     for (Taker& taker : takers_) send_kept(taker);
+    wake_for_audit();
     forget_oldest();
-    if (std::ranges::none_of(takers_, &Taker::has_room)) return;
+    if (!is_wanted()) return;
     std::optional<WindowInput> input = assembler_.take();
     if (!input) return;
     unbegun_ = input->window.end;
+    if (!input->more) width_ = input->width;
     Kept& kept = kept_.emplace_back(Kept{.settings = input->settings});
     kept.window = cut_window(std::move(*input), &context_.env.shelf());
     kept.weight = kept.window.weight();
@@ -71,7 +113,9 @@ void Feed::send_kept(Taker& taker) {
     const Kept& kept = kept_[taker.next - first_];
     if (kept.window.begin < taker.from) continue;
     const uint64_t version = kept.settings->version;
-    if (std::exchange(taker.settings_version, version) != version) {
+    const bool has_news = std::exchange(taker.settings_version, version) != version;
+    if (has_news) {
+      send_postponed(taker);
       NextSettings next{*kept.settings};
       next.settings.revision.parts = without_values(std::move(next.settings.revision.parts));
       taker.link->send(next);
@@ -80,8 +124,23 @@ void Feed::send_kept(Taker& taker) {
     window.shares.reserve(taker.shares.size());
     for (const size_t share : taker.shares) window.shares.push_back(kept.shares[share]);
     taker.owed_weight += window.weight();
-    taker.link->send(window);
+    const bool can_wait = taker.may_postpone && taker.first_share.value >= window.width &&
+                          window.part == 0 && !window.more && !window.barrier && !has_news;
+    taker.postponed.push_back(std::move(window));
+    if (!can_wait || taker.postponed.size() == MayPostpone::kMaxWindows) send_postponed(taker);
   }
+}
+
+void Feed::send_postponed(Taker& taker) {
+  for (const CutWindow& window : taker.postponed) taker.link->send(window);
+  taker.postponed.clear();
+}
+
+// A worker that lacks a run's last windows would have to replay them.
+void Feed::wake_for_audit() {
+  if (run_ends_.empty() || *run_ends_.begin() > unbegun_) return;
+  run_ends_.erase(run_ends_.begin(), run_ends_.upper_bound(unbegun_));
+  for (Taker& taker : takers_) send_postponed(taker);
 }
 
 void Feed::forget_oldest() {

@@ -2,13 +2,14 @@
 
 #include <deque>
 #include <list>
+#include <set>
 
 #include "pipeline/supply/messages.hpp"
 
 namespace halvard::supply {
 
 /// Reads one source for all the shares of a machine, and sends each node its own. It goes as fast
-/// as the quickest node, so none holds up another.
+/// as the quickest node that has work, so none holds up another.
 class Feed {
  public:
   /// So many are kept for a node that asks a little late, and one may ask that much early.
@@ -51,11 +52,19 @@ class Feed {
     uint64_t next = 0;
     uint64_t owed_weight = 0;
     std::optional<uint64_t> settings_version;
+    Share first_share;
+    bool may_postpone = false;
+    std::vector<CutWindow> postponed;
+    /// When it last said what it has taken.
+    Instant taken_at;
   };
 
   uint64_t end() const { return first_ + kept_.size(); }
+  bool is_wanted();
   void pump();
+  static void send_postponed(Taker& taker);
   void send_kept(Taker& taker);
+  void wake_for_audit();
   void forget_oldest();
   void drop(const Taker& taker);
 
@@ -68,8 +77,13 @@ class Feed {
   std::deque<Kept> kept_;
   uint64_t first_ = 0;
   uint64_t kept_weight_ = 0;
+  /// That of the last whole window.
+  uint32_t width_ = UINT32_MAX;
+  /// Those that it has not reached.
+  std::set<Pulse> run_ends_;
   std::list<Taker> takers_;
   Pending idling_;
+  Pending waiting_for_busy_;
   Assembler assembler_;
 };
 

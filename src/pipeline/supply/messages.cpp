@@ -14,7 +14,8 @@ CutWindow cut_window(WindowInput input, Shelf* shelf) {
                 .ingested_ns = input.ingested_ns,
                 .gaps = std::move(input.gaps),
                 .part = input.part,
-                .more = input.more};
+                .more = input.more,
+                .width = input.width};
   cut.shares.reserve(input.blocks.size());
   for (size_t share = 0; share < input.blocks.size(); ++share) {
     uint64_t bytes = 0;

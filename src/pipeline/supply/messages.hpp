@@ -41,8 +41,9 @@ struct CutWindow {
   uint32_t part = 0;
   bool more = false;
   std::vector<ShareCut> shares;
+  uint32_t width = 0;
   MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, barrier, ingested_ns,
-                 gaps, part, more, shares)
+                 gaps, part, more, shares, width)
 
   uint64_t bytes() const {
     uint64_t sum = 0;
@@ -88,6 +89,16 @@ struct LeftBehind {
 struct StillFetching {
   static constexpr MessageType kType = 0x0537;
   MSGPACK_DEFINE()
+};
+
+/// Whether nobody waits for the node's idle windows. A follower then keeps them back until the node
+/// has work, a barrier or the end of a run, so that it can sleep.
+struct MayPostpone {
+  static constexpr MessageType kType = 0x0538;
+  static constexpr size_t kMaxWindows = 64;
+
+  bool may = false;
+  MSGPACK_DEFINE(may)
 };
 
 /// With a shelf, the events are left there.

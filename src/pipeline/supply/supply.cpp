@@ -49,6 +49,7 @@ void Supply::open(size_t choice) {
                    : ask_follower(context_, chosen.follower, wanted_,
                                   {on_change, std::bind_front(&Supply::on_end, this, choice),
                                    [this] { hurrying_.cancel(); }});
+  let_postpone(may_postpone_);
 }
 
 void Supply::open_dearer(size_t choice) {
@@ -61,6 +62,17 @@ void Supply::open_dearer(size_t choice) {
 void Supply::close(size_t choice) {
   choices_[choice].way.reset();
   if (midway_ == choice) midway_.reset();
+  let_postpone(may_postpone_);
+}
+
+// While several ways are open, each must show whether it is in time.
+void Supply::let_postpone(bool may) {
+  may_postpone_ = may;
+  const auto is_open = [](const Choice& one) { return one.way != nullptr; };
+  const bool is_settled = std::ranges::count_if(choices_, is_open) == 1;
+  for (const Choice& choice : choices_) {
+    if (choice.way) choice.way->let_postpone(may && is_settled);
+  }
 }
 
 void Supply::on_end(size_t choice, bool left_behind) {

@@ -28,6 +28,8 @@ class Supply {
   [[nodiscard]] std::optional<Supplied> take();
   /// The log has had the windows that begin before `end` for a while.
   void hurry(Pulse end);
+  /// As in `MayPostpone`.
+  void let_postpone(bool may);
   /// Named bytes were gone, so it goes back to `from`, and fetches them for a while. Do not call it
   /// from `on_change`.
   void fetch_from(Pulse from);
@@ -69,6 +71,7 @@ class Supply {
   Instant lost_at_;
   uint32_t losses_ = 0;
   size_t tries_ = 0;
+  bool may_postpone_ = false;
   Pending hurrying_;
   Pending returning_;
   Pending trying_;

@@ -34,6 +34,10 @@ class FollowersWay final : public Way {
 
   void ask_for_excuse() override { link_->send(StillFetching{}); }
 
+  void let_postpone(bool may) override {
+    if (std::exchange(may_postpone_, may) != may) link_->send(MayPostpone{may});
+  }
+
  private:
   void receive(const Message& message) {
     const bool goes_on = dispatch(
@@ -54,6 +58,7 @@ class FollowersWay final : public Way {
   /// The follower bounds it, by `Taken`.
   std::deque<CutWindow> queue_;
   uint64_t taken_ = 0;
+  bool may_postpone_ = false;
 };
 
 class OwnWay final : public Way {

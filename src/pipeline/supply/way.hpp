@@ -14,6 +14,8 @@ class Way {
   virtual std::shared_ptr<const Settings> settings() = 0;
   virtual CutWindow pop() = 0;
   virtual void ask_for_excuse() {}
+  /// As in `MayPostpone`.
+  virtual void let_postpone(bool /*may*/) {}
 };
 
 struct WayEvents {

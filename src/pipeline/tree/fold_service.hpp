@@ -17,6 +17,7 @@ class FoldService final : public ParentService, FoldStream::Subscriber {
 
  private:
   bool has_room() const override { return !outbox_.congested(); }
+  bool is_told(Pulse begin) const override { return outbox_.is_told(begin); }
   void take(const Delta& delta, Instant available_at) override;
   void on_part() override;
   void on_went_round(const Address& node) override { parent_.send(WentRound{node}); }

@@ -18,7 +18,10 @@ FoldStream::FoldStream(Context& context, supply::Neighbours& neighbours, WorkerG
       supply_(context, neighbours, {set_, from}, [this] { pump(); }) {}
 
 bool FoldStream::serves(const ShareSet& set, Pulse pulse) const {
-  return (pulse == next_ || windows_.contains(pulse)) && set == set_;
+  const uint64_t postponed =
+      asleep_ ? supply::MayPostpone::kMaxWindows * context_.instrument.window_pulses : 0;
+  return ((next_ <= pulse && pulse - next_ <= postponed) || windows_.contains(pulse)) &&
+         set == set_;
 }
 
 bool FoldStream::is_far_behind(Pulse pulse) const {
@@ -28,10 +31,19 @@ bool FoldStream::is_far_behind(Pulse pulse) const {
 
 void FoldStream::subscribe(Subscriber& subscriber) {
   subscribers_.push_back(&subscriber);
+  review_sleep(asleep_);
   for (const auto& [begin, window] : windows_) {
     for (const Delta& delta : window.deltas) subscriber.take(delta, window.available_at);
   }
   pump();
+}
+
+void FoldStream::review_sleep(bool idle) {
+  const auto is_told = [this](const Subscriber* subscriber) { return subscriber->is_told(next_); };
+  const bool may = std::ranges::all_of(subscribers_, is_told);
+  // What has been postponed is then on its way, so it still serves those who ask for later windows.
+  asleep_ = idle && (may || asleep_);
+  supply_.let_postpone(may);
 }
 
 bool FoldStream::has_room() const {
@@ -108,10 +120,12 @@ void FoldStream::hand_out(Supplied input) {
                                      .end = next_,
                                      .stamps = {.ingested_ns = input.window.ingested_ns,
                                                 .read_ns = label_ns(context_.env)},
-                                     .gaps = std::move(input.window.gaps)},
+                                     .gaps = std::move(input.window.gaps),
+                                     .width = input.window.width},
                          .bytes = input.window.bytes(),
                          .available_at = context_.env.now()};
   unfinished_bytes_ += window.bytes;
+  review_sleep(set_.shares.front().value >= input.window.width);
   for (size_t place = 0; place < set_.shares.size(); ++place) {
     const Share share = set_.shares[place];
     worker::Task task = task_of(input.window, place);

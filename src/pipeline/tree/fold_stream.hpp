@@ -28,6 +28,8 @@ class FoldStream {
    public:
     virtual ~Subscriber() = default;
     virtual bool has_room() const = 0;
+    /// As in `Outbox`.
+    virtual bool is_told(Pulse begin) const = 0;
     /// One share's delta, with the time at which the node had the window.
     virtual void take(const Delta& delta, Instant available_at) = 0;
     /// A part of a large window is done.
@@ -42,7 +44,7 @@ class FoldStream {
              Replayer& replayer, ShareSet set, Pulse from);
 
   /// Whether it can give every window of these shares from `pulse` on, and none before is in the
-  /// way.
+  /// way but those that the follower may have postponed.
   bool serves(const ShareSet& set, Pulse pulse) const;
   /// Whether a new stream should start at `pulse` instead. What the log has sent cannot be taken
   /// back, so a young stream is not given up.
@@ -79,6 +81,7 @@ class FoldStream {
                              std::function<void(Counts)> done);
   void take_result(Pulse begin, Share share, Counts counts);
   void pass_on(Folding& window, Share share, Counts counts);
+  void review_sleep(bool idle);
   void finish(Folding& window);
   /// Begins again at this window, whose named bytes were gone.
   void fetch_from(Pulse begin);
@@ -94,6 +97,8 @@ class FoldStream {
   Pulse next_;
   size_t unfinished_bytes_ = 0;
   size_t unstarted_ = 0;
+  /// All its shares were idle in the last window, and no subscriber waits for such windows.
+  bool asleep_ = false;
   /// How many in a row were finished at over twice the usual pace.
   size_t quick_windows_ = 0;
   /// A large window's parts are folded one after another. These are the tasks of the one under way,

@@ -1,5 +1,6 @@
 #include "pipeline/tree/gatherer.hpp"
 
+#include "formats/log_slicing.hpp"
 #include "storage/pieces/plan.hpp"
 
 namespace halvard::tree {
@@ -14,21 +15,39 @@ constexpr size_t kRememberedWindows = 1024;
 Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& peers,
                    const std::function<void(Delta)>& on_delta,
                    const std::function<void()>& on_working)
-    : context_(context), watermarks_(context, subscription.set.source, [this] {
-        available_at_ = context_.env.now();
-        closed_at_.try_emplace(available(), available_at_);
-        if (closed_at_.size() > kRememberedWindows) closed_at_.erase(closed_at_.begin());
-        for (RouteReader& route_reader : route_readers_) {
-          route_reader.set_available(available(), overdue());
-        }
-      }) {
+    : context_(context),
+      share_count_(subscription.set.count),
+      watermarks_(
+          context, subscription.set.source, [this] { note_available(); },
+          std::bind_front(&Gatherer::note_events, this)) {
   const auto stripes = pieces::stripe_nodes(context.instrument, subscription.set.source,
                                             context.pieces.roster().logs.size());
+  Subscribe from = subscription;
+  from.told_from = from.set.shares.front() == Share{0} ? from.frontier.front() : Pulse::max();
+  const auto pass_on = [this, on_delta](Delta delta) {
+    const size_t own = delta.shares.size();
+    for (RouteReader& route_reader : route_readers_) route_reader.tell(delta);
+    if (delta.shares.size() > own) std::ranges::sort(delta.shares);
+    on_delta(std::move(delta));
+  };
   for (Route& route : routes(context.instrument, subscription.set, peers.level, stripes)) {
-    route_readers_.emplace_back(context.env, std::move(route), subscription, peers,
+    route_readers_.emplace_back(context.env, std::move(route), from, peers,
                                 context.instrument.stand_in,
-                                RouteReader::Events{on_delta, on_working});
+                                RouteReader::Events{pass_on, on_working});
   }
+}
+
+void Gatherer::note_available() {
+  available_at_ = context_.env.now();
+  closed_at_.try_emplace(available(), available_at_);
+  if (closed_at_.size() > kRememberedWindows) closed_at_.erase(closed_at_.begin());
+  for (RouteReader& route_reader : route_readers_)
+    route_reader.set_available(available(), overdue());
+}
+
+void Gatherer::note_events(const Record& record) {
+  const uint32_t width = log::width_of(record.listing.phase, share_count_);
+  for (RouteReader& route_reader : route_readers_) route_reader.note_events(record.pulse, width);
 }
 
 Pulse Gatherer::overdue() const {

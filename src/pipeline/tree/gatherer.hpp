@@ -10,7 +10,9 @@
 namespace halvard::tree {
 
 /// Collects some shares of one source from the level below. It reads the source's watermarks too,
-/// so it can tell a late child from a late source without any heartbeat.
+/// so it can tell a late child from a late source without any heartbeat. If it has share 0, it
+/// takes each window's width from the first delta to come, and hears nothing from routes that are
+/// idle.
 class Gatherer {
  public:
   /// `on_working` hears of each `Working` from a child.
@@ -36,8 +38,11 @@ class Gatherer {
  private:
   /// The windows before this pulse closed so long ago that they are late, whoever folds them.
   Pulse overdue() const;
+  void note_available();
+  void note_events(const Record& record);
 
   Context& context_;
+  uint32_t share_count_;
   Instant available_at_;
   std::map<Pulse, Instant> closed_at_;
   bool paused_ = false;

@@ -13,6 +13,8 @@ Outbox::Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration h
       hold_(hold),
       on_broken_(std::move(on_broken)),
       cut_(subscription.set.with({})),
+      first_share_(subscription.set.shares.front()),
+      told_from_(subscription.told_from),
       last_sum_(std::move(last_sum)),
       sent_(subscription) {}
 
@@ -37,6 +39,13 @@ void Outbox::say_working() {
 }
 
 void Outbox::flush(Pulse begin, Held& held) {
+  if (!held.pieces.empty() && first_share_.value >= held.pieces.front().width && is_told(begin)) {
+    // The shares pass it together, as they do in the parent.
+    if (begin != sent_.lowest()) return;
+    sent_.skip_to(held.pieces.front().end);
+    held = {};
+    return;
+  }
   const size_t wanted = sent_.count_at(begin);
   const bool is_due = env_.now() >= held.due;
   if (wanted == 0 || (held.shares < wanted && !is_due)) return;
@@ -72,7 +81,10 @@ void Outbox::flush() {
 }
 
 void Outbox::send(std::span<Delta> pieces) {
-  Delta sum{.begin = pieces.front().begin, .end = pieces.front().end, .gaps = pieces.front().gaps};
+  Delta sum{.begin = pieces.front().begin,
+            .end = pieces.front().end,
+            .gaps = pieces.front().gaps,
+            .width = pieces.front().width};
   std::vector<Counts> parts;
   parts.reserve(pieces.size());
   for (Delta& piece : pieces) {

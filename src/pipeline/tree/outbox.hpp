@@ -35,6 +35,8 @@ class Outbox {
   void skip_to(Pulse pulse);
   void say_working();
   bool congested() const { return parent_.backlog_bytes() > kMaxBacklogBytes; }
+  /// Whether the parent wants nothing of an idle window that begins there.
+  bool is_told(Pulse begin) const { return begin >= told_from_; }
   /// The first pulse that it has not sent for every share.
   Pulse next() const { return sent_.lowest(); }
 
@@ -56,6 +58,8 @@ class Outbox {
   std::function<void()> on_broken_;
   /// The subscription's source and count.
   ShareSet cut_;
+  Share first_share_;
+  Pulse told_from_;
   std::shared_ptr<LastSum> last_sum_;
   Frontier sent_;
   std::map<Pulse, Held> held_;

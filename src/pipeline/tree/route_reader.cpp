@@ -12,7 +12,10 @@ RouteReader::RouteReader(Env& env, Route route, const Subscribe& from, PeerGroup
       peers_(peers),
       may_stand_in_(stand_in && route_.children.size() > 1),
       events_(std::move(events)),
-      frontier_(Frontier(from).subscription(route_.set)) {
+      frontier_(Frontier(from).subscription(route_.set)),
+      told_from_(route_.set.shares.front() == Share{0} ? Pulse::max() : from.told_from),
+      told_end_(told_from_),
+      was_idle_(told_from_ != Pulse::max()) {
   peers_.route_readers.push_back(this);
   open(0);
   for (size_t child = 0; child < std::min(route_.children.size(), 1 + kMaxStandIns); ++child) {
@@ -34,15 +37,94 @@ void RouteReader::set_available(Pulse end, Pulse overdue) {
 
 void RouteReader::set_paused(bool paused) {
   paused_ = paused;
-  for (const Feed& feed : feeds_) feed.link->set_reading(!paused);
+  for (const Feed& feed : feeds_) feed.link->set_reading(!paused && !feed.early);
   for (auto& [end, since] : available_) since = env_.now();
+  go_on_soon();
   watch();
 }
 
 void RouteReader::skip_to(Pulse pulse) {
   if (pulse <= frontier_.lowest()) return;
   frontier_.skip_to(pulse);
+  told_end_ = std::max(told_end_, pulse);
   on_progress();
+}
+
+void RouteReader::note_events(Pulse pulse, uint32_t width) {
+  if (route_.set.shares.front().value < width) busy_until_ = std::max(busy_until_, pulse + 1);
+}
+
+// Share 0 is never idle, so a window that is out of turn is told again.
+void RouteReader::tell(Delta& delta) {
+  if (delta.begin != told_end_) return;
+  told_end_ = delta.end;
+  if (route_.set.shares.front().value >= delta.width && delta.end > frontier_.lowest())
+    idle_.push_back(
+        {.begin = delta.begin, .end = delta.end, .gaps = delta.gaps, .width = delta.width});
+  if (idle_.size() == 1 && is_next_idle() && idle_.front().begin == delta.begin) {
+    std::ranges::copy(pass_idle(), std::back_inserter(delta.shares));
+    return;
+  }
+  if (idle_.size() > kMaxIdleWindows) {
+    idle_.clear();
+    told_from_ = told_end_;
+    feeds_.clear();
+    redialling_.cancel();
+    open(0);
+  }
+  go_on_soon();
+  watch();
+}
+
+bool RouteReader::needs_child() const {
+  const Pulse next = frontier_.lowest();
+  return next < std::max(told_end_, busy_until_) && !is_next_idle();
+}
+
+bool RouteReader::is_early(const Delta& delta) const {
+  const Pulse next = frontier_.lowest();
+  return delta.begin > next && (next >= told_end_ || is_next_idle());
+}
+
+std::vector<Share> RouteReader::pass_idle() {
+  const Pulse begin = idle_.front().begin;
+  const Pulse end = idle_.front().end;
+  std::vector<Share> shares = route_.set.shares;
+  std::erase_if(shares, [this, end](Share share) { return frontier_.of(share) >= end; });
+  frontier_.skip_to(end);
+  was_idle_ = true;
+  last_delay_ = {};
+  bool home_keeps_up = false;
+  for (Feed& feed : feeds_) {
+    if (feed.next < begin) continue;
+    feed.next = std::max(feed.next, end);
+    home_keeps_up = home_keeps_up || feed.child == 0;
+  }
+  if (home_keeps_up && feeds_.size() > 1) note_home(false);
+  on_progress();
+  return shares;
+}
+
+void RouteReader::go_on_soon() {
+  const auto has_early = [](const Feed& feed) { return feed.early.has_value(); };
+  if (!going_on_.waiting() && (is_next_idle() || std::ranges::any_of(feeds_, has_early)))
+    going_on_ = env_.after({}, [this] { go_on(); });
+}
+
+void RouteReader::go_on() {
+  if (paused_) return;
+  if (is_next_idle()) {
+    Delta blank = idle_.front();
+    blank.shares = pass_idle();
+    return events_.on_delta(std::move(blank));
+  }
+  const auto due = std::ranges::find_if(
+      feeds_, [this](const Feed& feed) { return feed.early && !is_early(*feed.early); });
+  if (due == feeds_.end()) return;
+  Delta delta = std::exchange(due->early, {}).value();
+  due->link->set_reading(true);
+  go_on_soon();
+  receive(*due, std::move(delta));
 }
 
 std::optional<Address> RouteReader::stand_in() const {
@@ -71,7 +153,9 @@ void RouteReader::open(size_t child) {
     if (!understood) lose(feed.child);
   };
   feed.link->on_close = [this, child](const std::string& /*reason*/) { lose(child); };
-  feed.link->send(frontier_.subscription(route_.set));
+  Subscribe subscription = frontier_.subscription(route_.set);
+  subscription.told_from = told_from_;
+  feed.link->send(subscription);
   if (paused_) feed.link->set_reading(false);
 }
 
@@ -120,6 +204,10 @@ void RouteReader::doubt(const Address& child) {
 void RouteReader::receive(Feed& feed, Delta delta) {
   const size_t child = feed.child;
   const Frontier::Fit fit = frontier_.fit(delta);
+  if (fit == Frontier::Fit::kUnusable && is_early(delta)) {
+    feed.early = std::move(delta);
+    return feed.link->set_reading(false);
+  }
   if (fit == Frontier::Fit::kUnusable) {
     close(child);
     return open(child);
@@ -141,6 +229,7 @@ void RouteReader::receive(Feed& feed, Delta delta) {
       if (hedge_) hedge_->finish();
     }
     last_delay_ = age_of(owed);
+    was_idle_ = false;
     // Of the stand-ins, the quickest stays, or else the first.
     const auto first = std::ranges::find_if(feeds_, &Feed::child);
     const size_t kept = child != 0 || first == feeds_.end() ? child : first->child;
@@ -165,6 +254,8 @@ void RouteReader::note_home(bool late) {
 void RouteReader::on_progress() {
   progress_at_ = env_.now();
   lost_ = 0;
+  while (!idle_.empty() && idle_.front().end <= frontier_.lowest()) idle_.pop_front();
+  go_on_soon();
   for (Feed& feed : feeds_) {
     if (feed.next >= frontier_.lowest() || !is_late(feed.next)) continue;
     feed.next = frontier_.lowest();
@@ -176,7 +267,8 @@ void RouteReader::on_progress() {
 }
 
 void RouteReader::watch() {
-  if (paused_ || available_.empty() || frontier_.lowest() >= available_.back().first) {
+  if (paused_ || available_.empty() || frontier_.lowest() >= available_.back().first ||
+      !needs_child()) {
     return hedge_.reset();
   }
   if (hedge_) return;
@@ -208,6 +300,7 @@ bool RouteReader::trails_siblings(Duration age) const {
   std::optional<Duration> quickest_of_source;
   for (const RouteReader* route_reader : peers_.route_readers) {
     if (route_reader->route_.children.front() == route_.children.front()) continue;
+    if (route_reader->is_dozing()) continue;
     const Duration other = delays.emplace_back(route_reader->delay());
     if (route_reader->route_.set.source == route_.set.source) {
       quickest_of_source = std::min(quickest_of_source.value_or(other), other);
@@ -222,10 +315,11 @@ bool RouteReader::trails_siblings(Duration age) const {
 // Most windows are then late before they reach the log. A stand-in would save them little, and its
 // reads would take from the spare bandwidth that the backlog needs.
 bool RouteReader::in_backlog() const {
-  const auto behind = std::ranges::count_if(peers_.route_readers, [](const RouteReader* other) {
-    return other->frontier_.lowest() < other->overdue_;
-  });
-  return 2 * behind > std::ssize(peers_.route_readers);
+  ptrdiff_t more_behind = 0;
+  for (const RouteReader* other : peers_.route_readers) {
+    if (!other->is_dozing()) more_behind += other->frontier_.lowest() < other->overdue_ ? 1 : -1;
+  }
+  return more_behind > 0;
 }
 
 bool RouteReader::is_late(Pulse pulse) const {

@@ -11,7 +11,8 @@ namespace halvard::tree {
 /// A parent's side of one route. It passes on each window of each share exactly once and in order,
 /// from whichever child delivers it first. The home child is always subscribed, so that its
 /// workers' totals stay whole. When a window is late, a hedge subscribes a stand-in too, which
-/// stays until the home keeps up again.
+/// stays until the home keeps up again. A window in which all its shares are idle comes from no
+/// child, if it is one that the subscription is told of.
 class RouteReader {
  public:
   /// The home and this many stand-ins are subscribed at most.
@@ -19,6 +20,9 @@ class RouteReader {
   /// A home that a stand-in has had to cover for must be in time for so many windows before it is
   /// left alone. Hosts are slow in bursts, and each burst that finds no stand-in costs a hedge.
   static constexpr uint32_t kWindowsToReturn = 10;
+
+  /// With more idle windows than this behind one that it owes, it asks its children for them.
+  static constexpr size_t kMaxIdleWindows = 4096;
 
   struct Events {
     std::function<void(Delta)> on_delta;
@@ -40,6 +44,12 @@ class RouteReader {
   /// No window before `pulse` is wanted any more.
   void skip_to(Pulse pulse);
 
+  /// Takes the width of the next window from `told_from` on, from any route's delta. If its shares
+  /// are idle there and it is their turn, they join that delta.
+  void tell(Delta& delta);
+  /// A record of this pulse has events for so many shares. It only tells who is late.
+  void note_events(Pulse pulse, uint32_t width);
+
   /// For how long it has owed a window without making progress.
   Duration stalled_for() const { return hedge_ ? env_.now() - waiting_since_ : Duration{}; }
   const Route& route() const { return route_; }
@@ -58,6 +68,8 @@ class RouteReader {
     std::unique_ptr<Link> link;
     /// It has sent, or been told to skip, all before this.
     Pulse next;
+    /// It follows windows whose widths are not known yet. The link is not read meanwhile.
+    std::optional<Delta> early;
   };
 
   void open(size_t child);
@@ -70,13 +82,26 @@ class RouteReader {
   void doubt(const Address& child);
   void receive(Feed& feed, Delta delta);
   void note_home(bool late);
+  bool is_next_idle() const { return !idle_.empty() && idle_.front().begin == frontier_.lowest(); }
+  /// Whether the next window is known to need a child's delta.
+  bool needs_child() const;
+  bool is_early(const Delta& delta) const;
+  /// Its last window was idle, and the next may be. So it says nothing about who else is late.
+  bool is_dozing() const { return was_idle_ && !needs_child(); }
+  /// Returns the shares that it has moved on.
+  std::vector<Share> pass_idle();
+  /// Passes on one idle window or early delta, if it can.
+  void go_on();
+  void go_on_soon();
   void on_progress();
   void watch();
 
   /// How long ago the window that holds `pulse` became available, or zero if it has not.
   Duration age_of(Pulse pulse) const;
   /// That of the window that it owes, or of its last one if that took longer.
-  Duration delay() const { return std::max(last_delay_, age_of(frontier_.lowest())); }
+  Duration delay() const {
+    return std::max(last_delay_, needs_child() ? age_of(frontier_.lowest()) : Duration{});
+  }
   bool trails_siblings(Duration age) const;
   bool is_late(Pulse pulse) const;
   bool in_backlog() const;
@@ -87,6 +112,14 @@ class RouteReader {
   bool may_stand_in_;
   Events events_;
   Frontier frontier_;
+  /// It has been told the widths of the windows between these two. Those that are idle wait here,
+  /// as deltas without shares.
+  Pulse told_from_;
+  Pulse told_end_;
+  std::deque<Delta> idle_;
+  bool was_idle_;
+  /// One past the newest pulse that has events for it, as far as it has heard.
+  Pulse busy_until_;
   /// When the log was first known to hold all before each of these pulses, in rising order.
   std::deque<std::pair<Pulse, Instant>> available_;
   Pulse overdue_;
@@ -111,6 +144,7 @@ class RouteReader {
   /// Present while it owes a window.
   std::optional<Hedge> hedge_;
   Pending redialling_;
+  Pending going_on_;
 };
 
 }  // namespace halvard::tree

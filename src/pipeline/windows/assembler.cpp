@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/planted.hpp"
+#include "formats/log_slicing.hpp"
 #include "formats/released_readings.hpp"
 #include "model/instrument/sensor_generations.hpp"
 #include "pipeline/windows/listed_readings.hpp"
@@ -59,7 +60,11 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
             throttle();
             on_change_();
           },
-          [on_table = options.on_table](Offset offset, const Record& record) {
+          [on_table = options.on_table, on_run_end = options.on_run_end](Offset offset,
+                                                                         const Record& record) {
+            for (const RunPlan& plan : record.runs) {
+              if (on_run_end && plan.end) on_run_end(*plan.end);
+            }
             if (on_table && record.section && record.section->begin == 0) {
               on_table(record.section->part, offset);
             }
@@ -109,6 +114,7 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
     if (parts.empty()) deleted_from_ = std::min(deleted_from_, record.pulse);
     PulseData& data = room_in(record.pulse, held_bytes(parts));
     data.entries.push_back(std::move(parts));
+    data.width = std::max(data.width, log::width_of(record.listing.phase, shares_.count));
   }
   if (record.interrupted_at)
     record.readings.insert(record.readings.begin(), Reading{*record.interrupted_at});
@@ -226,6 +232,7 @@ void Assembler::finish(WindowInput& input) {
   const Offset window_at = timing_.pop().offset;
   from_ = input.window.end;
   parts_ = 0;
+  input.width = std::exchange(width_, 1);
   input.readings = std::exchange(readings_, {});
   describe_sensors(input.settings->revision);
   input.sensors = sensors_;
@@ -267,6 +274,7 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
   const PulseBlocks facts =
       facts_of(input.window, pulse, pulse >= most_closed_ || contains(not_live_, pulse));
   tallies_.add(std::exchange(data.gaps, {}));
+  width_ = std::max(width_, data.width);
   size_t moved = 0;
   auto entry = data.entries.begin();
   for (; entry != data.entries.end() && input.bytes + moved < context_.part_bytes; ++entry) {

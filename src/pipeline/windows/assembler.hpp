@@ -39,6 +39,9 @@ struct WindowInput {
   bool more = false;
   /// As in a `Coverage`.
   std::shared_ptr<const std::map<std::string, Sensor>> sensors;
+  /// In the last part: the shares from this one on are idle, which is to say that no entry gives
+  /// them a block of the window. Share 0 never is. Every reader finds the same width.
+  uint32_t width = 0;
 };
 
 struct AssemblerOptions {
@@ -52,6 +55,8 @@ struct AssemblerOptions {
   bool by_name = false;
   /// If set, windows come without their tables' values, and this is told what to expect.
   std::function<void(const std::string& part, Offset first)> on_table;
+  /// Hears where each run is to end. It must not destroy the assembler.
+  std::function<void(Pulse)> on_run_end;
 };
 
 /// Aligns a source's stream with the timing stream. A window comes out once a record of the source
@@ -81,6 +86,7 @@ class Assembler {
     /// Only its tallies.
     Gaps gaps;
     size_t bytes = 0;
+    uint32_t width = 0;
   };
 
   void read(std::variant<Offset, Pulse> from);
@@ -118,6 +124,7 @@ class Assembler {
   bool told_of_deletion_ = false;
   /// Of the next window's parts so far.
   uint32_t parts_ = 0;
+  uint32_t width_ = 1;
   Gaps tallies_;
   std::vector<Reading> readings_;
   size_t readings_seen_ = 0;

@@ -56,11 +56,17 @@ void EventReader::take(Offset offset, Record record, std::vector<Bytes> parts) {
 std::optional<std::vector<ShelfPlace>> EventReader::find_near(const pieces::Fetch& wanted,
                                                               const pieces::Listed& piece) const {
   const log::Roster& roster = context_.pieces.roster();
+  if (pieces_ != Pieces::kNamed) return std::nullopt;
+  const auto find_at = [&](const Address& host) {
+    return pieces::find_shelved(context_.env.shelf(), host, wanted.name, wanted.ranges);
+  };
   for (const uint16_t keeper : piece.keepers) {
-    if (pieces_ != Pieces::kNamed || keeper >= roster.logs.size()) continue;
-    auto places =
-        pieces::find_shelved(context_.env.shelf(), roster.logs[keeper], wanted.name, wanted.ranges);
-    if (places) return places;
+    if (keeper >= roster.logs.size()) continue;
+    if (auto places = find_at(roster.logs[keeper])) return places;
+  }
+  // A record names only three of the hosts that were sent the piece.
+  for (const Address& host : roster.near) {
+    if (auto places = find_at(host)) return places;
   }
   return std::nullopt;
 }

@@ -10,13 +10,14 @@ namespace halvard {
 inline PulseBlocks facts_of(const Window& window, Pulse pulse, bool not_live) {
   const auto info = std::ranges::find(window.pulses, pulse, &PulseInfo::pulse);
   const bool declared = info != window.pulses.end();
-  return {
-      .vetoed = declared && info->vetoed,
-      .undeclared = !declared && window.records_gaps,
-      .not_live = not_live && window.records_gaps,
-      .pulse = pulse,
-      .recent = window.recent_at(pulse),
-      .into_run = window.run == kNoRun ? std::nullopt : std::optional(pulse - window.run_begin)};
+  return {.vetoed = declared && info->vetoed,
+          .undeclared = !declared && window.records_gaps,
+          .not_live = not_live && window.records_gaps,
+          .pulse = pulse,
+          .recent = window.recent_at(pulse),
+          .into_run = window.run == kNoRun ? std::nullopt : std::optional(pulse - window.run_begin),
+          .spacing = window.flight.spacing(window.pulses),
+          .at_end = declared && pulse + window.flight.plan().stride >= window.end};
 }
 
 /// One for each of the window's pulses that a source was live for, without events. Folding them
@@ -29,6 +30,16 @@ inline std::vector<PulseBlocks> exposure_marks(const Window& window, const Pulse
     live.add(pulse);
     marks.emplace_back(facts_of(window, pulse.pulse, false)).exposure = ledger_entry(live);
   }
+  window.follow_flight([&](Pulse pulse, const Flight& flight) {
+    if (contains(not_live, pulse)) return;
+    const PulseBlocks facts = facts_of(window, pulse, false);
+    marks.emplace_back(facts).exposure = ledger_entry(flight, pulse);
+    for (const auto& [period, surplus] : flight.passing_at(pulse, facts.recent)) {
+      PulseBlocks& mark = marks.emplace_back(facts);
+      mark.recent = {.declared = 1, .periods = {period}};
+      mark.exposure = ledger_entry(surplus);
+    }
+  });
   return marks;
 }
 

@@ -1,5 +1,6 @@
 #include "pipeline/windows/settings_finder.hpp"
 
+#include "model/instrument/makeup.hpp"
 #include "pipeline/ingest/orders/saved_description.hpp"
 #include "storage/log/record_reader.hpp"
 
@@ -13,6 +14,7 @@ constexpr size_t kMaxRememberedSettings = 8;
 void SettingsFinder::remember(const Settings& settings) {
   auto& known = context_.settings;
   if (known.contains(settings.version)) return;
+  require_makeups(context_.instrument, settings.revision.parts);
   if (known.size() >= kMaxRememberedSettings) known.erase(known.begin());
   known[settings.version] = std::make_shared<const Settings>(settings);
 }
@@ -20,6 +22,11 @@ void SettingsFinder::remember(const Settings& settings) {
 void SettingsFinder::expect_table(const std::string& part, Offset first) {
   if (lacking_for(context_.instrument, source_, {{part, {.table = PixelTable()}}}).empty()) return;
   context_.coming_tables.fetch(*context_.log, context_.instrument.stream_of(kTimingSource), first);
+}
+
+Parts SettingsFinder::lacking_in(const Settings& settings) const {
+  const Parts& parts = settings.revision.parts;
+  return lacking_for(context_.instrument.under(makeup_of(parts)), source_, parts);
 }
 
 void SettingsFinder::cancel() {
@@ -30,8 +37,7 @@ void SettingsFinder::cancel() {
 std::shared_ptr<const Settings> SettingsFinder::find(uint64_t version, Offset at) {
   if (std::exchange(sought_, version) != version) cancel();
   const auto known = context_.settings.find(version);
-  if (known != context_.settings.end() &&
-      lacking_for(context_.instrument, source_, known->second->revision.parts).empty()) {
+  if (known != context_.settings.end() && lacking_in(*known->second).empty()) {
     cancel();
     return known->second;
   }
@@ -65,7 +71,7 @@ void SettingsFinder::find_tables(Settings settings, const Parts& fetched) {
   for (const auto& [version, known] : context_.settings)
     collect_values(known->revision.parts, values);
   fill_tables(settings.revision.parts, values);
-  Parts lacking = lacking_for(context_.instrument, source_, settings.revision.parts);
+  Parts lacking = lacking_in(settings);
   if (lacking.empty()) {
     remember(settings);
     filled_ = context_.settings[settings.version] = std::make_shared<const Settings>(settings);

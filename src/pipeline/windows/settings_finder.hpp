@@ -24,6 +24,7 @@ class SettingsFinder {
   void cancel();
 
  private:
+  Parts lacking_in(const Settings& settings) const;
   void find_tables(Settings settings, const Parts& fetched);
 
   Context& context_;

@@ -60,13 +60,16 @@ class NewestWindow {
   std::unique_ptr<log::Reader> finder_;
 };
 
-Watermarks::Watermarks(Context& context, SourceIndex source, std::function<void()> on_change)
+Watermarks::Watermarks(Context& context, SourceIndex source, std::function<void()> on_change,
+                       std::function<void(const Record&)> on_events)
     : context_(context),
       source_(source),
       on_change_(std::move(on_change)),
       newest_(context.newest_window.lock()),
       stream_(read_records(*context.log, live_heads_of(context, source),
-                           [this](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
+                           [this, on_events = std::move(on_events)](
+                               Offset /*offset*/, const Record& record, const auto& /*parts*/) {
+                             if (on_events && record.events > 0) on_events(record);
                              closed_ = record.closed;
                              signed_off_ = record.signed_off;
                              update();

@@ -17,8 +17,9 @@ inline bool has_closed(const Window& window, SourceIndex source, Pulse closed,
 class Watermarks {
  public:
   /// `on_change` is called when `available` has changed. It must not make or destroy a
-  /// `Watermarks`.
-  Watermarks(Context& context, SourceIndex source, std::function<void()> on_change);
+  /// `Watermarks`. `on_events` gets each record that has events.
+  Watermarks(Context& context, SourceIndex source, std::function<void()> on_change,
+             std::function<void(const Record&)> on_events = {});
   ~Watermarks();
   Watermarks(const Watermarks&) = delete;
   Watermarks& operator=(const Watermarks&) = delete;

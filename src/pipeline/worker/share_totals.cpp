@@ -37,6 +37,7 @@ void ShareTotals::begin_run(const Task& task) {
   calming_.cancel();
   rebuild_.reset();
   run_ = task.run;
+  saved_events_.reset();
   known_ = {task.run_begin, task.run_begin};
 }
 
@@ -69,13 +70,22 @@ void ShareTotals::rebuild() {
 void ShareTotals::snapshot(const ResumePoint& barrier, Instant due) {
   if (saving_.waiting()) return;
   Env& env = worker_context_.env;
+  const uint64_t events = known_.totals.tallies().saved;
+  // Share 0 carries the source's pulses too.
+  if (share_.shares.front() != Share{0} && saved_events_ == events &&
+      ++barriers_since_ < kBarriersIfUnchanged) {
+    saved_at_ = env.now();
+    return;
+  }
   auto data = std::make_shared<Bytes>();
-  auto put = [this, data, &env, version = barrier.cut.value] {
+  auto put = [this, data, &env, events, run = run_, version = barrier.cut.value] {
     saving_ = worker_context_.blobs->put(snapshot_name(worker_context_.instrument, share_),
-                                         {version, *data}, [this, &env](bool saved) {
+                                         {version, *data}, [this, &env, events, run](bool saved) {
                                            if (!saved) return;
                                            saved_at_ = env.now();
                                            ++snapshots_;
+                                           if (run == run_) saved_events_ = events;
+                                           barriers_since_ = 0;
                                          });
   };
   auto encode_it = [data, barrier, run = run_, totals = std::make_shared<Totals>(known_.totals)] {

@@ -28,6 +28,9 @@ class ShareTotals {
   static constexpr size_t kLastEndedRuns = 4;
   static constexpr size_t kMaxEndedRuns = 1024;
   static constexpr size_t kMaxEndedBytes = size_t{8} << 20;
+  /// Totals that have not changed are saved at only one barrier in so many, since a replay of
+  /// windows without events is quick.
+  static constexpr uint32_t kBarriersIfUnchanged = 12;
 
   /// `stagger` is how long after each barrier its snapshot is written.
   ShareTotals(WorkerContext& worker_context, ShareSet share, Duration stagger);
@@ -63,6 +66,9 @@ class ShareTotals {
   Pending saving_;
   Instant saved_at_;
   uint64_t snapshots_ = 0;
+  /// The events in this run's last saved snapshot, and the barriers since.
+  std::optional<uint64_t> saved_events_;
+  uint32_t barriers_since_ = 0;
 };
 
 }  // namespace halvard::worker

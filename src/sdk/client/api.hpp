@@ -25,8 +25,9 @@ class Refused : public Error {
   unsigned status_;
 };
 
-/// Blocking calls to one instrument's HTTP API (docs/api.md), at whichever gateway answers.
-/// Each throws an `Error` with the gateway's words if it is refused, or if `patience` runs out.
+/// Blocking calls to one instrument's HTTP API (docs/reference/api.md), at whichever gateway
+/// answers. Each throws an `Error` with the gateway's words if it is refused, or if `patience` runs
+/// out.
 class Api {
  public:
   struct File {

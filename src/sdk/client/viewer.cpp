@@ -18,7 +18,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 
-// "Changing gateway" in docs/api.md gives the rule and its times.
+// "Changing gateway" in docs/reference/api.md gives the rule and its times.
 
 /// Pictures move to the other gateway when theirs is this much later with a frame.
 constexpr Duration kLag = 60ms;

@@ -21,7 +21,7 @@ struct ViewerOptions {
   std::string instrument;
   /// Resumes after this frame. Without it, frames start now.
   std::optional<uint64_t> after;
-  /// Views as JSON, as in docs/api.md. Their ids are their positions.
+  /// Views as JSON, as in docs/reference/api.md. Their ids are their positions.
   std::vector<std::string> views;
   /// Which of the first two gateways is asked for pictures first, modulo 2.
   size_t preferred = 0;

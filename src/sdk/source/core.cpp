@@ -86,8 +86,11 @@ class Core final : public SourceCore {
   }
 
   void flush() override {
+    if (joiner_.held_batches() == 1) sends_packets_ = false;
     if (release_held()) proceed();
   }
+
+  bool holds_packets() const override { return sends_packets_ && !ended_; }
 
   void abandon(const std::string& reason) override { end(reason, highest_sent_); }
 
@@ -126,10 +129,7 @@ class Core final : public SourceCore {
     sends_packets_ = sends_packets_ || follows_packet;
     if (!sends_packets_) return flush();
     // Longer than a pulse at 60 Hz, and too short to set a spool writing.
-    holding_ = env_.after(kSpoolInterval / 2, [this] {
-      sends_packets_ = joiner_.held_batches() > 1;
-      flush();
-    });
+    holding_ = env_.after(kSpoolInterval / 2, [this] { flush(); });
   }
 
   /// Returns whether there were any batches, which are the latest.

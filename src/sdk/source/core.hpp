@@ -61,6 +61,8 @@ class SourceCore {
   virtual uint64_t send(Batch batch) = 0;
   /// The caller waits for outcomes, so no packet is to wait for the rest of its pulse.
   virtual void flush() = 0;
+  /// Whether a packet would only be held for the rest of its pulse.
+  virtual bool holds_packets() const { return false; }
   /// Stops for good. Every batch that is still waiting gets its outcome from inside this call.
   virtual void abandon(const std::string& reason) = 0;
 

@@ -11,7 +11,9 @@ std::optional<EraDoubt> EraDoubt::at_joining(const SpoolIdentity& identity,
   doubt.found_ = standing.era;
   if (doubt.heard_ == doubt.found_) return std::nullopt;
   doubt.first_provable_life_ = std::max(identity.clock_life, identity.era_life + 1);
-  doubt.began_by_ = now - Duration(std::max<int64_t>(standing.era_age_ns.value_or(0), 0));
+  const Duration age(std::max<int64_t>(standing.era_age_ns.value_or(0), 0));
+  // The ingests' clocks may run faster than the spool's.
+  doubt.began_by_ = now - (age - age / kDriftParts);
   const std::optional<SpoolCursor> cursor = read_spool_cursor(standing.cursor);
   if (cursor && cursor->spool == identity.id && cursor->closed &&
       era_of(*cursor->closed) == doubt.heard_) {

@@ -8,6 +8,9 @@
 namespace halvard::source {
 namespace {
 
+/// More than the most events of a packet can take.
+constexpr size_t kMostPacketBytes = 9 * kMaxPacketEvents;
+
 /// Whether it tells of nothing but events, a watermark and a cursor.
 bool is_plain(const Batch& batch) {
   return batch.readings.empty() && batch.pulses.empty() && !batch.jump && !batch.sign_off &&
@@ -23,13 +26,16 @@ bool are_judged_alike(const Batch& one, const Batch& other) {
 }  // namespace
 
 std::vector<Joined> Joiner::add(Batch batch) {
+  // It comes first because it brings the blocks into the cache faster than a walk over them.
+  const bool is_intact = (batch.unsorted || batch.blocks.size() <= kMostPacketBytes) &&
+                         batch.checksum == checksum_of(batch);
   const uint64_t events =
       events::index_blocks(batch.blocks.span()).value_or(events::BlockIndex{}).events;
   const bool may_join = events <= kMaxPacketEvents && is_plain(batch) &&
                         batch.pulse < kPulseLimit - 1 && batch.closed <= batch.pulse + 1;
   // A damaged batch goes as it is, for ingest to refuse.
-  const bool is_sound = events > 0 && (may_join || (batch.unsorted && !check_size(batch))) &&
-                        batch.checksum == checksum_of(batch);
+  const bool is_sound =
+      events > 0 && (may_join || (batch.unsorted && !check_size(batch))) && is_intact;
   const bool is_packet = may_join && is_sound;
   batch.unsorted = batch.unsorted && is_sound;
 

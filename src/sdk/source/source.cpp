@@ -19,6 +19,7 @@
 #include "pipeline/ingest/checks/admission.hpp"
 #include "platform/real_env.hpp"
 #include "sdk/source/core.hpp"
+#include "sdk/source/spool_queue.hpp"
 #include "sdk/source/spooled_core.hpp"
 #include "sdk/source/time_watermarks.hpp"
 
@@ -28,6 +29,8 @@ namespace {
 constexpr uint64_t kLeastSpoolBytes = uint64_t{1} << 20;
 /// Each sorts about 200 M events a second.
 constexpr size_t kSortingThreads = 3;
+/// Packets that would only be held do not wake the source's thread, until they weigh this much.
+constexpr size_t kMostQuietBytes = size_t{1} << 20;
 
 source::SpoolOptions::Kind kind_of(const Instrument& instrument, const std::string& name) {
   const SourceSpec& spec = *std::ranges::find(instrument.sources, name, &SourceSpec::name);
@@ -106,6 +109,7 @@ struct Source::State {
     env.post([this] {
       stopping = true;
       env.stop();
+      hand_over();
     });
     thread.join();
     core_thread = std::this_thread::get_id();
@@ -131,14 +135,38 @@ struct Source::State {
     return awaiting_room > 0 || !sent.empty();
   }
 
+  /// Wakes the source's thread for a batch that is being added to `sent`, unless that can wait.
+  void announce(const Batch& batch, size_t weight) {
+    const bool is_quiet = batch.unsorted && batch.closed <= given_closed &&
+                          batch.pulse >= given_closed && !batch.sign_off && weight < quiet_bytes;
+    given_closed = std::max(given_closed, batch.closed);
+    if (is_quiet) {
+      quiet_bytes -= weight;
+    } else if (!std::exchange(is_announced, true)) {
+      env.post([this] { hand_over(); });
+    }
+  }
+
   void hand_over() {
     Lock lock(mutex);
     std::vector<Batch> batches = std::exchange(sent, {});
+    is_announced = false;
+    quiet_bytes = 0;
     lock.unlock();
+    looking.cancel();
     for (Batch& batch : batches) {
       if (spool != nullptr) handed_bytes += weight_of(batch);
       core->send(std::move(batch));
     }
+    if (batches.empty() || !core->holds_packets()) return;
+    looking = env.after(source::kSpoolInterval / 2, [this] { hand_over_and_flush(); });
+    lock.lock();
+    quiet_bytes = kMostQuietBytes;
+  }
+
+  void hand_over_and_flush() {
+    hand_over();
+    core->flush();
   }
 
   /// With a spool, a batch leaves the buffer when it is on disk or dropped, too.
@@ -246,6 +274,10 @@ struct Source::State {
   std::deque<size_t> weights;
   /// Those that the thread does not have yet. It is woken once for all of them.
   std::vector<Batch> sent;
+  bool is_announced = false;
+  /// How much more may wait there for the thread's next look.
+  size_t quiet_bytes = 0;
+  Pulse given_closed;
   /// How many calls wait to add to those.
   size_t awaiting_room = 0;
   uint64_t settled = 0;
@@ -260,6 +292,7 @@ struct Source::State {
   source::SpooledCore* spool = nullptr;
   size_t handed_bytes = 0;
   std::unique_ptr<SourceCore> core;
+  Pending looking;
   bool stopping = false;
   bool among_outcomes = false;
   std::atomic<std::thread::id> core_thread;
@@ -330,7 +363,7 @@ uint64_t Source::try_send(Batch& batch, Duration limit, Instant given_at, Durati
   const size_t weight = weight_of(batch);
   buffered_bytes += weight;
   if (!state.spools()) state.weights.push_back(weight);
-  if (state.sent.empty()) state.env.post([&state] { state.hand_over(); });
+  state.announce(batch, weight);
   state.sent.push_back(std::move(batch));
   return ++state.totals.sent_batches;
 }
@@ -365,7 +398,7 @@ bool Source::flush(Duration limit) {
   const uint64_t last = state_->totals.sent_batches;
   const auto done = [&] { return state_->settled >= last && state_->backlog_settled; };
   if (!done() && limit > Duration{})
-    state_->env.post([state = state_.get()] { state->core->flush(); });
+    state_->env.post([state = state_.get()] { state->hand_over_and_flush(); });
   return state_->wait(lock, limit, done);
 }
 
@@ -379,7 +412,10 @@ bool Source::sign_off(Duration limit) {
 
 void Source::abandon(const std::string& reason) {
   state_->fail(reason);
-  state_->env.post([state = state_.get(), reason] { state->core->abandon(reason); });
+  state_->env.post([state = state_.get(), reason] {
+    state->hand_over();
+    state->core->abandon(reason);
+  });
 }
 
 SourceTotals Source::totals() const {

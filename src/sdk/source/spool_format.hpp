@@ -78,8 +78,10 @@ struct SpoolIdentity {
   SpoolPlace before_era;
   /// The last life that joined in `era`. Releases up to 14da856 left it 0.
   uint64_t era_life = 0;
+  /// The last that it has joined in. It is not `era` while records are being set aside.
+  Era joined_era = 0;
   MSGPACK_DEFINE(id, source, life, predecessor, era, drained, empty_ns, clock_offset_ns, boot,
-                 clock_life, unused, before_era, era_life)
+                 clock_life, unused, before_era, era_life, joined_era)
 };
 
 /// The cursor of each batch from a spool. The cluster saves it in one step with the batch, or with

@@ -209,7 +209,18 @@ class Spooled final : public SpooledCore {
 
   /// A life that is going to be refused must not end one that works.
   bool may_replace(const Standing& standing) {
-    const auto cause = check_spool(standing);
+    std::optional<std::string_view> cause = check_spool(standing);
+    const std::optional<EraDoubt> doubt = EraDoubt::at_joining(identity_, standing, wall_time());
+    if (!cause && inherits_ && doubt && identity_.joined_era != standing.era) {
+      const SpoolRecord* const first = queue_.next();
+      if (first == nullptr && !queue_.exhausted()) return false;
+      // Nor must one that may still count in the old IDs end one that has joined with the new.
+      if (first != nullptr && EraDoubt::concerns(*first) && !doubt->is_ended_by(*first)) {
+        cause =
+            "timing was restarted since its spool last joined, and another program has taken its "
+            "place. End that one with `halvard source close`, or else";
+      }
+    }
     if (cause) refuse_spool(*cause);
     return !cause;
   }
@@ -220,7 +231,7 @@ class Spooled final : public SpooledCore {
     if (const auto cause = check_spool(standing)) return refuse_spool(*cause);
     if (named == identity_.id) queue_.forget_through(cursor->place);
     identity_.predecessor = named;
-    era_ = standing.era;
+    era_ = identity_.joined_era = standing.era;
     if (named != identity_.id && standing.last_reading_ns != 0)
       rival_reading_ = standing.last_reading;
     doubt_ = EraDoubt::at_joining(identity_, standing, wall_time());

@@ -1,6 +1,6 @@
 #pragma once
 
-// Reduced curves. docs/curves.md gives the meaning of each field.
+// Reduced curves. docs/reference/curves.md gives the meaning of each field.
 
 #include "model/instrument/settings.hpp"
 #include "serve/api/fields.hpp"
@@ -70,7 +70,7 @@ struct Curve {
   std::string instrument;
   /// The histogram and its pulses, fit for a file's name.
   std::string name;
-  /// What it was made from, as in docs/api.md.
+  /// What it was made from, as in docs/reference/api.md.
   Json origin;
 
   size_t rows() const { return values.size() / axes.back().cells(); }

@@ -25,7 +25,7 @@ Tallies sum_of(const std::vector<Tallies>& tallies) {
 Json monitor_counts(const Instrument& instrument, const std::vector<Tallies>& tallies) {
   Json counts = Json::object();
   for (size_t source = 0; source < instrument.sources.size(); ++source) {
-    if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
+    if (!instrument.sources[source].is_monitor()) continue;
     const Tallies its = source < tallies.size() ? tallies[source] : Tallies{};
     counts[instrument.sources[source].name] = its.counted();
   }
@@ -89,7 +89,8 @@ Json describe_sensor_gaps(const std::map<std::string, PulseRanges>& by_sensor) {
 Json absent_from(const Instrument& instrument, const Frame& frame, const Exposure& exposure) {
   Json absent = Json::array();
   for (const auto& [source, gaps] : frame.gaps) {
-    if (source < instrument.sources.size() && exposure.of(source).pulses < exposure.pulses) {
+    if (source < instrument.sources.size() && !instrument.sources[source].absent &&
+        exposure.of(source).pulses < exposure.pulses) {
       absent.push_back(instrument.sources[source].name);
     }
   }
@@ -100,7 +101,7 @@ Json describe_sources(const Instrument& instrument, const RunSummary& run) {
   const Exposure& exposure = run.exposure;
   Json sources = Json::object();
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (!instrument.sources[source].has_events()) continue;
+    if (!instrument.sources[source].has_events() || !run.has_source(instrument, source)) continue;
     const Live live = exposure.of(source);
     const Tallies tallies = exposure.tallies_of(source);
     sources[instrument.sources[source].name] =
@@ -108,6 +109,7 @@ Json describe_sources(const Instrument& instrument, const RunSummary& run) {
                      {"good_pulses", live.good_pulses},
                      {"seconds", live.seconds(instrument.pulse_hz)},
                      {"charge_uah", live.charge_uah},
+                     {"beam_doubt", live.beam_doubt()},
                      {"events", tallies.saved},
                      {"counts", tallies.counted()},
                      {"vetoed", tallies.vetoed},
@@ -133,7 +135,7 @@ std::vector<RunGap> in_one_list(const std::map<SourceIndex, PulseRanges>& by_sou
 Json describe_gaps(const Instrument& instrument, const std::vector<RunGap>& stretches) {
   Json gaps = Json::array();
   for (const auto& [source, pulses] : stretches) {
-    if (source >= instrument.sources.size()) continue;
+    if (source >= instrument.sources.size() || instrument.sources[source].absent) continue;
     gaps.push_back({{"source", instrument.sources[source].name},
                     {"first_pulse", id_of(pulses.begin)},
                     {"last_pulse", id_of(pulses.end - 1)}});
@@ -150,6 +152,37 @@ Json describe_omissions(const Instrument& instrument, const RunSummary& run) {
                          {"latest", its.latest}});
   }
   return omissions;
+}
+
+Json describe_banks(const Instrument& instrument) {
+  Json banks = Json::array();
+  for (const Bank& bank : instrument.banks) {
+    banks.push_back({{"name", bank.name},
+                     {"width", bank.width},
+                     {"height", bank.height},
+                     {"source", nullptr},
+                     {"ids", describe(bank.ids.ranges())},
+                     {"id_order", bank.id_order.words()},
+                     {"alternating", bank.id_order.alternating}});
+  }
+  for (const SourceSpec& source : instrument.sources) {
+    for (const uint32_t bank : source.banks) banks[bank]["source"] = source.name;
+  }
+  return banks;
+}
+
+/// By number.
+Json describe_earlier_makeups(const Instrument& instrument) {
+  Json makeups = Json::array();
+  for (uint32_t number = 0; number < instrument.makeup; ++number) {
+    const Instrument& earlier = instrument.under(number);
+    Json monitors = Json::array();
+    for (const SourceSpec& source : earlier.sources) {
+      if (source.is_monitor()) monitors.push_back(source.name);
+    }
+    makeups.push_back({{"banks", describe_banks(earlier)}, {"monitors", std::move(monitors)}});
+  }
+  return makeups;
 }
 
 const char* state_of(const RunSummary& run, Pulse published) {
@@ -189,24 +222,14 @@ Json describe(const Instrument& first, const Revision& revision) {
   for (const FormerSensor& former : revision.former_sensors)
     since[former.name] = std::max(since[former.name], former.until);
   constexpr std::array kKinds{"timing", "detector", "monitor", "sensors"};
-  Json banks = Json::array();
-  for (const Bank& bank : instrument.banks) {
-    banks.push_back({{"name", bank.name},
-                     {"width", bank.width},
-                     {"height", bank.height},
-                     {"source", nullptr},
-                     {"ids", describe(bank.ids.ranges())},
-                     {"id_order", bank.id_order.words()},
-                     {"alternating", bank.id_order.alternating}});
-  }
   Json sources = Json::array();
   Json monitors = Json::array();
   Json sensors = Json::array();
   for (const SourceSpec& source : instrument.sources) {
+    if (source.absent) continue;
     sources.push_back(
         {{"name", source.name}, {"kind", kKinds.at(static_cast<size_t>(source.kind))}});
     if (source.kind == SourceKind::kMonitor) monitors.push_back(source.name);
-    for (const uint32_t bank : source.banks) banks[bank]["source"] = source.name;
     for (const Sensor& sensor : source.sensors) {
       sensors.push_back({{"name", sensor.name}, {"unit", sensor.unit}, {"source", source.name}});
       if (!sensor.pv.empty()) sensors.back()["pv"] = sensor.pv;
@@ -221,7 +244,9 @@ Json describe(const Instrument& first, const Revision& revision) {
           {"window_pulses", instrument.window_pulses},
           {"close_delay_ns", instrument.close_delay.count()},
           {"exports", !instrument.export_pattern.empty()},
-          {"banks", std::move(banks)},
+          {"makeup", instrument.makeup},
+          {"banks", describe_banks(instrument)},
+          {"earlier_makeups", describe_earlier_makeups(instrument)},
           {"sources", std::move(sources)},
           {"monitors", std::move(monitors)},
           {"sensors", std::move(sensors)}};
@@ -289,6 +314,8 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"pulses", exposure.pulses},
           {"good_pulses", exposure.good_pulses},
           {"charge_uah", exposure.charge_uah},
+          {"beam_doubt", exposure.beam_doubt()},
+          {"monitor_doubt", exposure.monitor_doubt(instrument)},
           {"monitors", monitor_counts(instrument, frame.tallies)},
           {"readings", describe(window, frame.readings)},
           {"unlisted_readings", uncounted.unlisted},
@@ -321,6 +348,7 @@ Json describe(const Instrument& instrument, const HistogramSpec& spec) {
   for (const PixelRange& range : spec.region) region_pixels += 1ULL + range.last - range.first;
   return json_object({{"id", spec.id},
                       {"name", spec.name},
+                      {"makeup", spec.makeup},
                       {"groups", shape_of(instrument, spec).groups},
                       {"groups_per_bank", spec.groups_per_bank},
                       {"monitor", spec.monitor.empty() ? Json() : Json(spec.monitor)},
@@ -341,17 +369,21 @@ Json describe(const Instrument& instrument, const Exposure& exposure) {
                       {"good_pulses", exposure.good_pulses},
                       {"seconds", exposure.seconds(instrument.pulse_hz)},
                       {"charge_uah", exposure.charge_uah},
+                      {"beam_doubt", exposure.beam_doubt()},
+                      {"monitor_doubt", exposure.monitor_doubt(instrument)},
                       {"events", all.saved},
                       {"counts", counts},
                       {"masked", all.masked},
                       {"unknown", all.unknown},
                       {"undeclared", all.undeclared},
                       {"monitors", monitor_counts(instrument, exposure.tallies)},
+                      {"doubtful_pulses", exposure.doubtful_pulses},
                       {"first_description", exposure.first_revision},
                       {"last_description", exposure.last_revision}});
 }
 
-Json describe(const Instrument& instrument, const RunSummary& run, Pulse published) {
+Json describe(const Instrument& newest, const RunSummary& run, Pulse published) {
+  const Instrument& instrument = run.counted_with(newest);
   const RunPlan& plan = run.plan;
   Json histograms = Json::array();
   for (const HistogramSpan& span : run.histograms) {
@@ -384,6 +416,7 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
        {"gated_pulses", describe(run.gated)},
        {"gates", describe_gates(run)},
        {"sensors", describe_sensors(run)},
+       {"makeup", instrument.makeup},
        {"exposure", describe(instrument, run.exposure)},
        {"sources", describe_sources(instrument, run)},
        {"gaps", describe_gaps(instrument, run.gaps)},

@@ -1,6 +1,6 @@
 #pragma once
 
-// The JSON forms that docs/api.md gives to the cluster's own structures.
+// The JSON forms that docs/reference/api.md gives to the cluster's own structures.
 
 #include "formats/frame_commit.hpp"
 #include "model/instrument/instrument.hpp"
@@ -17,7 +17,7 @@ Json describe(const Window& window, const std::vector<Reading>& readings);
 Json describe(const Instrument& instrument, const HistogramSpec& spec);
 Json describe(const Instrument& instrument, const Exposure& exposure);
 /// `published` is the end of the newest window. The recount's verdict is left null.
-Json describe(const Instrument& instrument, const RunSummary& run, Pulse published);
+Json describe(const Instrument& newest, const RunSummary& run, Pulse published);
 Json describe(const std::vector<PixelRange>& ranges);
 Json describe(const Report& report);
 

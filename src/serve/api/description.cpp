@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "model/instrument/band.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/motors.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/reach.hpp"
@@ -53,6 +54,10 @@ Parts parse_parts(const Instrument& first, const Json& json) {
 
 Parts parse_parts(const Instrument& first, const Settings& settings, const Json& json) try {
   Parts parts = parse_parts(first, json);
+  for (const auto& [name, part] : parts) {
+    if (is_makeup_part(name)) throw Error("banks and sources change by the facility file");
+    if (is_of_absent(first, name)) throw Error("{}: that has been retired", name);
+  }
   Revision next = settings.revision;
   revise(next, parts, /*from_file=*/false);
   Instrument before = revised(first, settings.revision.parts);
@@ -76,11 +81,14 @@ Parts parse_parts(const Instrument& first, const Settings& settings, const Json&
 Json describe(const Revision& revision) {
   Json parts = Json::object();
   for (const auto& [name, part] : revision.parts) {
+    if (is_makeup_part(name)) continue;
     std::ostringstream text;
     text << toml::json_formatter(toml::parse(part.keys));
     parts[name] = part.keys.empty() ? Json() : Json::parse(text.view());
   }
-  return {{"version", revision.version}, {"parts", std::move(parts)}};
+  return {{"version", revision.version},
+
+          {"parts", std::move(parts)}};
 }
 
 }  // namespace halvard::gateway

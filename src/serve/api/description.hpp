@@ -1,6 +1,6 @@
 #pragma once
 
-// The parts of a description as docs/api.md has them.
+// The parts of a description as docs/reference/api.md has them.
 
 #include "model/instrument/instrument.hpp"
 #include "serve/api/fields.hpp"

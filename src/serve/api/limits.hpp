@@ -1,6 +1,6 @@
 #pragma once
 
-// The limits that docs/api.md states.
+// The limits that docs/reference/api.md states.
 
 #include <algorithm>
 #include <cstddef>
@@ -54,11 +54,22 @@ class Allowance {
   Allowance(double per_second, double burst) : per_second_(per_second), burst_(burst) {}
 
   [[nodiscard]] bool take(Instant now, double amount = 1) {
-    used_ = std::max(0.0, used_ - to_seconds(now - last_) * per_second_);
-    last_ = now;
-    if (used_ >= burst_) return false;
-    used_ += amount;
+    if (wait(now) > Duration{}) return false;
+    charge(now, amount);
     return true;
+  }
+
+  /// How long it is until something may be taken, or an hour if that is less.
+  Duration wait(Instant now) const {
+    const double seconds = (used_ - burst_) / per_second_ - to_seconds(now - last_);
+    if (seconds < 0) return {};
+    return duration_cast<Duration>(std::chrono::duration<double>(std::min(seconds, 3600.0))) + 1us;
+  }
+
+  /// Takes it in any case.
+  void charge(Instant now, double amount) {
+    used_ = std::max(0.0, used_ - to_seconds(now - last_) * per_second_) + amount;
+    last_ = now;
   }
 
  private:

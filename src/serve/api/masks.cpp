@@ -30,4 +30,12 @@ Masked masked_under(const std::vector<const Settings*>& in_force) {
   return {normalise(std::move(masked.throughout)), normalise(std::move(masked.partly))};
 }
 
+Masked with_mask(const Masked& before, const std::vector<PixelRange>& mask) {
+  const Settings least{.mask = before.throughout};
+  Settings most = least;
+  most.mask.insert(most.mask.end(), before.partly.begin(), before.partly.end());
+  const Settings more{.mask = mask};
+  return masked_under({&least, &most, &more});
+}
+
 }  // namespace halvard::gateway

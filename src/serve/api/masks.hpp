@@ -16,5 +16,7 @@ struct Masked {
 
 /// `in_force` is every version of the settings during those pulses.
 Masked masked_under(const std::vector<const Settings*>& in_force);
+/// The same for those pulses and some more, which had `mask`.
+Masked with_mask(const Masked& before, const std::vector<PixelRange>& mask);
 
 }  // namespace halvard::gateway

@@ -92,7 +92,8 @@ Axis parse_axis(const Instrument& instrument, const Json& json) {
 HistogramSpec parse_binning(const Instrument& instrument, const Fields& fields) {
   HistogramSpec spec{.name = fields.get<std::string>("name"),
                      .groups_per_bank = fields.get<uint32_t>("groups_per_bank", 0),
-                     .monitor = fields.get<std::string>("monitor", "")};
+                     .monitor = fields.get<std::string>("monitor", ""),
+                     .makeup = instrument.makeup};
   if (const Json* axis = fields.find("axis")) spec.axis = parse_axis(instrument, *axis);
   if (const Json* list = fields.find("axes")) {
     if (spec.axis) throw Refusal(Status::kBadRequest, "give only one of 'axis' and 'axes'");

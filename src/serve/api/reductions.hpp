@@ -1,6 +1,6 @@
 #pragma once
 
-// Reductions as docs/api.md has them.
+// Reductions as docs/reference/api.md has them.
 
 #include "formats/frame_commit.hpp"
 #include "formats/reduction.hpp"

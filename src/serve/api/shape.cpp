@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/pixels.hpp"
 #include "model/instrument/spelling.hpp"
 #include "model/instrument/validate.hpp"
@@ -43,9 +44,22 @@ void check_pieces(size_t pieces) {
 
 }  // namespace
 
+const std::vector<Bank>& every_bank(const Instrument& instrument) {
+  return instrument.makeups.get() != nullptr ? instrument.makeups.get()->banks : instrument.banks;
+}
+
+uint32_t place_of_bank(const Instrument& instrument, uint32_t number) {
+  const std::string& name = every_bank(instrument)[number].name;
+  const auto found = std::ranges::find(instrument.banks, name, &Bank::name);
+  if (found != instrument.banks.end())
+    return static_cast<uint32_t>(found - instrument.banks.begin());
+  throw Refusal(Status::kBadRequest, "bank '{}' is not part of the instrument in these pulses",
+                name);
+}
+
 uint32_t bank_named(const Instrument& instrument, const std::string& name) {
   std::vector<std::string_view> names;
-  for (const Bank& bank : instrument.banks) {
+  for (const Bank& bank : every_bank(instrument)) {
     if (bank.name == name) return static_cast<uint32_t>(names.size());
     names.emplace_back(bank.name);
   }
@@ -85,8 +99,9 @@ uint32_t first_bin_of(const Instrument& instrument, uint32_t bank) {
 }
 
 std::vector<BinRun> bins_in(const Instrument& instrument, const Shape& shape) {
-  const PixelGrid grid = instrument.banks[shape.bank].grid();
-  const uint32_t first = first_bin_of(instrument, shape.bank);
+  const uint32_t bank = place_of_bank(instrument, shape.bank);
+  const PixelGrid grid = instrument.banks[bank].grid();
+  const uint32_t first = first_bin_of(instrument, bank);
   // Here x runs along the grid's lines.
   Shape outline = shape;
   if (grid.order.by_column) {
@@ -112,10 +127,11 @@ std::vector<BinRun> bins_in(const Instrument& instrument, const Shape& shape) {
 }
 
 std::vector<PixelRange> pixels_in(const Instrument& instrument, const Shape& shape) {
-  const std::vector<PixelRange>& ids = instrument.banks[shape.bank].ids.ranges();
+  const uint32_t bank = place_of_bank(instrument, shape.bank);
+  const std::vector<PixelRange>& ids = instrument.banks[bank].ids.ranges();
   std::vector<PixelRange> ranges;
   auto range = ids.begin();
-  uint32_t range_bin = first_bin_of(instrument, shape.bank);
+  uint32_t range_bin = first_bin_of(instrument, bank);
   for (BinRun run : bins_in(instrument, shape)) {
     while (run.begin < run.end) {
       const uint32_t range_end = range_bin + (range->last - range->first) + 1;

@@ -26,7 +26,13 @@ struct BinRun {
   bool operator==(const BinRun&) const = default;
 };
 
-/// These throw a `Refusal` for what the caller got wrong.
+/// Those of all its makeups. A request is read before its makeup is known, so views and shapes
+/// number banks by this list.
+const std::vector<Bank>& every_bank(const Instrument& instrument);
+
+/// These throw a `Refusal` for what the caller got wrong. The first gives such a bank's place among
+/// the instrument's own.
+uint32_t place_of_bank(const Instrument& instrument, uint32_t number);
 uint32_t bank_named(const Instrument& instrument, const std::string& name);
 Shape parse_shape(const Instrument& instrument, const Json& json);
 

@@ -40,7 +40,7 @@ struct Normalisation {
   std::optional<SourceIndex> by_monitor;
 };
 
-/// What a caller wants to see; docs/api.md gives the meaning of each field.
+/// What a caller wants to see; docs/reference/api.md gives the meaning of each field.
 struct View {
   static constexpr uint32_t kAll = std::numeric_limits<uint32_t>::max();
 

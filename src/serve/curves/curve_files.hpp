@@ -4,7 +4,7 @@
 
 namespace halvard::gateway {
 
-/// As docs/api.md defines it, without the view's id. `coarse` allows single precision.
+/// As docs/reference/api.md defines it, without the view's id. `coarse` allows single precision.
 Bytes encode_curve(const Curve& curve, bool coarse, uint64_t seq);
 
 // Each of these throws `Error` if the format cannot hold the curve.

@@ -168,9 +168,10 @@ class CurveMaker {
     curve_.instrument = first_.name;
     Extent extent = own_.extent;
     extent.complete = all_.complete;
-    curve_.name =
-        fmt::format("{}{}-{}", own_.spec.name,
-                    own_.tile.bank ? "-" + first_.banks[*own_.tile.bank].name : "", extent.name());
+    curve_.name = fmt::format(
+        "{}{}-{}", own_.spec.name,
+        own_.tile.bank ? "-" + first_.under(own_.spec.makeup).banks[*own_.tile.bank].name : "",
+        extent.name());
     Json notes = Json::array();
     for (const auto* term :
          {&all_.sample, &all_.background, &all_.reference, &all_.reference_background}) {

@@ -1,5 +1,6 @@
 #include "serve/curves/gather.hpp"
 
+#include "model/instrument/validate.hpp"
 #include "serve/pictures/partly_masked.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
@@ -138,14 +139,24 @@ class Gatherer {
   }
 
   void find_divisors(const Summed& summed, const Normalisation& per, Counted& counted) const try {
-    const std::vector<double> amounts = divisors_for(per, instrument_, summed);
+    const std::vector<double> amounts =
+        divisors_for(per, instrument_.under(summed.spec.makeup), summed);
     const Tile& tile = counted.tile;
     counted.monitor = per.by_monitor;
-    for (uint32_t row = 0; row < tile.rows; ++row) {
-      std::vector<double> along = divisors_along(instrument_, summed.spec, amounts, tile, row);
-      along.resize(tile.columns, along.front());
-      counted.divisors.insert(counted.divisors.end(), along.begin(), along.end());
-    }
+    const auto by_cell = [&](const std::vector<double>& given, Amounts kind) {
+      std::vector<double> cells;
+      for (uint32_t row = 0; row < tile.rows; ++row) {
+        std::vector<double> along =
+            divisors_along(instrument_, summed.spec, given, tile, row, kind);
+        along.resize(tile.columns, along.front());
+        cells.insert(cells.end(), along.begin(), along.end());
+      }
+      return cells;
+    };
+    counted.divisors = by_cell(amounts, Amounts::kDivisors);
+    const std::vector<double> doubts = doubts_for(per, instrument_, summed, amounts);
+    if (std::ranges::any_of(doubts, [](double doubt) { return doubt > 0; }))
+      counted.doubts = by_cell(doubts, Amounts::kDoubts);
     if (std::ranges::none_of(counted.divisors, [](double divisor) { return divisor > 0; }))
       throw Refusal(Status::kConflict, "its banks were not live for the same beam; choose a bank");
   } catch (const Refusal& refusal) {
@@ -153,7 +164,9 @@ class Gatherer {
   }
 
   bool counts_any(const Counted& counted, const std::vector<PixelRange>& pixels) const {
-    return !cells_counting(instrument_, counted.spec, {counted.tile}, pixels).empty();
+    return !cells_counting(instrument_.under(counted.spec.makeup), counted.spec, {counted.tile},
+                           pixels)
+                .empty();
   }
 
   void find_geometry(const Summed& summed, Counted& counted) {
@@ -200,11 +213,22 @@ class Gatherer {
     if (!recipe_.angle_degrees) check_pixels(sample, reference);
   }
 
+  std::vector<std::string> banks_in(const Counted& counted) const {
+    const Instrument& instrument = instrument_.under(counted.spec.makeup);
+    std::vector<std::string> names;
+    for (const uint32_t bank : banks_of(instrument, counted.spec)) {
+      if (counted.tile.bank.value_or(bank) == bank) names.push_back(instrument.banks[bank].name);
+    }
+    return names;
+  }
+
   void check_pixels(const Counted& first, const Counted& other) const {
     const auto pixels = [](const HistogramSpec& spec) {
       return std::tie(spec.region, spec.banks, spec.monitor);
     };
     if (pixels(other.spec) != pixels(first.spec)) throw unlike(first, other, "other pixels");
+    if (other.spec.makeup != first.spec.makeup && banks_in(other) != banks_in(first))
+      throw unlike(first, other, "other banks");
     // With solid angles, each run's own mask is allowed for.
     if (!recipe_.incident.empty() || other.mask == first.mask) return;
     const Settings one{.mask = first.mask};

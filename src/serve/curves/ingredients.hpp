@@ -15,6 +15,9 @@ struct Counted {
   std::vector<uint64_t> counts;
   /// By cell: its charge, or the counts of `monitor`. It is 0 if no one number is right.
   std::vector<double> divisors;
+  /// By how much each of those may be off, since other pulses made some of the events. It may be
+  /// empty.
+  std::vector<double> doubts;
   std::optional<SourceIndex> monitor;
   /// Of its pixels, sorted.
   std::vector<PixelRange> mask;

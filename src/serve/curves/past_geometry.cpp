@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/motors.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/pixels.hpp"
@@ -16,6 +17,7 @@ std::vector<std::string> unlike_parts(std::span<const std::string> motors, const
   all.insert(other.begin(), other.end());
   std::vector<std::string> names;
   for (const std::string& name : all | std::views::keys) {
+    if (is_makeup_part(name)) continue;
     const PartName part(name);
     const bool bears = part.kind->name == "position" ? std::ranges::count(motors, part.name) > 0
                                                      : part.kind->name != "sensor";
@@ -35,11 +37,13 @@ std::optional<PastGeometry::Found> PastGeometry::of(const Summed& summed,
     const Settings& newest = binnings_.newest();
     return Found{newest.revision.parts, false, {normalise(newest.mask)}};
   }
+  const auto versions = binnings_.in_force(extent.begin, extent.end);
+  if (versions.empty()) return std::nullopt;
   const Masked* const masked = binnings_.masked_in(extent.begin, extent.end);
   if (masked == nullptr) return std::nullopt;
   Found found{.masked = summed.order && summed.order->mask ? Masked{*summed.order->mask} : *masked};
   std::optional<uint64_t> version;
-  for (const Settings* settings : binnings_.in_force(extent.begin, extent.end)) {
+  for (const Settings* settings : versions) {
     if (version == settings->revision.version) continue;
     Revision revision{.parts = settings->revision.parts};
     if (summed.order) revise(revision, summed.order->parts, /*from_file=*/false);

@@ -9,9 +9,13 @@ double monitor_total(const Counted& counted) {
   return static_cast<double>(counted.extent.exposure.tallies_of(counted.monitor.value()).counted());
 }
 
+Live monitor_live(const Counted& counted) {
+  return counted.extent.exposure.of(counted.monitor.value());
+}
+
 /// A monitor's charge, or its good pulses where timing states no charge.
 double monitor_beam(const Counted& counted) {
-  const Live live = counted.extent.exposure.of(counted.monitor.value());
+  const Live live = monitor_live(counted);
   return live.charge_uah > 0 ? live.charge_uah : static_cast<double>(live.good_pulses);
 }
 
@@ -27,8 +31,16 @@ void apply_ratio(const Counted& above, const Counted& below, Inputs& inputs,
   const double overall = sum_of(above) / sum_of(below);
   const size_t first_above = inputs.of_counts(above);
   const size_t first_below = inputs.of_counts(below);
+  const double doubt = monitor_live(above).doubt_by(monitor_live(below));
+  if (doubt > kMostBeamDoubt) {
+    throw Error("'{}' and '{}' may have seen too different a beam in {} for a transmission",
+                above.spec.name, below.spec.name, above.extent.name());
+  }
+  Uncertain beams{1};
+  if (doubt > 0) beams.terms.push_back({inputs.of_doubts(above), doubt});
+  beams.scale(monitor_beam(below) / monitor_beam(above));
   for (size_t bin = 0; bin < flux.size(); ++bin) {
-    flux[bin].scale(monitor_beam(below) / monitor_beam(above));
+    flux[bin].multiply(beams);
     if (below.counts[bin] == 0) {
       flux[bin].scale(overall);
       continue;
@@ -52,6 +64,10 @@ size_t Inputs::of_counts(const Counted& counted) {
   return take(fmt::format("histogram {}", counted.spec.id), counted);
 }
 
+size_t Inputs::of_doubts(const Counted& counted) {
+  return take(fmt::format("doubt {}", counted.spec.id), counted);
+}
+
 size_t Inputs::of_divisors(const Counted& counted) {
   return take(fmt::format("monitor {} {}", counted.monitor.value(), monitor_total(counted)),
               counted);
@@ -62,9 +78,12 @@ Rates::Rates(const Ingredients::Term& term, const std::optional<MonitorPair>& em
   for (const Measurement& one : term) {
     Run& run = runs_.emplace_back(Run{&one.detectors, inputs.of_counts(one.detectors)});
     if (one.detectors.monitor) run.divisors_input = inputs.of_divisors(one.detectors);
+    if (!one.detectors.doubts.empty() || one.incident)
+      run.doubts_input = inputs.of_doubts(one.detectors);
     if (!one.incident) continue;
     run.acceptance = find_acceptance(one);
     run.flux_counts = monitor_total(*one.incident);
+    run.flux_doubt = monitor_live(*one.incident).doubt_by(monitor_live(*one.incident));
     size_t input = inputs.of_counts(*one.incident);
     for (const uint64_t counts : one.incident->counts)
       run.flux.push_back(Uncertain::counted(static_cast<double>(counts), input++));
@@ -79,12 +98,17 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
   const double divisor = detectors->divisors[cell];
   // Counts that have no exposure must not pass for another run's.
   if (!(divisor > 0)) return exposure.add({detectors->counts[cell] > 0 ? NAN : 0});
-  if (!detectors->monitor) return exposure.add({divisor});
+  double doubt = detectors->doubts.empty() ? 0 : detectors->doubts[cell] / divisor;
+  if (!detectors->monitor) {
+    if (doubt > 0) exposure.terms.push_back({doubts_input + cell, divisor * doubt});
+    return exposure.add({divisor});
+  }
   double amount = divisor;
   double relative_variance = 1 / std::min(divisor, monitor_total(*detectors));
   if (acceptance) {
     // The cell may have had only some of the pulses that the spectrum is of.
     const double share = divisor / flux_counts;
+    if (share != 1) doubt += flux_doubt * (1 + doubt);
     const std::span<const double> solid_angles = acceptance->of(row, column);
     amount = 0;
     for (size_t bin = 0; bin < flux.size(); ++bin) {
@@ -97,6 +121,7 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
     exposure.value += divisor;
   }
   exposure.terms.push_back({divisors_input + cell, amount * std::sqrt(relative_variance)});
+  if (doubt > 0) exposure.terms.push_back({doubts_input + cell, amount * doubt});
 }
 
 Uncertain Rates::at(uint32_t row, uint32_t column) const {

@@ -8,9 +8,10 @@ namespace halvard::gateway {
 /// Numbers the independent counts of one curve. The same counts get the same numbers.
 class Inputs {
  public:
-  /// Both give the first of a number for each cell.
+  /// Each gives the first of a number for each cell.
   size_t of_counts(const Counted& counted);
   size_t of_divisors(const Counted& counted);
+  size_t of_doubts(const Counted& counted);
   size_t size() const { return size_; }
 
  private:
@@ -35,11 +36,14 @@ class Rates {
     const Counted* detectors = nullptr;
     size_t counts_input = 0;
     size_t divisors_input = 0;
+    size_t doubts_input = 0;
     std::shared_ptr<const Acceptance> acceptance;
     /// By wavelength, the incident monitor's counts times the transmission.
     std::vector<Uncertain> flux;
     /// That monitor's counts of any wavelength, in the pulses of its histogram.
     double flux_counts = 0;
+    /// By what fraction one wavelength's part of those may be off.
+    double flux_doubt = 0;
 
     void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure) const;
   };

@@ -18,7 +18,9 @@ std::shared_ptr<void> find_absent_sources(shell::RealEnv& env, const cluster::Cl
     std::vector<std::shared_ptr<void>> surveys;
   };
   const auto search = std::make_shared<Search>(Search{.done = std::move(done)});
-  for (const SourceSpec& source : instrument.sources) search->absent.names.push_back(source.name);
+  for (const SourceSpec& source : instrument.sources) {
+    if (!source.absent) search->absent.names.push_back(source.name);
+  }
   // Once every source has been found, a slow ingest is not waited for.
   const auto take = [&state = *search](const cluster::Survey& survey) {
     const cluster::Finding& ingest = survey.processes.front();

@@ -158,7 +158,7 @@ Response InstrumentRequests::download(const View& view, const Answer& answer) {
     return response;
   }
   // These names have passed `check_name`. A run's title never goes into a file name.
-  const std::string bank = view.bank ? "-" + instrument_->banks[*view.bank].name : "";
+  const std::string bank = view.bank ? "-" + every_bank(*instrument_)[*view.bank].name : "";
   response.headers["Content-Disposition"] =
       fmt::format(R"(attachment; filename="{}-{}{}-{}.csv")", instrument_->name, view.histogram,
                   bank, answer.extent);

@@ -42,7 +42,8 @@ void ReductionDesk::parse(Errand& errand, const Answer& run) {
       };
       if (record["exposure"]["pulses"] == 0)
         throw Refusal(Status::kConflict, "run {} has no pulses", id);
-      *command = parse_reduction(*instrument, {pulse("first_pulse"), pulse("last_pulse") + 1},
+      *command = parse_reduction(instrument->under(record["makeup"].get<uint32_t>()),
+                                 {pulse("first_pulse"), pulse("last_pulse") + 1},
                                  parse_json(*body, kMaxCommandKeys));
       for (const Json& own : record["histograms"]) {
         if (!command->reduction || own["name"] != command->reduction->spec.name) continue;

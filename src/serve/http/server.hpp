@@ -45,7 +45,7 @@ class Site {
   Traffic traffic;
 };
 
-/// Speaks HTTP, within the limits of docs/api.md. Destroying it ends its connections.
+/// Speaks HTTP, within the limits of docs/reference/api.md. Destroying it ends its connections.
 class Server {
  public:
   virtual ~Server() = default;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "model/instrument/makeup.hpp"
 #include "serve/api/limits.hpp"
 
 namespace halvard::gateway {
@@ -10,6 +11,7 @@ OrderFeed::OrderFeed(Env& env, log::Client& log, const Instrument& instrument,
                      std::function<void()> on_change)
     : env_(env),
       log_(log),
+      instrument_(instrument),
       stream_(instrument.stream_of(kTimingSource)),
       on_change_(std::move(on_change)),
       tail_(log, stream_, [this](const log::Delivery& entry) { take(entry); }) {
@@ -35,7 +37,9 @@ void OrderFeed::take(const log::Delivery& entry) {
 }
 
 void OrderFeed::adopt(std::optional<Settings> settings) {
-  if (settings) latest_.settings = std::make_shared<const Settings>(std::move(*settings));
+  // With a makeup that it does not know, this gateway is about to be replaced.
+  if (settings && knows_makeups(instrument_, settings->revision.parts))
+    latest_.settings = std::make_shared<const Settings>(std::move(*settings));
   const std::unique_ptr<log::Reader> finished = std::move(settings_reader_);
   orders_ = latest_;
   on_change_();

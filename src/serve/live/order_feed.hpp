@@ -37,6 +37,7 @@ class OrderFeed {
 
   Env& env_;
   log::Client& log_;
+  const Instrument& instrument_;
   std::string stream_;
   std::function<void()> on_change_;
   Orders orders_;

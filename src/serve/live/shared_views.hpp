@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -55,6 +56,7 @@ class SharedViews::Subscription {
   /// The newest picture or refusal, unless this subscription has had it. Then it returns null, and
   /// asks for one that includes frame `newest`.
   const Answer* peek(uint64_t newest);
+  void raise_floor(uint64_t floor) { floor_ = std::max(floor_, floor); }
   /// What `peek` returned has been sent.
   void pop() { shown_version_ = shared_->second.latest->version; }
 

@@ -112,6 +112,31 @@ std::optional<Outgoing> Viewer::next_picture() {
   return std::nullopt;
 }
 
+// A picture that was painted during a rest would be old at its end. And each view that has rested
+// gets one picture, or the quickest to be painted would use up every allowance.
+bool Viewer::has_turn(Watched& watched) {
+  if (watched.turn == Turn::kOwed) return true;
+  if (const Duration wait = picture_bytes_.wait(env_.now()); wait > Duration{}) {
+    if (!resting_.waiting()) resting_ = env_.after(wait, [this] { end_rest(); });
+    watched.turn = Turn::kResting;
+    return false;
+  }
+  return watched.turn != Turn::kResting;
+}
+
+void Viewer::end_rest() {
+  if (const Duration wait = picture_bytes_.wait(env_.now()); wait > Duration{}) {
+    resting_ = env_.after(wait, [this] { end_rest(); });
+    return;
+  }
+  for (auto& [id, watched] : views_) {
+    if (watched.turn != Turn::kResting) continue;
+    watched.turn = Turn::kOwed;
+    watched.subscription->raise_floor(live_.feed().newest());
+  }
+  on_more_();
+}
+
 std::optional<Outgoing> Viewer::picture_of(uint32_t id, Watched& watched) {
   if (watched.unacknowledged >= kPicturesAhead) return std::nullopt;
   const uint64_t newest = live_.feed().newest();
@@ -119,15 +144,15 @@ std::optional<Outgoing> Viewer::picture_of(uint32_t id, Watched& watched) {
     watched.subscription = std::make_unique<SharedViews::Subscription>(
         live_.shared_views(), std::move(*view), newest, on_more_);
   }
+  if (!has_turn(watched)) return std::nullopt;
   const Answer* answer = watched.subscription->peek(newest);
   if (answer == nullptr || answer->seq > cursor_.position()) return std::nullopt;
   if (answer->status != Status::kOk) {
     watched.subscription->pop();
     return Outgoing{error_message(id, answer->status, answer->body.text())};
   }
-  if (!picture_bytes_.take(env_.now(), static_cast<double>(answer->body.size()))) {
-    return std::nullopt;
-  }
+  picture_bytes_.charge(env_.now(), static_cast<double>(answer->body.size()));
+  watched.turn = Turn::kWithinAllowance;
   watched.subscription->pop();
   ++watched.unacknowledged;
   return Outgoing{answer->body, id};

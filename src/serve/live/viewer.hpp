@@ -35,16 +35,21 @@ class Viewer {
   std::optional<Outgoing> next();
 
  private:
+  enum class Turn : uint8_t { kWithinAllowance, kResting, kOwed };
+
   struct Watched {
     /// Until it has a subscription.
     std::optional<View> view;
     std::unique_ptr<SharedViews::Subscription> subscription;
     uint32_t unacknowledged = 0;
+    Turn turn = Turn::kWithinAllowance;
   };
 
   void set_view(uint32_t id, const Json* json);
   std::optional<Outgoing> next_state();
   std::optional<Outgoing> next_picture();
+  bool has_turn(Watched& watched);
+  void end_rest();
   std::optional<Outgoing> picture_of(uint32_t id, Watched& watched);
 
   Env& env_;
@@ -63,6 +68,7 @@ class Viewer {
   /// For large states in which only the running totals are new, so that they leave pictures room.
   Allowance state_bytes_;
   std::deque<Bytes> errors_;
+  Pending resting_;
 };
 
 }  // namespace halvard::gateway

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "model/instrument/spelling.hpp"
 #include "serve/api/limits.hpp"
@@ -26,7 +27,8 @@ const HistogramSpec* meant_in(const Settings& settings, const View& view) {
 Binnings::Binnings(Env& env, log::Client& log, const Instrument& instrument,
                    const FrameState& frame_state, const Orders& orders,
                    std::function<void()> on_ready)
-    : log_(log),
+    : env_(env),
+      log_(log),
       instrument_(instrument),
       frame_state_(frame_state),
       orders_(orders),
@@ -118,14 +120,56 @@ std::vector<const Settings*> Binnings::in_force(Pulse begin, Pulse end) {
   return versions;
 }
 
+// Each version is added as it is found, so they need not all be kept at once.
 const Masked* Binnings::masked_in(Pulse begin, Pulse end) {
-  const std::vector<const Settings*> versions = in_force(begin, end);
-  if (versions.empty()) return nullptr;
-  if (masked_.size() > kKeptMasks) masked_.clear();
-  const auto [kept, is_new] =
-      masked_.try_emplace({versions.front()->version, versions.back()->version});
-  if (is_new) kept->second = masked_under(versions);
-  return &kept->second;
+  const Stretch* const last = stretch_at(end - 1);
+  const Stretch* const first = last != nullptr ? stretch_at(begin) : nullptr;
+  if (first == nullptr) return nullptr;
+  const uint64_t from = first->settings.version;
+  const uint64_t to = std::max(from, last->settings.version);
+  forget_old_mask_sums();
+  auto sum = masked_.upper_bound({from, to});
+  if (sum != masked_.begin() && std::prev(sum)->first.first == from) {
+    --sum;
+  } else {
+    sum = masked_.insert({{from, from}, {masked_under({&first->settings}), first->end}}).first;
+  }
+  while (sum->first.second != to) {
+    sum->second.used_at = env_.now();
+    const uint64_t version = sum->first.second;
+    const Stretch* next = last;
+    for (const Stretch& one : stretches_) {
+      if (one.settings.version == version) sum->second.end = std::max(sum->second.end, one.end);
+      if (one.settings.version > version && one.settings.version < next->settings.version)
+        next = &one;
+    }
+    if (!follows(*next, version, sum->second.end)) return nullptr;
+    MaskSum longer{with_mask(sum->second.masked, next->settings.mask), next->end};
+    if (!sum->second.asked_for) masked_.erase(sum);
+    sum = masked_.try_emplace({from, next->settings.version}, std::move(longer)).first;
+  }
+  sum->second.asked_for = true;
+  sum->second.used_at = env_.now();
+  return &sum->second.masked;
+}
+
+// One that a question still waits for stays, or it might never be finished.
+void Binnings::forget_old_mask_sums() {
+  const auto can_go = [now = env_.now()](const auto& item) {
+    return item.second.asked_for || now - item.second.used_at > kLongLinger;
+  };
+  const auto used_at = [](const auto& item) { return item.second.used_at; };
+  while (std::cmp_greater(std::ranges::count_if(masked_, can_go), kKeptMasks)) {
+    auto idle = masked_ | std::views::filter(can_go);
+    masked_.erase(std::ranges::min_element(idle, {}, used_at).base());
+  }
+}
+
+bool Binnings::follows(const Stretch& later, uint64_t version, Pulse end) {
+  if (end >= later.begin || version + 1 >= later.settings.version) return true;
+  // Each look-up halves the pulses where another could be.
+  stretch_at(end + (later.begin - end) / 2);
+  return false;
 }
 
 bool Binnings::walk_back(Pulse first, Pulse last,
@@ -138,11 +182,7 @@ bool Binnings::walk_back(Pulse first, Pulse last,
   std::ranges::sort(known, std::greater(), &Stretch::begin);
   const Stretch* later = nullptr;
   for (const Stretch* stretch : known) {
-    if (later != nullptr && stretch->end < later->begin &&
-        stretch->settings.version + 1 < later->settings.version) {
-      // Another version may lie between them. Each look-up halves the pulses where it could.
-      return knows(stretch->end + (later->begin - stretch->end) / 2);
-    }
+    if (later != nullptr && !follows(*later, stretch->settings.version, stretch->end)) return false;
     if (known.front()->settings.version - stretch->settings.version >= kMaxStretches / 2) {
       throw Refusal(Status::kBadRequest, "the settings changed over {} times during these pulses",
                     kMaxStretches / 2 - 1);
@@ -153,16 +193,17 @@ bool Binnings::walk_back(Pulse first, Pulse last,
   return knows(first);
 }
 
-bool Binnings::knows(Pulse pulse) {
+const Binnings::Stretch* Binnings::stretch_at(Pulse pulse) {
   const auto holds = [pulse](const Stretch& one) { return one.begin <= pulse && pulse < one.end; };
-  if (std::ranges::any_of(stretches_, holds)) return true;
+  if (const auto known = std::ranges::find_if(stretches_, holds); known != stretches_.end())
+    return &*known;
   if (const auto found = look_ups_.find(pulse); found != look_ups_.end()) {
-    if (found->second.failure.empty()) return false;
+    if (found->second.failure.empty()) return nullptr;
     throw Refusal(Status::kGone, "{}", look_ups_.extract(found).mapped().failure);
   }
   if (look_ups_.size() >= kMaxReplays) {
     std::erase_if(look_ups_, [](const auto& item) { return !item.second.failure.empty(); });
-    return false;
+    return nullptr;
   }
   const auto on_entry = [this, pulse](const log::Delivery& entry) {
     const std::optional<Commit> commit = decode<Commit>(entry.head);
@@ -170,7 +211,7 @@ bool Binnings::knows(Pulse pulse) {
     if (commit->frame->window.end > pulse) on_window(pulse, commit->frame->window);
   };
   look_ups_[pulse].reader = heads_.read(pulse, {on_entry, on_gone(pulse)});
-  return false;
+  return nullptr;
 }
 
 void Binnings::on_window(Pulse pulse, const Window& window) {

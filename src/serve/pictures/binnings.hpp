@@ -34,8 +34,10 @@ class Binnings {
   /// Every version in force from `begin` until before `end`, oldest first. These pulses have been
   /// published. None means not yet. They last, and it throws, as for `find`.
   std::vector<const Settings*> in_force(Pulse begin, Pulse end);
-  /// What those versions mask. Null means not yet. It lasts until the next call.
+  /// What those versions mask, however many. Null means not yet. It lasts until the next call.
   const Masked* masked_in(Pulse begin, Pulse end);
+  /// For either end of pulses that `masked_in` has just answered for.
+  uint64_t version_at(Pulse pulse) { return stretch_at(pulse)->settings.version; }
 
  private:
   /// Pulses for which these settings are known to have been in force.
@@ -44,14 +46,28 @@ class Binnings {
     Pulse end;
     Settings settings;
   };
+  /// The masks of all versions from one to another.
+  struct MaskSum {
+    Masked masked;
+    /// The last of them is known to have been in force until before this pulse.
+    Pulse end;
+    /// If not, it is only a step towards a longer one, which replaces it.
+    bool asked_for = false;
+    Instant used_at;
+  };
   struct LookUp {
     std::shared_ptr<void> reader;
     std::string failure;
   };
 
   void learn(const Settings& settings, Pulse begin, Pulse end);
-  /// If not, it starts to find out.
-  bool knows(Pulse pulse);
+  /// If that is not known, it starts to find out.
+  const Stretch* stretch_at(Pulse pulse);
+  bool knows(Pulse pulse) { return stretch_at(pulse) != nullptr; }
+  /// Whether no version lies between `later` and that one, which lasted at least until `end`.
+  /// If one may, it starts to find out.
+  bool follows(const Stretch& later, uint64_t version, Pulse end);
+  void forget_old_mask_sums();
   /// What ends that look-up, if its entry is lost.
   std::function<void(const std::string&)> on_gone(Pulse pulse);
   void on_window(Pulse pulse, const Window& window);
@@ -60,6 +76,7 @@ class Binnings {
   /// Returns false if it has come to pulses that it must look up.
   bool walk_back(Pulse first, Pulse last, const std::function<bool(const Settings&)>& visit);
 
+  Env& env_;
   log::Client& log_;
   const Instrument& instrument_;
   const FrameState& frame_state_;
@@ -68,7 +85,7 @@ class Binnings {
   /// One for each version, in the order of learning.
   std::deque<Stretch> stretches_;
   /// By the first and the last of the versions.
-  std::map<std::pair<uint64_t, uint64_t>, Masked> masked_;
+  std::map<std::pair<uint64_t, uint64_t>, MaskSum> masked_;
   PastFrames heads_;
   std::map<Pulse, LookUp> look_ups_;
 };

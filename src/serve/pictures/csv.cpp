@@ -68,11 +68,12 @@ std::string csv_text(std::string_view text) {
 }
 
 std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, const Cells& cells,
-                       std::span<const double> divisors) {
+                       std::span<const double> divisors, std::span<const double> doubts) {
   const AxisColumns columns(spec, !cells.tiles.empty() && cells.tiles.front().is_map);
   std::string text = spec.axis ? columns.headings() : "bank,x,y";
   std::string row_text;
   std::vector<double> along;
+  std::vector<double> doubts_along{0};
   text += !divisors.empty() ? ",counts,error,normalised,normalised_error\r\n" : ",counts,error\r\n";
   const auto out = std::back_inserter(text);
   for (const Tile& tile : cells.tiles) {
@@ -95,11 +96,17 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
       const auto value = static_cast<double>(count);
       fmt::format_to(out, ",{},{:.7g}", count, std::sqrt(value));
       if (!divisors.empty()) {
-        if (x == tile.x)
+        if (x == tile.x) {
           along = divisors_along(instrument, spec, divisors, tile, cell / tile.columns);
+          if (!doubts.empty())
+            doubts_along = divisors_along(instrument, spec, doubts, tile, cell / tile.columns,
+                                          Amounts::kDoubts);
+        }
         const double divisor = along[cell % along.size()];
         if (divisor > 0 && !is_partly_masked(cells, tile.offset + cell)) {
-          fmt::format_to(out, ",{},{:.7g}", value / divisor, std::sqrt(value) / divisor);
+          const double off = value * doubts_along[cell % doubts_along.size()] / divisor;
+          fmt::format_to(out, ",{},{:.7g}", value / divisor,
+                         std::sqrt(value + off * off) / divisor);
         } else {
           text += ",,";
         }

@@ -10,14 +10,22 @@
 namespace halvard::gateway {
 namespace {
 
+DenseBins::Parts parts_of(const Delta& delta, HistogramId id) {
+  DenseBins::Parts parts;
+  for (const Counts& part : delta.counts) {
+    for (const HistogramCounts& histogram : part.histograms) {
+      if (histogram.id == id && !histogram.bins.empty()) parts.push_back(histogram);
+    }
+  }
+  return parts;
+}
+
 /// Each of a histogram's pages in turn, over all the parts.
 std::vector<bins::Page> pages_of(const Delta& delta, HistogramId id) {
   std::vector<bins::Page> pages;
-  for (const Counts& part : delta.counts) {
-    for (const HistogramCounts& histogram : part.histograms) {
-      const size_t before = pages.size();
-      if (histogram.id == id && !bins::list_pages(histogram, pages)) pages.resize(before);
-    }
+  for (const HistogramCounts& part : parts_of(delta, id)) {
+    const size_t before = pages.size();
+    if (!bins::list_pages(part, pages)) pages.resize(before);
   }
   return pages;
 }
@@ -72,11 +80,11 @@ bool Delta::has(HistogramId id) const {
 }
 
 void Delta::add_to(HistogramId id, DenseBins& sum) const {
-  sum.add(pages_of(*this, id));
+  sum.add(parts_of(*this, id));
 }
 
 void Delta::subtract_from(HistogramId id, DenseBins& sum) const {
-  sum.subtract(pages_of(*this, id));
+  sum.subtract(parts_of(*this, id));
 }
 
 uint64_t Delta::count_in(HistogramId id, std::span<const BinRun> runs) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <variant>
 #include <vector>
 
 #include "compute/fold/page.hpp"
@@ -9,29 +10,43 @@
 
 namespace halvard::gateway {
 
-/// A histogram's 64-bit counts, laid out for painting, whose cost is that of reading memory. Their
-/// upper halves exist only once some count has needed them.
+/// A histogram's 64-bit counts, laid out for painting, whose cost is that of reading memory. So
+/// each page is only as wide as its counts have needed, and changes wait until it is read: one pass
+/// then makes them all, and leaves the bins in the cache.
 class DenseBins {
  public:
-  explicit DenseBins(uint32_t size = 0) : low_(size_t{bins::pages_for(size)} * bins::kPageBins) {}
+  /// It settles unread once this much waits.
+  static constexpr size_t kMaxChanges = 32;
+  static constexpr size_t kMaxChangeBytes = size_t{16} << 20;
 
-  /// A page beyond the end is left out.
-  void add(std::span<const bins::Page> pages) { change(pages, false); }
-  void subtract(std::span<const bins::Page> pages) { change(pages, true); }
+  using Parts = std::vector<HistogramCounts>;
+
+  explicit DenseBins(uint32_t size = 0) : pages_(bins::pages_for(size)) {}
+
+  /// A part that is malformed is left out, as is a page beyond the end.
+  void add(Parts parts) { note({std::move(parts), false}); }
+  void subtract(Parts parts) { note({std::move(parts), true}); }
   void assign(const Totals& totals, HistogramId id);
   void add(const Totals& totals, HistogramId id);
+
+  /// Makes the changes that wait. Only after that may several threads read at once.
+  void settle() const;
   /// Adds the counts from bin `first` on to `sums`.
   void add_to(size_t first, std::span<uint64_t> sums) const;
 
  private:
-  void change(std::span<const bins::Page> pages, bool subtracting);
-  void change(const bins::Page& page, bool subtracting);
-  /// Modulo 2^64.
-  void add_count(size_t bin, uint64_t count);
-  void add_high(size_t bin, uint32_t count);
+  /// Empty while all its counts are 0.
+  using Page = std::variant<std::vector<uint16_t>, std::vector<uint32_t>, std::vector<uint64_t>>;
 
-  std::vector<uint32_t> low_;
-  std::vector<uint32_t> high_;
+  struct Change {
+    Parts parts;
+    bool subtracting = false;
+  };
+
+  void note(Change change);
+
+  mutable std::vector<Page> pages_;
+  mutable std::vector<Change> changes_;
 };
 
 }  // namespace halvard::gateway

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/slicing.hpp"
@@ -21,7 +22,7 @@ Divisor divisor_of(const Instrument& instrument, const Exposure& exposure, doubl
                    double beam) {
   Divisor divisor{seconds, exposure.charge_uah > 0 ? beam : 0};
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
+    if (!instrument.sources[source].is_monitor()) continue;
     const double own = beam_of(exposure.of(source), exposure);
     const auto counts = static_cast<double>(exposure.tallies_of(source).counted());
     divisor.monitors[source] = own > 0 ? counts * (beam / own) : 0;
@@ -36,10 +37,52 @@ Json describe_divisor(const Instrument& instrument, const Divisor& divisor) {
   }
   return {{"seconds", divisor.seconds},
           {"charge_uah", divisor.charge_uah},
+          {"beam_doubt", divisor.beam_doubt},
+          {"monitor_doubt", divisor.monitor_doubt()},
           {"monitors", std::move(monitors)}};
 }
 
+std::string cause_of_doubt(const Exposure& exposure, SourceIndex source) {
+  if (exposure.tallies_of(source).stamps_ahead())
+    return "many of its times are negative, so it is not known which pulses' charge made its "
+           "events";
+  const char* cause = "the beam differed between the start and the end of these pulses";
+  if (exposure.unrest.moved) {
+    cause = "the band or a detector's distance changed, or was not known, around these pulses";
+  } else if (exposure.of(source).leeway.value_or(Leeway()) != Leeway()) {
+    cause = "a readout may have held its stamp across skipped IDs at an end of these pulses";
+  }
+  return fmt::format(
+      "{}, and neutrons fly for more than one; take more pulses, or reduce the run with a filter",
+      cause);
+}
+
 }  // namespace
+
+void Divisor::doubt(const Exposure& exposure, SourceIndex source) {
+  const Live live = exposure.of(source);
+  beam_doubt = std::max(beam_doubt, live.beam_doubt());
+  for (const SourceIndex monitor : monitors | std::views::keys)
+    monitor_doubts[monitor] =
+        std::max(monitor_doubts[monitor], live.doubt_by(exposure.of(monitor)));
+}
+
+double Divisor::monitor_doubt() const {
+  return monitor_doubts.empty() ? 0 : std::ranges::max(monitor_doubts | std::views::values);
+}
+
+void Divisor::withhold(double none) {
+  if (beam_doubt > kMostBeamDoubt) charge_uah = none;
+  for (const auto& [monitor, doubt] : monitor_doubts) {
+    if (doubt > kMostBeamDoubt) monitors[monitor] = none;
+  }
+}
+
+std::vector<Divisor*> all_of(Divisors& divisors) {
+  std::vector<Divisor*> all{&divisors.summed};
+  for (Divisor& bank : divisors.banks) all.push_back(&bank);
+  return all;
+}
 
 Divisors divisors_of(const Instrument& instrument, const std::vector<SourceIndex>& summed,
                      const Exposure& exposure) {
@@ -50,6 +93,7 @@ Divisors divisors_of(const Instrument& instrument, const std::vector<SourceIndex
     const Live live = exposure.of(source);
     for (const uint32_t bank : instrument.sources[source].banks) {
       divisors.banks[bank] = divisor_of(instrument, exposure, seconds(live), beam(live));
+      divisors.banks[bank].doubt(exposure, source);
     }
   }
 
@@ -58,6 +102,7 @@ Divisors divisors_of(const Instrument& instrument, const std::vector<SourceIndex
       divisor_of(instrument, exposure, common_amount(summed, exposure, seconds).value_or(0),
                  common.value_or(0));
   divisors.unequal = !common;
+  for (const SourceIndex source : summed) divisors.summed.doubt(exposure, source);
   return divisors;
 }
 
@@ -76,9 +121,17 @@ Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
         "({}); use a histogram with groups for each bank",
         spec.name, fmt::join(lives, ", "));
   }
+  for (Divisor* divisor : all_of(divisors)) divisor->withhold(0);
+  const auto has_rate = [&](SourceIndex source) {
+    const Live live = exposure.of(source);
+    return std::min(live.beam_doubt(), live.doubt_by(live)) <= kMostBeamDoubt;
+  };
+  if (!summed.empty() && std::ranges::none_of(summed, has_rate)) {
+    divisors.refusal = fmt::format("'{}' cannot be normalised, because {}", spec.name,
+                                   cause_of_doubt(exposure, summed.front()));
+  }
   if (has_pulse_axis(spec)) {
-    divisors.summed = divisor_of(instrument, exposure, 0, 0);
-    std::ranges::fill(divisors.banks, divisors.summed);
+    for (Divisor* divisor : all_of(divisors)) *divisor = divisor_of(instrument, exposure, 0, 0);
     divisors.refusal = fmt::format(
         "'{}' cannot be normalised as a whole, because each of its slices has its own charge",
         spec.name);
@@ -89,11 +142,15 @@ Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
 Json describe_divisors(const Instrument& instrument, const HistogramSpec& spec,
                        const Exposure& exposure) {
   bool all_live = true;
+  Divisor any = divisor_of(instrument, exposure, 0, 0);
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    all_live = all_live && (!instrument.sources[source].has_events() ||
-                            exposure.of(source).pulses == exposure.pulses);
+    if (instrument.sources[source].absent || !instrument.sources[source].has_events()) continue;
+    all_live = all_live && exposure.of(source).pulses == exposure.pulses;
+    any.doubt(exposure, source);
   }
-  if (all_live && !has_pulse_axis(spec)) return {};
+  if (all_live && std::max(any.beam_doubt, any.monitor_doubt()) <= kMostBeamDoubt &&
+      !has_pulse_axis(spec))
+    return {};
   const Divisors divisors = divisors_of(instrument, spec, exposure);
   Json banks = Json::object();
   for (size_t bank = 0; bank < instrument.banks.size(); ++bank) {
@@ -116,6 +173,17 @@ std::vector<double> divisors_for(const Normalisation& normalisation, const Instr
                                               : divisor.monitors[*normalisation.by_monitor]);
   }
   if (std::ranges::any_of(amounts, [](double amount) { return amount > 0; })) return amounts;
+  if (normalisation.by_charge && divisors.summed.beam_doubt > kMostBeamDoubt) {
+    throw Refusal(Status::kConflict,
+                  "the pulses in use had too uneven a part of these pulses' charge to normalise by "
+                  "it; take more pulses, or a monitor");
+  }
+  if (normalisation.by_monitor &&
+      divisors.summed.monitor_doubts[*normalisation.by_monitor] > kMostBeamDoubt) {
+    throw Refusal(Status::kConflict,
+                  "the monitor may have seen too different a beam in these pulses to normalise by "
+                  "it; take more pulses, or the charge");
+  }
   throw Refusal(Status::kConflict, "these pulses have no {} to normalise by",
                 normalisation.by_charge ? "proton charge" : "monitor counts");
 }

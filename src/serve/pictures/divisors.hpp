@@ -14,6 +14,16 @@ struct Divisor {
   double charge_uah = 0;
   /// By source: each monitor's counts, scaled from its own live charge to this one.
   std::map<SourceIndex, double> monitors;
+  /// As in `Live`: by what fraction a rate by the charge may be off, and one by each monitor.
+  double beam_doubt = 0;
+  std::map<SourceIndex, double> monitor_doubts;
+
+  /// Widens the doubts to those of one of the exposure's sources.
+  void doubt(const Exposure& exposure, SourceIndex source);
+  /// The greatest.
+  double monitor_doubt() const;
+  /// Puts `none` in place of each amount whose doubt is too great.
+  void withhold(double none);
 };
 
 struct Divisors {
@@ -27,13 +37,16 @@ struct Divisors {
   bool unequal = false;
 };
 
+std::vector<Divisor*> all_of(Divisors& divisors);
+
 Divisors divisors_of(const Instrument& instrument, const std::vector<SourceIndex>& summed,
                      const Exposure& exposure);
 
 Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
                      const Exposure& exposure);
 
-/// Null if every detector and monitor was live throughout, so that the exposure is the divisor.
+/// Null if every detector and monitor was live throughout and has a rate, so that the
+/// exposure is the divisor.
 Json describe_divisors(const Instrument& instrument, const HistogramSpec& spec,
                        const Exposure& exposure);
 

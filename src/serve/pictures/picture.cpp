@@ -2,15 +2,14 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 #include <cstring>
-#include <numeric>
 #include <utility>
 
 #include "model/instrument/histogram.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/json_object.hpp"
 #include "serve/api/limits.hpp"
+#include "serve/pictures/cell_loops.hpp"
 #include "serve/pictures/in_parts.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
@@ -51,11 +50,13 @@ std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
   const std::vector<Axis> axes = spec.axes();
   if (view.map && axes.size() < 2)
     throw Refusal(Status::kBadRequest, "histogram '{}' has too few axes for a map", spec.name);
+  std::optional<uint32_t> chosen;
+  if (view.bank) chosen = place_of_bank(instrument, *view.bank);
   if (!spec.axis) {
     uint32_t origin = 0;
     for (uint32_t index = 0; index < instrument.banks.size(); ++index) {
       const Bank& bank = instrument.banks[index];
-      if (view.bank.value_or(index) == index) {
+      if (chosen.value_or(index) == index) {
         add_tile({.bank = index, .origin = origin, .grid = bank.grid()}, view, tiles);
       }
       origin += bank.width * bank.height;
@@ -68,8 +69,8 @@ std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
     throw Refusal(Status::kBadRequest, "histogram '{}' is not grouped by bank", spec.name);
   }
   const uint32_t group_bins = shape.rows_per_group * shape.bins;
-  Tile tile{.bank = view.bank,
-            .origin = view.bank.value_or(0) * groups * group_bins,
+  Tile tile{.bank = chosen,
+            .origin = chosen.value_or(0) * groups * group_bins,
             .grid = {shape.bins, groups * shape.rows_per_group}};
   if (view.map) {
     tile.grid.height = axes[axes.size() - 2].bins;
@@ -83,17 +84,6 @@ std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
   }
   add_tile(tile, view, tiles);
   return tiles;
-}
-
-/// A step that is known when compiling makes the inner loop vanish.
-template <uint32_t kStep>
-void join_steps(const uint64_t* bins, uint32_t width, uint32_t any_step, uint64_t* cells) {
-  const uint32_t step = kStep != 0 ? kStep : any_step;
-  const uint32_t whole = width / step;
-  for (uint32_t cell = 0; cell < whole; ++cell, bins += step) {
-    cells[cell] = std::reduce(bins, bins + step);
-  }
-  if (width % step != 0) cells[whole] = std::reduce(bins, bins + width % step);
 }
 
 /// A tile's part of one axis of its grid.
@@ -123,11 +113,6 @@ void reduce_tile(const Tile& tile, const DenseBins& bins, WorkPart part, uint64_
   const size_t skipped = (by_lines ? across : along).narrow_to(part);
   if (along.cells == 0) return;
   cells += by_lines != order.by_column ? skipped * tile.columns : skipped;
-  auto* join = join_steps<0>;
-  if (along.step == 1) join = join_steps<1>;
-  if (along.step == 2) join = join_steps<2>;
-  if (along.step == 3) join = join_steps<3>;
-  if (along.step == 4) join = join_steps<4>;
   std::vector<uint64_t> sums(along.size);
   std::vector<uint64_t> column(order.by_column ? along.cells : 0);
   for (uint32_t cell = 0; cell < across.cells; ++cell) {
@@ -147,57 +132,10 @@ void reduce_tile(const Tile& tile, const DenseBins& bins, WorkPart part, uint64_
       }
     }
     if (falling) std::ranges::reverse(sums);
-    join(sums.data(), along.size, along.step,
-         order.by_column ? column.data() : cells + size_t{cell} * tile.columns);
+    join_steps(sums, along.step,
+               order.by_column ? column.data() : cells + size_t{cell} * tile.columns);
     for (size_t row = 0; row < column.size(); ++row) cells[row * tile.columns + cell] = column[row];
   }
-}
-
-struct Figures {
-  uint64_t total = 0;
-  uint64_t low = 0;
-  uint64_t high = 0;
-};
-
-Figures figures_of(std::span<const uint64_t> values) {
-  uint64_t total = 0;
-  uint64_t high = 0;
-  // Less one, so that 0 wraps round and is never the least.
-  uint64_t below_low = std::numeric_limits<uint64_t>::max();
-  for (const uint64_t value : values) {
-    total += value;
-    high = std::max(high, value);
-    below_low = std::min(below_low, value - 1);
-  }
-  return {total, below_low + 1, high};
-}
-
-template <class Number>
-void narrow(std::span<const uint64_t> values, uint8_t* out) {
-  for (const uint64_t value : values) {
-    const auto number = static_cast<Number>(value);
-    std::memcpy(out, &number, sizeof number);
-    out += sizeof number;
-  }
-}
-
-/// A table by the leading bits of a float, which are nearly its logarithm, saves one for each cell.
-void write_log8(std::span<const uint64_t> values, const Figures& figures, uint8_t* out) {
-  const auto key_of = [](uint64_t value) {
-    const auto capped = static_cast<int64_t>(std::min(value, uint64_t{1} << 62));
-    return std::bit_cast<uint32_t>(static_cast<float>(capped)) >> 16;
-  };
-  const double low = std::log(static_cast<double>(figures.low));
-  const double range = std::log(static_cast<double>(figures.high)) - low;
-  std::vector<uint8_t> levels(key_of(figures.high) + 1);
-  for (uint32_t key = key_of(figures.low); key < levels.size(); ++key) {
-    const double value = std::log(static_cast<double>(std::bit_cast<float>(key << 16)));
-    const double share = range > 0 ? std::clamp((value - low) / range, 0.0, 1.0) : 0;
-    levels[key] = static_cast<uint8_t>(1 + std::lround(254 * share));
-  }
-  levels.back() = 255;
-  const uint8_t* table = levels.data();
-  for (const uint64_t value : values) *out++ = table[key_of(value)];
 }
 
 /// As text, because a JSON object for each of 20 banks is slow to make.
@@ -229,7 +167,7 @@ std::vector<uint8_t> begin_picture(std::string text, size_t cell_bytes) {
 
 std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
                              const HistogramSpec& spec) {
-  std::vector<Tile> tiles = tiles_of(instrument, view, spec);
+  std::vector<Tile> tiles = tiles_of(instrument.under(spec.makeup), view, spec);
   if (tiles.empty())
     throw Refusal(Status::kBadRequest, "the rectangle lies outside '{}'", spec.name);
   if (cells_in(tiles) > kMaxCells && (!view.download || view.csv)) {
@@ -244,6 +182,7 @@ void reduce(const Summed& summed, Cells& cells) {
   uint64_t bins = 0;
   for (const Tile& tile : cells.tiles)
     bins += uint64_t{tile.width} * tile.height * tile.layers * tile.groups;
+  summed.bins.settle();
   in_parts(bins, [&](WorkPart part) {
     for (const Tile& tile : cells.tiles)
       reduce_tile(tile, summed.bins, part, cells.values.data() + tile.offset);
@@ -264,19 +203,20 @@ Json describe(const Instrument& instrument, const HistogramSpec& spec, const Ext
                       {"last_pulse", empty ? Json() : Json(id_of(extent.end - 1))},
                       {"part", name_of(extent.part)},
                       {"complete", extent.complete},
-                      {"exposure", describe(instrument, extent.exposure)}});
+                      {"exposure", describe(instrument.under(spec.makeup), extent.exposure)}});
 }
 
 Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,
                      bool coarse, uint64_t seq) {
-  const Figures figures = figures_of(cells.values);
+  const CellFigures figures = figures_of(cells.values);
   const size_t bits = std::bit_ceil(std::max<size_t>(8, std::bit_width(figures.high)));
   const bool log8 = coarse && bits > 8 && cells.values.size() > kAlwaysExactCells;
   Json partly_masked = cells.partly_masked ? Json::array() : Json();
   for (const BinRun& run : cells.partly_masked.value_or(std::vector<BinRun>()))
     partly_masked.push_back({run.begin, run.end - 1});
   Json header = describe(instrument, summed.spec, summed.extent, seq);
-  header.update({{"divisors", describe_divisors(instrument, summed, cells.tiles.front())},
+  header.update({{"divisors", describe_divisors(instrument.under(summed.spec.makeup), summed,
+                                                cells.tiles.front())},
                  {"partly_masked_cells", std::move(partly_masked)},
                  {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
                  {"total", figures.total},
@@ -284,21 +224,12 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
                  {"high", figures.high}});
   std::string text = to_text(header);
   text.pop_back();
-  text += fmt::format(R"(,"tiles":[{}]}})", describe_tiles(instrument, cells.tiles));
+  text += fmt::format(R"(,"tiles":[{}]}})",
+                      describe_tiles(instrument.under(summed.spec.makeup), cells.tiles));
   const size_t cell_bytes = cells.values.size() * (log8 ? 1 : bits / 8);
   std::vector<uint8_t> bytes = begin_picture(std::move(text), cell_bytes);
   uint8_t* out = bytes.data() + bytes.size() - cell_bytes;
-  if (log8) {
-    write_log8(cells.values, figures, out);
-  } else if (bits == 8) {
-    narrow<uint8_t>(cells.values, out);
-  } else if (bits == 16) {
-    narrow<uint16_t>(cells.values, out);
-  } else if (bits == 32) {
-    narrow<uint32_t>(cells.values, out);
-  } else {
-    narrow<uint64_t>(cells.values, out);
-  }
+  log8 ? write_log8(cells.values, figures, out) : write_exact(cells.values, bits, out);
   return Bytes(std::move(bytes));
 }
 

@@ -53,7 +53,7 @@ void reduce(const Summed& summed, Cells& cells);
 /// How the header of a picture or a curve begins.
 Json describe(const Instrument& instrument, const HistogramSpec& spec, const Extent& extent,
               uint64_t seq);
-/// A picture as docs/api.md defines it, without the view's id.
+/// A picture as docs/reference/api.md defines it, without the view's id.
 Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,
                      bool coarse, uint64_t seq);
 /// The same for a picture without cells.

@@ -27,6 +27,7 @@ std::vector<std::vector<Divisor>> slice_divisors(const Instrument& instrument,
       its.summed.seconds = its.summed.charge_uah = NAN;
       for (auto& [source, counts] : its.summed.monitors) counts = NAN;
     }
+    for (Divisor* divisor : all_of(its)) divisor->withhold(NAN);
     for (size_t bank = 0; bank < all.size(); ++bank)
       all[bank].push_back(std::move(by_bank ? its.banks[bank] : its.summed));
   }
@@ -34,11 +35,16 @@ std::vector<std::vector<Divisor>> slice_divisors(const Instrument& instrument,
 }
 
 Json describe_columns(const Instrument& instrument, const std::vector<Divisor>& slices) {
-  Json columns{
-      {"seconds", Json::array()}, {"charge_uah", Json::array()}, {"monitors", Json::object()}};
+  Json columns{{"seconds", Json::array()},
+               {"charge_uah", Json::array()},
+               {"beam_doubt", Json::array()},
+               {"monitor_doubt", Json::array()},
+               {"monitors", Json::object()}};
   for (const Divisor& slice : slices) {
     columns["seconds"].push_back(slice.seconds);
     columns["charge_uah"].push_back(slice.charge_uah);
+    columns["beam_doubt"].push_back(slice.beam_doubt);
+    columns["monitor_doubt"].push_back(slice.monitor_doubt());
     for (const auto& [source, counts] : slice.monitors)
       columns["monitors"][instrument.sources[source].name].push_back(counts);
   }
@@ -75,8 +81,9 @@ Json describe_cells(const Instrument& instrument, const HistogramSpec& spec,
   return cells;
 }
 
-/// Of the cells whose first row is `y`. It is 0 if they join banks that differ in it.
-double divisor_of_row(std::span<const double> divisors, const Tile& tile, uint32_t y) {
+/// Of the cells whose first row is `y`.
+double divisor_of_row(std::span<const double> divisors, const Tile& tile, uint32_t y,
+                      Amounts amounts) {
   if (divisors.size() == 1) return divisors.front();
   if (tile.bank) return divisors[*tile.bank];
   if (!tile.is_map) {
@@ -84,30 +91,30 @@ double divisor_of_row(std::span<const double> divisors, const Tile& tile, uint32
     const size_t last = (std::min(y + tile.step_y, tile.y + tile.height) - 1) / bank_rows;
     divisors = divisors.first(last + 1).subspan(y / bank_rows);
   }
-  return std::ranges::min(divisors) == std::ranges::max(divisors) ? divisors.front() : 0;
+  const auto [least, most] = std::ranges::minmax(divisors);
+  return least == most || amounts == Amounts::kDoubts ? most : 0;
 }
 
 }  // namespace
 
 std::vector<Exposure> slices_in(const Instrument& instrument, const Summed& summed) {
-  std::vector<uint64_t> ledger(ledger_size(instrument, summed.spec));
-  if (!ledger.empty()) summed.bins.add_to(ledger_begin(instrument, summed.spec), ledger);
-  return slices_of(instrument, ledger);
+  return slices_of(
+      instrument, summed.spec, summed.extent.exposure,
+      [&](uint32_t first, std::span<uint64_t> bins) { summed.bins.add_to(first, bins); });
 }
 
 void leave_out_lagging(const Instrument& instrument, Summed& summed) {
   if (summed.spec.motors.empty()) return;
-  Exposure placed;
-  for (const Exposure& slice : slices_in(instrument, summed)) placed += slice;
+  const std::vector<Exposure> slices = slices_in(instrument, summed);
   Exposure& exposure = summed.extent.exposure;
-  exposure.live.resize(instrument.sources.size());
+  keep_only_sliced(instrument, slices, exposure);
+  exposure.doubtful_pulses = 0;
   exposure.tallies.resize(instrument.sources.size());
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (!instrument.sources[source].has_events()) continue;
-    exposure.live[source] = placed.of(source);
+    if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
     Tallies& tallies = exposure.tallies[source];
-    if (instrument.sources[source].kind == SourceKind::kMonitor)
-      tallies.not_live += tallies.counted() - placed.tallies_of(source).counted();
+    tallies.not_live += tallies.counted();
+    for (const Exposure& slice : slices) tallies.not_live -= slice.tallies_of(source).counted();
   }
 }
 
@@ -133,14 +140,34 @@ std::vector<double> divisors_for(const Normalisation& normalisation, const Instr
       amounts_of(slice_divisors(instrument, summed.spec, slices_in(instrument, summed)), monitor);
   if (std::ranges::any_of(amounts, [](double amount) { return amount > 0; })) return amounts;
   throw Refusal(Status::kConflict,
-                "no slice of '{}' has {} that all its banks were live for, to normalise by",
+                "no slice of '{}' has {} that all its banks were live for and that made its "
+                "events, to normalise by",
                 summed.spec.name, monitor ? "monitor counts" : "a proton charge");
 }
 
+std::vector<double> doubts_for(const Normalisation& normalisation, const Instrument& instrument,
+                               const Summed& summed, std::vector<double> divisors) {
+  const HistogramSpec& spec = summed.spec;
+  std::vector<Divisor> all;
+  if (has_pulse_axis(spec)) {
+    for (const auto& its : slice_divisors(instrument, spec, slices_in(instrument, summed)))
+      all.insert(all.end(), its.begin(), its.end());
+  } else {
+    const Divisors whole = divisors_of(instrument, spec, summed.extent.exposure);
+    all = spec.axis && spec.groups_per_bank == 0 ? std::vector{whole.summed} : whole.banks;
+  }
+  for (size_t index = 0; index < divisors.size(); ++index)
+    divisors[index] *= normalisation.by_monitor
+                           ? all[index].monitor_doubts[*normalisation.by_monitor]
+                           : all[index].beam_doubt;
+  return divisors;
+}
+
 std::vector<double> divisors_along(const Instrument& instrument, const HistogramSpec& spec,
-                                   std::span<const double> divisors, const Tile& tile,
-                                   uint32_t row) {
-  if (!has_pulse_axis(spec)) return {divisor_of_row(divisors, tile, tile.y + row * tile.step_y)};
+                                   std::span<const double> divisors, const Tile& tile, uint32_t row,
+                                   Amounts amounts) {
+  if (!has_pulse_axis(spec))
+    return {divisor_of_row(divisors, tile, tile.y + row * tile.step_y, amounts)};
   const std::vector<Axis> axes = spec.axes();
   const size_t slices = slice_count(spec);
   const size_t bank_bins = shape_of(instrument, spec).size() / (divisors.size() / slices);
@@ -162,7 +189,8 @@ std::vector<double> divisors_along(const Instrument& instrument, const Histogram
         const auto run = divisors.subspan(bank * slices + first + x, width);
         sum = std::accumulate(run.begin(), run.end(), sum);
       }
-      if (std::exchange(common, sum).value_or(sum) != sum) return 0.0;
+      if (amounts == Amounts::kDivisors && common.value_or(sum) != sum) return 0.0;
+      common = std::fmax(common.value_or(sum), sum);
     }
     return common.value_or(0);
   };

@@ -20,10 +20,17 @@ Json describe_divisors(const Instrument& instrument, const Summed& summed, const
 std::vector<double> divisors_for(const Normalisation& normalisation, const Instrument& instrument,
                                  const Summed& summed);
 
-/// From those, one for each cell of a tile's row, or one for them all. A cell that joins slices has
-/// the sum of theirs, and one that joins banks which differ has 0.
+/// By how much each of those may be off.
+std::vector<double> doubts_for(const Normalisation& normalisation, const Instrument& instrument,
+                               const Summed& summed, std::vector<double> divisors);
+
+enum class Amounts : uint8_t { kDivisors, kDoubts };
+
+/// From either, one for each cell of a tile's row, or one for them all. A cell that joins slices
+/// has the sum of theirs, and one that joins banks which differ has no divisor and their greatest
+/// doubt.
 std::vector<double> divisors_along(const Instrument& instrument, const HistogramSpec& spec,
-                                   std::span<const double> divisors, const Tile& tile,
-                                   uint32_t row);
+                                   std::span<const double> divisors, const Tile& tile, uint32_t row,
+                                   Amounts amounts = Amounts::kDivisors);
 
 }  // namespace halvard::gateway

@@ -6,6 +6,7 @@
 
 #include "formats/expired_bins.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/slicing.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
@@ -156,7 +157,10 @@ Sums::Held& Sums::hold(const HistogramSpec& spec, const Span& span, std::string 
   Key key{spec.id, span, std::move(region)};
   auto found = held_.find(key);
   if (found == held_.end()) {
-    const size_t bytes = size_t{stored_size(instrument_, spec)} * sizeof(uint64_t);
+    // Most of a ledger's sheets stay empty.
+    const size_t bins =
+        shape_of(instrument_, spec).size() + size_t{3} * sheet_size(instrument_, spec);
+    const size_t bytes = bins * sizeof(uint64_t);
     make_room(bytes);
     found = held_.emplace(std::move(key), Held{.bytes = bytes}).first;
   }
@@ -415,14 +419,16 @@ const RegionCounts* Sums::of_region(const HistogramSpec& image, const View& view
   if (view.span.bounded()) {
     Held& held = hold(image, view.span, key.second);
     if (!held.region) {
-      held.bytes += held.region.emplace(image.id, bins_in(instrument_, *view.region)).bytes();
+      held.bytes +=
+          held.region.emplace(image.id, bins_in(instrument_.under(image.makeup), *view.region))
+              .bytes();
     }
     return load(held, image, view.span) != nullptr ? &*held.region : nullptr;
   }
   notice_restore(frame_state_.next);
   auto found = regions_.find(key);
   if (found == regions_.end()) {
-    RegionCounts counts(image.id, bins_in(instrument_, *view.region));
+    RegionCounts counts(image.id, bins_in(instrument_.under(image.makeup), *view.region));
     make_room(counts.bytes());
     const RecentWindows::Windows& windows = recent_.windows();
     const auto history = static_cast<ptrdiff_t>(std::min(RecentWindows::kLeast, windows.size()));

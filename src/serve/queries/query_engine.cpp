@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "model/instrument/spelling.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/api/masks.hpp"
@@ -215,20 +216,23 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   const uint64_t version = version_of({summed.spec.id, extent.run, summed.changed,
                                        extent.complete ? 1U : 0U, *partly != nullptr ? 1U : 0U});
   if (version == open.question.known_version) return std::nullopt;
-  cells_.tiles = plan_tiles(instrument_, view, summed.spec);
+  const Instrument& counted_with = instrument_.under(summed.spec.makeup);
+  cells_.tiles = plan_tiles(counted_with, view, summed.spec);
   cells_.partly_masked.reset();
   if (*partly != nullptr)
-    cells_.partly_masked = cells_counting(instrument_, summed.spec, cells_.tiles, **partly);
+    cells_.partly_masked = cells_counting(counted_with, summed.spec, cells_.tiles, **partly);
   if (!view.csv) return Answer{.body = picture_of(view, summed, version), .version = version};
 
   if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
-  const auto divisors = divisors_for(*view.csv, instrument_, summed);
+  const auto divisors = divisors_for(*view.csv, counted_with, summed);
   reduce(summed, cells_);
   const auto text = std::make_shared<std::string>();
   open.formatting = env_.offload(
-      [text, counted = writing_csv_, instrument = instrument_, spec = summed.spec,
-       cells = std::move(cells_),
-       divisors] { *text = encode_csv(instrument, spec, cells, divisors); },
+      [text, counted = writing_csv_, instrument = counted_with, spec = summed.spec,
+       cells = std::move(cells_), divisors,
+       doubts = doubts_for(*view.csv, counted_with, summed, divisors)] {
+        *text = encode_csv(instrument, spec, cells, divisors, doubts);
+      },
       [this, id, text, seq, name = extent.name()] {
         const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
         open_.extract(id).mapped().done({.body = body, .seq = seq, .extent = name});
@@ -262,18 +266,23 @@ std::optional<QueryEngine::PartlyMasked> QueryEngine::find_partly_masked(const O
 }
 
 std::optional<Answer> QueryEngine::mask_of(const Question& question, const Summed& summed) {
+  const Extent& extent = summed.extent;
+  const Settings* only = &binnings_.newest();
   Settings own{.version = summed.spec.id};
-  std::vector in_force{&binnings_.newest()};
+  const Masked* past = nullptr;
   if (summed.order && summed.order->mask) {
     own.mask = *summed.order->mask;
-    in_force = {&own};
-  } else if (!summed.extent.empty()) {
-    in_force = binnings_.in_force(summed.extent.begin, summed.extent.end);
+    only = &own;
+  } else if (!extent.empty()) {
+    past = binnings_.masked_in(extent.begin, extent.end);
+    if (past == nullptr) return std::nullopt;
   }
-  if (in_force.empty()) return std::nullopt;
-  const uint64_t version = version_of({in_force.front()->version, in_force.back()->version});
+  const uint64_t version =
+      past != nullptr
+          ? version_of({binnings_.version_at(extent.begin), binnings_.version_at(extent.end - 1)})
+          : version_of({only->version, only->version});
   if (version == question.known_version) return std::nullopt;
-  const Masked masked = masked_under(in_force);
+  const Masked masked = past != nullptr ? *past : masked_under({only});
   const Json header{{"seq", follower_.frame_state().number()},
                     {"masked", describe(masked.throughout)},
                     {"partly_masked", describe(masked.partly)}};
@@ -339,6 +348,14 @@ HistogramSpan QueryEngine::span_in(const RunSummary& run, const View& view) {
     // It has had no pulses, so its sum is empty in whichever binning is in force.
     const Pulse begin = run.plan.begin;
     return {.spec = *binnings_.find(view), .begin = begin, .end = begin};
+  }
+  std::vector<std::string_view> names;
+  for (const HistogramSpan& span : run.histograms) {
+    if (std::ranges::count(names, span.spec.name) == 0) names.push_back(span.spec.name);
+  }
+  if (std::ranges::count(names, view.histogram) == 0) {
+    throw Refusal(Status::kNotFound, "run {} has no histogram '{}'; {}", run.plan.id,
+                  view.histogram, suggest(view.histogram, names));
   }
   throw Refusal(Status::kNotFound, "run {} has no such binning of a histogram '{}'", run.plan.id,
                 view.histogram);

@@ -16,7 +16,7 @@ struct FetchedInstrument {
   Instrument instrument;
 };
 
-/// Nothing if they are all of version 0.1, which kept none.
+/// Nothing if they are all of c06fc0c, which kept none.
 std::optional<toml::table> description_in(const std::vector<store::Path>& archives,
                                           const std::string& name) {
   std::optional<toml::table> found;
@@ -24,13 +24,13 @@ std::optional<toml::table> description_in(const std::vector<store::Path>& archiv
     const std::filesystem::path folder = cluster::descriptions_in(archive);
     if (!cluster::keeps_description(folder, name)) continue;
     toml::table one = cluster::first_description(folder, name);
-    if (!found) {
-      found = std::move(one);
-    } else if (cluster::description_digest(one) != cluster::description_digest(*found)) {
+    if (found && cluster::description_digest(one) != cluster::description_digest(*found)) {
       throw Error(
           "{} describes '{}' otherwise than the archive before it; give only those of one cluster",
           archive.string(), name);
     }
+    if (!found || load_instrument(one).makeup > load_instrument(*found).makeup)
+      found = std::move(one);
   }
   return found;
 }

@@ -17,7 +17,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 using Reals = hn::CappedTag<double, 8>;
 using Vector = hn::Vec<Reals>;
 
-/// The formulas of docs/instrument.md, operation for operation.
+/// The formulas of docs/reference/instrument.md, operation for operation.
 HWY_INLINE Vector axis_value(Quantity quantity, Vector tof_ns, Vector divisor) {
   const Reals tag;
   const Vector time_us = hn::Div(tof_ns, hn::Set(tag, 1000.0));

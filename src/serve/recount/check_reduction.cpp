@@ -1,21 +1,13 @@
-// It applies a reduction's order by the rules of docs/reducing-again.md, from the sources' own
-// streams and with none of the reducers' code, which goes by the frames.
+// It applies a reduction's order by the rules of docs/reference/reducing-again.md, from the
+// sources' own streams and with none of the reducers' code, which goes by the frames.
 
-#include "base/error.hpp"
 #include "model/instrument/motors.hpp"
+#include "serve/recount/entries.hpp"
 #include "serve/recount/recount.hpp"
 #include "serve/recount/run_readings.hpp"
 
 namespace halvard::recount {
 namespace {
-
-template <class Body>
-Body catalogued_body(History& history, Offset at) {
-  const std::string stream = history.instrument().catalogue_stream();
-  const Bytes body = Bytes::copy_of(history.read(stream, at, at + 1).front().body.span());
-  if (std::optional<Body> decoded = decode<Body>(body)) return std::move(*decoded);
-  throw Error("the reduction in entry {} of {} is malformed", at, stream);
-}
 
 class Filter {
  public:

@@ -134,7 +134,8 @@ class Comparison {
     for (SourceIndex source = 0; source < tallies.size(); ++source) {
       const std::string name = fmt::format("{} in {}", instrument_.sources[source].name, whose);
       check_tallies(name, tallies[source], committed.tallies_of(source));
-      if (committed.live.empty() || !instrument_.sources[source].has_events()) continue;
+      const SourceSpec& spec = instrument_.sources[source];
+      if (committed.live.empty() || !spec.has_events() || spec.absent) continue;
       const auto away = sums_.not_live.find(source);
       Live live = away == sums_.not_live.end() ? whole : pulses_in(span, away->second);
       if (const auto found = sums_.uncounted.find(source); found != sums_.uncounted.end()) {
@@ -148,13 +149,14 @@ class Comparison {
 
   /// A filter has left pulses out of the ledger that the recount has as vetoed.
   void check_slices(const HistogramSpec& spec, bool filtered = false) {
-    std::vector<uint64_t> ledger(ledger_size(instrument_, spec));
-    totals_.read(spec.id, ledger_begin(instrument_, spec), ledger);
-    const std::vector<Exposure> committed = slices_of(instrument_, ledger);
+    const std::vector<Exposure> committed = slices_of(
+        instrument_, spec, {},
+        [&](uint32_t first, std::span<uint64_t> bins) { totals_.read(spec.id, first, bins); });
     for (size_t slice = 0; slice < committed.size() && verdict_.equal(); ++slice) {
       const Exposure& recounted = sums_.slices.at(spec.id)[slice];
       for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
-        if (!instrument_.sources[source].has_events()) continue;
+        if (!instrument_.sources[source].has_events() || instrument_.sources[source].absent)
+          continue;
         const std::string name = fmt::format("{} in slice {} of histogram {}",
                                              instrument_.sources[source].name, slice, spec.name);
         const auto known = [&](const Exposure& exposure) {

@@ -170,14 +170,20 @@ class RunCount {
     count_here(remote_->take_uncounted());
   }
 
-  void count_here(const std::vector<PieceList>& lists) {
-    const std::vector<PieceList> wrong =
-        here_.count(lists, [this](const std::string& stream, const ListedPiece& first, Offset end) {
-          return pieces::is_stripe(stream)
-                     ? history_.read_stripe(stream, first.mark, {first.number, end})
-                     : history_.read(stream, first.number, end);
-        });
-    if (!wrong.empty()) refuse_piece(wrong.front().stripe, wrong.front().pieces.front().number);
+  void count_here(std::vector<PieceList> lists) {
+    // A copy may begin with the right pieces, and go on with those of another history.
+    while (!lists.empty()) {
+      lists = here_.count(
+          lists, [this](const std::string& stream, const ListedPiece& first, Offset end) {
+            return pieces::is_stripe(stream)
+                       ? history_.read_stripe(stream, first.mark, first.hash, {first.number, end})
+                       : history_.read(stream, first.number, end);
+          });
+      for (const PieceList& wrong : lists) {
+        if (!pieces::is_stripe(wrong.stripe))
+          refuse_piece(wrong.stripe, wrong.pieces.front().number);
+      }
+    }
   }
 
   History& history_;

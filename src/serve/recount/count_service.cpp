@@ -1,6 +1,7 @@
 #include "serve/recount/count_service.hpp"
 
 #include "base/error.hpp"
+#include "model/instrument/makeup.hpp"
 #include "platform/give_way.hpp"
 
 namespace halvard::recount {
@@ -25,7 +26,9 @@ struct CountService::Work {
 
   void prepare() {
     if (counter) return;
-    counter.emplace(instrument, rules.rules);
+    const auto& versions = rules.rules.parts;
+    counter.emplace(instrument.under(versions.empty() ? 0 : makeup_of(versions.begin()->second)),
+                    rules.rules);
     unlike = counter->geometry_hash() != rules.geometry_hash;
   }
 

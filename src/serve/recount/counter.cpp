@@ -360,13 +360,12 @@ void Counter::unwrap(SourceIndex source, const Geometry& geometry, const PulseFa
     const double path_m =
         monitor ? geometry.monitor_paths_m[source] : geometry.flight_paths_m[pixel];
     const auto flight = geometry.beamline.unwrap(facts.pulse, block.tofs_ns[event], path_m);
-    if (!flight) {
-      ++tallies.out_of_band;
-    } else if (facts.recent.is_vetoed(flight->lag)) {
+    if (flight && facts.recent.is_vetoed(flight->lag)) {
       ++tallies.vetoed;
-    } else if (!facts.recent.is_declared(flight->lag)) {
+    } else if (!flight || !facts.recent.is_declared(flight->lag)) {
       ++tallies.undeclared;
     } else {
+      if (std::isnan(flight->ns)) ++tallies.out_of_band;
       block.pixels[kept] = pixel;
       block.flights_ns[kept] = flight->ns;
       block.lags[kept++] = flight->lag;

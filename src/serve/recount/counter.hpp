@@ -1,7 +1,7 @@
 #pragma once
 
-// The bin rule of docs/instrument.md, for each event by itself. It shares no code with the workers'
-// fold on purpose: a mistake would have to be made twice to go unseen.
+// The bin rule of docs/reference/instrument.md, for each event by itself. It shares no code with
+// the workers' fold on purpose: a mistake would have to be made twice to go unseen.
 
 #include <map>
 #include <mutex>

@@ -57,4 +57,18 @@ Directories directories_of(const cluster::Cluster& cluster, const Instrument& in
   return directories;
 }
 
+std::optional<Directories> archivers_of(const cluster::Cluster& cluster,
+                                        const Instrument& instrument) {
+  std::vector<Address> asked;
+  for (const cluster::Process& archiver : cluster.facility.processes("archiver")) {
+    if (archiver.host == cluster.host && !cluster.pid_of(archiver.address())) return std::nullopt;
+    asked.push_back(archiver.address());
+  }
+  if (asked.empty()) return std::nullopt;
+  Directories directories{
+      .remote = std::make_shared<RemoteArchives>(cluster.network(), asked, instrument)};
+  directories.remote->survey(Wait::kForAllButOne);
+  return directories;
+}
+
 }  // namespace halvard::recount

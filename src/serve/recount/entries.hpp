@@ -49,6 +49,15 @@ bool find_entry_in(History& history, const std::string& stream, const log::Range
   });
 }
 
+/// A reduction's order or result.
+template <class Body>
+Body catalogued_body(History& history, Offset at) {
+  const std::string stream = history.instrument().catalogue_stream();
+  const Bytes body = Bytes::copy_of(history.read(stream, at, at + 1).front().body.span());
+  if (std::optional<Body> decoded = decode<Body>(body)) return std::move(*decoded);
+  throw Error("the reduction in entry {} of {} is malformed", at, stream);
+}
+
 inline store::OffsetRange from_pulse(const History& history, const std::string& stream,
                                      Pulse pulse) {
   return {history.seek(stream, pulse), history.end(stream)};

@@ -141,10 +141,13 @@ struct History::Listing {
                          std::min({end, committed, chain.end_of(*segment)}));
   }
 
-  std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end,
-                               Detail detail) const {
-    const auto trim = [](std::vector<log::Entry> entries) {
+  /// It passes over an archive whose first entry `is_foreign`.
+  std::vector<log::Entry> read(
+      const std::string& stream, Offset from, Offset end, Detail detail,
+      const std::function<bool(const log::Entry&)>& is_foreign = {}) const {
+    const auto trim = [&](std::vector<log::Entry> entries) {
       entries.erase(std::ranges::find_if(entries, &log::Entry::deleted), entries.end());
+      if (is_foreign && !entries.empty() && is_foreign(entries.front())) entries.clear();
       return entries;
     };
     std::vector<log::Entry> entries;
@@ -326,12 +329,22 @@ std::optional<log::Entry> History::find(const std::string& stream, Offset offset
 }
 
 std::vector<log::Entry> History::read_stripe(const std::string& stripe, pieces::Mark mark,
-                                             store::OffsetRange numbers) {
+                                             uint64_t hash, store::OffsetRange numbers) {
   const Offset sequence{mark.sequence};
   return await(stripe, numbers.begin, [&](const Listing& seen) {
-    std::vector<log::Entry> entries = seen.read(stripe, numbers.begin, numbers.end, Detail::kWhole);
+    bool any_foreign = false;
+    const auto is_foreign = [&](const log::Entry& piece) {
+      const bool differs = checksum(piece.body.span()) != hash;
+      any_foreign = any_foreign || differs;
+      return differs;
+    };
+    std::vector<log::Entry> entries =
+        seen.read(stripe, numbers.begin, numbers.end, Detail::kWhole, is_foreign);
     if (!entries.empty()) return entries;
-    return seen.read_journals({stripe, Epoch{mark.life}}, sequence, sequence + 1);
+    entries = seen.read_journals({stripe, Epoch{mark.life}}, sequence, sequence + 1);
+    if (entries.empty() ? any_foreign : is_foreign(entries.front()))
+      refuse_piece(stripe, numbers.begin);
+    return entries;
   });
 }
 
@@ -352,12 +365,13 @@ std::vector<Bytes> History::read_pieces(const std::string& stream,
       const pieces::Listing& listing = listings[index];
       if (stripe >= listing.pieces.size()) continue;
       const Offset number = listing.number(stripe);
-      if (number - first >= entries.size()) {
-        entries = read_stripe(name, listing.mark, {number, end});
+      const uint64_t hash = listing.pieces[stripe].hash;
+      if (number - first >= entries.size() ||
+          checksum(entries[number - first].body.span()) != hash) {
+        entries = read_stripe(name, listing.mark, hash, {number, end});
         first = number;
       }
-      const Bytes& blocks = parts[index][stripe] = entries[number - first].body;
-      if (checksum(blocks.span()) != listing.pieces[stripe].hash) refuse_piece(name, number);
+      parts[index][stripe] = entries[number - first].body;
     }
   };
   // Each stripe may be on another disk or host.

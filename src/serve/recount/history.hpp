@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -45,6 +47,12 @@ struct Directories {
 Directories directories_of(const cluster::Cluster& cluster, const Instrument& instrument,
                            const std::vector<store::Path>& given = {}, Wait wait = Wait::kForAll);
 
+/// Only the running archivers, if there are any and this host's all run. They trail the log by up
+/// to a second, but know what they hold, whereas each look at directories reads every open file
+/// there.
+std::optional<Directories> archivers_of(const cluster::Cluster& cluster,
+                                        const Instrument& instrument);
+
 /// For a stripe's entry whose checksum is not the one that its record lists.
 [[noreturn]] void refuse_piece(const std::string& stripe, Offset number);
 
@@ -56,7 +64,9 @@ class History {
   /// `instrument` outlives it. It leaves the log nodes' busy disks alone until the first `refresh`.
   History(const Instrument& instrument, Directories directories);
 
-  const Instrument& instrument() const { return instrument_; }
+  /// Once a run is loaded, with that run's banks and sources.
+  const Instrument& instrument() const { return instrument_.under(makeup_); }
+  void use_makeup(uint32_t makeup) { makeup_ = instrument_.under(makeup).makeup; }
   const Directories& directories() const { return directories_; }
 
   /// Looks again at what the directories hold.
@@ -79,8 +89,9 @@ class History {
   /// a record without pieces. Throws `Error` if no directory has an intact copy of one.
   std::vector<Bytes> read_pieces(const std::string& stream,
                                  std::span<const pieces::Listing> listings);
-  /// As `read`, from the piece of the batch `mark`. It does not check them against their records.
-  std::vector<log::Entry> read_stripe(const std::string& stripe, pieces::Mark mark,
+  /// As `read`, from the piece of the batch `mark`, out of a copy in which that one has the
+  /// checksum `hash`. It does not check the others.
+  std::vector<log::Entry> read_stripe(const std::string& stripe, pieces::Mark mark, uint64_t hash,
                                       store::OffsetRange numbers);
 
  private:
@@ -94,6 +105,7 @@ class History {
   std::shared_ptr<Listing> listing() const;
 
   const Instrument& instrument_;
+  std::atomic<uint32_t> makeup_ = instrument_.makeup;
   Directories directories_;
   std::mutex refreshing_;
   mutable std::mutex mutex_;

@@ -11,7 +11,7 @@
 #include "serve/recount/remote_archives.hpp"
 #include "serve/recount/run_records.hpp"
 #include "serve/recount/run_timing.hpp"
-#include "storage/archive/deletions.hpp"
+#include "storage/archive/deletion_summary.hpp"
 
 namespace halvard::recount {
 namespace {
@@ -92,7 +92,8 @@ void load_totals(History& history, RunId id, Run& run) {
     throw Unfinished("{} has no finished run {}{}", instrument, id,
                      history.directories().silence());
   for (const archive::Deletion& one : deletions) {
-    add_range(run.deleted, {one.begin, one.end});
+    for (const archive::Deletion& part : archive::unfolded(one))
+      add_range(run.deleted, {part.begin, part.end});
     if (!run.deleted_by && one.is_of(id, {run.begin(), run.end()})) run.deleted_by = one.by;
     if (one.stream.empty() || run.readable(one.stream, one.entries).empty()) continue;
     if (history.find(one.stream, one.entries.begin)) continue;
@@ -138,8 +139,8 @@ void find_losses(History& history, Run& run, SourceIndex source) {
 
 /// A pulse's events come before the record that closes it, so this takes a pass of its own.
 void find_not_live(History& history, Run& run, SourceIndex source) {
-  const Exposure& exposure = run.summary.exposure;
-  if (exposure.of(source).pulses == exposure.pulses) return;
+  // A loss of skipped IDs alone shows in no count of pulses.
+  if (run.summary.exposure.of(source).pulses == run.end() - run.begin()) return;
   const auto [begin, end] = run.entries[source];
   read_stretch(
       history, run, {source, begin, end}, {},
@@ -158,6 +159,7 @@ Run try_load(History& history, RunId id) {
   }
   Run run;
   load_totals(history, id, run);
+  history.use_makeup(run.summary.makeup.value_or(0));
   if (!load_timing(history, run))
     throw cut_short(history, history.instrument().stream_of(kTimingSource));
   const std::vector<SourceSpec>& sources = history.instrument().sources;

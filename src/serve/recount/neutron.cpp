@@ -58,7 +58,8 @@ std::optional<WholeFlight> Beamline::unwrap(Pulse stamp, int32_t tof_ns,
   const double flight_ns = tof_ns + lag * period_ns_;
   if (band_.end) {
     const double end_ns = *band_.end / 3.956034006e-6 * flight_path_m;
-    if (flight_ns >= end_ns || flight_ns + frame_ns < end_ns) return std::nullopt;
+    if (flight_ns >= end_ns || flight_ns + frame_ns < end_ns)
+      return WholeFlight{static_cast<uint32_t>(lag), NAN};
   }
   return WholeFlight{static_cast<uint32_t>(lag), flight_ns};
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-// The physics of the bin rule of docs/instrument.md, written plainly for one event. Like the
-// counter, it shares no code with the fold.
+// The physics of the bin rule of docs/reference/instrument.md, written plainly for one event. Like
+// the counter, it shares no code with the fold.
 
 #include <optional>
 
@@ -22,7 +22,7 @@ class Beamline {
 
   bool unwraps(SourceIndex source) const { return unwraps_[source]; }
   bool is_elastic() const { return incident_ == 0 && final_ == 0; }
-  /// Nothing if it is out of band.
+  /// Nothing if its pulse is too long ago to be known. Out of band, its time is NaN.
   std::optional<WholeFlight> unwrap(Pulse stamp, int32_t tof_ns, double flight_path_m) const;
   double value(const Axis& axis, SourceIndex source, const PixelGeometry& pixel, WholeFlight flight,
                const RecentPulses& recent) const;

@@ -5,6 +5,8 @@
 
 #include "model/shares/stripe_names.hpp"
 #include "runtime/new_links.hpp"
+#include "storage/archive/damage_check.hpp"
+#include "storage/archive/evener.hpp"
 #include "storage/archive/frames_feed.hpp"
 #include "storage/archive/repair.hpp"
 #include "storage/archive/served_store.hpp"
@@ -37,7 +39,8 @@ constexpr double kLowSeconds = 120;
 constexpr double kRoomyFraction = 0.25;
 
 bool is_within(const std::string& stream, const std::string& parent) {
-  return stream == parent || stream.starts_with(parent + "/");
+  return stream.starts_with(parent) &&
+         (stream.size() == parent.size() || stream[parent.size()] == '/');
 }
 
 bool has_events(const Instrument& instrument, const std::string& stream) {
@@ -70,7 +73,9 @@ std::set<std::string> catalogues_of(const std::vector<Instrument>& instruments) 
 
 /// Numbers begin at the time, so that none is used again on a new disk or after a restore, which
 /// would let one chunk overwrite another in a backup.
-StreamFiles::Limits numbered_from_now(const Env& env, StreamFiles::Limits limits) {
+StreamFiles::Limits chunk_limits(const Env& env, const Options& options) {
+  StreamFiles::Limits limits = options.chunk_limits;
+  limits.term_entries = options.roster.term_entries;
   limits.numbers_after = static_cast<uint64_t>(env.wall_ns() / 1'000'000);
   return limits;
 }
@@ -81,15 +86,14 @@ class Archiver : public Role {
       : env_(env),
         options_(std::move(options)),
         directory_(open_directory(options_.file_system, options_.directory,
-                                  possible_streams(options_),
-                                  numbered_from_now(env, options_.chunk_limits))),
+                                  possible_streams(options_), chunk_limits(env, options_))),
         served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this),
                                   catalogues_of(options_.instruments))),
         port_(log::make_archive_port(env, *served_, options_.roster)),
         log_(log::make_client(env, options_.roster)),
         stripes_(env, options_.roster, *port_, *log_, *served_, neighbour_),
         new_links_(env, std::bind_front(&Archiver::admit, this)),
-        context_{env, *port_, *log_, *blobs_, directory_} {
+        context_{env, *port_, *log_, *blobs_, directory_, options_.chunk_limits.bytes} {
     if (options_.make_offline_service)
       offline_ = options_.make_offline_service(env, directory_, options_.instruments);
     set_room(directory_->files->free_bytes(directory_->path));
@@ -126,6 +130,7 @@ class Archiver : public Role {
         {"archive_free_bytes", room},
         {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
         {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
+        {"archive_handed_on_entries_total", static_cast<double>(evener_.handed_on_entries())},
         {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
     for (const auto& [instrument, bytes] : events_bytes())
       report.metrics["archive_events_bytes/" + instrument] = static_cast<double>(bytes);
@@ -135,6 +140,10 @@ class Archiver : public Role {
     if (const std::string fault = disk_fault(); !fault.empty()) {
       report.problems.push_back(
           fmt::format("The archive's disk fails, so it counts as no copy: {}.", fault));
+    }
+    if (damage_check_.has_notes()) {
+      report.problems.emplace_back(
+          "It is checking files that it shares with a log node, which found damage in them.");
     }
     if (offline_) offline_->add_to(report);
     for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
@@ -178,6 +187,12 @@ class Archiver : public Role {
     return std::ranges::count(log::planned_archivers(options_.roster, stream), env_.address()) > 0;
   }
 
+  /// The other streams are small, and their readers look for them with their keepers.
+  Succession succession_of(const Instrument& instrument, const std::string& stream) const {
+    const bool is_large = has_events(instrument, stream) || stream == instrument.frame_stream();
+    return {options_.roster, stream, Terms(is_large ? options_.roster.term_entries : 0)};
+  }
+
   void open_own_streams() {
     for (const auto& [name, files] : directory_->streams) {
       const bool planned = options_.roster.keepers.contains(name) && is_planned_here(name);
@@ -190,7 +205,7 @@ class Archiver : public Role {
     const Instrument* const instrument = instrument_of(name);
     if (instrument == nullptr || keepers_.contains(name) || !directory_->streams.contains(name))
       return;
-    Succession succession(options_.roster, name);
+    Succession succession = succession_of(*instrument, name);
     if (!succession.rank_of(env_.address())) return;
     if (options_.make_deletions_listener && name == instrument->catalogue_stream()) {
       listeners_[instrument->name] = {options_.make_deletions_listener(env_, *log_, *instrument)};
@@ -237,7 +252,7 @@ class Archiver : public Role {
     for (auto& [name, keeper] : keepers_) {
       // It has none if this host has forgotten its instrument.
       if (log::planned_archivers(roster, name).empty()) continue;
-      keeper.stream().partners.follow({roster, name}, env_.now());
+      keeper.stream().partners.follow(succession_of(keeper.stream().instrument, name), env_.now());
     }
     open_own_streams();
   }
@@ -245,12 +260,13 @@ class Archiver : public Role {
   std::unique_ptr<Feed> make_feed(const Instrument& instrument, const std::string& stream) {
     if (std::unique_ptr<Feed> feed = stripes_.make_feed(stream)) return feed;
     if (stream != instrument.frame_stream() || !options_.checkpoint_of) {
-      return std::make_unique<LogFeed>(*port_, stream);
+      return std::make_unique<LogFeed>(*port_, stream, options_.log_beside);
     }
-    return std::make_unique<FramesFeed>(
-        env_, *port_, stream, *blobs_, options_.checkpoint_of(instrument), [this, &instrument] {
-          return options_.keep_checkpointing(env_, *log_, *blobs_, instrument);
-        });
+    return std::make_unique<FramesFeed>(env_, *port_, stream, options_.log_beside, *blobs_,
+                                        options_.checkpoint_of(instrument), [this, &instrument] {
+                                          return options_.keep_checkpointing(env_, *log_, *blobs_,
+                                                                             instrument);
+                                        });
   }
 
   /// By instrument.
@@ -282,7 +298,7 @@ class Archiver : public Role {
   /// As in `Holding`.
   std::optional<uint64_t> deletions_to_share(const std::string& instrument) const {
     for (const auto& [name, keeper] : keepers_) {
-      if (is_within(name, instrument) && !keeper.check().done()) return std::nullopt;
+      if (!keeper.check().done() && is_within(name, instrument)) return std::nullopt;
     }
     const Deleter& deleter = deleters_.at(instrument);
     return deleter.checked() ? std::optional(deleter.digest()) : std::nullopt;
@@ -368,7 +384,9 @@ class Archiver : public Role {
     const Holding answer{.from = env_.address(),
                          .stream = heard.stream,
                          .unsound = context_.unsound,
-                         .room = context_.room_for(has_events(*instrument, heard.stream))};
+                         .room = context_.room_for(has_events(*instrument, heard.stream)),
+                         .fill = context_.fill,
+                         .inherits = context_.inherits};
     port_->send(heard.from, Packet::of(answer));
   }
 
@@ -379,14 +397,25 @@ class Archiver : public Role {
                        std::ranges::any_of(keepers_, [](const auto& keeper) {
                          return keeper.second.finds_disk_unsound();
                        });
+    context_.inherits =
+        std::ranges::any_of(keepers_, [](const auto& keeper) { return keeper.second.inherits(); });
+    context_.fill.used_bytes = 0;
+    for (const auto& [name, keeper] : keepers_)
+      context_.fill.used_bytes += keeper.stream().files.bytes();
+    std::map<std::string, std::optional<uint64_t>> digests;
+    for (const auto& [instrument, deleter] : deleters_)
+      digests[instrument] = deletions_to_share(instrument);
     size_t place = 0;
     for (auto& [name, keeper] : keepers_) {
-      keeper.advance(place++ % kTurns == turn, deletions_to_share(keeper.stream().instrument.name));
+      const bool its_turn = place++ % kTurns == turn;
+      if (its_turn || !keeper.only_holds())
+        keeper.advance(its_turn, digests.at(keeper.stream().instrument.name));
     }
     for (const std::string& stripe : stripes_.unplanned()) {
       if (is_planned_here(stripe)) open(stripe);
     }
     repair_.advance();
+    evener_.advance();
     if (turn + 1 == kTurns) tick();
   }
 
@@ -428,7 +457,11 @@ class Archiver : public Role {
   void try_disk_later() {
     trial_ = env_.after(kTrialInterval, [this] {
       trial_ = attempt(
-          env_, [directory = directory_] { directory->ballast.try_write(); },
+          env_,
+          [directory = directory_, trim_heap = options_.trim_heap] {
+            if (trim_heap) trim_heap();
+            directory->ballast.try_write();
+          },
           [this](const std::string& failure) {
             trial_fault_ = is_disk_fault(failure) ? failure : "";
             try_disk_later();
@@ -446,15 +479,22 @@ class Archiver : public Role {
   /// yet, so the limit can be passed by a second's writes.
   void measure() {
     const auto found = std::make_shared<std::pair<uint64_t, bool>>();
+    const auto notes = std::make_shared<std::vector<Path>>();
     measuring_ = attempt(
         env_,
-        [directory = directory_, found, ballast = ballast_bytes()] {
-          for (const auto& [name, files] : directory->streams) files->cut_tails();
+        [directory = directory_, found, notes, logs = options_.log_beside.directory,
+         ballast = ballast_bytes()] {
+          *notes = DamageCheck::list_notes(*directory->files, logs);
+          for (const auto& [name, files] : directory->streams) {
+            files->cut_tails();
+            files->compact();
+          }
           directory->ballast.grow(ballast);
           *found = {directory->files->free_bytes(directory->path),
                     !directory->files->list(directory->set_aside()).empty()};
         },
-        [this, found](const std::string& /*failure*/) {
+        [this, found, notes](const std::string& /*failure*/) {
+          damage_check_.hear(std::move(*notes));
           set_room(found->first);
           has_set_aside_ = found->second;
         });
@@ -466,10 +506,17 @@ class Archiver : public Role {
     context_.room_bytes = std::min(free_bytes - std::min(free_bytes, kLeftToOthersBytes),
                                    limit - std::min(limit, used));
     context_.reserve_bytes = free_bytes - std::min(free_bytes, kLeftToOthersBytes - kReserveBytes);
+    context_.fill = {used, used + context_.room_bytes};
     const auto room = static_cast<double>(context_.room_bytes);
     const auto size = static_cast<double>(used + context_.room_bytes);
     context_.nearly_full = room < kLowFraction * size;
     context_.roomy = room >= kRoomyFraction * size && context_.room_for(true) != Room::kNone;
+    std::map<std::string, std::vector<Follower*>> by_instrument;
+    for (auto& [name, keeper] : keepers_) {
+      const Stream& stream = keeper.stream();
+      if (stream.has_events) by_instrument[stream.instrument.name].push_back(&keeper.follower());
+    }
+    for (const auto& [name, followers] : by_instrument) share_room(followers, context_.room_bytes);
   }
 
   Env& env_;
@@ -490,7 +537,9 @@ class Archiver : public Role {
   /// By instrument.
   std::map<std::string, Listener> listeners_;
   Repair repair_{env_, keepers_};
+  Evener evener_{context_, keepers_};
   Scrubber scrubber_{env_, directory_};
+  DamageCheck damage_check_{env_, directory_};
   /// The archivers that know other deletions, and of which instrument.
   std::set<std::pair<Address, std::string>> owed_deletions_;
   bool has_set_aside_ = false;

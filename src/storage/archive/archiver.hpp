@@ -34,6 +34,8 @@ struct Options {
   LogBeside log_beside;
   /// It may be empty.
   OffloadIn offload_in;
+  /// Is called in the background now and then, to return freed memory. It may be empty.
+  std::function<void()> trim_heap;
   /// It may be empty.
   MakeOfflineService make_offline_service;
   /// For each instrument whose catalogue it archives. It may be empty. The references outlive the

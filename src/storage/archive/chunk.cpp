@@ -4,8 +4,6 @@
 #include <charconv>
 #include <system_error>
 
-#include "storage/archive/compression.hpp"
-
 namespace halvard::archive {
 namespace {
 
@@ -15,6 +13,7 @@ using Mode = FileSystem::Mode;
 constexpr size_t kMaxCompressedEventBytes = 256;
 /// Reading one entry decompresses its whole record, and damage costs all of it.
 constexpr size_t kMaxRecordPlainBytes = size_t{256} << 10;
+constexpr size_t kMaxRestingRecordPlainBytes = size_t{1} << 20;
 constexpr size_t kMaxCompressedEntryBytes = kMaxRecordPlainBytes / 16;
 
 constexpr std::string_view kRewriting = ".rewriting";
@@ -58,11 +57,14 @@ bool compresses(const log::Entry& entry) {
 }
 
 /// The encodings of the first few of `entries` that can share a record.
-std::vector<Bytes> compressible_run(std::span<const log::Entry> entries, const Origins& origins) {
+std::vector<Bytes> compressible_run(std::span<const log::Entry> entries, const Origins& origins,
+                                    Effort effort) {
+  const size_t max_bytes =
+      effort == Effort::kQuick ? kMaxRecordPlainBytes : kMaxRestingRecordPlainBytes;
   std::vector<Bytes> run;
   Offset next = entries.front().offset;
   for (size_t bytes = 0; const log::Entry& entry : entries) {
-    if (entry.offset != next || !compresses(entry) || bytes >= kMaxRecordPlainBytes) break;
+    if (entry.offset != next || !compresses(entry) || bytes >= max_bytes) break;
     if (origins.contains(entry.offset)) break;
     bytes += run.emplace_back(encode(entry)).size();
     next = entry.end();
@@ -144,12 +146,10 @@ void describe(Chunk& chunk, const Table& table) {
   chunk.last_reach = table.back().reach;
 }
 
-/// A chunk's versions are told apart by their sizes. One that holds little but references hardly
-/// shrinks, so it grows instead, and never comes back to a size that it had.
+/// A chunk's versions are told apart by their sizes. So each goes one byte further past its last
+/// block than the one before, which takes no room.
 uint64_t size_after_rewriting(const Chunk& old, uint64_t needed) {
-  const bool alike =
-      old.taken_end > 0 ? needed + kMaxRecordPlainBytes > old.bytes : needed == old.bytes;
-  return alike ? std::max(needed, old.bytes + store::kBlockBytes) : needed;
+  return needed + (old.bytes + 1) % store::kBlockBytes;
 }
 
 }  // namespace
@@ -306,16 +306,18 @@ void ChunkFiles::append(Draft& draft, std::span<const log::Entry>& entries, size
       entries = entries.subspan(1);
       continue;
     }
-    std::vector<Bytes> run = compressible_run(
-        entries.first(std::min(entries.size(), max_rows - draft.table.size())), origins);
+    std::vector<Bytes> run =
+        compressible_run(entries.first(std::min(entries.size(), max_rows - draft.table.size())),
+                         origins, draft.effort);
     if (run.size() == 1) run.clear();
-    const Rope payload = run.empty() ? encode_rope(entries.front()) : compress(run);
+    const Rope payload = run.empty() ? encode_rope(entries.front()) : compress(run, draft.effort);
     const size_t count = std::max<size_t>(run.size(), 1);
     add_rows(draft.table, entries.first(count), run, batch.add(payload), payload);
     entries = entries.subspan(count);
   } while (!entries.empty() && entries.front().offset == draft.table.back().end() &&
            batch.end() - draft.chunk.bytes < max_bytes && draft.table.size() < max_rows);
   batch.write_to(*draft.file);
+  ++draft.batches;
   draft.chunk.bytes = batch.end();
   describe(draft.chunk, draft.table);
 }
@@ -342,11 +344,19 @@ Table ChunkFiles::rewrite(Chunk& chunk, const Table& old, std::span<const log::E
                           size_t batch_bytes) const {
   const Path path = data_path(chunk) += kRewriting;
   const Path fewer_bodies = taken_path(chunk) += kRewriting;
-  Draft draft{.file = files_->open(path, Mode::kWrite), .chunk = chunk, .taken = taken_path(chunk)};
+  Draft draft{.file = files_->open(path, Mode::kWrite),
+              .chunk = chunk,
+              .taken = taken_path(chunk),
+              .effort = Effort::kThorough};
   draft.chunk.bytes = 0;
   Origins origins;
   for (const Row& row : old) {
     if (row.body.length > 0) origins[row.offset] = {draft.taken, row.body.position, row.body.hash};
+  }
+  for (const log::Entry& entry : entries) {
+    const auto origin = origins.find(entry.offset);
+    if (origin != origins.end() && origin->second.hash != checksum(entry.body.span()))
+      origins.erase(origin);
   }
   try {
     while (!entries.empty()) append(draft, entries, batch_bytes, SIZE_MAX, origins);

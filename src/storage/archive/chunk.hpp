@@ -2,15 +2,16 @@
 
 // A chunk is a file of consecutive entries of one stream. A finished chunk has a table of its
 // entries' places beside it, whose name says where the chunk ends, so that a listing alone tells
-// what an archive holds. A chunk is appended to, or written again without some events. It then
-// keeps its name, so that a backup that has listed it still finds it, and changes its size, so that
-// neither version passes with the other's table.
-// A record holds one entry, or a run of small ones that are compressed together.
+// what an archive holds. A chunk is appended to, or written again without its padding or some
+// events. It then keeps its name, so that a backup that has listed it still finds it, and changes
+// its size, so that neither version passes with the other's table. A record holds one entry, or a
+// run of small ones that are compressed together.
 //
 // A chunk may have taken over a log node's file of pieces. The records of entries whose bodies are
 // in that file only say where. Those bodies never move, so any version of the chunk finds the ones
 // that are kept in any version of that file.
 
+#include "storage/archive/compression.hpp"
 #include "storage/archive/origin.hpp"
 #include "storage/archive/taken_file.hpp"
 #include "storage/store/journal_file.hpp"
@@ -65,6 +66,9 @@ struct Draft {
   size_t secured = 0;
   /// The log node's name for the file that it has taken over, if any.
   Path taken;
+  /// Each is padded to a block, and compressed by itself.
+  size_t batches = 0;
+  Effort effort = Effort::kQuick;
 };
 
 /// The files of one stream's chunks. Every method blocks, and throws `std::system_error`.
@@ -101,11 +105,13 @@ class ChunkFiles {
   void verify(Draft& draft, size_t batch_bytes) const;
   /// Puts a file of `entries` in place of a finished chunk's, and describes that in `chunk`. It
   /// then has no table, and needs `finish_rewriting`. A crash leaves the old file or the new one.
-  /// `old` has the rows of those that were read from it. Each has the body that it had, or none.
+  /// `old` has the rows of those that were read from it. A body that is unchanged stays where it
+  /// is.
   Table rewrite(Chunk& chunk, const Table& old, std::span<const log::Entry> entries,
                 size_t batch_bytes) const;
   /// Makes the new file durable, and only then gives up the bodies that it does without.
   void finish_rewriting(const Chunk& chunk) const;
+  Path taken_path(const Chunk& chunk) const;
   /// As `TakenFile::cut_at`, for a chunk that gets no more entries.
   [[nodiscard]] bool cut_tail(const Chunk& chunk) const {
     return taken_file(chunk).cut_at(chunk.taken_end);
@@ -122,7 +128,6 @@ class ChunkFiles {
 
  private:
   Path data_path(const Chunk& chunk) const;
-  Path taken_path(const Chunk& chunk) const;
   TakenFile taken_file(const Chunk& chunk) const { return {*files_, taken_path(chunk)}; }
   void drop_rows_without_bodies(const Chunk& chunk, Table& table) const;
   /// Without the bodies that are in its `TakenFile`.

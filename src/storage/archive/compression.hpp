@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
@@ -8,8 +9,11 @@
 
 namespace halvard::archive {
 
+/// `kThorough` takes about seven times as long, and is for what has come to rest.
+enum class Effort : uint8_t { kQuick, kThorough };
+
 /// Encodes values that resemble each other as one, which does not decode as an entry or a table.
-Rope compress(std::span<const Bytes> values);
+Rope compress(std::span<const Bytes> values, Effort effort = Effort::kQuick);
 /// Nothing if `payload` is not from `compress`.
 [[nodiscard]] std::optional<std::vector<Bytes>> decompress(const Bytes& payload);
 

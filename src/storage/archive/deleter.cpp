@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <system_error>
 
+#include "formats/summary_stream.hpp"
 #include "model/shares/stripe_names.hpp"
+#include "storage/archive/deletion_summary.hpp"
 
 namespace halvard::archive {
 namespace {
@@ -14,6 +16,8 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kPartnersPoll = 100ms;
 /// One step reads and writes a chunk at most.
 constexpr Duration kStepStalledAfter = 15s;
+/// In each stream. A backup that changes none of these and fills no hole goes unnoticed.
+constexpr size_t kEdgesKept = 256;
 
 bool has_gained_old_entries(const log::Ranges& now, const log::Ranges& then) {
   const log::Ranges gained = log::without(now, then);
@@ -24,6 +28,20 @@ bool has_other_versions(const StreamFiles& files, const std::map<Chunk::Key, uin
   return std::ranges::any_of(sizes, [&](const auto& size) {
     return files.bytes_of(size.first).value_or(size.second) != size.second;
   });
+}
+
+/// A chunk that has several short runs lies inside none of their orders, but inside one of these.
+std::vector<Deletion> joined(const std::vector<Deletion>& orders, const Deletions& known,
+                             const std::string& stream) {
+  std::vector<Deletion> stretches;
+  for (const Deletion& order : orders) {
+    const bool is_in_last = !stretches.empty() && stretches.back().begin <= order.begin &&
+                            order.end <= stretches.back().end;
+    if (is_in_last || order.end <= order.begin) continue;
+    const auto [begin, end] = known.stretch_around(order, stream);
+    stretches.push_back({.begin = begin, .end = end});
+  }
+  return stretches;
 }
 
 }  // namespace
@@ -39,7 +57,10 @@ struct Deleter::Job {
   bool waits = false;
   bool finished = false;
   uint64_t freed_bytes = 0;
-  DeletionWalk::Ground frames;
+  /// Those of frames and summaries.
+  Grounds without_events;
+  /// The keys of those that were pending when it was made.
+  std::set<decltype(Deletion().key())> orders;
 
   void save() const { save_deletions(*directory->files, directory->path, instrument, deletions); }
 
@@ -57,7 +78,8 @@ struct Deleter::Job {
       }
     } else if (walks.empty()) {
       deletions.pending.clear();
-      for (const auto& [stream, ground] : *grounds) {
+      for (auto& [stream, ground] : *grounds) {
+        while (ground.edges.size() > kEdgesKept) ground.edges.erase(ground.edges.begin());
         deletions.walked[stream] = ground.files->held();
         std::map<Chunk::Key, uint64_t>& sizes = deletions.edges[stream] = {};
         for (const Chunk::Key& edge : ground.edges) {
@@ -156,14 +178,23 @@ void Deleter::on_change() {
 void Deleter::start() {
   due_ = false;
   const auto job = std::make_shared<Job>(Job{directory_, grounds_, instrument_.name, deletions_});
+  for (const Deletion& order : deletions_.pending) job->orders.insert(order.key());
+  std::vector<Deletion> every;
+  if (!restored_.empty()) {
+    for (const Deletion& one : deletions_.all)
+      std::ranges::copy(unfolded(one), std::back_inserter(every));
+    std::ranges::copy_if(deletions_.pending, std::back_inserter(every), [&](const Deletion& one) {
+      return !std::ranges::binary_search(deletions_.all, one.key(), {}, &Deletion::key);
+    });
+  }
   using Pass = DeletionWalk::Pass;
   for (const Pass pass : {Pass::kRemove, Pass::kRewrite, Pass::kLateEvents}) {
     for (auto& [stream, ground] : *grounds_) {
       std::vector<Deletion> orders;
-      for (const Deletion& order :
-           restored_.contains(stream) ? deletions_.all : deletions_.pending) {
+      for (const Deletion& order : restored_.contains(stream) ? every : deletions_.pending) {
         if (order.begin != order.end && order.applies_to(stream)) orders.push_back(order);
       }
+      if (pass == Pass::kRewrite) orders = joined(orders, deletions_, stream);
       if (pass == Pass::kLateEvents) {
         if (orders.empty() || !ground.has_late_events) continue;
         orders = {std::ranges::min(orders, {}, &Deletion::begin)};
@@ -173,12 +204,13 @@ void Deleter::start() {
       }
     }
   }
-  if (const auto frames = directory_->streams.find(instrument_.frame_stream());
-      frames != directory_->streams.end()) {
-    job->frames = {frames->first, frames->second.get()};
-    for (const Deletion& order : restored_.empty() ? deletions_.pending : deletions_.all) {
-      if (order.takes_bins())
-        job->walks.emplace_back(frames->first, DeletionWalk(job->frames, order, Pass::kBins));
+  for (const auto& [stream, pass] : {std::pair(instrument_.frame_stream(), Pass::kBins),
+                                     std::pair(summary_stream(instrument_), Pass::kSummaries)}) {
+    const auto found = directory_->streams.find(stream);
+    if (found == directory_->streams.end()) continue;
+    DeletionWalk::Ground& ground = job->without_events[stream] = {stream, found->second.get()};
+    for (const Deletion& order : restored_.empty() ? deletions_.pending : every) {
+      if (order.takes_bins()) job->walks.emplace_back(stream, DeletionWalk(ground, order, pass));
     }
   }
   step(job);
@@ -208,9 +240,8 @@ void Deleter::finish(const Job& job) {
   restored_.clear();
   deletions_.walked = job.deletions.walked;
   deletions_.edges = job.deletions.edges;
-  std::erase_if(deletions_.pending, [&](const Deletion& one) {
-    return std::ranges::binary_search(job.deletions.all, one.key(), {}, &Deletion::key);
-  });
+  std::erase_if(deletions_.pending,
+                [&](const Deletion& one) { return job.orders.contains(one.key()); });
   if (due_) start();
 }
 

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "formats/source_record.hpp"
+#include "formats/summary_stream.hpp"
 
 namespace halvard::archive {
 
 DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
                                          const std::optional<log::Ranges>& elsewhere) {
   if (pass_ == Pass::kBins) return expire_bins(all);
+  if (pass_ == Pass::kSummaries) return expire_summaries();
   StreamFiles& files = *ground_->files;
   if (!cursor_) {
     if (writes()) files.secure();
@@ -26,7 +28,9 @@ DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
   const OffsetRange offsets = hole ? OffsetRange{*cursor_, extent->offsets.begin} : extent->offsets;
 
   // Only what follows can show that a hole is inside, so a chunk is judged by that too.
-  const Pulse reach = files.reach_around({offsets.end, offsets.end}).second;
+  const std::optional<Extent> following = files.extent_from(offsets.end);
+  const Offset next = following ? following->offsets.begin : offsets.end;
+  const Pulse reach = files.reach_around({next, next}).second;
   const bool inside = closed_ >= order_.begin && reach <= order_.end && offsets.end < files.end();
   if (hole && inside && writes()) {
     // What it has never seen may have late events, and so is left to repair.
@@ -58,19 +62,44 @@ DeletionWalk::Step DeletionWalk::expire_bins(const Deletions& all) {
   return Step::kTaken;
 }
 
+// A summary is read only until the frame stream has its commit, and a checkpoint covers these.
+DeletionWalk::Step DeletionWalk::expire_summaries() {
+  StreamFiles& files = *ground_->files;
+  const std::optional<Extent> extent = files.extent_from(cursor_.value_or(Offset{}));
+  if (!extent || extent->offsets.end >= files.end()) return Step::kOver;
+  cursor_ = extent->offsets.end;
+  if (is_mark(*extent)) return Step::kTaken;
+  const auto has_expired = [&](const log::Entry& entry) {
+    const std::optional<SummaryHead> head = decode<SummaryHead>(entry.head);
+    return entry.deleted > 0 || (head && head->at < order_.entries.end);
+  };
+  const log::Entry last = files.read_all({*cursor_ - 1, *cursor_}).front();
+  if (!has_expired(last)) return Step::kOver;
+  if (std::ranges::all_of(files.read_all(extent->offsets), has_expired))
+    mark({extent->offsets}, last.reach);
+  return Step::kTaken;
+}
+
 void DeletionWalk::mark(const log::Ranges& holes, Pulse reach) {
-  for (const auto [begin, end] : holes) {
+  for (auto [begin, end] : holes) {
+    // It takes the place of the mark before it, whose files go once it is secured.
+    if (begin > Offset{}) {
+      const std::optional<Extent> before = ground_->files->extent_from(begin - 1);
+      if (before && before->offsets.end == begin && is_mark(*before)) begin = before->offsets.begin;
+    }
     const log::Entry gap{.offset = begin, .reach = reach, .deleted = end - begin};
     ground_->files->replace({&gap, 1});
   }
 }
 
+bool DeletionWalk::is_mark(const Extent& extent) {
+  const std::vector<log::Entry> first = ground_->files->read(extent.offsets.begin, 1);
+  return !first.empty() && first.front().deleted > 0 && first.front().end() >= extent.offsets.end;
+}
+
 bool DeletionWalk::can_go(const Extent& extent, const Deletions& all) {
   // The mark of an earlier deletion stays, since a crash could leave a hole in its place.
-  const std::vector<log::Entry> first = ground_->files->read(extent.offsets.begin, 1);
-  if (!first.empty() && first.front().deleted > 0 && first.front().end() >= extent.offsets.end) {
-    return false;
-  }
+  if (is_mark(extent)) return false;
   if (!ground_->has_late_events) return true;
   return std::ranges::all_of(ground_->files->read_all(extent.offsets),
                              [&](const log::Entry& entry) {

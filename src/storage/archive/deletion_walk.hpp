@@ -48,7 +48,9 @@ class DeletionWalk {
     /// It goes on to the stream's end, and takes out the late events of all deletions.
     kLateEvents,
     /// The only one over the frame stream.
-    kBins
+    kBins,
+    /// The only one over the summary stream, for the same orders.
+    kSummaries
   };
 
   /// `ground` outlives it.
@@ -62,7 +64,9 @@ class DeletionWalk {
  private:
   bool writes() const { return pass_ != Pass::kRemove; }
   Step expire_bins(const Deletions& all);
+  Step expire_summaries();
   void mark(const log::Ranges& holes, Pulse reach);
+  bool is_mark(const Extent& extent);
   bool can_go(const Extent& extent, const Deletions& all);
   void visit_edge(const Extent& extent, const Deletions& all);
   bool may_have_late_events(const Extent& extent, const Deletions& all) const;

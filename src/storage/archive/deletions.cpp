@@ -1,17 +1,22 @@
 #include "storage/archive/deletions.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "formats/expired_bins.hpp"
 #include "formats/frame_commit.hpp"
 #include "formats/source_record.hpp"
 #include "model/shares/stripe_names.hpp"
+#include "storage/archive/deletion_summary.hpp"
 #include "storage/archive/marks.hpp"
 
 namespace halvard::archive {
 namespace {
 
 constexpr const char* kDeletionsFile = "deletions";
+/// Orders are not joined across a multiple of this, which is 5 hours at 60 Hz, so that a walk does
+/// not grow with the archive's age.
+constexpr uint64_t kJoinedPulses = uint64_t{1} << 20;
 
 /// The first release's, without the fields that followed these.
 struct ReleasedDeletion {
@@ -25,6 +30,30 @@ bool spares(const Deletion& order, std::string_view stream, Offset entry, const 
   return reach == order.late->reach.end() || !reach->second.covers(entry, record.gaps_at);
 }
 
+/// The first of those that were given earliest. Null unless there are more than are kept.
+const Deletion* next_to_fold(const std::vector<Deletion>& all) {
+  auto plain = all | std::views::filter(is_foldable);
+  if (std::cmp_less_equal(std::ranges::distance(plain), kOrdersKept)) return nullptr;
+  return &*std::ranges::min_element(plain, {}, &Deletion::given_at);
+}
+
+/// The parts of a summary that no summary among `all` has yet.
+std::vector<Deletion> news_in(const Deletion& summary, const std::vector<Deletion>& all) {
+  std::vector<Deletion> parts = unfolded(summary);
+  for (const Deletion& known : all) {
+    if (!known.summary || known.only != summary.only) continue;
+    for (Deletion& part : parts) {
+      if (part.takes_bins()) part.entries.begin = log::run_end({known.entries}, part.entries.begin);
+    }
+    const PulseRanges& pulses = known.summary->pulses;
+    std::erase_if(parts, [&](const Deletion& part) {
+      const auto range = std::ranges::upper_bound(pulses, part.begin, {}, &PulseRange::end);
+      return range != pulses.end() && range->begin <= part.begin && part.end <= range->end;
+    });
+  }
+  return parts;
+}
+
 }  // namespace
 
 bool Deletion::applies_to(std::string_view name) const {
@@ -32,17 +61,33 @@ bool Deletion::applies_to(std::string_view name) const {
 }
 
 bool Deletions::add(const Deletion& deletion) {
+  if (deletion.summary) {
+    const std::vector<Deletion> parts = news_in(deletion, all);
+    if (!fold(deletion, all)) return false;
+    std::ranges::copy(parts, std::back_inserter(pending));
+    return true;
+  }
   const auto place = std::ranges::lower_bound(all, deletion.key(), {}, &Deletion::key);
-  if (place != all.end() && place->key() == deletion.key()) return false;
+  if (place != all.end() && place->key() == deletion.key()) {
+    return std::exchange(place->given_at, std::max(place->given_at, deletion.given_at)) <
+           deletion.given_at;
+  }
   all.insert(place, deletion);
-  pending.push_back(deletion);
-  return true;
+  bool is_new = true;
+  while (const Deletion* const next = next_to_fold(all)) {
+    const Deletion old = *next;
+    all.erase(all.begin() + (next - all.data()));
+    // One that was folded before comes again from a partner that is behind.
+    if (!fold(old, all) && old.key() == deletion.key()) is_new = false;
+  }
+  if (is_new) pending.push_back(deletion);
+  return is_new;
 }
 
 uint64_t Deletions::digest() const {
   uint64_t sum = 0;
   for (Deletion one : all) {
-    one.by.clear();
+    if (!one.summary) one.by.clear();
     one.landmark.reset();
     one.listing.reset();
     sum = checksum(encode(one).span(), sum);
@@ -58,15 +103,34 @@ log::Ranges Deletions::written_off(const std::string& stream) const {
   return entries;
 }
 
+PulseRange Deletions::stretch_around(const Deletion& order, std::string_view stream) const {
+  const Pulse first{order.begin.value / kJoinedPulses * kJoinedPulses};
+  const Pulse last{order.end.value | (kJoinedPulses - 1)};
+  PulseRanges deleted{{order.begin, order.end}};
+  const auto join = [&](PulseRange pulses) {
+    if (first < pulses.end && pulses.begin < last)
+      add_range(deleted, {std::max(first, pulses.begin), std::min(last, pulses.end)});
+  };
+  for (const Deletion& one : all) {
+    if (one.end <= first || !one.applies_to(stream)) continue;
+    join({one.begin, one.end});
+    if (one.summary) std::ranges::for_each(one.summary->pulses, join);
+  }
+  return *std::ranges::upper_bound(deleted, order.begin, {}, &PulseRange::end);
+}
+
 bool Deletions::covers(std::string_view stream, const log::Entry& entry) const {
   if (all.empty() || entry.body.empty()) return false;
   const std::optional<Record> record = decode<Record>(entry.head);
   if (!record) return false;
+  const auto takes_it = [&](const Deletion& one) {
+    return one.covers(record->pulse) && one.applies_to(stream) &&
+           !spares(one, stream, entry.offset, *record);
+  };
+  // An order may be folded before it has been carried out, and then only it has its late events.
   return std::any_of(std::ranges::upper_bound(all, record->pulse, {}, &Deletion::end), all.end(),
-                     [&](const Deletion& one) {
-                       return one.begin <= record->pulse && one.applies_to(stream) &&
-                              !spares(one, stream, entry.offset, *record);
-                     });
+                     takes_it) ||
+         (record->gaps.late > 0 && std::ranges::any_of(pending, takes_it));
 }
 
 bool Deletions::strip(std::string_view stream, log::Entry& entry) const {
@@ -94,7 +158,17 @@ bool Deletions::strip_bins(std::string_view stream, log::Entry& entry) const {
 
 Deletions load_deletions(FileSystem& files, const Path& archive, const std::string& instrument) {
   const Path directory = marks_directory(archive, instrument);
-  if (auto saved = store::load_value<Deletions>(files, directory / kDeletionsFile)) return *saved;
+  if (auto saved = store::load_value<Deletions>(files, directory / kDeletionsFile)) {
+    if (next_to_fold(saved->all) == nullptr) return *saved;
+    // 14da856 kept every order as it was given.
+    Deletions folded;
+    for (const Deletion& one : saved->all) {
+      folded.add(one);
+      folded.pending.clear();
+    }
+    saved->all = std::move(folded.all);
+    return *saved;
+  }
   // The first release wrote a file for each, and left holes where the chunks had been.
   Deletions deletions;
   for (const std::string& name : files.list(directory)) {

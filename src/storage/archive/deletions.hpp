@@ -33,6 +33,15 @@ struct LateBound {
   MSGPACK_DEFINE(from, reach)
 };
 
+/// What is left of many orders. See `deletion_summary.hpp`.
+struct Summary {
+  PulseRanges pulses;
+  /// The numbers of their runs.
+  log::Ranges runs;
+  bool operator==(const Summary&) const = default;
+  MSGPACK_DEFINE(pulses, runs)
+};
+
 /// An order to delete the raw events of pulses that have been counted, or to do without entries
 /// that are lost.
 struct Deletion {
@@ -55,7 +64,17 @@ struct Deletion {
   std::string only;
   /// Without it, late events go whenever they come.
   std::optional<LateBound> late;
-  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark, listing, only, late)
+  /// How far frames had got when it was given.
+  Pulse given_at;
+  /// If it stands for many orders, this has their pulses, and `begin` and `end` are where those
+  /// end.
+  std::optional<Summary> summary;
+  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark, listing, only, late, given_at,
+                 summary)
+
+  bool covers(Pulse pulse) const {
+    return summary ? contains(summary->pulses, pulse) : begin <= pulse && pulse < end;
+  }
 
   /// `name` is that of a source's stream, or of one of its stripes.
   bool applies_to(std::string_view name) const;
@@ -64,29 +83,34 @@ struct Deletion {
 
   /// Whether it is of that run, and not of another that had its number before a restore.
   bool is_of(RunId id, PulseRange pulses) const {
+    if (summary) return log::contains(summary->runs, Offset{id}) && covers(pulses.begin);
     return run == id && begin <= pulses.begin && (end > pulses.begin || end == pulses.end);
   }
   auto key() const {
-    return std::tuple(end, begin, run, stream, entries.begin, entries.end, only, late);
+    return std::tuple(end, begin, run, stream, entries.begin, entries.end, only, late,
+                      summary ? std::optional(by) : std::nullopt);
   }
 };
 
 /// In the order of their keys, each once.
 struct Deletions {
   std::vector<Deletion> all;
-  /// Those that this archive has yet to carry out.
+  /// Those that this archive has yet to carry out. None is a summary of pulses.
   std::vector<Deletion> pending;
   /// By stream, what was held when they were last carried out. A backup may have filled the holes.
   std::map<std::string, log::Ranges> walked;
-  /// By stream, the sizes of the chunks at their edges. A backup may have put older versions back.
+  /// By stream, the sizes of the last chunks at their edges. A backup may have put older versions
+  /// back.
   std::map<std::string, std::map<Chunk::Key, uint64_t>> edges;
   MSGPACK_DEFINE(all, pending, walked, edges)
 
-  /// Returns whether it is new, and then it is pending.
+  /// Returns whether that changes the list. What it deletes beyond the others is then pending.
   bool add(const Deletion& deletion);
   /// The same number in every archive that knows the same deletions.
   uint64_t digest() const;
   log::Ranges written_off(const std::string& stream) const;
+  /// The order's pulses, with those next to them of which the stream's events are deleted too.
+  PulseRange stretch_around(const Deletion& order, std::string_view stream) const;
   /// Whether an entry of a source has events that are deleted.
   bool covers(std::string_view stream, const log::Entry& entry) const;
   /// Takes the events out of an entry of a source, if they are deleted. Returns whether it did.

@@ -22,8 +22,8 @@ class Feed {
                                               std::function<void(log::Entry)> on_entry) = 0;
   /// `range` lies within `kept`.
   virtual Pending fetch(store::OffsetRange range, log::OnFetched done) = 0;
-  /// Of these entries, those that `follow` has read from files on this disk. Each is given once.
-  virtual Origins take_origins(store::OffsetRange /*range*/) { return {}; }
+  /// Of these entries, those that `follow` has found in files on this disk. Each is given once.
+  virtual Leads take_leads(store::OffsetRange /*range*/) { return {}; }
   /// Whether an archived entry is the one that belongs at its offset, if it can tell without a
   /// fetch.
   virtual std::optional<bool> recognises(const log::Entry& /*entry*/) const { return std::nullopt; }
@@ -46,7 +46,11 @@ class Feed {
 /// For a stream that has a chain in the log.
 class LogFeed : public Feed {
  public:
-  LogFeed(log::ArchivePort& port, std::string stream) : port_(port), stream_(std::move(stream)) {}
+  LogFeed(log::ArchivePort& port, std::string stream, const LogBeside& beside)
+      : port_(port),
+        stream_(std::move(stream)),
+        neighbour_(beside.address),
+        leads_{.directory = beside.directory} {}
 
   std::optional<store::OffsetRange> kept() const override { return port_.in_log(stream_); }
   std::optional<Offset> end_by(Offset records) const override {
@@ -54,8 +58,13 @@ class LogFeed : public Feed {
   }
   std::unique_ptr<log::Reader> follow(Offset from,
                                       std::function<void(log::Entry)> on_entry) override {
-    return port_.follow(stream_, from, std::move(on_entry));
+    leads_.unread.clear();
+    const auto note = [this](Offset offset, const store::Whereabouts& where) {
+      leads_.unread[offset] = where;
+    };
+    return port_.follow(stream_, from, std::move(on_entry), {neighbour_, note});
   }
+  Leads take_leads(store::OffsetRange range) override { return leads_.take(range); }
   Pending fetch(store::OffsetRange range, log::OnFetched done) override {
     return port_.fetch_from_log(stream_, range, std::move(done));
   }
@@ -65,6 +74,8 @@ class LogFeed : public Feed {
  private:
   log::ArchivePort& port_;
   std::string stream_;
+  Address neighbour_;
+  Leads leads_;
 };
 
 }  // namespace halvard::archive

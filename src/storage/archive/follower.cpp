@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "formats/log_slicing.hpp"
@@ -12,6 +14,10 @@ namespace {
 /// Entries are written when they are secured, or sooner once there are this many bytes.
 constexpr size_t kWriteBytes = size_t{2} << 20;
 constexpr Duration kStalledAfter = 5s;
+
+auto has_events_from(Pulse reach) {
+  return [reach](const log::Entry& entry) { return !entry.body.empty() && entry.reach >= reach; };
+}
 
 }  // namespace
 
@@ -51,10 +57,11 @@ void Follower::secure() {
 void Follower::write() {
   if (writing_.waiting()) return;
   // As many as there is room for, so that deleted events pass a full archive.
-  starved_ = !stream_.admit(waiting_);
+  starved_ = !stream_.admit(waiting_) ||
+             (held_from_ && std::ranges::any_of(waiting_, has_events_from(*held_from_)));
   // No more events come while these wait, but it must notice room at once.
   if (starved_) stream_.context.idleness.end();
-  const auto end = waiting_.begin() + (starved_ ? admitted_without_events() : std::ssize(waiting_));
+  const auto end = waiting_.begin() + (starved_ ? admitted_when_starved() : std::ssize(waiting_));
   std::vector<log::Entry> entries(std::move_iterator(waiting_.begin()), std::move_iterator{end});
   waiting_.erase(waiting_.begin(), end);
   waiting_bytes_ = 0;
@@ -73,10 +80,9 @@ void Follower::write() {
   });
 }
 
-ptrdiff_t Follower::admitted_without_events() {
+ptrdiff_t Follower::admitted_when_starved() {
   const auto first = waiting_.begin();
-  const auto last =
-      std::ranges::find_if(waiting_, [](const auto& one) { return !one.body.empty(); });
+  const auto last = std::ranges::find_if(waiting_, has_events_from(held_from_.value_or(Pulse{})));
   const auto counts = std::views::iota(ptrdiff_t{1}, last - first + 1);
   const auto fit = [&](ptrdiff_t count) { return stream_.admit({first, first + count}); };
   return std::ranges::partition_point(counts, fit) - counts.begin();
@@ -94,6 +100,23 @@ void Follower::on_written(const std::string& failure) {
 
 bool Follower::stalled() const {
   return writing_.waiting() && stream_.context.env.now() - writing_since_ > kStalledAfter;
+}
+
+void share_room(std::span<Follower* const> followers, uint64_t room_bytes) {
+  std::map<Pulse, uint64_t> wanted;
+  if (std::ranges::any_of(followers, &Follower::starved)) {
+    for (const Follower* follower : followers) {
+      for (const log::Entry& entry : follower->waiting()) {
+        if (!entry.body.empty()) wanted[entry.reach] += log::weight(entry);
+      }
+    }
+  }
+  std::optional<Pulse> first_without;
+  for (uint64_t sum = 0; const auto& [reach, bytes] : wanted) {
+    sum += bytes;
+    if (sum > room_bytes && !first_without) first_without = reach;
+  }
+  for (Follower* follower : followers) follower->hold_back_from(first_without);
 }
 
 }  // namespace halvard::archive

@@ -15,7 +15,11 @@ class Follower {
   void stop();
   /// Has all that has come, and all that repair has written, synced and read back.
   void secure();
+  /// Unless it is nothing, events whose reach is that or more wait, and leave the room to older
+  /// ones.
+  void hold_back_from(std::optional<Pulse> reach) { held_from_ = reach; }
 
+  std::span<const log::Entry> waiting() const { return waiting_; }
   /// What it has taken, and has not written yet.
   OffsetRange unwritten() const { return {written_, reader_ ? Offset::max() : written_}; }
   bool starved() const { return starved_; }
@@ -25,8 +29,8 @@ class Follower {
  private:
   void take(log::Entry entry);
   void write();
-  /// How many of the first that wait have no events, and fit.
-  ptrdiff_t admitted_without_events();
+  /// How many of the first that wait fit, and have no events or are due the room.
+  ptrdiff_t admitted_when_starved();
   void on_written(const std::string& failure);
 
   Stream& stream_;
@@ -39,11 +43,17 @@ class Follower {
   /// Whether the next write is to secure.
   bool securing_ = false;
   bool starved_ = false;
+  std::optional<Pulse> held_from_;
   Pending writing_;
   Instant writing_since_;
   std::string failure_;
   /// After a failure, it starts again at the next `secure`.
   bool resting_ = false;
 };
+
+/// Gives the room to the oldest events of one instrument's streams, while any of them lacks it. A
+/// run is filed, and can go, only once all have archived it, so room that a stream took for later
+/// runs might never come back. Call it whenever the room has been measured.
+void share_room(std::span<Follower* const> followers, uint64_t room_bytes);
 
 }  // namespace halvard::archive

@@ -13,9 +13,9 @@ class FramesFeed final : public LogFeed {
   /// Saves checkpoints until the result is dropped.
   using Checkpointing = std::function<std::shared_ptr<void>()>;
 
-  FramesFeed(Env& env, log::ArchivePort& port, std::string stream, blobs::Client& blobs,
-             std::string checkpoint, Checkpointing checkpointing)
-      : LogFeed(port, std::move(stream)),
+  FramesFeed(Env& env, log::ArchivePort& port, std::string stream, const LogBeside& beside,
+             blobs::Client& blobs, std::string checkpoint, Checkpointing checkpointing)
+      : LogFeed(port, std::move(stream), beside),
         env_(env),
         blobs_(blobs),
         checkpoint_(std::move(checkpoint)),

@@ -11,8 +11,20 @@ namespace halvard::archive {
 /// How much more of a stream an archiver can take.
 enum class Room : uint8_t { kPlenty, kLittle, kNone };
 
+/// How full an archive is.
+struct Fill {
+  uint64_t used_bytes = 0;
+  uint64_t size_bytes = 0;
+  MSGPACK_DEFINE(used_bytes, size_bytes)
+
+  Fill with(uint64_t bytes) const { return {used_bytes + bytes, size_bytes}; }
+  double part() const {
+    return size_bytes == 0 ? 1 : static_cast<double>(used_bytes) / static_cast<double>(size_bytes);
+  }
+};
+
 /// Sent each second and after each change, to `Partners::audience`. An archiver that has no part in
-/// the stream only answers, with its room and soundness.
+/// the stream only answers, with its room, fill and soundness.
 struct Holding {
   static constexpr MessageType kType = 0x0212;
   Address from;
@@ -44,8 +56,23 @@ struct Holding {
   bool hides = false;
   /// Its roster lacks this stripe, and so `released` is only a guess.
   bool unplanned = false;
+  /// The length of the stream's `Terms` and whether it is an heir, as it sees those. With `rank`
+  /// they give its `Precedence`. Nothing while nobody may count on that.
+  std::optional<uint64_t> term_entries;
+  bool heir = false;
+  Fill fill;
+  /// It sees to further copies of the closed entries that it holds, so no taker need.
+  bool mends = false;
+  /// The receiver is to copy these.
+  log::Ranges hands;
+  /// It has been handed entries of some stream, and is copying them.
+  bool inherits = false;
+  /// The others that it knows to hold entries. Nothing unless all such have had the time to tell
+  /// it.
+  std::optional<std::vector<Address>> holders;
   MSGPACK_DEFINE(from, stream, held, rank, working, deletions, released, written_off, checking,
-                 knows_log, unsound, room, takers, calls, hides, unplanned)
+                 knows_log, unsound, room, takers, calls, hides, unplanned, term_entries, heir,
+                 fill, mends, hands, inherits, holders)
 };
 
 /// Answers a `Holding` with another digest.

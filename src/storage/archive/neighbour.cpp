@@ -2,7 +2,6 @@
 
 #include <system_error>
 
-#include "base/planted.hpp"
 #include "storage/log/placement.hpp"
 #include "storage/store/journal_file.hpp"
 
@@ -73,17 +72,11 @@ void Neighbour::read_together(store::FileSystem& files, const store::Path& direc
     return;
   }
   for (auto& [name, where, found] : reads) {
-    if (where.end() - first.position > bytes.size()) return;
-    const std::optional<Bytes> payload = store::unchecked_payload(
-        bytes.slice(where.position - first.position, where.length), where.salt, where.position);
-    const auto stored = payload ? decode<store::StoredEntry>(*payload) : std::nullopt;
-    if (!stored || stored->entry.body.empty()) continue;
-    const Bytes& blocks = stored->entry.body;
-    if (checksum(blocks.span()) != name.hash && !planted(Bug::kTakenOverUnread)) continue;
-    const auto position = static_cast<uint32_t>(first.position + (blocks.data() - bytes.data()));
-    found = {blocks,
-             events::index_blocks(blocks.span()).value_or(events::BlockIndex()),
-             {path, position, name.hash}};
+    auto body = find_body(path, bytes, first.position, where, name.hash);
+    if (!body) continue;
+    auto& [blocks, origin] = *body;
+    found = {blocks, events::index_blocks(blocks.span()).value_or(events::BlockIndex()),
+             std::move(origin)};
   }
 }
 

@@ -32,6 +32,7 @@ void Partners::follow(Succession succession, Instant now) {
   for (const auto& [former, when] : std::exchange(worked_, {})) {
     if (const auto rank = succession_.rank_of(before.address(former))) worked_[*rank] = when;
   }
+  safest_elsewhere_.reset();
   chosen_.clear();
   asked_.clear();
   for (size_t rank = 0; rank < succession_.planned(); ++rank) {
@@ -44,17 +45,24 @@ void Partners::hear(Holding holding, Instant now) {
   const std::optional<size_t> rank =
       is_new ? succession_.rank_of(holding.from) : heard->second.rank;
   if (holding.working && rank) worked_[*rank] = now;
+  const Holding& before = heard->second.holding;
+  if (holding.held != before.held || holding.unsound != before.unsound) safest_elsewhere_.reset();
+  const bool hands_other = holding.hands != before.hands;
   heard->second = {std::move(holding), now, rank};
+  if (hands_other) gather_handed();
 }
 
-const Holding* Partners::word_of(size_t rank) const {
-  const auto heard = heard_.find(succession_.address(rank));
+const Holding* Partners::word_of(const Address& archiver) const {
+  const auto heard = heard_.find(archiver);
   return heard == heard_.end() ? nullptr : &heard->second.holding;
 }
 
 void Partners::review(Instant now, Room room, bool knows_log) {
   const auto long_ago = [now](Instant then) { return now - then > kAwayAfter; };
-  std::erase_if(heard_, [&](const auto& one) { return long_ago(one.second.at); });
+  if (std::erase_if(heard_, [&](const auto& one) { return long_ago(one.second.at); }) > 0) {
+    safest_elsewhere_.reset();
+    gather_handed();
+  }
   std::erase_if(worked_, [&](const auto& one) { return long_ago(one.second); });
   waited_ = long_ago(started_);
 
@@ -108,7 +116,8 @@ void Partners::search(const Succession::Able& able) {
 }
 
 bool Partners::has_part() const {
-  return is_planned() || on_duty_ || !waited_ || std::ranges::count(chosen_, own_) > 0;
+  return is_planned() || on_duty_ || !waited_ || std::ranges::count(chosen_, own_) > 0 ||
+         !handed().empty();
 }
 
 std::vector<Address> Partners::takers() const {
@@ -123,11 +132,34 @@ std::vector<Address> Partners::counted_on() const {
   return is_planned() || waited_ ? takers() : std::vector<Address>();
 }
 
+// So an heir that restarts does not wait afresh for a host that has been lost for a while.
+bool Partners::is_excused(const Address& archiver) const {
+  bool has_witness = false;
+  for (const auto& [other, heard] : heard_) {
+    if (!heard.holding.holders) continue;
+    if (std::ranges::count(*heard.holding.holders, archiver) > 0) return false;
+    has_witness = true;
+  }
+  return has_witness;
+}
+
 bool Partners::heard_all() const {
-  for (size_t rank = 0; rank < succession_.planned() && !waited_; ++rank) {
-    if (rank != own_ && word_of(rank) == nullptr) return false;
+  const size_t expected = has_closed_term_ ? std::min(succession_.size(), log::kLikelyArchivers)
+                                           : succession_.planned();
+  for (size_t rank = 0; rank < expected && !waited_; ++rank) {
+    if (rank != own_ && word_of(rank) == nullptr && !is_excused(succession_.address(rank)))
+      return false;
   }
   return true;
+}
+
+std::optional<std::vector<Address>> Partners::holders() const {
+  if (!waited_ || !has_closed_term_ || own_ >= log::kLikelyArchivers) return std::nullopt;
+  std::vector<Address> found;
+  for (const auto& [archiver, heard] : heard_) {
+    if (!heard.holding.held.empty() || heard.holding.hides) found.push_back(archiver);
+  }
+  return found;
 }
 
 bool Partners::settled() const {
@@ -145,9 +177,10 @@ std::vector<Address> Partners::all_but(const std::function<bool(const Holding&)>
   return found;
 }
 
-std::vector<std::pair<Address, bool>> Partners::audience(bool everyone) const {
+std::vector<std::pair<Address, bool>> Partners::audience(size_t first) const {
   std::set<size_t> ranks = asked_;
-  for (size_t rank = 0; rank < (everyone ? succession_.size() : succession_.planned()); ++rank) {
+  for (size_t rank = 0; rank < std::clamp(first, succession_.planned(), succession_.size());
+       ++rank) {
     ranks.insert(rank);
   }
   for (const auto& [archiver, heard] : heard_) {
@@ -180,28 +213,90 @@ log::Ranges Partners::held_by_any() const {
   return any;
 }
 
-CopyCount Partners::copies(const log::Ranges& own) const {
-  CopyCount count(succession_.rule());
-  if (!succession_.is_retired(own_)) count.add(succession_.site(own_), own);
+bool Partners::counts(const Heard& heard) const {
+  return heard.rank && !heard.holding.unsound && !succession_.is_retired(*heard.rank);
+}
+
+void Partners::add_fills(std::map<Address, Fill>& fills) const {
   for (const auto& [archiver, heard] : heard_) {
-    if (!heard.rank || heard.holding.unsound || succession_.is_retired(*heard.rank)) continue;
-    count.add(succession_.site(*heard.rank), heard.holding.held);
+    if (counts(heard)) fills[archiver] = heard.holding.fill;
+  }
+}
+
+CopyCount Partners::copies(const log::Ranges& own, Offset from) const {
+  const log::Ranges wanted{{from, Offset::max()}};
+  CopyCount count(succession_.rule());
+  if (!succession_.is_retired(own_)) count.add(succession_.site(own_), log::in_both(wanted, own));
+  for (const auto& [archiver, heard] : heard_) {
+    if (counts(heard))
+      count.add(succession_.site(*heard.rank), log::in_both(wanted, heard.holding.held));
   }
   return count;
 }
 
-// The first two holders of an entry never give it up. While hosts disagree on the facility file,
-// each of two might take the other to come first, so the rank that each gives itself counts too.
-log::Ranges Partners::surplus() const {
-  if (succession_.is_resting(own_)) return {};
-  CopyCount count(succession_.rule());
+const log::Ranges& Partners::safest_elsewhere() const {
+  if (!safest_elsewhere_) safest_elsewhere_ = copies({}).safest();
+  return *safest_elsewhere_;
+}
+
+log::Ranges Partners::exposed(const log::Ranges& own) const {
+  log::Ranges left = own;
   for (const auto& [archiver, heard] : heard_) {
-    const Holding& word = heard.holding;
-    if (!heard.rank || !word.rank || word.unsound || succession_.is_retired(*heard.rank)) continue;
-    if (std::max(*heard.rank, *word.rank) < own_)
-      count.add(succession_.site(*heard.rank), word.held);
+    if (counts(heard) && succession_.are_safest(own_, *heard.rank))
+      left = log::without(left, heard.holding.held);
   }
-  return count.safest();
+  return left.empty() ? left : log::without(left, safest_elsewhere());
+}
+
+std::map<size_t, log::Ranges> Partners::pairs_in(const log::Ranges& own) const {
+  std::map<size_t, log::Ranges> pairs;
+  log::Ranges seen;
+  log::Ranges twice;
+  for (const auto& [archiver, heard] : heard_) {
+    if (!counts(heard)) continue;
+    const log::Ranges& part = pairs[*heard.rank] = log::in_both(own, heard.holding.held);
+    twice = log::in_either(twice, log::in_both(seen, part));
+    seen = log::in_either(seen, part);
+  }
+  for (auto& [rank, part] : pairs) part = log::without(part, twice);
+  std::erase_if(pairs, [](const auto& one) { return one.second.empty(); });
+  return pairs;
+}
+
+// The first two holders of an entry never give it up. While hosts disagree on the facility file,
+// each of two might take the other to come first, so the place that each gives itself counts too.
+log::Ranges Partners::surplus(const log::Ranges& own) const {
+  log::Ranges found;
+  if (succession_.is_resting(own_) || own.empty()) return found;
+  terms().split(log::in_both(own, safest_elsewhere()), [&](const log::Ranges& part) {
+    const uint64_t term = terms().number_of(part.front().begin);
+    CopyCount count(succession_.rule());
+    for (const auto& [archiver, heard] : heard_) {
+      const Holding& word = heard.holding;
+      if (!counts(heard) || !word.rank || word.term_entries != terms().entries()) continue;
+      if (std::max(succession_.precedence(*heard.rank, term), succession_.precedence(word, term)) <
+              succession_.precedence(own_, term) ||
+          planted(Bug::kDroppedOutOfTurn)) {
+        count.add(succession_.site(*heard.rank), log::in_both(part, word.held));
+      }
+    }
+    found = log::in_either(found, count.safest());
+  });
+  return found;
+}
+
+void Partners::gather_handed() {
+  handed_.clear();
+  for (const auto& [archiver, heard] : heard_)
+    handed_ = log::in_either(handed_, heard.holding.hands);
+}
+
+log::Ranges Partners::mended() const {
+  log::Ranges all;
+  for (const auto& [archiver, heard] : heard_) {
+    if (heard.holding.mends) all = log::in_either(all, heard.holding.held);
+  }
+  return all;
 }
 
 }  // namespace halvard::archive

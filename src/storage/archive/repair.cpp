@@ -7,9 +7,12 @@
 namespace halvard::archive {
 namespace {
 
-/// The scrubber reads this much, and rests this long: 10 MiB a second, or 0.9 TB a day.
+/// The scrubber reads this much at a time, and rests this long at most: 0.9 TB a day or more.
 constexpr size_t kScrubBytes = size_t{1} << 20;
 constexpr Duration kScrubRest = 100ms;
+/// A larger archive is read faster, so that a pass takes this long.
+constexpr Duration kScrubPass = std::chrono::days(7);
+constexpr uint64_t kStepsPerMeasure = 64;
 constexpr Duration kPassRest = 5s;
 /// What a read costs the disk, however little it brings.
 constexpr size_t kLeastReadBytes = size_t{64} << 10;
@@ -22,7 +25,9 @@ constexpr Duration kFaultKeptFor = 30s;
 void Repair::advance() {
   if (work_.waiting() || std::exchange(requested_, true)) return;
   step_.reset();
-  step_ = credit_.request([this] {
+  const bool urgent = std::ranges::any_of(
+      keepers_, [](const auto& keeper) { return keeper.second.inherits_last_copies(); });
+  step_ = (urgent ? urgent_credit_ : credit_).request([this] {
     requested_ = false;
     if (!start_any()) step_.reset();
   });
@@ -69,12 +74,25 @@ bool Repair::start(StreamKeeper& keeper) {
   return true;
 }
 
+Duration scrub_rest(uint64_t archive_bytes, uint64_t read_bytes, Duration took) {
+  const double part = static_cast<double>(read_bytes) / static_cast<double>(archive_bytes + 1);
+  const auto turn = std::chrono::duration_cast<Duration>(kScrubPass * std::min(part, 1.0));
+  return std::min(std::max(turn - took, took), kScrubRest);
+}
+
 struct Scrubber::Cursor {
   std::shared_ptr<Directory> directory;
   decltype(Directory::streams)::iterator stream;
   Offset offset;
+  /// What the last step has got past.
+  uint64_t read_bytes = 0;
+  /// As it was a few steps ago.
+  uint64_t archive_bytes = 0;
+  uint64_t steps = 0;
 
   void read_some() {
+    if (steps++ % kStepsPerMeasure == 0) archive_bytes = directory->bytes();
+    read_bytes = 0;
     for (size_t bytes = 0; bytes < kScrubBytes && stream != directory->streams.end();) {
       StreamFiles& files = *stream->second;
       const std::optional<Extent> extent = files.extent_from(offset);
@@ -86,8 +104,10 @@ struct Scrubber::Cursor {
       const std::vector<log::Entry> entries =
           files.read(offset = std::max(offset, extent->offsets.begin), kScrubBytes);
       offset = entries.empty() ? offset + 1 : entries.back().end();
-      bytes += kLeastReadBytes;
-      for (const log::Entry& entry : entries) bytes += log::weight(entry);
+      size_t found = 0;
+      for (const log::Entry& entry : entries) found += log::weight(entry);
+      bytes += kLeastReadBytes + found;
+      read_bytes += found;
     }
   }
 };
@@ -115,12 +135,13 @@ void Scrubber::step() {
   step_ = attempt(
       env_, [cursor = cursor_] { cursor->read_some(); },
       [this](const std::string& /*failure*/) {
-        reading_since_.reset();
+        const Duration took = env_.now() - std::exchange(reading_since_, {}).value();
+        const Duration rest = scrub_rest(cursor_->archive_bytes, cursor_->read_bytes, took);
         auto& streams = cursor_->directory->streams;
         const bool passed = cursor_->stream == streams.end();
         if (passed) cursor_->stream = streams.begin();
-        passes_ += passed ? 1 : 0;
-        step_ = env_.after(passed ? kPassRest : kScrubRest, [this] { step(); });
+        laps_ += passed ? 1 : 0;
+        step_ = env_.after(passed ? kPassRest : rest, [this] { step(); });
       });
 }
 

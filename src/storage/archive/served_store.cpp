@@ -7,13 +7,14 @@
 #include "formats/log_slicing.hpp"
 #include "storage/log/archive_port.hpp"
 #include "storage/log/ranges.hpp"
+#include "storage/store/read_queue.hpp"
 
 namespace halvard::archive {
 namespace {
 
 using store::SegmentId;
 
-/// What has been read stays in memory within these limits, and for that long after the last read.
+/// What has been read stays in memory within these limits, and for about that long.
 constexpr size_t kMaxKeptBytes = size_t{512} << 20;
 constexpr size_t kMaxKeptReads = 256;
 constexpr Duration kKeptFor = 10s;
@@ -84,6 +85,7 @@ class ServedDirectory final : public ServedStore {
     std::string stream;
     std::vector<log::Entry> entries;
     size_t bytes = 0;
+    Instant read_at;
   };
 
   Pending enqueue(Request request) {
@@ -93,7 +95,7 @@ class ServedDirectory final : public ServedStore {
     if (searched_.contains(request.segment.stream)) {
       request.max_bytes = std::min(request.max_bytes, kSearchReadBytes);
     }
-    queue_.push_back(std::move(request));
+    arrived_.push_back(std::move(request));
     if (!serving_.waiting()) serving_ = env_.after({}, [this] { serve(); });
     return std::move(handle);
   }
@@ -101,17 +103,19 @@ class ServedDirectory final : public ServedStore {
   /// Answers what it can from memory. It goes to the disk for one read at a time, so that however
   /// many readers there are, archiving waits for only one.
   void serve() {
-    for (Request& request : std::exchange(queue_, {})) {
+    for (Request& request : std::exchange(arrived_, {})) {
       if (request.wanted.expired()) continue;
       if (std::vector<log::Entry> entries = recall(request); !entries.empty()) {
         request.done(std::move(entries));
-      } else if (!reading_.waiting()) {
-        load(std::move(request));
-      } else if (stalled() && !request.patient) {
-        request.done({});
       } else {
-        queue_.push_back(std::move(request));
+        queue_.push(std::move(request));
       }
+    }
+    if (!reading_.waiting()) {
+      if (std::optional<Request> next = queue_.take_first()) load(std::move(*next));
+    } else if (stalled()) {
+      for (const Request& request : queue_.take_if([](const Request& one) { return !one.patient; }))
+        request.done({});
     }
   }
 
@@ -149,7 +153,10 @@ class ServedDirectory final : public ServedStore {
         [this, request, entries, waits] {
           last_read_stalled_ = !std::exchange(stalling_, {}).waiting();
           if (!entries->empty() && std::ranges::none_of(*entries, &log::Entry::deleted)) {
-            keep({request.segment.stream, *entries});
+            keep({.stream = request.segment.stream, .entries = *entries, .read_at = env_.now()});
+            const OffsetRange read{entries->front().offset, entries->back().end()};
+            std::ranges::move(queue_.take_within(request.segment, read),
+                              std::back_inserter(arrived_));
           }
           if (waits || !last_read_stalled_) request.done(std::move(*entries));
           serve();
@@ -159,13 +166,18 @@ class ServedDirectory final : public ServedStore {
   void keep(Kept read) {
     for (const log::Entry& entry : read.entries) read.bytes += log::weight(entry);
     kept_bytes_ += kept_.emplace_front(std::move(read)).bytes;
-    for (; kept_bytes_ > kMaxKeptBytes || kept_.size() > kMaxKeptReads; kept_.pop_back()) {
-      kept_bytes_ -= kept_.back().bytes;
-    }
-    forgetting_ = env_.after(kKeptFor, [this] {
-      kept_.clear();
-      kept_bytes_ = 0;
-    });
+    forget_old();
+  }
+
+  void forget_old() {
+    const auto is_due = [this] {
+      return kept_bytes_ > kMaxKeptBytes || kept_.size() > kMaxKeptReads ||
+             env_.now() >= kept_.back().read_at + kKeptFor;
+    };
+    for (; !kept_.empty() && is_due(); kept_.pop_back()) kept_bytes_ -= kept_.back().bytes;
+    if (kept_.empty()) return;
+    forgetting_ =
+        env_.after(kept_.back().read_at + kKeptFor - env_.now(), [this] { forget_old(); });
   }
 
   static void refuse() { fail_invariant("readers do not change the archive", __FILE__, __LINE__); }
@@ -180,8 +192,10 @@ class ServedDirectory final : public ServedStore {
   ShownEnd shown_end_;
   std::set<std::string> searched_;
   store::Notes notes_;
-  /// At most one for each read that the log's sessions have under way.
-  std::deque<Request> queue_;
+  /// Those that have yet to be looked for in memory, and those that were not found there. There is
+  /// at most one for each read that the log's sessions have under way.
+  std::vector<Request> arrived_;
+  store::ReadQueue<Request> queue_;
   Pending serving_;
   Pending reading_;
   Pending stalling_;

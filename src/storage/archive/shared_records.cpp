@@ -5,18 +5,30 @@
 #include "storage/log/record_reader.hpp"
 
 namespace halvard::archive {
+namespace {
+
+/// A source whose batches are now pieces and now inline must not change readers each time.
+constexpr uint64_t kPromptRecords = 600;
+
+}  // namespace
 
 /// Those that wait for the same record.
 struct SharedRecords::Party {
   Offset next;
   std::vector<Member*> members;
   std::unique_ptr<log::Reader> reader;
+  bool paced = true;
+  /// The records before this closely follow one that listed a member's piece.
+  Offset prompt_before;
 };
 
 class SharedRecords::Member final : public log::Reader {
  public:
-  Member(SharedRecords& all, std::string name, Events own)
-      : stream(std::move(name)), events(std::make_shared<Events>(std::move(own))), all_(all) {}
+  Member(SharedRecords& all, std::string name, uint32_t number, Events own)
+      : stream(std::move(name)),
+        stripe(number),
+        events(std::make_shared<Events>(std::move(own))),
+        all_(all) {}
   ~Member() override { all_.leave(*this); }
   Member(const Member&) = delete;
   Member& operator=(const Member&) = delete;
@@ -33,6 +45,7 @@ class SharedRecords::Member final : public log::Reader {
   void set_lazy(bool /*lazy*/) override {}
 
   std::string stream;
+  uint32_t stripe;
   std::shared_ptr<const Events> events;
   /// Null while it is paused.
   std::shared_ptr<Party> party;
@@ -42,9 +55,9 @@ class SharedRecords::Member final : public log::Reader {
   Offset paused_at_;
 };
 
-std::unique_ptr<log::Reader> SharedRecords::read(const std::string& stream, Offset from,
-                                                 Events events) {
-  auto member = std::make_unique<Member>(*this, stream, std::move(events));
+std::unique_ptr<log::Reader> SharedRecords::read(const std::string& stream, uint32_t stripe,
+                                                 Offset from, Events events) {
+  auto member = std::make_unique<Member>(*this, stream, stripe, std::move(events));
   join(*member, from);
   return member;
 }
@@ -57,20 +70,28 @@ std::shared_ptr<SharedRecords::Party> SharedRecords::find(const std::string& str
   return nullptr;
 }
 
+void SharedRecords::follow(const std::string& stream, const std::shared_ptr<Party>& party) {
+  const std::weak_ptr weak = party;
+  const auto on_gap = [weak](const log::Gap& gap) {
+    tell(*weak.lock(), [gap](const Events& events) { events.on_gap(gap); });
+  };
+  party->reader =
+      read_records(log_,
+                   {.stream = stream,
+                    .from = party->next,
+                    .background = true,
+                    .on_gap = on_gap,
+                    .paced = party->paced},
+                   [this, weak](Offset offset, const Record& record, const auto& /*parts*/) {
+                     deliver(weak.lock(), offset, record);
+                   });
+}
+
 void SharedRecords::join(Member& member, Offset next) {
   member.party = find(member.stream, next, nullptr);
   if (!member.party) {
     member.party = parties_[member.stream].emplace_back(std::make_shared<Party>(Party{next}));
-    const std::weak_ptr party = member.party;
-    const auto on_gap = [party](const log::Gap& gap) {
-      tell(*party.lock(), [gap](const Events& events) { events.on_gap(gap); });
-    };
-    member.party->reader = read_records(
-        log_,
-        {.stream = member.stream, .from = next, .lazy = true, .background = true, .on_gap = on_gap},
-        [this, party](Offset offset, const Record& record, const auto& /*parts*/) {
-          deliver(party.lock(), offset, record);
-        });
+    follow(member.stream, member.party);
   }
   member.party->members.push_back(&member);
 }
@@ -91,17 +112,30 @@ void SharedRecords::tell(const Party& party, const std::function<void(const Even
   }
 }
 
+// Each listed piece is read from a disk that frames wait for. Paced records would bring those reads
+// in bursts. See journal/bugs/paced-archivers-delay-frames.md.
+void SharedRecords::choose_pace(const std::shared_ptr<Party>& party, const Record& record) {
+  const auto has_piece = [&](const Member* member) {
+    return member->stripe < record.listing.pieces.size();
+  };
+  if (std::ranges::any_of(party->members, has_piece))
+    party->prompt_before = party->next + kPromptRecords;
+  const bool paced = party->next >= party->prompt_before;
+  if (std::exchange(party->paced, paced) != paced) follow(party->members.front()->stream, party);
+}
+
 void SharedRecords::deliver(const std::shared_ptr<Party>& party, Offset offset,
                             const Record& record) {
   party->next = offset + 1;
   tell(*party, [&](const Events& events) { events.on_record(offset, record); });
   if (party->members.empty()) return;
   const auto other = find(party->members.front()->stream, party->next, party.get());
-  if (!other) return;
-  for (Member* member : std::vector(party->members)) {
+  if (!other) return choose_pace(party, record);
+  const auto [goes, stays] = party->paced ? std::pair(party, other) : std::pair(other, party);
+  for (Member* member : std::vector(goes->members)) {
     leave(*member);
-    member->party = other;
-    other->members.push_back(member);
+    member->party = stays;
+    stays->members.push_back(member);
   }
 }
 

@@ -20,13 +20,17 @@ class SharedRecords {
   /// `log` outlives it, and it outlives its readers.
   explicit SharedRecords(log::Client& log) : log_(log) {}
 
-  /// Reads lazily and in the background. A callback may destroy any reader.
-  std::unique_ptr<log::Reader> read(const std::string& stream, Offset from, Events events);
+  /// Reads in the background: each record at once while they list pieces of `stripe`, and otherwise
+  /// paced. A callback may destroy any reader.
+  std::unique_ptr<log::Reader> read(const std::string& stream, uint32_t stripe, Offset from,
+                                    Events events);
 
  private:
   class Member;
   struct Party;
 
+  void follow(const std::string& stream, const std::shared_ptr<Party>& party);
+  void choose_pace(const std::shared_ptr<Party>& party, const Record& record);
   void join(Member& member, Offset next);
   void leave(Member& member);
   std::shared_ptr<Party> find(const std::string& stream, Offset next, const Party* other_than);

@@ -71,17 +71,16 @@ Pending Stream::write(std::vector<log::Entry> entries, bool secure,
   context.room_bytes -= std::min(context.room_bytes, bytes);
   context.reserve_bytes -= std::min(context.reserve_bytes, bytes);
   context.written_bytes += bytes;
-  Origins origins;
-  if (!entries.empty())
-    origins = feed->take_origins({entries.front().offset, entries.back().end()});
+  Leads leads;
+  if (!entries.empty()) leads = feed->take_leads({entries.front().offset, entries.back().end()});
   return attempt(
       context.env,
       [directory = context.directory, &files = files, entries = std::move(entries),
-       origins = std::move(origins), secure, hurried = bytes >= kMaxWaitingBytes * 3 / 4,
+       leads = std::move(leads), secure, hurried = bytes >= kMaxWaitingBytes * 3 / 4,
        instrument = instrument.name, frames = name == instrument.frame_stream()] {
         if (frames) mark_finished_runs(*directory, instrument, entries);
         files.set_hurried(hurried);
-        files.write(entries, origins);
+        files.write(entries, origins_of(entries, leads, *directory->files));
         if (secure) files.secure();
       },
       std::move(done));

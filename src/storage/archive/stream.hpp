@@ -18,16 +18,21 @@ struct Context {
   log::Client& log;
   blobs::Client& blobs;
   std::shared_ptr<Directory> directory;
+  /// The size at which a chunk is finished.
+  uint64_t chunk_bytes = 0;
   int64_t started_ns = env.wall_ns();
   /// How much more the archive may take of events, and of anything. Frames and timing go on past
   /// its limit, so that a run can be stopped, finished and deleted there.
   uint64_t room_bytes = 0;
   uint64_t reserve_bytes = 0;
+  Fill fill;
   bool nearly_full = false;
   /// It has the room to take back entries that are safe with others.
   bool roomy = true;
   /// As in `Holding`. The streams share one disk, and an idle one would not notice.
   bool unsound = false;
+  /// As in `Holding`.
+  bool inherits = false;
   uint64_t written_bytes = 0;
   Idleness idleness;
   /// The log has no space for what was archived by this time. It is one moment for all streams,
@@ -52,6 +57,11 @@ struct Stream {
   std::unique_ptr<Feed> feed;
   Partners partners;
 
+  /// The terms that have left the log.
+  log::Ranges closed() const {
+    const Offset end = partners.terms().around(feed->kept().value_or(OffsetRange()).begin).begin;
+    return log::gaps({}, {Offset{}, end});
+  }
   /// Asks the feed if it keeps the first entry, and failing that an archiver that has it.
   void fetch(OffsetRange range, Pending& handle, log::OnFetched done);
   /// Takes deleted events out, and returns whether the archive has room for what is left. It takes

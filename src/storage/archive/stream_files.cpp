@@ -1,14 +1,18 @@
 #include "storage/archive/stream_files.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <system_error>
 
 #include "formats/summary_stream.hpp"
+#include "storage/archive/terms.hpp"
 
 namespace halvard::archive {
 namespace {
 
 constexpr size_t kKeptTables = 16;
+/// Of an archiver's older tables. Its scrubber would otherwise fill them all, in every stream.
+constexpr size_t kKeptRows = 8192;
 /// One for new entries, and the others for filling holes.
 constexpr size_t kMaxDrafts = 3;
 /// One write or read-back is about this large at most, so that a log node on the same disk never
@@ -18,6 +22,16 @@ constexpr size_t kBatchBytes = size_t{2} << 20;
 constexpr size_t kHurriedBatchBytes = size_t{12} << 20;
 /// A log node's file is not taken over for a body that lies further in, since all before is waste.
 constexpr uint32_t kMaxSkippedBytes = uint32_t{4} << 20;
+/// A chunk is compacted if it has so many batches, and they are so small on average.
+constexpr size_t kLeastLooseBatches = 32;
+constexpr uint64_t kMaxLooseBatchBytes = 8 * store::kBlockBytes;
+/// Such a chunk ends after so many, which is five minutes. Only then can it shrink or expire.
+constexpr size_t kMostLooseBatches = 300;
+
+bool is_loose(const Draft& draft) {
+  return draft.chunk.taken_end == 0 && draft.batches >= kLeastLooseBatches &&
+         draft.chunk.bytes <= draft.batches * kMaxLooseBatchBytes;
+}
 
 }  // namespace
 
@@ -118,6 +132,17 @@ uint64_t StreamFiles::bytes() const {
   return index_.bytes();
 }
 
+uint64_t StreamFiles::bytes_in(OffsetRange offsets) const {
+  const std::lock_guard lock(mutex_);
+  const std::map<Chunk::Key, Chunk>& chunks = index_.chunks();
+  uint64_t sum = 0;
+  for (auto chunk = chunks.lower_bound({offsets.begin, 0});
+       chunk != chunks.end() && chunk->first.first < offsets.end; ++chunk) {
+    sum += chunk->second.all_bytes();
+  }
+  return sum;
+}
+
 uint64_t StreamFiles::damaged() const {
   const std::lock_guard lock(mutex_);
   return damaged_;
@@ -164,6 +189,14 @@ void StreamFiles::remember(const Chunk& chunk, SharedTable table) {
   std::erase_if(tables_, [&](const auto& kept) { return kept.first == chunk.key(); });
   tables_.emplace_front(chunk.key(), std::move(table));
   if (tables_.size() > kKeptTables) tables_.pop_back();
+  if (!writable_) return;
+  // The newest chunk may be open, and then its table is on no disk.
+  const Chunk::Key newest = std::ranges::max(tables_ | std::views::keys);
+  size_t rows = 0;
+  std::erase_if(tables_, [&](const auto& kept) {
+    return kept.first != newest && (rows += kept.second->size()) > kKeptRows &&
+           kept.first != chunk.key();
+  });
 }
 
 StreamFiles::SharedTable StreamFiles::table_of(const Chunk& chunk) {
@@ -258,10 +291,12 @@ std::vector<log::Entry> StreamFiles::read_all(OffsetRange offsets) {
 std::optional<Offset> StreamFiles::last_within(Pulse pulse) {
   const std::optional<Chunk> chunk = chunk_for(pulse);
   if (!chunk || chunk->reach > pulse) return std::nullopt;
+  // This needs no file, which may have been deleted or handed on since a reader listed it.
+  if (chunk->last_reach <= pulse) return chunk->offsets.end - 1;
   try {
     const SharedTable table = table_of(*chunk);
     const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Row::reach);
-    return beyond == table->begin() ? chunk->offsets.begin : std::prev(beyond)->offset;
+    return beyond == table->begin() ? chunk->offsets.begin : std::prev(beyond)->end() - 1;
   } catch (const std::system_error&) {
     return chunk->offsets.begin;
   }
@@ -272,8 +307,7 @@ std::optional<Offset> StreamFiles::seek(Pulse pulse) const {
   if (!chunk) return std::nullopt;
   const auto [begin, end] = chunk->offsets;
   if (chunk->reach > pulse) return begin;
-  if (chunk->last_reach <= pulse && end < this->end() && !log::contains(held(), end))
-    return end + 1;
+  if (chunk->last_reach <= pulse && !log::contains(held(), end)) return end + 1;
   const SharedTable table = table_in_memory(*chunk);
   if (!table) return begin + 1;
   // It stays within the chunk, so that a reader of a deleted run learns which entry is gone.
@@ -337,16 +371,22 @@ void StreamFiles::write(std::span<const log::Entry> entries, const Origins& orig
       }
       drafts_.push_front(files_.begin(entries.front(), ++last_number_, logs_file));
     }
+    const Offset term_end = Terms(limits_.term_entries).around(entries.front().offset).end;
+    const auto begins_chunk = [&](const log::Entry& one) {
+      return one.offset >= term_end || begins_file(one);
+    };
     change_draft([&](Draft& draft) {
       const Offset before = draft.chunk.offsets.end;
-      std::span some(entries.begin(), std::ranges::find_if(entries, begins_file));
+      std::span some(entries.begin(), std::ranges::find_if(entries, begins_chunk));
       files_.append(draft, some, batch_bytes(), limits_.entries, origins);
       entries = entries.subspan(static_cast<size_t>(some.data() - entries.data()));
       const std::lock_guard lock(mutex_);
       unsecured_ = log::in_either(unsecured_, {{before, draft.chunk.offsets.end}});
     });
     const Draft& draft = drafts_.front();
-    if (draft.chunk.all_bytes() >= limits_.bytes || draft.table.size() >= limits_.entries) {
+    if (draft.chunk.all_bytes() >= limits_.bytes || draft.table.size() >= limits_.entries ||
+        draft.chunk.offsets.end >= term_end ||
+        (is_loose(draft) && draft.batches >= kMostLooseBatches)) {
       finish_drafts([key = draft.chunk.key()](const Chunk& chunk) { return chunk.key() == key; });
     }
   }
@@ -384,6 +424,21 @@ void StreamFiles::cut_tails() {
   });
 }
 
+void StreamFiles::compact() {
+  for (const Chunk& chunk : std::exchange(loose_, {})) {
+    const std::optional<Extent> extent = extent_from(chunk.offsets.begin);
+    const bool is_unchanged = extent && extent->chunk.key() == chunk.key() &&
+                              extent->chunk.bytes == chunk.bytes &&
+                              extent->offsets == chunk.offsets;
+    try {
+      if (is_unchanged) rewrite(*extent, [](log::Entry& /*entry*/) {});
+    } catch (const std::system_error&) {
+      // Either version has every entry.
+      continue;
+    }
+  }
+}
+
 void StreamFiles::finish_drafts(const std::function<bool(const Chunk&)>& chosen) {
   for (auto draft = drafts_.begin(); draft != drafts_.end();) {
     const auto one = draft++;
@@ -393,6 +448,7 @@ void StreamFiles::finish_drafts(const std::function<bool(const Chunk&)>& chosen)
       secure(open);
       files_.save_table(open.chunk, open.table);
       with_tails_.push_back(open.chunk.key());
+      if (is_loose(open)) loose_.push_back(open.chunk);
     });
     drafts_.pop_front();
   }

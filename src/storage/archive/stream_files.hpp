@@ -41,6 +41,8 @@ class StreamFiles {
     size_t entries = 16384;
     /// New chunks have higher numbers than this.
     uint64_t numbers_after = 0;
+    /// Unless it is 0, chunks end at its multiples, so that a term can be given up whole.
+    uint64_t term_entries = 0;
   };
 
   /// With `kRead` it changes nothing, and an archiver may be at work in the directory.
@@ -58,6 +60,8 @@ class StreamFiles {
   /// Where `held` ends.
   Offset end() const;
   uint64_t bytes() const;
+  /// Of the chunks whose entries begin there.
+  uint64_t bytes_in(OffsetRange offsets) const;
   /// How often a read has met damage.
   uint64_t damaged() const;
   /// As in `ChunkIndex`.
@@ -65,6 +69,7 @@ class StreamFiles {
   std::optional<Chunk> chunk_for(Pulse pulse) const;
   /// Nothing if there is no such chunk.
   std::optional<uint64_t> bytes_of(Chunk::Key chunk) const;
+  Path taken_path(const Chunk& chunk) const { return files_.taken_path(chunk); }
   /// The entries in `offsets` have their reach within these, as far as the chunks' names tell.
   std::pair<Pulse, Pulse> reach_around(OffsetRange offsets) const;
 
@@ -77,7 +82,7 @@ class StreamFiles {
   std::optional<Offset> last_within(Pulse pulse);
   /// Where a reader should start for what passes `pulse`, without touching the disk. It is exact if
   /// the chunk has been read lately, and may otherwise be as early as the chunk's second entry. If
-  /// the place is in a hole, the entry before the result is not held.
+  /// the place is in a hole or past the end, the entry before the result is not held.
   std::optional<Offset> seek(Pulse pulse) const;
 
   /// Entries may come in any order, but each jump begins a chunk. They are not held until they are
@@ -88,6 +93,8 @@ class StreamFiles {
   void secure();
   /// Frees what a log node wrote to files after their chunks were finished. Call it now and then.
   void cut_tails();
+  /// Writes the chunks again that it has finished since the last call, if they are mostly padding.
+  void compact();
   /// While there is a backlog, it trades the disk's other users' latency for speed.
   void set_hurried(bool hurried) { hurried_ = hurried; }
   /// Writes and secures entries in place of those that are held there.
@@ -132,6 +139,8 @@ class StreamFiles {
   std::deque<Path> tried_;
   /// The chunks whose `TakenFile` may yet need cutting.
   std::vector<Chunk::Key> with_tails_;
+  /// Those that wait for `compact`.
+  std::vector<Chunk> loose_;
 
   mutable std::mutex mutex_;
   ChunkIndex index_;

@@ -6,9 +6,22 @@ namespace halvard::archive {
 namespace {
 
 constexpr size_t kMaxLossesNamed = 5;
+/// Once in so many seconds all heirs are told what it holds, and one that only holds speaks.
+constexpr uint64_t kSecondsPerHeirsRound = 3;
 
 bool hides_nothing(const Holding& word) {
   return !word.hides;
+}
+
+/// The first that lies wholly within one of the ranges.
+std::optional<Extent> first_extent_in(const StreamFiles& files, const log::Ranges& ranges) {
+  for (const OffsetRange& range : ranges) {
+    for (auto extent = files.extent_from(range.begin); extent && extent->offsets.end <= range.end;
+         extent = files.extent_from(extent->offsets.end)) {
+      if (extent->offsets.begin >= range.begin) return extent;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -30,6 +43,7 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
   if (!kept && !stream_.partners.is_planned() && stream_.partners.waited()) {
     stream_.feed->learn_released({});
   }
+  if (!stream_.closed().empty()) stream_.partners.note_closed_term();
   check_.advance(start_check_.find_end());
   const Offset released = released_;
   if (kept && check_.done()) {
@@ -42,8 +56,9 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
     if (secure) judge_pace();
     if (secure) waymarks_.save();
     if (!on_duty) secured_ = {};
-    if (!on_duty && !dropping_.waiting()) drop_surplus();
+    if (!dropping_.waiting()) drop_surplus();
   }
+  giver_.advance(check_.done() && !stream_.context.unsound);
   stream_.feed->set_progress(secured_, stream_.partners.takers());
   // The answer also brings what the check waits for.
   if (secure || released_ > released || !check_.done()) stream_.feed->release(released_);
@@ -75,7 +90,7 @@ Offset StreamKeeper::releasable(Offset kept_from) {
     aged_ = std::max(aged_, marks_.front().end);
   }
   const log::Ranges own = context.unsound ? log::Ranges() : stream_.files.held();
-  const Offset safe = log::run_end(stream_.partners.copies(own).enough(), kept_from);
+  const Offset safe = log::run_end(stream_.partners.copies(own, kept_from).enough(), kept_from);
   secured_ = std::min(safe, log::run_end(own, kept_from));
   return stream_.feed->full() ? safe : std::min(safe, aged_);
 }
@@ -89,11 +104,18 @@ bool StreamKeeper::finds_disk_unsound() const {
   return follower_.stalled() || is_disk_fault(follower_.failure());
 }
 
+StreamKeeper::Standing StreamKeeper::standing() const {
+  const Succession& order = stream_.partners.succession();
+  return {stream_.partners.rank(), order.is_heir(stream_.partners.rank()), order.terms().entries()};
+}
+
 Holding StreamKeeper::holding() const {
+  const auto [rank, heir, term_entries] = standing();
+  const bool stands = !dropping_.waiting() || dropping_as_ == standing();
   return {.from = stream_.context.env.address(),
           .stream = stream_.name,
           .held = log::without(stream_.files.held(), {{check_.shown_end(), Offset::max()}}),
-          .rank = std::max(stream_.partners.rank(), dropping_.waiting() ? dropping_rank_ : 0),
+          .rank = rank,
           .working = check_.done() && stream_.feed->kept() && follower_.failure().empty() &&
                      !stream_.context.unsound && !lag_.lags(),
           .released = stream_.feed->kept().value_or(OffsetRange()).begin,
@@ -103,7 +125,13 @@ Holding StreamKeeper::holding() const {
           .room = room(),
           .takers = stream_.partners.counted_on(),
           .hides = !check_.done(),
-          .unplanned = !stream_.feed->is_planned()};
+          .unplanned = !stream_.feed->is_planned(),
+          .term_entries = stands ? std::optional(term_entries) : std::nullopt,
+          .heir = heir,
+          .fill = stream_.context.fill,
+          .mends = giver_.mends(),
+          .inherits = stream_.context.inherits,
+          .holders = stream_.partners.holders()};
 }
 
 bool StreamKeeper::asks_everyone() const {
@@ -113,37 +141,50 @@ bool StreamKeeper::asks_everyone() const {
   return !log::without(holes(), obtainable()).empty();
 }
 
+bool StreamKeeper::only_holds() const {
+  return giver_.mends() && !is_moving() && start_check_.done() && !stream_.partners.has_part();
+}
+
 void StreamKeeper::announce(bool always, std::optional<uint64_t> deletions) {
   Holding news = holding();
-  const std::tuple state(news.held, news.checking, news.room);
-  if (std::exchange(announced_, state) == state && !always) return;
+  const HandOver order = giver_.under_way().value_or(HandOver());
+  const std::tuple state(news.held, news.checking, news.room, order.entries);
+  const bool to_heirs =
+      always && !stream_.closed().empty() &&
+      (announcements_++ % kSecondsPerHeirsRound == 0 || !stream_.partners.waited());
+  const bool is_due = to_heirs || (always && !only_holds());
+  if (std::exchange(announced_, state) == state && !is_due) return;
+  const size_t first = always && asks_everyone() ? SIZE_MAX : to_heirs ? log::kLikelyArchivers : 0;
   news.deletions = deletions;
-  for (const auto& [archiver, called] : stream_.partners.audience(always && asks_everyone())) {
+  for (const auto& [archiver, called] : stream_.partners.audience(first)) {
     news.calls = called;
-    stream_.context.port.send(archiver, Packet::of(news));
+    if (archiver != order.heir) stream_.context.port.send(archiver, Packet::of(news));
   }
+  if (order.entries.empty()) return;
+  news.calls = true;
+  news.hands = order.entries;
+  stream_.context.port.send(order.heir, Packet::of(news));
 }
 
 void StreamKeeper::drop_surplus() {
-  const log::Ranges safe = stream_.partners.surplus();
-  if (log::in_both(stream_.files.held(), safe).empty()) return;
-  dropping_rank_ = stream_.partners.rank();
+  const log::Ranges held = stream_.files.held();
+  const log::Ranges safe = stream_.partners.surplus(
+      stream_.partners.on_duty() ? log::in_both(held, stream_.closed()) : held);
+  // Securing ends no chunk, so one that reaches past what is safe stays either way.
+  has_surplus_ = first_extent_in(stream_.files, safe).has_value();
+  if (!has_surplus_) return;
+  dropping_as_ = standing();
   dropping_ = attempt(
       stream_.context.env,
       [directory = stream_.context.directory, &files = stream_.files, safe,
        instrument = stream_.instrument.name,
        frames = stream_.name == stream_.instrument.frame_stream()] {
         files.secure();
-        for (const OffsetRange& range : safe) {
-          for (auto extent = files.extent_from(range.begin);
-               extent && extent->offsets.end <= range.end;
-               extent = files.extent_from(extent->offsets.end)) {
-            if (extent->offsets.begin < range.begin) continue;
-            // Without its entry, nothing could show that a mark is of an undone history.
-            if (frames) remove_finish_marks(*directory, instrument, extent->offsets);
-            return files.remove(*extent);
-          }
-        }
+        const std::optional<Extent> extent = first_extent_in(files, safe);
+        if (!extent) return;
+        // Without its entry, nothing could show that a mark is of an undone history.
+        if (frames) remove_finish_marks(*directory, instrument, extent->offsets);
+        files.remove(*extent);
       },
       [](const std::string& failure) {
         if (!failure.empty()) spdlog::error("{}", failure);
@@ -155,8 +196,19 @@ log::Ranges StreamKeeper::missing(const log::Ranges& present) const {
   const Partners& partners = stream_.partners;
   if (!kept || !check_.done() || !partners.on_duty()) return {};
   log::Ranges holes = log::gaps(present, {Offset{}, std::max(kept->begin, stream_.files.end())});
-  if (holes.empty() || (partners.is_keeper() && stream_.context.roomy)) return holes;
-  return log::without(holes, partners.copies({}).safest());
+  if (holes.empty()) return holes;
+  const log::Ranges& safe = partners.safest_elsewhere();
+  const bool wants_all = partners.is_keeper() && stream_.context.roomy;
+  return log::without(holes, wants_all ? log::in_both(stream_.closed(), safe) : safe);
+}
+
+log::Ranges StreamKeeper::inheritance(const log::Ranges& present) const {
+  return check_.done() ? log::without(stream_.partners.handed(), present) : log::Ranges();
+}
+
+bool StreamKeeper::inherits_last_copies() const {
+  return inherits() &&
+         !log::without(stream_.partners.handed(), stream_.partners.safest_elsewhere()).empty();
 }
 
 log::Ranges StreamKeeper::holes() const {
@@ -189,8 +241,12 @@ bool StreamKeeper::has_room_to_copy() const {
 
 log::Ranges StreamKeeper::repairable() const {
   if (deleting() || !has_room_to_copy()) return {};
-  const log::Ranges holes = log::without(missing(stream_.files.written()), {follower_.unwritten()});
-  return log::in_both(holes, obtainable());
+  const log::Ranges written = stream_.files.written();
+  log::Ranges holes = missing(written);
+  if (!holes.empty())
+    holes = log::without(holes, log::in_both(stream_.closed(), stream_.partners.mended()));
+  holes = log::without(log::in_either(holes, inheritance(written)), {follower_.unwritten()});
+  return holes.empty() ? holes : log::in_both(holes, obtainable());
 }
 
 bool StreamKeeper::filling() const {
@@ -203,7 +259,8 @@ void StreamKeeper::add_to(Report& report) const {
   std::vector<std::string>& problems = report.problems;
   const std::optional<OffsetRange> kept = stream_.feed->kept();
   if (!kept) {
-    problems.push_back(fmt::format("It has not heard from the log nodes of {}.", name));
+    if (!is_guest())
+      problems.push_back(fmt::format("It has not heard from the log nodes of {}.", name));
   } else if (check_.needs_partners()) {
     problems.push_back(fmt::format(
         "It has entries of {} from another history than the log's. It needs an answer from "
@@ -226,8 +283,8 @@ void StreamKeeper::add_to(Report& report) const {
         fmt::format("The archive's disk has stalled. The log keeps {} meanwhile.", name));
   }
   const Partners& partners = stream_.partners;
-  const bool leaves =
-      !partners.on_duty() && log::without(stream_.files.held(), partners.surplus()).empty();
+  const log::Ranges held = stream_.files.held();
+  const bool leaves = !partners.on_duty() && log::without(held, partners.surplus(held)).empty();
   report.metrics["archive_streams_needed"] += leaves ? 0 : 1;
   report.metrics["archive_streams_filling"] += filling() || !confirmed() ? 1 : 0;
   report.metrics["archive_damaged_total"] += static_cast<double>(stream_.files.damaged());
@@ -237,9 +294,14 @@ void StreamKeeper::add_to(Report& report) const {
       partners.heard_all() && !deleting() ? log::without(holes, obtainable()) : log::Ranges();
   report.metrics["archive_missing_entries"] += static_cast<double>(log::size_of(holes));
   report.metrics["archive_lost_entries"] += static_cast<double>(log::size_of(lost));
+  const log::Ranges mended = log::in_both(stream_.closed(), partners.mended());
   if (deleting() && !holes.empty()) {
     problems.push_back(fmt::format(
         "It lacks {} entries of {}. It is deleting events, and then copies any that are to stay.",
+        log::size_of(holes), name));
+  } else if (holes != lost && log::without(holes, mended).empty()) {
+    problems.push_back(fmt::format(
+        "{} old entries of {} have too few copies, and other archivers are copying them.",
         log::size_of(holes), name));
   } else if (holes != lost) {
     problems.push_back(fmt::format("It lacks {} entries of {}, and {} them.",

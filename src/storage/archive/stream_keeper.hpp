@@ -4,6 +4,7 @@
 
 #include "runtime/role.hpp"
 #include "storage/archive/follower.hpp"
+#include "storage/archive/giver.hpp"
 #include "storage/archive/history_check.hpp"
 #include "storage/archive/lag.hpp"
 #include "storage/archive/start_check.hpp"
@@ -14,8 +15,9 @@ namespace halvard::archive {
 bool is_disk_fault(const std::string& failure);
 
 /// Does this archiver's part in keeping one stream on two disks. On duty, it takes the new entries,
-/// and copies the old ones that are not safe without it. A keeper with room copies all. Off duty,
-/// it gives up what two that come before it have.
+/// and copies the old ones that are not safe without it. A keeper with room copies all of the open
+/// terms. It also copies what it is handed as an heir. It gives up what two that precede it have,
+/// but on duty only of closed terms.
 class StreamKeeper {
  public:
   explicit StreamKeeper(Stream stream);
@@ -31,10 +33,23 @@ class StreamKeeper {
   /// Whether it has neither entries nor a part in the stream, and so can go.
   bool is_over() const { return !stream_.partners.has_part() && stream_.files.written().empty(); }
   const HistoryCheck& check() const { return check_; }
+  Follower& follower() { return follower_; }
+  Giver& giver() { return giver_; }
+  const Giver& giver() const { return giver_; }
+  /// Whether it is handing entries on, or giving them up.
+  bool is_moving() const { return giver_.under_way() || has_surplus_; }
+  /// Whether it only holds closed terms for others, and so need not be advanced as often.
+  bool only_holds() const;
+  /// Whether it lacks entries that it has been handed.
+  bool inherits() const {
+    return !stream_.partners.handed().empty() && !inheritance(stream_.files.held()).empty();
+  }
+  /// The same, and they have too few copies.
+  bool inherits_last_copies() const;
   /// Without its `deletions`.
   Holding holding() const;
   /// As `StartCheck::done`.
-  bool confirmed() const { return start_check_.done(); }
+  bool confirmed() const { return start_check_.done() || is_guest(); }
   bool starved() const { return follower_.starved() && stream_.deleter.checked(); }
   /// Whether its writes stall, or end in a disk fault.
   bool finds_disk_unsound() const;
@@ -53,8 +68,17 @@ class StreamKeeper {
     Offset end;
   };
 
+  /// What its precedence follows from: its rank, whether it is an heir, and the terms' length.
+  using Standing = std::tuple<size_t, bool, uint64_t>;
+
+  Standing standing() const;
   log::Ranges missing(const log::Ranges& present) const;
+  log::Ranges inheritance(const log::Ranges& present) const;
   log::Ranges obtainable() const;
+  /// Whether it came to the stream with nothing, and is at most an heir. Nobody relies on it then.
+  bool is_guest() const {
+    return began_empty_ && !stream_.partners.is_planned() && !stream_.partners.on_duty();
+  }
   /// The missing entries that are not written off.
   log::Ranges holes() const;
   bool deleting() const { return stream_.has_events && stream_.deleter.busy(); }
@@ -73,11 +97,16 @@ class StreamKeeper {
   Follower follower_{stream_, waymarks_};
   HistoryCheck check_{stream_, waymarks_};
   StartCheck start_check_{stream_};
-  /// The last `held`, `checking` and `room`.
-  std::tuple<log::Ranges, bool, Room> announced_;
+  Giver giver_{stream_};
+  bool began_empty_ = stream_.files.written().empty();
+  /// The last `held`, `checking`, `room` and `hands`.
+  std::tuple<log::Ranges, bool, Room, log::Ranges> announced_;
+  uint64_t announcements_ = 0;
+  /// Whether it found a chunk to give up when it last looked.
+  bool has_surplus_ = false;
   Pending dropping_;
-  /// The rank by which it began that. Nobody may count on a better one until it has ended.
-  size_t dropping_rank_ = 0;
+  /// The `standing` by which it began that. Nobody may count on another until it has ended.
+  Standing dropping_as_;
   Lag lag_;
 
   /// One for each second that the log still keeps.

@@ -115,7 +115,7 @@ std::optional<Offset> StripeFeed::end_by(Offset records) const {
 
 std::unique_ptr<log::Reader> StripeFeed::follow(Offset from,
                                                 std::function<void(log::Entry)> on_entry) {
-  origins_.clear();
+  leads_.read.clear();
   return std::make_unique<Reader>(*this, from, std::move(on_entry));
 }
 
@@ -140,15 +140,6 @@ Pending StripeFeed::fetch(store::OffsetRange range, log::OnFetched done) {
   return std::move(handle);
 }
 
-Origins StripeFeed::take_origins(store::OffsetRange range) {
-  Origins taken;
-  for (auto next = origins_.lower_bound(range.begin);
-       next != origins_.end() && next->first < range.end;) {
-    taken.insert(origins_.extract(next++));
-  }
-  return taken;
-}
-
 pieces::Fetcher::Ticket StripeFeed::obtain(const StripeIndex::Piece& piece, const OnPiece& done) {
   struct Job {
     StripeIndex::Piece piece;
@@ -162,7 +153,7 @@ pieces::Fetcher::Ticket StripeFeed::obtain(const StripeIndex::Piece& piece, cons
       job.fetching = fetcher_.fetch(request_for(job.piece, false, job.done));
       return;
     }
-    origins_[job.piece.numbers.begin] = std::move(found->origin);
+    leads_.read[job.piece.numbers.begin] = std::move(found->origin);
     // It destroys the job.
     std::exchange(job.done, {})(entry_for(job.piece, found->blocks, std::move(found->index)));
   };

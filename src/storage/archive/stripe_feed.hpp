@@ -23,7 +23,7 @@ class StripeFeed final : public Feed {
   std::unique_ptr<log::Reader> follow(Offset from,
                                       std::function<void(log::Entry)> on_entry) override;
   Pending fetch(store::OffsetRange range, log::OnFetched done) override;
-  Origins take_origins(store::OffsetRange range) override;
+  Leads take_leads(store::OffsetRange range) override { return leads_.take(range); }
   std::optional<bool> recognises(const log::Entry& entry) const override;
   void release(Offset end) override;
   void set_progress(Offset secured, const std::vector<Address>& takers) override;
@@ -56,7 +56,7 @@ class StripeFeed final : public Feed {
   uint32_t stripe_;
   StripeIndex index_;
   /// Of the entries that the reader has obtained, and that are not written yet.
-  Origins origins_;
+  Leads leads_;
   Offset secured_;
   std::vector<Address> takers_;
   bool heard_ = false;

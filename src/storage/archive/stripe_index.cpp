@@ -74,7 +74,8 @@ void StripeIndex::read_from(Offset offset) {
     passed_ = gap;
     read_from(gap.end);
   };
-  reader_ = source_.read(stream_, offset, {std::bind_front(&StripeIndex::take, this), on_gap});
+  reader_ =
+      source_.read(stream_, stripe_, offset, {std::bind_front(&StripeIndex::take, this), on_gap});
 }
 
 bool StripeIndex::narrow(Offset offset, Offset number) {

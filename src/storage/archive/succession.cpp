@@ -1,14 +1,18 @@
 #include "storage/archive/succession.hpp"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 
 #include "storage/log/archiver_order.hpp"
 
 namespace halvard::archive {
 
-Succession::Succession(const log::Roster& roster, const std::string& stream)
-    : planned_(log::planned_archivers(roster, stream).size()), rule_(log::archive_rule(roster)) {
+Succession::Succession(const log::Roster& roster, const std::string& stream, Terms terms)
+    : planned_(log::planned_archivers(roster, stream).size()),
+      rule_(log::archive_rule(roster)),
+      terms_(terms),
+      seed_(log::spread(stream)) {
   for (const Address& archiver : log::archiver_order(roster, stream)) {
     members_.push_back({archiver, log::archiver_site(roster, archiver),
                         roster.retired_archivers.contains(archiver),
@@ -20,6 +24,15 @@ std::optional<size_t> Succession::rank_of(const Address& archiver) const {
   const auto found = std::ranges::find(members_, archiver, &Member::address);
   if (found == members_.end()) return std::nullopt;
   return static_cast<size_t>(found - members_.begin());
+}
+
+bool Succession::are_safest(size_t one, size_t other) const {
+  return site(one) != site(other) && !rule_.weakness(std::array{site(one), site(other)});
+}
+
+bool Succession::is_heir(size_t rank) const {
+  return terms_.entries() > 0 && rank >= log::kArchiveCopies && rank < log::kLikelyArchivers &&
+         !is_retired(rank);
 }
 
 std::vector<size_t> Succession::choose(const Able& able) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/archive/messages.hpp"
+#include "storage/archive/terms.hpp"
 #include "storage/log/client.hpp"
 
 namespace halvard::archive {
@@ -12,7 +13,7 @@ class Succession {
   /// Those that work, each with the room that it has.
   using Able = std::map<size_t, Room>;
 
-  Succession(const log::Roster& roster, const std::string& stream);
+  Succession(const log::Roster& roster, const std::string& stream, Terms terms = Terms());
 
   size_t size() const { return members_.size(); }
   /// So many come first by the facility's plan.
@@ -23,6 +24,19 @@ class Succession {
   bool is_resting(size_t rank) const { return members_[rank].resting; }
   std::optional<size_t> rank_of(const Address& archiver) const;
   const racks::Rule& rule() const { return rule_; }
+  /// Whether two copies with these are as safe as two can be in this cluster.
+  bool are_safest(size_t one, size_t other) const;
+
+  const Terms& terms() const { return terms_; }
+  /// Whether closed terms may be handed to it.
+  bool is_heir(size_t rank) const;
+  Precedence precedence(size_t rank, uint64_t term) const {
+    return archive::precedence(address(rank), rank, is_heir(rank), seed_, term);
+  }
+  /// The same by an archiver's own word, which has a rank.
+  Precedence precedence(const Holding& word, uint64_t term) const {
+    return archive::precedence(word.from, word.rank.value_or(size()), word.heir, seed_, term);
+  }
 
   /// The two that take new entries, and then one that stands by, as far as there are so many. No
   /// two share a host.
@@ -39,6 +53,8 @@ class Succession {
   std::vector<Member> members_;
   size_t planned_;
   racks::Rule rule_;
+  Terms terms_;
+  uint64_t seed_;
 };
 
 }  // namespace halvard::archive

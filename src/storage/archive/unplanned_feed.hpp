@@ -12,7 +12,7 @@ class UnplannedFeed final : public Feed {
   /// The references outlive it.
   UnplannedFeed(Env& env, log::Client& log, const std::string& stream, uint32_t stripe)
       : records_(read_records(
-            log, {.stream = stream, .from = Pulse::max(), .lazy = true, .background = true},
+            log, {.stream = stream, .from = Pulse::max(), .background = true, .paced = true},
             [this, &env, stripe](Offset /*at*/, const Record& record, const auto& /*parts*/) {
               const Offset end = record.listing.end(stripe);
               if (std::exchange(listed_, end) == end) return;

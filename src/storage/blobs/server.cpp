@@ -1,12 +1,15 @@
 #include "storage/blobs/server.hpp"
 
 #include <atomic>
+#include <utility>
 
 namespace halvard::blobs {
 namespace {
 
 /// While this much waits for a slow disk, puts are refused, and their clients try another node.
 constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
+/// Puts wait this long, so that several share the wake-ups of two threads. No frame waits for one.
+constexpr Duration kGathering = 25ms;
 
 }  // namespace
 
@@ -57,10 +60,26 @@ void Server::put(Caller& caller, const Put& request) {
   shared_->queued_bytes += request.data.size();
   const std::shared_ptr<void> counted(nullptr, [shared = shared_, size = request.data.size()](
                                                    void*) { shared->queued_bytes -= size; });
-  const auto reply = std::make_shared<PutReply>();
-  caller.request = env_.offload(
-      [shared = shared_, request, reply, counted] { reply->held = shared->store(request); },
-      [&caller, reply] { caller.link->send(*reply); });
+  auto [handle, answer] =
+      Pending::guard(std::function([&caller](bool held) { caller.link->send(PutReply{held}); }));
+  caller.request = std::move(handle);
+  gathered_.push_back({request, counted});
+  answers_.push_back(std::move(answer));
+  store_soon();
+}
+
+void Server::store_soon() {
+  if (gathered_.empty() || storing_.waiting()) return;
+  storing_ = env_.after(kGathering, [this] {
+    const auto puts = std::make_shared<std::vector<QueuedPut>>(std::exchange(gathered_, {}));
+    const auto work = [shared = shared_, puts] {
+      for (QueuedPut& put : *puts) put.held = shared->store(put.request);
+    };
+    storing_ = env_.offload(work, [this, puts, answers = std::exchange(answers_, {})] {
+      for (size_t put = 0; put < answers.size(); ++put) answers[put]((*puts)[put].held);
+      store_soon();
+    });
+  });
 }
 
 void Server::get(Caller& caller, const Get& request) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
+#include <vector>
 
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -27,12 +29,23 @@ class Server {
     Pending request;
   };
 
+  struct QueuedPut {
+    Put request;
+    std::shared_ptr<void> counted;
+    bool held = false;
+  };
+
   void put(Caller& caller, const Put& request);
+  void store_soon();
   void get(Caller& caller, const Get& request);
 
   Env& env_;
   std::shared_ptr<Shared> shared_;
   std::list<Caller> callers_;
+  /// The puts that have not begun, and what answers each.
+  std::vector<QueuedPut> gathered_;
+  std::vector<std::function<void(bool)>> answers_;
+  Pending storing_;
 };
 
 }  // namespace halvard::blobs

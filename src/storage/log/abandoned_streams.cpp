@@ -100,8 +100,8 @@ void AbandonedStreams::check(const View& view) {
     watch.replaced_owner = view.chain.owner;
     watch.replaced_epoch = view.chain.open_epoch();
     const auto let_go = [&watch](const auto&... /*how*/) { watch.writer.reset(); };
-    watch.writer =
-        make_writer(peers(), view.chain.stream, {.on_open = let_go, .on_fenced = let_go});
+    watch.writer = make_writer(peers(), view.chain.stream, {.on_open = let_go, .on_fenced = let_go},
+                               view.chain.claimed);
   }
 }
 

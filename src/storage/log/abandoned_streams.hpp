@@ -40,7 +40,7 @@ class AbandonedStreams final : Peers::Listener {
     uint64_t quiet_ticks = 0;
     /// Another node has answered since the last tick, so this one is not just cut off.
     bool confirmed = false;
-    /// A claim that takes longer is given up, lest it displace a writer that came since.
+    /// A claim that takes longer is given up, lest it displace an owner that has woken since.
     TimeLimit claim_limit{2s};
     std::unique_ptr<Writer> writer;
     uint64_t replaced_owner = 0;

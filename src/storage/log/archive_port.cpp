@@ -17,9 +17,10 @@ class StorePort final : public ArchivePort, ServedStreams {
       : archive_(archive), boot_(env.random() | 1), peers_(env, std::move(roster)) {}
 
   std::unique_ptr<Reader> follow(const std::string& stream, Offset from,
-                                 std::function<void(Entry)> on_entry) override {
-    return make_verbatim_reader(peers_, {.stream = stream, .from = from, .lazy = true},
-                                std::move(on_entry));
+                                 std::function<void(Entry)> on_entry, SharedDisk disk) override {
+    return make_verbatim_reader(peers_,
+                                {.stream = stream, .from = from, .background = true, .paced = true},
+                                std::move(on_entry), std::move(disk));
   }
 
   void release(const std::string& stream, Offset end) override {
@@ -97,6 +98,8 @@ class StorePort final : public ArchivePort, ServedStreams {
     Replica& replica = replicas_[stream];
     replica.view.chain = {.stream = stream, .segments = {{.epoch = segment.epoch}}};
     replica.view.committed = replica.released = held.empty() ? Offset{} : held.back().end;
+    const std::optional<store::OffsetRange> kept = in_log(stream);
+    replica.is_left_behind = kept && kept->begin > replica.view.committed;
     return replica;
   }
 

@@ -18,15 +18,22 @@ inline store::SegmentId archive_segment(const std::string& stream) {
 /// It gets none if the first is not there, and nothing if no answer came.
 using OnFetched = std::function<void(std::optional<std::vector<Entry>>)>;
 
+/// The log node on an archiver's disk, if there is one. It keeps a stream's large entries in files
+/// of their own, and says where each lies before it is delivered.
+struct SharedDisk {
+  Address node;
+  std::function<void(Offset, const store::Whereabouts&)> on_whereabouts;
+};
+
 /// The archiver's side of the log's protocol. It outlives the readers and calls that it makes, and
 /// links only to the processes that its streams need.
 class ArchivePort {
  public:
   virtual ~ArchivePort() = default;
 
-  /// Like `Client::read`, but lazy, and with each entry as its writer made it.
+  /// Like `Client::read`, but paced, and with each entry as its writer made it.
   virtual std::unique_ptr<Reader> follow(const std::string& stream, Offset from,
-                                         std::function<void(Entry)> on_entry) = 0;
+                                         std::function<void(Entry)> on_entry, SharedDisk disk) = 0;
   /// Lets the stream's log nodes trim the entries before `end`, and asks them what they keep. It
   /// needs no etcd. Call it about once a second, as a message may be lost.
   virtual void release(const std::string& stream, Offset end) = 0;

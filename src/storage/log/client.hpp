@@ -55,6 +55,8 @@ struct Roster {
   std::set<Address> retired_archivers;
   /// Those of them whose host is only away. They give nothing up, since it will be theirs again.
   std::set<Address> resting_archivers;
+  /// The length of the terms in which archives hand old entries on. With 0 they hand none on.
+  uint64_t term_entries = 0;
   /// If set, gives the roster that has replaced this one, if any has. See `RosterWatch`.
   std::function<std::optional<Roster>()> newer;
 };
@@ -112,6 +114,9 @@ struct ReadOptions {
   /// For a reader from an offset that can do without some entries. It is called in place of
   /// `on_gone`, once all before the gap are delivered.
   std::function<void(const Gap&)> on_gap;
+  /// For a background reader that goes on for good. New entries come four times a second, together
+  /// with those of the process's other such readers.
+  bool paced = false;
 };
 
 /// Delivers a stream's committed entries in order, each once, from whichever replica or archiver

@@ -3,11 +3,13 @@
 // The log's protocol. A client names each of its writers, readers and repairs by an `id`, which the
 // replies repeat. Links keep messages in order, and the protocol relies on that.
 
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "base/time.hpp"
 #include "storage/log/chain.hpp"
 #include "storage/store/store.hpp"
 
@@ -15,6 +17,10 @@ namespace halvard::log {
 
 /// Sending this much ahead of the window's close is worth waking a lazy reader of shares for.
 inline constexpr size_t kMaxPiledBytes = size_t{192} << 10;
+
+/// How long a paced reader's entries wait, so that all the streams on its link share one wake-up.
+/// An archiver syncs only once a second.
+inline constexpr Duration kReadersPace = 250ms;
 
 constexpr bool is_log_message(MessageType type) {
   return type >> 8 == 1;
@@ -207,7 +213,12 @@ struct Subscribe {
   bool background = false;
   /// With turn 0, asks for new entries in place of notices, if they are small.
   bool copies = false;
-  MSGPACK_DEFINE(id, stream, lazy, turn, from, seek, slice, verbatim, background, copies)
+  /// It gets new entries at `kReadersPace`.
+  bool paced = false;
+  /// It is an archiver on the node's disk, and wants to know where the entries lie.
+  bool shares_disk = false;
+  MSGPACK_DEFINE(id, stream, lazy, turn, from, seek, slice, verbatim, background, copies, paced,
+                 shares_disk)
 };
 
 struct Unsubscribe {
@@ -243,7 +254,9 @@ struct Batch {
   /// The reader answers with `Credit` once it has consumed this batch.
   bool wants_credit = false;
   Synced synced;
-  MSGPACK_DEFINE(id, turn, deliveries, entries, end, wants_credit, synced)
+  /// For `shares_disk`: those of `entries` that are in a file of their stream alone.
+  std::map<Offset, store::Whereabouts> whereabouts;
+  MSGPACK_DEFINE(id, turn, deliveries, entries, end, wants_credit, synced, whereabouts)
 };
 
 struct Credit {

@@ -90,7 +90,7 @@ size_t copies_wanted(const Roster& roster) {
 }
 
 std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool forward,
-                                        size_t third_step) {
+                                        size_t third_step, std::optional<size_t> second) {
   std::vector<size_t> ring = ring_of(roster);
   if (!forward) std::ranges::reverse(ring);
   std::ranges::rotate(ring, std::ranges::find(ring, first));
@@ -104,7 +104,7 @@ std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool
     };
     std::ranges::rotate(ring,
                         ring.begin() + static_cast<ptrdiff_t>(copy == 1 ? 1 : third_step - 1));
-    copies[copy] = std::ranges::min(ring, {}, cost);
+    copies[copy] = copy == 1 && second ? *second : std::ranges::min(ring, {}, cost);
   }
   return copies;
 }

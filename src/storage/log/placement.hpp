@@ -41,8 +41,9 @@ size_t copies_wanted(const Roster& roster);
 
 /// Three log nodes of the ring, by their places in `logs`: `first`, its next neighbour, and the one
 /// `third_step` along. Each of those gives way to the nearest after it that is less crowded.
+/// If `second` is given, that stands for the neighbour.
 std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool forward = true,
-                                        size_t third_step = 2);
+                                        size_t third_step = 2, std::optional<size_t> second = {});
 
 /// The first three of `preferred_nodes`, by their places in `logs`.
 std::array<size_t, kCopies> first_nodes(const Roster& roster, std::string_view stream);

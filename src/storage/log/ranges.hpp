@@ -27,23 +27,26 @@ inline bool contains(const Ranges& ranges, Offset offset) {
   return run_end(ranges, offset) > offset;
 }
 
+/// Appends the `gaps` to `found`.
+inline void add_gaps(const Ranges& ranges, store::OffsetRange within, Ranges& found) {
+  for (auto range = std::ranges::upper_bound(ranges, within.begin, {}, &store::OffsetRange::end);
+       range != ranges.end() && range->begin < within.end; ++range) {
+    if (within.begin < range->begin) found.push_back({within.begin, range->begin});
+    within.begin = range->end;
+  }
+  if (within.begin < within.end) found.push_back(within);
+}
+
 /// The parts of `within` that are not in the set.
 inline Ranges gaps(const Ranges& ranges, store::OffsetRange within) {
   Ranges found;
-  for (const store::OffsetRange& range : ranges) {
-    const Offset end = std::min(range.begin, within.end);
-    if (within.begin < end) found.push_back({within.begin, end});
-    within.begin = std::max(within.begin, range.end);
-  }
-  if (within.begin < within.end) found.push_back(within);
+  add_gaps(ranges, within, found);
   return found;
 }
 
 inline Ranges without(const Ranges& ranges, const Ranges& others) {
   Ranges left;
-  for (const store::OffsetRange& range : ranges) {
-    std::ranges::copy(gaps(others, range), std::back_inserter(left));
-  }
+  for (const store::OffsetRange& range : ranges) add_gaps(others, range, left);
   return left;
 }
 

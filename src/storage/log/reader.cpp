@@ -18,12 +18,14 @@ namespace {
 template <class Item>
 class QuorumReader final : public Reader, Peers::Listener {
  public:
-  QuorumReader(Peers& peers, ReadOptions options, std::function<void(Item)> on_entry)
+  QuorumReader(Peers& peers, ReadOptions options, std::function<void(Item)> on_entry,
+               SharedDisk disk = {})
       : Listener(peers, peers.env().random()),
         on_entry_(std::make_shared<std::function<void(Item)>>(std::move(on_entry))),
         on_gone_(std::exchange(options.on_gone, {})),
         on_gap_(std::exchange(options.on_gap, {})),
-        subscriptions_(peers, id(), std::move(options), kVerbatim,
+        on_whereabouts_(std::move(disk.on_whereabouts)),
+        subscriptions_(peers, id(), std::move(options), kVerbatim, std::move(disk.node),
                        [this] { return !buffer_.empty(); }) {
     HALVARD_CHECK(well_formed(subscriptions_.options().slice));
     subscriptions_.supervise();
@@ -78,6 +80,9 @@ class QuorumReader final : public Reader, Peers::Listener {
         !subscriptions_.on_batch(source, batch, {items.front().offset, items.back().offset + 1})) {
       return;
     }
+    for (const auto& [offset, where] : batch.whereabouts) {
+      if (on_whereabouts_) on_whereabouts_(offset, where);
+    }
     for (Item& item : items) {
       const auto epoch = item.offset < batch.end ? std::nullopt : std::optional(batch.synced.epoch);
       if (item.offset >= subscriptions_.next()) offers_.add(std::move(item), epoch);
@@ -120,6 +125,7 @@ class QuorumReader final : public Reader, Peers::Listener {
   std::shared_ptr<void> life_ = std::make_shared<bool>();
   std::function<void(const std::string&)> on_gone_;
   std::function<void(const Gap&)> on_gap_;
+  std::function<void(Offset, const store::Whereabouts&)> on_whereabouts_;
   Subscriptions subscriptions_;
   /// These two are bounded by the credit that the serving node has.
   Offers<Item> offers_;
@@ -137,8 +143,9 @@ std::unique_ptr<Reader> make_reader(Peers& peers, ReadOptions options,
 }
 
 std::unique_ptr<Reader> make_verbatim_reader(Peers& peers, ReadOptions options,
-                                             std::function<void(Entry)> on_entry) {
-  return std::make_unique<QuorumReader<Entry>>(peers, std::move(options), std::move(on_entry));
+                                             std::function<void(Entry)> on_entry, SharedDisk disk) {
+  return std::make_unique<QuorumReader<Entry>>(peers, std::move(options), std::move(on_entry),
+                                               std::move(disk));
 }
 
 }  // namespace halvard::log

@@ -106,8 +106,10 @@ bool ReaderService::subscribe(Subscribe request) {
   Subscription& subscription = subscriptions_[request.id];
   subscription = {
       .request = std::move(request), .replica = &replica, .due_at_bytes = replica.received_bytes};
-  subscription.following = served_streams_.follow(subscription.request.stream,
-                                                  [this, &subscription] { review(subscription); });
+  std::function<void()> on_advance = [this, &subscription] { review(subscription); };
+  if (subscription.request.paced) on_advance = [this] { review_paced_soon(); };
+  subscription.following =
+      served_streams_.follow(subscription.request.stream, std::move(on_advance));
   subscription.due = ready_end(subscription);
   notify(subscription);
   // What was committed when it began is never held back.
@@ -121,6 +123,7 @@ bool ReaderService::subscribe(Subscribe request) {
 Offset ReaderService::ready_end(const Subscription& subscription) {
   const Subscribe& request = subscription.request;
   const Replica& replica = *subscription.replica;
+  if (request.paced) return replica.view.committed;
   const bool piled = request.turn != 0 && !request.slice.shares.empty() &&
                      replica.received_bytes - subscription.due_at_bytes >= kMaxPiledBytes;
   const Offset ready = request.lazy ? replica.released : replica.synced_end();
@@ -135,6 +138,17 @@ void ReaderService::review(Subscription& subscription) {
   subscription.due =
       std::max(ready, std::min(subscription.due, subscription.replica->synced_end()));
   pump(subscription);
+}
+
+void ReaderService::review_paced_soon() {
+  if (pace_.waiting()) return;
+  // A steady beat, which is each link's own, so that their deliveries are even and seldom meet.
+  Env& env = served_streams_.env();
+  pace_ = env.after(kReadersPace - (env.now() - opened_at_) % kReadersPace, [this] {
+    for (auto& [id, subscription] : subscriptions_) {
+      if (subscription.request.paced) review(subscription);
+    }
+  });
 }
 
 void ReaderService::pump(Subscription& subscription) {
@@ -165,7 +179,8 @@ void ReaderService::pump(Subscription& subscription) {
                  subscription.noticed_end &&
              !subscription.late_notice.waiting()) {
     subscription.late_notice =
-        served_streams_.env().after(kRetryPause, [this, &subscription] { notify(subscription); });
+        served_streams_.env().after(request.paced ? 2 * kReadersPace : kRetryPause,
+                                    [this, &subscription] { notify(subscription); });
   }
 }
 
@@ -250,6 +265,8 @@ void ReaderService::send_batch(Subscription& subscription, std::vector<Entry> en
   Batch batch{.id = request.id, .turn = request.turn};
   size_t bytes = 0;
   for (Entry& entry : entries) {
+    if (request.shares_disk && !entry.body.empty())
+      locate(*subscription.replica, entry.offset, batch);
     bytes += request.verbatim ? weight(batch.entries.emplace_back(std::move(entry)))
                               : weight(batch.deliveries.emplace_back(cut(entry, request.slice)));
   }
@@ -262,6 +279,13 @@ void ReaderService::send_batch(Subscription& subscription, std::vector<Entry> en
   }
   if (bytes >= kHugeBatchBytes) notify(subscription, bytes);
   send_with_progress(subscription, std::move(batch));
+}
+
+void ReaderService::locate(const Replica& replica, Offset offset, Batch& batch) {
+  const std::optional<store::SegmentId> segment = replica.segment_at(offset);
+  if (!segment) return;
+  if (const auto where = served_streams_.store().share(*segment, offset))
+    batch.whereabouts[offset] = *where;
 }
 
 bool ReaderService::send_copies(Subscription& subscription, Offset from) {

@@ -80,6 +80,7 @@ class ReaderService {
   bool subscribe(Subscribe request);
   static Offset ready_end(const Subscription& subscription);
   void review(Subscription& subscription);
+  void review_paced_soon();
   void pump(Subscription& subscription);
   /// Whether its next entry is still on its way from the writer.
   bool is_coming(const Subscription& subscription) const;
@@ -88,6 +89,7 @@ class ReaderService {
   void resume();
   bool serve_next(Subscription& subscription);
   void send_batch(Subscription& subscription, std::vector<Entry> entries);
+  void locate(const Replica& replica, Offset offset, Batch& batch);
   /// `deleted` is the entry that stands for the next one, if there is such.
   void send_missing(Subscription& subscription, const std::optional<Entry>& deleted = {});
   /// Sends the due entries from `from` on, if they are small and at hand. Returns whether it did.
@@ -104,6 +106,8 @@ class ReaderService {
   /// The subscriptions that wait for the link, oldest first.
   std::deque<uint64_t> held_up_;
   std::list<Pending> fetches_;
+  Instant opened_at_ = served_streams_.env().now();
+  Pending pace_;
 };
 
 }  // namespace halvard::log

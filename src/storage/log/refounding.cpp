@@ -7,8 +7,9 @@
 namespace halvard::log {
 namespace {
 
-/// A link that has brought no answer for so long may be half open.
-constexpr Duration kInquiryPatience = 5s;
+/// A link that has brought no answer for so long may be half open, so another is made. It may also
+/// be slow, so it is kept for as long again.
+constexpr Duration kInquiryPatience = 2500ms;
 constexpr Duration kLeastRoundPause = 100ms;
 constexpr Duration kRoundPauseForEachNode = 4ms;
 constexpr ptrdiff_t kInquirers = 3;
@@ -39,25 +40,27 @@ void Refounding::advance() {
   }
   if (env_.now() - links_renewed_ >= kInquiryPatience) {
     links_renewed_ = env_.now();
-    links_.clear();
+    std::erase_if(links_, [this](const auto& link) { return link.first.second < round_; });
+    ++round_;
   }
   // An operator settles a tie by taking a disk away.
   const bool tied = verdict_ && !verdict_->rivals.empty();
   for (const Address& node : nodes_) {
-    if (node == env_.address() || links_.contains(node)) continue;
+    if (node == env_.address() || links_.contains({node, round_})) continue;
     if (tied || !testimonies_.contains(node)) ask(node);
   }
   restore_if_agreed();
 }
 
 void Refounding::ask(const Address& node) {
-  Link& link = *(links_[node] = env_.dial(node));
-  link.on_close = [this, node](const std::string& /*reason*/) { links_.erase(Address(node)); };
-  link.on_message = [this, node](const Message& message) {
+  Link& link = *(links_[{node, round_}] = env_.dial(node));
+  const auto drop = [this, node, round = round_] { links_.erase({node, round}); };
+  link.on_close = [drop](const std::string& /*reason*/) { drop(); };
+  link.on_message = [this, node, drop](const Message& message) {
     (void)dispatch(message, [&](Testimony heard) { testimonies_[node] = std::move(heard); });
     if (heard_all()) verdict_.reset();
     restore_if_agreed();
-    links_.erase(Address(node));
+    drop();
   };
   link.send(Inquiry{});
 }

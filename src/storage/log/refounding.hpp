@@ -39,7 +39,9 @@ class Refounding {
   Env& env_;
   std::vector<Address> nodes_;
   std::map<Address, Testimony> testimonies_;
-  std::map<Address, std::unique_ptr<Link>> links_;
+  /// By node, and by the round of renewal in which they were made.
+  std::map<std::pair<Address, uint64_t>, std::unique_ptr<Link>> links_;
+  uint64_t round_ = 0;
   std::optional<Verdict> verdict_;
   std::map<std::string, Pending> swaps_;
   std::set<std::string> restored_;

@@ -67,6 +67,8 @@ void Repair::link_to_followers() {
 }
 
 void Repair::poll_etcd() {
+  // With no spares, a stream cannot move.
+  if (peers().roster().logs.size() > kCopies) bearings_.take();
   if (poll_.waiting()) return;
   poll_ = env().meta().list(std::string(kChainPrefix),
                             [this](const std::optional<std::vector<MetaValue>>& values) {
@@ -86,7 +88,7 @@ void Repair::on_listed(const View& view) {
   if (holder_.streams().contains(chain.stream) || follows(chain, env().address())) {
     holder_.learn(view);
   }
-  bearings_.take(chain.stream, peers().roster().logs.size());
+  bearings_.note(chain);
 }
 
 // A live writer seldom swaps, so an etcd that has lost its chain would otherwise stay without it.

@@ -93,6 +93,7 @@ Offset Replica::seek_floor(const store::Store& store, Pulse pulse) const {
 std::optional<Offset> Replica::seek(const store::Store& store, Pulse pulse, Offset floor) const {
   const Offset first = first_held_past(store, pulse);
   if (first == floor && first < view.committed) return first;
+  if (first == view.committed && is_left_behind) return std::nullopt;
   // No held entry before `first` passes the pulse, so the nearest one shows that none does.
   for (Offset start = first; start > Offset{}; start = start - 1) {
     const std::optional<store::SegmentId> segment = segment_at(start - 1);

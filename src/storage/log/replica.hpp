@@ -18,6 +18,8 @@ struct Replica {
   };
 
   View view;
+  /// Only in an archive: the log has let go of entries past its end, so it cannot follow on.
+  bool is_left_behind = false;
   /// What this boot has acknowledged to the writer of `acknowledged_epoch`.
   Ranges acknowledged;
   Epoch acknowledged_epoch;

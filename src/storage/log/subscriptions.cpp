@@ -8,18 +8,23 @@ namespace {
 /// Only the serving node, which needs credit, may offer entries further ahead than this.
 constexpr uint64_t kMaxEntriesAhead = 256;
 
+Duration least_wait(const ReadOptions& options) {
+  if (options.paced) return kReadersPace + kRetryPause;
+  return options.background ? kRetryPause : kLeastWait;
+}
+
 }  // namespace
 
 Subscriptions::Subscriptions(Peers& peers, uint64_t id, ReadOptions options, bool verbatim,
-                             std::function<bool()> buffering)
+                             Address neighbour, std::function<bool()> buffering)
     : peers_(peers),
       id_(id),
       options_(std::move(options)),
       verbatim_(verbatim),
-      background_(verbatim || options_.background),
+      neighbour_(std::move(neighbour)),
       buffering_(std::move(buffering)),
       sources_(peers, id, options_, verbatim),
-      patience_(background_ ? kRetryPause : kLeastWait, kLongestWait) {
+      patience_(least_wait(options_), kLongestWait) {
   if (const auto* offset = std::get_if<Offset>(&options_.from)) next_ = *offset;
 }
 
@@ -216,7 +221,7 @@ void Subscriptions::find_server() {
   };
   const auto unasked = [&](const Source& source) { return watches(source) && !source.copies; };
   if (std::exchange(assigned_, true) && std::ranges::none_of(sources_, unasked)) return;
-  const Source* const second = background_ ? nullptr : sources_.best(watches);
+  const Source* const second = options_.background ? nullptr : sources_.best(watches);
   for (Source& source : sources_) {
     const bool copies = &source == second;
     if (!watches(source) || std::exchange(source.copies, copies) == copies) continue;
@@ -239,6 +244,7 @@ void Subscriptions::serve_from(Source& source) {
   begin_wait(false);
   Subscribe request = subscription();
   request.turn = turn_.number;
+  request.shares_disk = source.peer->address() == neighbour_;
   request.from = next_.value_or(seek_floor_);
   if (!next_) request.seek = std::get<Pulse>(options_.from);
   source.peer->send(request);
@@ -250,7 +256,8 @@ Subscribe Subscriptions::subscription() const {
           .lazy = options_.lazy,
           .slice = options_.slice,
           .verbatim = verbatim_,
-          .background = background_};
+          .background = options_.background,
+          .paced = options_.paced};
 }
 
 }  // namespace halvard::log

@@ -15,7 +15,8 @@ namespace halvard::log {
 class Subscriptions {
  public:
   /// `id` is the reader's. `buffering` says whether it holds entries that it could deliver.
-  Subscriptions(Peers& peers, uint64_t id, ReadOptions options, bool verbatim,
+  /// `neighbour` is the log node whose disk it shares, if any.
+  Subscriptions(Peers& peers, uint64_t id, ReadOptions options, bool verbatim, Address neighbour,
                 std::function<bool()> buffering);
 
   const ReadOptions& options() const { return options_; }
@@ -72,7 +73,7 @@ class Subscriptions {
   uint64_t id_;
   ReadOptions options_;
   bool verbatim_;
-  bool background_;
+  Address neighbour_;
   std::function<bool()> buffering_;
   Sources sources_;
   Source* serving_ = nullptr;

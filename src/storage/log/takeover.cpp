@@ -15,8 +15,13 @@ constexpr Duration kMostStepPatience = 2 * kTick;
 
 }  // namespace
 
-Takeover::Takeover(Peers& peers, ChainEditor& editor, uint64_t owner, Done done)
-    : peers_(peers), editor_(editor), owner_(owner), done_(std::move(done)) {
+Takeover::Takeover(Peers& peers, ChainEditor& editor, uint64_t owner, Epoch latest_displaced,
+                   Done done)
+    : peers_(peers),
+      editor_(editor),
+      owner_(owner),
+      latest_displaced_(latest_displaced),
+      done_(std::move(done)) {
   enter(Phase::kAsking);
   editor_.read([this] {
     etcd_asked_ = true;
@@ -104,11 +109,14 @@ void Takeover::claim_if_ready() {
   enter(Phase::kClaiming);
   editor_.edit(
       [this](Chain& chain) {
+        if (chain.owner != owner_ && chain.claimed > latest_displaced_) return false;
         if (chain.owner != owner_) ++chain.claimed;
         chain.owner = owner_;
         return true;
       },
-      [this](bool /*changed*/) {
+      [this](bool changed) {
+        // That claim's writer may have gone too, and before it told any log node.
+        if (!changed) peers_.broadcast(chain(), Learn{editor_.view()});
         if (chain().owner != owner_) {
           finish(std::nullopt);
         } else if (chain().segments.empty()) {

@@ -21,7 +21,8 @@ class Takeover {
   /// Gets nothing if another writer has claimed the stream since. It may destroy the takeover.
   using Done = std::function<void(std::optional<Result>)>;
 
-  Takeover(Peers& peers, ChainEditor& editor, uint64_t owner, Done done);
+  /// It gives way to any claim after `latest_displaced`.
+  Takeover(Peers& peers, ChainEditor& editor, uint64_t owner, Epoch latest_displaced, Done done);
 
   void on_reply(Peer& peer, Reply reply);
   void on_link_change(Peer& peer);
@@ -45,6 +46,7 @@ class Takeover {
   Peers& peers_;
   ChainEditor& editor_;
   uint64_t owner_;
+  Epoch latest_displaced_;
   Done done_;
   Phase phase_ = Phase::kAsking;
   /// The witnesses that have answered.

@@ -27,15 +27,16 @@ constexpr uint64_t kTicksPerSignOfLife = kTick / kLazyHold;
 /// recovery at any moment finds every quorum that may have committed.
 class ChainWriter final : public Writer, Peers::Listener {
  public:
-  ChainWriter(Peers& peers, const std::string& stream, WriterEvents events)
+  ChainWriter(Peers& peers, const std::string& stream, WriterEvents events, Epoch latest_displaced)
       : Listener(peers, peers.env().random() | 1),
         events_(std::move(events)),
         editor_(peers.env(), stream) {
-    takeover_.emplace(peers, editor_, id(), [this](std::optional<Takeover::Result> result) {
-      takeover_.reset();
-      recovered_ = std::move(result);
-      recovered_ ? review() : give_up();
-    });
+    takeover_.emplace(peers, editor_, id(), latest_displaced,
+                      [this](std::optional<Takeover::Result> result) {
+                        takeover_.reset();
+                        recovered_ = std::move(result);
+                        recovered_ ? review() : give_up();
+                      });
     tick_ = env().after(kLazyHold, [this] { tick(); });
   }
 
@@ -232,8 +233,9 @@ class ChainWriter final : public Writer, Peers::Listener {
 
 }  // namespace
 
-std::unique_ptr<Writer> make_writer(Peers& peers, const std::string& stream, WriterEvents events) {
-  return std::make_unique<ChainWriter>(peers, stream, std::move(events));
+std::unique_ptr<Writer> make_writer(Peers& peers, const std::string& stream, WriterEvents events,
+                                    Epoch latest_displaced) {
+  return std::make_unique<ChainWriter>(peers, stream, std::move(events), latest_displaced);
 }
 
 }  // namespace halvard::log

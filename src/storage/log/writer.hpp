@@ -7,6 +7,8 @@
 
 namespace halvard::log {
 
-std::unique_ptr<Writer> make_writer(Peers& peers, const std::string& stream, WriterEvents events);
+/// It is fenced at once if the stream has been claimed after `latest_displaced`.
+std::unique_ptr<Writer> make_writer(Peers& peers, const std::string& stream, WriterEvents events,
+                                    Epoch latest_displaced = Epoch::max());
 
 }  // namespace halvard::log

@@ -158,6 +158,8 @@ bool Fetcher::has_credit(uint64_t id, Job& job, const Address& host) {
 }
 
 void Fetcher::start_over(uint64_t id, Job& job) {
+  // The round is not over if a late answer has kept the other archivers from being asked.
+  if (job.asked.empty() && next_host(job)) return ask_next(id, job);
   // Asked in any other order, it may have moved from the keepers to the archives in between.
   // A keeper that this process has not heard of yet has not been asked at all.
   const bool gone = !std::exchange(job.archives_first, false) && job.asked.empty() &&

@@ -26,12 +26,14 @@ constexpr uint64_t kLeastLogBytes = uint64_t{8} << 20;
 }  // namespace
 
 std::optional<log::Entry> entry_of(const Label& label, Bytes blocks) {
-  std::optional<events::BlockIndex> index = events::index_blocks(blocks.span());
-  if (!index || index->ends.size() != label.blocks || index->events != label.events ||
-      checksum(blocks.span()) != label.name.hash || blocks.size() > kMaxBatchBytes ||
-      label.name.mark.life == 0 || label.name.mark.ends_life()) {
+  if (blocks.size() > kMaxBatchBytes || label.name.mark.life == 0 || label.name.mark.ends_life())
     return std::nullopt;
-  }
+  // This goes first, since it streams the bytes into this core's cache. Going from one block's
+  // header to the next would wait for each in turn, if a link thread has received them.
+  if (checksum(blocks.span()) != label.name.hash) return std::nullopt;
+  std::optional<events::BlockIndex> index = events::index_blocks(blocks.span());
+  if (!index || index->ends.size() != label.blocks || index->events != label.events)
+    return std::nullopt;
   return log::Entry{.offset = {label.name.mark.sequence},
                     .head = encode(label),
                     .body = std::move(blocks),

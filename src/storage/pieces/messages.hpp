@@ -62,7 +62,9 @@ struct Put {
   Bytes blocks;
   /// Its source is working off a backlog, so background work should give way.
   bool backlog = false;
-  MSGPACK_DEFINE(label, others, blocks, backlog)
+  /// Further hosts to pass it on to, whose nodes would otherwise fetch it.
+  std::vector<std::string> readers;
+  MSGPACK_DEFINE(label, others, blocks, backlog, readers)
 };
 
 struct Receipt {

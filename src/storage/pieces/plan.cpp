@@ -1,7 +1,9 @@
 #include "storage/pieces/plan.hpp"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
+#include <tuple>
 
 #include "model/instrument/names.hpp"
 #include "model/shares/tree_plan.hpp"
@@ -25,6 +27,19 @@ constexpr uint64_t kInlineBytesPerShare = 2560;
 /// is a little over twice the bytes of 40 M events a second.
 constexpr double kSpreadBytesPerSecond = 280e6;
 
+/// In another rack if any is: `wanted`, or the next after `home` in a ring of this instrument's
+/// own. So each instrument pairs a host with another, and a host that joins parts one pair of each.
+size_t second_keeper(size_t home, const log::Roster& roster, size_t turn,
+                     std::optional<size_t> wanted) {
+  const auto site = [&](size_t log) { return log::site_of(roster, roster.logs[log]); };
+  const std::array taken{site(home)};
+  const uint64_t place = log::spread(roster.logs[home], turn);
+  return std::ranges::min(log::ring_of(roster), {}, [&](size_t log) {
+    return std::tuple(log == home, racks::crowding(site(log), taken), log != wanted,
+                      log::spread(roster.logs[log], turn) - place);
+  });
+}
+
 template <class T>
 void add_once(std::vector<T>& list, const T& item) {
   if (std::ranges::count(list, item) == 0) list.push_back(item);
@@ -40,12 +55,25 @@ Address add_host(Layout& layout, const log::Roster& roster, const Address& node)
   return layout.hosts.emplace_back(node);
 }
 
-void add_stripe(Layout& layout, const log::Roster& roster, Share first, size_t home, size_t turn) {
+void add_stripe(Layout& layout, const log::Roster& roster, Share first, size_t home, size_t turn,
+                std::optional<size_t> second = {}) {
   Stripe stripe{first};
-  for (const size_t log : keepers_from(home, roster, turn)) {
+  for (const size_t log : keepers_from(home, roster, turn, second)) {
     add_once(stripe.keepers, add_host(layout, roster, roster.logs[log]));
   }
   layout.stripes.push_back(std::move(stripe));
+}
+
+/// A source has spare stripes for when its instrument's other sources are quiet, so it takes their
+/// keepers. Those are spread evenly, and mostly stay when hosts come and go.
+void borrow_stripes(Layout& layout, const log::Roster& roster, std::span<const Stripe> others,
+                    size_t count) {
+  for (const Stripe& other : others) {
+    if (layout.stripes.size() >= count) return;
+    Stripe& spare = layout.stripes.emplace_back(Stripe{Share{layout.shares}});
+    for (const Address& keeper : other.keepers)
+      spare.keepers.push_back(add_host(layout, roster, keeper));
+  }
 }
 
 /// They follow `seat` in the ring, with their keepers close together, so that the source needs few
@@ -78,11 +106,18 @@ void add_folding_hosts(Layout& layout, const log::Roster& roster, const Instrume
 
 }  // namespace
 
-// The first two keep the archive's copies. They are neighbours in the ring, so that of all pairs of
-// machines only a few share anything for good. The third keeps a piece for seconds.
-std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn) {
+bool is_wide(const log::Roster& roster) {
+  return (roster.ring.empty() ? roster.logs.size() : roster.ring.size()) > kStripesPerInstrument;
+}
+
+// The first two keep the archive's copies, so a lost host's are copied again from as many others as
+// it is paired with. The third keeps a piece for seconds.
+std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn,
+                                         std::optional<size_t> second) {
   const size_t choices = std::min(kThirdKeepers, log::ring_of(roster).size() - 2);
-  return log::copies_from(roster, home, turn % 2 == 0, 2 + turn / 2 % choices);
+  return log::copies_from(
+      roster, home, turn % 2 == 0, 2 + turn / 2 % choices,
+      is_wide(roster) ? std::optional(second_keeper(home, roster, turn, second)) : std::nullopt);
 }
 
 uint32_t detector_shares(const Instrument& instrument) {
@@ -101,7 +136,7 @@ uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share
 
 std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs) {
   const SourceSpec& spec = instrument.sources[source];
-  const size_t among = std::max(detector_shares(instrument), spec.shares);
+  const size_t among = std::max(detector_shares(instrument.under(0)), spec.shares);
   const size_t fair = (spec.shares * std::min(logs, kStripesPerInstrument) + among - 1) / among;
   const size_t count = std::min<size_t>(fair, spec.shares);
 
@@ -128,11 +163,12 @@ std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex sourc
 }
 
 size_t stripe_count(const Instrument& instrument, SourceIndex source, size_t logs) {
-  // Each of three log nodes gets every piece anyway.
-  const bool has_spares =
-      instrument.sources[source].kind == SourceKind::kDetector && logs > kCopies;
+  const Instrument& first = instrument.under(0);
+  const SourceSpec& spec = first.sources[source];
+  // Each of three log nodes gets every piece anyway. But an added source's shares are not checked.
+  const bool has_spares = (spec.kind == SourceKind::kDetector && logs > kCopies) || spec.absent;
   return has_spares ? std::min(logs, kStripesPerInstrument)
-                    : stripe_starts(instrument, source, logs).size();
+                    : stripe_starts(first, source, logs).size();
 }
 
 bool has_same_stripes(const Instrument& one, const Instrument& other) {
@@ -158,29 +194,43 @@ std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, So
 }
 
 void plan_stripes(log::Roster& roster, const Instrument& instrument,
-                  std::span<const std::optional<size_t>> beside, size_t turn) {
+                  std::span<const std::optional<size_t>> beside, size_t turn,
+                  std::span<const std::optional<size_t>> seconds) {
   const std::vector<Address>& logs = roster.logs;
   if (logs.size() < kCopies || roster.archivers.empty()) return;
   const std::vector<size_t> ring = log::ring_of(roster);
   size_t dealt = turn;
+  // By source, the first keeper of its last stripe.
+  std::map<SourceIndex, size_t> homes;
+  std::map<SourceIndex, std::vector<Stripe>> to_lend;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (!instrument.sources[source].has_events()) continue;
-    const std::string stream = instrument.stream_of(source);
-    Layout& layout = roster.layouts[stream] = {instrument.sources[source].shares};
-    size_t home = 0;
+    Layout& layout =
+        roster.layouts[instrument.stream_of(source)] = {instrument.sources[source].shares};
+    size_t& home = homes[source];
     for (const Share share : stripe_starts(instrument, source, logs.size())) {
       const uint32_t node = home_node(instrument, source, share);
       home = (node < beside.size() ? beside[node] : std::nullopt)
                  .value_or(ring[dealt++ % ring.size()]);
-      add_stripe(layout, roster, share, home, turn);
+      add_stripe(layout, roster, share, home, turn,
+                 node < seconds.size() ? seconds[node] : std::nullopt);
     }
+    if (instrument.sources[source].kind == SourceKind::kDetector && is_wide(roster))
+      to_lend[source] = layout.stripes;
+  }
+  for (const auto& [source, home] : homes) {
+    Layout& layout = roster.layouts.at(instrument.stream_of(source));
     layout.least_piece_bytes = std::max(
         layout.least_piece_bytes, kInlineBytesPerShare * layout.shares / layout.stripes.size());
     const auto seat = static_cast<size_t>(std::ranges::find(ring, home) - ring.begin());
     const auto stripes = static_cast<double>(std::min(logs.size(), kStripesPerInstrument));
     layout.most_piece_bytes =
         static_cast<uint64_t>(kSpreadBytesPerSecond / instrument.pulse_hz / stripes);
-    add_spare_stripes(layout, roster, seat, stripe_count(instrument, source, logs.size()), turn);
+    const size_t count = stripe_count(instrument, source, logs.size());
+    for (const auto& [lender, lent] : to_lend) {
+      if (lender != source) borrow_stripes(layout, roster, lent, count);
+    }
+    add_spare_stripes(layout, roster, seat, count, turn);
     add_folding_hosts(layout, roster, instrument, source, beside);
     for (size_t step = 0; step < ring.size() && layout.hosts.size() < kLeastHosts; ++step) {
       add_host(layout, roster, logs[ring[(seat + step) % ring.size()]]);

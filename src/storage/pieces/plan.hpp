@@ -26,8 +26,14 @@ bool has_same_stripes(const Instrument& one, const Instrument& other);
 std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, SourceIndex source,
                                                 size_t logs);
 
-/// The places in `roster.logs` of a stripe's keepers, if the first is at `home`.
-std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn);
+/// Whether there are more log nodes than a source has stripes. Then a stripe's first two keepers
+/// need not be neighbours in the ring.
+bool is_wide(const log::Roster& roster);
+
+/// The places in `roster.logs` of a stripe's keepers, if the first is at `home`. On a wide roster
+/// `second` is taken, unless it is more crowded than the usual one.
+std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn,
+                                         std::optional<size_t> second = {});
 
 uint32_t detector_shares(const Instrument& instrument);
 
@@ -37,9 +43,10 @@ uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share
 /// Adds the layout of each of an instrument's streams of events to `roster`. Without archivers
 /// there are no stripes. `beside` has, for each node, the place in `roster.logs` of a log node on
 /// its machine, if that is known. `turn` differs between instruments, and spreads them over the log
-/// nodes.
+/// nodes. `seconds` may have, for each node, the second keeper of the stripes that begin with it.
 void plan_stripes(log::Roster& roster, const Instrument& instrument,
-                  std::span<const std::optional<size_t>> beside, size_t turn);
+                  std::span<const std::optional<size_t>> beside, size_t turn,
+                  std::span<const std::optional<size_t>> seconds = {});
 
 /// Whether a source may send pieces of this stream. That of an instrument which has left the
 /// facility file has a layout without hosts.

@@ -42,12 +42,12 @@ void Ranking::set_layout(const Layout& layout) {
     if (!layout.is_spare(stripe)) keepers_.insert(stripe.keepers.begin(), stripe.keepers.end());
     std::vector<Host>& hosts = stripes_.emplace_back();
     for (const Address& keeper : stripe.keepers)
-      hosts.push_back({keeper, site(keeper), hosts.size(), true});
+      hosts.push_back({keeper, site(keeper), hosts.size()});
     // Each stripe starts elsewhere among the others, so that a slow host's load falls on many.
     for (size_t step = 0; step < layout.hosts.size(); ++step) {
       const Address& host = layout.hosts[(kCopies * stripes_.size() + step) % layout.hosts.size()];
       if (std::ranges::count(stripe.keepers, host) == 0)
-        hosts.push_back({host, site(host), hosts.size(), false});
+        hosts.push_back({host, site(host), hosts.size()});
     }
   }
 }
@@ -96,9 +96,11 @@ void Ranking::sort(std::vector<Host>& hosts) const {
   });
 }
 
-std::vector<Address> Ranking::route(uint32_t stripe, const Attempts& attempts,
+std::vector<Address> Ranking::route(uint32_t stripe, std::span<const Address> keepers,
+                                    const Attempts& attempts,
                                     const std::function<bool(const Address&)>& reachable) {
   std::vector<Host>& ranked = stripes_[stripe % stripes_.size()];
+  for (Host& host : ranked) host.keeper = std::ranges::count(keepers, host.address) != 0;
   sort(ranked);
   std::vector<const Host*> hosts;
   for (const Host& host : ranked) {

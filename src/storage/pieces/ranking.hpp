@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "model/racks/rack_rule.hpp"
@@ -45,8 +46,9 @@ class Ranking {
   /// hosts. The last copy is not waited for, so it goes to a keeper, however slow, unless that is
   /// behind: the node and the archiver beside it would have to fetch the piece otherwise. Before
   /// all that, each copy goes to a rack that has fewest, unless its hosts are behind or doubted.
-  /// But no second copy goes where it would not be enough.
-  std::vector<Address> route(uint32_t stripe, const Attempts& attempts,
+  /// But no second copy goes where it would not be enough. `keepers` are this piece's.
+  std::vector<Address> route(uint32_t stripe, std::span<const Address> keepers,
+                             const Attempts& attempts,
                              const std::function<bool(const Address&)>& reachable);
 
   /// Whether it has owed a receipt for so long that more pieces would only queue for it.

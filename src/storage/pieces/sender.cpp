@@ -127,34 +127,49 @@ bool Sender::is_reachable(const Address& host) const {
   return links_.up(host) && links_.backlog_bytes(host) < kMaxQueuedBytes;
 }
 
-// The third keeper has no archive of the stripe, so its copy may as well save a node a fetch.
-void Sender::divert_third_copy(const Piece& piece, std::vector<Address>& route) const {
+// The third keeper has no archive of the stripe, so the host that folds a piece takes its place.
+std::vector<Address> Sender::keepers_of(const Piece& piece) const {
+  std::vector<Address> keepers =
+      layout_.stripes[piece.label.name.stripe % layout_.stripes.size()].keepers;
   const Address& host = piece.folding_host;
-  if (host.empty() || route.size() != kCopies || std::ranges::count(route, host) != 0 ||
-      route.back() != layout_.stripes[piece.label.name.stripe].keepers.back() ||
-      !is_reachable(host) || ranking_.is_behind(host)) {
-    return;
-  }
-  const std::array others{ranking_.site(route[0]), ranking_.site(route[1])};
+  if (host.empty() || keepers.size() != kCopies || std::ranges::count(keepers, host) != 0)
+    return keepers;
+  const std::array others{ranking_.site(keepers[0]), ranking_.site(keepers[1])};
   if (racks::crowding(ranking_.site(host), others) <=
-      racks::crowding(ranking_.site(route.back()), others))
-    route.back() = host;
+      racks::crowding(ranking_.site(keepers.back()), others))
+    keepers.back() = host;
+  return keepers;
+}
+
+// The bytes must reach those hosts anyway, and a fetch begins only once the record has come.
+std::vector<Address> Sender::readers_beyond(const std::vector<Address>& route,
+                                            const Piece& piece) const {
+  std::vector<Address> hosts =
+      piece.folding_host.empty() ? keepers_of(piece) : std::vector{piece.folding_host};
+  std::erase_if(hosts, [&](const Address& host) {
+    return std::ranges::count(route, host) != 0 ||
+           std::ranges::count(layout_.folding, host, &FoldingHost::host) == 0 ||
+           !is_reachable(host) || ranking_.is_behind(host);
+  });
+  return hosts;
 }
 
 void Sender::send(Piece& piece) {
   std::vector<Address> route =
-      ranking_.route(piece.label.name.stripe, piece.attempts,
+      ranking_.route(piece.label.name.stripe, keepers_of(piece), piece.attempts,
                      [this](const Address& host) { return is_reachable(host); });
   if (route.empty()) return;
   if (piece.backlog && piece.attempts.empty() && route.size() > kQuorum) route.resize(kQuorum);
-  if (piece.attempts.empty() && !cuts_.at(piece.sequence()).of_former_layout)
-    divert_third_copy(piece, route);
+  piece.readers.clear();
+  if (!piece.backlog && piece.attempts.empty()) piece.readers = readers_beyond(route, piece);
   for (const Address& host : route) piece.attempts.try_emplace(host);
   ++piece.attempts[route.front()].relayed;
   delays_.asked(route.front(), piece.sequence());
-  links_.send(
-      route.front(),
-      Packet::of(Put{piece.label, {route.begin() + 1, route.end()}, piece.blocks, piece.backlog}));
+  links_.send(route.front(), Packet::of(Put{piece.label,
+                                            {route.begin() + 1, route.end()},
+                                            piece.blocks,
+                                            piece.backlog,
+                                            piece.readers}));
   if (piece.first_route.empty()) piece.first_route = route;
   piece.route = std::move(route);
   piece.sent_at = env_.now();
@@ -229,6 +244,7 @@ void Sender::take(const Address& host, const Receipt& receipt) {
       delays_.asked(other, receipt.sequence);
       piece->attempts[other].passed_to = true;
     }
+    for (const Address& reader : piece->readers) delays_.asked(reader, receipt.sequence);
   }
   piece->attempts[host].signature = receipt.signature;
   piece->attempts[host].refused = refused;

@@ -63,6 +63,8 @@ class Sender {
     /// Where it was last sent. The first passes it on.
     std::vector<Address> route;
     std::vector<Address> first_route;
+    /// The hosts that fold it, and that the first route left out. Its relay passes it on to them.
+    std::vector<Address> readers;
     Instant sent_at;
     std::optional<Hedge> hedge;
 
@@ -87,7 +89,8 @@ class Sender {
   bool lacks_hosts(const Piece& piece) const;
   void send(Piece& piece);
   bool is_reachable(const Address& host) const;
-  void divert_third_copy(const Piece& piece, std::vector<Address>& route) const;
+  std::vector<Address> keepers_of(const Piece& piece) const;
+  std::vector<Address> readers_beyond(const std::vector<Address>& route, const Piece& piece) const;
   void hedge(Piece& piece);
   /// Doubts the host until it answers an echo.
   void call(const Address& host);

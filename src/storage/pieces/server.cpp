@@ -78,7 +78,9 @@ bool Server::put(Link& link, Put request) {
   const auto is_peer = [this](const Address& host) {
     return host != env_.address() && std::ranges::count(roster_.logs, host) != 0;
   };
-  if (label.name.stripe >= kMaxStripes || request.others.size() >= kCopies) return false;
+  if (label.name.stripe >= kMaxStripes || request.others.size() >= kCopies ||
+      request.readers.size() > kCopies)
+    return false;
   std::optional<log::Entry> entry = entry_of(label, request.blocks);
   // Only an archiver can release a piece.
   if (!entry || archivers_of(roster_, segment_of(label.name).stream).empty()) {
@@ -90,6 +92,7 @@ bool Server::put(Link& link, Put request) {
   writing_.try_emplace(key_of(label.name), Writing{env_.now()});
   journal_.put(label, std::move(*entry),
                [this, label](bool synced) { finish_writing(label, synced); });
+  request.others.insert(request.others.end(), request.readers.begin(), request.readers.end());
   if (request.others.empty()) return true;
   const Packet onward = Packet::of(Put{label, {}, std::move(request.blocks), request.backlog});
   Links& relays = relays_of(label.name.stream);

@@ -44,9 +44,9 @@ void Catalog::finish_file(const std::string& series, uint64_t bytes) {
   drop_if_empty(open.mapped());
 }
 
-bool Catalog::finish_if_empty(const std::string& stripe) {
+bool Catalog::finish_if_within(const std::string& stripe, uint64_t bytes) {
   const auto open = unfinished_.find(stripe);
-  if (open == unfinished_.end() || files_.at(open->second).live_bytes > 0) return false;
+  if (open == unfinished_.end() || files_.at(open->second).live_bytes > bytes) return false;
   finish_file(stripe, 0);
   return true;
 }

@@ -25,9 +25,9 @@ class Catalog {
   /// Adds a file that will not be written again. It may be from a time when files had another size.
   void hold_all(const JournalFile& file, const Contents& contents, uint64_t bytes = 0);
   void trim(const SegmentId& segment, Offset end);
-  /// Gives up the file that a stripe is being written to, if it holds nothing. Returns whether it
-  /// did.
-  bool finish_if_empty(const std::string& stripe);
+  /// Finishes the stripe's open file if no more than `bytes` of it are held, and returns whether
+  /// it did. Nothing more may then be written to that file.
+  [[nodiscard]] bool finish_if_within(const std::string& stripe, uint64_t bytes);
   /// The entry must be held.
   void erase(const SegmentId& segment, Offset offset);
 

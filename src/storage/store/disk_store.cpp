@@ -8,8 +8,10 @@
 
 #include "base/error.hpp"
 #include "formats/log_slicing.hpp"
+#include "model/shares/stripe_names.hpp"
 #include "storage/store/catalog.hpp"
 #include "storage/store/compactor.hpp"
+#include "storage/store/damage_notes.hpp"
 #include "storage/store/faults.hpp"
 #include "storage/store/job_threads.hpp"
 #include "storage/store/journal_reader.hpp"
@@ -79,7 +81,7 @@ class DiskStore : public Store {
   }
 
   std::optional<Whereabouts> share(const SegmentId& segment, Offset offset) override {
-    stripes_.note_wanted(segment.stream, std::chrono::steady_clock::now());
+    stripes_.note_wanted(segment.stream, last_write_, std::chrono::steady_clock::now());
     const Slot* const slot = catalog_.find(segment, offset);
     if (slot == nullptr || !catalog_.file_of(*slot).of_one_stripe) return std::nullopt;
     return Whereabouts{slot->file, catalog_.file_of(*slot).salt, slot->position, slot->length};
@@ -103,7 +105,8 @@ class DiskStore : public Store {
 
   void trim(const SegmentId& segment, Offset end) override {
     catalog_.trim(segment, end);
-    if (stripes_.is_resting(segment.stream) && catalog_.finish_if_empty(segment.stream)) {
+    if (stripes_.is_resting(segment.stream) &&
+        catalog_.finish_if_within(segment.stream, bytes_kept_for_good(segment, end))) {
       stripes_.close(segment.stream);
     }
     compact();
@@ -164,6 +167,13 @@ class DiskStore : public Store {
   uint64_t reserve_bytes() const { return std::min(options_.limit_bytes / 4, kMaxReserveBytes); }
   uint64_t entries_for_events() const { return options_.max_entries / 4 * 3; }
 
+  /// A stream's last entry is never trimmed, and must not keep a file open, which nothing frees.
+  uint64_t bytes_kept_for_good(const SegmentId& segment, Offset first) const {
+    const Slot* const slot = catalog_.find(segment, first);
+    const bool is_last = slot != nullptr && catalog_.find(segment, first + 1) == nullptr;
+    return is_last && !pieces::is_stripe(segment.stream) ? slot->length : 0;
+  }
+
   /// The share of the disk or the index that is left. At 0, events are held back.
   double room_for_events() const {
     const auto number = [](uint64_t count) { return static_cast<double>(count); };
@@ -184,11 +194,11 @@ class DiskStore : public Store {
     const Instant now = std::chrono::steady_clock::now();
     if (turns_.empty()) progress_at_ = now;
     if (!failure_.empty()) write.status = WriteStatus::kFailed;
-    const bool apart = !turn.moved_from && stripes_.is_wanted(write.stored.segment.stream, now);
+    const bool moves = turn.moved_from.has_value();
     unsynced_bytes_ += log::weight(write.stored.entry);
     write.id = ++last_write_;
     turns_.emplace(write.id, std::move(turn));
-    if (apart) return stripes_.submit(std::move(write));
+    if (!moves && stripes_.take(write, turns_.begin()->first, now)) return;
     // The writer would begin a sync for the first of those that come together.
     if (gathered_.empty()) {
       later([this] {
@@ -244,8 +254,11 @@ class DiskStore : public Store {
       spdlog::error("{}; the file is left alone, and other log nodes hold its entries",
                     error.what());
       ++counters_["disk_corrupt_total"];
-      return;
+      return note_damage(files_, options_.directory, file);
     }
+    // Damage to the last record looks like an incomplete write.
+    if (survey.scan && (survey.scan->corrupt > 0 || survey.scan->torn))
+      note_damage(files_, options_.directory, file);
     if (survey.scan && survey.scan->corrupt > 0) {
       spdlog::error("{} is corrupt in {} places", file.name(), survey.scan->corrupt);
       counters_["disk_corrupt_total"] += static_cast<double>(survey.scan->corrupt);
@@ -270,7 +283,7 @@ class DiskStore : public Store {
       const Offset offset = entry.offset;
       const Turn turn = std::move(turns_.extract(write.id).mapped());
       unsynced_bytes_ -= log::weight(entry);
-      if (write.file.of_one_stripe) stripes_.note_finished(segment.stream);
+      if (write.file.of_one_stripe) stripes_.note_finished(write);
       const bool synced = write.status == WriteStatus::kSynced;
       if (turn.moved_from) {
         if (synced && catalog_.lies_at(segment, offset, *turn.moved_from)) {

@@ -6,6 +6,7 @@
 #include "storage/store/disk_store.hpp"
 #include "storage/store/entry_cache.hpp"
 #include "storage/store/job_threads.hpp"
+#include "storage/store/read_queue.hpp"
 
 namespace halvard::store {
 
@@ -18,7 +19,7 @@ class JournalReader {
   using Answer = std::function<void(std::vector<log::Entry>)>;
 
   /// `options` and `catalog` outlive it, and nothing given to `post` runs after it is destroyed.
-  /// `give_way` is called on a background thread before each other read, and may block.
+  /// `give_way` is called on a background thread before each round of other reads, and may block.
   JournalReader(const DiskOptions& options, Catalog& catalog, Post post,
                 std::function<void()> give_way);
 
@@ -35,8 +36,13 @@ class JournalReader {
 
  private:
   static constexpr size_t kThreads = 2;
-  /// So many waiters may join each read that begins. Asking all would make a long queue slow.
-  static constexpr size_t kLookedAhead = 128;
+  /// A thread is given so much at once. With one piece, it would read only as often as the writes
+  /// pause and the process's thread comes by. See journal/bugs/late-readers-never-catch-up.md.
+  static constexpr size_t kRoundBytes = size_t{8} << 20;
+  static constexpr size_t kRoundLoads = 64;
+
+  /// For a background thread.
+  using Job = std::function<void()>;
 
   struct Waiter {
     SegmentId segment;
@@ -50,27 +56,31 @@ class JournalReader {
     SegmentId segment;
     std::vector<Place> places;
     std::vector<Waiter> waiters;
+
+    bool brings(const SegmentId& of, Offset offset) const;
   };
   /// Reads that wait for one another.
   struct Line {
     std::function<void()> give_way;
-    /// One for each thread at most. The others wait, and look in the caches again at their turn.
+    /// Of the rounds under way, which are one for each thread at most.
     std::list<SharedLoad> loads;
-    /// At most one for each read that the store's caller has under way.
-    std::list<Waiter> queue;
-    size_t sweep_at_size = 0;
+    size_t rounds = 0;
+    /// These look in the caches again at their turn.
+    ReadQueue<Waiter> queue;
     JobThreads job_threads{kThreads};
   };
 
   const log::Entry* cached(const Slot& slot) const;
   Pending join(Line& line, const SegmentId& segment, Offset from, size_t max_bytes, Answer answer);
-  void fetch(Line& line, Waiter waiter);
-  void wait_for_disk(Line& line, Waiter waiter);
-  void move_up(Line& line);
-  void share(Line& line, const SharedLoad& load, const JournalFile& file,
+  /// Answers it from memory, or has it wait for a load that is under way. If neither can be done,
+  /// it returns false and leaves the waiter as it is.
+  [[nodiscard]] bool needs_no_load(Line& line, Waiter& waiter);
+  /// Gives each idle thread a round of the queue's first reads.
+  void start_rounds(Line& line);
+  Job plan_shared_load(Line& line, Waiter waiter);
+  void share(Line& line, SharedLoad load, const JournalFile& file,
              std::span<const log::Entry> entries);
-  void load(Line& line, const SegmentId& segment, const std::vector<Place>& places,
-            const Answer& answer);
+  Job plan_load(const SegmentId& segment, const std::vector<Place>& places, const Answer& answer);
 
   const DiskOptions& options_;
   Catalog& catalog_;

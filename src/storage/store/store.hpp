@@ -45,7 +45,7 @@ class Store {
   virtual ~Store() = default;
 
   /// Entries may come in any order, and again. A stream's appends finish in the order of calling,
-  /// and all share syncs, but for a stripe that is to be shared. The caller bounds
+  /// but for those of a stripe that is to be shared. The caller bounds
   /// `unsynced_bytes`.
   virtual void append(const SegmentId& segment, log::Entry entry,
                       std::function<void(WriteStatus)> done) = 0;
@@ -60,8 +60,9 @@ class Store {
     return read(segment, from, max_bytes, std::move(done));
   }
 
-  /// For an archiver on the same disk. The stripe's next entries go into files of their own, in
-  /// which nothing is ever overwritten. If this entry is in such a file, it says where.
+  /// For an archiver on the same disk. A stripe's next entries, or another stream's large ones, go
+  /// into files of their own, in which nothing is ever overwritten. If this entry is in such a
+  /// file, it says where.
   virtual std::optional<Whereabouts> share(const SegmentId& /*segment*/, Offset /*offset*/) {
     return std::nullopt;
   }

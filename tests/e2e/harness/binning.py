@@ -1,4 +1,4 @@
-"""The bin rule of docs/instrument.md in numpy, for banks on an arc and linear axes."""
+"""The bin rule of docs/reference/instrument.md in numpy, for banks on an arc and linear axes."""
 
 import numpy as np
 

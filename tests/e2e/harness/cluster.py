@@ -1,6 +1,7 @@
 """One cluster of real processes, in a directory of its own and on ports that it picks."""
 
 import contextlib
+import http.client
 import itertools
 import json
 import os
@@ -10,6 +11,7 @@ import signal
 import ssl
 import struct
 import tempfile
+import time
 import tomllib
 import urllib.error
 import urllib.parse
@@ -20,9 +22,17 @@ import numpy as np
 import psutil
 
 from .program import PATIENCE, PROGRAM, Child, halvard, wait_for
+from .signals import wait_for_end, wait_for_pause
 
 # Processes inherit this variable, so it finds ours even after `halvard up` has been killed.
 MARK = "HALVARD_TEST_DIRECTORY"
+# `halvard status` gives each process a second. One that misses this many in a row is hung.
+STATUS_TRIES = 8
+
+
+def _was_too_slow(process):
+    """It runs, but gave no report. A worker's comes from its node, which may be paused."""
+    return process["state"] == "unreachable" and process["pid"] and process["role"] != "worker"
 
 
 class Cluster:
@@ -64,31 +74,46 @@ class Cluster:
         self.ready = wait_for(ready_line, "the cluster to be ready")
         return self
 
+    def install(self, program):
+        """Puts a copy at the path that all later commands run, as a package does."""
+        self.program = self.directory / "halvard"
+        Path(shutil.copy(program, self.directory / "installing")).rename(self.program)
+
     def stop(self):
         """Interrupts `halvard up`, and returns its exit code."""
         return self.up.stop()
 
     def members(self):
         """The live processes that `halvard up` started, directly or not, and itself."""
-        clients = {child.pid for child in self._children if child is not self.up}
+        clients = {
+            child.pid for child in self._children if child is not self.up and child.running()
+        }
         return [process for process in self.processes() if process.pid not in clients]
 
     def kill_everything(self):
         """Kills all members as one, so that none sees another die. Returns how many there were."""
+        killed = self._kill(self.members)
+        self.up.wait(check=False)
+        return killed
+
+    @staticmethod
+    def _kill(find):
         killed = set()
-        while members := self.members():
+        while members := find():
             for how in (signal.SIGSTOP, signal.SIGKILL):
                 for process in members:
                     with contextlib.suppress(psutil.NoSuchProcess):
                         process.send_signal(how)
-            killed.update(process.pid for process in members)
-        self.up.wait(check=False)
+            for process in members:
+                wait_for_end(process.pid)
+                killed.add(process.pid)
         return len(killed)
 
     def close(self):
         """Ends every process, deletes the data, and fails if a process broke an invariant."""
-        if self.up:
-            self.kill_everything()
+        # Other hosts' `halvard up` are among the children, and would start their processes again.
+        self._kill(self.processes)
+        self._kill(self._senders)
         for child in self._children:
             child.stop(signal.SIGKILL)
         reports = [file.read_text(errors="replace") for file in self.directory.glob("sanitizer*")]
@@ -107,9 +132,21 @@ class Cluster:
         found = []
         for process in psutil.process_iter():
             with contextlib.suppress(psutil.Error):
-                if process.environ().get(MARK) == str(self.directory):
+                if self._is_ours(process):
                     found.append(process)
         return found
+
+    def _is_ours(self, process):
+        return process.environ().get(MARK) == str(self.directory)
+
+    def _senders(self):
+        """The `halvard send` of each Python source that is still open. Those lack the mark."""
+        return [
+            process
+            for process in psutil.process_iter(["cmdline"])
+            if (words := process.info["cmdline"] or [])[1:2] == ["send"]
+            and any(f"{self.directory}/" in word for word in words)
+        ]
 
     # Commands
 
@@ -139,38 +176,86 @@ class Cluster:
         return generator.ledger()
 
     def watch(self, *options, name=None):
-        """Returns a `Child` whose `records()` are the frames."""
+        """Returns a `Child` whose `records()` are the frames, by default those from now on."""
+        if not any(str(option).startswith("--after") for option in options):
+            # Left to itself, it would begin whenever it has connected.
+            options += ("--after", self.api("frames", last=0, name=name)["seq"])
         return self.spawn("watch", name or self.name, "--json", *options)
 
     def status(self, role=None, metrics=False, **fields):
         """The processes of `halvard status --json` that have these fields."""
         wanted = fields | ({"role": role} if role else {})
-        shown = self.run("status", "--json", *(["--metrics"] if metrics else []), check=False)
-        everyone = json.loads(shown.stdout)["processes"]
+        for _ in range(STATUS_TRIES):
+            shown = self.run("status", "--json", *(["--metrics"] if metrics else []), check=False)
+            everyone = json.loads(shown.stdout)["processes"]
+            if not any(map(_was_too_slow, everyone)):
+                break
         return [one for one in everyone if all(one.get(k) == v for k, v in wanted.items())]
 
     def process(self, role=None, **fields):
         """Waits for a live process with these fields, and returns the first."""
-        return wait_for(
+        return self._wait_for_status(
             lambda: next((one for one in self.status(role, **fields) if one.get("pid")), None),
             f"a live process with {role or ''} {fields}",
         )
 
+    def roll_call(self, *options, roles=None):
+        """Every process, from a status in which none was too slow to give its pid."""
+
+        def attempt():
+            shown = json.loads(self.run("status", "--json", *options, check=False).stdout)
+            called = [one for one in shown["processes"] if not roles or one["role"] in roles]
+            return all(one["pid"] for one in called) and called
+
+        return self._wait_for_status(attempt, "every process to answer")
+
+    def kill(self, role=None, **fields):
+        """Kills a live process. If the one that it finds is replaced first, it looks again."""
+
+        def attempt():
+            victim = self.process(role, **fields)
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if self._is_ours(found := psutil.Process(victim["pid"])):
+                    found.kill()
+                    return victim
+            return None
+
+        self.wait_for_death(wait_for(attempt, f"a {role or 'process'} {fields} to kill"))
+
+    def kill_all(self, *roles):
+        """Kills every process of these roles, once any that were killed before are back."""
+        victims = self.roll_call(roles=roles)
+        for victim in victims:
+            self.signal(victim, signal.SIGKILL)
+        for victim in victims:
+            self.wait_for_death(victim)
+
     def signal(self, process, how):
         """Signals a process from `status`. Fails if it is gone, as the fault then never fired."""
+        if process["pid"] is None and process["state"] == "unreachable":
+            # It was too slow for that one status.
+            named = {key: process.get(key) for key in ("name", "instrument")}
+            process["pid"] = self.process(**named)["pid"]
         victim = psutil.Process(process["pid"])
-        assert victim.environ().get(MARK) == str(self.directory), f"{process} is not ours"
+        assert self._is_ours(victim), f"{process} is not ours"
         victim.send_signal(how)
+        if how == signal.SIGSTOP:
+            wait_for_pause(victim.pid)
 
     def wait_for_death(self, process):
-        wait_for(lambda: process["pid"] not in {p.pid for p in self.members()}, f"{process} to die")
+        wait_for_end(process["pid"])
 
     def says(self, words):
-        """Waits for `halvard status` to say so, and shows what it says if it never does."""
+        self._wait_for_status(
+            lambda: words in self.run("status").stdout, f"status to say {words!r}"
+        )
+
+    def _wait_for_status(self, condition, what):
+        """Shows what `halvard status` says if the wait is in vain."""
         try:
-            wait_for(lambda: words in self.run("status").stdout, f"status to say {words!r}")
+            return wait_for(condition, what)
         except AssertionError as error:
-            error.add_note(self.run("status").stdout)
+            error.add_note(self.run("status", check=False).stdout)
             raise
 
     def wait_for_health(self):
@@ -195,6 +280,26 @@ class Cluster:
             for process in processes:
                 with contextlib.suppress(psutil.Error):
                     psutil.Process(process["pid"]).resume()
+
+    @contextlib.contextmanager
+    def without_etcd(self):
+        """Pauses every member, at a moment when no ingest or root is taking over."""
+
+        def is_taking_over():
+            everyone = self.api("health")["processes"]
+            states = {part["state"] for one in everyone for part in (one, *one["parts"])}
+            roots = {one["state"] for one in everyone if one["role"] == "root"}
+            return "opening" in states or "leader" not in roots
+
+        for _ in range(5):
+            wait_for(lambda: not is_taking_over(), "takeovers to end")
+            with self.paused(*self.status("etcd")):
+                # A gateway's health is up to a second old.
+                time.sleep(1)
+                if not is_taking_over():
+                    yield
+                    return
+        raise AssertionError("every pause of etcd has left a takeover waiting")
 
     # The gateways
 
@@ -230,7 +335,7 @@ class Cluster:
                 if error.code != 503 or not retry_503:
                     error.add_note(error.read().decode())
                     raise
-            except OSError:
+            except (OSError, http.client.HTTPException):
                 pass
             return None
 

@@ -68,14 +68,14 @@ class Beamline:
         records = self.cluster.directory / "beamline.db"
         records.write_text(RECORDS)
         self.ioc = self._spawn("softIoc", "-D", BASE / "dbd/softIoc.dbd", "-S", "-d", records)
-        wait_for(lambda: self.get("BL7:T"), "the IOC")
+        wait_for(lambda: self.get("BL7:T", seconds=1), "the IOC")
 
     def start_bridge(self, *options):
         self.bridge = self.cluster.spawn("epics", self.cluster.name, "--prefix", "H:", *options)
 
         def serves():
             assert self.bridge.running(), self.bridge.errors()
-            return self.get("H:STATE.SEVR") == "NO_ALARM"
+            return self.get("H:STATE.SEVR", seconds=1) == "NO_ALARM"
 
         wait_for(serves, "the instrument's PVs")
 
@@ -84,9 +84,9 @@ class Beamline:
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         return subprocess.Popen(command, env=self.cluster.env, text=True, **pipes)
 
-    def get(self, pv):
-        """Its value as text, or None. A name that ends in `$` is a long text."""
-        caget = self.tool("caget", "-t", "-S", "-g", "17", pv)
+    def get(self, pv, seconds=PATIENCE):
+        """Its value as text, or None if it is not found. A name that ends in `$` is a long text."""
+        caget = self.tool("caget", "-w", seconds, "-t", "-S", "-g", "17", pv)
         shown, _ = caget.communicate()
         return shown.strip() if caget.returncode == 0 else None
 

@@ -87,7 +87,9 @@ class Experiment:
         options = [f"--roles={role}", f"--kinds={kind}", f"--for={seconds}", "--count=1"]
         with self.fault():
             chaos = self.cluster.spawn("chaos", *options, *([f"--only={only}"] if only else []))
-            wait_for(lambda: chaos.lines or chaos.wait() == 0, f"a {kind} of a {role}")
+            wait_for(lambda: chaos.lines or not chaos.running(), f"a {kind} of a {role}")
+            if not chaos.lines:
+                chaos.wait()
             (record,) = chaos.records()
             yield record
             chaos.wait()

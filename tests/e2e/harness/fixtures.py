@@ -5,6 +5,7 @@ import pytest
 from .cluster import Cluster
 from .experiment import Experiment
 from .hosts import Hosts
+from .network import Network
 from .program import PROGRAM, ROOT
 from .stepped import FACILITY as STEPPED_FACILITY
 from .stepped import Stepped
@@ -18,8 +19,22 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.xdist_group(item.nodeid.partition("::")[0]))
 
 
+@pytest.fixture(scope="session", autouse=True)
+def own_ports():
+    """Gives each of pytest's workers a network of its own, where that is permitted.
+
+    A stopped cluster's ports are free, so another worker's could take one and answer its clients.
+    """
+    host = "10.254.0.1"
+    with contextlib.closing(Network()) as network, contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):
+            network.create([host])
+            stack.enter_context(network.inside(host))
+        yield
+
+
 @contextlib.contextmanager
-def _starter():
+def launched_clusters():
     with contextlib.ExitStack() as clusters:
 
         def start(example="small", *, text=None, edit=None, env=None, program=PROGRAM, up=True):
@@ -42,14 +57,14 @@ def _starter():
 @pytest.fixture
 def start_cluster():
     """A function that starts clusters. They are ended and deleted after the test."""
-    with _starter() as start:
+    with launched_clusters() as start:
         yield start
 
 
 @pytest.fixture(scope="module")
 def start_shared_cluster():
     """The same, for fixtures that a module's tests share."""
-    with _starter() as start:
+    with launched_clusters() as start:
         yield start
 
 

@@ -1,9 +1,9 @@
-import json
 import random
 
 from .program import ROOT, halvard
 
 SMALL = (ROOT / "examples" / "small.toml").read_text()
+WITH_DISKS = ("etcd", "log", "archiver")
 
 
 class Hosts:
@@ -39,8 +39,14 @@ class Hosts:
         return self.cluster.spawn("up", config or self.cluster.config, *options)
 
     def start_all(self, *numbers):
+        """A root may lead while some hosts have yet to join, so it waits for those too."""
         self.ups |= {number: self.start(number) for number in numbers}
         self.cluster.start("--host", f"{self.stem}9").process("root", state="leader")
+        started = {f"{self.stem}{number}" for number in (9, *self.ups)}
+        for one in self.cluster.status():
+            state = {"state": "running"} if one["role"] in WITH_DISKS else {}
+            if one["host"] in started and not (one["pid"] and state.items() <= one.items()):
+                self.cluster.process(name=one["name"], instrument=one["instrument"], **state)
 
     def says(self, words):
         self.cluster.says(words)
@@ -50,9 +56,8 @@ class Hosts:
         return self.cluster.run("status", "--cluster", own, check=False).stdout
 
     def places(self, *options):
-        shown = json.loads(self.cluster.run("status", "--json", *options).stdout)["processes"]
+        """The host and pid of each process with a disk, all of which must run."""
         return {
             one["name"]: (int(one["host"].removeprefix(self.stem)), one["pid"])
-            for one in shown
-            if one["role"] in ("etcd", "log", "archiver")
+            for one in self.cluster.roll_call(*options, roles=WITH_DISKS)
         }

@@ -94,16 +94,20 @@ class Network:
 
     @contextlib.contextmanager
     def running(self, cluster, hosts, own):
-        """Starts `cluster` on these hosts. Its data directory is that of `own`."""
+        """Starts `cluster` on these hosts. Its data directory is that of `own`.
+
+        It gives each other host's `halvard up`.
+        """
         with contextlib.ExitStack() as stack:
+            ups = {}
             for host in set(hosts) - {own}:
                 with self.inside(host):
                     data = cluster.directory / host
-                    up = cluster.spawn("up", cluster.config, "--data", data, "--host", host)
-                stack.callback(up.stop, signal.SIGKILL)
+                    ups[host] = cluster.spawn("up", cluster.config, "--data", data, "--host", host)
+                stack.callback(ups[host].stop, signal.SIGKILL)
             with self.inside(own):
                 cluster.start("--host", own)
-            yield
+            yield ups
 
     @contextlib.contextmanager
     def cut(self, ways):

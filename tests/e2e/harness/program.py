@@ -11,16 +11,19 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[3]
 PROGRAM = Path(os.environ.get("HALVARD", ROOT / "build" / "halvard"))
 
+# The same with one more format level, from tests/cluster/next_release.
+NEXT_PROGRAM = PROGRAM.with_name("halvard_next")
+
 # Seconds. Only a hang takes this long, even on two busy cores under a sanitizer.
 PATIENCE = 90
 
 
-def wait_for(condition, what, timeout=PATIENCE):
+def wait_for(condition, what, timeout=PATIENCE, pause=0.05):
     """Returns the first true value of `condition()`."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
         assert time.monotonic() < deadline, f"waited {timeout} s in vain for {what}"
-        time.sleep(0.05)
+        time.sleep(pause)
     return value
 
 
@@ -78,6 +81,11 @@ class Child:
         self._reader.join(1)
         assert not check or code == 0, f"{self.process.args} gave {code}:\n{self.errors()[-4000:]}"
         return code
+
+    def failure(self):
+        """Waits for it to fail, and returns what it said."""
+        assert self.wait(check=False) == 1, self.errors()
+        return self.errors()
 
     def stop(self, how=signal.SIGINT):
         """Signals it, and returns its exit code."""

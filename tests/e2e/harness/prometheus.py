@@ -46,7 +46,9 @@ class Prometheus:
     def ask(self, query, label):
         """The values that a label has in the query's result."""
         wait_for(lambda: "Server is ready" in self._server.errors(), "Prometheus to start")
-        address = re.search(r'"Listening on" address=(\S+)', self._server.errors())[1]
+        # Another thread logs this, before or after.
+        listening = re.compile(r'"Listening on" address=(\S+)')
+        address = wait_for(lambda: listening.search(self._server.errors()), "its address")[1]
         url = f"http://{address}/api/v1/query?" + urllib.parse.urlencode({"query": query})
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as answer:
             return {sample["metric"][label] for sample in json.load(answer)["data"]["result"]}

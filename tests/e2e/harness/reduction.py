@@ -1,4 +1,4 @@
-"""Bins events by the code that docs/instrument.md prints, for banks on an arc."""
+"""Bins events by the code that docs/reference/instrument.md prints, for banks on an arc."""
 
 import collections
 import re
@@ -9,7 +9,11 @@ from .program import ROOT
 
 RULE = {}
 exec(
-    "\n".join(re.findall(r"```python\n(.*?)```", (ROOT / "docs/instrument.md").read_text(), re.S)),
+    "\n".join(
+        re.findall(
+            r"```python\n(.*?)```", (ROOT / "docs/reference/instrument.md").read_text(), re.S
+        )
+    ),
     RULE,
 )
 
@@ -63,10 +67,12 @@ class Reduction:
             )
         ]
         made_by, flight_ns, out = RULE["unwrap"](pulse, tofs_ns, path, hz, *band)
-        undeclared = ~out & ~np.isin(made_by, self.ids)
-        vetoed = ~out & np.isin(made_by, self.ids[self.vetoed > 0])
+        undeclared = (pulse - made_by > 63) | ~np.isin(made_by, self.ids)
+        vetoed = ~undeclared & np.isin(made_by, self.ids[self.vetoed > 0])
         self.tallies[source].update(
-            out_of_band=out.sum(), undeclared=undeclared.sum(), vetoed=vetoed.sum()
+            out_of_band=(out & ~undeclared & ~vetoed).sum(),
+            undeclared=undeclared.sum(),
+            vetoed=vetoed.sum(),
         )
 
         def values(quantity, **axis):
@@ -98,6 +104,6 @@ class Reduction:
                 bins.insert(0, instrument["bank"].index(bank) * groups + within)
                 shape.insert(0, groups * len(instrument["bank"]))
             bins = np.array(bins).T
-            inside = ~(out | undeclared | vetoed) & ((bins >= 0) & (bins < shape)).all(axis=1)
+            inside = ~(undeclared | vetoed) & ((bins >= 0) & (bins < shape)).all(axis=1)
             flat = np.ravel_multi_index(bins[inside].T, shape)
             self.counts[spec["name"]] += np.bincount(flat, minlength=np.prod(shape)).reshape(shape)

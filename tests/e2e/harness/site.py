@@ -2,6 +2,8 @@
 
 import contextlib
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 
@@ -11,12 +13,19 @@ from .program import ROOT, halvard
 CLIENTS = "10.0.0.100"
 
 
+def _signal(processes, how):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(how)
+
+
 class Site:
     """The cluster's `data` is that of the first host, which must not be killed."""
 
-    def __init__(self, cluster, network, hosts):
-        self.cluster, self.network, self.hosts = cluster, network, hosts
+    def __init__(self, cluster, network, hosts, ups):
+        self.cluster, self.network, self.hosts, self.ups = cluster, network, hosts, ups
         self.own = hosts[0]
+        self._machines = ThreadPoolExecutor()
 
     def data(self, host):
         return self.cluster.data if host == self.own else self.cluster.directory / host
@@ -24,10 +33,10 @@ class Site:
     def start(self, host, config=None):
         options = ("--data", self.data(host), "--host", host)
         with self.network.inside(host):
-            self.cluster.spawn("up", config or self.cluster.config, *options)
+            self.ups[host] = self.cluster.spawn("up", config or self.cluster.config, *options)
+        return self.ups[host]
 
-    def kill(self, host):
-        """As a loss of power would: none of its processes sees another die."""
+    def processes_on(self, host):
         own = {str(self.data(host)), str(self.data(host) / "client.toml")}
         victims = []
         for process in self.cluster.processes():
@@ -35,10 +44,49 @@ class Site:
                 if own & set(process.cmdline()):
                     victims.append(process)
         assert victims, f"nothing runs on {host}"
+        return victims
+
+    def kill(self, host):
+        """As a loss of power would: none of its processes sees another die."""
+        victims = self.processes_on(host)
         for how in (signal.SIGSTOP, signal.SIGKILL):
-            for process in victims:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.send_signal(how)
+            _signal(victims, how)
+
+    @contextlib.contextmanager
+    def paused(self, host):
+        sleepers = self.processes_on(host)
+        _signal(sleepers, signal.SIGSTOP)
+        yield sleepers
+        _signal(sleepers, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def rebooting(self, *hosts, first_takes_s=1):
+        """Runs `halvard reboot`, and plays the machines. It gives that, and the hosts so far."""
+        asked, order, over = self.cluster.directory / "reboots", [], threading.Event()
+        asked.write_text("")
+        command = self.cluster.spawn("reboot", *hosts, "--with", f"echo {{host}} >>{asked}")
+
+        def reboot(host, seconds):
+            assert self.processes_on(host) == [psutil.Process(self.ups[host].pid)]
+            assert self.ups[host].stop(signal.SIGTERM) == 0
+            over.wait(seconds)
+            self.start(host)
+
+        def play():
+            while not over.wait(0.05):
+                for host in asked.read_text().split("\n")[len(order) : -1]:
+                    jobs.append(pool.submit(reboot, host, 1 if order else first_takes_s))
+                    order.append(host)
+
+        # A child is told to stop when the thread that started it ends.
+        pool, jobs = self._machines, []
+        jobs.append(pool.submit(play))
+        try:
+            yield command, order
+        finally:
+            over.set()
+            for job in jobs:
+                job.result()
 
     def cut_off(self, hosts):
         ways = [(one, other) for one in hosts for other in self.hosts if other not in hosts]
@@ -53,14 +101,19 @@ def host_names(count):
 
 
 @contextlib.contextmanager
-def site_of(start_cluster, count, keys, edit=None):
-    """`examples/small.toml` on so many hosts. `keys` are further lines of `[cluster]`."""
+def site_of(start_cluster, count, keys, edit=None, program=None, example="small"):
+    """`examples/EXAMPLE.toml` on so many hosts. `keys` are further lines of `[cluster]`.
+
+    With a `program`, that is installed on each host, and `install` can replace it.
+    """
     hosts = host_names(count)
     text = f'[cluster]\ncredentials = "credentials"\nhosts = {hosts}\nlog_limit_gb = 0.25\n{keys}\n'
-    text += (ROOT / "examples" / "small.toml").read_text()
+    text += (ROOT / "examples" / f"{example}.toml").read_text()
     with network_of([CLIENTS, *hosts]) as network:
         cluster = start_cluster(text=text, edit=edit, up=False)
         halvard("init", cluster.config)
-        with network.running(cluster, hosts, hosts[0]), network.inside(CLIENTS):
+        if program:
+            cluster.install(program)
+        with network.running(cluster, hosts, hosts[0]) as ups, network.inside(CLIENTS):
             cluster.wait_for_health()
-            yield Site(cluster, network, hosts)
+            yield Site(cluster, network, hosts, ups)

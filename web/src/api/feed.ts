@@ -2,7 +2,7 @@ import { decodePacket, type Packet } from "./decode";
 import { instrumentPath, preferGateways, refusal, rejectToken, token } from "./http";
 import type { Frame, Message, State, View } from "./types";
 
-// "Changing gateway" in docs/api.md gives the rule and its times.
+// "Changing gateway" in docs/reference/api.md gives the rule and its times.
 const TICK_MS = 30;
 /**
  * The views move to the spare gateway once it has been ahead for this long. On a slow link the

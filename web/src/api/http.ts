@@ -3,7 +3,7 @@ import { dismiss, dismissErrors, notify, type Notice } from "../model/notices";
 import type { Command, CommandReply } from "./types";
 
 const TOKEN_KEY = "halvard-token";
-// "Changing gateway" in docs/api.md gives the rule and its times.
+// "Changing gateway" in docs/reference/api.md gives the rule and its times.
 const FIRST_TRY_MS = 500;
 const BETWEEN_ROUNDS_MS = 100;
 /** For a command or a download. */

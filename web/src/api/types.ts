@@ -1,4 +1,4 @@
-// The gateway's messages, as docs/api.md defines them. Only what the page uses is listed.
+// The gateway's messages, as docs/reference/api.md defines them. Only what the page uses is listed.
 
 import type { RunDetails, RunOrder } from "./run-types";
 
@@ -45,6 +45,8 @@ export interface Axis {
 export interface Histogram {
   id: number;
   name: string;
+  /** The number of the `Makeup` that it is laid out for. */
+  makeup: number;
   groups: number;
   groups_per_bank: number;
   monitor: string | null;
@@ -99,7 +101,13 @@ export interface Sensor {
   since?: { era: number; pulse: Pulse };
 }
 
-export interface Description {
+/** The banks and monitors between two changes of them. */
+export interface Makeup {
+  banks: Bank[];
+  monitors: string[];
+}
+
+export interface Description extends Makeup {
   name: string;
   description_version: number;
   pulse_hz: number;
@@ -107,9 +115,9 @@ export interface Description {
   rights: string[];
   /** In the order in which they are tried. */
   gateways: string[];
-  banks: Bank[];
+  /** By number. The present one is the next. */
+  earlier_makeups: Makeup[];
   sources: { name: string; kind: string }[];
-  monitors: string[];
   sensors: Sensor[];
 }
 
@@ -118,6 +126,9 @@ export interface Divisor {
   seconds: number;
   charge_uah: number;
   monitors: Record<string, number>;
+  /** By what fraction a rate may be off, since slow neutrons arrive after later pulses. */
+  beam_doubt?: number;
+  monitor_doubt?: number;
 }
 
 export interface Exposure extends Divisor {
@@ -125,6 +136,8 @@ export interface Exposure extends Divisor {
   events: number;
   /** The detectors' events that a preset goes by. */
   counts: number;
+  /** Those whose events may have another pulse's veto, because the band lagged its motor. */
+  doubtful_pulses?: number;
   /** The versions of the description at its first and its last pulse. */
   first_description: number;
   last_description: number;
@@ -142,7 +155,7 @@ export type SourceTally = Record<
   | "late"
   | "left_out",
   number
->;
+> & { beam_doubt?: number };
 
 export interface Preset {
   seconds?: number;
@@ -239,6 +252,8 @@ export interface Frame {
   close_ns: number | null;
   seconds: number;
   charge_uah: number;
+  beam_doubt?: number;
+  monitor_doubt?: number;
   monitors: Record<string, number>;
   readings: ({ name: string; value: number | null; other_sensor?: boolean } & Placed)[];
   in_force: Record<string, number | null>;
@@ -347,6 +362,7 @@ export interface PictureHeader extends Extent {
     banks: Record<string, Divisor>;
     summed: Divisor;
     refusal: string | null;
+    slices?: { beam_doubt: number[]; monitor_doubt: number[] }[];
     /** With slices, by what is divided by: each row's divisors, or null for those of the row before. */
     cells?: Record<string, (number[] | null)[]>;
   } | null;

@@ -121,8 +121,8 @@ function useImage({ session, panes, size, picture, mask, draft }: ImageProps) {
       throughout: maskedPieces(bank, mask?.masked ?? []),
       partly: maskedPieces(bank, mask?.partly_masked ?? []),
     });
-    return new Map(session.description.banks.map((bank) => [bank.name, piecesOf(bank)]));
-  }, [session, mask]);
+    return new Map(session.makeup.banks.map((bank) => [bank.name, piecesOf(bank)]));
+  }, [session.makeup, mask]);
   const open = picture?.complete === false ? session.openWindows() : [];
   const partial = session.banksOf(namesIn(open, (slot) => slot.incompleteSources));
   const gaps = picture ? gapsOf(picture) : {};
@@ -186,7 +186,8 @@ function DetectorControls(props: { banks: Bank[]; tool: Tool; onTool: (tool: Too
 }
 
 export function Detector({ session }: { session: Session }) {
-  const { name, banks } = session.description;
+  const { name } = session.description;
+  const { banks } = session.makeup;
   const { bank, zoom, per } = route.value;
   const area = useRef<HTMLDivElement>(null);
   const size = useSize(area);

@@ -112,7 +112,8 @@ function turned(picture: Picture): Picture {
 }
 
 function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis[] }) {
-  const { name, banks } = session.description;
+  const { name } = session.description;
+  const { banks } = session.makeup;
   const [way, setWay] = useState<"across" | "upright" | "apart">("across");
   const upright = way === "upright";
   const whole = {

@@ -3,9 +3,9 @@ import { saveTable } from "../model/downloads";
 import { extentOf, fileWords } from "../model/extent";
 import { plural, withUnit } from "../model/format";
 import type { Slot } from "../model/history";
-import { countsUnit, divisor, monitorOf } from "../model/physics";
+import { countsUnit, divisor, monitorOf, MOST_BEAM_DOUBT } from "../model/physics";
 import { adjust, route, type Region } from "../model/route";
-import { Grouping, type Measure } from "../model/series";
+import { errorOfRatio, Grouping, type Measure } from "../model/series";
 import type { Session } from "../model/session";
 import { HistogramDialog } from "../pages/histogram-dialog";
 import { BinningMenu } from "../parts/binning-menu";
@@ -35,7 +35,9 @@ function rateOf(region: CountedRegion): Measure {
     const amount = countIn(region, slot);
     if (amount === null || slot.standing === "partial") return null;
     if (monitor !== undefined && slot.absent.includes(monitor)) return null;
-    return { amount, over: per === undefined ? slot.seconds : divisor(per, slot) };
+    if (per === undefined) return { amount, over: slot.seconds };
+    const doubt = (monitor === undefined ? slot.beamDoubt : slot.monitorDoubt) ?? 0;
+    return doubt > MOST_BEAM_DOUBT ? null : { amount, over: divisor(per, slot), doubt };
   };
 }
 
@@ -66,7 +68,7 @@ function saveCounts({ session, regions }: Props): void {
     ...normalised.flatMap((region) => {
       const part = rateOf(region)(slot);
       return part?.over
-        ? [part.amount / part.over, Math.sqrt(part.amount) / part.over]
+        ? [part.amount / part.over, errorOfRatio(part.amount, part.over, part.doubt)]
         : [null, null];
     }),
   ]);

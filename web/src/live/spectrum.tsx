@@ -77,7 +77,8 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
 
 /** Watches a histogram as one spectrum, and offers it for download at full resolution. */
 export function useSpectrum(session: Session, view: View | null) {
-  const { name, banks } = session.description;
+  const { name } = session.description;
+  const { banks } = session.makeup;
   // Banks that were live for different pulses must be divided before they are added.
   const [unlike, setUnlike] = useState(false);
   const rows = unlike && route.value.per !== undefined && !view?.bank ? banks.length : 1;
@@ -128,7 +129,7 @@ export function pixelsOf({ monitor, region_pixels, banks }: Histogram, bank?: st
 function useOtherRuns(session: Session, view: View | null, histogram: Histogram | undefined) {
   const { compare = [], per } = route.value;
   const byBank = per !== undefined && !view?.bank && histogram?.groups_per_bank;
-  const shape = { columns: MAX_POINTS, rows: byBank ? session.description.banks.length : 1 };
+  const shape = { columns: MAX_POINTS, rows: byBank ? session.makeup.banks.length : 1 };
   const views = view ? compare.map((run) => ({ ...view, ...shape, sum: `run:${run}` })) : [];
   return usePictures(session, views).map((one, at) => ({ ...one, label: `Run ${compare[at]}` }));
 }

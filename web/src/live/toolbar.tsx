@@ -36,7 +36,7 @@ export function Toolbar({ session }: { session: Session }) {
   const sum = session.sum.value;
   const sliding = sum.startsWith("last:");
   if (sliding) seconds = Number(sum.slice("last:".length));
-  const monitors = session.description.monitors.map((name): Option<string> => [
+  const monitors = session.makeup.monitors.map((name): Option<string> => [
     `monitor:${name}`,
     `Per ${name}`,
   ]);

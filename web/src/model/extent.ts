@@ -4,7 +4,7 @@ import type { Picture } from "../api/decode";
 import type { Extent } from "../api/types";
 import { exact, measured } from "./format";
 import type { Slot } from "./history";
-import { hasGaps } from "./physics";
+import { hasGaps, monitorOf, MOST_BEAM_DOUBT } from "./physics";
 
 const PART_WORDS = { on_time: [], late: ["only late"], all: ["with late"] };
 
@@ -50,15 +50,24 @@ export function describeExtent(extent: Extent, figures: string[] = []): string {
 }
 
 /** Exactly what a picture adds up. */
-export function coverage(picture: Picture): string {
-  const { exposure, total, tiles } = picture;
+export function coverage(picture: Picture, per?: string): string {
+  const { exposure, divisors, total, tiles } = picture;
   const gaps = tiles.some(({ bank }) => hasGaps(picture, bank));
   const { first_description: first, last_description: last } = exposure;
+  const key = monitorOf(per) === undefined ? "beam_doubt" : "monitor_doubt";
+  // A bank keeps its rate though another source's doubt is too great for one.
+  const own = divisors ? [divisors.summed, ...Object.values(divisors.banks)] : [];
+  const doubts = (divisors?.slices ?? [exposure, ...own]).flatMap((one) => one[key] ?? 0);
+  const doubt = doubts.reduce(
+    (most, one) => (one > MOST_BEAM_DOUBT ? most : Math.max(most, one)),
+    0,
+  );
   return describeExtent(picture, [
     ...PART_WORDS[picture.part ?? "on_time"].map((words) => `${words} events`),
     `${exact(total)} counts`,
     `${measured(exposure.seconds)} s`,
     `${measured(exposure.charge_uah)} µAh`,
+    ...(doubt >= 0.0005 ? [`rates ±${(100 * doubt).toFixed(1)}%`] : []),
     ...(gaps ? ["with gaps"] : []),
     ...(first === last ? [] : [`spans descriptions ${first}–${last}`]),
   ]);

@@ -30,6 +30,8 @@ export interface Slot {
   events: number;
   seconds: number;
   charge_uah: number;
+  beamDoubt?: number;
+  monitorDoubt?: number;
   monitors: Record<string, number>;
   /** Each sensor's value at the end of the window, in the order of the description. */
   sensors: (number | null)[];
@@ -157,6 +159,8 @@ export class History {
       events: frame.events,
       seconds: frame.seconds,
       charge_uah: frame.charge_uah,
+      beamDoubt: frame.beam_doubt ?? 0,
+      monitorDoubt: frame.monitor_doubt ?? 0,
       monitors: frame.monitors,
       ...this.sensorsIn(frame),
     };

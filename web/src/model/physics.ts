@@ -56,6 +56,9 @@ export function binsWithin(axis: Axis, range: [number, number]): { x: number; wi
   return { x, width: Math.max(Math.ceil(position(range[1])) - x, 1) };
 }
 
+/** Counts whose `beam_doubt` is above this have no rate. */
+export const MOST_BEAM_DOUBT = 0.1;
+
 const MONITOR = "monitor:";
 
 /** The exposure of a picture's cells of one bank, or of those that sum several sources. */

@@ -5,6 +5,7 @@ import { describeError } from "../api/http";
 import type { Description, Run } from "../api/types";
 import { withUnit } from "./format";
 import { pagesOfRuns } from "./run-search";
+import { MOST_BEAM_DOUBT } from "./physics";
 
 const POLL_MS = 1000;
 
@@ -105,11 +106,14 @@ export function countsPerCharge(runs: Run[], { sources }: Description): (run: Ru
   return (run) => {
     let [value, variance] = [0, 0];
     for (const { name } of used) {
-      const { counts = 0, charge_uah = 0 } = run.sources[name] ?? {};
-      if (charge_uah === 0) return { value: null, error: 0 };
+      const { counts = 0, charge_uah = 0, beam_doubt = 0 } = run.sources[name] ?? {};
+      if (charge_uah === 0 || beam_doubt > MOST_BEAM_DOUBT) return { value: null, error: 0 };
       value += counts / charge_uah;
       variance += counts / charge_uah ** 2;
     }
-    return { value: used.length > 0 ? value : null, error: Math.sqrt(variance) };
+    return {
+      value: used.length > 0 ? value : null,
+      error: Math.hypot(Math.sqrt(variance), value * (run.exposure.beam_doubt ?? 0)),
+    };
   };
 }

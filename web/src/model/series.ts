@@ -6,8 +6,12 @@ import type { Curve } from "./physics";
 const TIME_POINTS = 600;
 const SENSOR_POINTS = 60;
 
-/** A window's part in a ratio, or null if it has none. */
-export type Measure = (slot: Slot) => { amount: number; over: number } | null;
+/** A window's part in a ratio, or null if it has none. `over` may be off by the fraction `doubt`. */
+export type Measure = (slot: Slot) => { amount: number; over: number; doubt?: number } | null;
+
+export function errorOfRatio(amount: number, over: number, doubt = 0): number {
+  return Math.hypot(Math.sqrt(Math.abs(amount)), amount * doubt) / over;
+}
 
 /** Sums each group's amounts and divides them by its summed exposure. */
 function ratios(groups: Slot[][], x: number[], measure: Measure): Curve {
@@ -15,13 +19,15 @@ function ratios(groups: Slot[][], x: number[], measure: Measure): Curve {
   for (const group of groups) {
     let amount = 0;
     let over = 0;
+    let doubted = 0;
     for (const slot of group) {
       const part = measure(slot);
       amount += part?.amount ?? 0;
       over += part?.over ?? 0;
+      doubted += (part?.over ?? 0) * (part?.doubt ?? 0);
     }
     curve.y.push(over > 0 ? amount / over : null);
-    curve.errors.push(over > 0 ? Math.sqrt(Math.abs(amount)) / over : 0);
+    curve.errors.push(over > 0 ? errorOfRatio(amount, over, doubted / over) : 0);
   }
   return curve;
 }

@@ -8,7 +8,7 @@ import {
   originsOf,
   Refused,
 } from "../api/http";
-import type { Binning, Command, Description, Frame, State, View } from "../api/types";
+import type { Binning, Command, Description, Frame, Makeup, State, View } from "../api/types";
 import { list } from "./format";
 import { History, lastSecondOf, type Slot } from "./history";
 import { missedFrames } from "./missed-frames";
@@ -199,6 +199,12 @@ export class Session {
     if (!state || this.cutOff()) return null;
     if (!state.live) return state.problems.length > 0 ? null : [];
     return lastSecondOf(this.recent(1), this.description.pulse_hz);
+  }
+
+  /** The banks and monitors that the sum has: a run keeps its own. */
+  get makeup(): Makeup {
+    const number = this.histograms.value?.[0]?.makeup ?? Infinity;
+    return this.description.earlier_makeups[number] ?? this.description;
   }
 
   /** Every binning of a histogram in the run that is shown, oldest first. */

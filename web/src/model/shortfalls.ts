@@ -3,11 +3,11 @@
 import type { Run, SensorGap, SourceTally } from "../api/types";
 import { calendar, exact, list, plural } from "./format";
 
-const UNCOUNTED: [keyof SourceTally, string, string?][] = [
+const UNCOUNTED: [Exclude<keyof SourceTally, "beam_doubt">, string, string?][] = [
   ["unknown", "with unknown pixel ids"],
   ["undeclared", "of undeclared pulses"],
   ["not_live", "of pulses with a loss"],
-  ["out_of_band", "outside the choppers' band"],
+  ["out_of_band", "outside the choppers' band", "Counted with no time of flight"],
   ["late", "that came late", "Counted apart"],
   ["left_out", "that were never sent"],
 ];
@@ -60,6 +60,11 @@ export function shortfallsOf(run: Run): string[] {
     if (unguarded_pulses === 0) continue;
     sentences.push(
       `${plural(unguarded_pulses, "pulse")} counted while ${sensor} was not known to be in range: ${rangesOf(unguarded)}.`,
+    );
+  }
+  if (exposure.doubtful_pulses) {
+    sentences.push(
+      `The band lagged its motor near a veto or a gap, so images and counts may be off in ${plural(exposure.doubtful_pulses, "pulse")}. Reducing the run again is exact.`,
     );
   }
   for (const [kind, words, fate = "Not binned"] of UNCOUNTED) {

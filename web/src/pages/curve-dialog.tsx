@@ -89,10 +89,7 @@ function fieldsFor(session: Session) {
   const spectra = all.filter(
     (one) => one.monitor && String(axesOf(one).map((axis) => axis.quantity)) === "wavelength",
   );
-  const monitors = session.description.monitors.map((name): Option<string> => [
-    `monitor:${name}`,
-    name,
-  ]);
+  const monitors = session.makeup.monitors.map((name): Option<string> => [`monitor:${name}`, name]);
   const field = ([name, label, kind]: Key) => {
     const value = recipe[name];
     if (kind === "flag")

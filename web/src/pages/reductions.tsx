@@ -1,5 +1,6 @@
 // A finished run's reductions, and the form that orders one.
 
+import { signal } from "@preact/signals";
 import { useMemo, useState } from "preact/hooks";
 import { describeError, instrumentPath, post } from "../api/http";
 import type { OpenRange, Reduction, Run } from "../api/types";
@@ -12,6 +13,10 @@ import type { Session } from "../model/session";
 import { Dialog, Field, NEEDS_STEER, type Answers } from "../parts/controls";
 import { useBinning } from "./histogram-dialog";
 
+const EAGER_MS = 3000;
+/** Most reductions are done in a moment, so the list looks more often just after an order. */
+export const justOrdered = signal(false);
+
 interface Props {
   session: Session;
   run: Run;
@@ -20,6 +25,8 @@ interface Props {
 async function order({ session, run }: Props, body: object, outcome: string) {
   try {
     await post(`${instrumentPath(session.description.name)}/reductions/${run.id}`, body);
+    justOrdered.value = true;
+    setTimeout(() => (justOrdered.value = false), EAGER_MS);
     notify("good", outcome);
     return true;
   } catch (error) {

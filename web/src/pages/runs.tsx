@@ -10,11 +10,12 @@ import type { Session } from "../model/session";
 import { deletionOf, shortfallsOf, stateOf } from "../model/shortfalls";
 import { Badge } from "../parts/controls";
 import { Panel } from "../parts/panel";
-import { ReduceButton, ReductionLine } from "./reductions";
+import { justOrdered, ReduceButton, ReductionLine } from "./reductions";
 import { RunDetails, RunFiles, RunSearch } from "./run-details";
 import { ScanPanel } from "./scan";
 
 const POLL_MS = 1000;
+const EAGER_POLL_MS = 100;
 
 function Verdict({ equal, otherwise }: { equal: boolean | null; otherwise: string }) {
   if (equal === null) return <span class="muted">{otherwise}</span>;
@@ -122,7 +123,7 @@ export function RunsPage({ session }: { session: Session }) {
   const [search, setSearch] = useState<Search>({});
   const { value, error } = usePolled<PageOfRuns>(
     pagePath(name, search, trail.at(-1) ?? null),
-    POLL_MS,
+    justOrdered.value ? EAGER_POLL_MS : POLL_MS,
   );
   const runs = value?.runs ?? [];
   const older = value?.older ?? null;

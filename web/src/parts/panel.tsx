@@ -4,6 +4,7 @@ import type { Picture } from "../api/decode";
 import type { Extent } from "../api/types";
 import { savePicture } from "../model/downloads";
 import { coverage, describeExtent, fileWords } from "../model/extent";
+import { route } from "../model/route";
 
 export interface Downloads {
   /** What the picture is of. Its runs and pulses follow, in the file's name and in the caption. */
@@ -27,7 +28,7 @@ export function Panel({ title, controls, downloads, children, ...rest }: PanelPr
     const extent = downloads.extent();
     const caption = [
       ...downloads.name,
-      "tiles" in extent ? coverage(extent) : describeExtent(extent),
+      "tiles" in extent ? coverage(extent, route.value.per) : describeExtent(extent),
     ];
     savePicture(body.current, [...downloads.name, fileWords(extent)], caption.join(" · "));
   };
@@ -61,7 +62,7 @@ export function Empty({ children }: { children: ComponentChildren }) {
 
 /** The line under a plot. It ends in "partial", which a narrow panel must not cut off. */
 export function Coverage({ picture }: { picture: Picture | null }) {
-  const text = picture ? coverage(picture) : "";
+  const text = picture ? coverage(picture, route.value.per) : "";
   const partial = / · partial$/.exec(text);
   return (
     <output class="coverage" aria-label="Coverage" title={text}>

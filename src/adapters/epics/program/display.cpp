@@ -35,6 +35,20 @@ double own_amount(const json& header, const char* key) {
   return sum;
 }
 
+/// By what fraction its total over its own charge may be off.
+double own_doubt(const json& header, double charge_uah) {
+  const json& own = header.at("divisors");
+  if (own.is_null()) return header.at("exposure").value("beam_doubt", 0.0);
+  if (!own.contains("slices")) return own.at("summed").value("beam_doubt", 0.0);
+  const json& slices = own.at("slices").at(0);
+  const std::vector<double> charges = slices.at("charge_uah");
+  const std::vector<double> doubts = slices.at("beam_doubt");
+  double doubted_uah = 0;
+  for (size_t slice = 0; slice < charges.size(); ++slice)
+    doubted_uah += charges[slice] * doubts.at(slice);
+  return doubted_uah / charge_uah;
+}
+
 }  // namespace
 
 Display::Display(Ioc& ioc, const cluster::Cluster& cluster, const std::string& instrument)
@@ -65,8 +79,10 @@ Display::Numbers Display::numbers_of(const json& run) {
     const std::string picture =
         api_->fetch(fmt::format("/histograms/{}?sum=run:{}&columns=1&rows=1", name, present_));
     const json header = client::parse_picture(picture).header;
-    if (const double charge_uah = own_amount(header, "charge_uah"); charge_uah > 0)
+    if (const double charge_uah = own_amount(header, "charge_uah"); charge_uah > 0) {
       numbers["RATE:" + name] = header.at("total").get<double>() / charge_uah;
+      numbers["DOUBT:" + name] = own_doubt(header, charge_uah);
+    }
     if (header.at("first_pulse") == run.at("first_pulse") &&
         header.at("exposure").at("pulses") >= exposure.at("pulses") &&
         own_amount(header, "seconds") + kRoundingS >= exposure.at("seconds").get<double>()) {

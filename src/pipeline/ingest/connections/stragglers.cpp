@@ -12,6 +12,23 @@ void Stragglers::follow(Era era) {
   });
 }
 
+void Stragglers::sign_off_retired(const Record& record) {
+  if (instrument_.makeup == 0 || !record.ordered || record.ordered->makeup != instrument_.makeup)
+    return;
+  for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
+    if (!instrument_.sources[source].absent) continue;
+    // An ingest that has yet to be replaced may let it join again.
+    const bool is_listed = !record.windows.empty() && source < record.windows.back().joins.size();
+    const uint64_t joins = is_listed ? record.windows.back().joins[source] : 0;
+    const auto [seen, is_new] = retired_joins_.try_emplace(source, joins);
+    if (!is_new && joins <= seen->second) continue;
+    seen->second = joins;
+    retiring_[source] = std::make_unique<WriterFinder::Errand>(
+        writer_finder_, WriterTask{.stream = source, .retires = true},
+        [this, source](const CommandReply& /*reply*/) { retiring_.erase(source); });
+  }
+}
+
 void Stragglers::look_at(SourceIndex source) {
   const auto on_entry = [this, source](const log::Delivery& entry) {
     const std::optional<Record> record = decode<Record>(entry.head);

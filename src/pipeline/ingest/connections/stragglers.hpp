@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "formats/source_record.hpp"
 #include "pipeline/ingest/stream/writer_finder.hpp"
 
 namespace halvard::ingest {
@@ -11,7 +12,8 @@ namespace halvard::ingest {
 inline constexpr Duration kStragglerGrace = 500ms;
 
 /// Signs off the sources that a restart of timing has left behind, because they were not connected.
-/// Every ingest does so, also when it starts, so none that fails halfway leaves one waited for.
+/// It does the same for retired ones. Every ingest does so, also when it starts, so none that fails
+/// halfway leaves one waited for.
 class Stragglers {
  public:
   /// All four outlive it.
@@ -20,6 +22,8 @@ class Stragglers {
 
   /// Timing is in this era.
   void follow(Era era);
+  /// Takes each record of timing.
+  void sign_off_retired(const Record& record);
 
  private:
   void look_at(SourceIndex source);
@@ -32,6 +36,9 @@ class Stragglers {
   Pending grace_;
   std::map<SourceIndex, std::unique_ptr<log::Reader>> readers_;
   std::map<SourceIndex, std::unique_ptr<WriterFinder::Errand>> errands_;
+  /// By retired source, how often it is known to have joined when it was last signed off.
+  std::map<SourceIndex, uint64_t> retired_joins_;
+  std::map<SourceIndex, std::unique_ptr<WriterFinder::Errand>> retiring_;
 };
 
 }  // namespace halvard::ingest

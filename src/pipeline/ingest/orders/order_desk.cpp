@@ -45,6 +45,12 @@ CommandReply OrderDesk::obey(const WriterTask& order) {
     return {};
   }
 
+  if (order.retires) {
+    book_.dismiss("the source has been retired");
+    book_.write_order({}, {});
+    return {};
+  }
+
   if (order.restart) {
     // The timing stream may have a join that this one has not.
     state_.joined = state_.joined || (state_.era < *order.restart && state_.session.ended.empty());
@@ -86,12 +92,18 @@ CommandReply OrderDesk::give_ticket(const Command& command) {
   if (command.kind == Command::Kind::kAskForHolder) {
     const SessionState& life = state_.session;
     if (life.id != 0 && life.ended.empty()) reply.holder = SourceHolder{life.id, life.plays};
+    if (reply.holder && state_.joined) reply.holder->awaited_from = state_.closed;
     reply.at = state_.told_end();
     if (state_.timing) reply.no_start = check_start(command.at, *state_.timing).value_or("");
   }
   if (timeline_ == nullptr) return reply;
   reply.last_order = state_.timing->last_order;
-  if (command.from_file) reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);
+  if (!command.from_file) return reply;
+  reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);
+  reply.at = state_.timing->ran_until;
+  for (const RunPlan& run : state_.timing->runs) {
+    if (run.end && *run.end <= state_.closed) reply.at = *run.end;
+  }
   return reply;
 }
 

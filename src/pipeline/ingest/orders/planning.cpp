@@ -8,6 +8,7 @@
 #include "model/instrument/band.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/joining.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/motors.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/slicing.hpp"
@@ -111,15 +112,27 @@ void withdraw_from_later_edits(const Command& edit, std::vector<Command>& planne
   planned = std::move(kept);
 }
 
+std::optional<std::string> check_histograms_fit(const Instrument& remade,
+                                                const Settings& settings) {
+  for (const HistogramSpec& spec : settings.histograms) {
+    auto cause = check_histogram(remade, spec);
+    if (!cause && !spec.region.empty() && banks_of(remade, spec).empty())
+      cause = fmt::format("histogram '{}': its region would have no pixel", spec.name);
+    if (cause) return *cause + "; change or remove that histogram first";
+  }
+  return check_sizes(remade, settings);
+}
+
 /// Makes a planned change, and checks only what it can spoil. `described` follows `settings`.
 std::optional<std::string> try_step(const Instrument& first, const Command& step,
                                     Settings& settings, Instrument& described) {
   if (auto cause = change_settings(settings, step)) return cause;
   if (step.kind == Kind::kSetHistogram) {
-    const auto cause = check_histogram_geometry(described, step.histogram);
+    const auto cause = check_histogram(described, step.histogram);
     return cause ? cause : check_sizes(described, settings);
   }
   if (step.kind != Kind::kSetDescription) return std::nullopt;
+  const uint32_t makeup = described.makeup;
   try {
     described = revised(first, settings.revision.parts);
   } catch (const Error& error) {
@@ -127,8 +140,32 @@ std::optional<std::string> try_step(const Instrument& first, const Command& step
   }
   if (auto cause = check_band(described)) return cause;
   if (auto cause = check_motors(described)) return cause;
+  if (described.makeup != makeup) return check_histograms_fit(described, settings);
   for (const HistogramSpec& spec : settings.histograms) {
     if (auto cause = check_histogram_geometry(described, spec)) return cause;
+  }
+  return std::nullopt;
+}
+
+/// A sum over a run's windows needs the same banks and sources in all of them.
+std::optional<std::string> check_new_makeup(const Instrument& instrument, Settings settings,
+                                            Pulse closed, const Command& command,
+                                            const TimingState& state) {
+  const uint32_t before = makeup_of(settings.revision.parts);
+  std::ignore = change_settings(settings, command);
+  const MakeupTexts after = makeups_in(settings.revision.parts);
+  if (after.size() == before) return std::nullopt;
+  if (command.at > closed) return "banks and sources change at once, not at a stated pulse";
+  for (const RunPlan& run : state.runs) {
+    if ((run.queued || run.begin <= closed) && closed < run.end.value_or(Pulse::max())) {
+      return fmt::format(
+          "banks and sources change only between runs; stop run {}, and reload again", run.id);
+    }
+  }
+  const MakeupTexts& known = makeups_known(instrument);
+  if (before < known.size() && known[before] != after.back()) {
+    return "the hosts know of a change of banks or sources that the log has lost; reload the file "
+           "that made it first";
   }
   return std::nullopt;
 }
@@ -153,7 +190,8 @@ std::optional<std::string> check_backfill(const Instrument& first, Settings sett
     if (step.at > run->begin) lacked.add(revised(first, settings.revision.parts));
     std::ignore = change_settings(settings, step);
   }
-  if (!lacked.hinders(first, command.histogram)) return std::nullopt;
+  if (!lacked.hinders(revised(first, settings.revision.parts), command.histogram))
+    return std::nullopt;
   return fmt::format(
       "'{}' cannot be backfilled, since earlier pulses of run {} may lack the geometry that it "
       "needs; add it without a backfill",
@@ -192,6 +230,15 @@ std::optional<std::string> check_runs(const Instrument& described, const Setting
   return std::nullopt;
 }
 
+std::optional<std::string> check_description(const Instrument& instrument, const Command& command) {
+  Parts parts = command.parts;
+  if (!command.from_file && parts.contains(kMakeupPart))
+    return "banks and sources are added and retired in the facility file";
+  // A file that has gone back to the first makeup has no such part.
+  if (std::ranges::count(command.edited, kMakeupPart) > 0) parts.try_emplace(kMakeupPart);
+  return check_parts(instrument, parts);
+}
+
 /// In pixel ranges.
 size_t planned_size(const Command& step) {
   const size_t parts = step.parts.empty() ? 0 : encode(step.parts).size() / sizeof(PixelRange);
@@ -206,7 +253,10 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   if (command.kind == Kind::kSetHistogram) {
     const Parts parts = settings_found_at(at, settings, state).revision.parts;
     command.histogram.motors = motors_of(revised(instrument, parts), command.histogram);
+    command.histogram.makeup = makeup_of(parts);
   }
+  if (const auto cause = check_new_makeup(instrument, settings, closed, command, state))
+    return refuse("{}", *cause);
   // One for a later pulse is planned all the same, since another may come in between.
   const auto kept = binning_kept_at_its_pulse(command, settings, state);
   if (kept && at == closed) return {.at = state.forming.begin, .histogram = *kept};
@@ -230,17 +280,17 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   // that are still ahead, so each of them adds its bins, whatever it replaces.
   const bool in_mid_run = !state.runs.empty() && state.runs.front().begin < closed &&
                           closed < state.runs.front().end.value_or(Pulse::max());
-  uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(instrument, settings);
   Instrument described = revised(instrument, settings.revision.parts);
+  uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(described, settings);
   for (const Command& step : planned) {
     auto cause = try_step(instrument, step, settings, described);
     if (!cause && step.id == id) cause = check_runs(described, settings, at, state);
     if (cause && step.id == id) return refuse("{}", *cause);
     if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
     if (!in_mid_run && *step.at <= closed) {
-      kept_bins = bins_in(instrument, settings);
+      kept_bins = bins_in(described, settings);
     } else if (step.kind == Kind::kSetHistogram) {
-      kept_bins += shape_of(instrument, step.histogram).size();
+      kept_bins += shape_of(described, step.histogram).size();
     }
     if (*step.at > closed) {
       ++ahead;
@@ -308,7 +358,7 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
     case Kind::kSetHistogram:
       return check_histogram_form(instrument, command.histogram);
     case Kind::kSetDescription:
-      return check_parts(instrument, command.parts);
+      return check_description(instrument, command);
     case Kind::kSetMask:
       return check_ranges(instrument, command.mask);
     case Kind::kCloseSource:
@@ -345,6 +395,7 @@ void go_back_to(Settings& earlier, TimingState& state) {
   earlier.version = ++state.settings_version;
   if (earlier.revision.version != state.revision) earlier.revision.version = ++state.revision;
   state.veto_mask = earlier.veto_mask;
+  state.makeup = makeup_of(earlier.revision.parts);
   ++state.mask_version;
   const bool in_mid_run = !state.runs.empty() && state.runs.front().begin < state.forming.end;
   // Any of them may have been replaced meanwhile, and a binning never returns.
@@ -361,7 +412,8 @@ Ordered ordered_in(const TimingState& state, Pulse closed) {
                   .mask_version = state.mask_version,
                   .last_run = ahead == state.runs.end() ? state.last_run : ahead->id - 1,
                   .runs_end = state.runs_end,
-                  .cancelled = state.cancelled};
+                  .cancelled = state.cancelled,
+                  .makeup = state.makeup};
   for (const Command& change : state.planned) {
     ordered.planned.push_back({change.at->value, static_cast<uint8_t>(change.kind),
                                histogram_named_by(change), change.by});

@@ -12,6 +12,13 @@ namespace {
 constexpr std::array<std::string_view, 5> kReservedFields{"instrument", "run", "title", "date",
                                                           "year"};
 
+std::optional<std::string> check_preset_monitor(const Instrument& instrument,
+                                                const Preset& preset) {
+  const auto source = instrument.find_source(preset.monitor);
+  if (source && instrument.sources[*source].is_monitor()) return std::nullopt;
+  return fmt::format("there is no monitor '{:.64}'", preset.monitor);
+}
+
 std::optional<std::string> check_preset(const Instrument& instrument, const Preset& preset) {
   for (const double amount : {preset.seconds, preset.charge_uah, preset.relative_error}) {
     if (!std::isfinite(amount) || amount < 0) return fmt::format("a preset cannot be {}", amount);
@@ -24,9 +31,7 @@ std::optional<std::string> check_preset(const Instrument& instrument, const Pres
     return "a preset on a histogram needs counts or a relative error";
   if (preset.monitor.empty()) return std::nullopt;
   if (!preset.histogram.empty()) return "a preset counts a monitor or a histogram, not both";
-  const auto source = instrument.find_source(preset.monitor);
-  if (source && instrument.sources[*source].kind == SourceKind::kMonitor) return std::nullopt;
-  return fmt::format("there is no monitor '{:.64}'", preset.monitor);
+  return check_preset_monitor(instrument, preset);
 }
 
 std::optional<std::string> check_fields(const RunFields& fields) {
@@ -113,6 +118,7 @@ std::optional<std::string> check_needs(const Instrument& described, const Settin
   for (const auto& [name, gate] : gates) {
     if (auto cause = check_gate(described, name, gate)) return cause;
   }
+  if (!preset.monitor.empty()) return check_preset_monitor(described, preset);
   if (preset.histogram.empty()) return std::nullopt;
   return check_preset_histogram(described, settings, preset);
 }

@@ -24,9 +24,15 @@ UnlistedOrders::UnlistedOrders(Env& env, const Instrument& instrument)
     : env_(env), commands_(make_command_client(env, ingest_addresses(instrument))) {}
 
 void UnlistedOrders::take(const std::vector<archive::Deletion>& deletions) {
-  unsent_.clear();
+  // One that has left the list has been folded, and is still to be sent.
+  const std::set<uint64_t> listed = std::exchange(listed_, {});
   for (const archive::Deletion& one : deletions) {
-    if (one.listing && !listed_.contains(one.listing->id)) unsent_[one.listing->id] = note_of(one);
+    if (!one.listing) continue;
+    if (listed.contains(one.listing->id)) {
+      listed_.insert(one.listing->id);
+    } else {
+      unsent_[one.listing->id] = note_of(one);
+    }
   }
   if (!step_.waiting()) send_next();
 }

@@ -29,7 +29,9 @@ struct WriterTask {
   std::optional<Era> restart;
   /// A stream of sensors is to record this, as in a `SensorWatch`.
   std::optional<Offset> described;
-  MSGPACK_DEFINE(stream, command, join, restart, described)
+  /// The source has been retired, and so is signed off.
+  bool retires = false;
+  MSGPACK_DEFINE(stream, command, join, restart, described, retires)
 };
 
 /// Asks another ingest to carry an order out, if it has the stream.

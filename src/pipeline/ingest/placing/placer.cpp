@@ -17,7 +17,7 @@ void mark(Reading& reading, const Position& earliest, const Position& latest, bo
   const bool has_floor = earliest.is_sure && earliest.side != Position::kEarlier;
   reading.pulse = latest.pulse;
   reading.earliest = has_floor ? std::min(earliest.pulse, latest.pulse) : Pulse{};
-  reading.latest = latest.is_sure ? latest.pulse : kPulseLimit - 1;
+  reading.latest = latest.is_sure ? std::max(latest.pulse, latest.last_skipped) : kPulseLimit - 1;
   if (has_floor && latest.is_sure && reading.earliest >= latest.window) {
     reading.placement = Placing::kExact;
   } else if (latest.is_sure || reading.earliest != Pulse{} || has_met) {
@@ -25,6 +25,11 @@ void mark(Reading& reading, const Position& earliest, const Position& latest, bo
   } else {
     reading.placement = Placing::kUnplaced;
   }
+}
+
+/// Whether it is sure to belong before `pulse`.
+bool is_before(const Reading& reading, Pulse pulse) {
+  return (reading.placement == Placing::kExact ? reading.pulse : reading.latest) < pulse;
 }
 
 }  // namespace
@@ -168,7 +173,7 @@ void Placer::keep_order(Reading& reading, const Moment& moment, Pulse window) {
   }
   const bool is_older = moment.clock == newest_.clock && moment.steady_ns < newest_.steady_ns;
   if (is_older || reading.placement == Placing::kUnplaced) return;
-  if (reading.pulse < newest_at_ && reading.latest < newest_at_ &&
+  if (reading.pulse < newest_at_ && is_before(reading, newest_at_) &&
       recent_.at(newest_at_, true).window != window) {
     reading.placement = Placing::kLate;
   }
@@ -196,7 +201,7 @@ Placer::Wait Placer::place_batch(WaitingBatch& batch) {
 
 void Placer::list(WaitingBatch batch, Placed& placed) const {
   for (Reading& reading : batch.readings) {
-    if (reading.placement != Placing::kUnplaced && reading.latest < state_.closed) {
+    if (reading.placement != Placing::kUnplaced && is_before(reading, state_.closed)) {
       reading.placement = Placing::kLate;
     }
     // Otherwise its pulse dates it, and better than a clock that may be wrong.

@@ -1,6 +1,7 @@
 #include "pipeline/ingest/placing/pulse_dates.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/find_pulse.hpp"
 
@@ -64,16 +65,31 @@ Position PulseDates::find(const ReadingTime& time, Bound bound) const {
   const auto is_sure = [&](const PulseDate* date) {
     return date == nullptr || time.since(*date, bound).is_sure;
   };
+  // IDs may have jumped at either end of a stretch that was not declared. It is one window, unless
+  // a command or a bare watermark has cut it.
+  const auto among_skipped = [&, following = next](Pulse counted, bool sure) {
+    Position position = at(counted, sure);
+    if (following == nullptr || following->pulse <= counted) return position;
+    const double ahead = std::max(
+        std::ceil(-static_cast<double>(time.since(*following, bound).ns) / period_ns_), 1.0);
+    if (bound == Bound::kLatest && ahead + 1 < static_cast<double>(following->pulse - counted)) {
+      const Position beyond = at(following->pulse - static_cast<uint64_t>(ahead), sure);
+      if (beyond.window != position.window) position = beyond;
+    }
+    position.last_skipped = following->pulse - 1;
+    return position;
+  };
   if (last == nullptr) {
     if (!is_whole_) return {Position::kEarlier, next->pulse, next->pulse, is_sure(next)};
-    if (bound != Bound::kEarliest) return at({}, is_sure(next));
+    if (bound != Bound::kEarliest) return among_skipped({}, is_sure(next));
     if (!before_era_) return at({}, true);
     const ReadingTime::Since since = time.since(*before_era_, bound);
     return at({}, since.is_sure && static_cast<double>(since.ns) >= period_ns_);
   }
   Pulse pulse = last->pulse + (periods > 0 ? 1 : 0);
   if (next != nullptr) pulse = std::max(pulse, std::min(last->pulse + periods, next->pulse - 1));
-  return at(pulse, is_sure(last) && (bound == Bound::kEarliest || is_sure(next)));
+  const bool sure = is_sure(last) && (bound == Bound::kEarliest || is_sure(next));
+  return periods > 0 ? among_skipped(pulse, sure) : at(pulse, sure);
 }
 
 Pulse PulseDates::count_back(const ReadingTime& time, Bound bound) const {

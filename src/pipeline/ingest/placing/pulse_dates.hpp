@@ -25,6 +25,8 @@ struct Position {
   Pulse window;
   /// If false, it is a guess and no bound.
   bool is_sure = false;
+  /// If the moment is in no declared pulse, the last ID before the next. IDs may have jumped there.
+  Pulse last_skipped;
 };
 
 /// The dates of a stretch of one era's pulses, as the timing stream records them.

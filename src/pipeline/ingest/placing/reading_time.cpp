@@ -31,6 +31,11 @@ const ReadingTime::Span* ReadingTime::find(ClockName clock) const {
   return found == spans_.end() ? nullptr : &*found;
 }
 
+std::optional<int64_t> ReadingTime::latest_on(ClockName clock) const {
+  const Span* const span = find(clock);
+  return span == nullptr ? std::nullopt : std::optional(span->last_ns);
+}
+
 bool ReadingTime::carry(const Span& here, const Span& there) {
   const Span* const from = find(here.clock);
   if (from == nullptr || there.clock == 0 || there.clock == here.clock) return false;

@@ -33,6 +33,8 @@ class ReadingTime {
   Since since(const PulseDate& date, Bound bound) const;
   /// Whether any measurement compares the two.
   bool is_related_to(const PulseDate& date) const { return find(date.clock) != nullptr; }
+  /// The latest that it can be on that clock, if any measurement compares the two.
+  std::optional<int64_t> latest_on(ClockName clock) const;
   /// Whether its clock has been compared with any other.
   bool has_met_cluster() const { return has_met_; }
 

@@ -100,11 +100,15 @@ struct TimingState {
   uint64_t generation = 0;
   /// In order of `at`.
   std::vector<PlannedPause> pauses;
+  /// As in `Ordered`.
+  uint32_t makeup = 0;
+  /// The end of the last run that has left `runs` in this era.
+  Pulse ran_until;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
                  revision, last_order, run_lacked, keeps_run_lacked, unused, last_page, cancelled,
-                 generation, pauses)
+                 generation, pauses, makeup, ran_until)
 };
 
 /// The source's latest life.

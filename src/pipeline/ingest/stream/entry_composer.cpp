@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/find_pulse.hpp"
+#include "formats/log_slicing.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/orders/recent_answers.hpp"
+#include "pipeline/ingest/placing/reading_time.hpp"
 #include "pipeline/ingest/state/saved_state.hpp"
 #include "pipeline/ingest/state/sensor_gaps.hpp"
 #include "pipeline/ingest/timeline/dating.hpp"
@@ -25,17 +28,20 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
     : instrument_(instrument),
       has_events_(instrument.sources[source].has_events()),
       has_sensors_(instrument.sources[source].kind == SourceKind::kSensors),
+      widths_(instrument, source),
       state_(state.value_or(StreamState{})),
       next_(next),
       outlet_(std::move(outlet)) {
   unpack_refusals(state_.session);
-  if (state_.written.clock == outlet_.clock()) {
-    date_era(state_.era, Instant(Duration(state_.written.steady_ns - state_.era_age_ns)));
+  if (const auto written_ns =
+          ReadingTime(state_.written, false, state_.meetings).latest_on(outlet_.clock())) {
+    date_era(state_.era, Instant(Duration(time_after(*written_ns, -state_.era_age_ns))));
   }
   if (source != kTimingSource) return;
   if (!state) state_.timing = first_timing_state(instrument);
   if (!state_.dating) state_.dating.emplace();
-  state_.timing->joins.resize(instrument.sources.size());
+  // Another ingest may know of more sources.
+  state_.timing->joins.resize(std::max(state_.timing->joins.size(), instrument.sources.size()));
   timeline_.emplace(instrument, *state_.timing);
   if (!state) {
     Settings settings = instrument.settings;
@@ -107,7 +113,11 @@ void EntryComposer::begin_next_era() {
   state_.closed = state_.reach = state_.recorded = {};
   state_.open.clear();
   state_.sensors.own_watermark.reset();
-  if (state_.timing) state_.timing->forming = {};
+  if (state_.timing) {
+    Window& forming = state_.timing->forming;
+    forming = {.flight = forming.flight.emptied()};
+    state_.timing->ran_until = {};
+  }
   if (state_.dating) state_.dating = dating_after(*state_.dating);
 }
 
@@ -154,6 +164,13 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
     record.pulse = batch.pulse;
     record.events = verdict.index.events;
     record.listing = std::move(verdict.listing);
+    const uint16_t width = widths_.choose(batch.pulse, open_entry(batch.pulse).saved.events);
+    if (record.listing.pieces.empty()) {
+      record.listing.phase = log::with_width(state_.blocks, width);
+    } else if (!widths_.fills_every_share(record.events)) {
+      // Otherwise its pieces already lie beside workers that all have some of it to fold.
+      record.listing.phase = log::with_width(record.listing.phase, width);
+    }
   } else {
     verdict.index = {};
   }
@@ -182,7 +199,8 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
   state_.closed_by.clear();
   if (batch.sign_off) sign_off("the source has signed off");
 
-  const uint64_t phase = std::exchange(state_.blocks, state_.blocks + verdict.index.ends.size());
+  const uint64_t phase = record.events > 0 ? record.listing.phase : state_.blocks;
+  state_.blocks += verdict.index.ends.size();
   write(std::move(record), {.wakes = batch.sign_off,
                             .body = verdict.index.ends.empty() ? Bytes() : std::move(batch.blocks),
                             .block_ends = std::move(verdict.index.ends),

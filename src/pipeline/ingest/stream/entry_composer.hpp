@@ -9,6 +9,7 @@
 #include "pipeline/ingest/orders/order_book.hpp"
 #include "pipeline/ingest/state/placed.hpp"
 #include "pipeline/ingest/state/state.hpp"
+#include "pipeline/ingest/stream/width_chooser.hpp"
 #include "pipeline/ingest/timeline/timeline.hpp"
 
 namespace halvard::ingest {
@@ -88,6 +89,7 @@ class EntryComposer : public OrderBook {
   const Instrument& instrument_;
   bool has_events_;
   bool has_sensors_;
+  WidthChooser widths_;
   StreamState state_;
   Offset next_;
   Offset late_parcels_end_ = next_;
@@ -97,7 +99,7 @@ class EntryComposer : public OrderBook {
   Bytes given_;
   std::optional<Pulse> interrupted_at_;
   Outlet outlet_;
-  /// The time between writers on two machines is not known, so this may be later than the truth.
+  /// It is later than the truth if no meeting of clocks tells the time between two writers.
   Instant era_began_by_ = outlet_.now() - Duration(state_.era_age_ns);
   std::optional<Timeline> timeline_;
 };

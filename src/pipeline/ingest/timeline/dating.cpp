@@ -71,6 +71,19 @@ class Dater {
     return {info.pulse, info.time_ns, given_.clock, time_after(due_ns, -period_ns_), period_ns_};
   }
 
+  /// Pulses without times that come late, and then faster than the beam, are a backlog. So the
+  /// guess reaches back to the beam's pace. That moves where readings are listed, and no bound.
+  void allow_for_backlog(PulseDate& date, int64_t due_ns) const {
+    const PulseDate& last = state_.last;
+    const int64_t step_ns = length_ns(date.pulse - last.pulse);
+    const int64_t paced_ns = time_after(last.earliest_ns, step_ns);
+    const bool was_late = last.spread_ns > period_ns_;
+    const bool gains = time_between(state_.last_due_ns, due_ns) < step_ns - step_ns / kDriftParts;
+    if (was_late ? !gains : agree(paced_ns, date.earliest_ns)) return;
+    date.earliest_ns = std::min(date.earliest_ns, paced_ns);
+    date.spread_ns = time_between(date.earliest_ns, due_ns);
+  }
+
   void date(const PulseInfo& info, int64_t given_ns) {
     const int64_t own_ns = time_after(given_.steady_ns, time_between(given_.wall_ns, info.time_ns));
     const auto is_near = [&](int64_t due_ns) {
@@ -103,6 +116,8 @@ class Dater {
       bound(std::max(own_ns, floor_ns), due_ns);
     } else if (agree(floor_ns, due_ns)) {
       bound(floor_ns, due_ns);
+    } else if (info.time_ns == 0 && follows) {
+      allow_for_backlog(date, due_ns);
     }
     state_.last = date;
     state_.last_due_ns = due_ns;

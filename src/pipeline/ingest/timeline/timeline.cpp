@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/makeup.hpp"
 #include "model/instrument/motors.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/sensor_generations.hpp"
@@ -30,6 +31,7 @@ TimingState first_timing_state(const Instrument& instrument) {
   state.settings_version = 1;
   state.veto_mask = instrument.settings.veto_mask;
   state.restate = true;
+  state.forming.flight.describe(flight_plan(instrument));
   for (const HistogramSpec& histogram : instrument.settings.histograms) {
     state.last_histogram = std::max(state.last_histogram, histogram.id);
   }
@@ -65,6 +67,7 @@ std::optional<std::string> change_settings(Settings& settings, const Command& co
   } else {
     settings.veto_mask = command.veto_mask;
   }
+  for (HistogramSpec& spec : histograms) spec.makeup = makeup_of(settings.revision.parts);
   return std::nullopt;
 }
 
@@ -75,6 +78,7 @@ std::optional<HistogramId> binning_kept_by(const Command& command, const Setting
   const auto old = std::ranges::find(settings.histograms, wanted.name, &HistogramSpec::name);
   if (old == settings.histograms.end()) return std::nullopt;
   wanted.id = old->id;
+  wanted.makeup = old->makeup;
   const bool fills =
       command.backfill && std::ranges::count(state.run_partial_histograms, old->id) > 0;
   return wanted == *old && !fills ? std::optional(old->id) : std::nullopt;
@@ -182,6 +186,7 @@ void Timeline::cut(Record& record) {
   if (state_.forming.begin < end) {
     Window window = std::exchange(state_.forming, {.begin = end, .end = end});
     state_.forming.earlier = window.recent_at(end - 1);
+    state_.forming.flight = window.flight_at_end();
     if (const RunPlan* run = run_at(window.begin)) {
       window.run = run->id;
       window.run_begin = run->begin;
@@ -194,6 +199,7 @@ void Timeline::cut(Record& record) {
     record.windows.push_back(std::move(window));
   }
   while (!state_.runs.empty() && state_.runs.front().end.value_or(Pulse::max()) <= end) {
+    state_.ran_until = *state_.runs.front().end;
     state_.runs.erase(state_.runs.begin());
     state_.run_pulses = 0;
     state_.run_charge_uah = 0;
@@ -249,7 +255,8 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
   const bool in_mid_run = run != nullptr && run->begin < at;
   const std::vector<HistogramSpec> before = settings_->histograms;
   while (settings_due()) {
-    const Command command = std::move(state_.planned.front());
+    Command command = std::move(state_.planned.front());
+    command.histogram.makeup = makeup_of(settings_->revision.parts);
     state_.planned.erase(state_.planned.begin());
     if (binning_kept_by(command, *settings_, state_)) continue;
     std::optional<Instrument> replaced;
@@ -263,22 +270,27 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
           command.generation != 0 ? command.generation : ++state_.generation;
       note_sensor_changes(instrument_, *replaced, {generation, in_era(era, at)},
                           settings_->revision);
+      const Parts& parts = settings_->revision.parts;
+      state_.forming.flight.describe(flight_plan(revised(instrument_, parts), parts));
     }
     if (replaced && in_mid_run) state_.run_lacked.add(*replaced);
     if (changes_masks(command)) ++state_.mask_version;
     if (command.kind != Command::Kind::kSetHistogram || !in_mid_run) continue;
     // The run may have been ordered after the backfill was, so that nothing refused it.
-    if (command.backfill && !state_.run_lacked.hinders(instrument_, command.histogram)) {
+    if (command.backfill &&
+        !state_.run_lacked.hinders(revised(instrument_, settings_->revision.parts),
+                                   command.histogram)) {
       record.backfills.push_back({run->id, command.histogram, at});
     } else {
       state_.run_partial_histograms.push_back(command.histogram.id);
     }
   }
-  rebin_for_motors(in_mid_run, record);
+  const Instrument described = revised(instrument_, settings_->revision.parts);
+  rebin(described, in_mid_run, record);
   for (const HistogramSpec& old : before) {
     if (in_mid_run && std::ranges::count(settings_->histograms, old.id, &HistogramSpec::id) == 0) {
       state_.run_ended_bins += std::max<uint64_t>(
-          shape_of(instrument_, old).size() + kBinsPerRange * old.region.size(), kLeastEndedBins);
+          shape_of(described, old).size() + kBinsPerRange * old.region.size(), kLeastEndedBins);
     }
   }
   settings_->version = ++state_.settings_version;
@@ -288,11 +300,11 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
   restate(offset, record);
 }
 
-void Timeline::rebin_for_motors(bool in_mid_run, Record& record) {
-  const Instrument described = revised(instrument_, settings_->revision.parts);
+void Timeline::rebin(const Instrument& described, bool in_mid_run, Record& record) {
+  const bool remade = std::exchange(state_.makeup, described.makeup) != described.makeup;
   for (HistogramSpec& spec : settings_->histograms) {
     std::vector<std::string> motors = motors_of(described, spec);
-    if (motors == spec.motors) continue;
+    if (motors == spec.motors && !remade) continue;
     std::erase_if(record.backfills,
                   [&](const Backfill& one) { return one.histogram.id == spec.id; });
     spec.motors = std::move(motors);

@@ -53,8 +53,9 @@ class Timeline {
   /// Whether the IDs between the last pulse and this one are few enough to count as time.
   bool follows_briefly(Pulse pulse) const;
   void apply_settings(Era era, Offset offset, Record& record);
-  /// Begins a new binning of each histogram that now depends on other motors.
-  void rebin_for_motors(bool in_mid_run, Record& record);
+  /// Begins a new binning of each histogram that now depends on other motors, and of all
+  /// under a new makeup.
+  void rebin(const Instrument& described, bool in_mid_run, Record& record);
   std::optional<Revision> planned_sensors() const;
   void take_pulse(PulseInfo info, Record& record);
 

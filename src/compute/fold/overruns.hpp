@@ -1,0 +1,63 @@
+#pragma once
+
+// A readout may hold its stamp while timing skips IDs. The window that has that stamp is cut before
+// the skip is known, so only its events can tell: their times overrun the next pulse that was due.
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "base/codec.hpp"
+#include "base/ids.hpp"
+
+namespace halvard {
+
+/// A pulse that is slightly off its time gives up to one in so many events an odd one.
+inline constexpr uint64_t kEventsForEachStraggler = 1000;
+
+/// What one source's unwrapped events show of how it stamps.
+struct Overruns {
+  /// By how many further due pulses they overran, the events of windows' last strides.
+  std::vector<uint64_t> at_ends;
+  /// The same for the other stamps, which no skip can have made a readout hold.
+  std::vector<uint64_t> elsewhere;
+  /// Whether any was stamped with another pulse than the one that made it, and than the latest in
+  /// use. A readout that keeps to either goes by no skip.
+  bool not_own = false;
+  bool not_latest_used = false;
+  /// The latest stamp of any in `at_ends`.
+  Pulse latest;
+  /// The events that came before their stamp's pulse.
+  uint64_t early = 0;
+
+  /// A readout that overruns by habit does so at all stamps alike, and most are not a window's
+  /// last.
+  static bool stand_out(uint64_t at_ends, uint64_t elsewhere) { return at_ends > elsewhere / 2; }
+
+  bool allow_hold() const { return not_own && not_latest_used && !at_ends.empty(); }
+  bool show_hold() const {
+    for (size_t due = 0; allow_hold() && due < at_ends.size(); ++due) {
+      if (stand_out(at_ends[due], due < elsewhere.size() ? elsewhere[due] : 0)) return true;
+    }
+    return false;
+  }
+  void add(bool at_end, size_t due, uint64_t events) {
+    if (events == 0) return;
+    std::vector<uint64_t>& counts = at_end ? at_ends : elsewhere;
+    counts.resize(std::max(counts.size(), due + 1));
+    counts[due] += events;
+  }
+  Overruns& operator+=(const Overruns& more) {
+    for (size_t due = 0; due < more.at_ends.size(); ++due) add(true, due, more.at_ends[due]);
+    for (size_t due = 0; due < more.elsewhere.size(); ++due) add(false, due, more.elsewhere[due]);
+    early += more.early;
+    latest = std::max(latest, more.latest);
+    not_own = not_own || more.not_own;
+    not_latest_used = not_latest_used || more.not_latest_used;
+    return *this;
+  }
+  bool operator==(const Overruns&) const = default;
+  MSGPACK_DEFINE(at_ends, elsewhere, not_own, not_latest_used, latest, early)
+};
+
+}  // namespace halvard

@@ -1,0 +1,91 @@
+// Closed terms are handed on, so that disks fill evenly and many hosts share a repair.
+
+#include <gmock/gmock.h>
+
+#include "archive/many_hosts.hpp"
+#include "base/planted.hpp"
+#include "storage/archive/repair.hpp"
+
+namespace halvard::archive {
+namespace {
+
+using testing::IsEmpty;
+
+TEST(Evening, TheFullestHostEndsNearTheMeanThoughItsPlanIsUneven) {
+  for (const bool hands_on : {false, true}) {
+    ManyHosts hosts(
+        {.hosts = 40, .instruments = 1, .racks = 4, .term_entries = 2, .hands_on = hands_on});
+    hosts.play(20, 3s);
+    ASSERT_TRUE(hosts.settle());
+    EXPECT_EQ(hosts.fullest_over_mean() <= 1.25, hands_on) << hosts.fullest_over_mean();
+    EXPECT_EQ(hosts.entries_with_fewer_copies_than(2), 0U);
+    EXPECT_EQ(hosts.entries_with_fewer_copies_than(3), hosts.entries()) << "none has a third";
+    EXPECT_THAT(hosts.problems(), IsEmpty());
+  }
+}
+
+TEST(Evening, ManyHostsShareARepair) {
+  std::map<bool, double> bytes_per_second;
+  size_t host = 0;
+  for (const bool hands_on : {false, true}) {
+    ManyHosts hosts({.hosts = 48,
+                     .instruments = 1,
+                     .term_entries = 2,
+                     .hands_on = hands_on,
+                     .chunk_entries = 1});
+    hosts.play(20, 3s);
+    ASSERT_TRUE(hosts.settle());
+    hosts.weigh_bytes(20'000);
+    // One that the plan gives a single stream.
+    while (!hands_on && (hosts.bytes_on(host) == 0 || hosts.partners_of(host) > 1)) ++host;
+    const auto bytes = static_cast<double>(hosts.weighed_bytes_on(host));
+    bytes_per_second[hands_on] = bytes / to_seconds(hosts.lose(host, 600s).value());
+    EXPECT_EQ(hosts.entries_with_fewer_copies_than(2), 0U);
+  }
+  EXPECT_GT(bytes_per_second[true], 2 * bytes_per_second[false]);
+}
+
+TEST(Evening, HeirsThatAnswerButCopyNothingArePassedOver) {
+  ManyHosts hosts({.hosts = 6, .instruments = 1, .term_entries = 2});
+  hosts.play(6, 4s);
+  ASSERT_TRUE(hosts.settle());
+  // No heir learns what it is handed, so the takers must repair in the end.
+  for (size_t host = 0; host < 6; ++host) {
+    hosts.world().tamper(hosts.archiver(host), [](Message& message) {
+      if (message.type != Holding::kType) return;
+      Holding word = decode<Holding>(message.body).value();
+      word.hands.clear();
+      message.body = encode(word);
+    });
+  }
+  EXPECT_TRUE(hosts.lose(0, 400s));
+  EXPECT_EQ(hosts.entries_with_fewer_copies_than(2), 0U);
+}
+
+TEST(PlantedBug, ACopyDroppedOutOfTurnIsCaught) {
+  planted_bug = Bug::kDroppedOutOfTurn;
+  ManyHosts hosts({.hosts = 24, .instruments = 1, .term_entries = 2});
+  hosts.play(4, 2s);
+  hosts.world().run_for(1500ms);
+  // Repair hides most losses of one copy within a second.
+  uint64_t most = 0;
+  for (int look = 0; look < 50 && most == 0; ++look, hosts.world().run_for(100ms))
+    most = hosts.entries_with_fewer_copies_than(2);
+  planted_bug = Bug::kNone;
+  EXPECT_GT(most, 0U);
+}
+
+TEST(Evening, ScrubbingTakesAWeekOrHalfOfTheDisksTime) {
+  constexpr uint64_t kRead = 1 << 20;
+  const auto days = [](double archive_bytes, Duration took) {
+    const Duration rest = scrub_rest(static_cast<uint64_t>(archive_bytes), kRead, took);
+    return to_seconds(took + rest) * archive_bytes / kRead / 86400;
+  };
+  EXPECT_LT(days(1e12, 2ms), 1.2);
+  EXPECT_NEAR(days(16e12, 2ms), 7, 0.01);
+  EXPECT_NEAR(days(150e12, 2ms), 7, 0.01);
+  EXPECT_EQ(scrub_rest(150e12, kRead, 10ms), 10ms);
+}
+
+}  // namespace
+}  // namespace halvard::archive
