@@ -14,6 +14,8 @@ using nlohmann::json;
 /// Defragmenting pauses a member, so it waits until this much, and half of the file, is unused.
 constexpr double kLeastUnusedBytes = 32 << 20;
 constexpr Duration kUpkeepCallLimit = 30s;
+/// etcd calls this an error, but gives it only once the earlier compaction has done its work.
+constexpr std::string_view kAlreadyCompacted = "required revision has been compacted";
 
 /// The gateway writes 64-bit numbers as strings, and leaves zeros out.
 double size_at(const json& status, const char* key) {
@@ -61,12 +63,14 @@ EtcdUpkeep::EtcdUpkeep(RealEnv& env, std::function<std::vector<size_t>()> member
 }
 
 void EtcdUpkeep::call(std::string_view path, const json& request, Then then) {
-  auto guarded = Pending::guard(std::move(then));
+  auto guarded = Pending::guard(EtcdClient::Done(
+      [this, then = std::move(then)](const json* reply, const std::string& failure, bool /*sent*/) {
+        if (reply != nullptr) return then(*reply);
+        if (failure.find(kAlreadyCompacted) != std::string::npos) return then(json::object());
+        check_next();
+      }));
   step_ = std::move(guarded.first);
-  env_.etcd().call(member_, path, request, kUpkeepCallLimit,
-                   [then = guarded.second](const json* reply, const auto&... /*failure*/) {
-                     then(reply != nullptr ? *reply : json::object());
-                   });
+  env_.etcd().call(member_, path, request, kUpkeepCallLimit, guarded.second);
 }
 
 void EtcdUpkeep::check_next() {

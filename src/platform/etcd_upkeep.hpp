@@ -27,7 +27,7 @@ class EtcdUpkeep {
   void check_next();
   void shrink(const nlohmann::json& status);
   void lift_alarms();
-  /// `then` gets an empty object if the call fails.
+  /// If the call fails, the member's turn ends, and its next one begins with the first step.
   void call(std::string_view path, const nlohmann::json& request, Then then);
 
   RealEnv& env_;

@@ -70,8 +70,21 @@ TEST_F(EtcdStoreTest, GetsListsAndSwaps) {
   EXPECT_TRUE(listed->back().value == large);
 }
 
-TEST_F(EtcdStoreTest, AnAlarmIsReportedAndLiftedAndTheSpaceGivenBack) {
-  const auto ask = [this](const char* path, const nlohmann::json& request) {
+class EtcdAlarmTest : public EtcdStoreTest {
+ protected:
+  void SetUp() override {
+    MetaValue stored;
+    for (int write = 0; write < 60; ++write) {
+      stored = swap("key", stored.revision, Bytes(std::vector<uint8_t>(100'000)));
+    }
+    ask("maintenance/alarm", {{"action", "ACTIVATE"}, {"memberID", "7"}, {"alarm", "NOSPACE"}});
+    full = report();
+    EXPECT_EQ(full.metrics.at("etcd_alarms"), 1);
+    EXPECT_THAT(full.problems, testing::Contains(testing::HasSubstr("NOSPACE")));
+    ASSERT_EQ(swap_once("other", 0, {}).outcome, SwapResult::kUnknown);
+  }
+
+  nlohmann::json ask(const char* path, const nlohmann::json& request) {
     nlohmann::json answer;
     for (int tries = 0; tries < 60 && answer.is_null(); ++tries) {
       bool ended = false;
@@ -83,26 +96,48 @@ TEST_F(EtcdStoreTest, AnAlarmIsReportedAndLiftedAndTheSpaceGivenBack) {
       env.run_until([&] { return ended; });
     }
     return answer;
-  };
-  const auto report = [&] {
-    return etcd_report(ask("maintenance/status", nlohmann::json::object()));
-  };
-  MetaValue stored;
-  for (int write = 0; write < 60; ++write) {
-    stored = swap("key", stored.revision, Bytes(std::vector<uint8_t>(100'000)));
   }
-  ask("maintenance/alarm", {{"action", "ACTIVATE"}, {"memberID", "7"}, {"alarm", "NOSPACE"}});
-  const Report full = report();
-  EXPECT_EQ(full.metrics.at("etcd_alarms"), 1);
-  EXPECT_THAT(full.problems, testing::Contains(testing::HasSubstr("NOSPACE")));
-  ASSERT_EQ(swap_once("other", 0, {}).outcome, SwapResult::kUnknown);
 
+  Report report() { return etcd_report(ask("maintenance/status", nlohmann::json::object())); }
+
+  void expect_recovery() {
+    EXPECT_NE(swap("other", 0, {}).revision, 0);
+    EXPECT_EQ(report().metrics.at("etcd_alarms"), 0);
+    EXPECT_LT(report().metrics.at("etcd_size_bytes"), full.metrics.at("etcd_size_bytes") / 4);
+    EXPECT_EQ(get("key").value.size(), 100'000);
+  }
+
+  Report full;
+};
+
+TEST_F(EtcdAlarmTest, AnAlarmIsReportedAndLiftedAndTheSpaceGivenBack) {
   const EtcdUpkeep upkeep(
       env, [] { return std::vector<size_t>{0}; }, 10ms);
-  EXPECT_NE(swap("other", 0, {}).revision, 0);
-  EXPECT_EQ(report().metrics.at("etcd_alarms"), 0);
-  EXPECT_LT(report().metrics.at("etcd_size_bytes"), full.metrics.at("etcd_size_bytes") / 4);
-  EXPECT_EQ(get("key").value.size(), 100'000);
+  expect_recovery();
+}
+
+TEST_F(EtcdAlarmTest, TheSpaceIsGivenBackThoughACompactionTimesOut) {
+  for (const size_t member : {1, 2}) etcd.signal(member, SIGSTOP);
+  ASSERT_TRUE(run_all({&env}, [this] { return report().state == "electing"; }));
+  int rounds = 0;
+  const auto members = [&rounds] {
+    ++rounds;
+    return std::vector<size_t>{0};
+  };
+  const EtcdUpkeep upkeep(env, members, 10ms);
+  // Either shows that the first compaction has been given up.
+  ASSERT_TRUE(run_all(
+      {&env}, [&] { return rounds > 1 || etcd.log().find("defragmenting") != std::string::npos; }));
+  for (const size_t member : {1, 2}) etcd.signal(member, SIGCONT);
+  expect_recovery();
+}
+
+TEST_F(EtcdAlarmTest, AnAlarmIsLiftedThoughAnotherHasCompacted) {
+  const nlohmann::json status = ask("maintenance/status", nlohmann::json::object());
+  ask("kv/compaction", {{"revision", status.at("header").at("revision")}});
+  const EtcdUpkeep upkeep(
+      env, [] { return std::vector<size_t>{0}; }, 10ms);
+  expect_recovery();
 }
 
 TEST_F(EtcdStoreTest, WithoutAMajorityTheLatestValueIsNotGiven) {

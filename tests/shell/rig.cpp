@@ -105,4 +105,8 @@ void EtcdTrio::signal(size_t member, int signal) const {
   HALVARD_CHECK(::kill(pids_.at(member), signal) == 0);
 }
 
+std::string EtcdTrio::log() const {
+  return read_file(rig_.directory / "etcd.log");
+}
+
 }  // namespace halvard::shell

@@ -39,6 +39,8 @@ class EtcdTrio {
   /// Waits for one. No member may be paused.
   size_t leader() const;
   void signal(size_t member, int signal) const;
+  /// What all three have logged.
+  std::string log() const;
 
  private:
   Rig rig_;
