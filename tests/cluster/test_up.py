@@ -145,6 +145,23 @@ def test_the_run_outlives_up_and_a_new_one_adopts_it(cluster):
     wait_for(lambda: not cluster.members(), "every process to be gone")
 
 
+def test_down_ends_a_worker_that_is_still_starting(cluster):
+    program = cluster.directory / "slow-halvard"
+    shutil.copy(cluster.program, program)
+    cluster.run("redeploy", cluster.name, "--program", program)
+    starting = cluster.directory / "starting"
+    program.unlink()
+    program.write_text(f'#!/bin/sh\ntouch {starting}\nsleep 3\nexec {cluster.program} "$@"\n')
+    program.chmod(0o700)
+    worker = cluster.process("worker")
+    cluster.up.stop(signal.SIGKILL)
+    cluster.signal(worker, signal.SIGKILL)
+    wait_for(starting.exists, "its node to start another")
+
+    cluster.run("down")
+    wait_for(lambda: not cluster.members(), "every process to be gone")
+
+
 def test_redeploy_replaces_every_worker_with_a_new_program(cluster):
     program = shutil.copy(cluster.program, cluster.directory / "next-halvard")
     generator = start_traffic(cluster)

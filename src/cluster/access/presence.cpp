@@ -15,12 +15,13 @@ namespace fs = std::filesystem;
 
 constexpr off_t kRecipeStart = off_t{1} << 32;
 constexpr const char* kSuffix = ".lock";
+constexpr const char* kMarkOfLife = "alive";
 /// No name has this character.
 constexpr char kFlatSlash = '+';
 
-bool lock(const shell::Descriptor& file, off_t start, off_t length) {
+bool lock(const shell::Descriptor& file, off_t start, off_t length, int16_t type = F_WRLCK) {
   struct flock range {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length
+    .l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length
   };
   return ::fcntl(file.get(), F_OFD_SETLK, &range) == 0;
 }
@@ -67,6 +68,19 @@ std::vector<Address> claimed_addresses(const fs::path& run) {
   }
   std::ranges::sort(addresses);
   return addresses;
+}
+
+shell::Descriptor mark_of_life(const fs::path& run) {
+  const fs::path path = run / kMarkOfLife;
+  shell::Descriptor file(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file || !lock(file, 0, 1, F_RDLCK))
+    throw Error("cannot lock {}: {}", path.string(), shell::last_error());
+  return file;
+}
+
+bool any_marked_is_alive(const fs::path& run) {
+  const shell::Descriptor file(::open((run / kMarkOfLife).c_str(), O_RDONLY | O_CLOEXEC));
+  return file && locked_length(file, 0) != 0;
 }
 
 bool is_paused(int pid) {

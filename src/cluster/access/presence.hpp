@@ -32,6 +32,12 @@ std::optional<Presence> find_presence(const std::filesystem::path& run, const Ad
 /// Every address that has ever been claimed here, sorted, which puts nodes before workers.
 std::vector<Address> claimed_addresses(const std::filesystem::path& run);
 
+/// An empty file with a shared lock, to be a new process's standard input. The lock then lasts from
+/// before the process begins until it has ended, so it also covers one that is not present yet.
+shell::Descriptor mark_of_life(const std::filesystem::path& run);
+/// Whether any process that was given that mark is alive.
+bool any_marked_is_alive(const std::filesystem::path& run);
+
 /// Whether a signal or a debugger has stopped the process.
 bool is_paused(int pid);
 

@@ -75,7 +75,7 @@ exports::Queue::Start export_in_children(shell::RealEnv& env, const Cluster& clu
       child->socket = shell::Descriptor(ends[0]);
       const shell::Descriptor its_end(ends[1]);
       // Not the path, where an upgrade may have put a program that answers otherwise.
-      child->pid = spawn("/proc/self/exe", std::move(arguments), {}, its_end.get());
+      child->pid = spawn("/proc/self/exe", std::move(arguments), {}, its_end.get(), its_end.get());
       std::thread([child] { child->await(); }).detach();
     } catch (const Error& error) {
       child->done({error.what()});

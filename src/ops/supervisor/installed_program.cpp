@@ -27,7 +27,8 @@ std::string output_of_installed(std::vector<std::string> arguments) {
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
     throw Error("cannot make a socket: {}", shell::last_error());
   const shell::Descriptor own_end(ends[0]);
-  const int pid = spawn(own_program(), std::move(arguments), {}, shell::Descriptor(ends[1]).get());
+  const int pid =
+      spawn(own_program(), std::move(arguments), {}, -1, shell::Descriptor(ends[1]).get());
   ::setsockopt(own_end.get(), SOL_SOCKET, SO_RCVTIMEO, &kFitnessLimit, sizeof kFitnessLimit);
   std::string output(kMaxFitnessBytes, '\0');
   size_t filled = 0;

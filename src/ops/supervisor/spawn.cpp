@@ -38,7 +38,7 @@ const fs::path& own_program() {
 }
 
 int spawn(const fs::path& program, std::vector<std::string> arguments, const fs::path& log,
-          int socket) {
+          int input, int output) {
   arguments.insert(arguments.begin(), program);
   posix_spawn_file_actions_t actions{};
   ::posix_spawn_file_actions_init(&actions);
@@ -48,9 +48,8 @@ int spawn(const fs::path& program, std::vector<std::string> arguments, const fs:
                                        O_WRONLY | O_CREAT | O_APPEND, 0600);
     ::posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
   }
-  for (const int standard : {STDIN_FILENO, STDOUT_FILENO}) {
-    if (socket >= 0) ::posix_spawn_file_actions_adddup2(&actions, socket, standard);
-  }
+  if (input >= 0) ::posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
+  if (output >= 0) ::posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
   ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   pid_t pid = 0;
   errno = ::posix_spawn(&pid, program.c_str(), &actions, nullptr, pointers_to(arguments).data(),
@@ -95,10 +94,11 @@ bool reap_children() {
 void end_everything(const fs::path& run) {
   const Instant started = std::chrono::steady_clock::now();
   std::set<int> asked;
-  // A child that has only just been started is not present yet, so children are waited for too.
   for (bool any = true; any; std::this_thread::sleep_for(20ms)) {
     const Duration waited = std::chrono::steady_clock::now() - started;
-    any = reap_children();
+    // One that has only just been started is not present yet, and is ended once it is.
+    const bool marked = any_marked_is_alive(run);
+    any = reap_children() || marked;
     for (const Address& address : claimed_addresses(run)) {
       const std::optional<Presence> presence = find_presence(run, address);
       if (!presence || address == kUpPresence) continue;
@@ -111,7 +111,9 @@ void end_everything(const fs::path& run) {
         ask_to_end(presence->pid);
       }
     }
-    if (waited > kEndingLimit) return;
+    if (waited <= kEndingLimit) continue;
+    if (marked) throw Error("a process that was started in {} does not end", run.string());
+    return;
   }
 }
 

@@ -19,11 +19,11 @@ inline std::filesystem::path workers_programs(const std::filesystem::path& run) 
   return run / "programs";
 }
 
-/// Starts a child with no input, and returns its id. Its output is appended to `log`, or if that is
-/// empty goes where this process's goes. A `socket` becomes its standard input and output. Throws
-/// `Error`.
+/// Starts a child, and returns its id. Its output is appended to `log`, or if that is empty goes
+/// where this process's goes. It has no input. Descriptors that are given take the place of its
+/// standard `input` and `output`. Throws `Error`.
 int spawn(const std::filesystem::path& program, std::vector<std::string> arguments,
-          const std::filesystem::path& log, int socket = -1);
+          const std::filesystem::path& log, int input = -1, int output = -1);
 /// Turns this process into another program, which is looked up in `PATH`. Throws `Error`.
 [[noreturn]] void become(std::vector<std::string> command);
 /// Removes the environment's variables whose names begin so. No other thread may be reading it.
@@ -34,7 +34,7 @@ void ask_to_end(int pid);
 /// Clears away the children that have ended, logging crashes. Returns whether any is still alive.
 bool reap_children();
 
-/// Ends every process that is present in a run directory but `halvard up`, and waits for them.
+/// Ends every process of a run directory but `halvard up`, and waits for them.
 void end_everything(const std::filesystem::path& run);
 
 }  // namespace halvard::cluster

@@ -106,7 +106,8 @@ void Supervisor::start(Child& child) {
     const std::optional<Presence> running = find_presence(run_, address);
     child.pid = running ? running->pid
                         : spawn(program_, {"serve", address, "--cluster", client_file_},
-                                logs_.empty() ? logs_ : logs_ / (flat_name(address) + ".log"));
+                                logs_.empty() ? logs_ : logs_ / (flat_name(address) + ".log"),
+                                mark_of_life(run_).get());
     shell::Descriptor exit(static_cast<int>(::syscall(SYS_pidfd_open, child.pid, 0)));
     if (!exit) throw Error("cannot watch process {}: {}", child.pid, shell::last_error());
     child.watch = std::make_shared<shell::Channel>(env_.loop(), std::move(exit), nullptr);
