@@ -1,6 +1,7 @@
 """Disks are lost, fill up or come from another history, with real processes."""
 
 import contextlib
+import itertools
 import json
 import shutil
 import signal
@@ -13,6 +14,7 @@ import pytest
 from harness import wait_for
 from harness.archived import data_files, largest_of_each, middle_of, stretches_of
 from harness.open_bugs import expect, open_bug
+from harness.program import PATIENCE
 
 
 def quick(start_cluster, **limits):
@@ -506,7 +508,9 @@ def copies_of_table(cluster, count):
 
 def load_among_tickets(cluster, small):
     """Loads tables until a ticket has come between one's sections, and returns how many."""
-    for count in range(1, 6):
+    deadline = time.monotonic() + PATIENCE
+    for count in itertools.count(1):
+        assert time.monotonic() < deadline, "no ticket came between the sections"
         difc = [LARGE_DIFC[0] + count - 1, *LARGE_DIFC[1:]]
         with ThreadPoolExecutor() as pool:
             loading = pool.submit(small.load_calibration, LARGE_BANK, difc)
@@ -515,8 +519,8 @@ def load_among_tickets(cluster, small):
             loading.result()
         copies = wait_for(lambda count=count: copies_of_table(cluster, count), "an archive of it")
         if len(copies[0]) > SECTIONS:
-            return count
-    raise AssertionError("no ticket came between the sections")
+            break
+    return count
 
 
 def damage_a_large_calibration(start_cluster, choose):
@@ -562,10 +566,26 @@ def test_a_calibration_outlasts_the_loss_of_entries_between_its_sections(start_c
     cluster.check_run(2, cluster.generate(0.5))
 
 
-def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
-    def second_section(copy):
-        return list(filter(is_section, copy))[1:2]
+def second_section(copy):
+    return list(filter(is_section, copy))[1:2]
 
+
+def test_a_write_off_covers_the_windows_that_no_root_has_published(start_cluster):
+    cluster, small = damage_a_large_calibration(start_cluster, second_section)
+    (part,) = small.changes()["parts"]
+    wait_for(lambda: cluster.run("run", "start", "small", check=False).returncode == 0, "a run")
+    wait_for(lambda: f"A write-off clears {part}" in check(cluster).stdout, "the loss")
+    order = ("archive", "write-off", "small", "--yes")
+    with cluster.paused(*cluster.roll_call(roles=["root"])):
+        cluster.generate(0.5, run=False)
+        cluster.run("run", "stop", "small", "--no-wait")
+        refused = cluster.run(*order, check=False)
+    assert "the roots have not recorded the order; give it again" in refused.stderr
+    cluster.run(*order)
+    assert {lost["source"] for lost in cluster.audited_run(1)["lost"]} == {"bank2"}
+
+
+def test_a_calibration_that_has_lost_one_section_is_written_off(start_cluster):
     cluster, small = damage_a_large_calibration(start_cluster, second_section)
     (part,) = small.changes()["parts"]
     wait_for(lambda: cluster.run("run", "start", "small", check=False).returncode == 0, "a run")

@@ -121,7 +121,8 @@ void LostSettings::replace() {
   }
   cleared_at_ = in_era(reply.era, reply.at);
   env_.run_until([&] { return frame_state_.complete_before() >= cleared_at_; }, kCountingPatience);
-  history_.refresh();
+  ordered_ = newest_orders();
+  await_settings(ordered_.settings_at);
 }
 
 void LostSettings::await_windows() {
@@ -132,8 +133,21 @@ void LostSettings::await_windows() {
   }
 }
 
+std::vector<Window> LostSettings::unpublished_windows() const {
+  std::vector<Window> windows;
+  for (Offset at = frame_state_.window_at; at < ordered_.settings_at; at = at + 1) {
+    const auto entry = history_.find(instrument_.stream_of(kTimingSource), at);
+    if (!entry) continue;
+    const Record record = decode<Record>(entry->head).value_or(Record());
+    std::ranges::copy_if(record.windows, std::back_inserter(windows),
+                         [this](const Window& one) { return one.begin >= frame_state_.published; });
+  }
+  return windows;
+}
+
 std::vector<WriteOff> LostSettings::orders() const {
   if (lost_.empty()) return {};
+  const std::vector<Window> unpublished = unpublished_windows();
   std::map<uint64_t, Parts> by_version;
   const auto lacks = [&](SourceIndex source, const Window& window) {
     if (!by_version.contains(window.settings_version)) {
@@ -151,6 +165,9 @@ std::vector<WriteOff> LostSettings::orders() const {
          frame = frame_state_.open.outline(frame->window.end)) {
       if (lacks(source, frame->window))
         add_range(harmed, {std::max(begin, frame->window.begin), frame->window.end});
+    }
+    for (const Window& window : unpublished) {
+      if (lacks(source, window)) add_range(harmed, {window.begin, window.end});
     }
     for (const PulseRange& pulses : harmed) found.push_back({source, pulses, user_name()});
   }

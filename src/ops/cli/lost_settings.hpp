@@ -25,7 +25,7 @@ class LostSettings {
   void replace();
   /// Waits for the frames of the pulses before those tables were cleared, as long as any come.
   void await_windows();
-  /// For the windows that sources are waiting in, and that have a lost table of theirs.
+  /// For the windows that sources have yet to count, and that have a lost table of theirs.
   std::vector<WriteOff> orders() const;
 
  private:
@@ -35,6 +35,8 @@ class LostSettings {
   Settings await_settings(Offset entry) const;
   Parts lost_tables(const Settings& settings) const;
   Settings last_shown() const;
+  /// Those before the newest settings that timing has closed, and no root has published yet.
+  std::vector<Window> unpublished_windows() const;
   CommandReply give(Command command);
 
   shell::RealEnv& env_;
