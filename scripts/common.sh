@@ -11,6 +11,9 @@ cache=${XDG_CACHE_HOME:-$HOME/.cache}/halvard
 # Debian's Python, which sees Debian's numpy and pytest whatever else is on the PATH.
 # shellcheck disable=SC2034
 python=/usr/bin/python3
+# The unit tests that start real etcd members, which give a request up if the disk is slow.
+# shellcheck disable=SC2034
+with_etcd='^Etcd(Store|Alarm)Test\.'
 
 say() { printf '==> %s\n' "$*" >&2; }
 

@@ -10,6 +10,8 @@ from .program import PROGRAM, ROOT
 from .stepped import FACILITY as STEPPED_FACILITY
 from .stepped import Stepped
 
+open_clusters = []
+
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
@@ -49,6 +51,8 @@ def launched_clusters():
                 text = text.replace(old, new)
             cluster = Cluster(text, env, program)
             clusters.callback(cluster.close)
+            open_clusters.append(cluster)
+            clusters.callback(open_clusters.remove, cluster)
             return cluster.start() if up else cluster
 
         yield start
