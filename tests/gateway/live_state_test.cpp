@@ -112,6 +112,7 @@ class LiveStateTest : public testing::Test {
   /// A frame for any window, with one event in each of the first `bins` bins.
   void publish_for(uint64_t window, bool complete, uint32_t bins) {
     Commit commit = frame_commit(seq_ + 1, window, complete);
+    commit.frame.value().window.run = run_;
     if (seq_++ == 0) commit.settings = toy().settings;
     std::map<uint32_t, uint64_t> counts;
     for (uint32_t bin = 0; bin < bins; ++bin) counts[bin] = 1;
@@ -407,6 +408,49 @@ TEST_F(LiveStateTest, AGatewayThatWakesCatchesUpBeforeItAnswers) {
   world_.set_paused(logs_.address(0), true);
   world_.after(1ms, [this] { world_.set_paused("gateway-0", false); });
   EXPECT_EQ(download(gateway.live).seq, 10);
+}
+
+/// The gateway wakes with its summaries at hand, and with bins that it has yet to add up.
+class WakingGatewayTest : public LiveStateTest {
+ protected:
+  WakingGatewayTest() {
+    start_gateway();
+    run_ = 1;
+    publish(5);
+    world_.set_paused("gateway-0", true);
+    for (uint64_t window = 5; window < 300; ++window) publish_for(window, true, 9000);
+    world_.run_for(100ms);
+    world_.set_paused("gateway-0", false);
+  }
+
+  static constexpr int kPulses = 6 * 300;
+};
+
+TEST_F(WakingGatewayTest, AConfirmedStateHasEveryFrameInItsRunsTotals) {
+  LiveState& live = gateway_.value().live;
+  Json state;
+  const auto take = [&](const std::string& doubt) {
+    state = doubt.empty() ? live.state() : Json(doubt);
+  };
+  const auto confirming = live.confirm(false, take, LiveState::Awaited::kRuns);
+  world_.run_for(2s);
+  ASSERT_TRUE(state.is_object()) << state;
+  EXPECT_EQ(state["run"]["exposure"]["pulses"], kPulses);
+}
+
+TEST_F(WakingGatewayTest, SoHasANewViewersFirstState) {
+  const Screen screen(gateway_.value(), std::nullopt);
+  ASSERT_TRUE(world_.run_until([&] { return !screen.state.is_null(); }, 2s));
+  EXPECT_EQ(screen.state["run"]["exposure"]["pulses"], kPulses);
+}
+
+TEST_F(LiveStateTest, ANewViewersFirstStateIsStaleIfTheLogCannotConfirmIt) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(5);
+  world_.cut("*", "gateway-0");
+  const Screen screen(gateway, std::nullopt);
+  ASSERT_TRUE(world_.run_until([&] { return !screen.state.is_null(); }, 2s));
+  EXPECT_EQ(screen.state.value("stale", false), true);
 }
 
 TEST_F(LiveStateTest, AFinishedRunIsAnsweredForWithoutTheLog) {

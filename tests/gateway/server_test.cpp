@@ -49,13 +49,16 @@ class HandFedGateway final : log::Client, Site {
 
   /// Until this is called, the gateway says that its bins are behind.
   void catch_up(uint64_t seq) {
-    live_.set_status({.seq = seq, .settings = std::make_shared<Settings>(toy().settings)});
+    live_.set_status(
+        {.seq = seq, .settings = std::make_shared<Settings>(toy().settings), .runs_seq = seq});
   }
 
   /// The gateway takes the stream to have ended before its first fresh frame.
   void feed(uint64_t first, uint64_t last, bool fresh = true) {
     if (fresh) {
-      for (const auto& [stream, on_bound] : std::exchange(on_bounds_, {})) on_bound(Offset{});
+      for (const auto& survey : std::exchange(surveys_, {})) {
+        if (const auto on_bound = survey.lock()) (*on_bound)(Offset{});
+      }
     }
     for (uint64_t seq = first; seq <= last; ++seq) {
       on_entry_({.offset = {seq - 1}, .head = encode(frame_commit(seq, seq, true))});
@@ -89,10 +92,11 @@ class HandFedGateway final : log::Client, Site {
     return nullptr;
   }
 
-  std::shared_ptr<void> survey(const std::string& stream,
+  std::shared_ptr<void> survey(const std::string& /*stream*/,
                                std::function<void(Offset)> on_bound) override {
-    on_bounds_[stream] = std::move(on_bound);
-    return nullptr;
+    const auto survey = std::make_shared<std::function<void(Offset)>>(std::move(on_bound));
+    surveys_.push_back(survey);
+    return survey;
   }
 
   Work handle(const Request& request, Respond respond) override {
@@ -116,7 +120,7 @@ class HandFedGateway final : log::Client, Site {
   uint16_t port_;
   size_t subscriptions_ = 0;
   std::function<void(log::Delivery)> on_entry_;
-  std::map<std::string, std::function<void(Offset)>> on_bounds_;
+  std::vector<std::weak_ptr<std::function<void(Offset)>>> surveys_;
   LiveState live_;
   std::unique_ptr<ViewerSockets> sockets_;
   std::unique_ptr<Server> server_;

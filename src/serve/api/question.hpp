@@ -91,6 +91,8 @@ struct EngineStatus {
   size_t sum_bytes = 0;
   /// As in the frame state.
   Offset timing_next;
+  /// The last frame that `run` and `published` include. Only `seq` says how far the bins are.
+  uint64_t runs_seq = 0;
 };
 
 struct FetchedSettings {

@@ -314,7 +314,7 @@ class Gateway final : public Role, Site {
           respond(json_response(*answer));
         }
       };
-      asking->push_back(service->describe(&LiveState::overview, fill_in));
+      asking->push_back(service->overview(fill_in));
     }
     if (asking->empty()) respond(json_response(*answer));
     return asking;

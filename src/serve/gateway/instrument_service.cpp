@@ -132,10 +132,15 @@ Work InstrumentService::serve(Task task, Respond respond) {
   return thread_.call<Response>(start, std::move(respond));
 }
 
-Work InstrumentService::describe(Json (LiveState::*aspect)(), std::function<void(Json)> done) {
-  const auto start = [this, aspect](const auto& finish) {
-    finish(std::invoke(aspect, live_thread_->live()));
-    return nullptr;
+Work InstrumentService::overview(std::function<void(Json)> done) {
+  const auto start = [this](const auto& finish) {
+    LiveState& live = live_thread_->live();
+    const auto give = [&live, finish](const std::string& doubt) {
+      Json overview = live.overview();
+      overview["stale"] = !doubt.empty();
+      finish(std::move(overview));
+    };
+    return live.confirm(false, give, LiveState::Awaited::kRuns);
   };
   return thread_.call<Json>(start, std::move(done));
 }

@@ -61,6 +61,7 @@ std::shared_ptr<void> LiveState::confirm(bool stale, std::function<void(std::str
   struct Race {
     std::shared_ptr<void> catching_up;
     std::shared_ptr<void> ordering;
+    std::shared_ptr<void> summing;
     int unfinished = 1;
     Pending deadline;
   };
@@ -72,14 +73,30 @@ std::shared_ptr<void> LiveState::confirm(bool stale, std::function<void(std::str
   const auto arrive = [&race = *race, finish] {
     if (--race.unfinished == 0) finish({});
   };
-  race->catching_up = feed_.catch_up(arrive);
+  race->catching_up = feed_.catch_up([this, &race = *race, awaited, arrive] {
+    if (awaited != Awaited::kRuns || (informed_ && status_.runs_seq >= feed_.newest()))
+      return arrive();
+    race.summing = await_status(arrive);
+  });
   if (orders_ && awaited != Awaited::kFrames) {
     ++race->unfinished;
     race->ordering = orders_->catch_up(awaited == Awaited::kRuns, arrive);
   }
-  race->deadline = env_.after(feed_.live() ? kLiveSurveyPatience : kSurveyPatience,
-                              [this, finish] { finish(explain_doubt()); });
+  race->deadline =
+      env_.after(feed_.live() ? kLiveSurveyPatience : kSurveyPatience,
+                 [this, &race = *race, finish] { finish(explain_doubt(race.summing != nullptr)); });
   return race;
+}
+
+std::shared_ptr<void> LiveState::await_status(std::function<void()> done) {
+  const std::pair key(feed_.newest(), ++status_waits_begun_);
+  status_waits_[key] = std::move(done);
+  return {this, [this, key](void* /*self*/) { status_waits_.erase(key); }};
+}
+
+void LiveState::end_status_waits() {
+  while (!status_waits_.empty() && status_waits_.begin()->first.first <= status_.runs_seq)
+    status_waits_.extract(status_waits_.begin()).mapped()();
 }
 
 std::shared_ptr<void> LiveState::fetch_settings(std::function<void(FetchedSettings)> done) {
@@ -99,12 +116,15 @@ std::shared_ptr<void> LiveState::fetch_settings(std::function<void(FetchedSettin
   return steps;
 }
 
-std::string LiveState::explain_doubt() {
+std::string LiveState::explain_doubt(bool log_has_answered) {
   last_wanted_ = env_.now();
-  return fmt::format(
-      "the log cannot tell this gateway which frame of {} is the newest, so only a stale answer "
-      "can be had{}{}",
-      instrument_.name, stall_ ? ". " : "", stall_.value_or(""));
+  const std::string cause =
+      log_has_answered
+          ? fmt::format("this gateway has yet to add up the newest frames of {}", instrument_.name)
+          : fmt::format("the log cannot tell this gateway which frame of {} is the newest",
+                        instrument_.name);
+  return fmt::format("{}, so only a stale answer can be had{}{}", cause, stall_ ? ". " : "",
+                     stall_.value_or(""));
 }
 
 class LiveState::Asking {
@@ -164,6 +184,7 @@ void LiveState::set_status(EngineStatus status) {
   watch_bins();
   if (signature() != signature_) beat();
   if (orders_) orders_->set_in_frame_state(status_.timing_next);
+  end_status_waits();
 }
 
 // Without a cause it would pass for idle.

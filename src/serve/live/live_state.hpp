@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,8 @@ class LiveState {
     uint64_t version = 0;
   };
 
-  /// What `confirm` waits for: each includes the one before.
+  /// What `confirm` waits for: each includes the one before. After `kRuns`, the state's run has
+  /// all the frames and commands that were confirmed.
   enum class Awaited : uint8_t { kFrames, kOrders, kRuns };
 
   LiveState(Env& env, log::Client& log, const Instrument& instrument, Ask ask, Diagnose diagnose);
@@ -52,10 +54,12 @@ class LiveState {
   /// Gives them with their tables' values, after `confirm`.
   std::shared_ptr<void> fetch_settings(std::function<void(FetchedSettings)> done);
 
-  // Calling any of the next three keeps the diagnosis of a stall going.
+  // Asking for the state or the overview keeps the diagnosis of a stall going.
 
   /// Empty until the query engine has caught up, or has been given time to.
   const StateMessage& state_message();
+  /// The message may be half a second old. This is for a viewer that must not go back in time.
+  void renew_state_message() { state_message_.json = {}; }
   Json state();
   Json overview();
 
@@ -64,7 +68,10 @@ class LiveState {
  private:
   class Asking;
 
-  std::string explain_doubt();
+  /// Calls `done` once the status includes every frame that the feed has now.
+  std::shared_ptr<void> await_status(std::function<void()> done);
+  void end_status_waits();
+  std::string explain_doubt(bool log_has_answered);
   const Orders& orders() const;
   Json describe_run() const;
   void beat();
@@ -87,6 +94,9 @@ class LiveState {
   std::optional<OrderFeed> orders_;
   SharedViews shared_views_;
   EngineStatus status_;
+  /// By the frame that each waits for, and then in the order of beginning.
+  std::map<std::pair<uint64_t, uint64_t>, std::function<void()>> status_waits_;
+  uint64_t status_waits_begun_ = 0;
   /// Whether the query engine has caught up, so that its news is not of long ago.
   bool informed_ = false;
   /// Why the instrument is not live.

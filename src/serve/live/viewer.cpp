@@ -28,7 +28,15 @@ Viewer::Viewer(Env& env, LiveState& live, Resumption from, double picture_bytes_
       on_more_(std::move(on_more)),
       cursor_(live.feed(), from, [this] { on_more_(); }),
       picture_bytes_(picture_bytes_per_s, picture_bytes_per_s / 2),
-      state_bytes_(picture_bytes_per_s / 4, picture_bytes_per_s / 8) {}
+      state_bytes_(picture_bytes_per_s / 4, picture_bytes_per_s / 8) {
+  const auto go_on = [this](const std::string& doubt) {
+    confirmed_ = true;
+    stale_ = !doubt.empty();
+    live_.renew_state_message();
+    on_more_();
+  };
+  confirming_ = live.confirm(false, go_on, LiveState::Awaited::kRuns);
+}
 
 void Viewer::receive(const Json& message) {
   const Fields fields(message, "a message", {"type", "id", "view"});
@@ -68,7 +76,7 @@ std::optional<Outgoing> Viewer::next() {
   }
   if (cursor_.take_rewind())
     return text_message({{"type", "rewound"}, {"seq", cursor_.number().value_or(0)}});
-  // A first state goes before any backlog of frames, and later ones after it.
+  // A first state does not wait for a backlog of frames, as later ones do.
   if (beat_ == 0) {
     if (auto state_message = next_state()) return state_message;
   }
@@ -82,7 +90,13 @@ std::optional<Outgoing> Viewer::next() {
 
 std::optional<Outgoing> Viewer::next_state() {
   const LiveState::StateMessage& state_message = live_.state_message();
-  if (std::exchange(beat_, state_message.beat) == state_message.beat) return std::nullopt;
+  if (!confirmed_ || std::exchange(beat_, state_message.beat) == state_message.beat)
+    return std::nullopt;
+  if (std::exchange(stale_, false)) {
+    Json state = live_.state();
+    state["stale"] = true;
+    return text_message(state);
+  }
   const bool changed = std::exchange(version_, state_message.version) != state_message.version;
   const Bytes& json = state_message.json;
   const bool sent = changed || json.size() <= kMaxRepeatedStateBytes ||

@@ -57,6 +57,9 @@ class Viewer {
   std::function<void()> on_more_;
   Feed::Cursor cursor_;
   bool greeted_ = false;
+  /// Its first state is no older than any that was shown before it came, or else says `stale`.
+  bool confirmed_ = false;
+  bool stale_ = false;
   uint64_t beat_ = 0;
   uint64_t version_ = 0;
   /// The last one that was sent.
@@ -69,6 +72,7 @@ class Viewer {
   Allowance state_bytes_;
   std::deque<Bytes> errors_;
   Pending resting_;
+  std::shared_ptr<void> confirming_;
 };
 
 }  // namespace halvard::gateway

@@ -92,7 +92,8 @@ void QueryEngine::tell_status() {
               .settings = told_settings_,
               .window_bytes = sums_.window_bytes(),
               .sum_bytes = sums_.sum_bytes(),
-              .timing_next = frame_state.timing_next});
+              .timing_next = frame_state.timing_next,
+              .runs_seq = frame_state.next.value});
 }
 
 void QueryEngine::set_orders(Orders orders) {
