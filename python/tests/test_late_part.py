@@ -137,6 +137,21 @@ def test_a_saved_late_event_counts_in_its_runs_totals(lab, tmp_path):
         assert sorted(root["entry/late_events/a/event_id"]) == [2, 2, 3, 4, 4, 4_000_000_000]
 
 
+def test_a_backfilled_histogram_is_complete_only_with_its_late_events(lab):
+    lab.play(10, 18)
+    lab.bank.send_events(11, [2, 2], [1500, 1500], late=True)
+    lab.await_late(2)
+    lab.instrument.set_histogram("tof", halvard.Axis("tof", 0, 2, 2), backfill=True)
+    lab.play(18, 22)
+
+    def complete():
+        late = lab.instrument.histogram("tof", run=1, part="late")
+        return late if late.complete and late.first_pulse == 10 else None
+
+    assert wait_for(complete, "the backfill's late events").counts.tolist() == [[0, 2]]
+    assert lab.instrument.run(1).late.uncounted == 0
+
+
 def test_a_deletion_takes_only_the_late_events_that_were_exported_or_named(lab, tmp_path):
     lab.play(10, 22)
     lab.end()

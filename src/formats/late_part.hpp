@@ -11,6 +11,14 @@
 
 namespace halvard {
 
+/// A source's late events in the pulses of one version of the settings.
+struct LateUnderSettings {
+  /// Any one of those pulses. No histogram's span begins or ends among them.
+  Pulse pulse;
+  uint64_t events = 0;
+  MSGPACK_DEFINE(pulse, events)
+};
+
 /// What one source has in a run's late part.
 struct LateSource {
   /// It has all the run's late events in the source's entries from `begin` up to `end`.
@@ -23,11 +31,13 @@ struct LateSource {
   std::map<HistogramId, Tallies> spanned;
   /// By histogram, the same as `end` for the pulses that a backfill has added to its span.
   std::map<HistogramId, Offset> backfilled;
+  /// By version. They say how many events a histogram must have. Earlier releases kept none.
+  std::map<uint64_t, LateUnderSettings> by_settings;
 
   Tallies spanned_by(HistogramId id) const {
     return spanned.contains(id) ? spanned.at(id) : Tallies();
   }
-  MSGPACK_DEFINE(begin, end, came_in, tallies, spanned, backfilled)
+  MSGPACK_DEFINE(begin, end, came_in, tallies, spanned, backfilled, by_settings)
 };
 
 struct LatePart {

@@ -200,6 +200,7 @@ class LateStorm {
     for (const SourceIndex source : kBanks) {
       EXPECT_EQ(part.of(source).tallies, tallies[source]) << "run " << run.plan.id;
       EXPECT_EQ(KnownLate(run, part, source).events, tallies[source].saved);
+      EXPECT_EQ(KnownLate(run, part, source).unbinned, 0);
       seen["in no frame"] += tallies[source].saved - run.late_of(source);
       seen["masked"] += tallies[source].masked;
       seen["undeclared"] += tallies[source].undeclared;

@@ -16,6 +16,7 @@
 #include "formats/slices.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
+#include "pipeline/frames/late_events.hpp"
 #include "pipeline/frames/summed_sources.hpp"
 #include "platform/files.hpp"
 #include "serve/recount/entries.hpp"
@@ -171,7 +172,7 @@ void write_histograms(const Node& entry, const Instrument& instrument, const rec
     const HistogramSpan span =
         write_ledger(entry, instrument, whole, run.totals, group_name(run, whole.spec));
     const std::string name = write_histogram(entry, instrument, run, span, run.totals);
-    if (run.late.at && !awaits_sensors(span.spec))
+    if (run.late.at && !awaits_sensors(span.spec) && late_lacking(whole, run.late) == 0)
       write_histogram(late, instrument, run, span, run.late_totals);
     // scippnexus cannot load an NXdata that holds a group.
     if (!span.spec.monitor.empty()) continue;

@@ -26,7 +26,8 @@ catalogue::Record with_late_counted(catalogue::Operator& runs, const RunSummary&
   catalogue::Record record = runs.find(finished.plan.id);
   const RunSummary& summary = record.summary ? *record.summary : finished;
   const auto is_awaited = [&](const auto& tally) {
-    return KnownLate(summary, record.late, tally.first).awaited > 0;
+    const KnownLate known(summary, record.late, tally.first);
+    return known.awaited + known.unbinned > 0;
   };
   while (std::ranges::any_of(summary.late, is_awaited) &&
          std::chrono::steady_clock::now() - start < kLatePatience) {

@@ -1,5 +1,7 @@
 #include "pipeline/frames/late_events.hpp"
 
+#include <ranges>
+
 namespace halvard {
 namespace {
 
@@ -47,12 +49,29 @@ Pulse LateBacklog::first_of(SourceIndex source) const {
   return came_in.contains(source) ? came_in.at(source).front().begin : Pulse::max();
 }
 
+uint64_t late_lacking(const HistogramSpan& span, const LateSource& counted) {
+  if (!span.backfilled) return 0;
+  uint64_t due = 0;
+  for (const LateUnderSettings& under : counted.by_settings | std::views::values)
+    due += under.pulse < span.end ? under.events : 0;
+  return due - std::min(due, counted.spanned_by(span.spec.id).saved);
+}
+
+uint64_t late_lacking(const HistogramSpan& span, const LatePart& part) {
+  uint64_t lacking = 0;
+  for (const LateSource& counted : part.sources | std::views::values)
+    lacking += late_lacking(span, counted);
+  return lacking;
+}
+
 // Each of the two has the events up to some place in the source's stream, so one holds the other's.
 KnownLate::KnownLate(const RunSummary& run, const LatePart& part, SourceIndex source) {
   const LateTally tally = run.late.contains(source) ? run.late.at(source) : LateTally();
   const LateSource& counted = part.of(source);
   awaited = tally.due - std::min(tally.due, counted.tallies.saved);
   events = tally.events - tally.due + counted.tallies.saved + awaited;
+  for (const HistogramSpan& span : run.histograms)
+    unbinned = std::max(unbinned, late_lacking(span, counted));
   reach = {counted.end, tally.came_in.empty() ? Pulse{} : tally.came_in.back().end};
   came_in = tally.came_in;
   for (const PulseRange& range : counted.came_in) add_range(came_in, range);

@@ -41,6 +41,11 @@ struct LateBacklog {
   MSGPACK_DEFINE(came_in, backfills)
 };
 
+/// How many of the late part's events the histogram is meant to have, and lacks. A backfill widens
+/// its span at once, and the late events of the added pulses follow.
+uint64_t late_lacking(const HistogramSpan& span, const LateSource& counted);
+uint64_t late_lacking(const HistogramSpan& span, const LatePart& part);
+
 /// What a run's summary and its late part together know of one source's late events.
 struct KnownLate {
   KnownLate(const RunSummary& run, const LatePart& part, SourceIndex source);
@@ -48,6 +53,8 @@ struct KnownLate {
   uint64_t events = 0;
   /// How many of them the late part is meant to have, and lacks.
   uint64_t awaited = 0;
+  /// The most that it has, and that any of its histograms still lacks.
+  uint64_t unbinned = 0;
   LateReach reach;
   /// They cover the watermarks under which the events came.
   PulseRanges came_in;

@@ -92,6 +92,8 @@ void add_batches(LastingTables& tables, const RunSummary& run, std::span<const S
     // The part's tallies have a backfill's events already.
     if (backfill) counts->tallies = {};
     counted.tallies += counts->tallies;
+    LateUnderSettings& under = counted.by_settings[version];
+    under = {pile.blocks.front().pulse, under.events + counts->tallies.saved};
     if (!totals.add(*counts)) throw Error("its bins do not fit its histograms");
   }
   bins = totals.to_counts();

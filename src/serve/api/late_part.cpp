@@ -8,12 +8,13 @@ namespace halvard::gateway {
 void describe_late(const Instrument& instrument, const RunSummary& run, const LatePart& part,
                    Json& described) {
   Json sources = Json::object();
-  uint64_t known = 0;
+  uint64_t uncounted = 0;
   uint64_t events = 0;
   uint64_t counts = 0;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     const SourceSpec& spec = instrument.sources[source];
-    const uint64_t own = KnownLate(run, part, source).events;
+    const KnownLate known(run, part, source);
+    const uint64_t own = known.events;
     if (own == 0) continue;
     const Tallies& tallies = part.of(source).tallies;
     described["sources"][spec.name]["late"] = own;
@@ -25,13 +26,13 @@ void describe_late(const Instrument& instrument, const RunSummary& run, const La
                                       {"undeclared", tallies.undeclared},
                                       {"not_live", tallies.not_live},
                                       {"out_of_band", tallies.out_of_band}});
-    known += own;
+    uncounted += own - tallies.saved + known.unbinned;
     events += tallies.saved;
     if (spec.kind == SourceKind::kDetector) counts += tallies.counted();
   }
   described["late"] = json_object({{"events", events},
                                    {"counts", counts},
-                                   {"uncounted", known - events},
+                                   {"uncounted", uncounted},
                                    {"sources", std::move(sources)}});
 }
 

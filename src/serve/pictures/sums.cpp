@@ -397,8 +397,13 @@ const Summed* Sums::with_late(const HistogramSpan& histogram, const RunSummary& 
   extent.exposure.tallies.resize(instrument_.sources.size());
   for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
     extent.exposure.tallies[source] += late.of(source).spanned_by(histogram.spec.id);
-    if (KnownLate(run, late, source).events > late.of(source).tallies.saved)
+    const LateSource& counted = late.of(source);
+    // The late part may also have a backfill that this gateway's frames have yet to show.
+    if (KnownLate(run, late, source).events > counted.tallies.saved ||
+        late_lacking(histogram, counted) > 0 ||
+        (!histogram.backfilled && counted.backfilled.contains(histogram.spec.id))) {
       extent.complete = false;
+    }
   }
   // Both only rise.
   const uint64_t changed = on_time->changed + (late.at ? late.at->value + 1 : 0);

@@ -4,6 +4,7 @@
 
 #include "compute/fold/totals.hpp"
 #include "formats/slices.hpp"
+#include "pipeline/frames/late_events.hpp"
 #include "serve/recount/recount.hpp"
 
 namespace halvard::recount {
@@ -52,6 +53,7 @@ class Comparison {
     for (size_t index = 0; index < sums_.histograms.size(); ++index) {
       const HistogramSpan& span = run_.summary.histograms[index];
       const Histogram& recounted = sums_.histograms[index];
+      if (late_lacking(span, run_.late) > 0) continue;
       const std::string name = "the late part of histogram " + span.spec.name;
       for (SourceIndex source = 0; source < recounted.tallies.size(); ++source) {
         check_tallies(fmt::format("{} in {}", instrument_.sources[source].name, name),

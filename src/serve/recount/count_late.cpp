@@ -33,6 +33,7 @@ std::optional<LateSums> count_late(History& history, const Run& run, const LateP
       counter.count(source, facts, blocks, late.sums);
     };
     read_late(history, run, source, count);
+    late.awaited += KnownLate(run.summary, part, source).unbinned;
   }
   return late;
 }
