@@ -1,6 +1,7 @@
 // A deletion takes nothing but what it names, and hides nothing.
 
 #include "archive/site.hpp"
+#include "base/error.hpp"
 #include "formats/source_record.hpp"
 #include "ops/cli/failure_patience.hpp"
 #include "serve/recount/late.hpp"
@@ -96,11 +97,16 @@ class DeletionTest : public testing::Test, public Site {
     SourceIndex source = 0;
     while (instrument.stream_of(source) != kBank) ++source;
     run.summary.late[source] = late_;
+    meanwhile();
+    history.refresh();
     Bytes found;
     const uint64_t gone = read_late(
         history, run, source, [&](Offset, const Record&, const Bytes& blocks) { found = blocks; });
     return gone == 0 && found == story.streams[kBank][kLateEntry].body;
   }
+
+  /// It happens after the run has been loaded.
+  std::function<void()> meanwhile = [] {};
 
  private:
   LateTally late_;
@@ -114,6 +120,30 @@ TEST_F(DeletionTest, LateEventsOfARunThatIsKeptStay) {
   EXPECT_FALSE(has_events(0, 9 * 7, kLateEntry - 9 * 7));
   EXPECT_FALSE(has_events(0, kLateEntry + 1, 49 * 7 - kLateEntry - 1));
   EXPECT_TRUE(calm(0s));
+}
+
+TEST_F(DeletionTest, LateEventsThatCannotBeReadAreNotTakenForDeleted) {
+  archive_with_late_events();
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  ASSERT_TRUE(gives_late_events(0));
+  damage(0, kLateEntry);
+  EXPECT_THAT([&] { gives_late_events(0); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("missing or damaged")));
+}
+
+TEST_F(DeletionTest, LateEventsThatWentWithTheirRunAreTakenForDeleted) {
+  archive_with_late_events();
+  ASSERT_TRUE(give(order_to_delete(1)).done);
+  EXPECT_FALSE(gives_late_events(0)) << "their entry is left without them";
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  EXPECT_FALSE(gives_late_events(0)) << "their chunk is gone";
+}
+
+TEST_F(DeletionTest, AReadThatADeletionOvertakesSaysSo) {
+  archive_with_late_events();
+  meanwhile = [this] { ASSERT_TRUE(give(order_to_delete(1)).done); };
+  EXPECT_THAT([&] { gives_late_events(0); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("deleted meanwhile")));
 }
 
 TEST_F(DeletionTest, AnOrderForOneSourceLeavesTheOthersTheirEvents) {

@@ -15,6 +15,7 @@
 #include "pipeline/catalogue/export_note.hpp"
 #include "pipeline/exports/messages.hpp"
 #include "platform/process_setup.hpp"
+#include "serve/recount/late.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -70,6 +71,14 @@ std::string why_without_events(const Instrument& instrument, const recount::Run&
   return loss.what();
 }
 
+/// A file is not written again for events that it lists already, so its late part must have them.
+void require_late_counted(const recount::Run& run) {
+  for (const auto& [source, tally] : run.summary.late) {
+    if (const uint64_t awaited = recount::known_late(run, source).awaited; awaited > 0)
+      throw Error("{} of its late events have yet to be counted", awaited);
+  }
+}
+
 nlohmann::json recount_for_file(recount::History& history, const recount::Run& run) {
   const Instant start = std::chrono::steady_clock::now();
   const recount::Sums sums = recount::count_run(history, run, [](uint64_t /*events*/) {});
@@ -86,6 +95,7 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   // They come and go, and a second try must give the same bytes.
   run.reductions.clear();
   const std::string lack = why_without_events(history.instrument(), run);
+  if (lack.empty()) require_late_counted(run);
   exports::Outcome outcome;
   auto which = nexus::ExportedEvents::kAll;
   if (options.amends && (!lack.empty() || run.totals.tallies.saved > kMaxRewrittenEvents)) {

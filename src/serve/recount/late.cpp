@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <exception>
 #include <thread>
 
 #include "serve/recount/entries.hpp"
@@ -18,6 +19,71 @@ Counts late_totals_of(History& history, const Run& run) {
   throw Error("the late part of run {}, entry {} of {}, is malformed", run.summary.plan.id,
               *run.late.at, stream);
 }
+
+/// Looks for a run's late events in one stream. An entry that cannot be read is not a deleted one.
+struct LateSearch {
+  History& history;
+  const Run& run;
+  const std::string& stream;
+  LateReach reach;
+  const VisitLate& visit;
+
+  uint64_t found = 0;
+  /// Those whose entries are left without their events.
+  uint64_t stripped = 0;
+  /// Whether it passed entries that were deleted whole, and may have had some.
+  bool met_deletion = false;
+  /// Why an entry could not be read. That matters only if any events are missing.
+  std::exception_ptr failure;
+
+  void walk(PulseRange came_in) {
+    store::OffsetRange rest = from_pulse(history, stream, came_in.begin);
+    while (rest.begin < rest.end) {
+      if (pass_deleted(rest, came_in)) continue;
+      std::vector<log::Entry> entries;
+      try {
+        entries = history.read(stream, rest.begin, rest.end);
+      } catch (const Error&) {
+        // It may have been deleted just now.
+        if (pass_deleted(rest, came_in)) continue;
+        failure = std::current_exception();
+        return;
+      }
+      rest.begin = rest.begin + entries.size();
+      for (const log::Entry& entry : entries) {
+        const auto record = head_of<Record>(entry, stream);
+        if (record.closed >= came_in.end) rest.end = rest.begin;
+        if (came_in.contains(record.gaps_at)) take(entry, record);
+      }
+    }
+  }
+
+  /// Returns whether `rest` began with entries that are deleted or written off.
+  bool pass_deleted(store::OffsetRange& rest, PulseRange came_in) {
+    const log::Ranges readable = run.readable(stream, rest);
+    Offset next = readable.empty() ? rest.end : readable.front().begin;
+    if (next == rest.begin) {
+      const std::optional<log::Entry> mark = history.find(stream, rest.begin);
+      if (!mark || mark->deleted == 0) return false;
+      next = mark->end();
+    }
+    rest.begin = next;
+    met_deletion = met_deletion || run.deleted_by ||
+                   std::ranges::any_of(run.deleted, [&](const PulseRange& range) {
+                     return range.begin < came_in.end && came_in.begin < range.end;
+                   });
+    return true;
+  }
+
+  void take(const log::Entry& entry, const Record& record) {
+    if (record.gaps.late == 0 || record.pulse < run.begin() || record.pulse >= run.end() ||
+        !reach.covers(entry.offset, record.gaps_at)) {
+      return;
+    }
+    (entry.body.empty() ? stripped : found) += record.gaps.late;
+    if (!entry.body.empty()) visit(entry.offset, record, entry.body);
+  }
+};
 
 }  // namespace
 
@@ -65,48 +131,20 @@ void await_late(History& history, Run& run) {
 uint64_t read_late(History& history, const Run& run, SourceIndex source, const VisitLate& visit) {
   const KnownLate known = known_late(run, source);
   const std::string stream = history.instrument().stream_of(source);
-  uint64_t events = 0;
-  bool deleted = run.deleted_by.has_value();
-  for (const PulseRange& came_in : known.came_in) {
-    const bool may_be_gone = std::ranges::any_of(run.deleted, [&](const PulseRange& range) {
-      return range.begin < came_in.end && came_in.begin < range.end;
-    });
-    deleted = deleted || may_be_gone;
-    store::OffsetRange rest = from_pulse(history, stream, came_in.begin);
-    while (rest.begin < rest.end) {
-      // The late events may lie just behind a stretch that was deleted.
-      const std::optional<log::Entry> next = history.find(stream, rest.begin);
-      if (next && next->deleted > 0) {
-        rest.begin = next->end();
-        continue;
-      }
-      std::vector<log::Entry> entries;
-      try {
-        entries = history.read(stream, rest.begin, rest.end);
-      } catch (const Error&) {
-        if (!may_be_gone) throw;
-        break;
-      }
-      rest.begin = rest.begin + entries.size();
-      for (const log::Entry& entry : entries) {
-        const auto record = head_of<Record>(entry, stream);
-        if (record.closed >= came_in.end) rest.end = rest.begin;
-        if (record.gaps.late == 0 || !came_in.contains(record.gaps_at) ||
-            record.pulse < run.begin() || record.pulse >= run.end() || entry.body.empty() ||
-            !known.reach.covers(entry.offset, record.gaps_at)) {
-          continue;
-        }
-        events += record.gaps.late;
-        visit(entry.offset, record, entry.body);
-      }
-    }
+  const RunId id = run.summary.plan.id;
+  LateSearch search{history, run, stream, known.reach, visit};
+  for (const PulseRange& came_in : known.came_in) search.walk(came_in);
+  if (search.stripped > 0 && !run.deleted_by)
+    throw Error("the raw events of run {} have been deleted meanwhile", id);
+  const uint64_t seen = search.found + search.stripped;
+  if (seen < known.events && search.failure) std::rethrow_exception(search.failure);
+  // Deletions spare the events that have yet to be counted, and the files may not have those yet.
+  const bool rest_is_deleted = search.met_deletion && known.awaited == 0;
+  if (seen > known.events || (seen < known.events && !rest_is_deleted)) {
+    throw Error("{} has {} late events of run {}, but its record has {}", stream, seen, id,
+                known.events);
   }
-  const uint64_t tallied = known.events;
-  if (events > tallied || (events < tallied && !deleted)) {
-    throw Error("{} has {} late events of run {}, but its record has {}", stream, events,
-                run.summary.plan.id, tallied);
-  }
-  return tallied - events;
+  return known.events - search.found;
 }
 
 }  // namespace halvard::recount
