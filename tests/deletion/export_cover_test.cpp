@@ -54,12 +54,33 @@ TEST_F(ExportCoverTest, NeedsAWholeFileOfThisVeryRun) {
   EXPECT_FALSE(cover().whole());
 }
 
-TEST_F(ExportCoverTest, ANoteWithoutAManifestVouchesForNoLateEvent) {
+TEST_F(ExportCoverTest, ANoteWithoutAManifestVouchesForNothing) {
   record.notes[catalogue::kExportNote] = "{}";
-  EXPECT_TRUE(cover().whole());
+  EXPECT_FALSE(cover().whole());
   EXPECT_TRUE(late_bound(instrument, run.plan, cover(), {}).reach.empty());
   come_late(2, {30});
   EXPECT_EQ(cover().late_lacking, 2U);
+}
+
+TEST_F(ExportCoverTest, OnlyFilesThatAreIntactCountAndEachIsReadOnce) {
+  (record.exported = file(100))->path = "own";
+  (record.exported_by_hand = file(100))->path = "copy";
+  come_late(3, {30});
+  (record.supplement = file(0))->path = "late";
+  std::string read;
+  const auto without = [&](const std::string& gone) {
+    read.clear();
+    return checked_cover_of(instrument, run, record, [&](const catalogue::Manifest& one) {
+      read += one.path + " ";
+      return gone.find(one.path) == std::string::npos;
+    });
+  };
+  EXPECT_TRUE(without("").whole());
+  EXPECT_EQ(read, "own late ");
+  EXPECT_TRUE(without("own").whole());
+  EXPECT_EQ(read, "own copy late ");
+  EXPECT_FALSE(without("own copy").on_time);
+  EXPECT_EQ(without("late").late_lacking, 3U);
 }
 
 TEST_F(ExportCoverTest, LateEventsAreSparedUntilTheyAreCounted) {

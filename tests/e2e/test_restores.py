@@ -8,6 +8,7 @@ from pathlib import Path
 import h5py
 import pytest
 from harness import wait_for
+from harness.by_hand import ByHand
 
 RECOUNT = ("recount", "small", "--run")
 CHECK = ("archive", "check", "small")
@@ -78,19 +79,81 @@ def test_a_whole_cluster_is_backed_up_and_restored_in_mid_run_as_the_manual_says
 def restore_into_a_run_that_the_archives_have_deleted(cluster):
     cluster.run("run", "start", "small")
     cluster.generate(0.5, run=False)
-    cluster.stop()
-    copy = cluster.directory / "copy"
-    shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run", "archiver-?"))
-    cluster.start().generate(0.5, run=False, seed=2)
+    copy = copy_without_archives(cluster)
+    cluster.generate(0.5, run=False, seed=2)
     cluster.run("run", "stop", "small")
     cluster.audited_run(1)
     cluster.run("archive", "delete", "small", "--run", 1, "--yes")
+    restore_under_the_newer_archives(cluster, copy)
+    cluster.generate(0.5, run=False, seed=3)
+
+
+def restore_under_the_newer_archives(cluster, copy):
     cluster.stop()
     for archive in cluster.data.glob("archiver-?"):
         archive.rename(copy / archive.name)
     shutil.rmtree(cluster.data)
     copy.rename(cluster.data)
-    cluster.start().generate(0.5, run=False, seed=3)
+    cluster.start()
+
+
+def copy_without_archives(cluster):
+    cluster.stop()
+    copy = cluster.directory / "copy"
+    shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run", "archiver-?"))
+    cluster.start()
+    return copy
+
+
+def test_a_run_that_retention_deleted_after_the_copy_is_not_listed_as_kept(start_cluster, tmp_path):
+    rule = f'pulse_hz = 60\nexport = "{tmp_path}/{{run}}.nxs"\nkeep_events_hours = 0.0001'
+    cluster = start_cluster(edit={"pulse_hz = 60": rule})
+    cluster.run("run", "start", "small")
+    cluster.generate(0.5, run=False)
+    copy = copy_without_archives(cluster)
+    cluster.generate(0.5, run=False, seed=2)
+    cluster.run("run", "stop", "small")
+    wait_for(lambda: "deleted" in listed(cluster, 1), "the run to expire")
+    restore_under_the_newer_archives(cluster, copy)
+    cluster.generate(0.5, run=False, seed=3)
+    wait_for(lambda: "deleted" in listed(cluster, 1), "the list to show the deletion")
+    assert listed(cluster, 1)["state"] == "running"
+
+
+def test_a_deletion_that_outlasts_a_restore_spares_the_new_late_events(cluster, tmp_path):
+    def gain_late(pixel, events):
+        with ByHand(cluster) as beam:
+            beam.pulse = 612
+            beam.play(6)
+            beam.bank.send_events(607, [pixel] * events, [5] * events, late=True)
+            beam.play(6)
+            counted = lambda: getattr(beam.small.run(1).late, "events", 0)  # noqa: E731
+            wait_for(lambda: counted() == events, "the late events to be counted")
+            # A run's end has every stream go on.
+            run = beam.small.start_run(charge_uah=6)
+            beam.play(12)
+            cluster.audited_run(run)
+
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        beam.small.start_run(charge_uah=6)
+        beam.play(6)
+        cluster.audited_run(1)
+    copy = copy_without_archives(cluster)
+    gain_late(1, 5)
+    cluster.run("archive", "delete", "small", "--run", 1, "--yes")
+    restore_under_the_newer_archives(cluster, copy)
+    gain_late(2, 7)
+
+    def archived():
+        archives = [word for one in cluster.data.glob("archiver-?") for word in ("--archive", one)]
+        export = ("export", "small", "--run", 1, "--only-late", "--output", tmp_path / "late.nxs")
+        if cluster.run(*export, *archives, check=False).returncode != 0:
+            return None
+        with h5py.File(tmp_path / "late.nxs") as root:
+            return list(root.get("entry/late_events/bank1/event_id", []))
+
+    wait_for(lambda: archived() == [2] * 7, "the archives to hold the new ones")
 
 
 def test_a_run_with_deleted_events_is_not_listed_as_kept_while_it_goes_on(cluster):

@@ -275,3 +275,75 @@ def test_a_file_outlasts_its_writer_and_is_never_seen_in_part(
     with pytest.raises(halvard.UnavailableError):
         impatient.fetch_file(1, tmp_path / "spoilt.nxs")
     assert sorted(os.listdir(tmp_path)) == ["copy.nxs", "files"]
+
+
+def test_a_deletion_by_hand_goes_unasked_only_while_a_file_is_intact(start_exporting, tmp_path):
+    cluster = start_exporting()
+    cluster.generate(0.3)
+    path = Path(halvard.connect("small", cluster.client_file).wait_for_file(1, PATIENCE))
+
+    def delete():
+        command = [cluster.program, "archive", "delete", "small", "--run=1"]
+        return subprocess.run(command, input="", capture_output=True, text=True, env=cluster.env)
+
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    assert f"{path} has changed since it was written" in delete().stderr
+    path.unlink()
+    assert "has no file that can be verified" in delete().stderr
+    cluster.run("export", "small", "--run", 1, "--output", tmp_path / "mine.nxs")
+    assert delete().returncode == 0
+
+
+def send_late_to(beam, pixel, events):
+    beam.bank.send_events(607, [pixel] * events, [5] * events, late=True)
+    beam.play(6)
+
+
+def test_an_export_by_hand_does_not_end_a_runs_supplements(start_exporting, tmp_path):
+    cluster, folder = start_exporting(), tmp_path / "files"
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        file_of(beam, count(beam))
+        folder.rename(tmp_path / "away")
+        folder.touch()
+        send_late_to(beam, 1, 7)
+        wait_for(lambda: "error" in beam.small.run(1).file, "the exporter to fail")
+        cluster.run("export", "small", "--run", 1, "--output", tmp_path / "mine.nxs")
+        cluster.run("archive", "delete", "small", "--run", 1)
+        send_late_to(beam, 2, 9)
+        folder.unlink()
+        (tmp_path / "away").rename(folder)
+
+        def supplemented():
+            files = beam.small.run(1).file.get("supplements", [])
+            return [one["sources"]["bank1"]["late"] for one in files][-1:] == [9]
+
+        wait_for(supplemented, "a supplement with the later events")
+
+
+@pytest.mark.parametrize("later", [3, 9])
+def test_late_events_that_a_restore_undid_keep_their_file(start_exporting, tmp_path, later):
+    cluster = start_exporting()
+
+    def gain(pixel, events):
+        with ByHand(cluster.start()) as beam:
+            beam.pulse = 612
+            beam.play(6)
+            send_late_to(beam, pixel, events)
+            late = lambda: beam.small.run(1).file["sources"]["bank1"]["late"]  # noqa: E731
+            wait_for(lambda: late() == events, "the file to gain them")
+            beam.small.fetch_file(1, tmp_path / f"{pixel}.nxs")
+        cluster.stop()
+
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        path = file_of(beam, count(beam))
+    cluster.stop()
+    shutil.copytree(cluster.data, tmp_path / "copy", ignore=shutil.ignore_patterns("run"))
+    gain(1, 5)
+    shutil.rmtree(cluster.data)
+    (tmp_path / "copy").rename(cluster.data)
+    gain(2, later)
+    assert path.read_bytes() == (tmp_path / "1.nxs").read_bytes()
+    assert events_in(tmp_path / "2.nxs", "late_events/bank1") == later

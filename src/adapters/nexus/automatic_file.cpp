@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
 #include "model/instrument/export_pattern.hpp"
 #include "platform/files.hpp"
@@ -18,6 +19,7 @@ namespace fs = std::filesystem;
 using HeldEvents = std::map<SourceIndex, catalogue::ExportedSource>;
 
 constexpr int kMaxNamesakes = 1000;
+constexpr uint64_t kComparedAtOnce = uint64_t{1} << 20;
 
 fs::path path_by_pattern(const Instrument& instrument, const RunSummary& run) {
   const std::string start = run.exposure.pulses > 0 ? format_time(run.start_ns) : "";
@@ -51,6 +53,38 @@ bool holds_all(const HeldEvents& file, const HeldEvents& other) {
            (less.late == 0 ||
             (more->second.late_deleted == less.late_deleted && more->second.late >= less.late));
   });
+}
+
+bool begins_with(const Node& list, const Node& start) {
+  if (list.size() < start.size()) return false;
+  for (uint64_t first = 0; first < start.size(); first += kComparedAtOnce) {
+    std::vector<double> own(std::min(kComparedAtOnce, start.size() - first));
+    std::vector<double> other(own.size());
+    list.read(first, std::span(own));
+    start.read(first, std::span(other));
+    if (own != other) return false;
+  }
+  return true;
+}
+
+/// Their numbers cannot tell, since a run may gain others after a restore. They are in the order in
+/// which they were saved, so a fuller file of the same history begins with the same ones.
+bool has_late_events_of(const fs::path& file, const fs::path& other) try {
+  const Node entry = Node::open(file).child("entry");
+  const Node others = Node::open(other).child("entry");
+  for (const char* kind : {kLateEvents, kUnplacedEvents}) {
+    if (!others.has(kind)) continue;
+    for (const std::string& source : others.child(kind).names()) {
+      for (const char* column : {"event_id", "event_time_offset", kPulseIdLog}) {
+        const std::string path = fmt::format("{}/{}/{}", kind, source, column);
+        const std::optional<Node> start = others.find(path);
+        if (start && !begins_with(entry.child(path), *start)) return false;
+      }
+    }
+  }
+  return true;
+} catch (const Error&) {
+  return false;
 }
 
 /// Returns false if the name is taken. Some file systems have only one of the two ways.
@@ -119,8 +153,8 @@ bool AutomaticFile::takes_over(const fs::path& path, const catalogue::Manifest& 
   const shell::Descriptor lock = lock_replacements_in(path.parent_path());
   const std::optional<HeldEvents> old = held();
   if (!old) return false;
-  const bool keeps_all = holds_all(manifest.sources, *old);
-  const bool adds_none = holds_all(*old, manifest.sources);
+  const bool keeps_all = holds_all(manifest.sources, *old) && has_late_events_of(partial_, path);
+  const bool adds_none = holds_all(*old, manifest.sources) && has_late_events_of(path, partial_);
   if (adds_none && !keeps_all) throw Error("{} has more late events by now", path.string());
   if (adds_none || !keeps_all) return false;
   fs::rename(partial_, path);

@@ -13,6 +13,7 @@
 #include "ops/cli/known_runs.hpp"
 #include "ops/cli/note_order.hpp"
 #include "ops/cli/user_name.hpp"
+#include "ops/roles/file_checks.hpp"
 #include "pipeline/deletion/export_cover.hpp"
 #include "pipeline/deletion/rules.hpp"
 #include "serve/recount/ask_archivers.hpp"
@@ -35,14 +36,6 @@ constexpr Duration kClearingPause = 2s;
 constexpr Duration kClearingPatience = 10s;
 constexpr Duration kFailurePatience = 20s;
 constexpr Duration kProgressPoll = 200ms;
-
-/// It follows "which".
-std::string describe(const std::optional<deletion::ExportCover>& cover) {
-  if (!cover) return "may not have been exported";
-  if (!cover->on_time) return "has never been exported";
-  if (cover->whole()) return "has been exported";
-  return fmt::format("has {} late events that no export is known to hold", cover->late_lacking);
-}
 
 class DeleteCommand {
  public:
@@ -117,14 +110,33 @@ class DeleteCommand {
     if (!record) return std::nullopt;
     if (record->summary) summary = *record->summary;
     for (const LateEvents& late : uncatalogued) late.add_to(summary);
-    return deletion::cover_of(instrument_, summary, *record);
+    was_exported_ = record->notes.contains(catalogue::kExportNote);
+    if (options_.yes) return deletion::cover_of(instrument_, summary, *record);
+    const auto is_intact = [](const catalogue::Manifest& file) {
+      fmt::print(stderr, "checking {}, which was written on {}\n", file.path, file.host);
+      const std::string difference = cluster::difference_from(file);
+      if (!difference.empty()) fmt::print(stderr, "{}\n", difference);
+      return difference.empty();
+    };
+    return deletion::checked_cover_of(instrument_, summary, *record, is_intact);
+  }
+
+  /// It follows "which".
+  std::string describe(const std::optional<deletion::ExportCover>& cover) const {
+    if (!cover) return "may not have been exported";
+    if (cover->whole()) return "has been exported";
+    if (cover->on_time)
+      return fmt::format("has {} late events that no export is known to hold", cover->late_lacking);
+    return was_exported_ ? "was exported, but has no file that can be verified from here"
+                         : "has never been exported";
   }
 
   std::vector<Deletion> orders_for(const RunPlan& plan, const Stretches& stretches) {
     std::vector<Deletion> orders = deletion::orders_for_run(plan, stretches, late_bound_);
+    const Pulse now = runs_.frame_state().published;
     for (Deletion& one : orders) {
       one.by = user_name();
-      if (one.begin < one.end) one.landmark = runs_.landmark_of(one.end);
+      if (one.begin < one.end) one.landmark = runs_.landmark_of(deletion::landmark_pulse(one, now));
     }
     return orders;
   }
@@ -390,6 +402,7 @@ class DeleteCommand {
   bool in_history_ = false;
   /// Whether it is of a run that the catalogue can take a note on.
   bool has_record_ = false;
+  bool was_exported_ = false;
   std::optional<archive::LateBound> late_bound_;
   double freed_mb_ = 0;
 };

@@ -13,7 +13,6 @@
 #include "ops/cli/run_choice.hpp"
 #include "ops/cli/user_name.hpp"
 #include "pipeline/catalogue/export_note.hpp"
-#include "pipeline/exports/run_files.hpp"
 #include "sdk/client/api.hpp"
 
 namespace halvard::cli {
@@ -52,9 +51,8 @@ void note_export(const cluster::Cluster& cluster, const ExportOptions& options,
   text["by"] = user_name();
   options.note(cluster, options.only_late ? catalogue::kSupplementNote : catalogue::kExportNote,
                text, &run, [&](catalogue::Record& record) {
-                 // A person's copy is the likelier to be moved or deleted.
-                 if (exports::is_filed_whole(instrument, record)) return;
-                 (options.only_late ? record.supplement : record.exported) = manifest;
+                 (options.only_late ? record.supplement_by_hand : record.exported_by_hand) =
+                     manifest;
                });
 }
 

@@ -14,6 +14,8 @@ struct FileCheck {
   shell::RealEnv* env = nullptr;
 };
 
+}  // namespace
+
 std::string difference_from(const catalogue::Manifest& manifest) {
   try {
     std::error_code error;
@@ -26,8 +28,6 @@ std::string difference_from(const catalogue::Manifest& manifest) {
     return error.what();
   }
 }
-
-}  // namespace
 
 retention::Retention::CheckFile check_files_in_threads(shell::RealEnv& env) {
   return [&env](const catalogue::Manifest& manifest, std::function<void(const std::string&)> done) {

@@ -5,6 +5,9 @@
 
 namespace halvard::cluster {
 
+/// Reads the whole file, and says how it differs from its manifest. Empty if it does not.
+std::string difference_from(const catalogue::Manifest& manifest);
+
 /// Each has a thread that nothing waits for, since a mount may hang for good.
 retention::Retention::CheckFile check_files_in_threads(shell::RealEnv& env);
 

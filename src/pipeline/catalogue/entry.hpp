@@ -3,6 +3,7 @@
 // An instrument's catalogue is a stream of the log. Each entry holds one run's whole record, and
 // points to earlier entries, so that any run is a few reads away from the stream's last entry.
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -34,15 +35,24 @@ struct Record {
   std::map<std::string, std::string> notes;
   /// A run has it before it is finished, too.
   LatePart late;
-  /// Of the last export with all events, and of the last with only the late ones.
+  /// Of the exporters' last file with all events, and of their last with only the late ones. Up to
+  /// f716f8f8, a person's export could take their place.
   std::optional<Manifest> exported;
   std::optional<Manifest> supplement;
   /// Oldest first. A name is had by at most one that is done, and one later one that is not.
   std::vector<Reduction> reductions;
+  /// As `exported` and `supplement`, for `halvard export`.
+  std::optional<Manifest> exported_by_hand;
+  std::optional<Manifest> supplement_by_hand;
+
+  /// Those four, the exporters' first.
+  static constexpr std::array kManifests{&Record::exported, &Record::supplement,
+                                         &Record::exported_by_hand, &Record::supplement_by_hand};
 
   /// If so, deleting its events would make that reduction fail.
   bool is_being_reduced() const { return std::ranges::any_of(reductions, &Reduction::is_pending); }
-  MSGPACK_DEFINE(summary, notes, late, exported, supplement, reductions)
+  MSGPACK_DEFINE(summary, notes, late, exported, supplement, reductions, exported_by_hand,
+                 supplement_by_hand)
 };
 
 /// Where another run's id first differs from an entry's own, reading hexadecimal digits from the

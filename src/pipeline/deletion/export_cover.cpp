@@ -1,33 +1,74 @@
 #include "pipeline/deletion/export_cover.hpp"
 
+#include <set>
+
 namespace halvard::deletion {
+namespace {
+
+using catalogue::Manifest;
+
+std::pair<std::string, uint64_t> file_of(const Manifest& manifest) {
+  return {manifest.path, manifest.checksum};
+}
+
+bool has_totals_events(const Instrument& instrument, const RunSummary& run, const Manifest& file) {
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].has_events() &&
+        file.of(source).events != run.exposure.tallies_of(source).saved) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
 
 ExportCover cover_of(const Instrument& instrument, const RunSummary& run,
                      const catalogue::Record& record) {
-  const auto of_this_run = [&run](const std::optional<catalogue::Manifest>& manifest) {
-    return manifest && manifest->landmark.offset == run.totals_at ? manifest : std::nullopt;
-  };
-  const std::optional<catalogue::Manifest> whole = of_this_run(record.exported);
-  const std::optional<catalogue::Manifest> supplement = of_this_run(record.supplement);
-  // 14da856 left only a note. Its file had the totals' events, and late ones of no known number.
-  ExportCover cover{.on_time = record.exported ? whole.has_value()
-                                               : record.notes.contains(catalogue::kExportNote)};
+  ExportCover cover;
+  std::vector<const Manifest*> files;
+  for (const auto slot : catalogue::Record::kManifests) {
+    const std::optional<Manifest>& file = record.*slot;
+    if (!file || file->landmark.offset != run.totals_at) continue;
+    files.push_back(&*file);
+    const bool has_all_kinds =
+        slot == &catalogue::Record::exported || slot == &catalogue::Record::exported_by_hand;
+    if (cover.on_time || !has_all_kinds || !has_totals_events(instrument, run, *file)) continue;
+    cover.on_time = true;
+    cover.files.push_back(*file);
+  }
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (!instrument.sources[source].has_events()) continue;
-    if (whole && whole->of(source).events != run.exposure.tallies_of(source).saved)
-      cover.on_time = false;
-    const auto accounted = [](const catalogue::ExportedSource& one) {
-      return one.late + one.late_deleted;
+    const auto accounted = [source](const Manifest* file) {
+      return file->of(source).late + file->of(source).late_deleted;
     };
-    const catalogue::ExportedSource filed = std::ranges::max(
-        whole ? whole->of(source) : catalogue::ExportedSource(),
-        supplement ? supplement->of(source) : catalogue::ExportedSource(), {}, accounted);
+    const auto best = std::ranges::max_element(files, {}, accounted);
+    const uint64_t filed = best == files.end() ? 0 : accounted(*best);
+    if (filed > 0 && std::ranges::count(cover.files, file_of(**best), file_of) == 0)
+      cover.files.push_back(**best);
     const KnownLate known(run, record.late, source);
-    const uint64_t lacking = known.events - std::min(known.events, accounted(filed));
+    const uint64_t lacking = known.events - std::min(known.events, filed);
     cover.late_lacking += lacking;
-    cover.reach[source] = lacking > 0 ? known.reach : filed.reach;
+    cover.reach[source] = filed > 0 && lacking == 0 ? (*best)->of(source).reach : known.reach;
   }
   return cover;
+}
+
+ExportCover checked_cover_of(const Instrument& instrument, const RunSummary& run,
+                             catalogue::Record record,
+                             const std::function<bool(const Manifest&)>& is_intact) {
+  std::set<std::pair<std::string, uint64_t>> asked;
+  while (true) {
+    ExportCover cover = cover_of(instrument, run, record);
+    const auto bad = std::ranges::find_if(cover.files, [&](const Manifest& file) {
+      return asked.insert(file_of(file)).second && !is_intact(file);
+    });
+    if (bad == cover.files.end()) return cover;
+    for (const auto slot : catalogue::Record::kManifests) {
+      std::optional<Manifest>& file = record.*slot;
+      if (file && file_of(*file) == file_of(*bad)) file.reset();
+    }
+  }
 }
 
 archive::LateBound late_bound(const Instrument& instrument, const RunPlan& plan,

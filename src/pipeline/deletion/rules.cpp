@@ -24,21 +24,31 @@ Stretches counted_within(const Instrument& instrument, const FrameState& state, 
   return spare;
 }
 
-// A restore into the middle of the run undoes the first order, but does not bring the earlier
-// events back. The second, for the run's first pulse, then still says that they were deleted.
+// A restore undoes each order whose landmark it has undone, but brings no events back. So after one
+// into the middle of the run, the order for the run's first pulse still says that they were
+// deleted. And only the order with the latest landmark takes late events, since their offsets
+// recur.
 std::vector<archive::Deletion> orders_for_run(const RunPlan& plan, const Stretches& stretches,
                                               const std::optional<archive::LateBound>& late) {
   std::vector<archive::Deletion> orders;
-  const auto add = [&](const std::string& source, PulseRange pulses) {
-    orders.push_back(
-        {.run = plan.id, .begin = pulses.begin, .end = pulses.end, .only = source, .late = late});
-  };
+  const auto sparing = late ? std::optional(archive::LateBound{late->from}) : std::nullopt;
   for (const auto& [source, pulses] : stretches) {
-    add(source, pulses);
-    if (pulses.begin <= plan.begin && plan.begin + 1 < pulses.end)
-      add(source, {plan.begin, plan.begin + 1});
+    const archive::Deletion whole{
+        .run = plan.id, .begin = pulses.begin, .end = pulses.end, .only = source, .late = sparing};
+    orders.push_back(whole);
+    if (pulses.begin <= plan.begin && plan.begin + 1 < pulses.end) {
+      orders.push_back(whole);
+      orders.back().begin = plan.begin;
+      orders.back().end = plan.begin + 1;
+    }
+    if (late != sparing) orders.emplace_back(whole).late = late;
   }
   return orders;
+}
+
+Pulse landmark_pulse(const archive::Deletion& order, Pulse now) {
+  const bool names_offsets = order.takes_bins() || (order.late && !order.late->reach.empty());
+  return names_offsets ? std::max(now, order.end) : order.end;
 }
 
 std::vector<archive::Deletion> orders_between_runs(const std::vector<RunPlan>& plans,

@@ -23,6 +23,10 @@ std::vector<archive::Deletion> orders_for_run(const RunPlan& plan, const Stretch
 std::vector<archive::Deletion> orders_between_runs(const std::vector<RunPlan>& plans,
                                                    const Stretches& stretches);
 
+/// The order's landmark is the entry by which the pulses before this had passed. Offsets recur
+/// after a restore, so an order that names any needs the latest there is, which is that of `now`.
+Pulse landmark_pulse(const archive::Deletion& order, Pulse now);
+
 /// Whether no backfill or audit needs the run's events any more.
 inline bool is_audited(const FrameState& state, RunId run) {
   return !state.runs.contains(run);

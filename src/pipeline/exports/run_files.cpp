@@ -52,10 +52,8 @@ std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record
   const RunSummary& run = *record.summary;
   const catalogue::Record own = with_own_files(record);
   if (!own.exported) {
-    // 14da856 left a note without a manifest.
     const bool is_settled = record.notes.contains(catalogue::kDeletedNote) ||
-                            file_note_in(record).contains("without_events") ||
-                            (record.notes.contains(catalogue::kExportNote) && !record.exported);
+                            file_note_in(record).contains("without_events");
     return is_settled ? std::nullopt : std::optional(Job{run.plan.id});
   }
   if (deletion::cover_of(instrument, run, own).late_lacking == 0) return std::nullopt;

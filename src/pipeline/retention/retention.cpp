@@ -192,33 +192,42 @@ void Retention::order(std::vector<archive::Deletion> orders, const char* detail,
     return rest({});
   }
   const archive::Listing listing{env_.random() | 1, detail};
-  const auto finish = [this, done](bool carried_out) {
-    if (!carried_out) return rest(kFirstRetry);
-    ++deletions_;
-    done();
-    usage_.measure_again();
-    rest(kFramesPoll);
-  };
-  // Offsets recur after a restore, so an order that names any needs the latest landmark there is.
-  const Pulse end = orders.front().takes_bins()
-                        ? frames_.frame_state().published
-                        : std::ranges::max(orders, {}, &archive::Deletion::end).end;
+  for (archive::Deletion& one : orders) {
+    one.by = "retention";
+    one.given_at = frames_.frame_state().published;
+    if (!one.takes_bins()) one.listing = listing;
+  }
+  find_landmarks(std::make_shared<std::vector<archive::Deletion>>(std::move(orders)), 0, done);
+}
+
+void Retention::find_landmarks(const Orders& orders, size_t next,
+                               const std::function<void()>& done) {
+  if (next == orders->size()) return give(*orders, done);
+  // The stretches between runs may be thousands, so they share the last one's.
+  const bool shared = (*orders)[next].run == kNoRun;
+  const size_t end = shared ? orders->size() : next + 1;
+  const archive::Deletion& last = (*orders)[end - 1];
   waiting_ = deletion::search_landmark(
-      log_, instrument_, end,
-      [this, orders = std::move(orders), listing,
-       finish](std::optional<log::Landmark> landmark) mutable {
-        if (!landmark && orders.front().takes_bins()) return rest(kFirstRetry);
-        if (!hosts_.is_agreed()) return rest(kRetentionRound);
-        for (archive::Deletion& one : orders) {
-          one.by = "retention";
-          one.landmark = landmark;
-          one.given_at = frames_.frame_state().published;
-          if (!one.takes_bins()) one.listing = listing;
-        }
-        errand_.emplace(env_, usage_.holders(), archive::DeleteRequest{instrument_.name, orders},
-                        finish);
-        step_ = env_.after({}, [this] { waiting_.reset(); });
+      log_, instrument_, deletion::landmark_pulse(last, last.given_at),
+      [this, orders, next, end, done](std::optional<log::Landmark> landmark) {
+        if (!landmark && orders->front().takes_bins()) return rest(kFirstRetry);
+        for (size_t index = next; index < end; ++index) (*orders)[index].landmark = landmark;
+        step_ = env_.after({}, [this, orders, end, done] { find_landmarks(orders, end, done); });
       });
+}
+
+void Retention::give(const std::vector<archive::Deletion>& orders,
+                     const std::function<void()>& done) {
+  waiting_.reset();
+  if (!hosts_.is_agreed()) return rest(kRetentionRound);
+  errand_.emplace(env_, usage_.holders(), archive::DeleteRequest{instrument_.name, orders},
+                  [this, done](bool carried_out) {
+                    if (!carried_out) return rest(kFirstRetry);
+                    ++deletions_;
+                    done();
+                    usage_.measure_again();
+                    rest(kFramesPoll);
+                  });
 }
 
 void Retention::add_to(Report& report) const {

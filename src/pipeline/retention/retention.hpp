@@ -35,6 +35,7 @@ class Retention {
   };
   /// Each by its path and checksum.
   using Files = std::set<std::pair<std::string, uint64_t>>;
+  using Orders = std::shared_ptr<std::vector<archive::Deletion>>;
 
   void take_round();
   void rest(Duration time);
@@ -50,6 +51,9 @@ class Retention {
   void fail(RunId run, const std::string& cause);
   void order(std::vector<archive::Deletion> orders, const char* detail,
              const std::function<void()>& done);
+  /// The orders before `next` have theirs.
+  void find_landmarks(const Orders& orders, size_t next, const std::function<void()>& done);
+  void give(const std::vector<archive::Deletion>& orders, const std::function<void()>& done);
 
   Env& env_;
   log::Client& log_;
