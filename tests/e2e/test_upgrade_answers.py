@@ -23,8 +23,12 @@ def test_a_run_of_14da856_keeps_its_record_frames_and_bins(start_cluster, tmp_pa
     cluster.run("run", "stop", "small")
     second = cluster.audited_run(2)
     assert (second["audit"], second["exposure"]["events"]) == ("equal", under_way + later)
+    # That release summed no sensors, and a mean of the last second is not the run's.
+    assert second["sensors"] == {}
 
     assert as_released(answers_of(cluster), then) == then
     for run in (1, 2):
         cluster.run("recount", "small", "--run", run)
         cluster.run("export", "small", "--run", run, "--output", tmp_path / f"{run}.nxs")
+    cluster.generate(1)
+    assert "temperature" in cluster.audited_run(3)["sensors"]

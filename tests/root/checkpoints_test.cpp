@@ -135,5 +135,39 @@ TEST(ACheckpoint, HoldsMoreTotalsThanFitAMessageAndCrossesAGigabitPort) {
   for (const auto& [run, counts] : all) EXPECT_TRUE(encode(counts) == one_run) << run;
 }
 
+/// Its state ends before the fields of later releases.
+struct OldHead {
+  struct State {
+    Offset next{9};
+    std::vector<std::vector<Pulse>> frontier;
+    Pulse published{600};
+    MSGPACK_DEFINE(next, frontier, published)
+  };
+  uint32_t format = 1;
+  State state;
+  MSGPACK_DEFINE(format, state)
+};
+
+TEST_F(LargeCheckpoints, ARunThatIsUnderWayInOneOf14da856GetsNoSumsOfSensors) {
+  const Pending put = blobs->put(checkpoint_name(instrument), {9, encode(OldHead())}, [](bool) {});
+  world.run_for(2s);
+  std::optional<Checkpoint> found;
+  checkpoints.load({.wanted = [](uint64_t /*version*/) { return true; },
+                    .done = [&](std::optional<Checkpoint> one) { found = std::move(one); }});
+  ASSERT_TRUE(world.run_until([&] { return found.has_value(); }, 10s));
+
+  FrameState& state = found.value().frame_state;
+  for (const RunId run : {1, 2}) {
+    const Window window{state.published, state.published + 6, run,
+                        run == 1 ? Pulse{300} : state.published};
+    Coverage cover{.source = 1, .shares = {Share{}}};
+    cover.sums["field"] = {.pulses = 6, .sum = 12, .extremes = ValueRange{2, 2}};
+    state.apply({.frame = Frame{.window = window, .complete = true},
+                 .covers = {cover},
+                 .late_due = true});
+    EXPECT_EQ(state.runs.at(run).sensors.size(), run - 1);
+  }
+}
+
 }  // namespace
 }  // namespace halvard

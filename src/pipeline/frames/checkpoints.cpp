@@ -14,16 +14,32 @@ uint64_t version_of_parts(uint64_t version, uint64_t sum) {
 
 }  // namespace
 
+/// Encoded as the state alone.
+struct StoredState {
+  /// 14da856 wrote so many fields of it, and the releases before it fewer.
+  static constexpr uint32_t kFieldsWithoutSums = 17;
+  FrameState state;
+
+  template <class Packer>
+  void msgpack_pack(Packer& out) const {
+    out.pack(state);
+  }
+  void msgpack_unpack(const msgpack::object& from) {
+    from.convert(state);
+    if (from.via.array.size <= kFieldsWithoutSums) state.summed_from = state.published;
+  }
+};
+
 struct Checkpoints::Head {
   uint32_t format = kWholeFormat;
-  FrameState frame_state;
+  StoredState stored;
   std::map<RunId, Counts> totals;
   /// If there are any, this one is empty. They are the encoding of another, which has this
   /// checksum.
   uint32_t parts = 0;
   uint64_t sum = 0;
   RunTotals::Sorters sorters;
-  MSGPACK_DEFINE(format, frame_state, totals, parts, sum, sorters)
+  MSGPACK_DEFINE(format, stored, totals, parts, sum, sorters)
 };
 
 struct Checkpoints::Encoded {
@@ -50,8 +66,8 @@ void Checkpoints::save(const FrameState& frame_state, const RunTotals& totals) {
   const auto encoded = std::make_shared<Encoded>(Encoded{frame_state.next.value});
   saving_ = env_.offload(
       [encoded, frame_state, totals, most = part_bytes_] {
-        const Bytes all = encode(Head{
-            .frame_state = frame_state, .totals = totals.to_counts(), .sorters = totals.sorters});
+        const Bytes all = encode(
+            Head{.stored = {frame_state}, .totals = totals.to_counts(), .sorters = totals.sorters});
         encoded->head = all;
         if (all.size() <= most) return;
         for (size_t begin = 0; begin < all.size(); begin += most) {
@@ -132,7 +148,7 @@ void Checkpoints::finish(std::optional<Head> whole, uint64_t version) {
   for (const auto& [run, counts] : whole->totals) {
     if (search_.with_bins && !totals.add(run, counts)) return get_head(version - 1);
   }
-  std::exchange(search_, {}).done(Checkpoint{std::move(whole->frame_state), std::move(totals)});
+  std::exchange(search_, {}).done(Checkpoint{std::move(whole->stored.state), std::move(totals)});
 }
 
 }  // namespace halvard

@@ -148,6 +148,8 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   const Window& window = frame.window;
   const bool first = window.end > frame_state.published;
   if (first) frame_state.published = window.end;
+  // Sums came with the same release as late parts.
+  if (!commit.late_due) frame_state.summed_from = frame_state.published;
   if (first && std::ranges::count(frame.lost, kTimingSource) > 0)
     note_lost(frame_state, kTimingSource, {window.begin, window.end});
   for (const Coverage& cover : commit.covers) advance(frame_state, cover, frame);
@@ -161,7 +163,9 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   run.exposure += added;
   for (const SourceIndex source : heard) list_gaps(run, frame, source);
   list_sensor_gaps(run, frame);
-  for (const Coverage& cover : commit.covers) add_sensor_sums(run, cover.sums);
+  for (const Coverage& cover : commit.covers) {
+    if (run.plan.begin >= frame_state.summed_from) add_sensor_sums(run, cover.sums);
+  }
   for (const SourceIndex source : frame.lost)
     add_range(run.lost[source], {window.begin, window.end});
   for (HistogramSpan& span : run.histograms) {

@@ -48,6 +48,9 @@ struct FrameState {
   std::vector<PulseInfo> last_pulses;
   /// As in the frame of each source's last covered window.
   Strays strays;
+  /// The frames before this pulse are 14da856's, which summed no sensors. A run that began among
+  /// them has no sums, since those would be of its last part alone.
+  Pulse summed_from;
 
   /// What viewers know the last commit by.
   uint64_t number() const { return next.value + leap; }
@@ -61,7 +64,7 @@ struct FrameState {
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
                  timing_next, window_at, late, write_offs, sensors, leap, sensors_known,
-                 open.shelf(), late_backlog, last_pulses, strays)
+                 open.shelf(), late_backlog, last_pulses, strays, summed_from)
 };
 
 }  // namespace halvard
