@@ -143,7 +143,7 @@ groups:
 
       - alert: HalvardArchivesFullInDays
         expr: >-
-          sum(max by (process) (halvard_archive_free_bytes))
+          sum(max by (process) (halvard_archive_free_share_bytes))
           < 7 * 86400 * sum(max by (process) (halvard_archive_growth_bytes_per_second))
           and max(halvard_archive_growth_watched_seconds) > 3600
         for: 5m

@@ -13,7 +13,8 @@ TEST(FillForecast, WarnsDaysAheadAndForgetsADayAfterTheGrowthEnds) {
   const Instant start = world.now();
   const auto archiver = [&] {
     const double used = kBytesPerHour * std::min(to_seconds(world.now() - start) / 3600, 4.0);
-    return Report{.metrics = {{"archive_used_bytes", used}, {"archive_free_bytes", 1e14 - used}}};
+    return Report{
+        .metrics = {{"archive_used_bytes", used}, {"archive_free_share_bytes", 1e14 - used}}};
   };
   std::unique_ptr<Link> link;
   world.add_client("archiver-0").listen([&](std::unique_ptr<Link> accepted) {

@@ -48,7 +48,7 @@ CASES = {
     "ArchiveFilling": ({"halvard_archive_free_bytes": "1000-1"}, "1000-10"),
     "ArchivesFullInDays": (
         {
-            "halvard_archive_free_bytes": "1000000",
+            "halvard_archive_free_share_bytes": "1000000",
             "halvard_archive_growth_watched_seconds": "7200",
             "halvard_archive_growth_bytes_per_second": "1",
         },

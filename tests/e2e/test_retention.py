@@ -6,6 +6,7 @@ import signal
 import time
 import urllib.error
 
+import pytest
 from harness import ROOT, wait_for
 from harness.site import site_of
 
@@ -163,3 +164,13 @@ def test_an_instrument_past_its_quota_is_held_back_alone(start_cluster):
     change(cluster, "quota_gb = 0.02", "")
     greedy.wait()
     cluster.check_run(1, greedy.ledger())
+
+
+def test_archivers_that_share_a_disk_count_its_room_once(cluster):
+    reports = cluster.roll_call("--metrics", roles=["archiver"])
+    assert len(reports) == 3
+    for one in reports:
+        metrics = one["metrics"]
+        assert metrics["archive_free_share_bytes"] == pytest.approx(
+            metrics["archive_free_bytes"] / 3, abs=50e6
+        )

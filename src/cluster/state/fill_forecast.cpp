@@ -84,7 +84,7 @@ std::optional<FillForecast> forecast_filling(const Survey& survey) {
   FillForecast all;
   for (const Finding& one : survey.processes) {
     all.used_bytes += metric_or_zero(one, "archive_used_bytes");
-    all.free_bytes += metric_or_zero(one, "archive_free_bytes");
+    all.free_bytes += metric_or_zero(one, "archive_free_share_bytes");
   }
   for (const Finding& up : survey.supervisors) {
     all.bytes_per_second += metric_or_zero(up, kGrowthMetric);

@@ -106,17 +106,22 @@ class LogProcess final : public Role {
   std::unique_ptr<Role> node_;
 };
 
+dev_t device_of(const Cluster& cluster, const Address& owner) {
+  struct stat facts {};
+  // A process that has yet to start will make its directory there.
+  if (::stat(cluster.data_of(owner).c_str(), &facts) != 0) ::stat(cluster.data.c_str(), &facts);
+  return facts.st_dev;
+}
+
+bool share_a_disk(const Cluster& cluster, const Process& one, const Process& other) {
+  return one.host == other.host &&
+         device_of(cluster, one.address()) == device_of(cluster, other.address());
+}
+
 /// Nothing unless the archiver's log node keeps its data on the same file system.
 archive::LogBeside log_beside(const Cluster& cluster, const Process& archiver) {
   const Address log = cluster.roster().beside.at(archiver.address());
-  const auto device_of = [&cluster](const Address& owner) {
-    struct stat facts {};
-    // A log node that has yet to start will make its directory there.
-    if (::stat(cluster.data_of(owner).c_str(), &facts) != 0) ::stat(cluster.data.c_str(), &facts);
-    return facts.st_dev;
-  };
-  const bool near = cluster.facility.find(log).value().host == archiver.host;
-  if (!near || device_of(log) != device_of(archiver.address())) return {};
+  if (!share_a_disk(cluster, cluster.facility.find(log).value(), archiver)) return {};
   return {log, cluster.data_of(log)};
 }
 
@@ -151,6 +156,10 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
   }
   for (const Instrument& instrument : options.instruments)
     archive_description(cluster.data, options.directory, instrument.name);
+  for (const Process& other : facility.processes("archiver")) {
+    if (other.address() != process.address() && share_a_disk(cluster, other, process))
+      ++options.sharers;
+  }
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   options.offload_in = std::bind_front(&shell::RealEnv::offload_in, &env);
   options.log_beside = log_beside(cluster, process);

@@ -10,6 +10,7 @@ std::string help_for_metric(std::string name) {
       {"archive_damaged_total", "Reads of the archive that met damage."},
       {"archive_events_bytes", "What the archiver holds of an instrument's raw events."},
       {"archive_free_bytes", "Room that the archiver has left for events."},
+      {"archive_free_share_bytes", "That room, divided among the archivers that share a disk."},
       {"archive_growth_bytes_per_second", "Growth of the host's archives over the last day."},
       {"archive_growth_watched_seconds", "The time over which that growth was measured."},
       {"archive_lost_entries", "Entries that no archiver that answers has."},

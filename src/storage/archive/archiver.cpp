@@ -128,6 +128,7 @@ class Archiver : public Role {
     report.metrics = {
         {"archive_used_bytes", static_cast<double>(directory_->bytes())},
         {"archive_free_bytes", room},
+        {"archive_free_share_bytes", static_cast<double>(share_of_room())},
         {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
         {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
         {"archive_handed_on_entries_total", static_cast<double>(evener_.handed_on_entries())},
@@ -328,7 +329,7 @@ class Archiver : public Role {
         message, [this](Holding holding) { hear(std::move(holding)); },
         [&](const KnownDeletions& known) { add(known.instrument, known.all); },
         [&](const UsageRequest& request) {
-          UsageReply reply{directory_->bytes(), context_.room_bytes};
+          UsageReply reply{directory_->bytes(), share_of_room()};
           if (auto own = events_bytes().extract(request.instrument))
             reply.events_bytes = own.mapped();
           link.send(reply);
@@ -500,11 +501,17 @@ class Archiver : public Role {
         });
   }
 
+  /// Unlike its room, this can be added up over archivers. It follows a deletion at once.
+  uint64_t share_of_room() const {
+    return share_bytes_ - std::min(share_bytes_, directory_->bytes());
+  }
+
   void set_room(uint64_t free_bytes) {
     const uint64_t limit = options_.limit_bytes > 0 ? options_.limit_bytes : UINT64_MAX;
     const uint64_t used = directory_->bytes();
-    context_.room_bytes = std::min(free_bytes - std::min(free_bytes, kLeftToOthersBytes),
-                                   limit - std::min(limit, used));
+    const uint64_t on_disk = free_bytes - std::min(free_bytes, kLeftToOthersBytes);
+    context_.room_bytes = std::min(on_disk, limit - std::min(limit, used));
+    share_bytes_ = used + std::min(context_.room_bytes, on_disk / options_.sharers);
     context_.reserve_bytes = free_bytes - std::min(free_bytes, kLeftToOthersBytes - kReserveBytes);
     context_.fill = {used, used + context_.room_bytes};
     const auto room = static_cast<double>(context_.room_bytes);
@@ -543,6 +550,8 @@ class Archiver : public Role {
   /// The archivers that know other deletions, and of which instrument.
   std::set<std::pair<Address, std::string>> owed_deletions_;
   bool has_set_aside_ = false;
+  /// What it held and its part of the disk's room, when that was last measured.
+  uint64_t share_bytes_ = 0;
 
   /// The times of the ticks since the horizon, and the bytes written by then.
   std::deque<std::pair<Instant, uint64_t>> ticks_;
