@@ -124,3 +124,39 @@ def test_a_host_is_added_by_a_file_that_also_moves_a_bank(loopback_hosts):
     assert angles(cluster) == [[41, 85], None]
     cluster.check_run(1, cluster.generate(0.5))
     assert "another description" not in cluster.run("status").stdout
+
+
+def test_workers_are_added_by_a_file_that_also_moves_a_bank(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([9], fronts=[4, 9])
+    hosts.start_all(4)
+    generator = cluster.start_generator(600)
+    wait_for(generator.ledger, "pulses")
+    edit(cluster, "workers = 4, nodes = 2", "workers = 8, nodes = 4")
+    edit(cluster, "[40, 85]", "[41, 85]")
+    # The ingests are on the host that still has the old file.
+    cluster.run("reload", "--cluster", hosts.data(4) / "client.toml")
+    wait_for(lambda: angles(cluster) == [[41, 85], None], "the bank to move")
+    assert "another description" not in cluster.run("status").stdout
+    cluster.run("reload", "--all")
+    assert generator.stop() == 0
+    cluster.check_run(1, generator.ledger())
+
+
+def test_a_long_instrument_that_a_release_took_starts_after_an_edit(start_cluster):
+    origin = 'times_from = "own_pulse"'
+    long = {"moderator_distance = 8": f"{origin}\nmoderator_distance = 60"}
+    cluster = start_cluster(
+        edit=long | {"pulse_hz = 60": "pulse_hz = 60\nlongest_flight_time_ms = 60"}
+    )
+    cluster.stop()
+    # Releases did not ask for that key.
+    for file in (cluster.config, cluster.client_file, cluster.data / "instruments" / "small.toml"):
+        lines = file.read_text().splitlines(keepends=True)
+        file.write_text("".join(line for line in lines if not line.startswith("times_from")))
+    edit(cluster, "[40, 85]", "[41, 85]")
+    cluster.start().check_run(1, cluster.generate(0.5))
+    assert angles(cluster) == [[41, 85], None]
+    cluster.run("check", cluster.config, "--cluster", cluster.client_file)
+    anew = cluster.run("up", cluster.config, "--data", cluster.directory / "new", check=False)
+    assert "must say what its times count from" in anew.stderr

@@ -108,6 +108,8 @@ shell::Network Cluster::network() const {
 shell::LinkIdentity Cluster::identify(const Address& from, const Address& to) const {
   // Anyone with the credentials may ask a host what it is.
   if (to.starts_with(supervisor_address(""))) return {};
+  // A source counts nothing, and its library may be that of an earlier release.
+  if (from == "source") return {identity};
   const Address& named = to.find('/') != Address::npos ? to : from;
   const size_t slash = named.find('/');
   const auto description = descriptions.find(named.substr(0, slash == Address::npos ? 0 : slash));

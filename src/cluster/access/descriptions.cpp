@@ -332,7 +332,15 @@ std::optional<bool> keeps_same_banks(const toml::table& instrument, const fs::pa
 }
 
 uint64_t description_digest(const toml::table& instrument) {
-  std::string text = shares_of(instrument);
+  // Shares may change with the workers, but the stripes that they give never do.
+  std::string text;
+  const Instrument newest = load_instrument(instrument);
+  const std::vector<SourceSpec>& sources = newest.under(0).sources;
+  for (SourceIndex source = 0; source < sources.size(); ++source) {
+    if (!sources[source].has_events() || sources[source].absent) continue;
+    text += fmt::format("{} {};", sources[source].name,
+                        fmt::join(pieces::stripe_counts(newest, source), " "));
+  }
   for (const auto& [key, value] : fixed_part(instrument)) text += value;
   return checksum(Bytes::copy_of(text).span());
 }

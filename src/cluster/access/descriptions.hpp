@@ -88,7 +88,7 @@ void archive_description(const std::filesystem::path& data, const std::filesyste
 std::optional<bool> keeps_same_banks(const toml::table& instrument,
                                      const std::filesystem::path& data);
 
-/// A digest of a first description. Its pixel files must have been kept.
+/// A digest of a first description, which no reload changes. Its pixel files must have been kept.
 uint64_t description_digest(const toml::table& instrument);
 /// That of each instrument, by name.
 std::map<std::string, uint64_t> description_digests(const toml::table& facility);

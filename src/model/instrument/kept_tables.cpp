@@ -11,7 +11,6 @@
 #include "base/error.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/pixel_file.hpp"
-#include "model/instrument/reach.hpp"
 #include "model/instrument/strict_table.hpp"
 
 namespace halvard {
@@ -123,7 +122,7 @@ std::vector<std::string> keep_pixel_tables(
   const std::vector<TableUse> uses = examine_all(description, instrument);
   const auto refused = std::ranges::find_if(uses, [](const auto& use) { return !!use.refusal; });
   const std::optional<std::string> refusal =
-      refused != uses.end() ? refused->refusal : check_new_description(instrument);
+      refused != uses.end() ? refused->refusal : std::nullopt;
 
   const auto recorded_under = [&](TableRules rules) {
     if (!all_accepted(uses, rules)) return false;

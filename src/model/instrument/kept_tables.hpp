@@ -19,7 +19,7 @@ namespace halvard {
 
 TableRules rules_of(const std::filesystem::path& table);
 
-/// Checks the pixel tables and axes of one parsed `[[instrument]]`, copies the tables into
+/// Checks the pixel tables of one parsed `[[instrument]]`, copies the tables into
 /// `folder`, and points `description` at the copies. Throws `Error` if something is wrong, unless
 /// `has_data` says that data was recorded under the description as an earlier version kept it. Its
 /// tables then keep the values that they had, and the result says what is wrong with each.

@@ -62,12 +62,13 @@ void print_source_ports(const cluster::Facility& facility) {
   fmt::print("For speed, they must reach the log nodes too: {}.\n", ports("log"));
 }
 
-void print_changes(const CheckArguments& options, const cluster::Facility& file,
-                   const cluster::Cluster& running) {
+std::string describe_changes(const CheckArguments& options, const cluster::Facility& file,
+                             const cluster::Cluster& running) {
+  std::string text;
   if (running.descriptions.empty())
     throw Error("--cluster needs the client.toml in a host's data directory");
   if (const auto objection = cluster::objection_to_dropping(running, file))
-    fmt::print("warning: a reload would be refused now: {}\n", *objection);
+    text += fmt::format("warning: a reload would be refused now: {}\n", *objection);
   const std::filesystem::path scratch =
       running.run_directory() / fmt::format("check-{}", ::getpid());
   const std::shared_ptr<void> remover(nullptr, [&scratch](void* /*none*/) {
@@ -79,36 +80,44 @@ void print_changes(const CheckArguments& options, const cluster::Facility& file,
     toml::table& table = *node.as_table();
     const std::string name = table["name"].value_or("");
     if (!cluster::keeps_description(running.data, name)) {
-      fmt::print("{}: it is new.\n", name);
+      text += fmt::format("{}: it is new.\n", name);
       continue;
     }
     keep_pixel_tables(table, scratch, [&](const toml::table& kept) {
       return cluster::keeps_same_banks(kept, running.data).value_or(false);
     });
     const Parts changed = cluster::compare_description(table, running.data).unapplied();
-    if (changed.empty()) fmt::print("{}: a reload leaves its description as it is.\n", name);
+    if (changed.empty())
+      text += fmt::format("{}: a reload leaves its description as it is.\n", name);
     for (const auto& [part_name, part] : changed) {
       std::string keys = part.keys;
       keys.erase(keys.find_last_not_of('\n') + 1);
       std::ranges::replace(keys, '\n', ' ');
-      fmt::print("{}: a reload {} {}{}{}\n", name, keys.empty() ? "clears" : "sets", part_name,
-                 keys.empty() ? "" : " to ", keys);
+      text += fmt::format("{}: a reload {} {}{}{}\n", name, keys.empty() ? "clears" : "sets",
+                          part_name, keys.empty() ? "" : " to ", keys);
     }
   }
+  return text;
 }
 
 int check(const CheckArguments& options) {
   cluster::Facility facility = cluster::load_facility(options.file);
-  for (const Instrument& instrument : facility.instruments) check_pixel_files(instrument);
+  std::optional<cluster::Cluster> running;
+  if (!options.cluster.empty()) running = cluster::load_cluster(options.cluster);
+  for (const Instrument& instrument : facility.instruments) {
+    // One that is stored already is judged as a reload would judge it.
+    if (!running || !cluster::keeps_description(running->data, instrument.name))
+      check_pixel_files(instrument);
+  }
+  const std::string changes = running ? describe_changes(options, facility, *running) : "";
   fmt::print("{} is valid. Instruments: {}. Hosts: {}. Processes: {}.\n", options.file.string(),
              facility.instruments.size(), facility.host_names().size(),
              facility.processes().size());
   std::vector<std::string> present_warnings;
-  if (!options.cluster.empty()) {
-    const cluster::Cluster running = cluster::load_cluster(options.cluster);
-    print_changes(options, facility, running);
-    present_warnings = cluster::placement_warnings(running.facility);
-    cluster::keep_places(facility, cluster::places_of(running.facility));
+  if (running) {
+    fmt::print("{}", changes);
+    present_warnings = cluster::placement_warnings(running->facility);
+    cluster::keep_places(facility, cluster::places_of(running->facility));
     while (const auto parted = cluster::with_etcd_parted(facility))
       cluster::put_places(facility, *parted);
   }

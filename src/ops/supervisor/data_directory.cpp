@@ -18,8 +18,10 @@
 #include "cluster/facility/archive_plan.hpp"
 #include "cluster/placement/placement.hpp"
 #include "model/instrument/kept_tables.hpp"
+#include "model/instrument/load.hpp"
 #include "model/instrument/makeup.hpp"
 #include "model/instrument/parts.hpp"
+#include "model/instrument/reach.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "ops/supervisor/dropped_hosts.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
@@ -179,6 +181,17 @@ void fetch_first_descriptions(const Cluster& cluster, const toml::table& facilit
   }
 }
 
+/// The axes of an instrument that is stored already are judged by what an edit changes, since
+/// releases took descriptions that a new cluster may not have.
+void check_new_instruments(const Cluster& cluster, const toml::table& facility) {
+  for (const toml::node& node : *facility["instrument"].as_array()) {
+    const toml::table& table = *node.as_table();
+    if (keeps_description(cluster.data, table["name"].value_or(""))) continue;
+    const auto cause = check_new_description(load_instrument(table).under(0));
+    if (cause && !has_data(cluster, table)) throw Error("{}", *cause);
+  }
+}
+
 /// So that a new host's archiver never says that it is complete without them.
 void learn_all_former(const Cluster& cluster, uint64_t identity, const HostRecords& others) {
   for (const auto& [host, record] : others) {
@@ -308,6 +321,7 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
                                                 : ask_other_hosts(cluster));
   };
   fetch_first_descriptions(cluster, description, others);
+  check_new_instruments(cluster, description);
   std::vector<Edit> edits = keep_descriptions(description, data);
   for (const Edit& edit : edits) {
     for (const auto& [name, part] : edit.unlike_first) {

@@ -171,13 +171,18 @@ size_t stripe_count(const Instrument& instrument, SourceIndex source, size_t log
                     : stripe_starts(first, source, logs).size();
 }
 
+std::vector<size_t> stripe_counts(const Instrument& instrument, SourceIndex source) {
+  std::vector<size_t> counts;
+  for (size_t logs = kCopies; logs <= kStripesPerInstrument; ++logs)
+    counts.push_back(stripe_count(instrument, source, logs));
+  return counts;
+}
+
 bool has_same_stripes(const Instrument& one, const Instrument& other) {
   for (SourceIndex source = 0; source < one.sources.size(); ++source) {
     const std::optional<SourceIndex> same = other.find_source(one.sources[source].name);
     if (!same || !one.sources[source].has_events()) continue;
-    for (size_t logs = kCopies; logs <= kStripesPerInstrument; ++logs) {
-      if (stripe_count(one, source, logs) != stripe_count(other, *same, logs)) return false;
-    }
+    if (stripe_counts(one, source) != stripe_counts(other, *same)) return false;
   }
   return true;
 }

@@ -19,6 +19,9 @@ std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex sourc
 /// With its spare ones. It must never fall, since only planned stripes are archived.
 size_t stripe_count(const Instrument& instrument, SourceIndex source, size_t logs);
 
+/// Those for every number of log nodes.
+std::vector<size_t> stripe_counts(const Instrument& instrument, SourceIndex source);
+
 /// Whether two descriptions of the same sources give each as many stripes, on any number of hosts.
 bool has_same_stripes(const Instrument& one, const Instrument& other);
 
