@@ -2,6 +2,7 @@
 
 #include "cluster/access/facility_file.hpp"
 #include "cluster/healing_hosts.hpp"
+#include "cluster/placement/placement.hpp"
 #include "cluster/placement/places.hpp"
 #include "cluster/placement/role_groups.hpp"
 
@@ -179,6 +180,28 @@ TEST(Healing, LeavesAWholeRackAlone) {
   site.world.run_for(300s);
   EXPECT_THAT(site.hosts.decisions(), IsEmpty());
   EXPECT_THAT(site.hosts.problems(), Contains(HasSubstr("the whole rack c is silent")));
+}
+
+TEST(Healing, SaysWhyItWaitsWhileHalfTheHostsAreSilent) {
+  HealingSite site("hosts = 'h[1-6]'");
+  for (const std::string& host : site.without_etcd()) site.lose(host);
+  site.world.run_for(50s);
+  EXPECT_THAT(site.hosts.problems(), IsEmpty());
+  site.world.run_for(20s);
+  EXPECT_THAT(site.hosts.decisions(), IsEmpty());
+  EXPECT_THAT(site.hosts.problems(), Contains(HasSubstr("only 3 of 6 hosts answer")));
+  Report report;
+  site.hosts.healer(site.member(0)).add_to(report);
+  EXPECT_EQ(report.metrics.at("hosts_overdue"), 3);
+}
+
+TEST(Healing, ADrainedHostGetsWorkBackBeforeAReplacedOne) {
+  Places places = places_of(healing_facility("hosts = 'h[1-5]'"));
+  places[kDrained] = {"h3", "h4"};
+  places[kReplacedHosts] = {"h4"};
+  Facility fewer = healing_facility("hosts = 'h[1-4]'");
+  keep_places(fewer, places);
+  EXPECT_THAT(working_hosts(fewer), ElementsAre("h1", "h2", "h3"));
 }
 
 TEST(Healing, KeepsThreeHostsAndSwapsOneThatReturns) {

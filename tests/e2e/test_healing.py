@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import halvard
+import psutil
 import pytest
 from harness import wait_for
 from harness.site import site_of
@@ -105,3 +106,25 @@ def test_a_sick_host_is_named(site):
             began = time.monotonic()
             site.says(f"{sick} is sick: {words}")
             print(f"{words}: named after {time.monotonic() - began:.1f} s")
+
+
+def test_a_replaced_host_that_returns_with_an_old_file_runs_only_its_disks(site):
+    cluster = site.cluster
+    lost = next(one["host"] for one in cluster.status("root") if one["host"] != site.own)
+    old_file = cluster.directory / "old.toml"
+    old_file.write_text(cluster.config.read_text())
+    site.kill(lost)
+    site.says(f"Replaced, until they answer again: {lost}")
+    cluster.config.write_text(old_file.read_text().replace("nodes = 2", "nodes = 4"))
+    cluster.run("reload", "--all")
+
+    up = site.start(lost, old_file)
+    wait_for(lambda: up.lines, "the host to start")
+    commands = [one.cmdline() for one in psutil.Process(up.pid).children()]
+    assert sorted(words[2].split("-")[0] for words in commands) == ["archiver", "log"]
+    site.says("runs nothing that has moved")
+
+    old_file.write_text(cluster.config.read_text())
+    cluster.run("reload", "--all")
+    wait_for(lambda: "Replaced" not in cluster.run("status").stdout, "it to be taken back")
+    site.says("Nothing is wrong")

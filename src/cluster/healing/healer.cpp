@@ -135,6 +135,7 @@ void Healer::take_sightings() {
     seen.ahead = answer.changes > standing_.changes;
     seen.misses = answer.misses;
     seen.on_leave = on_leave_.contains(host);
+    seen.quiet_for = watch.quiet_for;
     seen.silent = watch.quiet_for >= kSilentAfter;
     seen.silent_for = std::min(seen.silent_for + kRound, watch.quiet_for);
     seen.in_step_for = seen.in_step ? seen.in_step_for + kRound : Duration();

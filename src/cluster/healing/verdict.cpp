@@ -22,7 +22,11 @@ class HostsJudge {
   HostsVerdict judge() && {
     const bool outdated =
         std::ranges::any_of(sightings_, [](const auto& one) { return one.second.ahead; });
-    if (outdated || !hears_most(facility_, sightings_)) return {};
+    if (outdated) return {};
+    if (!hears_most(facility_, sightings_)) {
+      hold_all_back();
+      return std::move(verdict_);
+    }
     decision_.witnesses = static_cast<uint32_t>(count_working(&Sighting::answers));
     for (const std::string& host : facility_.replaced) judge_replaced(host);
     const Decision only_back = decision_;
@@ -36,6 +40,16 @@ class HostsJudge {
   size_t count_working(Test test) const {
     return static_cast<size_t>(std::ranges::count_if(
         working_, test, [this](const auto& host) -> auto& { return sightings_.at(host); }));
+  }
+
+  void hold_all_back() {
+    if (facility_.replace_after == Duration()) return;
+    const std::string cause = fmt::format("only {} of {} hosts answer this one",
+                                          count_working(&Sighting::answers), working_.size());
+    for (const std::string& host : working_) {
+      const Sighting& seen = sightings_.at(host);
+      if (!seen.on_leave && seen.quiet_for >= facility_.replace_after) hold_back(host, cause);
+    }
   }
 
   void judge_replaced(const std::string& host) {

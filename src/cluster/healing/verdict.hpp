@@ -28,6 +28,8 @@ struct Sighting {
   /// leave.
   Duration silent_for{};
   Duration in_step_for{};
+  /// For how long this host has heard nothing of it, whatever the others said.
+  Duration quiet_for{};
 };
 
 /// One for each of the facility's hosts.

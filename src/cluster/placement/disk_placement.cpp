@@ -26,8 +26,14 @@ class DiskPlacer {
     }
     // Hosts may have left since the drain.
     while (working_.size() < log::kCopies && !drained_.empty()) {
-      working_.push_back(drained_.back());
-      drained_.pop_back();
+      // One that healing has replaced is probably dead.
+      const auto was_at_work = [&](const std::string& host) {
+        return std::ranges::count(before[kReplacedHosts], host) == 0;
+      };
+      const auto last = std::ranges::find_if(drained_.rbegin(), drained_.rend(), was_at_work);
+      const auto chosen = std::prev(last == drained_.rend() ? drained_.end() : last.base());
+      working_.push_back(*chosen);
+      drained_.erase(chosen);
     }
     // A table by role has them all in its ring.
     for (size_t log = 0; log < logs_.size() && !before.contains(kRing); ++log) ring_.push_back(log);

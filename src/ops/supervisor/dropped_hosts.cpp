@@ -68,6 +68,8 @@ Stakes survey_stakes(const Cluster& running, const Facility& file,
   outside.host.clear();
   shell::RealEnv env("survey", outside.network());
   Stakes stakes;
+  std::set<std::string> unheard;
+  bool all_heard = true;
   for (const Finding& disk : survey(env, running, disks, kHostAnswerLimit).processes) {
     const std::string& host = disk.process.host;
     if (keeps_its_place(file, disk.process)) {
@@ -75,15 +77,19 @@ Stakes survey_stakes(const Cluster& running, const Facility& file,
           has_any(disk, {"archive_streams_filling", "log_missing_entries"})) {
         stakes.filling = disk.report.name;
       }
+      all_heard = all_heard && disk.answered;
       continue;
     }
     const bool drained =
         std::ranges::count(running.facility.drained, host) > 0 &&
         !has_any(disk, {"archive_streams_needed", "log_streams_placed", "pieces_held_stripes"});
+    if (drained && !disk.answered) unheard.insert(host);
     if (drained) continue;
     stakes.needed.insert(host);
     if (disk.answered || disk.pid) stakes.serving.insert(host);
   }
+  // Such a host cannot say whether its drain was finished, so only the others can show it.
+  if (!all_heard || !stakes.filling.empty()) stakes.needed.merge(unheard);
   return stakes;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/placement/placement.hpp"
+
 namespace halvard::cluster {
 namespace {
 
@@ -13,7 +15,18 @@ bool gives_a_place(const HostRecord& record, const std::string& host) {
       record.places, [&](const auto& role) { return std::ranges::count(role.second, host) > 0; });
 }
 
+bool is_drained(const HostRecord& record, const std::string& host) {
+  return record.places.contains(kDrained) &&
+         std::ranges::count(record.places.at(kDrained), host) > 0;
+}
+
 }  // namespace
+
+bool keeps_disk_in_place(const HostRecord& other, const Process& process) {
+  const auto hosts = other.places.find(process.role);
+  return (process.role == "log" || process.role == "archiver") && hosts != other.places.end() &&
+         process.index < hosts->second.size() && hosts->second[process.index] == process.host;
+}
 
 bool counts_on(const HostRecord& other, const Cluster& cluster) {
   return other.cluster == cluster.identity &&
@@ -42,8 +55,10 @@ bool StrayWatch::is_replaced(const Cluster& cluster, const HostRecord& own, cons
   if (gives_a_place(own, cluster.host)) {
     // At work, it yields neither to a change that few have made, nor while its own is going round.
     const bool outvoted = !other.agreed && !own.agreed;
-    return (on_return || outvoted) && other.changes > own.changes &&
-           !gives_a_place(other, cluster.host) && !places_fit(cluster.facility, other.places);
+    const bool has_moved = !gives_a_place(other, cluster.host) ||
+                           (is_drained(other, cluster.host) && !is_drained(own, cluster.host));
+    return (on_return || outvoted) && other.changes > own.changes && has_moved &&
+           !places_fit(cluster.facility, other.places);
   }
   // The places of a table by role have only the hosts with disks.
   if (std::ranges::count(other.hosts, cluster.host) > 0) {

@@ -13,6 +13,9 @@ bool counts_on(const HostRecord& other, const Cluster& cluster);
 /// Whether hosts of its cluster have answered, and none counts on it.
 bool is_left_out(const Cluster& cluster, const HostRecords& others);
 
+/// Whether it is a log node or an archiver that those places leave on its host.
+bool keeps_disk_in_place(const HostRecord& other, const Process& process);
+
 /// Tells from the other hosts' records whether this one has been replaced while it was off or hung.
 /// It would run doubles of its successor's processes. It does no I/O.
 class StrayWatch {

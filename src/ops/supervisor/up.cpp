@@ -55,8 +55,8 @@ constexpr Duration kHousekeepingPause = 2s;
 constexpr uintmax_t kMaxLogBytes = uintmax_t{8} << 20;
 constexpr const char* kReplaced =
     "The cluster has a newer facility file, in which other hosts have replaced this one, so it "
-    "runs "
-    "nothing. To take part again, it needs `halvard reload --all` with a file that names it.";
+    "runs nothing that has moved. To take part again, it needs that file, with its own name in it, "
+    "and `halvard reload --all`.";
 
 std::string last_line_of(const fs::path& file) {
   std::string text = fs::exists(file) ? shell::read_file(file) : "";
@@ -143,7 +143,9 @@ class Up {
 
   /// Gateways store nothing, and tell clients to try again.
   bool is_to_run(const Process& process) const {
-    return process.host == cluster_.host && !is_outside() &&
+    // A replaced host's disks may have the only copy of something.
+    const bool is_wanted = !replaced_in_ || keeps_disk_in_place(*replaced_in_, process);
+    return process.host == cluster_.host && !left_out_ && is_wanted &&
            (!guessing_ || process.role == "gateway");
   }
 
