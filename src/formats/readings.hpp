@@ -61,6 +61,7 @@ enum class Alarm : uint8_t { kNone, kMinor, kMajor, kInvalid, kDisconnected };
 
 inline constexpr std::array kAlarmNames{"none", "minor", "major", "invalid", "disconnected"};
 inline constexpr size_t kMaxReadingTextBytes = 255;
+inline constexpr int64_t kUnknownAge = INT64_MAX;
 
 struct Reading {
   Pulse pulse;
@@ -92,6 +93,9 @@ struct Reading {
   std::optional<std::string> text;
   /// From `kInvalid` on, the reading is not valid.
   Alarm alarm = Alarm::kNone;
+  /// For a value that was measured earlier and still stands: how old it already is at its pulse, or
+  /// at the first of its range. So giving it again does not make it newer. It may be `kUnknownAge`.
+  int64_t age_ns = 0;
 
   size_t text_bytes() const {
     return name.size() + (unit ? unit->size() : 0) + (text ? text->size() : 0);
@@ -114,7 +118,7 @@ struct Reading {
            (value == other.value || (std::isnan(value) && std::isnan(other.value)));
   }
   MSGPACK_DEFINE(pulse, name, value, time_ns, valid, unit, placement, earliest, latest, generation,
-                 of_other_sensor, read_ns, text, alarm)
+                 of_other_sensor, read_ns, text, alarm, age_ns)
 };
 
 }  // namespace halvard

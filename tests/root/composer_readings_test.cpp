@@ -115,6 +115,20 @@ TEST_F(ASensor, KeepsALateReadingsMarkAndAge) {
   EXPECT_EQ(frame.in_force.at(0).read_ns, read_ns);
 }
 
+TEST_F(ASensor, GetsNoNewerByBeingGivenAgain) {
+  const auto give = [this](int64_t age_ns) {
+    const Pulse first = next().window.end;
+    return next({{.pulse = first, .name = "t", .value = 77, .age_ns = age_ns}});
+  };
+  const Frame fresh = give(4'000'000'000);
+  EXPECT_TRUE(fresh.sensor_gaps.empty());
+  EXPECT_EQ(next().in_force.at(0).read_ns, fresh.window.pulses.front().time_ns - 4'000'000'000);
+  for (const int64_t age_ns : {int64_t{11'000'000'000}, kUnknownAge}) {
+    const Frame frame = give(age_ns);
+    EXPECT_EQ(frame.sensor_gaps.at("t"), (PulseRanges{{frame.window.begin, frame.window.end}}));
+  }
+}
+
 TEST_F(ASensor, GoesStaleWithinAStandstill) {
   for (const int64_t seconds_before : {5, 15}) {
     const Pulse standing = next().window.end;

@@ -1119,6 +1119,16 @@ TEST(Marks, SpanADelayOfTimingThatItDoesNotStateUnlessTheClockIsShared) {
   }
 }
 
+TEST(Marks, AreNotGivenToAValueThatStillStandsThoughTheClockIsShared) {
+  Thermometer beam(60, 6, 1, true);
+  beam.start();
+  beam.rig.world.run_for(1s);
+  const auto pulse = static_cast<double>(beam.now());
+  beam.give({.name = "temperature", .value = pulse, .time_ns = 1, .age_ns = 60'000'000'000}, 0s);
+  EXPECT_EQ(beam.expect_honest(), 0);
+  EXPECT_EQ(beam.readings().at(0).age_ns, 60'000'000'000);
+}
+
 TEST(Marks, AreGivenIfASharedClockIsFarWrongAndNoWindowWaitsForIt) {
   for (const Duration error : {-3600s, 3600s}) {
     Thermometer beam(60, 6, 1, true);

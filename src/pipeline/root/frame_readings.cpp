@@ -107,6 +107,13 @@ class SensorWalk {
     held = {reading, outdated ? nullptr : sensor_of(reading), reading.pulse, true, outdated};
     held.reading.unit.reset();
     held.reading.read_ns = date(reading, given_ns);
+    if (reading.age_ns > 0) {
+      // Its own time is when it was measured, and the age counts back from when it was given.
+      Reading given = reading;
+      given.time_ns = 0;
+      const int64_t measured_ns = std::max(date(given, given_ns), reading.age_ns) - reading.age_ns;
+      held.reading.read_ns = std::min(held.reading.read_ns, measured_ns);
+    }
     held.reading.valid = reading.valid && reading.placement != Placing::kUnplaced &&
                          !contains(not_live_, reading.pulse);
     reading.of_other_sensor = held.sensor == nullptr;

@@ -4,7 +4,7 @@ namespace halvard::root {
 
 void WindowSums::add(const Sensor& sensor, const Reading& reading, PulseRange pulses) {
   // Such a reading tells of the past alone.
-  if (pulses.empty() && reading.placement == Placing::kLate) return;
+  if (pulses.empty() && (reading.placement == Placing::kLate || reading.age_ns > 0)) return;
   const PulseRange touched{pulses.begin, std::max(pulses.end, pulses.begin + 1)};
   if (const auto gate = gates_.find(sensor.name); gate != gates_.end()) {
     gate->second.range.contains(reading.value) ? add_range(in_range_[sensor.name], pulses)

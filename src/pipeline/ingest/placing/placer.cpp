@@ -27,6 +27,11 @@ void mark(Reading& reading, const Position& earliest, const Position& latest, bo
   }
 }
 
+/// A value that still stands belongs where it is given, whenever it was measured.
+bool goes_by_own_time(const Reading& reading, bool shares_clock) {
+  return shares_clock && reading.time_ns != 0 && reading.age_ns <= 0;
+}
+
 /// Whether it is sure to belong before `pulse`.
 bool is_before(const Reading& reading, Pulse pulse) {
   return (reading.placement == Placing::kExact ? reading.pulse : reading.latest) < pulse;
@@ -126,7 +131,7 @@ void Placer::prompt() {
 
 Moment Placer::moment_of(const WaitingBatch& batch, const Reading& reading) const {
   const Moment& given = *batch.taken;
-  if (!shares_clock_ || reading.time_ns == 0) return given;
+  if (!goes_by_own_time(reading, shares_clock_)) return given;
   const int64_t age_ns = std::max<int64_t>(time_between(reading.time_ns, given.wall_ns), 0);
   return {time_after(given.steady_ns, -age_ns), time_after(given.wall_ns, -age_ns), given.clock};
 }
@@ -162,7 +167,7 @@ Placer::Wait Placer::place_reading(const WaitingBatch& batch, Reading& reading) 
   const auto ahead_ns = static_cast<double>(time_between(batch.taken->wall_ns, reading.time_ns));
   if (shares_clock_ && ahead_ns > 1e9 / instrument_.pulse_hz) latest.is_sure = false;
   mark(reading, *earliest, latest, shares_clock_ || time.has_met_cluster());
-  if (!shares_clock_ || reading.time_ns == 0) keep_order(reading, moment, latest.window);
+  if (!goes_by_own_time(reading, shares_clock_)) keep_order(reading, moment, latest.window);
   if (!progress_.position || latest.pulse < progress_.position->pulse) progress_.position = latest;
   return Wait::kNone;
 }
