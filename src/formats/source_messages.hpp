@@ -82,7 +82,9 @@ struct Ack {
 
   uint64_t through = 0;
   std::vector<Refusal> refusals;
-  MSGPACK_DEFINE(through, refusals)
+  /// How often the silence limit has ended the values of this life's sensors.
+  uint64_t suspensions = 0;
+  MSGPACK_DEFINE(through, refusals, suspensions)
 };
 
 /// No parcel after `settled.through` is in the log, or ever will be unless it is sent again.

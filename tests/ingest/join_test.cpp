@@ -28,6 +28,20 @@ class Joins : public testing::Test {
   Life& timing = rig.connect("timing");
 };
 
+TEST_F(Joins, ASourceOfSensorsLearnsOfItsSuspensionWithItsNextOutcome) {
+  Life& sensors = rig.connect("sensors");
+  rig.send(sensors, {.closed = Pulse{12}});
+  rig.play(timing, 15, 24);
+  const Command suspension{
+      .kind = Command::Kind::kSuspendSource, .at = Pulse{18}, .name = "sensors", .if_version = 12};
+  ASSERT_EQ(rig.command(suspension).error, "");
+  EXPECT_EQ(sensors.core->suspensions(), 0);
+  for (const uint64_t closed : {24, 25}) {
+    EXPECT_EQ(rig.send(sensors, {.closed = Pulse{closed}}).fate, Outcome::kSaved);
+    EXPECT_EQ(sensors.core->suspensions(), 1);
+  }
+}
+
 TEST_F(Joins, ASourceIsWaitedForFromTheFirstUncutWindow) {
   Life& left = rig.connect("left");
   EXPECT_EQ(left.standing->closed, Pulse{12});

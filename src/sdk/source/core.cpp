@@ -102,6 +102,7 @@ class Core final : public SourceCore {
   uint64_t switches() const override {
     return ingest_selector_ ? ingest_selector_->switches() : final_switches_;
   }
+  uint64_t suspensions() const override { return suspensions_; }
 
  private:
   struct Waiting {
@@ -285,6 +286,7 @@ class Core final : public SourceCore {
 
   /// Returns false if the life has ended.
   bool settle(const Ack& ack) {
+    suspensions_ = std::max(suspensions_, ack.suspensions);
     if (ack.through > highest_sent_ || ack.through < settled_) {
       fail(fmt::format("the log has batch {} as this source's last, but {} were acknowledged",
                        ack.through, settled_),
@@ -435,6 +437,7 @@ class Core final : public SourceCore {
   Instant opened_at_;
   Duration round_trip_{};
   uint64_t final_switches_ = 0;
+  uint64_t suspensions_ = 0;
 
   /// The first has the sequence number after `settled_`, and the first `in_flight_` are on the
   /// link.

@@ -72,6 +72,8 @@ class SourceCore {
   virtual std::string trouble() const = 0;
   /// How often it has turned to another ingest.
   virtual uint64_t switches() const = 0;
+  /// See `SourceTotals`.
+  virtual uint64_t suspensions() const = 0;
 };
 
 std::unique_ptr<SourceCore> make_source_core(Env& env, SourceOptions options, SourceEvents events);

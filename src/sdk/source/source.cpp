@@ -230,6 +230,7 @@ struct Source::State {
       if (silent && !untold_loss) untold_loss = outcome.reason;
     }
     totals.switches = core->switches();
+    totals.suspensions = core->suspensions();
     changed.notify_all();
   }
 

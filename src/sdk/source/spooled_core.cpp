@@ -134,6 +134,7 @@ class Spooled final : public SpooledCore {
 
   bool ended() const override { return ended_.has_value(); }
   uint64_t switches() const override { return core_->switches(); }
+  uint64_t suspensions() const override { return core_->suspensions(); }
   size_t memory_bytes() const override { return queue_.memory_bytes(); }
   uint64_t disk_bytes() const override { return queue_.disk_bytes(); }
   bool backlog_settled() const override { return told_ > 0 || is_drained(); }

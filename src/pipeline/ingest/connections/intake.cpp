@@ -142,7 +142,9 @@ void Intake::acknowledge() {
     stream_.counts().acknowledgement_time += context_.env.now() - written_.front().arrived_at;
   }
   if (ack.through == 0) return;
-  ack.refusals = stream_.entry_composer()->state().session.settled.refusals;
+  const source::Ack& settled = stream_.entry_composer()->state().session.settled;
+  ack.refusals = settled.refusals;
+  ack.suspensions = settled.suspensions;
   link_.send(ack);
 }
 

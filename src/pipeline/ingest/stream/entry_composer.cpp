@@ -273,6 +273,7 @@ void EntryComposer::dismiss(std::string why) {
 }
 
 void EntryComposer::suspend() {
+  ++state_.session.settled.suspensions;
   state_.is_dismissed = state_.joined;
   state_.is_leaving = state_.sensors.suspended = true;
   state_.sensors.own_watermark = state_.sensors.own_watermark.value_or(state_.closed);
