@@ -25,9 +25,20 @@ class APv : public testing::Test {
     for (int tick = 0; tick < ticks; ++tick) {
       PvSensor::News news = sensor.tick(now += kTick);
       if (news.reading || !news.error.empty()) last = std::move(news);
-      if (sensor.ask(now) && answers) std::ignore = sensor.take_answer(now);
+      if (sensor.ask(now) && answers) std::ignore = sensor.take_answer({}, now);
     }
     return last;
+  }
+
+  /// One tick, at which a read gives this. Returns its reading, if it has one.
+  PvSensor::News read(const Sample& sample) {
+    PvSensor::News news = sensor.tick(now += kTick);
+    EXPECT_TRUE(sensor.ask(now));
+    PvSensor::News answered = sensor.take_answer(sample, now);
+    return answered.reading ? answered : news;
+  }
+  void describe(const std::string& unit, Duration stale_after = {}) {
+    sensor = PvSensor({"temperature", unit, "sample", "BL7:T", stale_after});
   }
 
   Instant now = Instant() + 100s;
@@ -63,7 +74,7 @@ TEST_F(APv, LosesItsValueFromBeforeItsIocFellSilent) {
   const PvSensor::News news = pass(9, false);
   EXPECT_EQ(news.reading->alarm, Alarm::kDisconnected);
   EXPECT_LE(now - news.leeway, fell_silent);
-  EXPECT_TRUE(sensor.take_answer(now).reading->valid);
+  EXPECT_TRUE(sensor.take_answer({}, now).reading->valid);
 }
 
 TEST_F(APv, ChangeThatComesLateMayBeAsOldAsTheLastAnswer) {
@@ -72,6 +83,94 @@ TEST_F(APv, ChangeThatComesLateMayBeAsOldAsTheLastAnswer) {
   EXPECT_EQ(change({.number = 1, .time_ns = kWallNs - 1'000'000}).leeway, 1ms);
   now += 30s;
   EXPECT_GE(change({.number = 2, .time_ns = kWallNs - 9'000'000'000}).leeway, 30s);
+}
+
+TEST_F(APv, WhoseUnitMayBeCutGoesByItsWholeEgu) {
+  for (const auto& [unit, egu, fits] : {std::tuple("Angstrom", "Angstrom", true),
+                                        {"mbar", "millibar", true},
+                                        {"degrees", "degrees", true},
+                                        {"degrees", "degrees/s", false}}) {
+    describe(unit);
+    const PvSensor::News cut = connect(std::string(egu, kCarriedUnitBytes));
+    EXPECT_FALSE(cut.reading && cut.reading->valid) << egu;
+    EXPECT_EQ(cut.error, "");
+    const PvSensor::News whole = sensor.take_egu(egu, now);
+    EXPECT_EQ(whole.reading->valid, fits) << egu;
+    EXPECT_EQ(whole.error.empty(), fits) << egu;
+  }
+}
+
+TEST_F(APv, WithNoEguGoesByWhatItsUnitBeginsWith) {
+  for (const bool fits : {true, false}) {
+    describe(fits ? "Angstrom" : "K");
+    connect("Angstro");
+    EXPECT_EQ(pass(10, true).reading->valid, fits);
+  }
+}
+
+TEST_F(APv, MayHaveItsUnitInLatin1) {
+  describe("degC");
+  EXPECT_TRUE(connect(std::string("\xb0") + 'C').reading->valid);
+}
+
+TEST_F(APv, HasItsValueAgainAfterAFailedRead) {
+  connect();
+  EXPECT_FALSE(sensor.lose("cannot be read", now).reading->valid);
+  EXPECT_TRUE(change({.number = 5}).reading->valid);
+}
+
+TEST_F(APv, ThatIsSteadyStaysFreshWhileItsRecordIsProcessed) {
+  describe("K", 2s);
+  connect();
+  Instant measured = now;
+  int readings = 0;
+  for (int tick = 1; tick <= 100; ++tick) {
+    const PvSensor::News news = read({.number = 4, .time_ns = 5 + tick});
+    if (news.reading) {
+      ++readings;
+      measured = now - Duration(news.reading->age_ns);
+      EXPECT_EQ(news.leeway, Duration{}) << "its pulse is not in doubt";
+      EXPECT_LE(measured, now - kTick) << "it may be from just after the read before";
+    }
+    ASSERT_LT(now - measured, 1s);
+  }
+  EXPECT_GT(readings, 20);
+}
+
+TEST_F(APv, ThatIsNoLongerProcessedGetsNoNewer) {
+  describe("K", 2s);
+  connect();
+  const Sample last{.number = 5, .time_ns = kWallNs};
+  EXPECT_EQ(change(last).reading->age_ns, 0);
+  sensor.restate(kNoRun, now);
+  EXPECT_EQ(Duration(read(last).reading->age_ns), kTick);
+  for (int tick = 0; tick < 100; ++tick) {
+    if (tick >= 8) sensor.restate(kNoRun, now);
+    ASSERT_FALSE(read(last).reading);
+  }
+  EXPECT_TRUE(read({.number = 5, .time_ns = kWallNs + 1}).reading->valid);
+}
+
+TEST_F(APv, IsAtFirstAsOldAsItsRecordSays) {
+  for (const int64_t time_ns : {kWallNs - 7'000'000'000, int64_t{0}}) {
+    describe("K");
+    sensor.connect(now);
+    std::ignore = sensor.take(Properties{"K"}, now);
+    EXPECT_EQ(change({.number = 4, .time_ns = time_ns}).reading->age_ns,
+              time_ns == 0 ? kUnknownAge : 7'000'000'000);
+  }
+}
+
+TEST_F(APv, ThatMovesWithinItsDeadbandIsFollowed) {
+  connect();
+  const Instant last_seen = now + kTick;
+  EXPECT_FALSE(read({.number = 4, .time_ns = 5}).reading);
+  const Sample moved{.number = 4.1, .time_ns = 6};
+  EXPECT_FALSE(read(moved).reading) << "its change may be on its way";
+  const PvSensor::News news = read(moved);
+  EXPECT_EQ(news.reading->value, 4.1);
+  EXPECT_LE(now - news.leeway, last_seen);
+  EXPECT_FALSE(read(moved).reading);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 """Runs are shown and steered by PVs."""
 
+import time
+
 import halvard
 import pytest
 from harness.program import PATIENCE, wait_for
@@ -105,3 +107,48 @@ def test_under_a_band_a_rate_comes_with_its_doubt(line):
     doubt = instrument.run(1).sources["a"].beam_doubt
     assert doubt > 0
     assert float(line.get("H:DOUBT:peak")) == pytest.approx(doubt)
+
+
+def write(line, pv, value):
+    """As a panel's button does, it does not wait for the command. The IOC has it on return."""
+    caput = line.tool("caput", "-w", PATIENCE, "--", pv, value)
+    _, errors = caput.communicate()
+    assert caput.returncode == 0, errors
+
+
+def test_writes_to_busy_commands_act_in_order_with_the_settings_of_their_time(line):
+    line.start_bridge("--allow-commands")
+    instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
+    with line.cluster.paused(*line.cluster.status("gateway")):
+        line.put("H:TITLE", "first")
+        for name in ("START", "PAUSE", "RESUME", "PAUSE", "RESUME", "PAUSE", "STOP"):
+            write(line, f"H:{name}", 1)
+        line.put("H:TITLE", "second")
+        write(line, "H:START", 1)
+        line.put("H:TITLE", "third")
+        assert line.get("H:PAUSE") == "Busy"
+    wait_for(lambda: line.get("H:START") == "Done", "the last command")
+    assert line.get("H:PAUSE.SEVR") == line.get("H:START.SEVR") == "NO_ALARM", line.bridge.errors()
+    wait_for(lambda: len(instrument.orders()) >= 8, "the orders to be listed")
+    given = [order["command"].removesuffix("_run") for order in instrument.orders()[::-1]]
+    assert given == ["start", "pause", "resume", "pause", "resume", "pause", "stop", "start"]
+    assert [line.cluster.api(f"runs/{run}")["title"] for run in (1, 2)] == ["first", "second"]
+
+
+def test_a_points_counts_outlast_anothers_failed_start_and_queued_run(line):
+    line.start_bridge("--allow-commands")
+    instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
+    line.put("H:PRESET:SECONDS", 500)
+    count = line.start_put("H:COUNT", 1)
+    wait_for(lambda: float(line.get("H:COUNTS")) > 0, "the point's first counts")
+    line.put("H:START", 1)
+    assert line.get("H:START.SEVR") == "INVALID"
+    instrument.start_run("later", seconds=500, queue=True)
+    stopped_at = time.monotonic()
+    line.put("H:STOP", 1)
+    count.communicate()
+    wait_for(lambda: instrument.run(2).exposure.counts, "the queued run's counts")
+    shown = line.get("H:RUN"), float(line.get("H:COUNTS"))
+    is_held = time.monotonic() - stopped_at < 10
+    assert shown == ("1", instrument.run(1).exposure.counts) or not is_held
+    wait_for(lambda: line.get("H:RUN") == "2", "the newest run to be shown again")

@@ -1,6 +1,7 @@
 """PVs of a real IOC become readings."""
 
 import signal
+import time
 
 import h5py
 import halvard
@@ -101,3 +102,52 @@ def test_a_wrong_pv_is_named_and_can_be_mended_while_it_runs(line):
     line.cluster.run("reload")
     wait_for_value(line, "omega", 0)
     wait_for_value(line, "temperature", 4.2)
+
+
+def describe(line, **sensors):
+    instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
+    instrument.set_description({f"sensor/{name}": keys for name, keys in sensors.items()})
+    return instrument
+
+
+def test_a_unit_of_over_seven_bytes_is_compared_whole(line):
+    describe(
+        line,
+        wavelength={"unit": "Angstrom", "pv": "BL7:LAMBDA.VAL"},
+        angle={"unit": "degrees", "pv": "BL7:SPEED"},
+    )
+    line.start_bridge()
+    wait_for_value(line, "wavelength", 4.5)
+    wait_for(lambda: "BL7:SPEED is in 'degrees/s'" in line.bridge.errors(), "the other unit")
+    wait_for_value(line, "angle", None)
+
+
+def test_a_value_within_its_records_deadband_is_followed(line):
+    describe(line, coarse={"pv": "BL7:COARSE"})
+    line.start_bridge()
+    wait_for_value(line, "coarse", 10)
+    line.put("BL7:COARSE", 10.5)
+    wait_for_value(line, "coarse", 10.5)
+
+
+def test_a_steady_pv_is_read_again_only_while_its_record_is_processed(line):
+    describe(line, steady={"pv": "BL7:STEADY", "stale_after_s": 3})
+    line.start_bridge()
+
+    def values():
+        return [one for one in readings_of(line.cluster, "steady") if one["value"] == 4.2]
+
+    def newest():
+        return next(one for one in line.cluster.frames()[::-1] if one["complete"])
+
+    wait_for_value(line, "steady", 4.2)
+    wait_for(lambda: len(values()) >= 3, "the same value to be renewed")
+    line.put("BL7:STEADY.SCAN", "Passive")
+    stopped_ns = time.time_ns()
+    # By then it has been stale for longer than it takes the bridge to see a gap.
+    wait_for(lambda: newest()["time_ns"] > stopped_ns + 7e9, "later frames")
+    frames = [one for one in line.cluster.frames() if one["complete"]]
+    later = [one for one in frames if one["time_ns"] > stopped_ns + 4e9]
+    assert {one["in_force"]["steady"] for one in later} == {None}
+    line.put("BL7:STEADY.SCAN", ".1 second")
+    wait_for_value(line, "steady", 4.2)

@@ -2,28 +2,19 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/locale/encoding_utf.hpp>
 #include <cmath>
 #include <map>
 #include <utility>
 
 #include "adapters/nexus/times.hpp"
 #include "base/error.hpp"
+#include "base/utf8.hpp"
 
 namespace halvard::nexus {
 namespace {
 
 /// EPICS's severity for a reading that means nothing.
 constexpr int64_t kInvalidSeverity = 3;
-
-/// Older writers use Latin-1, as for the sign of the angstrom.
-std::string as_utf8(const std::string& text) {
-  using boost::locale::conv::utf_to_utf;
-  if (utf_to_utf<char>(text) == text) return text;
-  std::u32string letters;
-  for (const char letter : text) letters += static_cast<unsigned char>(letter);
-  return utf_to_utf<char>(letters);
-}
 
 /// ISIS marks each reading.
 void apply_valid_marks(const Node& log, Series& series) {

@@ -29,6 +29,7 @@ std::optional<Measure> measure_of(std::string_view unit) {
       {"field", {1e-4}, "G", {"gauss"}},
       {"pressure", {}, "Pa", {"pascal"}},
       {"pressure", {1e5}, "bar", {"bar"}},
+      {"pressure", {1e2}, "", {"millibar"}},
       {"length", {}, "m", {"metre", "meter"}},
       {"length", {1e-3}, "", {"millimetre", "millimeter"}},
       {"length", {1e-10}, "Å", {"angstrom"}},

@@ -50,6 +50,10 @@ record(stringout, "BL7:SAMPLE") { field(VAL, "MnF2") field(PINI, "YES") }
 record(bo, "BL7:SHUTTER") {
   field(ZNAM, "Shut") field(ONAM, "Open") field(VAL, "1") field(PINI, "YES")
 }
+record(ao, "BL7:LAMBDA") { field(EGU, "Angstrom") field(VAL, "4.5") field(PINI, "YES") }
+record(ao, "BL7:SPEED") { field(EGU, "degrees/s") field(VAL, "3") field(PINI, "YES") }
+record(ao, "BL7:COARSE") { field(MDEL, "1") field(VAL, "10") field(PINI, "YES") }
+record(calc, "BL7:STEADY") { field(SCAN, ".1 second") field(CALC, "4.2") }
 record(waveform, "BL7:TRACE") { field(FTVL, "DOUBLE") field(NELM, "8") }
 """
 

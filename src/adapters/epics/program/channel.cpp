@@ -11,6 +11,8 @@
 namespace halvard::epics {
 namespace {
 
+static_assert(kCarriedUnitBytes == MAX_UNITS_SIZE - 1);
+
 std::string text_in(const void* letters, size_t most) {
   const auto* const first = static_cast<const char*>(letters);
   return {first, strnlen(first, most)};
@@ -47,7 +49,7 @@ Properties properties_in(const event_handler_args& event) {
 }  // namespace
 
 Channel::Channel(const SensorOfPv& sensor, Outlet outlet)
-    : outlet_(std::move(outlet)), sensor_(sensor) {
+    : outlet_(std::move(outlet)), pv_(sensor.pv), sensor_(sensor) {
   int status = ca_context_create(ca_enable_preemptive_callback);
   if (status == ECA_NORMAL)
     status = ca_create_channel(sensor.pv.c_str(), on_connection, this, CA_PRIORITY_DEFAULT, &id_);
@@ -56,6 +58,7 @@ Channel::Channel(const SensorOfPv& sensor, Outlet outlet)
 }
 
 Channel::~Channel() {
+  if (egu_id_ != nullptr) ca_clear_channel(egu_id_);
   ca_clear_channel(id_);
 }
 
@@ -67,21 +70,33 @@ void Channel::tell(const std::function<PvSensor::News(Instant)>& step) {
 
 void Channel::restate(RunId run) {
   const std::scoped_lock lock(mutex_);
-  sensor_.restate(run);
+  sensor_.restate(run, Instant::clock::now());
 }
 
 void Channel::tick() {
   bool asks = false;
+  bool needs_egu = false;
+  chtype form = 0;
   tell([&](Instant now) {
     PvSensor::News news = sensor_.tick(now);
     asks = sensor_.ask(now);
+    needs_egu = sensor_.unit_may_be_cut();
+    form = sample_form_;
     return news;
   });
   if (!asks) return;
+  if (needs_egu && egu_id_ == nullptr) watch_egu();
   // It fails without the right to read, which the subscription reports.
-  if (ca_array_get_callback(DBR_STRING, 1, id_, on_answer, this) != ECA_NORMAL)
-    on_answer({.usr = this});
+  if (ca_array_get_callback(form, 0, id_, on_answer, this) != ECA_NORMAL) on_answer({.usr = this});
   ca_flush_io();
+}
+
+/// A record's name has no dot. The subscription outlasts a disconnection.
+void Channel::watch_egu() {
+  const std::string field = pv_.substr(0, pv_.find('.')) + ".EGU";
+  if (ca_create_channel(field.c_str(), on_egu_connection, this, CA_PRIORITY_DEFAULT, &egu_id_) ==
+      ECA_NORMAL)
+    ca_create_subscription(DBR_STRING, 1, egu_id_, DBE_VALUE | DBE_PROPERTY, on_egu, this, nullptr);
 }
 
 /// An IOC may come back with another type of record, so each connection subscribes anew.
@@ -92,11 +107,12 @@ void Channel::subscribe() {
   const bool is_long_text = native == DBF_CHAR && count > 1;
   if (count > 1 && !is_long_text)
     return tell([&](Instant now) { return sensor_.lose("is an array, not one value", now); });
+  const int type = is_long_text || native == DBF_STRING || native == DBF_ENUM ? native : DBF_DOUBLE;
   tell([&](Instant now) {
+    sample_form_ = dbf_type_to_DBR_TIME(type);
     sensor_.connect(now);
     return PvSensor::News();
   });
-  const int type = is_long_text || native == DBF_STRING || native == DBF_ENUM ? native : DBF_DOUBLE;
   const auto watch = [&](chtype form, long changes, caEventCallBackFunc* callback) {
     evid subscription = nullptr;
     const int status = ca_create_subscription(form, 0, id_, changes, callback, this, &subscription);
@@ -135,7 +151,21 @@ void Channel::on_value(event_handler_args event) {
 void Channel::on_answer(event_handler_args event) {
   Channel& channel = *static_cast<Channel*>(event.usr);
   if (event.status == ECA_DISCONN) return;
-  channel.tell([&](Instant now) { return channel.sensor_.take_answer(now); });
+  const auto sample = event.status == ECA_NORMAL ? std::optional(sample_in(event)) : std::nullopt;
+  channel.tell([&](Instant now) { return channel.sensor_.take_answer(sample, now); });
+}
+
+void Channel::on_egu_connection(connection_handler_args change) {
+  Channel& channel = *static_cast<Channel*>(ca_puser(change.chid));
+  if (change.op == CA_OP_CONN_UP) return;
+  channel.tell([&](Instant now) { return channel.sensor_.take_egu(std::nullopt, now); });
+}
+
+void Channel::on_egu(event_handler_args event) {
+  Channel& channel = *static_cast<Channel*>(event.usr);
+  if (event.status != ECA_NORMAL) return;
+  const std::string unit = text_in(event.dbr, MAX_STRING_SIZE);
+  channel.tell([&](Instant now) { return channel.sensor_.take_egu(unit, now); });
 }
 
 }  // namespace halvard::epics

@@ -13,6 +13,10 @@ using nlohmann::json;
 /// A command outlasts a takeover, but does not act long after its giver has given up.
 constexpr Duration kCommandPatience = 60s;
 constexpr Duration kWaitAfterError = 100ms;
+/// A preset's keys, and their PVs.
+constexpr std::array kLimits{std::pair("seconds", "PRESET:SECONDS"),
+                             std::pair("charge_uah", "PRESET:CHARGE"),
+                             std::pair("counts", "PRESET:COUNTS")};
 
 }  // namespace
 
@@ -26,18 +30,22 @@ Control::Control(Ioc& ioc, Display& display, const cluster::Cluster& cluster,
   ioc.add_number_setting("PRESET:SECONDS", "s");
   ioc.add_number_setting("PRESET:CHARGE", "uAh");
   ioc.add_number_setting("PRESET:COUNTS", "");
-  const auto add = [&](const char* name, const Ioc::Handler& work) {
-    ioc.add_command(name, [this, work](const Ioc::Done& done) {
-      boost::asio::post(commands_, [work, done] { work(done); });
+  const auto add_start = [&](const char* name, bool until_finished) {
+    ioc.add_command(name, [this, until_finished](const Ioc::Done& done) {
+      boost::asio::post(commands_, [this, settings = read_settings(), until_finished, done] {
+        start(settings, until_finished, done);
+      });
     });
   };
-  add("START", std::bind_front(&Control::start, this, false));
-  add("COUNT", std::bind_front(&Control::start, this, true));
+  add_start("START", false);
+  add_start("COUNT", true);
   const auto add_plain = [&](const char* name, const char* command) {
-    add(name, [this, command](const Ioc::Done& done) {
-      const bool given = give([&] { return json{{"command", command}}; }).has_value();
-      display_.refresh();
-      done(given);
+    ioc.add_command(name, [this, command](const Ioc::Done& done) {
+      boost::asio::post(commands_, [this, command, done] {
+        const bool given = give([&] { return json{{"command", command}}; }).has_value();
+        display_.refresh();
+        done(given);
+      });
     });
   };
   add_plain("STOP", "stop_run");
@@ -45,12 +53,16 @@ Control::Control(Ioc& ioc, Display& display, const cluster::Cluster& cluster,
   add_plain("RESUME", "resume_run");
 }
 
-json Control::start_command(bool needs_preset) {
+Control::Settings Control::read_settings() {
+  Settings settings{{}, ioc_.text("PRESET:MONITOR"), ioc_.text("TITLE"), ioc_.text("FIELDS")};
+  for (const auto& [key, name] : kLimits) settings.limits[name] = ioc_.number(name);
+  return settings;
+}
+
+json Control::start_command(const Settings& settings, bool needs_preset) {
   json preset = json::object();
-  for (const auto& [key, name] : {std::pair("seconds", "PRESET:SECONDS"),
-                                  {"charge_uah", "PRESET:CHARGE"},
-                                  {"counts", "PRESET:COUNTS"}}) {
-    const double limit = ioc_.number(name);
+  for (const auto& [key, name] : kLimits) {
+    const double limit = settings.limits.at(name);
     if (!std::isfinite(limit) || limit < 0) throw Error("{} cannot be {}", name, limit);
     if (limit > 0) preset[key] = limit;
   }
@@ -59,15 +71,13 @@ json Control::start_command(bool needs_preset) {
   if (preset.contains("counts")) {
     preset["counts"] =
         static_cast<uint64_t>(std::ceil(std::min(preset["counts"].get<double>(), 1e18)));
-    preset["monitor"] = ioc_.text("PRESET:MONITOR");
+    preset["monitor"] = settings.monitor;
   }
-  const std::string text = ioc_.text("FIELDS");
+  const std::string& text = settings.fields;
   const json fields = text.empty() ? json::object() : json::parse(text, nullptr, false);
   if (!fields.is_object()) throw Error(R"(FIELDS must be JSON, as in {{"sample": "Si"}})");
-  return {{"command", "start_run"},
-          {"title", ioc_.text("TITLE")},
-          {"preset", preset},
-          {"fields", fields}};
+  return {
+      {"command", "start_run"}, {"title", settings.title}, {"preset", preset}, {"fields", fields}};
 }
 
 void Control::report(const std::string& message) {
@@ -86,13 +96,16 @@ std::optional<json> Control::give(const std::function<json()>& make) {
   }
 }
 
-void Control::start(bool until_finished, const Ioc::Done& done) {
-  const std::optional<json> answer = give([&] { return start_command(until_finished); });
-  display_.refresh();
-  if (!answer) display_.hide_present_run();
-  if (!answer || !until_finished) return done(answer.has_value());
-  boost::asio::post(waits_,
-                    [this, done, run = answer->at("run").get<RunId>()] { done(await(run)); });
+void Control::start(const Settings& settings, bool until_finished, const Ioc::Done& done) {
+  const std::optional<json> answer = give([&] { return start_command(settings, until_finished); });
+  if (!answer) {
+    display_.hide_newest_run();
+    return done(false);
+  }
+  const auto run = answer->at("run").get<RunId>();
+  display_.note_start(run);
+  if (!until_finished) return done(true);
+  boost::asio::post(waits_, [this, done, run] { done(await(run)); });
 }
 
 bool Control::await(RunId run) {
@@ -100,7 +113,7 @@ bool Control::await(RunId run) {
     try {
       if (waiting_api_->get(fmt::format("/runs/{}?wait=0.3", run)).at("state") != "finished")
         continue;
-      if (display_.refresh(run)) return true;
+      if (display_.hold(run)) return true;
     } catch (const client::Refused& refusal) {
       report(refusal.what());
       if (refusal.is_final()) break;
@@ -109,7 +122,7 @@ bool Control::await(RunId run) {
     }
     std::this_thread::sleep_for(kWaitAfterError);
   }
-  display_.hide_present_run();
+  display_.hide_newest_run();
   return false;
 }
 

@@ -14,10 +14,19 @@ class Control {
           const std::string& instrument);
 
  private:
-  nlohmann::json start_command(bool needs_preset);
+  /// The PVs that a start goes by, as they were when it was written.
+  struct Settings {
+    std::map<std::string, double> limits;
+    std::string monitor;
+    std::string title;
+    std::string fields;
+  };
+
+  Settings read_settings();
+  static nlohmann::json start_command(const Settings& settings, bool needs_preset);
   /// Reports a failure of either the making or the giving, and then returns nothing.
   std::optional<nlohmann::json> give(const std::function<nlohmann::json()>& make);
-  void start(bool until_finished, const Ioc::Done& done);
+  void start(const Settings& settings, bool until_finished, const Ioc::Done& done);
   bool await(RunId run);
   void report(const std::string& message);
 

@@ -12,6 +12,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kDisplayPatience = 2s;
+/// Far longer than a scan waits for its detectors to settle.
+constexpr Duration kHoldTime = 10s;
 constexpr double kRoundingS = 1e-4;
 constexpr std::array kStates{"idle", "planned", "running", "paused", "gated", "stopping"};
 
@@ -112,14 +114,14 @@ void Display::show(const Numbers& numbers, const json& run) {
   show_number("STATE");
 }
 
-bool Display::refresh(std::optional<RunId> run) {
-  const std::scoped_lock lock(mutex_);
+bool Display::show_run(std::optional<RunId> run) {
   try {
     const json state = api_->state();
     if (!run && !state.at("run").is_null()) run = state.at("run").at("id").get<RunId>();
     if (!run && !state.at("last_run").is_null()) run = state.at("last_run").get<RunId>();
     const json record = run ? api_->get(fmt::format("/runs/{}", *run)) : json();
     present_ = run.value_or(kNoRun);
+    if (std::exchange(hides_newest_, false)) hidden_ = present_;
     const bool shown = run && present_ != hidden_;
     Numbers numbers = shown ? numbers_of(record) : Numbers();
     numbers["STATE"] = state_of(record);
@@ -133,10 +135,34 @@ bool Display::refresh(std::optional<RunId> run) {
   }
 }
 
-void Display::hide_present_run() {
+bool Display::refresh() {
   const std::scoped_lock lock(mutex_);
-  hidden_ = present_;
-  show({}, json());
+  return show_run(Instant::clock::now() < held_until_ ? std::optional(started_) : std::nullopt);
+}
+
+void Display::note_start(RunId run) {
+  const std::scoped_lock lock(mutex_);
+  started_ = run;
+  held_until_ = {};
+  hides_newest_ = false;
+  show_run(run);
+}
+
+bool Display::hold(RunId run) {
+  const std::scoped_lock lock(mutex_);
+  // Somebody else's start may have failed meanwhile.
+  if (run == started_) hides_newest_ = false;
+  if (run == hidden_) hidden_ = kNoRun;
+  if (!show_run(run)) return false;
+  if (run == started_) held_until_ = Instant::clock::now() + kHoldTime;
+  return true;
+}
+
+void Display::hide_newest_run() {
+  const std::scoped_lock lock(mutex_);
+  held_until_ = {};
+  hides_newest_ = true;
+  show_run(std::nullopt);
 }
 
 }  // namespace halvard::epics

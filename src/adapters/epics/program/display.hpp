@@ -14,15 +14,21 @@ class Display {
   /// Adds its PVs to an IOC that has not started.
   Display(Ioc& ioc, const cluster::Cluster& cluster, const std::string& instrument);
 
-  /// Shows `run`, or else the newest. Returns false, and leaves every PV invalid, if no gateway can
-  /// vouch for an answer.
-  bool refresh(std::optional<RunId> run = std::nullopt);
+  /// Shows the run that is held, or else the newest. Returns false, and leaves every PV invalid, if
+  /// no gateway can vouch for an answer.
+  bool refresh();
+  /// A write has started this run, so that is what its writer will ask about.
+  void note_start(RunId run);
+  /// Shows a scan's finished point for a while, though others' runs may follow it at once. Returns
+  /// as `refresh` does.
+  bool hold(RunId run);
   /// After a start that failed, a scan must not take an earlier run's counts for its point's.
-  void hide_present_run();
+  void hide_newest_run();
 
  private:
   using Numbers = std::map<std::string, double>;
 
+  bool show_run(std::optional<RunId> run);
   Numbers numbers_of(const nlohmann::json& run);
   void show(const Numbers& numbers, const nlohmann::json& run);
 
@@ -32,6 +38,11 @@ class Display {
   std::set<std::string> number_names_;
   RunId present_ = kNoRun;
   RunId hidden_ = kNoRun;
+  /// Whether to hide the newest run, once a gateway tells which that is.
+  bool hides_newest_ = false;
+  /// The last that a write has started, and until when that is held.
+  RunId started_ = kNoRun;
+  Instant held_until_;
 };
 
 }  // namespace halvard::epics

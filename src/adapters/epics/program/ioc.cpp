@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <utility>
 
 #include "base/error.hpp"
 #include "epics/definitions.hpp"
@@ -16,14 +17,15 @@
 #include <asDbLib.h>
 #include <boRecord.h>
 #include <dbAccess.h>
+#include <dbEvent.h>
+#include <dbNotify.h>
 #include <dbStaticLib.h>
 #include <iocInit.h>
 #include <lsiRecord.h>
 #include <lsoRecord.h>
 #include <recGbl.h>
 #include <recSup.h>
-//
-#include <epicsExport.h>
+#include <registryRecordType.h>
 
 extern "C" int halvard_registerRecordDeviceDriver(dbBase* base);  // NOLINT(*-identifier-naming)
 
@@ -62,27 +64,42 @@ void post(dbCommon* record, bool known) {
   dbProcess(record);
 }
 
-/// The record stays active until the command is done, and is then processed a second time.
-long write_command(boRecord* record) {
-  if (record->pact != 0 || record->val == 0) return 0;
-  record->pact = 1;
-  (*static_cast<Ioc::Handler*>(record->dpvt))([record](bool succeeded) {
-    auto* const common = reinterpret_cast<dbCommon*>(record);
-    const Locked locked(common);
-    record->val = 0;
-    if (!succeeded) recGblSetSevr(common, WRITE_ALARM, INVALID_ALARM);
-    record->rset->process(common);
+}  // namespace
+
+/// It takes the place of the record type's own processing. That keeps a record active until it is
+/// done, and EPICS then merges the writes that come meanwhile, and loses their order. Here the
+/// record is never active, and only its forward link, which ends a client's wait, is put off.
+long Ioc::process_command(dbCommon* record) {
+  Command& command = *static_cast<Command*>(record->dpvt);
+  // EPICS lets in one awaited write at a time, and sets this flag just before it comes here.
+  const bool is_awaited =
+      record->ppn != nullptr && std::exchange(record->ppn->wasProcessed, 0) != 0;
+  if (reinterpret_cast<boRecord*>(record)->val == 0) {
+    show_command(record, is_awaited);
+    return 0;
+  }
+  const uint64_t write = ++command.writes;
+  if (is_awaited) command.awaited = write;
+  ++command.unfinished;
+  command.handler([record, &command, write](bool succeeded) {
+    const Locked locked(record);
+    --command.unfinished;
+    if (!succeeded) command.failed_by = command.writes;
+    command.has_failed = write <= command.failed_by;
+    show_command(record, write == command.awaited);
   });
+  show_command(record, false);
   return 0;
 }
 
-}  // namespace
-
-extern "C" {
-// NOLINTBEGIN: EPICS finds it by this name, which halvard.dbd gives.
-static bodset devHalvardCommand{{5}, write_command};
-epicsExportAddress(dset, devHalvardCommand);
-// NOLINTEND
+void Ioc::show_command(dbCommon* record, bool completes) {
+  const Command& command = *static_cast<Command*>(record->dpvt);
+  auto& busy = reinterpret_cast<boRecord*>(record)->val;
+  busy = command.unfinished > 0 ? 1 : 0;
+  if (command.has_failed) recGblSetSevr(record, WRITE_ALARM, INVALID_ALARM);
+  recGblGetTimeStamp(record);
+  db_post_events(record, &busy, recGblResetAlarms(record) | DBE_VALUE | DBE_LOG);
+  if (completes) recGblFwdLink(record);
 }
 
 Ioc::Ioc(std::string prefix) : prefix_(std::move(prefix)) {
@@ -97,6 +114,7 @@ Ioc::Ioc(std::string prefix) : prefix_(std::move(prefix)) {
       halvard_registerRecordDeviceDriver(pdbbase) != 0) {
     throw Error("EPICS could not load its record types");
   }
+  registryRecordTypeFind("bo")->prset->process = process_command;
   for (int spare = 0; spare < kSpareRecords; ++spare)
     spares_.push_back(add("ai", fmt::format("SPARE:{}", spare), {}));
 }
@@ -128,22 +146,23 @@ void Ioc::add_text(const std::string& name) {
   add("lsi", name, {{"SIZV", kTextBytes}});
 }
 
+/// A link that disables nothing gives them all one lock, so a command can read the settings.
+dbCommon* Ioc::add_writable(const char* type, const std::string& name, Fields fields) {
+  fields.insert({{"PINI", "YES"}, {"ASG", "COMMAND"}, {"SDIS", prefix_ + "SPARE:0.DISA NPP"}});
+  return add(type, name, fields);
+}
+
 void Ioc::add_number_setting(const std::string& name, const std::string& unit) {
-  add("ao", name, {{"EGU", unit}, {"PREC", "3"}, {"PINI", "YES"}, {"ASG", "COMMAND"}});
+  add_writable("ao", name, {{"EGU", unit}, {"PREC", "3"}});
 }
 
 void Ioc::add_text_setting(const std::string& name) {
-  add("lso", name, {{"SIZV", kTextBytes}, {"UDF", "0"}, {"PINI", "YES"}, {"ASG", "COMMAND"}});
+  add_writable("lso", name, {{"SIZV", kTextBytes}, {"UDF", "0"}});
 }
 
 void Ioc::add_command(const std::string& name, Handler handler) {
-  const Fields fields{{"DTYP", "Halvard command"},
-                      {"ZNAM", "Done"},
-                      {"ONAM", "Busy"},
-                      {"UDF", "0"},
-                      {"PINI", "YES"},
-                      {"ASG", "COMMAND"}};
-  add("bo", name, fields)->dpvt = &handlers_.emplace_back(std::move(handler));
+  add_writable("bo", name, {{"ZNAM", "Done"}, {"ONAM", "Busy"}, {"UDF", "0"}})->dpvt =
+      &commands_.emplace_back(Command{std::move(handler)});
 }
 
 void Ioc::start(const std::string& access_rules) {

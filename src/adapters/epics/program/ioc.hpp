@@ -20,6 +20,7 @@ class Ioc {
  public:
   /// Ends the write that gave a command, for a client that waits for that.
   using Done = std::function<void(bool succeeded)>;
+  /// Is called at each write of 1, even while earlier ones are not done. It may read the settings.
   /// It must not block, or call `done` before it has returned.
   using Handler = std::function<void(Done done)>;
 
@@ -44,12 +45,28 @@ class Ioc {
  private:
   using Fields = std::map<std::string, std::string>;
 
+  /// The state of one command's PV, which its record's lock guards.
+  struct Command {
+    Handler handler;
+    /// Writes are counted from 1.
+    uint64_t writes = 0;
+    size_t unfinished = 0;
+    /// The write that a client waits for.
+    uint64_t awaited = 0;
+    /// The last write that had been given when one failed. Only a later one ends the alarm.
+    uint64_t failed_by = 0;
+    bool has_failed = false;
+  };
+
+  static long process_command(dbCommon* record);
+  static void show_command(dbCommon* record, bool completes);
+  dbCommon* add_writable(const char* type, const std::string& name, Fields fields);
   dbCommon* add(const char* type, const std::string& name, const Fields& fields);
   /// Null if there is no room for another.
   dbCommon* record(const std::string& name);
 
   std::string prefix_;
-  std::list<Handler> handlers_;
+  std::list<Command> commands_;
   std::mutex mutex_;
   std::map<std::string, dbCommon*> records_;
   /// Records cannot be made after the start, so later names become aliases of these.

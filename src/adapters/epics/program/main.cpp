@@ -50,9 +50,11 @@ struct Survey {
 Survey survey(client::FiledApi& api, uint64_t seq_before) {
   Survey found{.seq = seq_before};
   const nlohmann::json description = api->get("?stale=false");
-  for (const nlohmann::json& one : description.at("sensors"))
-    found.sensors.push_back(
-        {one.at("name"), one.at("unit"), one.at("source"), one.value("pv", "")});
+  for (const nlohmann::json& one : description.at("sensors")) {
+    const std::chrono::duration<double> stale_after(one.value("stale_after_s", 0.0));
+    found.sensors.push_back({one.at("name"), one.at("unit"), one.at("source"), one.value("pv", ""),
+                             std::chrono::ceil<Duration>(stale_after)});
+  }
   const nlohmann::json newest = api->get("/frames?last=3");
   for (const nlohmann::json& frame : newest.at("frames")) {
     if (!frame.at("complete") || frame.at("seq") <= seq_before) continue;
@@ -81,9 +83,10 @@ std::future<Survey> survey_after(Duration wait, client::FiledApi& api, uint64_t 
 }
 
 void forward(Forwarder& forwarder, client::FiledApi& api, std::future<Survey>& next) {
-  while (!stop) {
-    if (next.wait_for(kTick) != std::future_status::ready) {
+  for (Instant tick_at = Instant::clock::now(); !stop;) {
+    if (next.wait_until(tick_at) != std::future_status::ready) {
       forwarder.tick();
+      tick_at = Instant::clock::now() + kTick;
       continue;
     }
     const Survey found = next.get();
