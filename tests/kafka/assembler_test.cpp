@@ -193,6 +193,30 @@ TEST(Assembler, KeepsAllChargeOfPulsesThatComeTooFastAndSaysSo) {
   }
 }
 
+TEST(Assembler, ReportsARateThatIsOffEitherWayButNotDriftJitterOrATrip) {
+  for (const auto& [spacing, word] :
+       {std::pair(1.2, "slower"), {1.01, "slower"}, {0.99, "faster"}, {1.002, ""}, {0.998, ""}}) {
+    Rig rig;
+    for (int pulse = 0; pulse < 3000; ++pulse) {
+      const double trips = (pulse >= 1000 ? 20.4 : 0) + (pulse >= 2000 ? 900.4 : 0);
+      rig.event(kEventsA, at((pulse * spacing) + trips + (pulse % 3 * 0.05)));
+    }
+    const Yield yield = rig.close(kNowNs);
+    EXPECT_EQ(yield.omissions.empty(), *word == 0) << spacing;
+    for (const Incident& one : yield.incidents) EXPECT_THAT(one.cause, testing::HasSubstr(word));
+  }
+}
+
+TEST(Assembler, KeepsThePhaseOfASourceThatHasDriftedAcrossALongSilence) {
+  Rig rig;
+  rig.instrument().band = Band{.stride = 2, .phase = 1};
+  rig.config().used_pulse_ns = at(0);
+  const auto time_of = [](int pulse) { return at(pulse * 1.0004); };
+  for (int pulse = 0; pulse <= 2000; ++pulse) rig.event(kEventsA, time_of(pulse));
+  rig.event(kEventsA, time_of(2700));
+  EXPECT_EQ(rig.close(kNowNs).pulses.back().info.pulse.value % 2, 1);
+}
+
 TEST(Assembler, CountsAPulsesChargeOnceThoughTwoProducersTimesDiffer) {
   for (const double apart : {0.005, 0.05, 0.2, 0.34, 0.45}) {
     Rig rig(true);

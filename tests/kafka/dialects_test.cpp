@@ -48,6 +48,26 @@ TEST(Dialects, AnUnknownFieldIsToldOnceAndItsMessageIsUsed) {
   EXPECT_EQ(yield.orders.size(), 3);
 }
 
+TEST(Dialects, OfANewTopicOfRunsOnlyTheStandingVetoMaskIsRead) {
+  const Config config = test_config(false);
+  std::vector<Extent> extents;
+  for (const Place& place : test_places()) extents.push_back({place.partition});
+  extents[kRuns].end = 4;
+  Rig rig(false, config, resume(test_instrument(), config, extents, {}).cursor.checkpoint.places);
+  ASSERT_EQ(rig.assembler().checkpoint().places[kRuns].next, 0);
+  rig.put(kRuns, vc00(at(-900), 7));
+  rig.put(kRuns, vc00(at(-800), 1));
+  rig.put(kRuns, pl72("old", kStartMs - 5000));
+  rig.put(kRuns, as_schema("pl73", pl72("old", kStartMs)));
+  rig.restart();
+  rig.events(0, 3);
+  const Yield yield = rig.close(at(9));
+  ASSERT_EQ(yield.orders.size(), 1);
+  EXPECT_EQ(yield.orders[0].command.veto_mask, 1);
+  EXPECT_EQ(yield.orders[0].command.at, yield.pulses.at(0).info.pulse);
+  EXPECT_THAT(incidents(yield), IsEmpty());
+}
+
 TEST(Dialects, ABanksProducerFillsNoOtherBankUnlessItHasAnOffset) {
   for (const auto& [key, offset, left, right] : {std::tuple("other", 0, 0, 1),
                                                  {"right", 0, 2, 1},

@@ -19,6 +19,21 @@ std::vector<std::string> readings(const Yield& yield) {
   return found;
 }
 
+Reading only_reading(const Yield& yield) {
+  std::vector<Reading> found;
+  for (const NumberedPulse& pulse : yield.pulses)
+    found.insert(found.end(), pulse.readings.begin(), pulse.readings.end());
+  EXPECT_EQ(found.size(), 1);
+  return found.at(0);
+}
+
+auto placed(Placing placement, uint64_t earliest, uint64_t latest, uint64_t pulse) {
+  using testing::Field;
+  return testing::AllOf(
+      Field(&Reading::placement, placement), Field(&Reading::earliest, Pulse{earliest}),
+      Field(&Reading::latest, Pulse{latest}), Field(&Reading::pulse, Pulse{pulse}));
+}
+
 TEST(Readings, OrdersReadingsAndKeepsEachOnce) {
   Rig rig;
   rig.put(kMotion, f144("SIM:T.RBV", at(-900'000), 280));
@@ -261,6 +276,121 @@ TEST(Readings, ByKafkasClockAreDoubtedWhileThePulsesLagIt) {
         rig.close({.now_ns = kNowNs, .horizon_ns = at(9), .pulse_lag_ns = 360 * kPeriodNs});
     EXPECT_EQ(std::ranges::count(yield.incidents, "clock", &Incident::kind), written == 0);
   }
+}
+
+TEST(Readings, ByKafkasClockAreMarkedOverTheLag) {
+  Rig rig;
+  rig.events(0, 400);
+  rig.put(kMotion, f144("temperature", at(390), 1), at(390));
+  const Step step{.now_ns = kNowNs, .horizon_ns = at(400), .pulse_lag_ns = 360 * kPeriodNs};
+  EXPECT_THAT(only_reading(rig.close(step)), placed(Placing::kEstimated, 30, 391, 391));
+}
+
+TEST(Readings, KeepTheirUnitThroughAStatementOfNone) {
+  Rig rig;
+  rig.instrument().sources.back().sensors.at(0).unit = "K";
+  rig.restart();
+  rig.events(0, 9);
+  rig.put(kMotion, un00("temperature", at(1), "mK"));
+  rig.put(kMotion, un00("temperature", at(2), ""));
+  rig.put(kMotion, f144("temperature", at(2), 500));
+  EXPECT_THAT(readings(rig.close(at(9))), ElementsAre("2 0.5"));
+}
+
+TEST(Readings, AreGivenAgainInTheUnitThatHalvardTellsOf) {
+  Rig rig;
+  rig.instrument().sources.back().sensors.at(0).unit = "K";
+  rig.restart();
+  rig.events(0, 9);
+  rig.put(kMotion, un00("temperature", at(1), "mK"));
+  rig.put(kMotion, f144("temperature", at(1), 500));
+  EXPECT_EQ(only_reading(rig.close(at(2))).unit, "K");
+  rig.assembler().note_unit("temperature", "mK");
+  const Reading again = only_reading(rig.close(at(4)));
+  EXPECT_EQ(std::pair(again.value, again.unit.value_or("")), std::pair(500.0, std::string("mK")));
+}
+
+TEST(Readings, KeepTheirAgeWhenTheyAreFirstGivenAndGivenAgain) {
+  Rig rig;
+  rig.events(0, 9);
+  rig.put(kMotion, f144("temperature", at(-1000), 77));
+  const Yield first = rig.close(at(2));
+  EXPECT_THAT(only_reading(first), placed(Placing::kExact, 0, 0, 1));
+  EXPECT_EQ(only_reading(first).age_ns, 1000 * kPeriodNs);
+  EXPECT_THAT(incidents(first), IsEmpty());
+  rig.assembler().note_suspended(4);
+  rig.restart();
+  EXPECT_EQ(only_reading(rig.close(at(4))).age_ns, 1003 * kPeriodNs);
+  rig.put(kMotion, ep01("temperature", at(5), false));
+  rig.put(kMotion, ep01("temperature", at(7), true));
+  EXPECT_FALSE(only_reading(rig.close(at(6))).valid);
+  EXPECT_EQ(only_reading(rig.close(at(9))).age_ns, 1007 * kPeriodNs);
+}
+
+TEST(Readings, ThatComeAfterTheirPulsesAreMarkedAndReported) {
+  for (const Bytes& message :
+       {f144("temperature", at(3.5), 200), al00("temperature", at(3.5), kInvalidAlarm),
+        ep01("temperature", at(3.5), false)}) {
+    Rig rig;
+    rig.events(0, 20);
+    rig.put(kMotion, f144("temperature", at(0), 100));
+    EXPECT_THAT(incidents(rig.close(at(9))), IsEmpty());
+    rig.put(kMotion, message);
+    rig.restart();
+    const Yield yield = rig.close(at(20));
+    EXPECT_THAT(only_reading(yield), placed(Placing::kLate, 4, 4, 11));
+    EXPECT_LT(only_reading(yield).age_ns, kPeriodNs) << "its range tells the rest";
+    EXPECT_THAT(incidents(yield), ElementsAre(Pair("late", 1)));
+    EXPECT_EQ(yield.omissions.size(), 1);
+  }
+}
+
+TEST(Readings, ThatComeBeforeTheirTimesAreMarkedAndReported) {
+  for (const bool restarts : {false, true}) {
+    Rig rig;
+    rig.events(0, 300);
+    std::ignore = rig.close(at(4));
+    rig.put(kMotion, f144("temperature", at(208), 77), at(208));
+    const Yield read = rig.close({.now_ns = kNowNs, .horizon_ns = at(6), .read_by_ns = at(8)});
+    EXPECT_THAT(incidents(read), ElementsAre(Pair("clock", 0)));
+    EXPECT_EQ(read.omissions.size(), 1);
+    for (int again = 0; restarts && again < 2; ++again) rig.restart();
+    const Reading reading = only_reading(rig.close(at(250)));
+    EXPECT_THAT(reading, placed(Placing::kEstimated, restarts ? 0 : 6, 209, 209));
+    EXPECT_EQ(reading.age_ns, restarts ? kUnknownAge : 0);
+    rig.put(kMotion, f144("temperature", at(260), 78), at(260));
+    rig.restart();
+    EXPECT_EQ(only_reading(rig.close(at(270))).placement, Placing::kExact);
+  }
+}
+
+TEST(Readings, OfARebootedIocEndInABacklogAsTheyDoLive) {
+  constexpr int64_t kEpicsEpochNs = 631'152'000'000'000'000;
+  for (const int64_t alarm_ns : {kEpicsEpochNs, at(-36'000)}) {
+    for (int restart_at = 0; restart_at < 9; ++restart_at) {
+      Rig rig;
+      rig.events(0, 12);
+      rig.put(kMotion, al00("temperature", at(1), 0));
+      for (const int pulse : {1, 3, 5}) rig.put(kMotion, f144("temperature", at(pulse), pulse));
+      rig.put(kMotion, al00("temperature", alarm_ns, kInvalidAlarm));
+      std::vector<std::string> found = readings(rig.close(at(restart_at)));
+      rig.restart();
+      std::ranges::copy(readings(rig.close(at(11))), std::back_inserter(found));
+      EXPECT_THAT(found, ElementsAre("1 1", "3 3", "5 5", "5 invalid")) << restart_at;
+    }
+  }
+}
+
+TEST(Readings, DoNotComeBackAtAnAllClearFromAFastClock) {
+  Rig rig;
+  rig.events(0, 60);
+  rig.put(kMotion, f144("temperature", at(0), 80));
+  rig.put(kMotion, al00("temperature", at(50), 0), at(50));
+  rig.put(kMotion, al00("temperature", at(3), kInvalidAlarm));
+  const Yield yield = rig.close({.now_ns = at(8), .horizon_ns = at(6), .read_by_ns = at(8)});
+  EXPECT_THAT(readings(yield), ElementsAre("0 80", "3 invalid"));
+  rig.restart();
+  EXPECT_THAT(readings(rig.close(at(60))), IsEmpty());
 }
 
 }  // namespace

@@ -5,13 +5,15 @@ import signal
 import time
 
 import h5py
+import halvard
 import numpy as np
 import pytest
 from halvard import Source
 from harness import wait_for
+from harness.program import PATIENCE
 
 from .beam import IDS, Beam, bridge_file, plan, said, start, time_of, wait_for_pulse
-from .facility import ev44, f144
+from .facility import ev44, f144, un00
 
 PATIENT = "disorder_ms = 100\nidle_ms = 600000"
 FIELD = '[[instrument.sensor]]\nname = "field"\nunit = "T"\n'
@@ -283,3 +285,31 @@ def test_a_bridge_that_lost_its_sensors_to_another_program_gives_their_readings_
     bridge.stop(signal.SIGINT)
     start(cluster, file)
     assert play() == 4
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_readings_are_converted_to_the_unit_that_is_in_force(cluster, kafka, is_running):
+    def play(value):
+        pulse = len(beam.pulses) + 5
+        kafka.send("motion", f144("temperature", time_of(pulse), value))
+        kafka.flush()
+        beam.play(60)
+
+        def later():
+            frames = cluster.frames()
+            return [one for one in frames if one["complete"] and one["first_pulse"] > pulse + 12]
+
+        return wait_for(later, "a complete frame")[-1]["in_force"]["temperature"]
+
+    file = bridge_file(cluster, kafka, PATIENT, timing=True)
+    beam = Beam(kafka, timing=True)
+    kafka.send("motion", un00("temperature", time_of(0), "mK"))
+    if is_running:
+        start(cluster, file)
+        assert play(500.0) == 0.5
+    instrument = halvard.connect("small", cluster.client_file, patience=PATIENCE)
+    instrument.set_description({"sensor/temperature": {"unit": "mK"}})
+    if not is_running:
+        start(cluster, file)
+    beam.play(60)
+    assert [play(300.0), play(250.0)] == [300, 250]

@@ -1,5 +1,6 @@
 """Kafka's runs among Halvard's own, and what their records show."""
 
+import pytest
 from harness import wait_for
 
 from .beam import Beam, bridge_file, plan, said, start, time_of
@@ -133,3 +134,28 @@ def test_a_new_bridge_goes_on_after_timing_is_restarted(cluster, kafka):
     start(cluster, file)
     run = beam.check(cluster, 2, 70, 100)
     assert (run["era"], run["gaps"]) == (1, [])
+
+
+def test_a_first_bridge_takes_up_the_standing_mask_and_no_old_run_or_dead_probe(
+    start_cluster, kafka
+):
+    cluster = start_cluster(edit={'unit = "K"': 'unit = "K"\nstale_after_s = 30'})
+    day_ns = 86_400 * 10**9
+    kafka.send("runs", vc00(time_of(0) - day_ns, 1))
+    kafka.send("runs", pl72("old", time_of(0) - day_ns))
+    for sensor in ("temperature", "field"):
+        kafka.send("motion", f144(sensor, time_of(0) - day_ns, 77.0))
+    kafka.flush()
+    start(cluster, bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", timing=True))
+    plan(kafka, "run", 10, 50)
+    for pulse in range(100):
+        kafka.send("events", pu00(time_of(pulse), 0.25, veto_bits=1 if pulse % 4 == 0 else 2))
+        for part in range(3):
+            kafka.send("events", ev44("efu", [time_of(pulse)], [0], [5_000_000], [1]), part)
+        kafka.send("monitors", ev44("cbm1", [time_of(pulse)], [0], [2_000_000], []))
+    kafka.flush()
+    run = cluster.audited_run(1)
+    assert (run["title"], run["exposure"]["good_pulses"]) == ("run", 30)
+    frame = next(one for one in cluster.frames()[::-1] if one["complete"])
+    assert frame["in_force"] == {"temperature": None, "field": 77}
+    assert frame["in_force_from"]["field"]["age_s"] == pytest.approx(86_401, abs=1)

@@ -1,9 +1,11 @@
 """Wrapped times through the bridge, on an instrument that uses every second pulse."""
 
+import halvard
 import numpy as np
 from harness import wait_for
+from harness.program import PATIENCE
 
-from .beam import bridge_file, plan, start, time_of
+from .beam import bridge_file, plan, said, start, time_of
 from .facility import ev44, pu00, read_da00
 
 BAND = "moderator_distance = 59\nwavelength_start = 2.4\npulse_stride = 2\npulse_phase = 1\n#"
@@ -43,3 +45,13 @@ def test_skipped_pulses_are_told_by_their_times(start_cluster, kafka):
     values = wait_for(lambda: len(found := kafka.read("results")) >= 3 and found, "three windows")
     signal, axes, _ = read_da00(values[2])[2]["signal"]
     assert (list(axes), np.ravel(signal)[20]) == (["two_theta", "wavelength"], 45)
+
+
+def test_a_stride_that_was_set_through_the_api_is_known_to_the_bridge(cluster, kafka):
+    instrument = halvard.connect("small", cluster.client_file, patience=PATIENCE)
+    instrument.set_description(
+        {"band": {"wavelength_start": 1, "pulse_stride": 2, "pulse_phase": 0}}
+    )
+    bridge = cluster.spawn("bridge", "small", bridge_file(cluster, kafka))
+    wait_for(lambda: said(bridge, "ready") or not bridge.running(), "the bridge's answer")
+    assert "state 'used_pulse_ns'" in bridge.errors()

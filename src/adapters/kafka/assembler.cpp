@@ -12,6 +12,13 @@ namespace {
 /// Roughly what a held part, reading or boundary costs apart from its events.
 constexpr size_t kEntryBytes = 256;
 
+/// Whether what it tells holds until another message says otherwise.
+bool is_state(const Decoded& decoded) {
+  return std::holds_alternative<VetoMaskMessage>(decoded) ||
+         std::holds_alternative<ReadingMessage>(decoded) ||
+         std::holds_alternative<ValidityMessage>(decoded);
+}
+
 }  // namespace
 
 Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint)
@@ -24,7 +31,7 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
       state_(std::move(checkpoint)),
       held_(state_.places),
       times_(progress_, period_ns_),
-      readings_(instrument, config, state_, held_),
+      readings_(instrument, config, state_, held_, times_),
       runs_(instrument, config, state_, held_),
       splitter_(instrument, config) {}
 
@@ -108,6 +115,9 @@ std::optional<int64_t> Assembler::dispatch(const Record& record) {
   const TopicUse& use = use_of(record.origin);
   const Decoded decoded = decoder_.decode(record.value);
   if (!is_wanted(decoded, use)) return std::nullopt;
+  const bool is_past =
+      record.origin.offset < state_.places[record.origin.partition].looked_back_end;
+  if (is_past && use.runs && !is_state(decoded)) return std::nullopt;
   if (const std::string& schema = decoder_.outgrown_schema(); !schema.empty()) {
     const auto cause =
         fmt::format("{} messages have a field that is not known, and is ignored", schema);
@@ -122,7 +132,7 @@ std::optional<int64_t> Assembler::dispatch(const Record& record) {
     report(runs_.take(record, *run, restoring_));
   } else if (const auto* mask = std::get_if<VetoMaskMessage>(&decoded);
              mask != nullptr && use.runs) {
-    runs_.take(record, *mask);
+    runs_.take(record, *mask, is_past);
   } else if (mask != nullptr) {
     report(Incident{record.origin, "unknown_schema",
                     "a veto mask (vc00) is not applied, as its topic is not listed under runs", 0,

@@ -32,6 +32,10 @@ class Assembler {
   Yield close(const Step& step);
 
   void note_refused(const std::string& sensor) { readings_.note_refused(sensor); }
+  void note_unit(const std::string& sensor, const std::string& unit) {
+    readings_.note_unit(sensor, unit);
+  }
+  void note_suspended(SourceIndex source) { readings_.note_suspended(source); }
 
   /// Only between steps.
   Checkpoint checkpoint();
@@ -77,10 +81,10 @@ class Assembler {
   std::optional<int64_t> next_pulse_time(const Step& step) const;
   ByKind<Pulse> open_after(const Step& step) const;
   bool has_room(const Step& step, int64_t time_ns) const;
-  void skip_into_phase(int64_t time_ns);
+  void skip_into_phase(const Step& step, int64_t time_ns);
   void number_pulse(const Step& step, int64_t time_ns);
   ByKind<bool> lost_at(int64_t time_ns, bool has_messages) const;
-  void check_rate(const NumberedPulse& pulse, bool merged, Origin origin);
+  void check_rate(const Step& step, const PulseInfo& pulse, bool merged, Origin origin);
   void check_shared_pixels();
   void drop_wild_times(const Step& step);
   void unpin(const Step& step);

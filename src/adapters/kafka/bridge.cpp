@@ -236,10 +236,12 @@ class Bridge {
 
   /// Returns whether more messages are waiting.
   bool step(Instant began, int64_t now_ns) {
+    note_suspensions();
     cursor_.checkpoint = assembler_.checkpoint();
     const std::vector<int64_t> before = pacer_.positions();
     const bool more = read();
     Step step = pacer_.step(began, now_ns);
+    step.read_by_ns = std::max(step.read_by_ns, system_ns());
     // Brokers are not asked at one instant. By the next step, all have been asked since these
     // pulses were read, so a run's start that was written before them has been seen.
     const int64_t allowed_ns = std::exchange(last_horizon_ns_, step.horizon_ns);
@@ -330,8 +332,17 @@ class Bridge {
   BridgeSources::Tell refusals() {
     return [this](const Incident& refused) {
       reports_.tell({refused}, partitions_);
-      if (!refused.refused_sensor.empty()) assembler_.note_refused(refused.refused_sensor);
+      if (refused.sensor_unit) {
+        assembler_.note_unit(refused.refused_sensor, *refused.sensor_unit);
+      } else if (!refused.refused_sensor.empty()) {
+        assembler_.note_refused(refused.refused_sensor);
+      }
     };
+  }
+
+  void note_suspensions() {
+    for (const SourceIndex source : bridge_sources_.newly_suspended())
+      assembler_.note_suspended(source);
   }
 
   void summarise() {
@@ -346,7 +357,10 @@ class Bridge {
   }
 
   /// Saves a cursor with no step to finish.
-  void settle() { save(assembler_.checkpoint()); }
+  void settle() {
+    note_suspensions();
+    save(assembler_.checkpoint());
+  }
   void save(Checkpoint checkpoint) {
     cursor_.checkpoint = std::move(checkpoint);
     cursor_.step.reset();

@@ -1,12 +1,15 @@
 // The program behind `halvard bridge`. It stands apart so that the thousands of other processes
 // do not load librdkafka.
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 #include <cstdlib>
 #include <future>
 
 #include "adapters/kafka/bridge.hpp"
 #include "adapters/kafka/client.hpp"
+#include "adapters/nexus/present_instrument.hpp"
 #include "base/error.hpp"
 #include "platform/process_setup.hpp"
 
@@ -23,14 +26,35 @@ std::future<void> start(const std::function<void()>& work) {
   });
 }
 
+/// The file lacks what was changed through the API, and the description in force lacks the sensors
+/// that are only planned. So this has the sensors of both.
+Instrument instrument_to_play(const cluster::Cluster& cluster, const std::string& name) {
+  Instrument played = cluster.instrument_to_send(name);
+  const Instrument present = nexus::present_instrument(
+      cluster, name, [](const std::string& note) { spdlog::warn("{}", note); });
+  played.band = present.band;
+  for (const SourceSpec& source : present.sources) {
+    if (!played.find_source(source.name) && source.kind == SourceKind::kSensors)
+      played.sources.push_back(source);
+    for (SourceSpec& own : played.sources) {
+      std::erase_if(own.sensors, [&](const Sensor& sensor) {
+        return std::ranges::count(source.sensors, sensor.name, &Sensor::name) > 0;
+      });
+      if (own.name == source.name)
+        own.sensors.insert(own.sensors.begin(), source.sensors.begin(), source.sensors.end());
+    }
+  }
+  return played;
+}
+
 /// The words are the cluster's file, the instrument, the bridge's file, and maybe --skip-lost.
 void run(const std::vector<std::string>& words) {
   if (words.size() < 3) throw Error("run this program as 'halvard bridge'");
   const cluster::Cluster cluster = cluster::load_cluster(words[0]);
-  const Instrument instrument = cluster.instrument_to_send(words[1]);
+  shell::start_logging("bridge");
+  const Instrument instrument = instrument_to_play(cluster, words[1]);
   const Config config = load_config(words[2], instrument, cluster.facility.instrument(words[1]));
   const bool skip_lost = words.size() > 3 && words[3] == "--skip-lost";
-  shell::start_logging("bridge");
   check_scram(config.properties);
   shell::retain_freed_memory(shell::kUsualFreedMemory);
   for (const int signal : {SIGINT, SIGTERM}) {

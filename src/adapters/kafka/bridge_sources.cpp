@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "adapters/kafka/batches.hpp"
@@ -10,6 +11,7 @@
 #include "base/error.hpp"
 #include "cluster/access/cluster_file.hpp"
 #include "model/instrument/joining.hpp"
+#include "model/instrument/unit_conversion.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
 
 namespace halvard::kafka {
@@ -30,6 +32,38 @@ Origin origin_of(const Reading& reading, const Yield& yield) {
     if (found != pulse.readings.end()) return pulse.reading_origins[found - pulse.readings.begin()];
   }
   return {};
+}
+
+bool is_of_no_sensor(std::string_view refusal, const Reading& reading) {
+  const std::string lacks = fmt::format("has no sensor '{}'", reading.name);
+  return refusal.find(lacks + ';') != std::string::npos ||
+         refusal.find(fmt::format("{} at pulse {},", lacks, reading.pulse)) != std::string::npos;
+}
+
+/// The sensor's unit, if this is the reading that was refused for having another.
+std::optional<std::string> unit_in_force(std::string_view refusal, const Reading& reading) {
+  const std::string opening = fmt::format("the sensor '{}' is in \"", reading.name);
+  const size_t first = refusal.find(opening);
+  const size_t end = refusal.find("\", but its reading is in ", first);
+  if (!reading.unit || end == std::string::npos) return std::nullopt;
+  // Release f716f8f8's ingests name no pulse.
+  if (refusal.find(" at pulse ", end) != std::string::npos &&
+      !refusal.ends_with(fmt::format(" at pulse {}", reading.pulse))) {
+    return std::nullopt;
+  }
+  const std::string unit(refusal.substr(first + opening.size(), end - first - opening.size()));
+  return unit == reading.unit ? std::nullopt : std::optional(unit);
+}
+
+/// A value for a sensor that had no unit was not converted, so it is in Kafka's, which is not known
+/// here.
+void convert(Reading& reading, const std::string& unit) {
+  if (!reading.unit) return;
+  const auto change = conversion(*reading.unit, unit);
+  reading.valid = reading.valid && change && !reading.unit->empty() && !unit.empty() &&
+                  std::isfinite((*change)(reading.value));
+  reading.value = reading.valid && change ? (*change)(reading.value) : 0;
+  reading.unit = unit;
 }
 
 /// Any reading leaves its pulse open or closes it, so it shows in the standing.
@@ -133,41 +167,54 @@ void BridgeSources::deliver_remainder(const Step& step, const Yield& yield, bool
   }
 }
 
-/// The description in force may lack a sensor that the bridge knows. A batch is refused whole, so
-/// it goes again without that sensor's readings from the refused one on. Nothing follows it until
-/// it is saved.
+/// The description in force may lack a sensor that the bridge knows, or give it another unit. Only
+/// the ingest knows from which pulse. A batch is refused whole, so it goes again with that sensor's
+/// readings mended from the refused one on. Nothing follows it until it is saved.
 void BridgeSources::send_readings(SourceIndex index, Batch batch, const Yield& yield,
                                   const Tell& tell) {
   while (true) {
-    std::string name;
-    Pulse from;
+    Reading refused;
+    std::optional<std::string> unit;
     try {
       send(index, batch);
       return flush(*sources_.at(index));
     } catch (const Error& error) {
-      const auto refused = std::ranges::find_if(batch.readings, [&](const Reading& reading) {
-        const std::string_view cause = error.what();
-        const std::string lacks = fmt::format("has no sensor '{}'", reading.name);
-        return cause.find(lacks + ';') != std::string::npos ||
-               cause.find(fmt::format("{} at pulse {},", lacks, reading.pulse)) !=
-                   std::string::npos;
+      const auto found = std::ranges::find_if(batch.readings, [&](const Reading& reading) {
+        unit = unit_in_force(error.what(), reading);
+        return unit || is_of_no_sensor(error.what(), reading);
       });
-      if (refused == batch.readings.end()) throw;
-      name = refused->name;
-      from = refused->pulse;
+      if (found == batch.readings.end()) throw;
+      refused = *found;
     }
-    const auto cause = fmt::format("a reading of '{}' came while that was no sensor", name);
-    std::erase_if(batch.readings, [&](const Reading& reading) {
-      if (reading.name != name || reading.pulse < from) return false;
-      tell({.origin = origin_of(reading, yield),
-            .kind = "unknown_source",
-            .cause = cause,
-            .time_ns = reading.time_ns,
-            .refused_sensor = name});
-      return true;
-    });
-    send(index, {.omission = shortened(cause)});
+    if (!unit) {
+      leave_out(index, refused, batch, yield, tell);
+      continue;
+    }
+    for (Reading& reading : batch.readings) {
+      if (reading.name == refused.name && reading.pulse >= refused.pulse) convert(reading, *unit);
+    }
+    tell({.origin = origin_of(refused, yield),
+          .kind = "unit",
+          .cause = fmt::format("'{}' is now described in {:?}", refused.name, *unit),
+          .time_ns = refused.time_ns,
+          .refused_sensor = refused.name,
+          .sensor_unit = unit});
   }
+}
+
+void BridgeSources::leave_out(SourceIndex index, const Reading& refused, Batch& batch,
+                              const Yield& yield, const Tell& tell) {
+  const auto cause = fmt::format("a reading of '{}' came while that was no sensor", refused.name);
+  std::erase_if(batch.readings, [&](const Reading& reading) {
+    if (reading.name != refused.name || reading.pulse < refused.pulse) return false;
+    tell({.origin = origin_of(reading, yield),
+          .kind = "unknown_source",
+          .cause = cause,
+          .time_ns = reading.time_ns,
+          .refused_sensor = refused.name});
+    return true;
+  });
+  send(index, {.omission = shortened(cause)});
 }
 
 /// One at a time, so that nothing follows a refused cursor.
@@ -237,6 +284,15 @@ uint64_t BridgeSources::saved_events() const {
   uint64_t events = 0;
   for (const auto& [index, source] : sources_) events += source->totals().saved_events;
   return events;
+}
+
+std::vector<SourceIndex> BridgeSources::newly_suspended() {
+  std::vector<SourceIndex> suspended;
+  for (const auto& [index, source] : sources_) {
+    const uint64_t times = source->totals().suspensions;
+    if (std::exchange(suspensions_[index], times) != times) suspended.push_back(index);
+  }
+  return suspended;
 }
 
 void BridgeSources::send(SourceIndex index, Batch batch) {

@@ -53,6 +53,8 @@ class BridgeSources {
   /// Throws `Error` if a source has failed, as when another bridge has taken over.
   void check();
   uint64_t saved_events() const;
+  /// The sources whose values the silence limit has ended since the last call.
+  std::vector<SourceIndex> newly_suspended();
 
   /// A message that tells of this time has just been read.
   void note_read(int64_t time_ns);
@@ -60,6 +62,8 @@ class BridgeSources {
  private:
   void send(SourceIndex index, Batch batch);
   void send_readings(SourceIndex index, Batch batch, const Yield& yield, const Tell& tell);
+  void leave_out(SourceIndex index, const Reading& refused, Batch& batch, const Yield& yield,
+                 const Tell& tell);
   /// How long its last pulse was held back. Sensors beside the bridge date their readings by that.
   Duration age_of(const Batch& batch) const;
   void flush(Source& source);
@@ -79,6 +83,7 @@ class BridgeSources {
   /// Where each will stand once all that was sent is saved.
   std::map<SourceIndex, Standing> standings_;
   bool readings_displaced_ = false;
+  std::map<SourceIndex, uint64_t> suspensions_;
   /// When each time after the last declared pulse was first read.
   std::map<int64_t, Instant> first_read_;
   shell::RealEnv env_;

@@ -14,8 +14,11 @@ namespace {
 
 /// Two pu00s whose times differ by no more than this, and an eighth of a period, are one pulse's.
 constexpr int64_t kMaxRepeatNs = Duration(1ms).count();
-/// The rate is measured over this many pulses, and jitter cannot shorten them by over a period.
+/// The rate is judged after each stretch of so many pulses, and measured over up to the second.
 constexpr int64_t kRatePulses = 16;
+constexpr int64_t kMostRatePulses = 1024;
+/// A source that follows the mains strays by less than one part in so many. Jitter adds a period.
+constexpr int64_t kRateParts = 200;
 /// With more numbers than this in `Place::held`, the cursor is on its way to being too large.
 constexpr size_t kMaxHeldNumbers = 2000;
 
@@ -56,6 +59,7 @@ Yield Assembler::close(const Step& step) {
     if (place.written_ns - kMaxClockLeadNs > present_ns) place.written_ns = present_ns;
   }
   note_losses();
+  readings_.begin(step, yield_.incidents);
   add_to_numbered_pulses();
   runs_.begin(step);
   numbered_written_ns_ = 0;
@@ -167,24 +171,33 @@ bool Assembler::has_room(const Step& step, int64_t time_ns) const {
 }
 
 /// While pulses follow each other, their IDs stay in phase however the period drifts. Where
-/// numbering begins anew, only the time can tell.
-void Assembler::skip_into_phase(int64_t time_ns) {
+/// numbering begins anew, only the time since a pulse of known phase can tell.
+void Assembler::skip_into_phase(const Step& step, int64_t time_ns) {
   const uint64_t phasing = phasing_of(instrument_, config_);
-  const bool follows = std::exchange(progress_.phasing, phasing) == phasing &&
-                       time_ns - progress_.last_pulse_ns <= kMaxEmptyNs;
+  const bool was_in_phase = std::exchange(progress_.phasing, phasing) == phasing;
   const std::optional<Band>& band = instrument_.band;
-  if (follows || !band) return;
-  const int64_t periods = std::llround(static_cast<double>(time_ns - config_.used_pulse_ns) *
-                                       instrument_.pulse_hz / 1e9);
-  const auto wanted = static_cast<uint64_t>(periods % band->stride + band->stride + band->phase);
-  for (Pulse& next = progress_.next_pulse; id_of(next) % band->stride != wanted % band->stride;
-       ++next)
+  if (phasing == 0 || !band) return;
+  if (was_in_phase && time_ns - progress_.last_pulse_ns <= kMaxEmptyNs) return;
+  Pulse& next = progress_.next_pulse;
+  const Anchor known = was_in_phase && step.format >= 4
+                           ? Anchor{next - 1, progress_.last_pulse_ns}
+                           : Anchor{Pulse{band->phase}, config_.used_pulse_ns};
+  const int64_t periods =
+      std::llround(static_cast<double>(time_ns - known.time_ns) * instrument_.pulse_hz / 1e9);
+  const uint64_t wanted =
+      static_cast<uint64_t>(periods % band->stride + band->stride) + id_of(known.pulse);
+  for (; id_of(next) % band->stride != wanted % band->stride; ++next)
     yield_.pulses.push_back({.info = {.pulse = next, .time_ns = time_ns}, .declared = false});
 }
 
 /// Producers' times for one pulse may differ, so it takes all within half a period.
 void Assembler::number_pulse(const Step& step, int64_t time_ns) {
-  skip_into_phase(time_ns);
+  const Anchor previous{progress_.next_pulse - 1, progress_.last_pulse_ns};
+  skip_into_phase(step, time_ns);
+  // Across a leap, IDs do not stand for periods.
+  const bool leaps =
+      time_ns - previous.time_ns > kMaxEmptyNs || progress_.next_pulse != previous.pulse + 1;
+  if (leaps && step.format >= 4) progress_.rate_from = {};
   NumberedPulse pulse{.info = {.pulse = times_.number(time_ns), .time_ns = time_ns},
                       .declared = step.id == 0 || !config_.uses(&TopicUse::timing)};
   progress_.closed_ns = std::max(progress_.closed_ns, time_ns + (period_ns_ / 2));
@@ -217,13 +230,14 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
     sum = merged ? sum + charge_uah : std::max(sum, charge_uah);
   }
   pulse.lost = lost_at(time_ns, first.has_value());
-  if (step.format >= 3) check_rate(pulse, merged, first.value_or(Origin{0, -1}));
+  if (step.format >= 3) check_rate(step, pulse.info, merged, first.value_or(Origin{0, -1}));
   if (first && !pulse.declared) {
     report(Incident{*first, "no_timing",
                     "its pulse has no pu00 with a charge, so it is tallied apart", time_ns});
   }
-  readings_.release(std::min(time_ns + period_ns_, first_time(parts_)), step, pulse,
-                    yield_.incidents);
+  const int64_t from_ns = previous.time_ns == 0 ? 0 : previous.time_ns + period_ns_;
+  const int64_t until_ns = std::min(time_ns + period_ns_, first_time(parts_));
+  readings_.release({step, pulse, yield_.incidents, std::min(from_ns, time_ns), until_ns});
   yield_.pulses.push_back(std::move(pulse));
 }
 
@@ -239,19 +253,29 @@ ByKind<bool> Assembler::lost_at(int64_t time_ns, bool has_messages) const {
   return lost;
 }
 
-void Assembler::check_rate(const NumberedPulse& pulse, bool merged, Origin origin) {
-  const PulseInfo& info = pulse.info;
+void Assembler::check_rate(const Step& step, const PulseInfo& pulse, bool merged, Origin origin) {
   Anchor& from = progress_.rate_from;
+  const auto pulses = static_cast<int64_t>(pulse.pulse - from.pulse);
   bool too_fast = merged;
-  if (from.time_ns == 0 || info.pulse >= from.pulse + kRatePulses) {
-    too_fast = too_fast || info.time_ns - from.time_ns < (kRatePulses - 1) * period_ns_;
-    from = {info.pulse, info.time_ns};
+  bool too_slow = false;
+  if (from.time_ns == 0) {
+    from = {pulse.pulse, pulse.time_ns};
+  } else if (step.format < 4 && pulses >= kRatePulses) {
+    too_fast = too_fast || pulse.time_ns - from.time_ns < (kRatePulses - 1) * period_ns_;
+    from = {pulse.pulse, pulse.time_ns};
+  } else if (pulses % kRatePulses == 0) {
+    const int64_t excess_ns = pulse.time_ns - from.time_ns - (pulses * period_ns_);
+    const int64_t allowed_ns = period_ns_ + (pulses * period_ns_ / kRateParts);
+    too_fast = too_fast || excess_ns < -allowed_ns;
+    too_slow = excess_ns > allowed_ns;
+    if (too_fast || too_slow || pulses >= kMostRatePulses) from = {pulse.pulse, pulse.time_ns};
   }
-  if (!too_fast) return;
-  const auto cause = fmt::format(
-      "pulses come faster than pulse_hz, which is {}, so some may be joined and seconds are wrong",
-      instrument_.pulse_hz);
-  report(Incident{origin, "pulse_rate", cause, info.time_ns, 0, kTimingSource});
+  if (!too_fast && !too_slow) return;
+  const auto cause =
+      fmt::format("pulses come {} than pulse_hz, which is {}, so {}seconds are wrong",
+                  too_fast ? "faster" : "slower", instrument_.pulse_hz,
+                  too_fast ? "some may be joined and " : "");
+  report(Incident{origin, "pulse_rate", cause, pulse.time_ns, 0, kTimingSource});
 }
 
 /// One pixel in two topics' events of a pulse is a sign of detectors that each number their own.

@@ -20,7 +20,7 @@
 
 namespace halvard::kafka {
 
-inline constexpr uint32_t kCursorFormat = 3;
+inline constexpr uint32_t kCursorFormat = 4;
 inline constexpr int64_t kNeverNs = std::numeric_limits<int64_t>::max();
 
 struct Partition {
@@ -74,6 +74,8 @@ struct Place {
   int64_t last_passed = -1;
   /// Until one of the messages that a loss left is read, one past their last offset.
   int64_t left_end = 0;
+  /// Messages before this offset are older than the place. Only the state that they left is read.
+  int64_t looked_back_end = 0;
 
   /// Holds the offsets from `first` up to `next`, apart from `skipped`.
   void hold(int64_t first, const std::set<int64_t>& skipped);
@@ -82,7 +84,7 @@ struct Place {
   std::set<int64_t> skipped() const;
   MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
                  surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end, last_passed,
-                 left_end)
+                 left_end, looked_back_end)
 };
 
 struct LastReading {
@@ -215,8 +217,10 @@ struct Step {
   std::optional<Era> era;
   /// How far pulses' times are behind Kafka's timestamps.
   int64_t pulse_lag_ns = 0;
+  /// Its messages were read before this time, both by the bridge's clock and by the pulses'.
+  int64_t read_by_ns = kNeverNs;
   MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id, format, result, era,
-                 pulse_lag_ns)
+                 pulse_lag_ns, read_by_ns)
 };
 
 struct Cursor {

@@ -206,6 +206,7 @@ Step Pacer::step(Instant now, int64_t now_ns) const {
   Step step{positions(), now_ns, std::min(present_ns, std::ranges::min(numberable(now)))};
   step.silent_ns = std::min(step.horizon_ns, present_less(pulse_lag_ns_));
   step.pulse_lag_ns = pulse_lag_ns_;
+  step.read_by_ns = std::max(now_ns, newest_ns() + config_.disorder.count());
   const std::vector<Duration> patience = patiences(now);
   for (size_t partition = 0; partition < lanes_.size(); ++partition) {
     const Lane& lane = lanes_[partition];

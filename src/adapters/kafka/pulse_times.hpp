@@ -13,6 +13,7 @@ class PulseTimes {
   /// It keeps its state in `progress`, which `save` brings up to date.
   PulseTimes(Progress& progress, int64_t period_ns);
 
+  int64_t period_ns() const { return period_ns_; }
   /// Gives the next ID to a pulse at this time.
   Pulse number(int64_t time_ns);
   /// The numbered pulse at this time, if there is one and it is remembered.

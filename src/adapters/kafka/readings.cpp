@@ -15,6 +15,8 @@ constexpr uint64_t kFaultBits = 0xff;
 /// The one of those that stands for `is_refused`.
 constexpr uint64_t kRefusedBit = 0x80;
 constexpr uint64_t kDisplacedBit = 0x40;
+/// For `was_ahead`.
+constexpr uint64_t kAheadBit = 0x20;
 /// A fault: Kafka has stated another unit since the last value.
 constexpr uint8_t kFormerUnitBit = 0x08;
 /// A fault: messages have been lost since the last value.
@@ -56,8 +58,11 @@ bool same_value(double one, double other) {
 }  // namespace
 
 Readings::Readings(const Instrument& instrument, const Config& config, Checkpoint& checkpoint,
-                   HeldMessages& held)
-    : checkpoint_(checkpoint), held_(held), applied_before_ns_(checkpoint.progress.validity_ns) {
+                   HeldMessages& held, const PulseTimes& times)
+    : checkpoint_(checkpoint),
+      held_(held),
+      times_(times),
+      applied_before_ns_(checkpoint.progress.validity_ns) {
   Progress& progress = checkpoint.progress;
   std::map<uint64_t, PackedSensor> saved;
   std::map<uint64_t, std::string> units;
@@ -93,10 +98,11 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
           source,
           hash,
           last,
-          static_cast<uint8_t>(flags & kFaultBits & ~kRefusedBit & ~kDisplacedBit),
+          static_cast<uint8_t>(flags & kFaultBits & ~(kRefusedBit | kDisplacedBit | kAheadBit)),
           (flags & kRefusedBit) != 0 || (redescribed && last.time_ns != 0),
           sensor.unit,
-          had == hash ? units[had] : ""};
+          had == hash ? units[had] : "",
+          (flags & kAheadBit) != 0};
       if (all_displaced || (flags & kDisplacedBit) != 0) displaced_.insert(sensor.name);
     }
   }
@@ -121,7 +127,10 @@ std::optional<Incident> Readings::take(const Record& record, const std::string& 
     if (!state.is_refused && (state.faults & kUnwatchedBit) == 0) return std::nullopt;
   }
   std::optional<Value>& kept = waiting_[{time_ns, sensor}].value;
-  if (!kept) kept = value;
+  if (!kept) {
+    kept = value;
+    arrivals_.push_back({{time_ns, sensor}, record.origin, was_read(record.origin)});
+  }
   // The lower origin wins, whichever was read first.
   if (value.origin < kept->origin) std::swap(value, *kept);
   if (same_value(value.number, kept->number)) return std::nullopt;
@@ -130,6 +139,8 @@ std::optional<Incident> Readings::take(const Record& record, const std::string& 
 
 void Readings::take(const Record& record, const std::string& sensor,
                     const ValidityMessage& message) {
+  // A forwarder sends one for each update that happens to have no unit.
+  if (message.cause == ValidityMessage::kUnit && message.unit.empty()) return;
   const bool dated =
       is_date(message.time_ns) && message.time_ns - kMaxClockLeadNs <= record.written_ns;
   int64_t time_ns = dated ? message.time_ns : record.written_ns;
@@ -145,29 +156,11 @@ void Readings::take(const Record& record, const std::string& sensor,
              offset >= checkpoint_.places[partition].validity_end) {
     waiting_[{time_ns, sensor}].validity[record.origin] = message;
     if (of_connection) connections_[sensor][record.origin] = time_ns;
+    arrivals_.push_back({{time_ns, sensor},
+                         record.origin,
+                         was_read(record.origin),
+                         message.cause == ValidityMessage::kAlarm});
   }
-}
-
-/// A forwarder dates a disconnection by its own clock, and a connection by the sensor's last
-/// change. So only their order in a partition says which holds. Where their times contradict it, a
-/// connection waits for the disconnection before it, and a disconnection cancels the connection
-/// before it. Returns when this one takes effect.
-int64_t Readings::order_connection(Origin origin, const std::string& sensor, int64_t time_ns,
-                                   bool connected) {
-  std::vector<HeldTime> cancelled;
-  for (const auto& [earlier, earlier_ns] : connections_[sensor]) {
-    if (earlier.partition != origin.partition || earlier_ns <= time_ns ||
-        waiting_.at({earlier_ns, sensor}).validity.at(earlier).valid == connected) {
-      continue;
-    }
-    if (connected) {
-      time_ns = earlier_ns;
-    } else {
-      cancelled.push_back({earlier, earlier_ns});
-    }
-  }
-  for (const HeldTime& one : cancelled) drop(one);
-  return time_ns;
 }
 
 void Readings::note_applied(Origin origin, int64_t time_ns) {
@@ -177,6 +170,9 @@ void Readings::note_applied(Origin origin, int64_t time_ns) {
 }
 
 void Readings::sum_up_validity() {
+  // A new bridge would take it for done with.
+  const auto is_passed = [this](const auto& alarm) { return alarm.second < applied_before_ns_; };
+  if (std::ranges::any_of(postponed_, is_passed)) return;
   const auto has_validity = [](const auto& entry) { return !entry.second.validity.empty(); };
   if (std::any_of(waiting_.begin(), waiting_.lower_bound({applied_before_ns_, ""}), has_validity)) {
     return;
@@ -192,6 +188,17 @@ std::optional<double> Readings::State::value() const {
   if (faults != 0 || last.time_ns == 0 || !convert) return std::nullopt;
   const double converted = (*convert)(last.value);
   return std::isfinite(converted) ? std::optional(converted) : std::nullopt;
+}
+
+/// Halvard refuses a unit that the sensor no longer has. A value that Kafka gives with no unit is
+/// in whichever it has.
+Reading Readings::State::reading(const std::string& name, const PulseInfo& pulse,
+                                 int64_t time_ns) const {
+  const std::optional<double> known = value();
+  Reading reading{pulse.pulse, name, known.value_or(0), time_ns, known.has_value()};
+  if (!kafka_unit.empty()) reading.unit = unit;
+  if (known) reading.age_ns = std::max<int64_t>(pulse.time_ns - last.time_ns, 0);
+  return reading;
 }
 
 /// A unit that is dated after the last value does not say which unit that value was in.
@@ -213,18 +220,22 @@ void Readings::foresee_unit(const std::string& sensor, State& state) const {
 }
 
 void Readings::apply(int64_t time_ns, const std::string& sensor, const Change& change,
-                     NumberedPulse& pulse) {
+                     const Turn& turn) {
   State& state = sensors_.at(sensor);
   std::optional<double> given = state.value();
+  const bool is_new = change.value && time_ns > state.last.time_ns;
   const auto give = [&](Origin origin) {
-    given = state.value();
-    pulse.readings.push_back({pulse.info.pulse, sensor, given.value_or(0),
-                              std::max(time_ns, state.last.time_ns), given.has_value()});
-    pulse.reading_origins.push_back(origin);
+    const bool had_value = std::exchange(given, state.value()).has_value();
+    Reading& reading = turn.pulse.readings.emplace_back(
+        state.reading(sensor, turn.pulse.info, std::max(time_ns, state.last.time_ns)));
+    // A value that only comes back has happened at no pulse.
+    if (given ? is_new : had_value) mark(reading, origin, change, had_value, turn);
+    turn.pulse.reading_origins.push_back(origin);
     state.is_refused = false;
   };
   for (const auto& [origin, message] : change.validity) {
     note_applied(origin, time_ns);
+    postponed_.erase(origin);
     if (message.cause == ValidityMessage::kUnit) {
       set_unit(state, message.unit, time_ns);
       continue;
@@ -266,18 +277,30 @@ std::optional<Incident> Readings::find_doubt(int64_t time_ns, const std::string&
                                     to_seconds(Duration(step.pulse_lag_ns))));
 }
 
-void Readings::release(int64_t before_ns, const Step& step, NumberedPulse& pulse,
-                       std::vector<Incident>& incidents) {
+void Readings::release(const Turn& turn) {
+  NumberedPulse& pulse = turn.pulse;
   // A change makes up to two readings.
-  while (first_ns() < before_ns && pulse.readings.size() + 2 <= ingest::kMaxPulseReadings) {
+  while (first_ns() < turn.until_ns && pulse.readings.size() + 2 <= ingest::kMaxPulseReadings) {
     const auto entry = waiting_.extract(waiting_.begin());
     const auto& [time_ns, sensor] = entry.key();
     const Change& change = entry.mapped();
-    apply(time_ns, sensor, change, pulse);
+    apply(time_ns, sensor, change, turn);
     if (!change.value) continue;
-    if (auto doubt = find_doubt(time_ns, sensor, *change.value, step)) incidents.push_back(*doubt);
+    if (auto doubt = find_doubt(time_ns, sensor, *change.value, turn.step))
+      turn.incidents.push_back(*doubt);
   }
   restate(pulse);
+}
+
+void Readings::note_unit(const std::string& sensor, const std::string& unit) {
+  sensors_.at(sensor).unit = unit;
+  displaced_.insert(sensor);
+}
+
+void Readings::note_suspended(SourceIndex source) {
+  for (const auto& [name, state] : sensors_) {
+    if (state.source == source && state.value()) displaced_.insert(name);
+  }
 }
 
 void Readings::interrupt() {
@@ -293,9 +316,8 @@ void Readings::restate(NumberedPulse& pulse) {
   if (pulse.readings.size() + displaced_.size() > ingest::kMaxPulseReadings) return;
   for (const std::string& sensor : std::exchange(displaced_, {})) {
     State& state = sensors_.at(sensor);
-    const std::optional<double> value = state.value();
-    pulse.readings.push_back({pulse.info.pulse, sensor, value.value_or(0),
-                              value ? state.last.time_ns : pulse.info.time_ns, value.has_value()});
+    const int64_t time_ns = state.value() ? state.last.time_ns : pulse.info.time_ns;
+    pulse.readings.push_back(state.reading(sensor, pulse.info, time_ns));
     pulse.reading_origins.push_back({0, -1});
     state.is_refused = false;
   }
@@ -304,7 +326,7 @@ void Readings::restate(NumberedPulse& pulse) {
 std::optional<SourceIndex> Readings::drop(const HeldTime& message) {
   for (auto entry = waiting_.lower_bound({message.time_ns, ""});
        entry != waiting_.end() && entry->first.first == message.time_ns; ++entry) {
-    auto& [value, validity] = entry->second;
+    auto& [value, validity, read_at] = entry->second;
     if (value && value->origin == message.origin) {
       value.reset();
     } else if (validity.erase(message.origin) == 0) {
@@ -312,6 +334,7 @@ std::optional<SourceIndex> Readings::drop(const HeldTime& message) {
     }
     const SourceIndex source = source_of(entry->first.second);
     connections_[entry->first.second].erase(message.origin);
+    postponed_.erase(message.origin);
     if (!value && validity.empty()) waiting_.erase(entry);
     return source;
   }
@@ -332,9 +355,14 @@ void Readings::save() const {
   std::vector<PackedSensor> packed;
   std::vector<std::string>& units = progress.units = {std::string(), std::string("?")};
   progress.unit_of.clear();
+  std::set<std::string_view> ahead;
+  for (const auto& [key, change] : waiting_) {
+    if (change.read_at) ahead.insert(key.second);
+  }
   for (const auto& [name, state] : sensors_) {
     const uint64_t flags = state.faults | (state.is_refused ? kRefusedBit : 0) |
-                           (displaced_.contains(name) ? kDisplacedBit : 0);
+                           (displaced_.contains(name) ? kDisplacedBit : 0) |
+                           (ahead.contains(name) || state.was_ahead ? kAheadBit : 0);
     if (state.last.time_ns == 0 && flags == 0 && state.kafka_unit.empty()) continue;
     packed.push_back({state.hash | flags, state.last.time_ns, state.last.value});
     const std::string& unit = state.kafka_unit;

@@ -8,6 +8,7 @@
 #include "adapters/kafka/config.hpp"
 #include "adapters/kafka/decode.hpp"
 #include "adapters/kafka/held_messages.hpp"
+#include "adapters/kafka/pulse_times.hpp"
 #include "model/instrument/instrument.hpp"
 
 namespace halvard::kafka {
@@ -20,9 +21,18 @@ inline constexpr size_t kMaxSensors = 2000;
 /// is marked as not valid.
 class Readings {
  public:
+  /// A pulse that is being numbered. The readings from `from_ns` up to `until_ns` are its own.
+  struct Turn {
+    const Step& step;
+    NumberedPulse& pulse;
+    std::vector<Incident>& incidents;
+    int64_t from_ns = 0;
+    int64_t until_ns = 0;
+  };
+
   /// It keeps its state in `checkpoint`, which `save` brings up to date.
   Readings(const Instrument& instrument, const Config& config, Checkpoint& checkpoint,
-           HeldMessages& held);
+           HeldMessages& held, const PulseTimes& times);
 
   bool has(const std::string& sensor) const { return sensors_.contains(sensor); }
   SourceIndex source_of(const std::string& sensor) const { return sensors_.at(sensor).source; }
@@ -31,11 +41,16 @@ class Readings {
   std::optional<Incident> take(const Record& record, const std::string& sensor,
                                const ReadingMessage& message);
   void take(const Record& record, const std::string& sensor, const ValidityMessage& message);
-  /// Gives the pulse those before this time, as far as a pulse can hold them.
-  void release(int64_t before_ns, const Step& step, NumberedPulse& pulse,
-               std::vector<Incident>& incidents);
+  /// Judges the times of a step's messages, all of which have been taken.
+  void begin(const Step& step, std::vector<Incident>& incidents);
+  /// Gives the pulse its own readings and any earlier ones, as far as a pulse can hold them.
+  void release(const Turn& turn);
   /// Halvard does not have the sensor's last reading, so a repeat of that is passed on.
   void note_refused(const std::string& sensor) { sensors_.at(sensor).is_refused = true; }
+  /// The description in force gives the sensor this unit.
+  void note_unit(const std::string& sensor, const std::string& unit);
+  /// Halvard has ended the values of this source's sensors, so they are given again.
+  void note_suspended(SourceIndex source);
   /// Messages were lost, so no sensor has a value until its next reading, or a repeat of its last.
   void interrupt();
   /// Forgets what this message told, and returns its source.
@@ -63,9 +78,13 @@ class Readings {
     /// The description's unit, and the one that Kafka has stated, if any.
     std::string unit;
     std::string kafka_unit;
+    /// An earlier bridge read some of its waiting messages before their times.
+    bool was_ahead = false;
 
     /// In the description's unit. Nothing unless it is valid.
     std::optional<double> value() const;
+    /// That value or its absence, as of this time.
+    Reading reading(const std::string& name, const PulseInfo& pulse, int64_t time_ns) const;
   };
   struct Value {
     Origin origin;
@@ -76,29 +95,54 @@ class Readings {
   struct Change {
     std::optional<Value> value;
     std::map<Origin, ValidityMessage> validity;
+    /// If it was read before its time: the first open pulse just then, or 0 if that is not known.
+    std::optional<Pulse> read_at;
+  };
+  /// A time and a sensor.
+  using Key = std::pair<int64_t, std::string>;
+  /// A message that `begin` has yet to judge.
+  struct Arrival {
+    Key key;
+    Origin origin;
+    /// An earlier bridge has read it too.
+    bool is_restored = false;
+    bool is_alarm = false;
   };
 
+  // In reading_times.cpp.
   int64_t order_connection(Origin origin, const std::string& sensor, int64_t time_ns,
                            bool connected);
-  void apply(int64_t time_ns, const std::string& sensor, const Change& change,
-             NumberedPulse& pulse);
+  void note_if_early(const Arrival& arrival, const Step& step, std::vector<Incident>& incidents);
+  void order_alarms(const std::vector<Arrival>& alarms, int64_t present_ns);
+  void postpone(const Arrival& alarm, int64_t time_ns);
+  void mark(Reading& reading, Origin origin, const Change& change, bool replaces_value,
+            const Turn& turn) const;
+
+  void apply(int64_t time_ns, const std::string& sensor, const Change& change, const Turn& turn);
   static void set_unit(State& state, const std::string& unit, int64_t time_ns);
   void foresee_unit(const std::string& sensor, State& state) const;
   std::optional<Incident> find_doubt(int64_t time_ns, const std::string& sensor, const Value& value,
                                      const Step& step) const;
+  /// Whether it is from before the step under way.
+  bool was_read(Origin origin) const {
+    return origin.offset < checkpoint_.places[origin.partition].next;
+  }
   void restate(NumberedPulse& pulse);
   void note_applied(Origin origin, int64_t time_ns);
 
   Checkpoint& checkpoint_;
   HeldMessages& held_;
+  const PulseTimes& times_;
   /// The alarms that are skipped by their offsets, and a time after all that have taken effect.
   std::vector<Origin> applied_;
   int64_t applied_before_ns_;
   std::map<std::string, State> sensors_;
   /// The sensors whose reading in force may be another program's, or that of another Kafka name.
   std::set<std::string> displaced_;
-  /// By time and sensor.
-  std::map<std::pair<int64_t, std::string>, Change> waiting_;
+  std::map<Key, Change> waiting_;
+  std::vector<Arrival> arrivals_;
+  /// The own times of the alarms that wait under a later one.
+  std::map<Origin, int64_t> postponed_;
   /// By sensor, the times in `waiting_` of its connection's states.
   std::map<std::string, std::map<Origin, int64_t>> connections_;
 };

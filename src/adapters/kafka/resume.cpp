@@ -12,6 +12,8 @@ namespace {
 
 /// A sensor may last have changed long ago, so a new bridge reads this many earlier messages.
 constexpr int64_t kReadingsLookBack = 10'000;
+/// The same for the veto mask. A run's start may take megabytes.
+constexpr int64_t kMasksLookBack = 1000;
 
 uint64_t fingerprint(const Instrument& instrument, const Config& config) {
   const Bytes settings =
@@ -23,8 +25,9 @@ uint64_t fingerprint(const Instrument& instrument, const Config& config) {
 
 int64_t present_offset(const Config& config, const Extent& extent) {
   const TopicUse& use = config.topics.at(extent.partition.topic);
-  if (use.has_pulses() || use.runs) return extent.end;
-  return std::max(extent.beginning, extent.end - kReadingsLookBack);
+  if (use.has_pulses()) return extent.end;
+  const int64_t look_back = use.readings ? kReadingsLookBack : kMasksLookBack;
+  return std::max(extent.beginning, extent.end - look_back);
 }
 
 /// Gives the cursor the places of `extents`, in their order. Returns what new ones pass over.
@@ -46,6 +49,7 @@ std::vector<Loss> match_places(const Config& config, const std::vector<Extent>& 
     }
     Place& place =
         cursor.checkpoint.places.emplace_back(known ? *old : Place{extent.partition, first});
+    if (!known && !whole) place.looked_back_end = extent.end;
     if (!known && first > extent.beginning && config.topics.at(extent.partition.topic).has_pulses())
       place.last_passed = --place.next;
     ends.push_back(known && cursor.step ? cursor.step->ends.at(old - saved.begin()) : place.next);
@@ -153,7 +157,7 @@ void note_loss(const Instrument& instrument, const Config& config, const Loss& l
   const std::set<int64_t> skipped = place.skipped();
   if (loss.replaced()) {
     place.replaced_ns = place.written_ns;
-    place.validity_end = 0;
+    place.validity_end = place.looked_back_end = 0;
     place.last_passed = -1;
   }
   if (loss.replaced() || place.next < loss.beginning) place.next = loss.beginning;

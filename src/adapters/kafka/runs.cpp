@@ -76,10 +76,19 @@ std::optional<Incident> Runs::take(const Record& record, const RunMessage& messa
   return std::nullopt;
 }
 
-void Runs::take(const Record& record, const VetoMaskMessage& message) {
+void Runs::take(const Record& record, const VetoMaskMessage& message, bool is_past) {
   const bool dated =
       is_date(message.time_ns) && message.time_ns - kMaxClockLeadNs <= record.written_ns;
-  masks_[{dated ? message.time_ns : record.written_ns, record.origin}] = message.mask;
+  const Key key{dated ? message.time_ns : record.written_ns, record.origin};
+  if (is_past) {
+    std::erase_if(masks_, [&](const auto& mask) {
+      const auto [time_ns, origin] = mask.first;
+      if (origin.partition != record.origin.partition || time_ns > key.first) return false;
+      held_.skip(origin);
+      return true;
+    });
+  }
+  masks_[key] = message.mask;
 }
 
 bool Runs::is_awaited(const Job& stop) const {

@@ -25,7 +25,8 @@ class Runs {
 
   /// Returns why it is passed over, if it is.
   std::optional<Incident> take(const Record& record, const RunMessage& message, bool restoring);
-  void take(const Record& record, const VetoMaskMessage& message);
+  /// Of the masks that are older than the bridge, which `is_past` says, only the last is set.
+  void take(const Record& record, const VetoMaskMessage& message, bool is_past);
   /// Call it for each step, before `next_ns`.
   void begin(const Step& step);
   /// The time of the next order, or `kNeverNs`.

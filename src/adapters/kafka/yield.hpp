@@ -67,6 +67,8 @@ struct Incident {
   std::optional<SourceIndex> omitted_from;
   /// If Halvard refused a reading, whose it was.
   std::string refused_sensor;
+  /// If that was for its unit, the one that the sensor has.
+  std::optional<std::string> sensor_unit;
 };
 
 /// A step's incidents of one kind and source, as the run's record gets them.

@@ -64,8 +64,9 @@ std::optional<std::string> name_sensor(const SourceSpec& source, const Taking& t
     return name(last->generation, last->unit);
   if (!exists) return why_of_none(source, taking, reading);
   if (reading.unit && reading.unit != sensor->unit) {
-    return fmt::format("the sensor '{}' is in {:?}, but its reading is in {:?}", sensor->name,
-                       sensor->unit, reading.unit->substr(0, kMaxNameLength));
+    return fmt::format("the sensor '{}' is in {:?}, but its reading is in {:?}{}", sensor->name,
+                       sensor->unit, reading.unit->substr(0, kMaxNameLength),
+                       taking.stamped ? fmt::format(" at pulse {}", reading.pulse) : "");
   }
   // An old program may have gone on while there was no such sensor.
   if (last != nullptr && taking.stamped && !reading.unit &&
