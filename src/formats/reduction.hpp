@@ -50,7 +50,15 @@ struct ReductionResult {
   bool lacks_late = false;
   /// By motor, the extremes of its readings in the good pulses.
   std::map<std::string, ValueRange> motors;
-  MSGPACK_DEFINE(pulses, exposure, counts, late, late_counts, late_tallies, lacks_late, motors)
+  /// From the first to the last stamp that an event of a pulse which passed the filter may have.
+  PulseRange stamps;
+  /// The versions of the settings at such stamps of the good pulses, rising. Empty if not known.
+  std::vector<uint64_t> versions;
+
+  /// What its counts cover. A result that has no `stamps` may cover all that was read.
+  PulseRange covered() const { return stamps.empty() ? pulses : stamps; }
+  MSGPACK_DEFINE(pulses, exposure, counts, late, late_counts, late_tallies, lacks_late, motors,
+                 stamps, versions)
 };
 
 /// What a run's record says of one of its reductions.

@@ -260,9 +260,9 @@ def test_a_solvent_is_flat_in_q_and_in_the_plane_within_its_errors_and_live(
 
     line, plane = (sans.curve(name, **recipe) for name in ("q", "qxy"))
     for curve in (live, line, plane):
-        # The doubts, of the rate and of both runs' transmissions, move all cells alike.
+        # The doubts, of the rate and of the empty beam's transmission, move all cells alike.
         own, empty = (curve.values * one.exposure.monitor_doubt for one in (curve, sans.run(1)))
-        scatter = np.sqrt(curve.errors**2 - 2 * own**2 - empty**2)
+        scatter = np.sqrt(curve.errors**2 - own**2 - empty**2)
         # Choosing by the errors would favour the cells that happened to count more.
         sure = scatter < 0.05 * 0.1
         sure &= sans.histogram(curve.name).counts.reshape(sure.shape) > 200

@@ -339,9 +339,27 @@ def test_keys_by_source_follow_a_change_and_curves_do_not_mix_banks(start_cluste
     wait_for((cluster.directory / "2.nxs").exists, "the run's file")
     with pytest.raises(halvard.HalvardError, match="other banks"):
         small.curve("d_spacing", run=2, background=[1])
+    with pytest.raises(halvard.HalvardError, match="other banks"):
+        small.curve("d_spacing", run=2, reference=[1], angle=1)
     small.curve("d_spacing", run=2, background=[1], bank="bank2")
     with pytest.raises(halvard.HalvardError, match="'bank1' is not part of the instrument"):
         small.curve("d_spacing", run=2, bank="bank1")
+
+
+def test_a_runs_curve_stays_the_same_when_a_bank_is_retired(start_cluster):
+    cluster = start_cluster()
+    cluster.check_run(1, cluster.generate(0.3))
+
+    def curves():
+        small = halvard.connect("small", cluster.client_file, patience=PATIENCE)
+        all_kinds = [small.curve("d_spacing", run=1, **per) for per in ({}, {"monitor": "monitor"})]
+        return [[one.values.tolist(), one.errors.tolist()] for one in all_kinds]
+
+    before = curves()
+    changed = without(cluster.config.read_text(), '[[instrument.bank]]\nname = "bank1"')
+    assert reload(cluster, changed).returncode == 0
+    cluster.check_run(2, cluster.generate(0.3))
+    assert curves() == before
 
 
 def test_a_change_gives_up_no_runs_backlog_and_later_sources_have_no_counts_in_it(start_cluster):

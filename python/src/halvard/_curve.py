@@ -74,7 +74,9 @@ class CurveAxis:
 
     @property
     def centres(self) -> NDArray[np.float64]:
-        return (self.edges[:-1] + self.edges[1:]) / 2
+        """Groups and periods are whole numbers, each of which is its bin's lower edge."""
+        middles: NDArray[np.float64] = (self.edges[:-1] + self.edges[1:]) / 2
+        return middles - 0.5 if self.name in ("group", "period") else middles
 
 
 @dataclass(frozen=True, eq=False)
@@ -94,7 +96,7 @@ class Curve:
     last_pulse: int | None
     complete: bool
     notes: Sequence[str]
-    """Sentences about any of its runs that had another description than the sample's."""
+    """Sentences on why its values or errors may not be exact, such as a run's other geometry."""
     recipe: Json
 
     @classmethod

@@ -16,7 +16,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO
 
-from ._errors import HalvardError, RefusedError, UnavailableError
+from ._errors import HalvardError, RefusedError, UnavailableError, log
 from ._loopback import GuardedConnection
 from ._moves import Whereabouts
 
@@ -216,6 +216,8 @@ class Gateways:
             raise
         with self._lock:
             self._idle[index].append(connection)
+        for note in json.loads(response.getheader("Halvard-Notes", "[]")):
+            log.warning("%s", note)
         return response.status, answer
 
     def _open(self, index: int) -> http.client.HTTPConnection:

@@ -1,5 +1,6 @@
 #include "adapters/nexus/cansas.hpp"
 
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <cmath>
@@ -23,10 +24,12 @@ void write_intensity(const Node& data, const Curve& curve) {
   std::vector<std::vector<double>> places(curve.axes.size());
   std::vector<double> values;
   std::vector<double> errors;
+  std::vector<int32_t> masked;
   for (size_t at = 0; at < curve.values.size(); ++at) {
     if (!is_map && std::isnan(curve.values[at])) continue;
     values.push_back(curve.values[at]);
     errors.push_back(curve.errors[at]);
+    masked.push_back(std::isnan(curve.values[at]) ? 1 : 0);
     places.back().push_back(curve.axes.back().centre(at % columns));
     if (is_map) places.front().push_back(curve.axes.front().centre(at / columns));
   }
@@ -34,8 +37,10 @@ void write_intensity(const Node& data, const Curve& curve) {
   const Shape shape = is_map ? Shape{curve.rows(), columns} : Shape{values.size()};
   const std::string unit = curve.unit == "1/cm" ? curve.unit : "arbitrary";
   data.set("signal", "I")
-      .set("I_axes", is_map ? "Q,Q" : "Q")
-      .set("Q_indices", is_map ? "0,1" : "0");
+      .set_texts("I_axes", std::vector<std::string>(curve.axes.size(), "Q"))
+      .set_numbers("Q_indices", is_map ? std::vector{0.0, 1.0} : std::vector{0.0}, Number::kInt32)
+      .set("mask", "Mask");
+  data.add("Mask", masked, shape);
   data.add("I", values, shape).set("units", unit).set("uncertainties", "Idev");
   data.add("Idev", errors, shape).set("units", unit);
   for (size_t axis = 0; axis < places.size(); ++axis)
@@ -53,6 +58,10 @@ void write_cansas(const Node& root, const Curve& curve) {
   const Node process = cansas_group(entry, "sasprocess", "NXprocess", "SASprocess");
   process.add_text("name", "Halvard");
   process.add_text("description", gateway::to_text(curve.origin.at("recipe")));
+  const std::vector<std::string> cautions = curve.cautions();
+  if (cautions.empty()) return;
+  cansas_group(entry, "sasnote", "NXcollection", "SASnote")
+      .add_text("notes", fmt::format("{}", fmt::join(cautions, "\n")));
 }
 
 }  // namespace

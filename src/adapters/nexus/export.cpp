@@ -193,9 +193,10 @@ void write_reduction(const Node& group, const Instrument& instrument, const reco
     write_live(own, result.exposure.of(source));
     write_tallies(own, result.exposure.tallies_of(source));
   }
-  const HistogramSpan span = write_ledger(
-      group, instrument, {order.histogram, result.pulses.begin, result.pulses.end, result.exposure},
-      result.counts, group_name(run, order.histogram));
+  const HistogramSpan span =
+      write_ledger(group, instrument,
+                   {order.histogram, result.covered().begin, result.covered().end, result.exposure},
+                   result.counts, group_name(run, order.histogram));
   const std::string name = write_histogram(group, instrument, run, span, result.counts);
   if (span.spec.monitor.empty()) {
     write_bank_exposures(group.child(kBankExposures).add_group(name, "NXcollection"), instrument,

@@ -391,10 +391,11 @@ const Node& Node::set_texts(const char* attribute, const std::vector<std::string
   return *this;
 }
 
-const Node& Node::set_numbers(const char* attribute, const std::vector<double>& numbers) const {
+const Node& Node::set_numbers(const char* attribute, const std::vector<double>& numbers,
+                              Number stored) const {
   const Id space(make_space({numbers.size()}));
   const Id made(
-      checked(H5Acreate2(id(), attribute, H5T_NATIVE_DOUBLE, space, H5P_DEFAULT, H5P_DEFAULT),
+      checked(H5Acreate2(id(), attribute, type_of(stored), space, H5P_DEFAULT, H5P_DEFAULT),
               "add an attribute"));
   checked(H5Awrite(made, H5T_NATIVE_DOUBLE, numbers.data()), "write an attribute");
   return *this;

@@ -127,7 +127,8 @@ class Node {
 
   const Node& set(const char* attribute, const std::string& text) const;
   const Node& set_texts(const char* attribute, const std::vector<std::string>& texts) const;
-  const Node& set_numbers(const char* attribute, const std::vector<double>& numbers) const;
+  const Node& set_numbers(const char* attribute, const std::vector<double>& numbers,
+                          Number stored = Number::kDouble) const;
 
  private:
   class Id;

@@ -32,7 +32,7 @@ constexpr std::array kCurveKeys{
     CurveKey{"asymmetry", "UP,DOWN", "Give the asymmetry of these two periods"},
     CurveKey{"bank", "NAME", "Only this bank's groups"},
     CurveKey{"columns", "N", "Join the bins of the last axis into this many"},
-    CurveKey{"rows", "N", "The same for the axis before it"},
+    CurveKey{"rows", "N", "The same for the axis before it, or for the groups"},
     CurveKey{"y", "BIN", "The first bin of that axis"},
     CurveKey{"height", "N", "How many of its bins"},
     CurveKey{"layer", "BIN", "The first bin of the first of three axes"},
@@ -83,8 +83,8 @@ std::string path_of(CurveOptions options) {
 void save_curve(const cluster::Cluster& cluster, const CurveOptions& options) {
   client::Api api(client::access_to(cluster, options.instrument), options.instrument, 60s);
   const client::Api::File file = api.download(path_of(options));
-  if (file.disposition.find("-partial.") != std::string::npos)
-    fmt::print(stderr, "halvard: some events of these pulses are still to come, or lost\n");
+  for (const nlohmann::json& note : nlohmann::json::parse(file.notes.empty() ? "[]" : file.notes))
+    fmt::print(stderr, "halvard: {}\n", note.get<std::string>());
   std::ofstream named;
   if (!options.output.empty()) named.open(options.output, std::ios::binary);
   if (!((options.output.empty() ? std::cout : named) << file.body).flush())

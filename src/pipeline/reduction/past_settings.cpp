@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "model/instrument/band.hpp"
 #include "model/instrument/motors.hpp"
+#include "model/instrument/strict_table.hpp"
 #include "model/instrument/validate.hpp"
 #include "pipeline/ingest/orders/saved_description.hpp"
 #include "storage/log/record_reader.hpp"
@@ -74,6 +75,15 @@ void PastSettings::check(const Parts& own_parts, const Settings& settings) const
   Instrument described = revised(instrument_, settings.revision.parts);
   described.settings.histograms = settings.histograms;
   if (const auto cause = check_band(described)) throw Error("{}", *cause);
+  const std::optional<Band> own = revised(instrument_, own_parts).band;
+  if (const auto band = order_.parts.find("band");
+      band != order_.parts.end() && described.band && own && own->stride > 1 &&
+      !toml::parse(band->second.keys).contains("pulse_stride")) {
+    throw Error(
+        "the run skipped pulses, and a band is replaced whole; give 'pulse_stride' = {} and "
+        "'pulse_phase' = {} to keep that, or 'pulse_stride' = 1",
+        own->stride, own->phase);
+  }
   if (const auto cause = check_undriven(instrument_, own_parts, settings.revision.parts))
     throw Error("{}", *cause);
   if (const auto cause = check_motors(described)) throw Error("{}", *cause);

@@ -1,5 +1,7 @@
 #include "pipeline/reduction/planner.hpp"
 
+#include <ranges>
+
 #include "base/error.hpp"
 #include "formats/slices.hpp"
 #include "model/instrument/histogram.hpp"
@@ -13,14 +15,13 @@ constexpr uint64_t kLeastJobEvents = 16'000'000;
 constexpr uint64_t kJobEventsForEachBin = 8;
 constexpr size_t kMostJobWindows = 256;
 
-void widen_motors(const Frame& frame, std::map<std::string, ValueRange>& extremes) {
-  for (const auto& [name, in_step] : frame.motors) {
-    for (const PulseInfo& info : frame.window.pulses) {
-      const double reading = info.vetoed ? NAN : sensor_value(frame, name, info.pulse);
-      if (std::isnan(reading)) continue;
-      ValueRange& range = extremes.try_emplace(name, ValueRange{reading, reading}).first->second;
-      range = {std::min(range.low, reading), std::max(range.high, reading)};
-    }
+void widen_extremes(const Frame& frame, const std::string& name,
+                    std::map<std::string, ValueRange>& extremes) {
+  for (const PulseInfo& info : frame.window.pulses) {
+    const double reading = info.vetoed ? NAN : sensor_value(frame, name, info.pulse);
+    if (std::isnan(reading)) continue;
+    ValueRange& range = extremes.try_emplace(name, ValueRange{reading, reading}).first->second;
+    range = {std::min(range.low, reading), std::max(range.high, reading)};
   }
 }
 
@@ -35,6 +36,8 @@ Planner::Planner(const Instrument& instrument, const ReductionOrder& order, Late
                            kJobEventsForEachBin * shape_of(instrument, order.histogram).size())),
       counted_sources_(instrument.under(order.histogram.makeup).counted_sources()),
       has_ledger_(slice_count(order.histogram) > 0),
+      is_filtered_(wanted_.begin > order.pulses.begin ||
+                   order.filter.pulses.end < order.pulses.end || !order.filter.sensors.empty()),
       sieve_(order),
       result_{.pulses = {wanted_.begin, wanted_.begin},
               .late = std::move(late),
@@ -80,7 +83,11 @@ void Planner::take(Frame frame) {
   add_flights(window, frame, exposure);
   exposure.unrest.unplaced.clear();
   result_.exposure += exposure;
-  widen_motors(frame, result_.motors);
+  for (const std::string& name : frame.motors | std::views::keys)
+    widen_extremes(frame, name, result_.motors);
+  for (const std::string& name : sieve_.described_sensors())
+    widen_extremes(frame, name, result_.motors);
+  note_stamps(frame.window, window.flight.plan().most_lag);
   open_.jobs.resize(stripes_.size());
   for (SourceIndex source = 0; source < stripes_.size(); ++source) {
     Job& job = open_.jobs[source];
@@ -90,6 +97,22 @@ void Planner::take(Frame frame) {
     if (source >= frame.tallies.size()) continue;
     job.events += frame.tallies[source].saved;
     for (const PulseRange& range : frame.gaps[source].not_live) add_range(job.not_live, range);
+  }
+}
+
+void Planner::note_stamps(const Window& passed, uint32_t most_lag) {
+  PulseRange& stamps = result_.stamps;
+  for (const PulseInfo& info : passed.pulses) {
+    if (!passed_end_) stamps.begin = info.pulse;
+    passed_end_ = info.pulse + 1;
+    if (!info.vetoed) good_end_ = passed_end_;
+  }
+  if (passed_end_ && *passed_end_ + most_lag > passed.begin)
+    stamps.end = std::max(stamps.end, std::min(*passed_end_ + most_lag, passed.end));
+  std::vector<uint64_t>& versions = result_.versions;
+  if (good_end_ && *good_end_ + most_lag > passed.begin &&
+      (versions.empty() || versions.back() != passed.settings_version)) {
+    versions.push_back(passed.settings_version);
   }
 }
 
@@ -145,6 +168,7 @@ ReductionResult Planner::result() const {
   }
   ReductionResult result = result_;
   result.exposure.tallies = tallies_;
+  if (!is_filtered_) result.stamps = result.pulses;
   result.lacks_late = late_found_ != late_saved || late_folded != late_planned_;
   return result;
 }

@@ -37,6 +37,8 @@ class Planner {
   };
 
   void take(Frame frame);
+  /// `passed` has only the pulses that pass the filter.
+  void note_stamps(const Window& passed, uint32_t most_lag);
   bool stretch_is_full() const;
   Stretch end_stretch();
 
@@ -46,8 +48,12 @@ class Planner {
   uint64_t job_events_;
   uint32_t counted_sources_;
   bool has_ledger_;
+  bool is_filtered_;
   Sieve sieve_;
   ReductionResult result_;
+  /// Just after the last pulse so far that has passed the filter, and the last good one of those.
+  std::optional<Pulse> passed_end_;
+  std::optional<Pulse> good_end_;
   std::multimap<Pulse, LateRecord> late_;
   uint64_t late_found_ = 0;
   uint64_t late_planned_ = 0;

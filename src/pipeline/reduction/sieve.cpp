@@ -31,6 +31,10 @@ PulseRange pulses_to_read(const ReductionOrder& order) {
 
 Sieve::Sieve(const ReductionOrder& order) : order_(order) {
   if (const Axis* axis = sensor_axis(order.histogram)) sensor_edges_ = bin_edges(*axis);
+  for (const std::string& whole_name : order.parts | std::views::keys) {
+    const PartName part(whole_name);
+    if (part.kind->name == "sensor") described_sensors_.emplace_back(part.name);
+  }
 }
 
 void Sieve::note(const Frame& frame, PulseNotes& notes) const {
@@ -45,11 +49,8 @@ void Sieve::note(const Frame& frame, PulseNotes& notes) const {
       if (!in_step) note.motors[name] = sensor_value(frame, name, pulse);
     }
     // The frame judged only the motors of its time, by their tolerances of that time.
-    for (const std::string& whole_name : order_.parts | std::views::keys) {
-      const PartName part(whole_name);
-      const std::string name(part.name);
-      if (part.kind->name == "sensor") note.motors[name] = sensor_value(frame, name, pulse);
-    }
+    for (const std::string& name : described_sensors_)
+      note.motors[name] = sensor_value(frame, name, pulse);
     if (note.fails || note.sensor || !note.motors.empty()) notes[pulse] = std::move(note);
   }
 }

@@ -15,6 +15,8 @@ class Sieve {
   /// `order` outlives it.
   explicit Sieve(const ReductionOrder& order);
 
+  /// Those that the order describes anew, and so may make motors.
+  const std::vector<std::string>& described_sensors() const { return described_sensors_; }
   /// Adds the frame's, before it is sifted.
   void note(const Frame& frame, PulseNotes& notes) const;
   /// Returns the window to fold by, in which a pulse that fails the filter is vetoed. The frame is
@@ -24,6 +26,7 @@ class Sieve {
  private:
   const ReductionOrder& order_;
   std::vector<double> sensor_edges_;
+  std::vector<std::string> described_sensors_;
   /// As in the next window's `earlier`.
   std::optional<uint64_t> vetoed_;
   /// Of the pulses that pass.

@@ -29,6 +29,7 @@ struct Reply {
   unsigned status = 0;
   std::string body;
   std::string disposition;
+  std::string notes;
 };
 
 std::string cause_of(const Reply& reply) {
@@ -85,7 +86,8 @@ class Api::Connection {
     kept_ = !result && parser.keep_alive();
     if (result) return {.body = fmt::format("{}: {}", url_.authority, stream_.explain(result))};
     return {parser.get().result_int(), std::move(parser.get().body()),
-            std::string(parser.get()[http::field::content_disposition])};
+            std::string(parser.get()[http::field::content_disposition]),
+            std::string(parser.get()["Halvard-Notes"])};
   }
 
  private:
@@ -165,7 +167,8 @@ Api::File Api::call(const std::string& path, const std::string& body) {
         connection_ = std::make_unique<Connection>(parse_url(access_.urls[current_]), access_);
       }
       Reply reply = connection_->exchange(request, std::max(limit, std::exchange(least, {})));
-      if (reply.status == 200) return {std::move(reply.body), std::move(reply.disposition)};
+      if (reply.status == 200)
+        return {std::move(reply.body), std::move(reply.disposition), std::move(reply.notes)};
       if ((reply.status == 401 || reply.status == 403) && !body.empty() && !cause.empty())
         throw Error("{}; an earlier try may take effect", cause_of(reply));
       if (reply.status != 0 && reply.status != 503) throw Refused(reply.status, cause_of(reply));

@@ -34,6 +34,8 @@ class Api {
     std::string body;
     /// Its `Content-Disposition`.
     std::string disposition;
+    /// Its `Halvard-Notes`: a JSON list of sentences, or nothing.
+    std::string notes;
   };
 
   Api(Access access, const std::string& instrument, Duration patience = 15s);

@@ -74,6 +74,13 @@ void check_recipe(const Recipe& recipe) {
 
 }  // namespace
 
+std::vector<std::string> Curve::cautions() const {
+  std::vector<std::string> all = origin.at("notes");
+  if (origin.at("complete") != true)
+    all.insert(all.begin(), "Some events of these pulses are still to come, or lost.");
+  return all;
+}
+
 const std::vector<std::string_view>& recipe_keys() {
   static const std::vector<std::string_view> kKeys{"per",
                                                    "also",

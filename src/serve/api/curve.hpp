@@ -54,19 +54,29 @@ struct CurveAxis {
   std::vector<double> edges;
 
   size_t cells() const { return edges.size() - 1; }
-  double centre(size_t cell) const { return (edges[cell] + edges[cell + 1]) / 2; }
+  /// Whether its bins are whole numbers, each of which is its bin's lower edge.
+  bool is_numbered() const { return quantity == Quantity::kGroup || quantity == Quantity::kPeriod; }
+  double centre(size_t cell) const {
+    return (edges[cell] + edges[cell + 1] - (is_numbered() ? 1 : 0)) / 2;
+  }
   double width(size_t cell) const { return edges[cell + 1] - edges[cell]; }
 };
 
 struct Curve {
+  /// A ratio is one to a reference.
+  enum class Kind : uint8_t { kIntensity, kRatio, kAsymmetry };
+
   /// One or two. The values are in C order, and NaN where there is none.
   std::vector<CurveAxis> axes;
   std::vector<double> values;
   std::vector<double> errors;
+  Kind kind = Kind::kIntensity;
   std::string unit;
   /// Whether a value is a sum over its cell, and so grows with the cell.
   bool is_sum = false;
   std::optional<double> angle_degrees;
+  /// Where each row is one group, the first one's number, counting from 1.
+  uint32_t first_group = 1;
   std::string instrument;
   /// The histogram and its pulses, fit for a file's name.
   std::string name;
@@ -74,6 +84,8 @@ struct Curve {
   Json origin;
 
   size_t rows() const { return values.size() / axes.back().cells(); }
+  /// All that someone who has only its file must be told: its notes, and whether it is complete.
+  std::vector<std::string> cautions() const;
 };
 
 }  // namespace halvard::gateway

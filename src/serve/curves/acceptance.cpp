@@ -68,6 +68,7 @@ Acceptance::Acceptance(const Instrument& described, const HistogramSpec& spec, c
   const uint32_t layer_bins = tile.grid.width * tile.grid.height;
   if (tile.is_map)
     take_last_axis(tile.origin % tile.group_bins / layer_bins, tile.layers, tile.layers);
+  if (!tile.is_map) row_stride_ = std::exchange(size, size * tile.rows);
   if (size > kMaxWeights) {
     throw Refusal(Status::kBadRequest,
                   "{} cells times {} wavelengths are more than {}; ask for fewer columns or rows",
@@ -83,6 +84,7 @@ void Acceptance::add_pixels(const HistogramSpec& spec, const Tile& tile,
                 pixel_count(*described_), kMaxPixelWavelengths / pixel_count(*described_));
   }
   const std::vector<PixelRange> region = normalise(spec.region);
+  const uint32_t first_group = tile.origin / tile.grid.width + tile.y;
   std::vector<Pixel> block;
   for (const uint32_t number : banks_of(*described_, spec)) {
     const Bank& bank = described_->banks[number];
@@ -95,7 +97,9 @@ void Acceptance::add_pixels(const HistogramSpec& spec, const Tile& tile,
     const std::vector<uint32_t> ids = pixel_ids(bank);
     for (uint32_t at = 0; at < ids.size(); ++at) {
       if (holds_id(mask, ids[at]) || !(region.empty() || holds_id(region, ids[at]))) continue;
-      block.push_back({geometry.at(at), solid_angle_of(bank, geometry, at)});
+      const uint32_t line = tile.is_map ? 0 : group_of(*described_, spec, number, at) - first_group;
+      if (line >= tile.height) continue;
+      block.push_back({geometry.at(at), solid_angle_of(bank, geometry, at), line / tile.step_y});
       if (block.size() == events::kBlockEvents) add(std::exchange(block, {}));
     }
   }
@@ -124,7 +128,10 @@ void Acceptance::add(std::span<const Pixel> pixels) {
     for (int step = 1; step <= count; ++step) {
       move_to(edges_[bin] + width * step / count, pixels);
       for (size_t at = 0; at < pixels.size(); ++at) {
-        if (steps_[at] > 0) spread(at, bin, pixels[at].solid_angle * steps_[at] / width);
+        if (steps_[at] > 0) {
+          spread(at, pixels[at].row * row_stride_ + bin,
+                 pixels[at].solid_angle * steps_[at] / width);
+        }
       }
     }
   }
@@ -160,7 +167,7 @@ void Acceptance::move_to(double wavelength, std::span<const Pixel> pixels) {
 }
 
 // The step is a straight line through the cells, and each gets the part of it that lies within.
-void Acceptance::spread(size_t pixel, size_t bin, double weight) {
+void Acceptance::spread(size_t pixel, size_t first, double weight) {
   double done = 0;
   double last = 1;
   for (const Side& side : sides_) {
@@ -173,7 +180,7 @@ void Acceptance::spread(size_t pixel, size_t bin, double weight) {
   }
   constexpr double kJustAfter = 1e-9;
   while (done + kJustAfter < last) {
-    size_t index = bin;
+    size_t index = first;
     double until = last;
     for (const Side& side : sides_) {
       const double from = side.from[pixel];

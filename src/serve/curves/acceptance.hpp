@@ -17,6 +17,8 @@ class Acceptance {
   struct Pixel {
     PixelGeometry geometry;
     double solid_angle = 0;
+    /// Where the tile's rows are groups of pixels, its own.
+    uint32_t row = 0;
   };
 
   /// `tile` is a map, or of a histogram with one axis. `described` outlives the calls of `add`.
@@ -49,7 +51,8 @@ class Acceptance {
 
   size_t bins() const { return edges_.size() - 1; }
   void move_to(double wavelength, std::span<const Pixel> pixels);
-  void spread(size_t pixel, size_t bin, double weight);
+  /// `first` is the index of the weight that it would add to in the first cell of each side.
+  void spread(size_t pixel, size_t first, double weight);
 
   const Instrument* described_;
   std::vector<double> edges_;

@@ -1,5 +1,7 @@
 #include "serve/curves/curve_files.hpp"
 
+#include <fmt/ranges.h>
+
 #include <cmath>
 
 #include "serve/pictures/csv.hpp"
@@ -27,6 +29,23 @@ void append_points(const Curve& curve, size_t row, std::string& text) {
     fmt::format_to(std::back_inserter(text), "{:.10e} {:.10e} {:.10e}\n", axis.centre(cell),
                    curve.values[at], curve.errors[at]);
   }
+}
+
+/// An ORSO data set's: the range of the other axis that the row has.
+std::string name_of_row(const Curve& curve, size_t row) {
+  if (curve.axes.size() == 1) return "0";
+  const CurveAxis& axis = curve.axes.front();
+  if (axis.is_numbered() && axis.width(row) == 1)
+    return to_text(fmt::format("{} {}", axis.name, axis.edges[row]));
+  const double last = axis.edges[row + 1] - (axis.is_numbered() ? 1 : 0);
+  return to_text(
+      in_unit(fmt::format("{} {:.9g} to {:.9g}", axis.name, axis.edges[row], last), axis.unit));
+}
+
+/// ORSO names the second column R whatever it holds.
+std::string quantity_of(const Curve& curve) {
+  if (curve.kind == Curve::Kind::kAsymmetry) return "spin asymmetry";
+  return curve.kind == Curve::Kind::kRatio ? "reflectivity" : in_unit("intensity", curve.unit);
 }
 
 }  // namespace
@@ -87,6 +106,7 @@ std::string curve_as_gsas(const Curve& curve, std::span<const double> difcs) {
   const bool by_time = axis.quantity == Quantity::kTimeOfFlight;
   if (!by_time && axis.quantity != Quantity::kDSpacing)
     throw Error("a GSAS file needs a last axis of tof or d_spacing");
+  if (by_time && !difcs.empty()) throw Error("an axis of tof takes no 'difc'");
   if (!by_time && difcs.size() != 1 && difcs.size() != curve.rows()) {
     throw Error(
         "a GSAS file has times of flight, so give the 'difc' of your instrument parameters: one, "
@@ -98,12 +118,15 @@ std::string curve_as_gsas(const Curve& curve, std::span<const double> difcs) {
     text += fmt::format("{:80.80}\r\n", words);
   };
   line(curve.instrument + " " + curve.name);
+  for (const std::string& caution : curve.cautions()) {
+    for (size_t at = 0; at < caution.size(); at += 78) line("# " + caution.substr(at, 78));
+  }
   const size_t cells = axis.cells();
   for (size_t row = 0; row < curve.rows(); ++row) {
     const double difc = by_time ? 1 : difcs[row % difcs.size()];
     const double first = difc * axis.edges.front();
     if (!by_time) line(fmt::format("# DIFC {}", difc));
-    line(fmt::format("BANK {0} {1} {1} {2} 0 FXYE", row + 1, cells,
+    line(fmt::format("BANK {0} {1} {1} {2} 0 FXYE", curve.first_group + row, cells,
                      axis.logarithmic
                          ? fmt::format("SLOG {:.7g} {:.7g} {:.7g}", first, difc * axis.edges.back(),
                                        axis.width(0) / axis.edges.front())
@@ -140,19 +163,29 @@ std::string curve_as_orso(const Curve& curve) {
         {"probe", "neutron"}}},
       {"sample", {{"name", nullptr}}},
       {"measurement", {{"instrument_settings", settings}, {"data_files", Json::array()}}}};
-  const Json reduction{{"software", {{"name", "Halvard"}}},
-                       {"call", to_text(curve.origin.at("recipe"))}};
-  std::string text = fmt::format(
-      "# # ORSO reflectivity data file | 1.1 standard | YAML encoding | "
-      "https://www.reflectometry.org/\n"
-      "# data_source: {}\n# reduction: {}\n# data_set: 0\n# columns:\n"
-      "# - {{name: Qz, unit: 1/angstrom}}\n# - {{name: R}}\n"
-      "# - {{error_of: R, error_type: uncertainty, value_is: sigma}}\n",
-      to_text(source), to_text(reduction));
+  Json reduction{{"software", {{"name", "Halvard"}}}, {"call", to_text(curve.origin.at("recipe"))}};
+  if (const std::vector<std::string> cautions = curve.cautions(); !cautions.empty())
+    reduction["comment"] = fmt::format("{}", fmt::join(cautions, " "));
+  std::string text;
   for (size_t row = 0; row < curve.rows(); ++row) {
-    if (row > 0) text += fmt::format("# data_set: {}\n", row);
-    append_points(curve, row, text);
+    std::string points;
+    append_points(curve, row, points);
+    // Readers cannot take a data set without points.
+    if (points.empty()) continue;
+    if (!text.empty()) {
+      text += fmt::format("# data_set: {}\n{}", name_of_row(curve, row), points);
+      continue;
+    }
+    text = fmt::format(
+        "# # ORSO reflectivity data file | 1.1 standard | YAML encoding | "
+        "https://www.reflectometry.org/\n"
+        "# data_source: {}\n# reduction: {}\n# data_set: {}\n# columns:\n"
+        "# - {{name: Qz, unit: 1/angstrom}}\n# - {{name: R, physical_quantity: {}}}\n"
+        "# - {{error_of: R, error_type: uncertainty, value_is: sigma}}\n{}",
+        to_text(source), to_text(reduction), name_of_row(curve, row), to_text(quantity_of(curve)),
+        points);
   }
+  if (text.empty()) throw Error("the curve has no value");
   return text;
 }
 

@@ -6,7 +6,7 @@
 #include "model/instrument/revision.hpp"
 #include "model/instrument/slicing.hpp"
 #include "serve/api/describe.hpp"
-#include "serve/curves/past_geometry.hpp"
+#include "serve/curves/notes.hpp"
 #include "serve/curves/rates.hpp"
 
 namespace halvard::gateway {
@@ -30,21 +30,15 @@ class CurveMaker {
         all_(all),
         recipe_(all.recipe),
         own_(all.sample.front().detectors),
-        sample_(all.sample, all.empty_beam, inputs_, find),
-        background_(all.background, all.empty_beam, inputs_, find),
-        reference_(all.reference, all.empty_beam, inputs_, find),
-        reference_background_(all.reference_background, all.empty_beam, inputs_, find) {}
+        sample_(first, all.sample, all.empty_beam, inputs_, find),
+        background_(first, all.background, all.empty_beam, inputs_, find),
+        reference_(first, all.reference, all.empty_beam, inputs_, find),
+        reference_background_(first, all.reference_background, all.empty_beam, inputs_, find) {}
 
   Curve make() {
-    const std::vector<Axis> axes = own_.spec.axes();
-    const Tile& tile = own_.tile;
-    if (tile.is_map)
-      curve_.axes.push_back(curve_axis(axes[axes.size() - 2], tile.y, tile.height, tile.step_y));
-    curve_.axes.push_back(curve_axis(axes.back(), tile.x, tile.width, tile.step_x));
-    for (const CurveAxis& axis : curve_.axes) factors_.push_back(factors_along(axis));
-    if (recipe_.ki_over_kf &&
-        std::ranges::count(curve_.axes, Quantity::kEnergyTransfer, &CurveAxis::quantity) == 0)
-      throw Error("'ki_over_kf' needs an axis of energy transfer among the last two");
+    if (recipe_.density && is_ratio())
+      throw Error("'density' is for counts; the widths of bins cancel in a ratio");
+    lay_out();
     recipe_.asymmetry.empty() ? fill() : fill_asymmetry();
     if (recipe_.angle_degrees) turn_to_qz(*recipe_.angle_degrees);
     // A cut through a map is a curve along its other axis.
@@ -52,6 +46,7 @@ class CurveMaker {
         curve_.axes.size() > 1 && single != curve_.axes.end()) {
       curve_.axes.erase(single);
     }
+    if (recipe_.density) divide_by_widths();
     label();
     return std::move(curve_);
   }
@@ -62,24 +57,35 @@ class CurveMaker {
     return !recipe_.reference.empty() || !recipe_.incident.empty() || !recipe_.asymmetry.empty();
   }
 
-  std::vector<double> factors_along(const CurveAxis& axis) const {
-    std::vector<double> factors(axis.cells(), 1);
-    if (recipe_.density && is_ratio())
-      throw Error("'density' is for counts; the widths of bins cancel in a ratio");
-    const bool corrects = recipe_.ki_over_kf && axis.quantity == Quantity::kEnergyTransfer;
-    const FixedEnergy fixed = corrects ? revised(first_, own_.parts).energy : FixedEnergy();
-    for (size_t cell = 0; cell < factors.size(); ++cell) {
-      if (recipe_.density && has_width(axis)) factors[cell] /= axis.width(cell);
-      const double incident = fixed.incident > 0 ? fixed.incident : fixed.final + axis.centre(cell);
-      if (corrects) factors[cell] *= std::sqrt(incident / (incident - axis.centre(cell)));
-    }
-    return factors;
+  void lay_out() {
+    const std::vector<Axis> axes = own_.spec.axes();
+    const Tile& tile = own_.tile;
+    const Axis up = tile.is_map ? axes[axes.size() - 2]
+                                : Axis{Quantity::kGroup, 0, static_cast<double>(tile.grid.height),
+                                       tile.grid.height};
+    const CurveAxis rows = curve_axis(up, tile.y, tile.height, tile.step_y);
+    if (tile.is_map || tile.rows > 1) curve_.axes.push_back(rows);
+    curve_.axes.push_back(curve_axis(axes.back(), tile.x, tile.width, tile.step_x));
+    // A table's groups count from 1, and those of `groups_per_bank` from 0.
+    if (up.quantity == Quantity::kGroup && tile.step_y == 1)
+      curve_.first_group = static_cast<uint32_t>(rows.edges.front()) + (tile.is_map ? 0 : 1);
   }
 
-  /// A slice has been divided by its own exposure, and an axis that is summed whole is cut across.
-  bool has_width(const CurveAxis& axis) const {
-    return axis.quantity != Quantity::kGroup && !is_of_pulse({axis.quantity}) &&
-           (axis.cells() > 1 || curve_.axes.size() == 1);
+  /// A slice has been divided by its own exposure.
+  static bool has_width(const CurveAxis& axis) {
+    return axis.quantity != Quantity::kGroup && !is_of_pulse({axis.quantity});
+  }
+
+  /// By those of the axes that the curve ends up with, which are those that its unit names.
+  void divide_by_widths() {
+    const size_t columns = curve_.axes.back().cells();
+    for (const CurveAxis& axis : curve_.axes) {
+      for (size_t at = 0; has_width(axis) && at < curve_.values.size(); ++at) {
+        const double width = axis.width(&axis == &curve_.axes.back() ? at % columns : at / columns);
+        curve_.values[at] /= width;
+        curve_.errors[at] /= width;
+      }
+    }
   }
 
   Uncertain at(uint32_t row, uint32_t column) const {
@@ -90,8 +96,7 @@ class CurveMaker {
       reference.add(reference_background_.at(row, column), -1);
       value.divide(reference);
     }
-    value.scale(recipe_.scale / recipe_.thickness_cm.value_or(1) * factors_.back()[column] *
-                (own_.tile.is_map ? factors_.front()[row] : 1));
+    value.scale(recipe_.scale / recipe_.thickness_cm.value_or(1));
     return value;
   }
 
@@ -152,7 +157,7 @@ class CurveMaker {
   }
 
   std::string unit() const {
-    if (!recipe_.reference.empty() || !recipe_.asymmetry.empty()) return {};
+    if (curve_.kind != Curve::Kind::kIntensity) return {};
     if (!recipe_.incident.empty()) return recipe_.thickness_cm ? "1/cm" : "1/sr";
     std::string unit = own_.monitor ? "1" : "counts/uAh";
     for (const CurveAxis& axis : curve_.axes) {
@@ -163,6 +168,8 @@ class CurveMaker {
   }
 
   void label() {
+    if (!recipe_.reference.empty()) curve_.kind = Curve::Kind::kRatio;
+    if (!recipe_.asymmetry.empty()) curve_.kind = Curve::Kind::kAsymmetry;
     curve_.unit = unit();
     curve_.is_sum = !is_ratio() && !recipe_.density;
     curve_.instrument = first_.name;
@@ -172,18 +179,9 @@ class CurveMaker {
         "{}{}-{}", own_.spec.name,
         own_.tile.bank ? "-" + first_.under(own_.spec.makeup).banks[*own_.tile.bank].name : "",
         extent.name());
-    Json notes = Json::array();
-    for (const auto* term :
-         {&all_.sample, &all_.background, &all_.reference, &all_.reference_background}) {
-      for (const Measurement& one : *term) {
-        const auto unlike = unlike_parts(own_.spec.motors, own_.parts, one.detectors.parts);
-        if (unlike.empty()) continue;
-        notes.push_back(fmt::format("Run {} had another {}.", one.detectors.extent.run,
-                                    fmt::join(unlike, ", ")));
-      }
-    }
     curve_.origin = describe(first_, own_.spec, extent, 0);
-    curve_.origin.update({{"recipe", Json::parse(recipe_.text)}, {"notes", std::move(notes)}});
+    curve_.origin.update(
+        {{"recipe", Json::parse(recipe_.text)}, {"notes", notes_on(first_, all_)}});
   }
 
   const Instrument& first_;
@@ -196,8 +194,6 @@ class CurveMaker {
   Rates reference_;
   Rates reference_background_;
   std::vector<double> scratch_ = std::vector<double>(inputs_.size());
-  /// By axis of the tile, and cell.
-  std::vector<std::vector<double>> factors_;
   Curve curve_;
 };
 
@@ -210,7 +206,7 @@ Curve make_curve(const Instrument& first, const Ingredients& ingredients,
 
 std::shared_ptr<const Acceptance> Acceptances::operator()(const Measurement& measurement) {
   const Counted& own = measurement.detectors;
-  const Axis& wavelengths = measurement.incident.value().spec.axis.value();
+  const Axis& wavelengths = measurement.flux.value().spec.axis.value();
   const Tile& tile = own.tile;
   const std::vector frame{tile.bank.value_or(View::kAll),
                           tile.origin,

@@ -1,6 +1,10 @@
 #include "serve/curves/gather.hpp"
 
+#include <ranges>
+
 #include "model/instrument/validate.hpp"
+#include "serve/curves/ki_over_kf.hpp"
+#include "serve/curves/notes.hpp"
 #include "serve/pictures/partly_masked.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
@@ -9,11 +13,17 @@ namespace {
 
 /// Over all the runs of one curve.
 constexpr size_t kMaxGatheredCells = size_t{1} << 23;
+/// Of a monitor's neutrons. Less than this gets a note.
+constexpr double kMostOffAxis = 0.1;
 
 std::string whose(const Counted& counted) {
   const RunId run = counted.extent.run;
   return fmt::format("'{}' of {}", counted.spec.name,
                      run != kNoRun ? fmt::format("run {}", run) : "these pulses");
+}
+
+auto pixels_of(const HistogramSpec& spec) {
+  return std::tie(spec.region, spec.banks, spec.monitor);
 }
 
 /// It asks for every sum though some are not ready, so that they are read side by side.
@@ -34,16 +44,20 @@ class Gatherer {
     const std::string& own = view_.histogram;
     const auto or_own = [&](const std::string& name) { return name.empty() ? own : name; };
     const std::string other = or_own(recipe_.reference_histogram);
-    all_.sample = measure(own, sample, recipe_.transmission_run);
+    all_.sample = measure(own, sample, recipe_.transmission_run, recipe_.ki_over_kf);
     all_.background = measure(or_own(recipe_.background_histogram), recipe_.background,
-                              recipe_.background_transmission_run);
-    all_.reference = measure(other, recipe_.reference, kNoRun);
-    all_.reference_background = measure(other, recipe_.reference_background, kNoRun);
+                              recipe_.background_transmission_run, recipe_.ki_over_kf);
+    all_.reference = measure(other, recipe_.reference, kNoRun, /*weighed=*/false);
+    all_.reference_background =
+        measure(other, recipe_.reference_background, kNoRun, /*weighed=*/false);
     if (!recipe_.transmitted.empty()) all_.empty_beam = monitors(recipe_.empty_beam);
     if (waits_) return std::nullopt;
     const Counted& first = all_.sample.front().detectors;
-    if (std::ranges::count(recipe_.also, first.extent.run) > 0)
-      throw Refusal(Status::kConflict, "run {} would be added to itself", first.extent.run);
+    for (const Measurement& one : all_.sample | std::views::drop(1)) {
+      const Extent& extent = one.detectors.extent;
+      if (extent.run == first.extent.run || extent.overlaps(first.extent))
+        throw Refusal(Status::kConflict, "run {} would be added to itself", extent.run);
+    }
     for (const auto& [term, less] : {std::pair(&all_.sample, &all_.background),
                                      {&all_.reference, &all_.reference_background}}) {
       for (const Measurement& one : *term) check_alike(term->front().detectors, one.detectors);
@@ -70,35 +84,53 @@ class Gatherer {
     return summed;
   }
 
-  Counted copy(const Summed& summed, View view) {
-    view.map = summed.spec.axes().size() > 1;
-    if (!view.map) std::tie(view.y, view.height, view.rows) = std::tuple(0, View::kAll, 1);
-    Cells cells{plan_tiles(instrument_, view, summed.spec)};
-    const Tile& tile = cells.tiles.front();
+  std::vector<uint64_t> counts_of(const Summed& summed, const Tile& tile) {
     if ((cells_ += size_t{tile.rows} * tile.columns) > kMaxGatheredCells) {
       throw Refusal(Status::kBadRequest,
                     "its runs have over {} cells together; ask for fewer columns or rows",
                     kMaxGatheredCells);
     }
+    Cells cells{{tile}};
     reduce(summed, cells);
+    return std::move(cells.values);
+  }
+
+  Counted copy(const Summed& summed, const View& view) {
+    const Tile tile = plan_tiles(instrument_, view, summed.spec).front();
     const Extent& extent = summed.extent;
     const std::vector<uint64_t> marks{summed.spec.id, extent.run, summed.changed,
                                       extent.complete ? 1U : 0U};
     all_.version = checksum(encode(marks).span(), all_.version) | 1;
     all_.complete = all_.complete && extent.complete;
-    return {summed.spec, extent, tile, std::move(cells.values)};
+    return {summed.spec, extent, tile, counts_of(summed, tile)};
   }
 
-  Counted monitor(const std::string& histogram, RunId run) {
-    const View whole = view_of(histogram, run);
-    const View view{.histogram = histogram, .span = whole.span};
+  /// The view's rectangle as it applies to that histogram. The sample's own comes first.
+  View rectangle_in(const HistogramSpec& spec, View view) {
+    view.map = spec.axes().size() > 1;
+    const bool is_own = !of_map_;
+    if (is_own) of_map_ = view.map;
+    if (view.map) return view;
+    if (is_own && (view.layer != 0 || view.layers != View::kAll))
+      throw Refusal(Status::kBadRequest, "'{}' has one axis, and so no layers", spec.name);
+    // A reference of one axis divides every row of a map.
+    if (of_map_ == true) std::tie(view.y, view.height, view.rows) = std::tuple(0, View::kAll, 1);
+    if (view.rows == View::kAll) view.rows = 1;
+    return view;
+  }
+
+  View monitor_view(const std::string& histogram, RunId run) const {
+    return {.histogram = histogram, .span = view_of(histogram, run).span};
+  }
+
+  Counted monitor(const View& view) {
     const Summed* const summed = find(view);
     if (summed == nullptr) return {};
     const std::vector<Axis> axes = summed->spec.axes();
     if (summed->spec.monitor.empty() || axes.size() != 1 ||
         axes[0].quantity != Quantity::kWavelength)
       throw Refusal(Status::kBadRequest, "'{}' must count a monitor by wavelength alone",
-                    histogram);
+                    view.histogram);
     Counted counted = copy(*summed, view);
     counted.monitor = instrument_.find_source(summed->spec.monitor);
     if (std::exchange(wavelengths_, axes[0]).value_or(axes[0]) != axes[0]) {
@@ -109,52 +141,100 @@ class Gatherer {
   }
 
   MonitorPair monitors(RunId run) {
-    return {monitor(recipe_.incident, run), monitor(recipe_.transmitted, run)};
+    const View before = monitor_view(recipe_.incident, run);
+    const View after = monitor_view(recipe_.transmitted, run);
+    MonitorPair pair{monitor(before), monitor(after)};
+    check_bands(before, pair.before, after, pair.after);
+    return pair;
+  }
+
+  std::optional<PastBand> band_of(const View& view) {
+    const Summed* const summed = find(view);
+    const std::optional<PastBand> band = waits_ ? std::nullopt : geometry_.band_of(*summed);
+    waits_ = !band;
+    return band;
+  }
+
+  /// A spectrum stands in for that of other pulses only if the choppers did the same in all.
+  void check_bands(const View& view, const Counted& counted, const View& monitors_view,
+                   const Counted& monitor) {
+    const auto pulses = [](const Extent& extent) {
+      return std::tie(extent.begin, extent.end, extent.exposure.good_pulses);
+    };
+    const bool same_pulses = pulses(counted.extent) == pulses(monitor.extent);
+    const bool both_live = ((counted.spec.id | monitor.spec.id) & Reduction::kIdBit) == 0;
+    if (waits_ || (same_pulses && both_live)) return;
+    const std::optional<PastBand> one = band_of(view);
+    const std::optional<PastBand> other = band_of(monitors_view);
+    if (!one || !other) return;
+    if (one->ends_like(*other) && (same_pulses || (!one->changed && !other->changed))) return;
+    throw Refusal(Status::kConflict,
+                  "{} was not counted under the same band as {}; reduce both with the same filter "
+                  "and parts",
+                  whose(monitor), whose(counted));
+  }
+
+  static void check_covered(const Counted& detectors, const Counted& flux) {
+    const double off = off_its_axis(flux);
+    // Along such an axis, the cells that the monitor lacks have no value.
+    if (off <= kMostOffAxis ||
+        std::ranges::count(detectors.spec.axes(), Quantity::kWavelength, &Axis::quantity) > 0) {
+      return;
+    }
+    throw Refusal(Status::kConflict,
+                  "{} lacks the wavelengths of {:.0f}% of its monitor's neutrons; reduce the run "
+                  "again with a wider axis for that monitor",
+                  whose(flux), 100 * off);
   }
 
   Ingredients::Term measure(const std::string& histogram, const std::vector<RunId>& runs,
-                            RunId transmission_run) {
+                            RunId transmission_run, bool weighed) {
+    const bool transmits = !recipe_.transmitted.empty() && transmission_run == kNoRun;
     Ingredients::Term term;
     for (const RunId run : runs) {
       Measurement& one = term.emplace_back();
-      if (!recipe_.incident.empty()) one.incident = monitor(recipe_.incident, run);
-      if (!recipe_.transmitted.empty())
-        one.transmission = monitors(transmission_run != kNoRun ? transmission_run : run);
+      const View flux = monitor_view(transmits ? recipe_.transmitted : recipe_.incident, run);
+      if (!recipe_.incident.empty()) one.flux = monitor(flux);
+      if (transmission_run != kNoRun) one.transmission = monitors(transmission_run);
       const View view = view_of(histogram, run);
       const Summed* const summed = find(view);
       if (waits_) continue;
-      if (!summed->spec.axis || (one.incident && !summed->spec.monitor.empty())) {
+      if (!summed->spec.axis || (one.flux && !summed->spec.monitor.empty())) {
         throw Refusal(Status::kBadRequest, "'{}' {}", histogram,
                       summed->spec.axis ? "has no pixels, and so no solid angle"
                                         : "is a detector image, and a curve needs an axis");
       }
-      one.detectors = copy(*summed, view);
+      Counted& counted = one.detectors = copy(*summed, rectangle_in(summed->spec, view));
+      if (weighed) counted.unjoined = counts_of(*summed, unjoined_tile(counted.spec, counted.tile));
       find_divisors(*summed,
-                    one.incident ? Normalisation{.by_monitor = one.incident->monitor}
-                                 : parse_normalisation(instrument_, recipe_.per),
-                    one.detectors);
-      find_geometry(*summed, one.detectors);
+                    one.flux ? Normalisation{.by_monitor = one.flux->monitor}
+                             : parse_normalisation(instrument_, recipe_.per),
+                    counted);
+      find_geometry(*summed, counted);
+      if (!one.flux || waits_) continue;
+      check_bands(view, counted, flux, *one.flux);
+      if (!waits_) check_covered(counted, *one.flux);
     }
     return term;
   }
 
   void find_divisors(const Summed& summed, const Normalisation& per, Counted& counted) const try {
-    const std::vector<double> amounts =
-        divisors_for(per, instrument_.under(summed.spec.makeup), summed);
+    const Instrument& counted_with = instrument_.under(summed.spec.makeup);
+    const std::vector<double> amounts = divisors_for(per, counted_with, summed);
     const Tile& tile = counted.tile;
     counted.monitor = per.by_monitor;
     const auto by_cell = [&](const std::vector<double>& given, Amounts kind) {
       std::vector<double> cells;
       for (uint32_t row = 0; row < tile.rows; ++row) {
         std::vector<double> along =
-            divisors_along(instrument_, summed.spec, given, tile, row, kind);
+            divisors_along(counted_with, summed.spec, given, tile, row, kind);
         along.resize(tile.columns, along.front());
         cells.insert(cells.end(), along.begin(), along.end());
       }
       return cells;
     };
     counted.divisors = by_cell(amounts, Amounts::kDivisors);
-    const std::vector<double> doubts = doubts_for(per, instrument_, summed, amounts);
+    const std::vector<double> doubts = doubts_for(per, counted_with, summed, amounts);
     if (std::ranges::any_of(doubts, [](double doubt) { return doubt > 0; }))
       counted.doubts = by_cell(doubts, Amounts::kDoubts);
     if (std::ranges::none_of(counted.divisors, [](double divisor) { return divisor > 0; }))
@@ -182,14 +262,14 @@ class Gatherer {
                     "that change, or reduce the run again with one mask",
                     whose(counted));
     }
-    if (found->changed && (needs_places || recipe_.ki_over_kf)) {
+    if (!found->changed.empty() && (needs_places || recipe_.ki_over_kf)) {
       throw Refusal(Status::kConflict,
                     "the description changed or a motor moved during {}; sum the pulses since "
                     "then, or reduce the run again with a filter",
                     whose(counted));
     }
     counted.mask = std::move(found->masked.throughout);
-    counted.spec.motors = std::move(found->motors);
+    counted.changed = std::move(found->changed);
     counted.parts = std::move(found->parts);
   }
 
@@ -210,7 +290,21 @@ class Gatherer {
       throw unlike(sample, reference, "other bins");
     }
     // A direct beam falls on other pixels than a reflected one.
-    if (!recipe_.angle_degrees) check_pixels(sample, reference);
+    if (!recipe_.angle_degrees || pixels_of(sample.spec) == pixels_of(reference.spec))
+      return check_pixels(sample, reference);
+    check_groups(sample, reference);
+  }
+
+  /// Rows that choose among groups must mean the same pixels in both.
+  void check_groups(const Counted& first, const Counted& other) const {
+    const auto takes_all = [](const Tile& tile) {
+      return tile.is_map || (tile.rows == 1 && tile.height == tile.grid.height);
+    };
+    if (takes_all(first.tile) && takes_all(other.tile)) return;
+    if (other.spec.groups_per_bank != first.spec.groups_per_bank ||
+        other.tile.grid.height != first.tile.grid.height) {
+      throw unlike(first, other, "other groups");
+    }
   }
 
   std::vector<std::string> banks_in(const Counted& counted) const {
@@ -223,12 +317,10 @@ class Gatherer {
   }
 
   void check_pixels(const Counted& first, const Counted& other) const {
-    const auto pixels = [](const HistogramSpec& spec) {
-      return std::tie(spec.region, spec.banks, spec.monitor);
-    };
-    if (pixels(other.spec) != pixels(first.spec)) throw unlike(first, other, "other pixels");
+    if (pixels_of(other.spec) != pixels_of(first.spec)) throw unlike(first, other, "other pixels");
     if (other.spec.makeup != first.spec.makeup && banks_in(other) != banks_in(first))
       throw unlike(first, other, "other banks");
+    check_groups(first, other);
     // With solid angles, each run's own mask is allowed for.
     if (!recipe_.incident.empty() || other.mask == first.mask) return;
     const Settings one{.mask = first.mask};
@@ -244,6 +336,8 @@ class Gatherer {
   PastGeometry& geometry_;
   Ingredients all_;
   std::optional<Axis> wavelengths_;
+  /// Whether the sample has several axes, once that is known.
+  std::optional<bool> of_map_;
   size_t cells_ = 0;
   bool waits_ = false;
 };

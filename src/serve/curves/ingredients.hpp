@@ -2,6 +2,8 @@
 
 // All that a curve is made from. It is copied out of the sums, so that another thread can go on.
 
+#include <set>
+
 #include "serve/api/curve.hpp"
 #include "serve/pictures/picture.hpp"
 
@@ -23,6 +25,15 @@ struct Counted {
   std::vector<PixelRange> mask;
   /// Those of its description that bear on it. Tables have their values only if they are needed.
   Parts parts;
+  /// The names of those that changed during its pulses.
+  std::set<std::string> changed;
+  /// If its bins of energy transfer are each to be weighed: the counts of `unjoined_tile`.
+  std::vector<uint64_t> unjoined;
+
+  /// All that its monitor counted in its pulses.
+  double monitor_total() const {
+    return static_cast<double>(extent.exposure.tallies_of(monitor.value()).counted());
+  }
 };
 
 /// A monitor before the sample, and one behind it.
@@ -34,7 +45,10 @@ struct MonitorPair {
 /// One of the runs of a term.
 struct Measurement {
   Counted detectors;
-  std::optional<Counted> incident;
+  /// The spectrum of the monitor that `detectors` are divided by. Where the run gives its own
+  /// transmission, the monitor before the sample cancels, and this is the one behind it.
+  std::optional<Counted> flux;
+  /// If another run gives it.
   std::optional<MonitorPair> transmission;
 };
 

@@ -10,76 +10,157 @@
 #include "pipeline/ingest/orders/saved_description.hpp"
 
 namespace halvard::gateway {
+namespace {
 
-std::vector<std::string> unlike_parts(std::span<const std::string> motors, const Parts& one,
-                                      const Parts& other) {
-  Parts all = one;
-  all.insert(other.begin(), other.end());
-  std::vector<std::string> names;
-  for (const std::string& name : all | std::views::keys) {
-    if (is_makeup_part(name)) continue;
-    const PartName part(name);
-    const bool bears = part.kind->name == "position" ? std::ranges::count(motors, part.name) > 0
-                                                     : part.kind->name != "sensor";
-    if (bears &&
-        !(one.contains(name) && other.contains(name) &&
-          (one.at(name) == other.at(name) || same_part(name, one.at(name), other.at(name))))) {
-      names.push_back(name);
+/// By name, those that bear on the histogram.
+std::map<std::string, Motor> bearing_motors(const Instrument& first, const HistogramSpec& spec,
+                                            const Parts& parts) {
+  std::map<std::string, Motor> motors;
+  if (motors_in(with_sensors_of(first, {.parts = parts})).empty()) return motors;
+  const Instrument described = revised(first, parts);
+  const std::vector<std::string> names = motors_of(described, spec);
+  for (const NamedMotor& one : motors_in(described)) {
+    if (std::ranges::count(names, one.name) > 0) motors[one.name] = one.motor;
+  }
+  return motors;
+}
+
+void add_unlike_motors(const std::map<std::string, Motor>& ones,
+                       const std::map<std::string, Motor>& others, std::set<std::string>& names) {
+  const auto effect = [](const Motor& motor) {
+    return std::tie(motor.drives, motor.banks, motor.offset, motor.scale);
+  };
+  for (const auto& [name, motor] : ones) {
+    const auto other = others.find(name);
+    if (other == others.end() || effect(motor) != effect(other->second)) {
+      names.insert("sensor/" + name);
+    } else if (!motor.stands_at(other->second.position) &&
+               !(std::isnan(motor.position) && std::isnan(other->second.position))) {
+      names.insert("position/" + name);
     }
   }
+}
+
+Parts without_positions(Parts parts) {
+  std::erase_if(parts, [](const auto& part) { return part.first.starts_with("position/"); });
+  return parts;
+}
+
+/// A position is recorded only after its motor has come to rest, so the readings go first.
+void place_motor(const Summed& summed, const std::vector<Parts>& descriptions,
+                 const std::string& name, const Motor& motor, PastGeometry::Found& found) {
+  if (const auto read = summed.extremes.find(name); read != summed.extremes.end()) {
+    const auto [low, high] = read->second;
+    if (motor.stands_at(low) && motor.stands_at(high)) return;
+    if (high - low <= 2 * motor.tolerance && can_follow(motor, (low + high) / 2)) {
+      found.parts = with_motors_at(std::move(found.parts), {{name, (low + high) / 2}});
+      return;
+    }
+  } else if (summed.extent.exposure.good_pulses == 0) {
+    return;
+  }
+  const std::string part = "position/" + name;
+  const auto recorded = [&](const Parts& parts) {
+    return parts.contains(part) ? parts.at(part).keys : "";
+  };
+  const auto has_moved = [&](const Parts& then) {
+    return recorded(then) != recorded(descriptions.back());
+  };
+  // Only a live histogram that depends on a motor leaves out the windows that lagged it.
+  if (std::ranges::count(summed.spec.motors, name) == 0 ||
+      std::ranges::any_of(descriptions, has_moved)) {
+    found.changed.insert(part);
+  }
+}
+
+}  // namespace
+
+bool PastBand::ends_like(const PastBand& other) const {
+  if (!band || !other.band) return band == other.band;
+  const auto is_near = [&](double one, double another) {
+    return std::abs(one - another) <= tolerance + other.tolerance + 1e-9;
+  };
+  return is_near(band->start, other.band->start) &&
+         is_near(band->end.value_or(0), other.band->end.value_or(0)) &&
+         band->stride == other.band->stride;
+}
+
+std::set<std::string> unlike_parts(const Instrument& first, const HistogramSpec& spec,
+                                   const Parts& one, const Parts& other) {
+  Parts all = one;
+  all.insert(other.begin(), other.end());
+  std::set<std::string> names;
+  bool sensors_differ = false;
+  for (const std::string& name : all | std::views::keys) {
+    if (is_makeup_part(name) ||
+        (one.contains(name) && other.contains(name) &&
+         (one.at(name) == other.at(name) || same_part(name, one.at(name), other.at(name))))) {
+      continue;
+    }
+    if (PartName(name).kind->list == "sensor") {
+      sensors_differ = true;
+    } else {
+      names.insert(name);
+    }
+  }
+  if (!sensors_differ) return names;
+  const std::map<std::string, Motor> ones = bearing_motors(first, spec, one);
+  const std::map<std::string, Motor> others = bearing_motors(first, spec, other);
+  add_unlike_motors(ones, others, names);
+  add_unlike_motors(others, ones, names);
   return names;
+}
+
+std::vector<const Settings*> PastGeometry::counted_under(const Summed& summed) {
+  std::vector<const Settings*> all = binnings_.in_force(summed.extent.begin, summed.extent.end);
+  std::vector<const Settings*> some = all;
+  std::erase_if(some, [&](const Settings* one) {
+    return !std::ranges::binary_search(summed.versions, one->version);
+  });
+  return some.empty() ? all : some;
 }
 
 std::optional<PastGeometry::Found> PastGeometry::of(const Summed& summed,
                                                     const HistogramSpec& spec) {
-  const Extent& extent = summed.extent;
-  if (extent.empty()) {
+  if (summed.extent.empty()) {
     const Settings& newest = binnings_.newest();
-    return Found{newest.revision.parts, false, {normalise(newest.mask)}};
+    return Found{newest.revision.parts, {}, {normalise(newest.mask)}};
   }
-  const auto versions = binnings_.in_force(extent.begin, extent.end);
+  const std::vector<const Settings*> versions = counted_under(summed);
   if (versions.empty()) return std::nullopt;
-  const Masked* const masked = binnings_.masked_in(extent.begin, extent.end);
-  if (masked == nullptr) return std::nullopt;
-  Found found{.masked = summed.order && summed.order->mask ? Masked{*summed.order->mask} : *masked};
+  Found found{.masked = summed.order && summed.order->mask ? Masked{*summed.order->mask}
+                                                           : masked_under(versions)};
+  std::vector<Parts> descriptions;
   std::optional<uint64_t> version;
   for (const Settings* settings : versions) {
-    if (version == settings->revision.version) continue;
+    if (std::exchange(version, settings->revision.version) == settings->revision.version) continue;
     Revision revision{.parts = settings->revision.parts};
     if (summed.order) revise(revision, summed.order->parts, /*from_file=*/false);
-    if (version && !unlike_parts({}, found.parts, revision.parts).empty()) found.changed = true;
-    version = settings->revision.version;
-    found.parts = std::move(revision.parts);
+    if (!descriptions.empty()) {
+      found.changed.merge(unlike_parts(instrument_, spec, without_positions(descriptions.back()),
+                                       without_positions(revision.parts)));
+    }
+    descriptions.push_back(std::move(revision.parts));
   }
-  place_motors(summed, spec, found);
+  found.parts = descriptions.back();
+  for (const auto& [name, motor] : bearing_motors(instrument_, spec, found.parts))
+    place_motor(summed, descriptions, name, motor, found);
   return found;
 }
 
-void PastGeometry::place_motors(const Summed& summed, const HistogramSpec& spec, Found& found) {
-  const auto motors = motors_in(with_sensors_of(instrument_, {.parts = found.parts}));
-  if (motors.empty()) return;
-  found.motors = motors_of(revised(instrument_, found.parts), spec);
-  for (const NamedMotor& one : motors) {
-    if (std::ranges::count(found.motors, one.name) == 0) continue;
-    if (const auto read = summed.extremes.find(one.name); read != summed.extremes.end()) {
-      const auto [low, high] = read->second;
-      if (one.motor.stands_at(low) && one.motor.stands_at(high)) continue;
-      if (high - low <= 2 * one.motor.tolerance && can_follow(one.motor, (low + high) / 2)) {
-        found.parts = with_motors_at(std::move(found.parts), {{one.name, (low + high) / 2}});
-        continue;
-      }
-    }
-    // Only a live histogram that depends on a motor leaves out the windows that lagged it.
-    const auto versions = binnings_.in_force(summed.extent.begin, summed.extent.end);
-    const auto has_moved = [&](const Settings* then) {
-      return !unlike_parts({&one.name, 1}, then->revision.parts, versions.back()->revision.parts)
-                  .empty();
-    };
-    if (std::ranges::count(summed.spec.motors, one.name) == 0 ||
-        std::ranges::any_of(versions, has_moved)) {
-      found.changed = true;
-    }
+std::optional<PastBand> PastGeometry::band_of(const Summed& summed) {
+  // A monitor whose times are whole needs no band, but it sees only what the choppers let through.
+  const std::optional<Found> found = of(summed, {.axis = Axis{Quantity::kTimeOfFlight}});
+  if (!found) return std::nullopt;
+  const Instrument described = with_sensors_of(instrument_, {.parts = found->parts});
+  PastBand past{described.band, 0, found->changed.contains("band")};
+  for (const auto& [name, source, motor] : motors_in(described)) {
+    if (motor.drives != Motor::Drives::kBandStart) continue;
+    past.tolerance = motor.tolerance * motor.scale;
+    past.changed = past.changed || found->changed.contains("position/" + name) ||
+                   found->changed.contains("sensor/" + name);
   }
+  return past;
 }
 
 bool PastGeometry::fill(Parts& parts) {

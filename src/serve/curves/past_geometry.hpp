@@ -1,23 +1,34 @@
 #pragma once
 
+#include <set>
+
 #include "model/instrument/revision.hpp"
 #include "serve/pictures/binnings.hpp"
 #include "serve/pictures/sum.hpp"
 
 namespace halvard::gateway {
 
-/// The masks and the description that a sum was counted under. Each method may throw a `Refusal`,
+/// The wavelengths that the choppers let through during a sum.
+struct PastBand {
+  /// At its last pulse.
+  std::optional<Band> band;
+  /// That of the motor which drives it, in angstrom.
+  double tolerance = 0;
+  bool changed = false;
+
+  bool ends_like(const PastBand& other) const;
+};
+
+/// The masks and the descriptions that a sum was counted under. Each method may throw a `Refusal`,
 /// and gives nothing while it waits for the log.
 class PastGeometry {
  public:
   struct Found {
     /// At the sum's last pulse. Their tables may lack their values.
     Parts parts;
-    /// Whether any of them that bears on the histogram changed during the sum.
-    bool changed = false;
+    /// The names of those that bear on the histogram and changed during the sum, or may have.
+    std::set<std::string> changed;
     Masked masked;
-    /// Those that bear on the histogram.
-    std::vector<std::string> motors;
   };
 
   /// `on_ready` is called when a table has come. The references outlive it.
@@ -28,13 +39,14 @@ class PastGeometry {
   std::optional<Found> of(const Summed& summed) { return of(summed, summed.spec); }
   /// The same, as it bears on another histogram.
   std::optional<Found> of(const Summed& summed, const HistogramSpec& spec);
+  std::optional<PastBand> band_of(const Summed& summed);
   /// Gives the tables their values, and returns whether it could.
   bool fill(Parts& parts);
   void forget_tables() { tables_.clear(); }
 
  private:
-  /// A position is recorded only after its motor has come to rest, so the readings go first.
-  void place_motors(const Summed& summed, const HistogramSpec& spec, Found& found);
+  /// Oldest first. Nothing means not yet.
+  std::vector<const Settings*> counted_under(const Summed& summed);
 
   log::Client& log_;
   const Instrument& instrument_;
@@ -46,8 +58,9 @@ class PastGeometry {
   std::optional<std::pair<uint64_t, std::string>> failure_;
 };
 
-/// The names of the parts that differ, but for sensors, and the positions of other motors.
-std::vector<std::string> unlike_parts(std::span<const std::string> motors, const Parts& one,
-                                      const Parts& other);
+/// The names of the parts that differ in what they do to the histogram's geometry. A sensor counts
+/// only as a motor that it depends on, and a position only beyond that motor's tolerance.
+std::set<std::string> unlike_parts(const Instrument& first, const HistogramSpec& spec,
+                                   const Parts& one, const Parts& other);
 
 }  // namespace halvard::gateway

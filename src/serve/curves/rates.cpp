@@ -2,12 +2,10 @@
 
 #include <numeric>
 
+#include "model/instrument/revision.hpp"
+
 namespace halvard::gateway {
 namespace {
-
-double monitor_total(const Counted& counted) {
-  return static_cast<double>(counted.extent.exposure.tallies_of(counted.monitor.value()).counted());
-}
 
 Live monitor_live(const Counted& counted) {
   return counted.extent.exposure.of(counted.monitor.value());
@@ -53,6 +51,15 @@ void apply_ratio(const Counted& above, const Counted& below, Inputs& inputs,
 
 }  // namespace
 
+std::string events_of(const Counted& counted) {
+  const HistogramSpec& spec = counted.spec;
+  uint64_t sum = 0;
+  for (const Bytes& part : {encode(spec.axes()), encode(spec.region), encode(counted.counts)})
+    sum = checksum(part.span(), sum);
+  return fmt::format("{} {} {} {}", counted.extent.name(), counted.extent.exposure.good_pulses,
+                     spec.monitor, sum);
+}
+
 size_t Inputs::take(const std::string& what, const Counted& counted) {
   const auto [found, is_new] = firsts_.try_emplace(
       fmt::format("{} {} {}", what, counted.extent.name(), counted.counts.size()), size_);
@@ -61,36 +68,45 @@ size_t Inputs::take(const std::string& what, const Counted& counted) {
 }
 
 size_t Inputs::of_counts(const Counted& counted) {
-  return take(fmt::format("histogram {}", counted.spec.id), counted);
+  return take("counts " + events_of(counted), counted);
 }
 
 size_t Inputs::of_doubts(const Counted& counted) {
-  return take(fmt::format("doubt {}", counted.spec.id), counted);
+  return take("doubt " + events_of(counted), counted);
 }
 
 size_t Inputs::of_divisors(const Counted& counted) {
-  return take(fmt::format("monitor {} {}", counted.monitor.value(), monitor_total(counted)),
+  return take(fmt::format("monitor {} {}", counted.monitor.value(), counted.monitor_total()),
               counted);
 }
 
-Rates::Rates(const Ingredients::Term& term, const std::optional<MonitorPair>& empty_beam,
-             Inputs& inputs, const FindAcceptance& find_acceptance) {
+Rates::Rates(const Instrument& first, const Ingredients::Term& term,
+             const std::optional<MonitorPair>& empty_beam, Inputs& inputs,
+             const FindAcceptance& find_acceptance) {
   for (const Measurement& one : term) {
     Run& run = runs_.emplace_back(Run{&one.detectors, inputs.of_counts(one.detectors)});
     if (one.detectors.monitor) run.divisors_input = inputs.of_divisors(one.detectors);
-    if (!one.detectors.doubts.empty() || one.incident)
+    if (!one.detectors.doubts.empty() || one.flux)
       run.doubts_input = inputs.of_doubts(one.detectors);
-    if (!one.incident) continue;
+    if (!one.detectors.unjoined.empty())
+      run.weighed = weigh_by_ki_over_kf(one.detectors, revised(first, one.detectors.parts).energy);
+    if (!one.flux) continue;
     run.acceptance = find_acceptance(one);
-    run.flux_counts = monitor_total(*one.incident);
-    run.flux_doubt = monitor_live(*one.incident).doubt_by(monitor_live(*one.incident));
-    size_t input = inputs.of_counts(*one.incident);
-    for (const uint64_t counts : one.incident->counts)
+    run.flux_counts = one.flux->monitor_total();
+    run.flux_doubt = monitor_live(*one.flux).doubt_by(monitor_live(*one.flux));
+    size_t input = inputs.of_counts(*one.flux);
+    for (const uint64_t counts : one.flux->counts)
       run.flux.push_back(Uncertain::counted(static_cast<double>(counts), input++));
-    if (!one.transmission || !empty_beam) continue;
-    apply_ratio(one.transmission->after, one.transmission->before, inputs, run.flux);
-    apply_ratio(empty_beam->before, empty_beam->after, inputs, run.flux);
+    if (one.transmission)
+      apply_ratio(one.transmission->after, one.transmission->before, inputs, run.flux);
+    if (empty_beam) apply_ratio(empty_beam->before, empty_beam->after, inputs, run.flux);
   }
+}
+
+Uncertain Rates::Run::counts_in(size_t cell) const {
+  if (weighed.empty())
+    return Uncertain::counted(static_cast<double>(detectors->counts[cell]), counts_input + cell);
+  return {weighed[cell].sum, {{counts_input + cell, std::sqrt(weighed[cell].variance)}}};
 }
 
 void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure) const {
@@ -104,7 +120,7 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
     return exposure.add({divisor});
   }
   double amount = divisor;
-  double relative_variance = 1 / std::min(divisor, monitor_total(*detectors));
+  double relative_variance = 1 / std::min(divisor, detectors->monitor_total());
   if (acceptance) {
     // The cell may have had only some of the pulses that the spectrum is of.
     const double share = divisor / flux_counts;
@@ -129,10 +145,8 @@ Uncertain Rates::at(uint32_t row, uint32_t column) const {
   Uncertain exposure;
   for (const Run& run : runs_) {
     const Tile& tile = run.detectors->tile;
-    const uint32_t own_row = tile.is_map ? row : 0;
-    const size_t cell = size_t{own_row} * tile.columns + column;
-    counts.add(Uncertain::counted(static_cast<double>(run.detectors->counts[cell]),
-                                  run.counts_input + cell));
+    const uint32_t own_row = tile.rows > 1 ? row : 0;
+    counts.add(run.counts_in(size_t{own_row} * tile.columns + column));
     run.add_exposure(own_row, column, exposure);
   }
   if (!runs_.empty()) counts.divide(exposure);

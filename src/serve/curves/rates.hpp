@@ -1,9 +1,13 @@
 #pragma once
 
 #include "serve/curves/curve_maker.hpp"
+#include "serve/curves/ki_over_kf.hpp"
 #include "serve/curves/uncertain.hpp"
 
 namespace halvard::gateway {
+
+/// Equal for sums of the same events, such as a histogram and a reduction that changes nothing.
+std::string events_of(const Counted& counted);
 
 /// Numbers the independent counts of one curve. The same counts get the same numbers.
 class Inputs {
@@ -25,7 +29,8 @@ class Inputs {
 class Rates {
  public:
   /// `term` outlives it.
-  Rates(const Ingredients::Term& term, const std::optional<MonitorPair>& empty_beam, Inputs& inputs,
+  Rates(const Instrument& first, const Ingredients::Term& term,
+        const std::optional<MonitorPair>& empty_beam, Inputs& inputs,
         const FindAcceptance& find_acceptance);
 
   /// It is 0 for a term without runs.
@@ -38,13 +43,16 @@ class Rates {
     size_t divisors_input = 0;
     size_t doubts_input = 0;
     std::shared_ptr<const Acceptance> acceptance;
-    /// By wavelength, the incident monitor's counts times the transmission.
+    /// By cell, if the counts are weighed.
+    std::vector<Weighed> weighed;
+    /// By wavelength, the monitor's counts times what they lack of the transmission.
     std::vector<Uncertain> flux;
     /// That monitor's counts of any wavelength, in the pulses of its histogram.
     double flux_counts = 0;
     /// By what fraction one wavelength's part of those may be off.
     double flux_doubt = 0;
 
+    Uncertain counts_in(size_t cell) const;
     void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure) const;
   };
 

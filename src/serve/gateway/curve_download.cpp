@@ -35,11 +35,26 @@ CurveFormat curve_format(const Json& query, const WriteCanSas& write_cansas) {
   throw Refusal(Status::kBadRequest, "'format' must be binary, csv, xye, gsas, nxcansas or orso");
 }
 
+/// A JSON list in ASCII, short enough for any client to take as a header.
+std::string notes_header(std::vector<std::string> notes) {
+  constexpr size_t kMaxBytes = 3000;
+  const auto text = [](const Json& list) {
+    return list.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+  };
+  const size_t count = notes.size();
+  while (text(notes).size() > kMaxBytes) notes.pop_back();
+  if (notes.size() < count)
+    notes.push_back(fmt::format("The curve has {} more notes.", count - notes.size()));
+  return text(notes);
+}
+
 Response curve_file(const CurveFormat& format, const Curve& curve) try {
   Response response{.content_type = format.content_type,
                     .body = {Bytes::copy_of(std::string_view(format.write(curve)))}};
   response.headers["Content-Disposition"] = fmt::format(
       R"(attachment; filename="{}-{}.{}")", curve.instrument, curve.name, format.extension);
+  if (const std::vector<std::string> cautions = curve.cautions(); !cautions.empty())
+    response.headers["Halvard-Notes"] = notes_header(cautions);
   return response;
 } catch (const std::exception& error) {
   return error_response(Status::kBadRequest, error.what());

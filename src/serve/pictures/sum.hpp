@@ -25,6 +25,9 @@ struct Extent {
   RunPart part = RunPart::kOnTime;
 
   bool empty() const { return begin >= end; }
+  bool overlaps(const Extent& other) const {
+    return std::max(begin, other.begin) < std::min(end, other.end);
+  }
   /// As a part of a file's name, such as `run-17-pulses-100-125`.
   std::string name() const;
 };
@@ -40,6 +43,8 @@ struct Summed {
   std::shared_ptr<const ReductionOrder> order;
   /// By sensor, over its good pulses. Only a run knows them, and a reduction those of motors.
   std::map<std::string, ValueRange> extremes;
+  /// Of the settings during its extent, those under which a reduction counted. Empty means all.
+  std::vector<uint64_t> versions;
 };
 
 /// Keeps the sum of the windows in a sliding span or a range up to date.

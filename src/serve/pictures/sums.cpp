@@ -38,8 +38,9 @@ bool fill_from(const ReductionResult& result, const Instrument& instrument, RunI
   summed.bins.assign(totals, summed.order->histogram.id);
   summed.changed = 1;
   summed.extremes = result.motors;
+  summed.versions = result.versions;
   Extent& extent =
-      summed.extent = {result.pulses.begin, result.pulses.end, run,
+      summed.extent = {result.covered().begin, result.covered().end, run,
                        part == RunPart::kOnTime || !result.lacks_late, result.exposure};
   extent.part = part;
   if (part == RunPart::kLate) extent.exposure.tallies.clear();

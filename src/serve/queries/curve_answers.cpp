@@ -44,7 +44,7 @@ void QueryEngine::answer_with_places(QuestionId id, Open& open) {
   std::optional<PastGeometry::Found> found = geometry_.of(*summed);
   if (found) found = geometry_.of(*summed, by_every_arm(revised(instrument_, found->parts)));
   if (!found || !geometry_.fill(found->parts)) return;
-  if (found->changed)
+  if (!found->changed.empty())
     throw Refusal(Status::kConflict, "the geometry changed during these pulses, or may have");
   const uint64_t version = checksum(encode(without_values(found->parts)).span()) | 1;
   if (version == open.question.known_version) return;

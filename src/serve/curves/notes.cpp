@@ -1,0 +1,138 @@
+#include "serve/curves/notes.hpp"
+
+#include <fmt/ranges.h>
+
+#include <numeric>
+#include <ranges>
+
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/slicing.hpp"
+#include "serve/curves/past_geometry.hpp"
+#include "serve/curves/rates.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// Of a monitor's neutrons.
+constexpr double kNegligiblePart = 0.001;
+constexpr ptrdiff_t kMaxListedParts = 8;
+
+std::string listed(const std::set<std::string>& parts) {
+  const ptrdiff_t count = std::min(std::ssize(parts), kMaxListedParts);
+  return fmt::format(
+      "{}{}", fmt::join(parts.begin(), std::next(parts.begin(), count), ", "),
+      count < std::ssize(parts) ? fmt::format(" and {} more", std::ssize(parts) - count) : "");
+}
+
+std::string when(const Counted& counted) {
+  const RunId run = counted.extent.run;
+  return run != kNoRun ? fmt::format("run {}", run) : "these pulses";
+}
+
+double total_of(const Counted& counted) {
+  return static_cast<double>(std::reduce(counted.counts.begin(), counted.counts.end()));
+}
+
+bool keeps_to_wavelengths_of(const Counted& detectors, const Axis& covered) {
+  return std::ranges::any_of(detectors.spec.axes(), [&](const Axis& axis) {
+    return axis.quantity == Quantity::kWavelength && axis.low >= covered.low &&
+           axis.high <= covered.high;
+  });
+}
+
+class Noter {
+ public:
+  Noter(const Instrument& first, const Ingredients& all)
+      : first_(first), all_(all), own_(all.sample.front().detectors) {}
+
+  std::vector<std::string> notes() {
+    for (const auto* term :
+         {&all_.sample, &all_.background, &all_.reference, &all_.reference_background}) {
+      for (const Measurement& one : *term) {
+        note_geometry(one.detectors);
+        note_shared_events(one.detectors);
+        if (one.flux) note_monitors(one, *one.flux);
+      }
+    }
+    return std::move(notes_);
+  }
+
+ private:
+  template <class... Arguments>
+  void add(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    std::string note = fmt::format(format, std::forward<Arguments>(arguments)...);
+    if (std::ranges::count(notes_, note) == 0) notes_.push_back(std::move(note));
+  }
+
+  void note_geometry(const Counted& counted) {
+    if (const auto unlike = unlike_parts(first_, own_.spec, own_.parts, counted.parts);
+        !unlike.empty()) {
+      add("Run {} had another {}.", counted.extent.run, listed(unlike));
+    }
+    if (!counted.changed.empty())
+      add("During {} there was a change of {}.", when(counted), listed(counted.changed));
+  }
+
+  void note_shared_events(const Counted& counted) {
+    const std::string events = events_of(counted);
+    for (const auto& [other, its_events] : seen_) {
+      if (its_events == events || other->spec.monitor != counted.spec.monitor ||
+          !other->extent.overlaps(counted.extent)) {
+        continue;
+      }
+      add("Two of its sums of {} may share events, which its errors take to be independent.",
+          when(counted));
+    }
+    seen_.emplace_back(&counted, events);
+  }
+
+  void note_monitors(const Measurement& one, const Counted& flux) {
+    const Counted& detectors = one.detectors;
+    if (const double off = off_its_axis(flux);
+        off > kNegligiblePart && !keeps_to_wavelengths_of(detectors, flux.spec.axis.value())) {
+      add("In {}, '{}' lacks the wavelengths of {:.1f}% of its monitor's neutrons, so cells that "
+          "count those are off.",
+          when(flux), flux.spec.name, 100 * off);
+    }
+    if (!all_.empty_beam) return;
+    note_unmeasured(flux, all_.empty_beam->after);
+    if (one.transmission) return note_unmeasured(flux, one.transmission->before);
+    if (has_pulse_axis(detectors.spec) || detectors.monitor_total() != flux.monitor_total()) {
+      add("In {}, each cell has the transmission of its own pulses, but how that depends on the "
+          "wavelength is taken from all pulses of '{}'.",
+          when(flux), flux.spec.name);
+    }
+  }
+
+  /// `below` is the monitor that a transmission divides by.
+  void note_unmeasured(const Counted& flux, const Counted& below) {
+    double unmeasured = 0;
+    for (size_t bin = 0; bin < flux.counts.size(); ++bin) {
+      if (below.counts[bin] == 0) unmeasured += static_cast<double>(flux.counts[bin]);
+    }
+    if (unmeasured <= kNegligiblePart * total_of(flux)) return;
+    add("'{}' of {} has no counts at the wavelengths of {:.1f}% of the neutrons of {}, so its mean "
+        "transmission stands in there.",
+        below.spec.name, when(below), 100 * unmeasured / total_of(flux), when(flux));
+  }
+
+  const Instrument& first_;
+  const Ingredients& all_;
+  const Counted& own_;
+  std::vector<std::pair<const Counted*, std::string>> seen_;
+  std::vector<std::string> notes_;
+};
+
+}  // namespace
+
+std::vector<std::string> notes_on(const Instrument& first, const Ingredients& all) {
+  return Noter(first, all).notes();
+}
+
+double off_its_axis(const Counted& monitor) {
+  const Tallies tallies = monitor.extent.exposure.tallies_of(monitor.monitor.value());
+  const double in_band = monitor.monitor_total() - static_cast<double>(tallies.out_of_band);
+  return in_band > total_of(monitor) ? 1 - total_of(monitor) / in_band : 0;
+}
+
+}  // namespace halvard::gateway
