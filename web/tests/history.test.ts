@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Frame } from "../src/api/types";
 import { doubtsIn, History, lastSecondOf } from "../src/model/history";
+import { stateIn } from "../src/model/readings";
 
 const IN_KELVIN = { pulse_hz: 60, description_version: 0, sensors: [{ name: "t", unit: "K" }] };
 
@@ -77,4 +78,12 @@ test("a window ends with no value that is not in force, and says what is in doub
     assert.equal(value, null);
     assert.notEqual(said, "");
   }
+});
+
+test("a reading is fresh only if its age is known", () => {
+  const ageIn = (fields: Partial<Frame>) => stateIn(frame(0, 5, fields), "t").age;
+  const aged = (age_s: number | null) => ageIn({ in_force_from: { t: { age_s } } });
+  assert.deepEqual([aged(1), aged(20), aged(null)], [undefined, 20, "unknown"]);
+  assert.equal(ageIn({ readings: [{ name: "t", value: 4 }] }), undefined);
+  assert.equal(ageIn({ readings: [{ name: "t", value: 4, placement: "late" }] }), "unknown");
 });

@@ -57,7 +57,10 @@ test("a map is zoomed, cut along either axis, and given a third axis", async (t)
   await cluster.run("recount", "diffractometer", "--run", "2");
   await shows(panel(page, "Histograms"), "500 bins; Qy with gravity, -1 to 1 1/Å, 20 bins");
 
-  await page.goto(`${cluster.url}#instrument=diffractometer&sum=run:2`);
+  await page.goto(`${cluster.url}#instrument=diffractometer&sum=run:1&area=[0,0,2,2]`);
+  await shows(coverageOf(page, "Map"), "Run 1");
+  await press(page, "Run totals");
+  await eventually(() => assert.doesNotMatch(page.url(), /area=/, "its bins are others now"));
   await shows(coverageOf(page, "Map"), "Run 2");
   const everyLayer = await countsIn("Map");
   await map.getByLabel("Last layer").fill("9");

@@ -107,7 +107,7 @@ test("each axis puts the events where they belong, with their errors", async (t)
   // 1.5 Å in d, and 20.9 and 4.19 per Å in Q. The square root of 2,525 is 50.2.
   const places: [string, number, string, number, string][] = [
     ["tof", 0.15, "1500", 0.75, "7500"],
-    ["wavelength", 0.375, "0.316228", 0.625, "3.16228"],
+    ["wavelength", 0.375, "0.55", 0.625, "5.5"],
     ["d", 0.1, "0.2", 0.7, "1.4"],
     ["q", 0.85, "25", 0.15, "5"],
   ];

@@ -3,7 +3,18 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser, Locator } from "playwright-core";
-import { coverageOf, download, launch, open, panel, plotReads, press, shows } from "./browser";
+import { THEME } from "../src/plot/theme";
+import {
+  coverageOf,
+  download,
+  launch,
+  linkOf,
+  open,
+  panel,
+  plotReads,
+  press,
+  shows,
+} from "./browser";
 import { eventually, type Cluster } from "./cluster";
 import { KnownSources, settled, startKnownRun } from "./known-run";
 
@@ -62,9 +73,81 @@ test("a past run is laid over the spectrum, and subtracted with both runs' error
     0.15,
     "1500: Shown 8 ± 1.26 · Run 1 8 ± 0.8 · Run 9: known has no run 9 no data",
   );
-  await spectrum.getByLabel("Other runs").fill("1");
+  const both = await download(spectrum, "CSV");
+  assert.equal(both.name, "known-tof-with-runs-1-run-2-pulses-200-209.csv");
+  assert.match(
+    String(both.content),
+    /,plot\r\n.*1000,2000,40,[^\n]*,Shown\r\n.*1000,2000,100,[^\n]*,Run 1\r\n/s,
+  );
   await spectrum.getByLabel("Subtract").check();
-  await plotReads(spectrum, 0.15, "1500: 0 ± 0.0015");
+  await plotReads(spectrum, 0.15, "1500: 0 ± 1.5");
+  await shows(spectrum, "less run 1");
+  assert.equal(
+    (await download(spectrum, "CSV")).name,
+    "known-tof-less-run-1-run-2-pulses-200-209.csv",
+  );
+});
+
+test("raw counts are laid over each other, and never subtracted", async (t) => {
+  const page = await view(t, "sum=run:2&per=charge&compare=[1]&subtract=true");
+  const spectrum = panel(page, "Spectrum");
+  await shows(spectrum, "less run 1");
+  await press(page, "Raw");
+  await plotReads(spectrum, 0.15, "1500: Shown 40 ± 6.32 · Run 1 100 ± 10");
+  await spectrum.getByLabel("Subtract").check();
+  await plotReads(spectrum, 0.15, "1500: 0 ± 1.5");
+  assert.match(await linkOf(page), /per=charge/);
+});
+
+test("a logarithmic bin has one centre, and a curve's zoom is in the address", async (t) => {
+  const first = await view(t, "sum=run:1&spectrum=wavelength&curve=wavelength");
+  for (const name of ["Spectrum", "Curve"]) await plotReads(panel(first, name), 0.45, /^0\.55: /);
+  await dragOver(panel(first, "Curve"), 0.27, 0.49);
+  await eventually(() => assert.match(first.url(), /ranges=/));
+  const curve = panel(await open(t, browser, first.url()), "Curve");
+  await plotReads(curve, 0.95, /^0\.55: /);
+});
+
+/** Points at parts of a map's width and height, and gives what is read and painted there. */
+async function pointAt(map: Locator, across: number, down: number) {
+  const canvas = map.locator("canvas");
+  const { width, height } = (await canvas.boundingBox()) ?? assert.fail();
+  const position = { x: width * across, y: height * down };
+  await canvas.hover({ position });
+  const bytes = await canvas.evaluate(
+    (element: HTMLCanvasElement, { x, y }) => [
+      ...(element.getContext("2d")?.getImageData(x, y, 1, 1).data.subarray(0, 3) ?? []),
+    ],
+    position,
+  );
+  const colour = `#${Buffer.from(bytes).toString("hex")}`;
+  return [(await map.locator(".read-out").allTextContents()).join(), colour];
+}
+
+test("a map tells the bin under the pointer, and greys one that has no value", async (t) => {
+  const axes = ["--axis=sensor=temperature:0:800:8", "--axis=tof:0:10000:2"];
+  await cluster.run("reduce", "known", "ramp", "--run=2", ...axes);
+  const page = await view(t, "sum=run:2&per=charge&curve=ramp");
+  for (const map of [panel(page, "Map"), panel(page, "Curve")]) {
+    const reads = (down: number, wanted: RegExp) =>
+      eventually(async () => assert.match((await pointAt(map, 0.3, down)).join(" "), wanted));
+    await reads(0.49, /^Time of flight 0 to 5000 µs, temperature 300 to 400 K: 8 ± 1.26 #/);
+    await reads(0.1, new RegExp(`K: no data ${THEME.masked}$`));
+  }
+  const cut = panel(page, "Cut");
+  await cut.getByLabel("Direction").selectOption("Along temperature");
+  await eventually(() => assert.match(page.url(), /cut=upright/));
+  const again = await open(t, browser, page.url());
+  await plotReads(panel(again, "Cut"), 0.44, /^350: /);
+  const names = [];
+  for (const name of ["Map", "Cut", "Curve"])
+    names.push((await download(panel(again, name), "CSV")).name);
+  assert.deepEqual(
+    names,
+    ["", "-cut-along-temperature", "-curve"].map(
+      (word) => `known-ramp${word}-run-2-pulses-200-209.csv`,
+    ),
+  );
 });
 
 test("a run is reduced from the list of runs, and its link shows the result", async (t) => {
@@ -91,7 +174,7 @@ test("a curve is made in a form, kept in the address, and downloaded", async (t)
   const curve = panel(await open(t, browser, first.url()), "Curve");
   await plotReads(curve, 0.15, "1500: 1 ± 0.187");
   const { name, content } = await download(curve, "XYE");
-  assert.equal(name, "known-tof-run-2-pulses-200-209.xye");
+  assert.equal(name, "known-tof-curve-run-2-pulses-200-209.xye");
   assert.match(String(content), /^1.50*e\+03 1.0*e\+00 1.8708/);
 });
 

@@ -5,6 +5,7 @@ import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import type { Page } from "playwright-core";
 import type { Run } from "../src/api/types";
 import { download, launch, open, panel, plotReads, press, shows } from "./browser";
 import { Cluster, eventually, type Child } from "./cluster";
@@ -22,6 +23,15 @@ sensor = [{ name = "heat", unit = "K" }, { name = "omega", unit = "deg" }]
 
 const say = (source: Child, line: object) =>
   source.process.stdin.write(`${JSON.stringify(line)}\n`);
+
+/** A link keeps the scan and its normalisation, even once another scan is the newest. */
+async function checkLinks(page: Page, follow: (address: string) => Promise<Page>) {
+  await press(panel(page, "Scan"), "Counts");
+  await eventually(() => assert.match(page.url(), /newest_scan=rock.*scan_per=run/));
+  await plotReads(panel(await follow(page.url()), "Scan"), 0.5, "20: 16 ± 4");
+  const older = await follow(page.url().replace("newest_scan=rock", "newest_scan=old"));
+  await shows(panel(older, "Scan"), "old & roll has 0 finished runs.");
+}
 
 test("a scan is queued, paused, plotted against its motor, searched and fetched", async (t) => {
   const folder = await mkdtemp(join(tmpdir(), "halvard-files-"));
@@ -84,6 +94,7 @@ test("a scan is queued, paused, plotted against its motor, searched and fetched"
     "20,4,2,16,4,4,1",
     "10,4,3,36,4,9,1.5",
   ]);
+  await checkLinks(page, (address) => open(t, browser, address));
 
   await runs.getByLabel("Search by").selectOption("sample");
   await runs.getByLabel("Search for").fill("empty can");

@@ -185,6 +185,8 @@ export interface Placed {
 export interface Run extends RunDetails {
   id: number;
   title: string;
+  /** The number of the `Makeup` that it was counted with. */
+  makeup: number;
   state: "planned" | "running" | "stopping" | "finished";
   start_ns: number | null;
   started_by: string;

@@ -4,6 +4,7 @@ import { saveCurve } from "../model/downloads";
 import { axesOf } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
+import { useRebin } from "../model/zoom";
 import { CurveDialog, describeRecipe } from "../pages/curve-dialog";
 import { CompareField } from "../parts/compare-field";
 import { Dialog, Field, ScaleSwitch, type Answers } from "../parts/controls";
@@ -26,9 +27,9 @@ function Files({ name, view, axes }: { name: string; view: View; axes: string[] 
     ["orso", "ORSO", last === "qz"],
   ] as const;
   const save = (format: string) =>
-    format === "gsas" && last !== "tof" ? setAsking(true) : saveCurve(name, view, format);
+    format === "gsas" && last !== "tof" ? setAsking(true) : saveCurve(name, view, { format });
   const saveGsas = (answers: Answers) => {
-    saveCurve(name, view, "gsas", answers("difc"));
+    saveCurve(name, view, { format: "gsas", difc: answers("difc") });
     return true;
   };
   return (
@@ -62,15 +63,24 @@ export function Curves({ session, histogram }: { session: Session; histogram: st
     ...session.viewOf(histogram),
     curve: recipe,
     bank: spec?.groups_per_bank ? route.value.bank : undefined,
-    ...(area && { x, y, width, height }),
+    ...(area && { x, width }),
+    ...(area && up && { y, height }),
   };
   const cells = { rows: MAP_CELLS, columns: Math.max(Math.floor(4096 / height), MAP_CELLS) };
-  const { curves, downloads } = useCurve(session, view, cells, up ? [] : compare);
+  // The rows of a histogram with one axis are its groups, which are added up unless asked for.
+  const shown = up ? { cells } : { cells: { columns: cells.columns }, runs: compare };
+  const { curves, downloads } = useCurve(session, view, shown);
+  useRebin(spec, { curve_area: undefined });
   const [wide, high] = [Math.ceil(width / cells.columns), Math.ceil(height / cells.rows)];
-  const onArea = (part?: Rectangle) =>
+  const onArea = (part?: Rectangle) => {
+    // Qz falls as the wavelength rises.
+    const columns = curves[0]?.value?.axes.at(-1)?.cells ?? 0;
+    const [left = 0, bottom = 0, taken = 0, rows = 0] = part ?? [];
+    const first = recipe.angle === undefined ? left : columns - left - taken;
     adjust({
-      curve_area: part && [x + part[0] * wide, y + part[1] * high, part[2] * wide, part[3] * high],
+      curve_area: part && [x + first * wide, y + bottom * high, taken * wide, rows * high],
     });
+  };
   const axes = curves[0]?.value?.axes.map(({ name }) => name);
   const controls = (
     <>

@@ -1,13 +1,14 @@
 // A histogram with several axes: a map of its last two, and the cuts along each of those.
 
-import { useMemo, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
 import type { Picture } from "../api/decode";
-import type { Axis, Histogram, View } from "../api/types";
+import type { Axis, Histogram, Point, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
-import { measured } from "../model/format";
+import { measured, withError } from "../model/format";
 import { usePicture, usePictures } from "../model/hooks";
 import {
   axesOf,
+  cellName,
   countsUnit,
   divisorIn,
   edge,
@@ -19,6 +20,7 @@ import {
 } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
+import { useRebin } from "../model/zoom";
 import { BinningMenu } from "../parts/binning-menu";
 import { Menu, named, ScaleSwitch, Tick } from "../parts/controls";
 import { Coverage, Empty, Panel } from "../parts/panel";
@@ -44,12 +46,33 @@ function ratesOf(picture: Picture, per: string | undefined): Float32Array | null
     const [row, column] = [Math.floor(cell / tile.columns), cell % tile.columns];
     const high = up ? Math.min(tile.step_y, tile.height - row * tile.step_y) : 1;
     const wide = across ? Math.min(tile.step_x, tile.width - column * tile.step_x) : 1;
-    return ofCell(cell) && (count * high * wide) / ofCell(cell);
+    return ofCell(cell) > 0 ? (count * high * wide) / ofCell(cell) : NaN;
   });
 }
 
+/** The map's cells may join bins and be coarse, so this asks for the one bin. */
+function BinReading({ session, view, bin: [x, y] }: { session: Session; view: View; bin: Point }) {
+  const only = { x, y, width: 1, height: 1, coarse: false };
+  const { value: picture, error } = usePicture(session, { ...view, ...only });
+  const [up, across] = axesOf(picture?.histogram ?? {}).slice(-2);
+  const tile = picture?.tiles[0];
+  if (!picture || !up || !across || tile?.x !== x || tile.y !== y) return <>{error ?? "…"}</>;
+  const { per } = route.value;
+  const over = sliceDivisors(picture, per)?.(0) ?? divisorIn(picture, tile.bank, per);
+  const value = withError(over > 0 ? picture.total / over : NaN, Math.sqrt(picture.total) / over);
+  return <>{`${sliceName(across, x, 1)}, ${sliceName(up, y, 1)}: ${value}`}</>;
+}
+
+interface MapProps {
+  session: Session;
+  /** These three have an item for each map. */
+  views: View[];
+  pictures: Picture[];
+  titles: string[];
+}
+
 /** Its maps share one colour scale. */
-function MapPlot({ pictures, titles }: { pictures: Picture[]; titles: string[] }) {
+function MapPlot({ session, views, pictures, titles }: MapProps) {
   const { per, colours = "log", extremes } = route.value;
   const painter = useMemo(() => new Painter(), []);
   const paintings = useMemo(() => {
@@ -82,19 +105,22 @@ function MapPlot({ pictures, titles }: { pictures: Picture[]; titles: string[] }
               <span>{titles[index]}</span>
             </div>
           )}
-          <MapCanvas {...scene} painting={painting} onZoom={(area) => adjust({ area })} />
+          <MapCanvas
+            {...scene}
+            painting={painting}
+            onZoom={(area) => adjust({ area })}
+            readOut={(bin) =>
+              views[index] && <BinReading session={session} view={views[index]} bin={bin} />
+            }
+          />
         </div>
       ))}
     </div>
   );
 }
 
-/** Such as "Period 1", or "temperature 100 to 120 K". */
 function sliceName(axis: Axis, first: number, bins: number): string {
-  const { label, unit } = quantityOf(axis);
-  const counted = axis.quantity === "period" || axis.quantity === "group";
-  const ends = [first, first + bins - (counted ? 1 : 0)].map((bin) => measured(edge(axis, bin), 5));
-  return `${label} ${[...new Set(ends)].join(" to ")} ${unit}`.trim();
+  return cellName(axis, edge(axis, first), edge(axis, first + bins));
 }
 
 /** A map's one column, as a spectrum. */
@@ -114,7 +140,7 @@ function turned(picture: Picture): Picture {
 function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis[] }) {
   const { name } = session.description;
   const { banks } = session.makeup;
-  const [way, setWay] = useState<"across" | "upright" | "apart">("across");
+  const { cut: way = "across" } = route.value;
   const upright = way === "upright";
   const whole = {
     ...view,
@@ -147,15 +173,17 @@ function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis
           ["apart", "Slices side by side"],
         ]}
         value={way}
-        onChange={setWay}
+        onChange={(cut) => adjust({ cut })}
       />
       <span class="muted">the sum across what the map shows</span>
     </>
   );
+  const axis = axes.at(upright ? -2 : -1);
+  const word = way === "apart" ? "slices" : `cut-along-${axis?.sensor ?? axis?.quantity}`;
   const downloads = value && {
-    name: [name, view.histogram, "cut"],
+    name: [name, view.histogram, word],
     extent: () => value,
-    saveCsv: () => saveHistogram(name, whole, route.value.per),
+    saveCsv: () => saveHistogram(name, whole, route.value.per, { word }),
   };
   return (
     <Panel title="Cut" controls={controls} downloads={downloads ?? undefined}>
@@ -217,6 +245,7 @@ function MapAndCut(props: { session: Session; all: Histogram[]; histogram: Histo
   const { name } = session.description;
   const axes = axesOf(histogram);
   const outer = axes.at(-3);
+  useRebin(histogram, { area: undefined, layers: undefined });
   const view: View = {
     ...session.viewOf(histogram.name),
     map: true,
@@ -258,7 +287,12 @@ function MapAndCut(props: { session: Session; all: Histogram[]; histogram: Histo
         {pictures.length < Math.max(slices.length, 1) ? (
           <Empty>{error}</Empty>
         ) : (
-          <MapPlot pictures={pictures} titles={titles} />
+          <MapPlot
+            session={session}
+            views={slices.length > 0 ? slices : [view]}
+            pictures={pictures}
+            titles={titles}
+          />
         )}
         <footer>
           <Coverage picture={picture} />

@@ -1,7 +1,7 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Picture } from "../api/decode";
 import type { Axis, Bank, Histogram, View } from "../api/types";
-import { saveHistogram } from "../model/downloads";
+import { ofRun, saveHistogram } from "../model/downloads";
 import { withUnit } from "../model/format";
 import { usePicture, usePictures, type Loading } from "../model/hooks";
 import {
@@ -75,8 +75,8 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
   );
 }
 
-/** Watches a histogram as one spectrum, and offers it for download at full resolution. */
-export function useSpectrum(session: Session, view: View | null) {
+/** Watches a histogram as one spectrum, and offers it for download with the runs laid over it. */
+export function useSpectrum(session: Session, view: View | null, runs: number[] = []) {
   const { name } = session.description;
   const { banks } = session.makeup;
   // Banks that were live for different pulses must be divided before they are added.
@@ -93,7 +93,7 @@ export function useSpectrum(session: Session, view: View | null) {
     downloads = {
       name: [name, whole.histogram, ...(whole.bank === undefined ? [] : [whole.bank])],
       extent: () => picture,
-      saveCsv: () => saveHistogram(name, whole, route.value.per),
+      saveCsv: () => saveHistogram(name, whole, route.value.per, { runs }),
     };
   }
   return { loading: { ...loading, banks }, downloads };
@@ -130,25 +130,36 @@ function useOtherRuns(session: Session, view: View | null, histogram: Histogram 
   const { compare = [], per } = route.value;
   const byBank = per !== undefined && !view?.bank && histogram?.groups_per_bank;
   const shape = { columns: MAX_POINTS, rows: byBank ? session.makeup.banks.length : 1 };
-  const views = view ? compare.map((run) => ({ ...view, ...shape, sum: `run:${run}` })) : [];
+  const whole = view && { ...view, ...session.viewOf(view.histogram), ...shape };
+  const views = whole ? compare.map((run) => ofRun(whole, run)) : [];
   return usePictures(session, views).map((one, at) => ({ ...one, label: `Run ${compare[at]}` }));
 }
 
+/** The view less the first of the other runs, if that is chosen. Raw counts have no difference. */
+function useDifference(session: Session, view: View | null) {
+  const { per, compare = [], subtract } = route.value;
+  const less = subtract && per !== undefined ? compare[0] : undefined;
+  const whole =
+    view && per && less
+      ? { ...view, ...session.viewOf(view.histogram), curve: { background: less, per } }
+      : null;
+  return { less, difference: useCurve(session, whole, { word: `less-run-${less}` }) };
+}
+
 export function Spectrum({ session }: { session: Session }) {
-  const { range, per, compare = [], subtract, counts = "linear" } = route.value;
+  const { range, per, compare = [], counts = "linear" } = route.value;
   const histogram = chosenSpectrum(session);
   const bank = histogram?.groups_per_bank ? route.value.bank : undefined;
   const axis = useShownAxis(session, histogram);
   const part = axis && range && binsWithin(axis, range);
   const view = histogram && (part || !range) ? { histogram: histogram.name, bank, ...part } : null;
-  const subtracting = subtract && compare.length > 0;
-  const { loading, downloads } = useSpectrum(session, subtracting ? null : view);
+  const { less, difference } = useDifference(session, view);
+  const subtracting = less !== undefined;
   const others = useOtherRuns(session, subtracting ? null : view, histogram);
-  const recipe = { background: compare.join(), per: per ?? "charge", density: true };
-  const difference = useCurve(
-    session,
-    subtracting && view ? { ...view, ...session.viewOf(view.histogram), curve: recipe } : null,
+  const overlaid = compare.filter(
+    (_, at) => JSON.stringify(others[at]?.value?.histogram.axis) === JSON.stringify(axis),
   );
+  const { loading, downloads } = useSpectrum(session, subtracting ? null : view, overlaid);
   const binning = useRef(histogram?.id);
   useLayoutEffect(() => {
     const rebinned = binning.current !== undefined && binning.current !== histogram?.id;
@@ -156,6 +167,8 @@ export function Spectrum({ session }: { session: Session }) {
     binning.current = histogram?.id;
   }, [histogram?.id]);
   const onZoom = (chosen?: [number, number]) => adjust({ range: chosen });
+  const onSubtract = (subtract?: true) => adjust({ subtract, per: per ?? "charge" });
+  const look = { log: counts === "log", onZoom };
   const controls = histogram && (
     <>
       <Menu
@@ -167,17 +180,15 @@ export function Spectrum({ session }: { session: Session }) {
       <BinningMenu session={session} name={histogram.name} />
       <ScaleSwitch value={counts} onChange={(scale) => adjust({ counts: scale })} />
       <CompareField />
-      {compare.length > 0 && (
-        <Tick label="Subtract" value={subtract} onChange={(on) => adjust({ subtract: on })} />
-      )}
+      {compare.length > 0 && <Tick label="Subtract" value={subtracting} onChange={onSubtract} />}
       {range && <button onClick={() => adjust({ range: undefined })}>Zoom out</button>}
-      <span class="muted">{pixelsOf(histogram, bank)}</span>
+      <span class="muted">{pixelsOf(histogram, bank) + (less ? ` · less run ${less}` : "")}</span>
     </>
   );
   if (subtracting) {
     return (
       <Panel title="Spectrum" controls={controls} downloads={difference.downloads}>
-        <CurvePlot curves={difference.curves} log={counts === "log"} onZoom={onZoom} />
+        <CurvePlot curves={difference.curves} perBin={countsUnit(per)} {...look} />
       </Panel>
     );
   }
@@ -186,14 +197,7 @@ export function Spectrum({ session }: { session: Session }) {
       {session.histograms.value && !histogram ? (
         <Empty>There is no spectrum. Add one under Setup.</Empty>
       ) : (
-        <SpectrumPlot
-          loading={loading}
-          colour={THEME.accent}
-          log={counts === "log"}
-          onZoom={onZoom}
-          label="Shown"
-          others={others}
-        />
+        <SpectrumPlot {...{ loading, others, ...look }} colour={THEME.accent} label="Shown" />
       )}
       <footer>
         <Coverage picture={loading.value} />

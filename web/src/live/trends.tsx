@@ -64,7 +64,7 @@ function SensorChips({ session, shown }: { session: Session; shown: string[] }) 
               {text ?? (typeof value === "number" ? measured(value, 5) : "–")} <small>{unit}</small>
             </b>
             {doubt && <small class="warn">{doubt}</small>}
-            {age && <small>{duration(age)} old</small>}
+            {age && <small>{age === "unknown" ? "age not known" : `${duration(age)} old`}</small>}
           </button>
         );
       })}

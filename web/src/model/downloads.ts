@@ -18,36 +18,86 @@ function fileName(words: string[], extension: string): string {
   return `${words.join("-").replace(/[^\p{L}\p{N}_-]+/gu, "-")}.${extension}`;
 }
 
+interface Saving {
+  /** It follows the histogram's name, to tell the file from the others of those pulses. */
+  word?: string;
+  /** The runs that are laid over the view. They go into the same CSV file. */
+  runs?: number[];
+}
+
+/** The same view of another run, in the binning that that run has. */
+export function ofRun(view: View, run: number): View {
+  return { ...view, sum: `run:${run}`, era: undefined, binning: undefined };
+}
+
 /** Saves a view at full resolution, as the gateway writes it and names it by its pulses. */
-export function saveHistogram(instrument: string, view: View, per?: string): void {
-  const { histogram, ...options } = view;
-  saveAnswer(instrument, "histograms", histogram, { ...options, format: "csv", normalise: per });
+export function saveHistogram(instrument: string, view: View, per?: string, how?: Saving): void {
+  saveViews(instrument, view, how ?? {}, ({ histogram, ...options }) =>
+    pathOf(instrument, "histograms", histogram, { ...options, format: "csv", normalise: per }),
+  );
 }
 
-export function saveCurve(instrument: string, view: View, format: string, difc?: string): void {
-  const { histogram, curve, ...options } = view;
-  saveAnswer(instrument, "curves", histogram, { ...options, ...curve, format, difc });
+export function saveCurve(
+  instrument: string,
+  view: View,
+  file: { format: string; difc?: string },
+  how: Saving = { word: "curve" },
+): void {
+  saveViews(instrument, view, how, ({ histogram, curve, ...options }) =>
+    pathOf(instrument, "curves", histogram, { ...options, ...curve, ...file }),
+  );
 }
 
-function saveAnswer(instrument: string, kind: string, histogram: string, options: object): void {
+function pathOf(instrument: string, kind: string, histogram: string, options: object): string {
   const query = new URLSearchParams();
   for (const [key, value] of Object.entries(options)) {
     if (typeof value === "string" || typeof value === "number" || value === true)
       query.set(key, String(value));
   }
   const path = `${instrumentPath(instrument)}/${kind}/${encodeURIComponent(histogram)}`;
-  saveFrom(`${path}?${query.toString()}`);
+  return `${path}?${query.toString()}`;
+}
+
+function saveViews(instrument: string, view: View, how: Saving, path: (view: View) => string) {
+  const { word, runs = [] } = how;
+  const fetchAll = async () => {
+    const { content, name } = await fetchFile(path(view));
+    const start = `${instrument}-${view.histogram}`;
+    const words = [start, word ?? [], runs.length > 0 ? ["with-runs", ...runs] : []].flat();
+    const named = words.join("-") + name.slice(start.length);
+    if (runs.length === 0) return { content, name: named };
+    const tables: [string, string][] = [["Shown", await content.text()]];
+    for (const run of runs)
+      tables.push([`Run ${run}`, await (await fetchFile(path(ofRun(view, run)))).content.text()]);
+    return { content: joinTables(tables), name: named };
+  };
+  saveFile(fetchAll());
+}
+
+/** One CSV file of several that have the same columns, with their labels in a last one. */
+function joinTables(tables: [label: string, text: string][]): Blob {
+  const lines = tables.flatMap(([label, text], index) => {
+    const [heading, ...rows] = text.trimEnd().split("\r\n");
+    const labelled = rows.map((row) => `${row},${label}\r\n`);
+    return index === 0 ? [`${heading},plot\r\n`, ...labelled] : labelled;
+  });
+  return new Blob(lines, { type: "text/csv" });
 }
 
 /** Saves the file that was written at a run's end, or from 1 on one of its supplements. */
 export function saveRunFile(instrument: string, run: number, supplement: number): void {
-  saveFrom(`${instrumentPath(instrument)}/files/${run}?supplement=${supplement}`);
+  saveFile(fetchFile(`${instrumentPath(instrument)}/files/${run}?supplement=${supplement}`));
 }
 
-function saveFrom(path: string): void {
-  request(path, PATIENCE_MS).then(
-    ({ content, headers }) =>
-      save(content, /filename="(.*)"/.exec(headers.get("Content-Disposition") ?? "")?.[1] ?? ""),
+async function fetchFile(path: string) {
+  const { content, headers } = await request(path, PATIENCE_MS);
+  const name = /filename="(.*)"/.exec(headers.get("Content-Disposition") ?? "")?.[1] ?? "";
+  return { content, name };
+}
+
+function saveFile(file: ReturnType<typeof fetchFile>): void {
+  file.then(
+    ({ content, name }) => save(content, name),
     (error: unknown) => notify("bad", describeError(error)),
   );
 }

@@ -60,3 +60,8 @@ export function list(names: readonly string[]): string {
 export function withUnit(name: string, unit: string): string {
   return unit === "" ? name : `${name} (${unit})`;
 }
+
+/** A measured value as a read-out gives it. It is NaN if there is none. */
+export function withError(value: number, error: number): string {
+  return Number.isNaN(value) ? "no data" : `${measured(value, 7)} ± ${measured(error, 3)}`;
+}

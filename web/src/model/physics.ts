@@ -1,5 +1,6 @@
 import type { Picture } from "../api/decode";
 import type { Axis, Bank, Divisor, Histogram, Quantity } from "../api/types";
+import { measured } from "./format";
 
 /** Those with `gravity` can allow for it, and that says whether they do by default. */
 export const QUANTITIES: Record<Quantity, { label: string; unit: string; gravity?: boolean }> = {
@@ -42,18 +43,36 @@ export function edge({ low, high, bins, logarithmic }: Axis, index: number): num
   return logarithmic ? low * (high / low) ** (index / bins) : low + ((high - low) * index) / bins;
 }
 
+/** How many bins of the axis lie below a value. It is the inverse of `edge`. */
+export function binsBelow({ low, high, bins, logarithmic }: Axis, value: number): number {
+  const within = Math.min(Math.max(value, low), high);
+  const part = logarithmic
+    ? Math.log(within / low) / Math.log(high / low)
+    : (within - low) / (high - low);
+  return part * bins;
+}
+
 /** The bins that a range of the axis touches: at least one, and all on the axis. */
 export function binsWithin(axis: Axis, range: [number, number]): { x: number; width: number } {
-  const { low, high, bins, logarithmic } = axis;
-  const position = (value: number) => {
-    const within = Math.min(Math.max(value, low), high);
-    const part = logarithmic
-      ? Math.log(within / low) / Math.log(high / low)
-      : (within - low) / (high - low);
-    return part * bins;
-  };
-  const x = Math.min(Math.floor(position(range[0])), bins - 1);
-  return { x, width: Math.max(Math.ceil(position(range[1])) - x, 1) };
+  const x = Math.min(Math.floor(binsBelow(axis, range[0])), axis.bins - 1);
+  return { x, width: Math.max(Math.ceil(binsBelow(axis, range[1])) - x, 1) };
+}
+
+/** Groups and periods are whole numbers, each of which is its bin's lower edge. */
+export function isNumbered({ quantity }: Axis): boolean {
+  return quantity === "period" || quantity === "group";
+}
+
+/** That of the cell between two edges, as files and Python give it. */
+export function centreOf(axis: Axis, from: number, to: number): number {
+  return (from + to - (isNumbered(axis) ? 1 : 0)) / 2;
+}
+
+/** Such as "Period 1", or "temperature 100 to 120 K". */
+export function cellName(axis: Axis, from: number, to: number): string {
+  const { label, unit } = quantityOf(axis);
+  const ends = [from, to - (isNumbered(axis) ? 1 : 0)].map((end) => measured(end, 5));
+  return `${label} ${[...new Set(ends)].join(" to ")} ${unit}`.trim();
 }
 
 /** Counts whose `beam_doubt` is above this have no rate. */
@@ -126,6 +145,8 @@ export function countsUnit(per: string | undefined): string {
 
 export interface Curve {
   x: number[];
+  /** What the read-out gives for each `x`, if its points stand for cells. */
+  centres?: number[];
   y: (number | null)[];
   errors: number[];
 }
@@ -143,7 +164,7 @@ export function toSpectrum(picture: Picture, banks: Bank[], per: string | undefi
   const scales = rows.map((bank) => divisorIn(picture, bank, per));
   const ofCell = sliceDivisors(picture, per);
   if (!ofCell && !scales.some(Boolean)) return null;
-  const curve: Curve = { x: [], y: [], errors: [] };
+  const curve: Curve = { x: [], centres: [], y: [], errors: [] };
   for (let column = 0; column < tile.columns; column++) {
     const first = tile.x + column * tile.step_x;
     const bins = Math.min(tile.step_x, tile.x + tile.width - first);
@@ -158,6 +179,7 @@ export function toSpectrum(picture: Picture, banks: Bank[], per: string | undefi
       variance += counts / scale ** 2;
     });
     curve.x.push(edge(axis, first + bins / 2));
+    curve.centres?.push(centreOf(axis, edge(axis, first), edge(axis, first + bins)));
     curve.y.push(exposed > 0 ? value / joined : null);
     curve.errors.push(Math.sqrt(variance) / joined);
   }

@@ -10,8 +10,8 @@ export interface SensorState {
   text?: string;
   /** What is not known of the value, or why there is none. */
   doubt?: string;
-  /** In seconds, unless it is fresh. */
-  age?: number;
+  /** In seconds, unless it is known to be fresh. */
+  age?: number | "unknown";
 }
 
 function doubtOf({ placement, earliest_pulse: first, latest_pulse: last }: Placed): string {
@@ -36,11 +36,12 @@ export function stateIn(frame: Frame, name: string): SensorState {
   const doubt = [placed?.alarm && `${placed.alarm} alarm`, placed?.placement && doubtOf(placed)]
     .filter(Boolean)
     .join(", ");
-  const age = reading ? 0 : (from?.age_s ?? 0);
+  // Only a reading whose pulse is exact is sure to have been taken in the window that lists it.
+  const age = (reading ? (reading.placement ? null : 0) : from?.age_s) ?? "unknown";
   return {
     value: value ?? null,
     ...(placed?.text !== undefined && { text: placed.text }),
     ...(doubt && { doubt }),
-    ...(age >= FRESH_SECONDS && { age }),
+    ...((age === "unknown" || age >= FRESH_SECONDS) && { age }),
   };
 }

@@ -43,7 +43,7 @@ const fields = {
   spectrum: z.string(),
   range: z.tuple([z.number(), z.number()]),
   counts: z.enum(["log", "linear"]),
-  /** The runs that are laid over the spectrum and the curve, or taken from the spectrum. */
+  /** The runs that are laid over the spectrum and the curve, or the first taken from the spectrum. */
   compare: z.array(whole).check(z.maxLength(MAX_COMPARED)),
   subtract: z.literal(true),
   /** The histogram of the reduced curve, how that is made, and the part of it that is shown. */
@@ -56,6 +56,9 @@ const fields = {
   /** The part of the map that is shown and cut, and the first and last layer of a third axis, in bins. */
   area: rectangle,
   layers: z.tuple([whole, whole]),
+  cut: z.enum(["across", "upright", "apart"]),
+  /** What each of the other plots is zoomed to, by its panel and its axis. */
+  ranges: z.record(z.string(), z.tuple([z.number(), z.number()])),
   monitor: z.string(),
   minutes: z.literal([1, 5, 30]),
   sensors: z.array(z.string()),
@@ -66,6 +69,9 @@ const fields = {
   /** The field `scan` of the runs that are plotted, and what they are plotted against. */
   scan: z.string(),
   motor: z.string(),
+  scan_per: z.enum(["run", "charge"]),
+  /** The newest run's scan, which is plotted if none is chosen, when the address was made. */
+  newest_scan: z.string(),
 };
 
 export type Route = { [Key in keyof typeof fields]?: z.infer<(typeof fields)[Key]> };
@@ -111,7 +117,7 @@ export const route = signal(readAddress());
 addEventListener("hashchange", () => {
   // Going back is not following a link, so "Run totals" still means the newest run.
   const returned = history.state === VISITED;
-  route.value = { ...readAddress(), ...(returned && { run: undefined }) };
+  route.value = { ...readAddress(), ...(returned && { run: undefined, newest_scan: undefined }) };
 });
 
 /** Browsers ignore changes of the address beyond about ten a second, and a drag makes more. */

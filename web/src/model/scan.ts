@@ -2,10 +2,9 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { describeError } from "../api/http";
-import type { Description, Run } from "../api/types";
+import type { Run } from "../api/types";
 import { withUnit } from "./format";
 import { pagesOfRuns } from "./run-search";
-import { MOST_BEAM_DOUBT } from "./physics";
 
 const POLL_MS = 1000;
 
@@ -86,34 +85,4 @@ export function positionsOf(runs: Run[]): Position[] {
     }))
     .filter(({ of }) => runs.some((run) => of(run) !== null));
   return [...sensors, ...fields, { key: "run", label: "run", of: (run) => run.id }];
-}
-
-export interface Signal {
-  value: number | null;
-  error: number;
-}
-
-export const countsOf = ({ exposure }: Run): Signal => ({
-  value: exposure.counts,
-  error: Math.sqrt(exposure.counts),
-});
-
-/** Each detector is divided by its own charge. One that had none in any run is left out. */
-export function countsPerCharge(runs: Run[], { sources }: Description): (run: Run) => Signal {
-  const used = sources.filter(
-    ({ name, kind }) => kind === "detector" && runs.some((run) => run.sources[name]?.charge_uah),
-  );
-  return (run) => {
-    let [value, variance] = [0, 0];
-    for (const { name } of used) {
-      const { counts = 0, charge_uah = 0, beam_doubt = 0 } = run.sources[name] ?? {};
-      if (charge_uah === 0 || beam_doubt > MOST_BEAM_DOUBT) return { value: null, error: 0 };
-      value += counts / charge_uah;
-      variance += counts / charge_uah ** 2;
-    }
-    return {
-      value: used.length > 0 ? value : null,
-      error: Math.hypot(Math.sqrt(variance), value * (run.exposure.beam_doubt ?? 0)),
-    };
-  };
 }

@@ -12,7 +12,7 @@ import { Badge } from "../parts/controls";
 import { Panel } from "../parts/panel";
 import { justOrdered, ReduceButton, ReductionLine } from "./reductions";
 import { RunDetails, RunFiles, RunSearch } from "./run-details";
-import { ScanPanel } from "./scan";
+import { ScanPanel, useShownScan } from "./scan";
 
 const POLL_MS = 1000;
 const EAGER_POLL_MS = 100;
@@ -135,7 +135,7 @@ export function RunsPage({ session }: { session: Session }) {
     setTrail([]);
     setSearch(wanted);
   };
-  const scan = route.value.scan ?? runs[0]?.fields.scan;
+  const scan = useShownScan(value?.runs);
   const controls = (
     <>
       <RunSearch session={session} runs={runs} onSearch={find} />
@@ -146,7 +146,7 @@ export function RunsPage({ session }: { session: Session }) {
   );
   return (
     <main class="sheet">
-      {scan !== undefined && <ScanPanel session={session} scan={String(scan)} />}
+      {scan !== undefined && <ScanPanel session={session} scan={scan} />}
       <Panel title="Runs" controls={controls}>
         {(error ?? failure) && <p class="bad">{error ?? failure}</p>}
         <table>

@@ -1,9 +1,10 @@
-import { useState } from "preact/hooks";
+import { useLayoutEffect } from "preact/hooks";
 import type { Description, Run } from "../api/types";
 import { saveTable } from "../model/downloads";
 import { list, plural } from "../model/format";
 import { adjust, route } from "../model/route";
-import { countsOf, countsPerCharge, positionsOf, useScan } from "../model/scan";
+import { positionsOf, useScan } from "../model/scan";
+import { countsOf, countsPerCharge, mixesBanks } from "../model/scan-rates";
 import type { Session } from "../model/session";
 import { Menu, Switch } from "../parts/controls";
 import { Empty, Panel } from "../parts/panel";
@@ -23,12 +24,31 @@ function saveScan(description: Description, scan: string, runs: Run[]): void {
   saveTable([description.name, "scan", scan], [heading, ...rows]);
 }
 
+/** What this page last wrote as the address's `newest_scan`. */
+let written: string | undefined;
+
+/**
+ * The scan to plot, given the listed runs once they are known. An open page moves on to each new
+ * scan, but a link must not, so the address names that one too.
+ */
+export function useShownScan(runs: Run[] | undefined): string | undefined {
+  const { scan, newest_scan: named } = route.value;
+  const newest = scan === undefined ? runs?.[0]?.fields.scan?.toString() : undefined;
+  useLayoutEffect(() => {
+    if (!runs) return;
+    const isKept = scan === undefined && ![undefined, written, newest].includes(named);
+    written = isKept ? undefined : newest;
+    if (named !== written) adjust({ scan: isKept ? named : scan, newest_scan: written });
+  }, [runs === undefined, scan, named, newest]);
+  return scan ?? newest;
+}
+
 /** The counts of a scan's runs against a motor, or against any other sensor or field. */
 export function ScanPanel({ session, scan }: { session: Session; scan: string }) {
   const { description } = session;
   const { runs, error } = useScan(description.name, scan);
-  const [chosen, setPerCharge] = useState<boolean>();
-  const perCharge = chosen ?? runs.some((run) => run.exposure.charge_uah > 0);
+  const { scan_per: per } = route.value;
+  const perCharge = per ? per === "charge" : runs.some((run) => run.exposure.charge_uah > 0);
   const positions = positionsOf(runs);
   const position = positions.find(({ key }) => key === route.value.motor) ?? positions[0];
   const rateOf = countsPerCharge(runs, description);
@@ -64,7 +84,7 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
           [true, "Per µAh"],
         ]}
         value={perCharge}
-        onChange={setPerCharge}
+        onChange={(chosen) => adjust({ scan_per: chosen ? "charge" : "run" })}
       />
       <span class="downloads">
         <button onClick={() => saveScan(description, scan, runs)}>CSV</button>
@@ -89,6 +109,7 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
       {unknown.length > 0 && (
         <p class="warn">The position or the rate of run {list(unknown)} is not known.</p>
       )}
+      {mixesBanks(runs, description) && <p class="warn">Its runs counted different banks.</p>}
       {error && <p class="bad">{error}</p>}
     </Panel>
   );

@@ -5,6 +5,7 @@ import type { Extent } from "../api/types";
 import { savePicture } from "../model/downloads";
 import { coverage, describeExtent, fileWords } from "../model/extent";
 import { route } from "../model/route";
+import { PanelTitle } from "../model/zoom";
 
 export interface Downloads {
   /** What the picture is of. Its runs and pulses follow, in the file's name and in the caption. */
@@ -49,7 +50,7 @@ export function Panel({ title, controls, downloads, children, ...rest }: PanelPr
         )}
       </header>
       <div class="body" ref={body}>
-        {children}
+        <PanelTitle.Provider value={title}>{children}</PanelTitle.Provider>
       </div>
     </section>
   );

@@ -4,6 +4,7 @@ import "uplot/dist/uPlot.min.css";
 import { clock, measured, short } from "../model/format";
 import { useSize } from "../model/hooks";
 import type { Curve } from "../model/physics";
+import { useRange } from "../model/zoom";
 import { FONT, THEME } from "./theme";
 import { logTicks } from "./ticks";
 
@@ -169,7 +170,8 @@ function options(latest: Latest, onCursor: (index: number | null) => void): uPlo
 }
 
 function readOut({ traces, x, style }: ChartProps, index: number): string {
-  const position = traces[0]?.curve.x[index];
+  const curve = traces[0]?.curve;
+  const position = (curve?.centres ?? curve?.x)?.[index];
   if (position === undefined) return "";
   const values = traces.map(({ curve, label }) => {
     const value = curve.y[index];
@@ -201,12 +203,11 @@ function selectByTouch(plot: uPlot): void {
 }
 
 /** The part of `whole` that has been zoomed into, for as long as it is a part. */
-export function useZoom(whole: [number, number], subject?: string) {
-  const [chosen, setChosen] = useState<{ range?: [number, number]; subject?: string }>({});
-  const [low, high] = (chosen.subject === subject ? chosen.range : undefined) ?? [0, 0];
+export function useZoom(whole: [number, number], subject = "time") {
+  const [chosen, onZoom] = useRange(subject);
+  const [low, high] = chosen ?? [0, 0];
   const part: [number, number] = [Math.max(low, whole[0]), Math.min(high, whole[1])];
   const zoomed = part[0] < part[1];
-  const onZoom = (range?: [number, number]) => setChosen({ range, subject });
   const button = zoomed && <button onClick={() => onZoom()}>Zoom out</button>;
   return { range: zoomed ? part : whole, onZoom, button };
 }

@@ -19,6 +19,7 @@ function toWord(colour: string): number {
 export const levelColour = (level: number) => interpolateViridis(level / (LEVELS - 1));
 const PALETTE = Uint32Array.from({ length: LEVELS }, (_, level) => toWord(levelColour(level)));
 const EMPTY = toWord(THEME.well);
+const NO_VALUE = toWord(THEME.masked);
 
 /** The values at the two ends of the colour bar. */
 export interface ColourScale {
@@ -57,7 +58,7 @@ function extremesOf(tiles: Float32Array[], trim: boolean): [number, number] {
   for (const means of tiles) {
     for (let i = 0; i < means.length; i++) {
       const mean = means[i] ?? 0;
-      if (mean === 0) continue;
+      if (mean === 0 || Number.isNaN(mean)) continue;
       if (mean > high) high = mean;
       if (mean < low) low = mean;
       if (trim && i % stride === 0) sample.push(mean);
@@ -90,7 +91,7 @@ export interface Painting {
 export class Painter {
   private readonly sheets: { canvas: HTMLCanvasElement; image: ImageData }[] = [];
 
-  /** A tile whose divisor is 0 is left empty. */
+  /** A tile whose divisor is 0 is left empty, and a cell that is NaN is grey. */
   paint(picture: Cells, divisorOf: (tile: Tile) => number, colouring: Colouring): Painting {
     const { log } = colouring;
     const tiles = picture.tiles.filter((tile) => tile.columns * tile.rows * divisorOf(tile) > 0);
@@ -105,8 +106,8 @@ export class Painter {
       for (let i = 0; i < means.length; i++) {
         const mean = means[i] ?? 0;
         const level = (((log ? Math.log(mean) : mean) - start) * gain + 0.5) | 0;
-        words[i] =
-          mean === 0 ? EMPTY : (PALETTE[Math.min(Math.max(level, 0), LEVELS - 1)] ?? EMPTY);
+        const colour = PALETTE[Math.min(Math.max(level, 0), LEVELS - 1)] ?? EMPTY;
+        words[i] = Number.isNaN(mean) ? NO_VALUE : mean === 0 ? EMPTY : colour;
       }
       canvas.getContext("2d")?.putImageData(image, 0, 0);
       return { tile, canvas };

@@ -1,3 +1,4 @@
+import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Point, Rectangle } from "../api/types";
 import { useSize } from "../model/hooks";
@@ -17,13 +18,16 @@ interface Props extends Omit<MapScene, "draft"> {
   seq: number;
   /** Called with the bins that were dragged over, or with nothing after a double click. */
   onZoom: (area?: Rectangle) => void;
+  /** Tells the place and the value of the bin under the pointer. */
+  readOut: (bin: Point) => ComponentChildren;
 }
 
-export function MapCanvas({ seq, onZoom, ...scene }: Props) {
+export function MapCanvas({ seq, onZoom, readOut, ...scene }: Props) {
   const area = useRef<HTMLDivElement>(null);
   const canvas = useRef<HTMLCanvasElement>(null);
   const size = useSize(area);
   const [drag, setDrag] = useState<[Point, Point] | null>(null);
+  const [pointed, setPointed] = useState<Point | null>(null);
   useLayoutEffect(() => {
     const context = prepare(canvas.current, size);
     if (context) drawMap(context, size, { ...scene, draft: drag && between(...drag) });
@@ -40,8 +44,13 @@ export function MapCanvas({ seq, onZoom, ...scene }: Props) {
         onPointerDown={(event) => {
           event.currentTarget.setPointerCapture(event.pointerId);
           setDrag([under(event), under(event)]);
+          setPointed(under(event));
         }}
-        onPointerMove={(event) => setDrag(drag && [drag[0], under(event)])}
+        onPointerMove={(event) => {
+          setDrag(drag && [drag[0], under(event)]);
+          setPointed(under(event));
+        }}
+        onPointerLeave={({ pointerType }) => pointerType !== "touch" && setPointed(null)}
         onPointerUp={() => {
           if (drag && String(drag[0]) !== String(drag[1])) onZoom(between(...drag));
           setDrag(null);
@@ -49,6 +58,7 @@ export function MapCanvas({ seq, onZoom, ...scene }: Props) {
         onPointerCancel={() => setDrag(null)}
         onDblClick={() => onZoom()}
       />
+      {pointed && <output class="read-out">{readOut(pointed)}</output>}
     </div>
   );
 }
