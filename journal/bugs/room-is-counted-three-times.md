@@ -9,6 +9,8 @@
 **Fix.** An archiver knows how many on its host share its file system, and also reports its share of the room, as `archive_free_share_bytes`. All three sums use that. The share follows a deletion at once, where the room was
 measured only now and then, so `keep_free_percent` no longer deletes further runs on an old figure.
 
-**Cost.** If a host's number of archivers changes, they restart. Hosts that mount one file system from a server still count it once each.
+**Failed attempt.** The number was first fixed at the start, and a change of it restarted a host's archivers. A test of draining caught that. It now follows the roster.
+
+**Cost.** One more metric. Hosts that mount one file system from a server still count it once each.
 
 **Test.** `test_archivers_that_share_a_disk_count_its_room_once`.

@@ -156,10 +156,12 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
   }
   for (const Instrument& instrument : options.instruments)
     archive_description(cluster.data, options.directory, instrument.name);
-  for (const Process& other : facility.processes("archiver")) {
-    if (other.address() != process.address() && share_a_disk(cluster, other, process))
-      ++options.sharers;
-  }
+  options.shares_disk = [file = std::make_shared<ClusterFile>(cluster),
+                         process](const Address& archiver) {
+    const std::shared_ptr<const Cluster> now = file->current();
+    const std::optional<Process> other = now->facility.find(archiver);
+    return other && share_a_disk(*now, *other, process);
+  };
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   options.offload_in = std::bind_front(&shell::RealEnv::offload_in, &env);
   options.log_beside = log_beside(cluster, process);

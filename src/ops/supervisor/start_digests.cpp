@@ -45,10 +45,6 @@ uint32_t StartDigests::of(const Process& process) const {
   if (process.role == "archiver") {
     for (const auto& [name, keepers] : cluster_.facility.former) text += " former " + name;
     text += cluster_.data_of(process.address()).filename();
-    // They may share its disk.
-    const auto beside =
-        std::ranges::count(cluster_.facility.processes("archiver"), process.host, &Process::host);
-    if (beside > 1) text += fmt::format(" one of {}", beside);
   }
   if (process.role == "gateway") {
     // It follows the others' addresses by itself.

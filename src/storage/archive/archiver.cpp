@@ -245,7 +245,17 @@ class Archiver : public Role {
         .first->second;
   }
 
+  /// With itself. Those that are retired take no new events.
+  uint64_t count_sharers() const {
+    const log::Roster& roster = options_.roster;
+    return 1 + std::ranges::count_if(roster.archivers, [&](const Address& other) {
+             return options_.shares_disk && other != env_.address() &&
+                    !roster.retired_archivers.contains(other) && options_.shares_disk(other);
+           });
+  }
+
   void follow_roster() {
+    sharers_ = count_sharers();
     const log::Roster& roster = options_.roster;
     close_streams([&](const StreamKeeper& keeper) {
       return !keeper.stream().feed->is_planned() && roster.keepers.contains(keeper.stream().name);
@@ -503,6 +513,7 @@ class Archiver : public Role {
 
   /// Unlike its room, this can be added up over archivers. It follows a deletion at once.
   uint64_t share_of_room() const {
+    if (options_.roster.retired_archivers.contains(env_.address())) return 0;
     return share_bytes_ - std::min(share_bytes_, directory_->bytes());
   }
 
@@ -511,7 +522,7 @@ class Archiver : public Role {
     const uint64_t used = directory_->bytes();
     const uint64_t on_disk = free_bytes - std::min(free_bytes, kLeftToOthersBytes);
     context_.room_bytes = std::min(on_disk, limit - std::min(limit, used));
-    share_bytes_ = used + std::min(context_.room_bytes, on_disk / options_.sharers);
+    share_bytes_ = used + std::min(context_.room_bytes, on_disk / sharers_);
     context_.reserve_bytes = free_bytes - std::min(free_bytes, kLeftToOthersBytes - kReserveBytes);
     context_.fill = {used, used + context_.room_bytes};
     const auto room = static_cast<double>(context_.room_bytes);
@@ -552,6 +563,7 @@ class Archiver : public Role {
   bool has_set_aside_ = false;
   /// What it held and its part of the disk's room, when that was last measured.
   uint64_t share_bytes_ = 0;
+  uint64_t sharers_ = count_sharers();
 
   /// The times of the ticks since the horizon, and the bytes written by then.
   std::deque<std::pair<Instant, uint64_t>> ticks_;

@@ -25,8 +25,8 @@ struct Options {
   log::Roster roster;
   /// The most that the archive may take. With 0, what its disk has.
   uint64_t limit_bytes = 0;
-  /// How many archivers use its file system, with itself.
-  uint32_t sharers = 1;
+  /// Whether another archiver uses its file system. It may be empty.
+  std::function<bool(const Address&)> shares_disk;
   /// How much of what is archived the log nodes are left to keep, at most, over all its streams.
   uint64_t kept_in_log_bytes = uint64_t{4} << 30;
   StreamFiles::Limits chunk_limits;
