@@ -57,6 +57,10 @@ void HistoryCheck::compare(Offset offset, const std::vector<log::Entry>& own) {
     if (ours.deleted == 0 && theirs.deleted == 0) {
       return note_verdict(offset, !differ(ours, theirs), reach);
     }
+    if (ours.deleted > 0 && theirs.deleted > 0) {
+      deleted_by_both_ = log::in_either(deleted_by_both_, {{std::max(ours.offset, theirs.offset),
+                                                            std::min(ours.end(), theirs.end())}});
+    }
     reaches_[offset] = reach;
     note_no_verdict({offset, std::max(ours.end(), theirs.end())});
   });
@@ -97,8 +101,10 @@ void HistoryCheck::conclude(OffsetRange kept) {
   if (!stripe && *differs_ <= kept.begin) return set_aside(proven_);
   // Of what is not proven, it keeps what nobody else can give. Had the log trimmed entries of a new
   // history, a partner would have them.
-  const log::Ranges obtainable =
-      log::in_either(stream_.partners.held_by_any(), {{kept.begin, Offset::max()}});
+  log::Ranges at_partners = stream_.partners.held_by_any();
+  // Each would otherwise give its mark up for the other's, and those pieces would seem lost.
+  if (stripe) at_partners = log::without(at_partners, deleted_by_both_);
+  const log::Ranges obtainable = log::in_either(at_partners, {{kept.begin, Offset::max()}});
   const log::Ranges only_here = log::gaps(obtainable, {proven_, *differs_});
   const auto has_shown = [](const Holding& word) { return !word.checking; };
   needs_partners_ = !only_here.empty() && !stripe && !stream_.partners.all_but(has_shown).empty();

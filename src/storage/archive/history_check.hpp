@@ -49,6 +49,8 @@ class HistoryCheck {
   /// Those that cannot be compared, and how many tries in a row have met such.
   log::Ranges unknown_;
   size_t misses_ = 0;
+  /// Those of them that a partner has deleted too, and so holds but cannot give.
+  log::Ranges deleted_by_both_;
   /// Before this, the log keeps nothing and no partner has anything else.
   Offset uncontested_;
   /// The lower of the two sides' reaches, at the offsets that have been tried and did not agree.
