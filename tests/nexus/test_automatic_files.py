@@ -13,6 +13,7 @@ import numpy as np
 import psutil
 import pytest
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from harness.shim import Shim
 
@@ -347,3 +348,33 @@ def test_late_events_that_a_restore_undid_keep_their_file(start_exporting, tmp_p
     gain(2, later)
     assert path.read_bytes() == (tmp_path / "1.nxs").read_bytes()
     assert events_in(tmp_path / "2.nxs", "late_events/bank1") == later
+
+
+@open_bug("restored-run-cannot-get-its-file.md")
+def test_a_file_that_was_written_again_after_the_copy_can_be_fetched(start_exporting, tmp_path):
+    cluster = start_exporting()
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        file_of(beam, count(beam))
+    cluster.stop()
+    shutil.copytree(cluster.data, tmp_path / "copy", ignore=shutil.ignore_patterns("run"))
+    with ByHand(cluster.start()) as beam:
+        beam.pulse = 612
+        beam.play(6)
+        send_late_to(beam, 1, 5)
+        wait_for(
+            lambda: beam.small.run(1).file["sources"]["bank1"]["late"], "the file to gain them"
+        )
+    cluster.stop()
+    shutil.rmtree(cluster.data)
+    (tmp_path / "copy").rename(cluster.data)
+    with ByHand(cluster.start()) as beam:
+        beam.pulse = 612
+        beam.play(6)
+        # The exporters have then seen every record.
+        file_of(beam, count(beam))
+    try:
+        beam.small.fetch_file(1, tmp_path / "fetched.nxs")
+    except halvard.RefusedError as error:
+        expect("has changed since" not in str(error), error)
+        raise
