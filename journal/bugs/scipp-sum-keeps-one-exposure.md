@@ -26,6 +26,8 @@ short of a wrong charge makes two runs' coordinates differ.
 
 The earlier guess, that hiding the exposure must break every script, was wrong: scripts read it through `coords`, which is Python.
 A user who builds a plain array from those coordinates, or saves and loads one, has ordinary coordinates again.
+No code of this package runs when such arrays are loaded or added, so that stays open, as `test_rebuilt_arrays_do_not_keep_one_runs_exposure`.
+Leaving the exposure out of a saved array would lose it for every single run, where it is right. `to_scipp_group` survives both.
 
 **Cost** A script that adds with `+=` and then reads the sum's exposure gets a `KeyError`. So does one that reads it from the result of
 a function such as `sc.rebin`.

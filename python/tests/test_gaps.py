@@ -10,6 +10,7 @@ import halvard
 import numpy as np
 import pytest
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, PROGRAM
 from harness.with_scipp import run_with_scipp
 
@@ -168,6 +169,13 @@ def test_runs_that_scipps_functions_add_do_not_keep_one_runs_exposure(cluster):
     sums = """[scipp.reduce([one, one]).sum(), scipp.add(one, one),
                scipp.concat([one, one], "run").sum("run"), scipp.sum(one) + scipp.sum(one)]"""
     assert json.loads(run_with_scipp(cluster, ADDED.format(sums))) == [[2, False]] * 4
+
+
+@open_bug("scipp-sum-keeps-one-exposure")
+def test_rebuilt_arrays_do_not_keep_one_runs_exposure(cluster):
+    rebuilt = "scipp.DataArray(one.data, coords=dict(one.coords))"
+    said = json.loads(run_with_scipp(cluster, ADDED.format(f"[{rebuilt} + {rebuilt}]")))
+    expect(said == [[2, False]], "the sum has one run's charge")
 
 
 GROUPS = """

@@ -26,11 +26,23 @@ def _no_context() -> None:
     return None
 
 
+def _within(ranges: list[list[int]], ids: NDArray[Any]) -> NDArray[np.bool_]:
+    ends = np.reshape(ranges, (-1, 2)) + np.array([0, 1])
+    return np.asarray(np.searchsorted(ends.ravel(), ids, side="right") % 2 == 1)
+
+
 class Context:
     """Whatever the cluster cannot give is left out, with a warning."""
 
-    def __init__(self, gateways: Gateways, path: str, pulse_hz: float) -> None:
+    def __init__(
+        self, gateways: Gateways, path: str, pulse_hz: float, *, of_run: bool = False
+    ) -> None:
         self._gateways, self._path, self._pulse_hz = gateways, path, pulse_hz
+        self._of_run = of_run
+
+    def of_runs(self) -> Context:
+        """For a run's totals. A sum by their pulses would lack those that were backfilled."""
+        return Context(self._gateways, self._path, self._pulse_hz, of_run=True)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A histogram can be pickled, but not its connections."""
@@ -39,10 +51,22 @@ class Context:
     def _ask(self, path: str, **query: Any) -> bytes:
         return self._gateways.request(self._path + path, query, None, time.monotonic() + _PATIENCE)
 
-    def _about(self, of: Histogram, what: str) -> tuple[dict[str, Any], memoryview]:
-        span = f"run:{of.run}" if of.is_reduction else f"pulses:{of.first_pulse}-{of.last_pulse}"
+    def _about(self, of: Histogram, what: str, by_run: bool) -> tuple[dict[str, Any], memoryview]:
+        span = f"run:{of.run}" if by_run else f"pulses:{of.first_pulse}-{of.last_pulse}"
         query = {"sum": span, "era": of.era, "binning": of.binning, "after": of.seq, what: True}
         return split_picture(self._ask(f"/histograms/{of.name}", stale=True, **query))
+
+    def _masked(self, of: Histogram, array: Any, by_run: bool) -> NDArray[np.bool_]:
+        ids = array.coords["detector_number"].values
+        header = self._about(of, "mask", by_run)[0]
+        masked = _within(header["masked"], ids)
+        # A run that goes on may have had a mask lifted since these counts were taken.
+        lifted = _within(header["partly_masked"], ids)
+        if "partly_masked" in array.masks:
+            lifted &= ~array.masks["partly_masked"].values
+        if by_run and not of.is_reduction and lifted.any():
+            masked |= lifted & _within(self._about(of, "mask", False)[0]["masked"], ids)
+        return masked
 
     def describe_pixels(self, of: Histogram, placed: NDArray[Any], array: Any) -> None:
         """`placed` has the pixel ids in the order in which the cluster gives their places."""
@@ -50,11 +74,11 @@ class Context:
             return
         sc = scipp()
         ids = array.coords["detector_number"].values
+        by_run = self._of_run and of.run is not None
         try:
-            ends = np.reshape(self._about(of, "mask")[0]["masked"], (-1, 2)) + np.array([0, 1])
-            if (masked := np.searchsorted(ends.ravel(), ids, side="right") % 2 == 1).any():
+            if (masked := self._masked(of, array, by_run)).any():
                 array.masks["masked"] = sc.array(dims=array.dims, values=masked)
-            header, cells = self._about(of, "places")
+            header, cells = self._about(of, "places", by_run)
         except HalvardError as error:
             log.warning("'%s' lacks its pixels' places or mask: %s", of.name, error)
             return

@@ -366,7 +366,8 @@ class Viewer:
         after = self._pictured if stale else None
         query = {"sum": span, "era": era, "binning": binning, "after": after, "stale": stale}
         query["part"] = part
-        histogram = self._unpack(self._gateways.request(self._path + _histogram_path(name), query))
+        picture = self._gateways.request(self._path + _histogram_path(name), query)
+        histogram = self._unpack(picture, of_run=span.startswith("run"))
         if not stale and run is None:
             self._learn_newest(histogram.seq)
         return histogram
@@ -414,8 +415,9 @@ class Viewer:
         earlier = [bank for one in self.description["earlier_makeups"] for bank in one["banks"]]
         return list({bank["name"]: bank for bank in earlier + now}.values())
 
-    def _unpack(self, picture: bytes) -> Histogram:
-        histogram = Histogram.from_picture(picture, self._banks_of, self._context)
+    def _unpack(self, picture: bytes, *, of_run: bool = False) -> Histogram:
+        context = self._context.of_runs() if of_run else self._context
+        histogram = Histogram.from_picture(picture, self._banks_of, context)
         self._pictured = max(self._pictured, histogram.seq)
         return histogram
 
