@@ -169,5 +169,5 @@ def test_an_undated_reading_from_before_the_run_moves_none(stepped, tmp_path):
 def test_a_log_keeps_the_stated_times_that_it_could_not_use(stepped, tmp_path):
     export(stepped, tmp_path, [(300, 2), (None, None), (4.2, 3)])
     with h5py.File(tmp_path / "run.nxs") as root:
-        stated = root["entry/DASlogs/temperature/stated_time"]
+        stated = root["entry/DASlogs/temperature/stated_times"]
         np.testing.assert_allclose(stated, [-2, np.nan, -3], atol=1e-6)

@@ -101,6 +101,11 @@ HistogramSpan write_ledger(const Node& entry, const Instrument& instrument, Hist
     write_slices(add_named_group(entry.child(kSliceExposures), name, "NXcollection"), instrument,
                  span.spec, slices);
   keep_only_sliced(instrument, slices, span.exposure);
+  span.exposure.pulses = span.exposure.good_pulses = 0;
+  for (const Exposure& slice : slices) {
+    span.exposure.pulses += slice.pulses;
+    span.exposure.good_pulses += slice.good_pulses;
+  }
   return span;
 }
 
@@ -187,7 +192,8 @@ void write_reduction(const Node& group, const Instrument& instrument, const reco
   for (const char* name : {kSources, kBankExposures, kSliceExposures, kLatePart})
     group.add_group(name, "NXcollection");
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (!instrument.sources[source].has_events()) continue;
+    if (!instrument.sources[source].has_events() || !run.summary.has_source(instrument, source))
+      continue;
     const Node own =
         group.child(kSources).add_group(instrument.sources[source].name, "NXcollection");
     write_live(own, result.exposure.of(source));

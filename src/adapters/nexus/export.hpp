@@ -77,7 +77,7 @@ class MotorLogs {
   };
 
   std::string start_;
-  /// Of those that moved.
+  /// Of those that moved, or may have. A value is NaN while there was no reading.
   std::vector<Log> logs_;
 };
 

@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "adapters/nexus/export.hpp"
 #include "adapters/nexus/units.hpp"
@@ -25,20 +27,30 @@ MotorLogs::MotorLogs(recount::History& history, const recount::Run& run, Instrum
   auto points = recount::sensor_points(history, run);
   for (const auto& [name, source, motor] : motors) {
     Log log{motor};
+    const auto add = [&](Pulse pulse, double value) {
+      if (pulse <= run.begin()) {
+        log.times.assign(1, 0);
+        log.values.assign(1, value);
+      } else if (!std::isnan(value) || !std::isnan(log.values.back())) {
+        log.times.push_back(log_time(run, time_of_pulse(instrument, run, pulse)));
+        log.values.push_back(value);
+      }
+    };
+    add(run.begin(), NAN);
+    bool placed = false;
     bool moved = false;
     for (const recount::SensorPoint& point : points[name]) {
       const Reading& reading = point.reading;
-      if (!reading.valid || !can_follow(motor, reading.value)) continue;
-      if (log.values.empty() || reading.pulse <= run.begin()) {
-        log = {motor};
+      const bool is_known = reading.valid && can_follow(motor, reading.value);
+      add(reading.pulse, is_known ? motor.value_at(reading.value) : NAN);
+      if (!is_known) continue;
+      if (!std::exchange(placed, true) || reading.pulse <= run.begin())
         instrument.motor_positions[name] = log.motor.position = reading.value;
-      }
       moved = moved || !log.motor.stands_at(reading.value);
-      log.times.push_back(
-          log.times.empty() ? 0 : log_time(run, time_of_pulse(instrument, run, reading.pulse)));
-      log.values.push_back(motor.value_at(reading.value));
     }
-    if (moved) logs_.push_back(std::move(log));
+    const bool has_gaps =
+        std::ranges::any_of(log.values, [](double one) { return std::isnan(one); });
+    if (moved || (placed && has_gaps)) logs_.push_back(std::move(log));
   }
   apply_motors(instrument);
 }

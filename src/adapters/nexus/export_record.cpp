@@ -67,9 +67,9 @@ void write_holds(const Node& entry, const recount::Run& run) {
   if (const uint64_t doubtful = summary.exposure.doubtful_pulses; doubtful > 0)
     entry.add_scalar("doubtful_pulses", doubtful);
   if (summary.exposure.held == 0 && summary.plan.gates.empty()) return;
-  const Node holds = entry.add_group("holds", "NXcollection");
-  add_pulse_rows(holds, "paused_pulses", pulses_held_by(run, PulseInfo::kPaused));
-  add_pulse_rows(holds, "gated_pulses", pulses_held_by(run, PulseInfo::kGated));
+  const Node holds = entry.add_group(kHolds, "NXcollection");
+  add_pulse_rows(holds, kPausedPulses, pulses_held_by(run, PulseInfo::kPaused));
+  add_pulse_rows(holds, kGatedPulses, pulses_held_by(run, PulseInfo::kGated));
   const Node gates = holds.add_group("gates", "NXcollection");
   for (const auto& [name, gate] : summary.plan.gates) {
     const Node group = gates.add_group(name, "NXcollection");

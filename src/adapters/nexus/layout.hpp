@@ -31,6 +31,10 @@ inline constexpr const char* kNotLive = "not_live_pulses";
 /// The same for a source of sensors, which readers must not take for the timing system.
 inline constexpr const char* kUnwatched = "unwatched_pulses";
 inline constexpr const char* kBankIds = "bank_first_ids";
+/// Holds these two, as rows of a first pulse ID and one past the last.
+inline constexpr const char* kHolds = "holds";
+inline constexpr const char* kPausedPulses = "paused_pulses";
+inline constexpr const char* kGatedPulses = "gated_pulses";
 /// Holds a group for each histogram of the banks, and in that one for each bank.
 inline constexpr const char* kBankExposures = "bank_exposures";
 /// Holds a group for each stretch of the run with one description and one pair of masks.
@@ -49,8 +53,9 @@ inline constexpr const char* kRawChargeLog = "raw_proton_charge";
 inline constexpr const char* kVetoBitsLog = "veto_bits";
 inline constexpr const char* kVetoedLog = "vetoed";
 inline constexpr const char* kPulseIdLog = "pulse_id";
-// A sensor's log has these only if its times or pulses are in doubt.
-inline constexpr const char* kStatedTimeLog = "stated_time";
+// A sensor's log has these only if its times or pulses are in doubt. No name may end in
+// `_time`, which scippnexus takes for the times of a further log.
+inline constexpr const char* kStatedTimeLog = "stated_times";
 inline constexpr const char* kTextLog = "text";
 inline constexpr const char* kAlarmLog = "alarm";
 inline constexpr const char* kValidLog = "value_valid";
@@ -63,6 +68,16 @@ inline constexpr const char* kOwnName = "halvard_name";
 /// Whether Halvard wrote the entry.
 inline bool is_export(const Node& entry) {
   return entry.find(std::string("DASlogs/") + kPulseIdLog) && entry.find(kRejectedEvents);
+}
+
+/// The groups of an export's `kHistory`, in order. Other files have none.
+inline std::vector<Node> stretches_of(const Node& entry) {
+  std::vector<Node> stretches;
+  while (const std::optional<Node> next =
+             entry.find(std::string(kHistory) + "/period_" + std::to_string(stretches.size()))) {
+    stretches.push_back(*next);
+  }
+  return stretches;
 }
 
 /// An export's log of periods, unless a sensor has that name.
