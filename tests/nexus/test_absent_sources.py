@@ -83,6 +83,32 @@ def test_only_sources_with_a_group_get_the_charge(cluster, tmp_path, change, abs
             assert charge == (0 if source in absent else PULSES), source
 
 
+def test_the_events_of_a_retired_bank_make_no_other_live(cluster, tmp_path):
+    def add(data):
+        add_log(data.parent, "proton_charge", SECONDS, np.ones(PULSES), units="uAh")
+        data.parent.move("events", "b_events")
+        add_events(data.parent, "gone_events", gone)
+
+    gone = draw_events(100, 4, most=9)
+    file = write(tmp_path / "a.nxs", draw_events(5, 4), add)
+    played = cluster.run("replay", file, "--instrument", "x", "--run", "--fast")
+    assert "gone_events: x has no pixel for any" in played.stderr
+    sources = cluster.audited_run(int(played.stdout.split()[1]))["sources"]
+    assert (sources["a"]["charge_uah"], sources["b"]["charge_uah"]) == (0, PULSES)
+    assert sources["b"]["unknown"] == gone[0].size
+
+
+def test_a_bank_with_no_group_is_masked_if_its_source_is_live(start_cluster, tmp_path):
+    cluster = start_cluster(text=INSTRUMENT.replace("= 1 },\n  {", '= 1, source = "third" },\n  {'))
+    file = write(tmp_path / "a.nxs", EVENTS, lambda data: data.parent.move("events", "a_events"))
+    played = cluster.run("replay", file, "--instrument", "x", "--run", "--fast")
+    assert "so they are masked: c" in played.stderr
+    cluster.audited_run(1)
+    cluster.run("export", "x", "--run", 1, "--output", tmp_path / "b.nxs")
+    with h5py.File(tmp_path / "b.nxs") as root:
+        assert root["entry/description_history/period_0/mask"][()].tolist() == [[9, 12]]
+
+
 def test_the_draft_of_an_export_spreads_no_sources_gap_to_another(start_cluster, tmp_path):
     banks = ", ".join(
         f'{{ name = "b{n}", width = 4, height = 1, first_id = {4 * n + 1} }}' for n in range(9)

@@ -120,13 +120,16 @@ def test_pulses_that_the_file_sets_aside_give_no_counts_or_charge(play, mark):
     run = play(change, *(("--period", 1) if "period" in mark.__name__ else ()))
     assert run.image == image_of(PULSE // 10 != 1)
     assert (run["good_frames"], run["proton_charge"]) == (20, CHARGE[EVERY // 10 != 1].sum())
+    assert run["collection_time"] == (1.5 if mark in (veto_pulses, bad_frames) else 1)
 
 
 def test_the_files_mask_holds_unless_it_is_waived(play):
     def mask(data):
         add_panel(data.parent)["pixel_mask"] = (np.arange(64) < 10).reshape(4, 16)
 
-    assert play(mask).image == image_of(PIXEL > 10)
+    run = play(mask)
+    assert run.image == image_of(PIXEL > 10)
+    assert np.flatnonzero(run["instrument/a/pixel_mask"]).tolist() == list(range(10))
     assert play(mask, "--ignore-masks").image == image_of(...)
 
 
@@ -239,6 +242,16 @@ def test_readings_are_scaled_and_invalid_ones_are_no_values(play, mark):
     readings = np.array([run["DASlogs/heater/time"], run["DASlogs/heater/value"]]).T
     assert readings[np.isfinite(readings[:, 1])].tolist() == [[0, 80], [0.6, 82]]
     assert readings[np.equal(run["DASlogs/heater/value_valid"], 0), 0].tolist() == [0.3]
+
+
+def test_an_alarm_counts_in_the_files_order_though_its_clock_was_reset(play):
+    def add_heater(data):
+        log = add_log(data.parent, "heater", [0, 0.3, -1e9, 0.9], [80, 81, 0, 82])
+        field(log, "alarm_time", [0, -1e9, 0.9], units="s", start=START)
+        log["alarm_severity"] = [0, 3, 0]
+
+    values = play(add_heater)["DASlogs/heater/value"]
+    np.testing.assert_array_equal(values, [80, 81, np.nan, 82])
 
 
 def virtual_ids(data):

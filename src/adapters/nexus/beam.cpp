@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <cmath>
+
 #include "adapters/nexus/layout.hpp"
 #include "base/error.hpp"
 #include "model/instrument/motors.hpp"
@@ -10,8 +12,8 @@
 namespace halvard::nexus {
 namespace {
 
-std::optional<Node> stretch_of(const Recording& recording, size_t index = 0) {
-  return recording.contents.entry.find(fmt::format("{}/period_{}", kHistory, index));
+std::optional<Node> stretch_of(const Recording& recording) {
+  return recording.contents.entry.find(fmt::format("{}/period_0", kHistory));
 }
 
 std::string keys_in(const Node& stretch, std::initializer_list<const char*> keys) {
@@ -49,11 +51,106 @@ std::optional<uint64_t> used_pulse_of(const Recording& recording, const ReplayOp
   return (band->phase + band->stride - first % band->stride) * recording.stride;
 }
 
-bool band_follows_log(const Instrument& instrument, const Recording& recording) {
+constexpr std::string_view kAdvice =
+    "give --ignore-places to replay it by the instrument's description all the same";
+
+bool follows_log(const Instrument& instrument, const Recording& recording, Motor::Drives drives) {
   return std::ranges::any_of(motors_in(instrument), [&](const NamedMotor& one) {
-    return one.motor.drives == Motor::Drives::kBandStart &&
+    return one.motor.drives == drives &&
            std::ranges::count(recording.sensors, one.name, &SensorLog::name) > 0;
   });
+}
+
+/// By key, what a description says of the beam and the crystal. Keys that it lacks are left out.
+using BeamValues = std::map<std::string, std::vector<double>>;
+
+constexpr std::array kBeamKeys{"wavelength_start", "wavelength_end", "period_distance",
+                               "incident_energy",  "final_energy",   "ub",
+                               "goniometer"};
+constexpr std::array kGoniometer{std::pair{"omega", Motor::Drives::kOmega},
+                                 std::pair{"chi", Motor::Drives::kChi},
+                                 std::pair{"phi", Motor::Drives::kPhi}};
+
+BeamValues values_in(const Node& stretch) {
+  BeamValues values;
+  for (const char* key : kBeamKeys) {
+    if (const auto field = stretch.find(key); field && field->size() > 0)
+      values[key] = field->read<double>();
+  }
+  return values;
+}
+
+BeamValues values_in(const Instrument& instrument) {
+  BeamValues values;
+  if (const std::optional<Band>& band = instrument.band) {
+    values["wavelength_start"] = {band->start};
+    if (band->end) values["wavelength_end"] = {*band->end};
+    if (band->period_distance_m) values["period_distance"] = {*band->period_distance_m};
+  }
+  if (instrument.energy.incident > 0) values["incident_energy"] = {instrument.energy.incident};
+  if (instrument.energy.final > 0) values["final_energy"] = {instrument.energy.final};
+  if (!instrument.ub.empty()) {
+    values["ub"] = instrument.ub;
+    values["goniometer"] = instrument.goniometer;
+  }
+  return values;
+}
+
+/// Leaves out what will follow the file's logs of motors, and a crystal that nothing is binned by.
+BeamValues fixed_part(BeamValues values, const Instrument& instrument, const Recording& recording) {
+  const auto is_driven = [&](Motor::Drives what) {
+    return follows_log(instrument, recording, what);
+  };
+  if (is_driven(Motor::Drives::kIncidentEnergy)) values.erase("incident_energy");
+  if (values.contains("wavelength_start") && is_driven(Motor::Drives::kBandStart)) {
+    const double start = values.extract("wavelength_start").mapped()[0];
+    if (const auto end = values.extract("wavelength_end"))
+      values["band's width"] = {end.mapped()[0] - start};
+  }
+  const auto angles = values.extract("goniometer");
+  if (instrument.ub.empty()) {
+    values.erase("ub");
+  } else if (angles && angles.mapped().size() == kGoniometer.size()) {
+    for (size_t at = 0; const auto& [name, drives] : kGoniometer) {
+      const double angle = angles.mapped()[at++];
+      if (!is_driven(drives)) values[fmt::format("goniometer's {}", name)] = {angle};
+    }
+  }
+  return values;
+}
+
+/// The first key of `stated` that `others` lacks, or has other values for.
+std::optional<std::string> first_unlike(const BeamValues& stated, const BeamValues& others) {
+  const auto agree = [](double a, double b) { return std::abs(a - b) <= 1e-9; };
+  for (const auto& [key, values] : stated) {
+    if (!others.contains(key) || !std::ranges::equal(values, others.at(key), agree)) return key;
+  }
+  return std::nullopt;
+}
+
+void check_values(const Instrument& instrument, const Recording& recording,
+                  const std::vector<Node>& stretches, const Note& note) {
+  const auto fixed_in = [&](const auto& holder) {
+    return fixed_part(values_in(holder), instrument, recording);
+  };
+  const BeamValues stated = fixed_in(stretches.front());
+  for (const Node& stretch : stretches) {
+    const BeamValues later = fixed_in(stretch);
+    for (const auto& key : {first_unlike(stated, later), first_unlike(later, stated)}) {
+      if (key) throw Error("the {} changes during the file's run; {}", *key, kAdvice);
+    }
+  }
+  const BeamValues own = fixed_in(instrument);
+  if (const std::optional<std::string> key = first_unlike(stated, own)) {
+    throw Error("the file's {} is {}, but {} has {}; change its description, or {}", *key,
+                fmt::join(stated.at(*key), ", "), instrument.name,
+                own.contains(*key) ? fmt::format("{}", fmt::join(own.at(*key), ", ")) : "none",
+                kAdvice);
+  }
+  for (const auto& [key, values] : own) {
+    if (!stated.contains(key))
+      note(fmt::format("the file states no {}, so that of {} is used", key, instrument.name));
+  }
 }
 
 }  // namespace
@@ -76,7 +173,7 @@ std::optional<Band> exported_band(const Recording& recording) {
 }
 
 void check_beam(const Instrument& instrument, const Recording& recording,
-                const ReplayOptions& options) {
+                const ReplayOptions& options, const Note& note) {
   const std::optional<Band>& own = instrument.band;
   if (own && own->stride > 1 && !used_pulse_of(recording, options)) {
     throw Error("{} uses one pulse in {}, and the file does not say which; give --used-pulse",
@@ -86,19 +183,17 @@ void check_beam(const Instrument& instrument, const Recording& recording,
     throw Error(
         "--period goes by the pulse that made a neutron, not by 'period_distance'; use "
         "--all-periods and a period axis");
-  const std::optional<Node> first = stretch_of(recording);
-  if (!first || options.ignore_places) return;
-  constexpr std::string_view kAdvice =
-      "give --ignore-places to replay it by the instrument's description all the same";
+  const std::vector<Node> stretches = stretches_of(recording.contents.entry);
+  if (stretches.empty() || options.ignore_places) return;
   const auto fixed_beam_in = [&](const Node& stretch) {
     Instrument beam = beam_in(stretch);
-    if (own && beam.band && band_follows_log(instrument, recording))
+    if (own && beam.band && follows_log(instrument, recording, Motor::Drives::kBandStart))
       std::tie(beam.band->start, beam.band->end) = std::tie(own->start, own->end);
     return beam;
   };
-  const Instrument stated = fixed_beam_in(*first);
-  for (size_t index = 1; const std::optional<Node> later = stretch_of(recording, index); ++index) {
-    if (fixed_beam_in(*later).band != stated.band)
+  const Instrument stated = fixed_beam_in(stretches.front());
+  for (const Node& later : stretches) {
+    if (fixed_beam_in(later).band != stated.band)
       throw Error("the choppers' band changes during the file's run; {}", kAdvice);
   }
   if (stated.whole_times && own)
@@ -112,6 +207,7 @@ void check_beam(const Instrument& instrument, const Recording& recording,
         "its description, or {}",
         band->start, band->stride * recording.stride, instrument.name, kAdvice);
   }
+  check_values(instrument, recording, stretches, note);
 }
 
 Pulse first_pulse_under(const Band& band, Pulse free, const Recording& recording,

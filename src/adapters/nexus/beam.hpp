@@ -12,9 +12,10 @@ std::string beam_keys_of(const Recording& recording);
 bool has_whole_times(const Recording& recording, const std::string& monitor);
 std::optional<Band> exported_band(const Recording& recording);
 
-/// Throws `Error` if the instrument would unwrap the file's times wrongly.
+/// Throws `Error` if the instrument would unwrap the file's times wrongly, or bin its events by
+/// another band, energy or crystal than an export states.
 void check_beam(const Instrument& instrument, const Recording& recording,
-                const ReplayOptions& options);
+                const ReplayOptions& options, const Note& note);
 /// An ID for the file's first pulse that puts the pulses in use in the band's phase. No pulse
 /// before `free` can be taken to have made its events.
 Pulse first_pulse_under(const Band& band, Pulse free, const Recording& recording,

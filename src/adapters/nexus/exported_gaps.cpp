@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "adapters/nexus/beam.hpp"
 #include "adapters/nexus/layout.hpp"
@@ -33,11 +34,7 @@ uint64_t read_rate(Recording& recording, double pulse_hz) {
 
 /// Adds the run's first and last IDs, which timing may have skipped.
 void add_ends_of_run(const Node& entry, Renumbering& numbers) {
-  const std::optional<Node> history = entry.find(kHistory);
-  if (!history) return;
-  for (const std::string& name : history->names()) {
-    if (!name.starts_with("period_")) continue;
-    const Node period = history->child(name);
+  for (const Node& period : stretches_of(entry)) {
     for (const uint64_t first : period.child("first_pulse").read<uint64_t>()) {
       if (first < numbers.begin()->first) numbers[first];
     }
@@ -47,24 +44,49 @@ void add_ends_of_run(const Node& entry, Renumbering& numbers) {
   }
 }
 
+/// The nearest of the recording's IDs, or else its end.
+uint64_t id_within(const Recording& recording, uint64_t own_id) {
+  const std::optional<int64_t> found = renumbered(recording, static_cast<int64_t>(own_id));
+  return found ? static_cast<uint64_t>(std::max<int64_t>(*found, 0)) : recording.length;
+}
+
+void read_passing_masks(Recording& recording) {
+  for (const Node& stretch : stretches_of(recording.contents.entry)) {
+    const std::optional<Node> field = stretch.find("mask");
+    const std::vector<uint32_t> rows = field ? field->read<uint32_t>() : std::vector<uint32_t>();
+    std::vector<PixelRange> mask;
+    for (size_t at = 0; at + 1 < rows.size(); at += 2) {
+      if (rows[at] > rows[at + 1]) field.value().fail("a range runs backward");
+      mask.push_back({rows[at], rows[at + 1]});
+    }
+    for (const uint64_t first : stretch.child("first_pulse").read<uint64_t>())
+      recording.passing_masks[id_within(recording, first)] = mask;
+  }
+}
+
+/// Whether its `duration` stops short of the IDs after its last pulse, as when it ended in a pause.
+bool lacks_last_ids(const Recording& recording, const std::vector<uint64_t>& declared) {
+  const std::optional<Node> duration = recording.contents.entry.find("duration");
+  if (!duration || duration->size() != 1 || recording.period_ns == 0) return false;
+  const double hz = 1e9 / recording.period_ns;
+  uint64_t periods = 0;
+  uint64_t next =
+      recording.begins_with_gap ? declared.front() : recording.renumbering.begin()->first;
+  for (const uint64_t id : declared) {
+    const uint64_t skipped = id - std::exchange(next, id + 1);
+    periods += 1 + (static_cast<double>(skipped) + 1e-6 < hz ? skipped : 0);
+  }
+  return std::round(duration->read<double>()[0] * hz) <= static_cast<double>(periods);
+}
+
 void read_losses(Recording& recording, const Renumbering& numbers) {
   const std::optional<Node> sources = recording.contents.entry.find(kSources);
   if (!sources) return;
-  const auto renumber = [&](uint64_t id) {
-    const std::optional<int64_t> found = renumbered(recording, static_cast<int64_t>(id));
-    return Pulse{found ? static_cast<uint64_t>(std::max<int64_t>(*found, 0)) : recording.length};
-  };
-  const auto read_pulses = [&](const Node& dataset) {
-    PulseRanges ranges;
-    const std::vector<uint64_t> rows = dataset.read<uint64_t>();
-    for (size_t at = 0; at + 1 < rows.size(); at += 2)
-      add_range(ranges, {renumber(rows[at]), renumber(rows[at + 1])});
-    return ranges;
-  };
   for (const std::string& name : sources->names()) {
     const Node source = sources->child(name);
     if (const std::optional<Node> unwatched = source.find(kUnwatched))
-      recording.losses.push_back({.source = name, .not_live = read_pulses(*unwatched)});
+      recording.losses.push_back(
+          {.source = name, .not_live = read_pulse_rows(recording, *unwatched)});
     if (!source.find(kBankIds)) {
       // Of the sources without events, only timing has these.
       if (const std::optional<Node> gaps = source.find(kNotLive); gaps && gaps->size() > 0) {
@@ -75,7 +97,7 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
       continue;
     }
     Loss loss{name, source.child(kBankIds).read<uint32_t>()};
-    loss.not_live = read_pulses(source.child(kNotLive));
+    loss.not_live = read_pulse_rows(recording, source.child(kNotLive));
     for (const char* tally : {"late", "left_out"}) {
       for (const uint64_t events : source.child(tally).read<uint64_t>()) loss.events += events;
     }
@@ -161,8 +183,21 @@ void read_exported_gaps(Recording& recording, double pulse_hz) {
     for (Slice& slice : stream.slices) slice.pulse = numbers[slice.pulse];
   }
   read_losses(recording, numbers);
+  if (recording.contents.entry.find(kHolds) && lacks_last_ids(recording, declared))
+    recording.ends_with_gap = true;
+  read_passing_masks(recording);
   if (!band) return;
   for (const Loss& loss : recording.losses) move_out_of_loss(recording, loss);
+}
+
+PulseRanges read_pulse_rows(const Recording& recording, const Node& rows) {
+  PulseRanges ranges;
+  const std::vector<uint64_t> ids = rows.read<uint64_t>();
+  for (size_t at = 0; at + 1 < ids.size(); at += 2) {
+    add_range(ranges,
+              {Pulse{id_within(recording, ids[at])}, Pulse{id_within(recording, ids[at + 1])}});
+  }
+  return ranges;
 }
 
 std::optional<int64_t> renumbered(const Recording& recording, int64_t own_id) {

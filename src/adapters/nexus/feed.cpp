@@ -13,9 +13,12 @@ constexpr uint64_t kManyEvents = 16384;
 /// Each is from the stream with that number.
 using EventsBySource = std::vector<std::pair<size_t, EventList>>;
 
+/// A time that was not known stays so.
 void count_from_later(EventList& events, int32_t by_ns) {
-  for (int32_t& tof_ns : events.tofs_ns)
-    tof_ns = std::max(tof_ns, std::numeric_limits<int32_t>::min() + by_ns) - by_ns;
+  for (int32_t& tof_ns : events.tofs_ns) {
+    if (tof_ns != std::numeric_limits<int32_t>::max())
+      tof_ns = std::max(tof_ns, std::numeric_limits<int32_t>::min() + by_ns) - by_ns;
+  }
 }
 
 Feed::Helping pack_helping(const Instrument& instrument, const Router& router, Pulse pulse,
@@ -25,9 +28,8 @@ Feed::Helping pack_helping(const Instrument& instrument, const Router& router, P
   for (auto& [stream, events] : parts) {
     helping.events += events.tofs_ns.size();
     helping.clamped += std::ranges::count(events.tofs_ns, std::numeric_limits<int32_t>::max());
-    helping.withheld += router.deal(stream, std::move(events), by_source);
+    router.deal(stream, std::move(events), by_source);
   }
-  helping.events -= helping.withheld;
   for (const EventList& events : by_source) {
     helping.batches.push_back(event_batches(pulse, events.ids, events.tofs_ns));
   }

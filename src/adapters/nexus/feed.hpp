@@ -19,8 +19,6 @@ class Feed {
     uint64_t events = 0;
     /// How many times of flight were not numbers or beyond 2.147 s.
     uint64_t clamped = 0;
-    /// How many were left out because the file masks them.
-    uint64_t withheld = 0;
     bool ends_pulse = false;
   };
 

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "adapters/nexus/beam.hpp"
+#include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/movement.hpp"
 #include "adapters/nexus/places.hpp"
 #include "model/instrument/geometry.hpp"
@@ -52,8 +53,7 @@ void check_pulses(const Instrument& instrument, const Recording& recording,
   }
   if (!options.ignore_masks && !recording.veto_doubt.empty())
     throw Error("{}; --ignore-masks counts every pixel and pulse", recording.veto_doubt);
-  if (!options.ignore_masks && veto_mask == 0 &&
-      std::ranges::any_of(recording.pulses, &PulseInfo::vetoed)) {
+  if (!options.ignore_masks && veto_mask == 0 && vetoes_any(recording)) {
     throw Error(
         "the file vetoes pulses, but the veto mask of {} is 0; set it, or give --ignore-masks",
         instrument.name);
@@ -74,6 +74,33 @@ void check_pulses(const Instrument& instrument, const Recording& recording,
 
 double degrees_from_beam(const Position& place) {
   return std::atan2(std::hypot(place[0], place[1]), place[2]) * 180 / std::numbers::pi;
+}
+
+double degrees_between(const Position& one, const Position& other) {
+  const double product = one[0] * other[0] + one[1] * other[1] + one[2] * other[2];
+  const double cosine = product / (distance_between(one, {}) * distance_between(other, {}));
+  return std::acos(std::clamp(cosine, -1.0, 1.0)) * 180 / std::numbers::pi;
+}
+
+/// Its distance from either the moderator or the sample must agree, since the first may have been
+/// corrected.
+std::optional<std::string> find_monitor_difference(const Instrument& instrument,
+                                                   const Recording& recording,
+                                                   const SourceSpec& monitor) {
+  const std::optional<MonitorPlace> place = exported_monitor_place(recording, monitor.name);
+  const double own_m = monitor.flight_path_m;
+  if (!place || std::abs(place->flight_path_m - own_m) <= kPathTolerance * own_m ||
+      std::abs(place->beyond_sample_m + instrument.moderator_distance_m - own_m) <=
+          kPathTolerance * own_m) {
+    return std::nullopt;
+  }
+  return fmt::format("the monitor '{}' has a flight path of {:.4g} m, but one of {:.4g} m in {}",
+                     monitor.name, place->flight_path_m, own_m, instrument.name);
+}
+
+[[noreturn]] void refuse_places(const std::string& difference) {
+  throw Error("{}; change the description, or give --ignore-places if it is the right one",
+              difference);
 }
 
 /// Compares the places that a file gives its pixels with the instrument's.
@@ -106,10 +133,13 @@ class PlaceCheck {
         pixel_places(recording_, detector, numbers->shape(), frame_);
     std::vector<uint32_t> ids = listed_ids(recording_, *numbers);
     if (lists_spectra(recording_, *numbers)) map_to_detectors(recording_.spectra, ids);
+    // Other files need not say on which side of the beam a pixel is.
+    const bool by_direction =
+        is_export(recording_.contents.entry) && !detector.attribute_number(kOnlyDistance);
     for (size_t at = 0; at < places.size(); ++at) {
       const std::optional<PixelPlace> pixel = pixels_.find(ids[at]);
       if (!pixel || !has_flight_paths(instrument_, instrument_.banks[pixel->bank])) continue;
-      if (const auto difference = compare(places[at], *pixel))
+      if (const auto difference = compare(places[at], *pixel, by_direction))
         return fmt::format("{}: pixel {} {}", detector.path(), ids[at], *difference);
     }
     return std::nullopt;
@@ -119,7 +149,8 @@ class PlaceCheck {
   }
 
  private:
-  std::optional<std::string> compare(const Position& place, const PixelPlace& pixel) {
+  std::optional<std::string> compare(const Position& place, const PixelPlace& pixel,
+                                     bool by_direction) {
     const PixelGeometry own =
         banks_.try_emplace(pixel.bank, instrument_, pixel.bank).first->second.at(pixel.position);
     const double path_m = instrument_.moderator_distance_m + distance_between(place, {});
@@ -131,6 +162,10 @@ class PlaceCheck {
     if (std::abs(degrees - degrees_from_beam(own.position)) > kAngleToleranceDegrees) {
       return fmt::format("lies {:.1f} degrees from the beam, but {:.1f} in {}", degrees,
                          degrees_from_beam(own.position), instrument_.name);
+    }
+    if (by_direction && degrees_between(place, own.position) > 2 * kAngleToleranceDegrees) {
+      return fmt::format("lies {:.1f} degrees from its place in {}, round the beam",
+                         degrees_between(place, own.position), instrument_.name);
     }
     return std::nullopt;
   }
@@ -160,6 +195,9 @@ void check_geometry(const Instrument& instrument, const Recording& recording,
     if (source.flight_path_m == 0) continue;
     if (const auto movement = find_monitor_movement(recording, source.name))
       throw Error("{}; replay it on an instrument whose monitor has no flight_path", *movement);
+    const std::optional<std::string> difference =
+        find_monitor_difference(instrument, recording, source);
+    if (difference && !options.ignore_places) refuse_places(*difference);
   }
   if (std::ranges::none_of(instrument.banks, [&](const Bank& bank) {
         return has_flight_paths(instrument, bank) || has_difc(instrument, bank);
@@ -184,10 +222,7 @@ void check_geometry(const Instrument& instrument, const Recording& recording,
   for (const Node* detector : fixed) {
     if (!difference) difference = places.find_difference(*detector, note);
   }
-  if (difference) {
-    throw Error("{}; change the description, or give --ignore-places if it is the right one",
-                *difference);
-  }
+  if (difference) refuse_places(*difference);
 }
 
 void add_readings(const SensorLog& log, const Sensor& sensor, SourceReadings& readings,
@@ -212,12 +247,17 @@ void add_readings(const SensorLog& log, const Sensor& sensor, SourceReadings& re
 
 }  // namespace
 
+bool vetoes_any(const Recording& recording) {
+  return std::ranges::any_of(recording.pulses, &PulseInfo::vetoed) ||
+         std::ranges::any_of(pulses_before(kPulseLimit, recording), &PulseInfo::vetoed);
+}
+
 void check_fit(const Instrument& instrument, const Recording& recording,
                const ReplayOptions& options, uint32_t veto_mask, const Note& note) {
   check_rate(instrument, recording);
   check_pulses(instrument, recording, options, veto_mask, note);
   check_geometry(instrument, recording, options, note);
-  check_beam(instrument, recording, options);
+  check_beam(instrument, recording, options, note);
 }
 
 std::vector<SourceReadings> fit_readings(const Instrument& instrument, const Recording& recording,

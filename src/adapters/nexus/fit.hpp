@@ -10,6 +10,9 @@
 
 namespace halvard::nexus {
 
+/// Whether it vetoes any of its own pulses, or of the earlier ones that made its first events.
+bool vetoes_any(const Recording& recording);
+
 /// Throws `Error` with the first reason why the instrument would give wrong numbers for the file.
 void check_fit(const Instrument& instrument, const Recording& recording,
                const ReplayOptions& options, uint32_t veto_mask, const Note& note);

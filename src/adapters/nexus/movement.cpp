@@ -93,21 +93,27 @@ void note_corrections(const Recording& recording, const Note& note) {
   }
 }
 
+std::optional<MonitorPlace> exported_monitor_place(const Recording& recording,
+                                                   const std::string& monitor) {
+  const Node& entry = recording.contents.entry;
+  const std::optional<Node> group = is_export(entry) ? named_child(entry, monitor) : std::nullopt;
+  const std::optional<Node> place = group ? group->find("transformations/position") : std::nullopt;
+  if (!place) return std::nullopt;
+  const double beyond_m = read_measures(*place).front();
+  return MonitorPlace{length_at(recording.contents.source, "transformations/position") + beyond_m,
+                      beyond_m};
+}
+
 std::optional<std::string> find_monitor_movement(const Recording& recording,
                                                  const std::string& monitor) {
   const Node& entry = recording.contents.entry;
-  const std::vector<Node> periods = redescriptions(entry);
-  if (periods.empty()) return std::nullopt;
-  const std::optional<Node> group = named_child(entry, monitor);
-  const std::optional<Node> place = group ? group->find("transformations/position") : std::nullopt;
-  if (!place) return std::nullopt;
-  const double first_m = length_at(recording.contents.source, "transformations/position") +
-                         read_measures(*place).front();
-  for (const Node& period : periods) {
+  const std::optional<MonitorPlace> first = exported_monitor_place(recording, monitor);
+  if (!first) return std::nullopt;
+  for (const Node& period : redescriptions(entry)) {
     const double later_m = length_at(named_child(period.child("monitors"), monitor), "flight_path");
-    if (std::abs(later_m - first_m) > kStillM) {
+    if (std::abs(later_m - first->flight_path_m) > kStillM) {
       return fmt::format("{}: it moves during the run, by {}, and places are fixed for a run",
-                         group->path(), period.path());
+                         named_child(entry, monitor).value().path(), period.path());
     }
   }
   return std::nullopt;

@@ -44,6 +44,12 @@ std::optional<Node> charge_log_of(const Recording& recording) {
   return find_log(recording, {kRawChargeLog, kChargeLog, "pulse_charge"});
 }
 
+/// Unlike one that is only vetoed, it does not count as time.
+void hold(PulseInfo& pulse, uint8_t bit = PulseInfo::kPaused) {
+  pulse.vetoed = true;
+  pulse.held |= bit;
+}
+
 class PulseLogs {
  public:
   PulseLogs(Recording& recording, const Note& note)
@@ -79,8 +85,10 @@ class PulseLogs {
       pulses_[at].veto_bits = static_cast<uint32_t>(std::min(bits, 0x1p32 - 1));
     });
     if (exported_) {
-      return apply_flags(kVetoedLog, false,
-                         [&](size_t at, double vetoed) { pulses_[at].vetoed = vetoed != 0; });
+      apply_flags(kVetoedLog, false,
+                  [&](size_t at, double vetoed) { pulses_[at].vetoed = vetoed != 0; });
+      read_holds(kPausedPulses, PulseInfo::kPaused);
+      return read_holds(kGatedPulses, PulseInfo::kGated);
     }
     apply_flags("good_frame_log", true,
                 [&](size_t at, double good) { pulses_[at].vetoed |= good == 0; });
@@ -125,8 +133,9 @@ class PulseLogs {
                   fmt::join(found, ", "));
     if (unknown > 0)
       note_(fmt::format("{} pulses are in no known period, and are vetoed", unknown));
-    for (size_t at = 0; at < pulses_.size(); ++at)
-      pulses_[at].vetoed |= std::round(periods[at]) != static_cast<double>(*chosen);
+    for (size_t at = 0; at < pulses_.size(); ++at) {
+      if (std::round(periods[at]) != static_cast<double>(*chosen)) hold(pulses_[at]);
+    }
     found = {*chosen};
   }
 
@@ -181,7 +190,18 @@ class PulseLogs {
     const auto pauses = [](double value) { return std::isfinite(value) && value != 0; };
     if (std::ranges::none_of(series.values, pauses)) return;
     const std::vector<double> states = placer_.in_force(*log, series);
-    for (size_t at = 0; at < pulses_.size(); ++at) pulses_[at].vetoed |= pauses(states[at]);
+    for (size_t at = 0; at < pulses_.size(); ++at) {
+      if (pauses(states[at])) hold(pulses_[at]);
+    }
+  }
+
+  void read_holds(const char* name, uint8_t bit) {
+    const std::optional<Node> rows = contents_.entry.find(fmt::format("{}/{}", kHolds, name));
+    if (!rows) return;
+    const PulseRanges held = read_pulse_rows(recording_, *rows);
+    for (PulseInfo& pulse : pulses_) {
+      if (contains(held, pulse.pulse)) hold(pulse, bit);
+    }
   }
 
   /// NaN where none is known.

@@ -95,7 +95,7 @@ struct Recording {
   /// By the path of a detector that numbers its pixels by itself, what is added to its ids.
   std::map<std::string, int64_t> id_offsets;
   /// Their IDs count from 0, and skip those of pulses that the instrument did not get. `vetoed` is
-  /// the file's own verdict.
+  /// the file's own verdict, and those that it pauses or gates are `held` too.
   std::vector<PulseInfo> pulses;
   /// 0 if the file has too few usable pulse times to tell.
   double period_ns = 0;
@@ -110,6 +110,8 @@ struct Recording {
   std::vector<SensorLog> sensors;
   /// The pixels that the file masks, sorted, by the ids that its events carry.
   std::vector<PixelRange> mask;
+  /// By ID, what an export masks from there on.
+  std::map<uint64_t, std::vector<PixelRange>> passing_masks;
   /// The periods of the pulses that are not vetoed. Empty if the file has none.
   std::set<int64_t> periods;
 
@@ -159,11 +161,13 @@ void separate_detectors(Recording& recording, const Instrument* instrument, cons
 /// Makes one list of pulses, and cuts the streams by it.
 void find_pulses(Recording& recording, const ReadOptions& options, double pulse_hz,
                  const Note& note);
-/// For an export: spaces its pulses as their IDs were, and reads its losses.
+/// For an export: spaces its pulses as their IDs were, and reads its losses and masks.
 void read_exported_gaps(Recording& recording, double pulse_hz);
 /// The recording's ID for one of an export's own. It is negative before the run, and there is none
 /// after it.
 std::optional<int64_t> renumbered(const Recording& recording, int64_t own_id);
+/// Reads an export's rows of a first ID and one past the last, as the recording's IDs.
+PulseRanges read_pulse_rows(const Recording& recording, const Node& rows);
 /// Throws `Error` if two groups have events of the same pulses, and the same pixels or monitor.
 void refuse_repeated_events(const Recording& recording, const ReadOptions& options);
 /// Fills in the pulses' charges and vetoes, and the periods.

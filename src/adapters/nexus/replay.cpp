@@ -11,6 +11,7 @@
 #include "adapters/nexus/beam.hpp"
 #include "adapters/nexus/feed.hpp"
 #include "adapters/nexus/fit.hpp"
+#include "adapters/nexus/played_masks.hpp"
 #include "adapters/nexus/present_instrument.hpp"
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
@@ -26,8 +27,10 @@ constexpr uint64_t kLeadPulses = 60;
 /// How long one that is ending early waits for its last acknowledgements.
 constexpr Duration kWindDown = 5s;
 
-bool has_masks(const Recording& recording) {
-  return !recording.mask.empty() || std::ranges::any_of(recording.pulses, &PulseInfo::vetoed);
+PresentMasks masks_to_go_by(const Recording& recording, const MaskPlan& plan,
+                            const ReplayOptions& options) {
+  const bool needed = !plan.empty() || (!options.ignore_masks && vetoes_any(recording));
+  return needed ? options.ask_masks() : PresentMasks();
 }
 
 class Replay {
@@ -40,22 +43,31 @@ class Replay {
         watch_(watch),
         instrument_(present_instrument(cluster, options.instrument, note)),
         recording_(open_recording(options.read, &instrument_, note)),
-        masks_(has_masks(recording_) && !options.ignore_masks ? options.ask_masks() : Settings()),
-        router_(instrument_, recording_, options, masks_.mask, note),
+        router_(instrument_, recording_, options, note),
+        mask_plan_(plan_masks(instrument_, recording_, options, router_.absent_banks())),
+        masks_(masks_to_go_by(recording_, mask_plan_, options)),
+        played_masks_(mask_plan_, masks_),
         readings_(fit_readings(instrument_, recording_, note)),
         next_reading_(readings_.size()) {
     progress_.planned_pulses = recording_.length;
     check_fit(instrument_, recording_, options, masks_.veto_mask, note);
+    if (played_masks_.changes_any()) {
+      note(fmt::format("the mask of {} is widened for the file's pulses, and put back afterwards",
+                       instrument_.name));
+    }
   }
 
   ReplayProgress run() {
     try {
       join();
       play();
+      flush();
+      restore_mask();
       for (const auto& source : sources_) send(*source, {.sign_off = true});
       flush();
     } catch (const Error&) {
       leave();
+      restore_mask();
       throw;
     }
     if (clamped_ > 0) {
@@ -63,8 +75,6 @@ class Replay {
           "{} times of flight were beyond 2.147 s or not numbers, and were sent as 2.147 s",
           clamped_));
     }
-    if (withheld_ > 0)
-      note_(fmt::format("{} events are under the file's pixel_mask, and are left out", withheld_));
     return progress_;
   }
 
@@ -160,6 +170,32 @@ class Replay {
     if (stopped.in_doubt) throw Error("cannot stop run {}: {}", progress_.run, stopped.error);
   }
 
+  /// Returns why it was not obeyed, if it was not.
+  std::string change_mask(const Command& order) {
+    const CommandReply reply = command(order);
+    if (reply.error.empty()) played_masks_.note_obeyed(order);
+    return reply.error;
+  }
+
+  /// Timing has sent every pulse before this one, so the change takes effect at once.
+  void play_mask(uint64_t index) {
+    if (!played_masks_.changes_at(index)) return;
+    flush();
+    Command order = played_masks_.order_at(index);
+    order.at = progress_.first_pulse + index;
+    if (const std::string cause = change_mask(order); !cause.empty())
+      throw Error("cannot mask the pixels that the file has no counts for: {}", cause);
+  }
+
+  void restore_mask() {
+    const std::optional<Command> order = played_masks_.order_to_restore();
+    if (!order) return;
+    if (const std::string cause = change_mask(*order); !cause.empty()) {
+      note_(fmt::format("the mask of {} was not put back, and may still have the file's pixels: {}",
+                        instrument_.name, cause));
+    }
+  }
+
   /// So that no run or window waits for pulses that will not come.
   void leave() {
     try {
@@ -190,6 +226,7 @@ class Replay {
       // The run's last IDs count as time only if a pulse follows. This one has no run or charge.
       if (timing.pulses.empty() && index + 1 == recording_.length && !recording_.ends_with_gap)
         timing = {.pulses = {{pulse + 1, time_after_end()}}, .closed = pulse + 2};
+      play_mask(index);
       play_events(feed, pulse);
       play_readings(index);
       send(*sources_[kTimingSource], std::move(timing));
@@ -208,6 +245,7 @@ class Replay {
     const uint32_t vetoing = masks_.veto_mask;
     if (options_.ignore_masks) {
       info.veto_bits = 0;
+      info.held = 0;
     } else if (info.vetoed && (info.veto_bits & vetoing) == 0) {
       info.veto_bits |= std::bit_floor(vetoing);
     }
@@ -239,7 +277,6 @@ class Replay {
       }
       progress_.events += helping.events;
       clamped_ += helping.clamped;
-      withheld_ += helping.withheld;
     }
   }
 
@@ -296,13 +333,14 @@ class Replay {
   const std::function<bool(const ReplayProgress&)>& watch_;
   const Instrument instrument_;
   const Recording recording_;
-  const Settings masks_;
   const Router router_;
+  const MaskPlan mask_plan_;
+  const PresentMasks masks_;
+  PlayedMasks played_masks_;
   const std::vector<SourceReadings> readings_;
   std::vector<size_t> next_reading_;
   std::vector<std::unique_ptr<Source>> sources_;
   uint64_t clamped_ = 0;
-  uint64_t withheld_ = 0;
   ReplayProgress progress_;
   std::optional<Instant> give_up_at_;
 };

@@ -11,6 +11,12 @@ struct Cluster;
 
 namespace halvard::nexus {
 
+struct PresentMasks {
+  std::vector<PixelRange> mask;
+  uint32_t veto_mask = Settings().veto_mask;
+  uint64_t version = 0;
+};
+
 struct ReplayOptions {
   ReadOptions read;
   std::string instrument;
@@ -23,7 +29,7 @@ struct ReplayOptions {
   bool ignore_masks = false;
   /// Give every pulse a charge of 0.
   bool ignore_charge = false;
-  /// Play it even if it has its pixels elsewhere than the instrument does.
+  /// Play it even if it has its pixels elsewhere than the instrument does, or another beam.
   bool ignore_places = false;
   /// Take the places of sources that have not signed off.
   bool displace = false;
@@ -32,7 +38,7 @@ struct ReplayOptions {
   /// With pulse skipping, how many periods after the file's first pulse one that is in use comes.
   std::optional<uint64_t> used_pulse;
   /// Gives the masks that the instrument will apply. It is asked only if the file has any.
-  std::function<Settings()> ask_masks;
+  std::function<PresentMasks()> ask_masks;
 };
 
 struct ReplayProgress {

@@ -1,11 +1,8 @@
 #include "adapters/nexus/routing.hpp"
 
 #include <algorithm>
-#include <limits>
 
-#include "adapters/nexus/id_ranges.hpp"
 #include "base/error.hpp"
-#include "model/instrument/pixels.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -25,9 +22,9 @@ void refuse_shared_spectra(const std::vector<MappedPixel>& rows,
 }  // namespace
 
 Router::Router(const Instrument& instrument, const Recording& recording,
-               const ReplayOptions& options, const std::vector<PixelRange>& instrument_mask,
-               const Note& note)
+               const ReplayOptions& options, const Note& note)
     : event_distributor_(instrument),
+      pixels_(instrument),
       spectra_(recording.spectra),
       gaps_(instrument.sources.size()) {
   for (const Loss& loss : recording.losses) route_loss(instrument, loss);
@@ -36,33 +33,26 @@ Router::Router(const Instrument& instrument, const Recording& recording,
       gaps_[source].add({.not_live = recording.uncharged});
   }
   refuse_shared_spectra(spectra_, options.read.spectrum_map);
-  if (!options.ignore_masks) {
-    std::vector<uint32_t> masked = pixel_ids({.ids = BankIds(recording.mask)});
-    map_to_detectors(spectra_, masked);
-    if (!spectra_.empty()) std::erase(masked, std::numeric_limits<uint32_t>::max());
-    withheld_ = without(ranges_of(masked), instrument_mask);
-  }
   uint64_t sampled = 0;
   uint64_t known = 0;
   for (const EventStream& stream : recording.streams) {
     if (stream.kind == EventStream::Kind::kDetector) {
       const uint64_t sample = std::min(stream.size, kSampleEvents);
-      known += route_detector(stream, sample);
+      const uint64_t its_known = route_detector(stream, sample);
+      if (its_known == 0 && sample > 0) {
+        note(fmt::format("{}: {} has no pixel for any of its first {} events, so they do not count",
+                         stream.group.path(), instrument.name, sample));
+      }
+      known += its_known;
       sampled += sample;
       continue;
     }
     const std::optional<SourceIndex> source = instrument.find_source(stream.name);
     const SourceKind kind = stream.ids ? SourceKind::kDetector : SourceKind::kMonitor;
-    const bool maskable = stream.kind != EventStream::Kind::kRejected &&
-                          stream.kind != EventStream::Kind::kUndeclared;
-    if (stream.kind == EventStream::Kind::kMasked && !options.ignore_masks) {
-      routes_.emplace_back();
-      note(fmt::format("{}: its {} events were masked when they came, and are left out",
-                       stream.group.path(), stream.size));
-    } else if (source && instrument.sources[*source].kind == kind) {
-      routes_.push_back({source, false, maskable});
+    if (source && instrument.sources[*source].kind == kind) {
+      routes_.push_back({source, false});
     } else if (stream.ids) {
-      routes_.push_back({event_distributor_.first_source(), true, maskable});
+      routes_.push_back({event_distributor_.first_source(), true});
     } else {
       routes_.emplace_back();
       note(fmt::format("{} has no monitor '{}', so its {} events are left out", instrument.name,
@@ -76,10 +66,10 @@ Router::Router(const Instrument& instrument, const Recording& recording,
         spectra_.empty() ? "if they are spectrum numbers give --spectrum-map"
                          : "if it is described by spectrum number leave out --spectrum-map");
   }
+  mark_absent(instrument, recording, note);
   for (size_t stream = 0; stream < routes_.size(); ++stream) {
     if (plays(stream)) tally_before_pulses(stream, recording.streams[stream]);
   }
-  mark_absent(instrument, recording, note);
 }
 
 void Router::tally_before_pulses(size_t index, const EventStream& stream) {
@@ -115,27 +105,15 @@ uint64_t Router::route_detector(const EventStream& stream, uint64_t sample) {
   return known;
 }
 
-uint64_t Router::deal(size_t stream, EventList events, std::vector<EventList>& by_source) const {
+void Router::deal(size_t stream, EventList events, std::vector<EventList>& by_source) const {
   const Route& route = routes_[stream];
-  if (!route.source) return 0;
+  if (!route.source) return;
   if (route.by_id) map_to_detectors(spectra_, events.ids);
-  const size_t before = events.ids.size();
-  if (route.maskable && !withheld_.empty() && before > 0) {
-    size_t kept = 0;
-    for (size_t at = 0; at < before; ++at) {
-      events.ids[kept] = events.ids[at];
-      events.tofs_ns[kept] = events.tofs_ns[at];
-      if (!contains(withheld_, events.ids[at])) ++kept;
-    }
-    events.ids.resize(kept);
-    events.tofs_ns.resize(kept);
-  }
   if (route.by_id) {
     event_distributor_.deal(events.ids, events.tofs_ns, *route.source, by_source);
   } else {
     by_source[*route.source].append(events.ids, events.tofs_ns);
   }
-  return before - events.ids.size();
 }
 
 }  // namespace halvard::nexus

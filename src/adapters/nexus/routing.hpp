@@ -6,6 +6,7 @@
 #include "adapters/nexus/replay.hpp"
 #include "adapters/nexus/spectrum_map.hpp"
 #include "model/instrument/event_distributor.hpp"
+#include "model/instrument/pixels.hpp"
 
 namespace halvard::nexus {
 
@@ -15,28 +16,29 @@ class Router {
   /// Throws `Error` if most of the first events have ids that the instrument lacks, unless
   /// `allow_unknown`. `instrument` and `recording` outlive the router.
   Router(const Instrument& instrument, const Recording& recording, const ReplayOptions& options,
-         const std::vector<PixelRange>& instrument_mask, const Note& note);
+         const Note& note);
 
   /// Whether the instrument has a source for this one of the recording's streams.
   bool plays(size_t stream) const { return routes_[stream].source.has_value(); }
   /// What the file says that one of the instrument's sources lacked.
   const Gaps& gaps_of(SourceIndex source) const { return gaps_[source]; }
-  /// Appends `events` to the entries of `by_source`, except those that the file masks and the
-  /// instrument would count. Returns how many those are.
-  uint64_t deal(size_t stream, EventList events, std::vector<EventList>& by_source) const;
+  /// The banks that the file has no group of events for, though it has one for their source.
+  const std::vector<uint32_t>& absent_banks() const { return absent_banks_; }
+  /// Appends `events` to the entries of `by_source`.
+  void deal(size_t stream, EventList events, std::vector<EventList>& by_source) const;
 
  private:
   struct Route {
     /// With `by_id`, only the events whose ids the instrument lacks go there.
     std::optional<SourceIndex> source;
     bool by_id = false;
-    /// An export's rejected and undeclared events reach no bin, and keep their tallies.
-    bool maskable = true;
   };
 
   /// Makes the sources that the file has no group of events for not live.
   void mark_absent(const Instrument& instrument, const Recording& recording, const Note& note);
-  /// Sets `present` for the sources that have any of `ids`, which are the file's.
+  /// By bank, whether the file has a group of events for it.
+  std::vector<bool> find_banks(const Instrument& instrument, const Recording& recording) const;
+  /// Sets `present` for the banks that have any of `ids`, which are the file's.
   void mark_owners(std::vector<uint32_t> ids, std::vector<bool>& present) const;
   /// The same for those that the file says a detector's stream is for. Returns whether it says.
   bool mark_stated(const Instrument& instrument, const Recording& recording,
@@ -49,13 +51,13 @@ class Router {
   uint64_t route_detector(const EventStream& stream, uint64_t sample);
 
   EventDistributor event_distributor_;
+  PixelMap pixels_;
   /// In order of spectrum. Empty if events carry the instrument's own ids.
   const std::vector<MappedPixel>& spectra_;
   std::vector<Route> routes_;
   /// By source.
   std::vector<Gaps> gaps_;
-  /// The pixels that the file masks and the instrument does not, by the instrument's ids.
-  std::vector<PixelRange> withheld_;
+  std::vector<uint32_t> absent_banks_;
 };
 
 }  // namespace halvard::nexus

@@ -1,5 +1,6 @@
 // Which of an instrument's sources a file has a group of events for. An empty group counts: its
-// source saw nothing. A source with no group was not read out, and has no exposure.
+// source saw nothing. A source with no group was not read out, and has no exposure. Nor
+// was a bank with none, which is masked if it shares its source with one that was.
 
 #include <fmt/format.h>
 
@@ -22,9 +23,10 @@ std::vector<uint32_t> listed_pixels(const Recording& recording, const Node& dete
 
 void Router::mark_owners(std::vector<uint32_t> ids, std::vector<bool>& present) const {
   map_to_detectors(spectra_, ids);
-  for (const uint32_t id : ids) {
-    if (const std::optional<SourceIndex> source = event_distributor_.source_of(id))
-      present[*source] = true;
+  for (std::span<const uint32_t> rest(ids); !rest.empty();) {
+    const auto [bank, count] = pixels_.leading_bank(rest);
+    if (bank) present[*bank] = true;
+    rest = rest.subspan(count);
   }
 }
 
@@ -41,24 +43,20 @@ bool Router::mark_stated(const Instrument& instrument, const Recording& recordin
     mark_owners(std::move(ids), present);
   }
   if (stated) return true;
-  for (SourceIndex source = 0; source < present.size(); ++source) {
-    const SourceSpec& spec = instrument.sources[source];
-    const auto is_for_bank = [&](uint32_t bank) { return is_for(instrument.banks[bank].name); };
-    if (!spec.banks.empty() && (is_for(spec.name) || std::ranges::any_of(spec.banks, is_for_bank)))
-      present[source] = stated = true;
+  for (const SourceSpec& spec : instrument.sources) {
+    for (const uint32_t bank : spec.banks) {
+      if (is_for(spec.name) || is_for(instrument.banks[bank].name)) present[bank] = stated = true;
+    }
   }
   return stated;
 }
 
-void Router::mark_absent(const Instrument& instrument, const Recording& recording,
-                         const Note& note) {
-  std::vector<bool> present(instrument.sources.size());
+std::vector<bool> Router::find_banks(const Instrument& instrument,
+                                     const Recording& recording) const {
+  std::vector<bool> present(instrument.banks.size());
   std::vector<const EventStream*> detectors;
   bool stated = false;
-  for (size_t index = 0; index < routes_.size(); ++index) {
-    const EventStream& stream = recording.streams[index];
-    const Route& route = routes_[index];
-    if (route.source && (!route.by_id || stream.size > 0)) present[*route.source] = true;
+  for (const EventStream& stream : recording.streams) {
     if (stream.kind != EventStream::Kind::kDetector) continue;
     detectors.push_back(&stream);
     stated |= mark_stated(instrument, recording, stream, present);
@@ -79,26 +77,53 @@ void Router::mark_absent(const Instrument& instrument, const Recording& recordin
       mark_owners(std::move(ids), present);
     }
   }
-  const auto lacks_detectors = [&] {
-    for (SourceIndex source = 0; source < present.size() && !all_banks; ++source) {
-      if (!present[source] && !instrument.sources[source].banks.empty()) return true;
-    }
-    return false;
-  };
+  if (all_banks) present.assign(present.size(), true);
+  const auto lacks_banks = [&] { return std::ranges::count(present, false) > 0; };
   // Whatever the file states, no event may go to a source that is not live.
   for (const EventStream* stream : detectors) {
-    for (uint64_t first = 0; first < stream->size && lacks_detectors();
+    for (uint64_t first = 0; first < stream->size && lacks_banks();
          first += EventStream::kMaxRead) {
       mark_owners(stream->read(first, std::min(stream->size - first, EventStream::kMaxRead)).ids,
                   present);
     }
   }
-  std::vector<std::string_view> absent;
-  for (SourceIndex source = 0; source < present.size(); ++source) {
+  return present;
+}
+
+void Router::mark_absent(const Instrument& instrument, const Recording& recording,
+                         const Note& note) {
+  const std::vector<bool> banks = find_banks(instrument, recording);
+  const auto is_present = [&](SourceIndex source) {
     const SourceSpec& spec = instrument.sources[source];
-    if (present[source] || !spec.has_events() || (all_banks && !spec.banks.empty())) continue;
-    add_range(gaps_[source].not_live, {Pulse{0}, Pulse{recording.length}});
-    absent.push_back(spec.name);
+    if (spec.banks.empty()) return std::ranges::count(routes_, source, &Route::source) > 0;
+    return std::ranges::any_of(spec.banks, [&](uint32_t bank) { return banks[bank]; });
+  };
+  std::vector<std::string_view> absent;
+  std::vector<std::string_view> masked;
+  std::optional<SourceIndex> live_detector;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    const SourceSpec& spec = instrument.sources[source];
+    if (!spec.has_events()) continue;
+    if (!is_present(source)) {
+      add_range(gaps_[source].not_live, {Pulse{0}, Pulse{recording.length}});
+      absent.push_back(spec.name);
+      continue;
+    }
+    for (const uint32_t bank : spec.banks) {
+      if (!live_detector) live_detector = source;
+      if (banks[bank]) continue;
+      absent_banks_.push_back(bank);
+      masked.push_back(instrument.banks[bank].name);
+    }
+  }
+  // Only a source that is live tallies ids as unknown.
+  for (Route& route : routes_) {
+    if (route.by_id && live_detector && !is_present(route.source.value_or(*live_detector)))
+      route.source = live_detector;
+  }
+  if (!masked.empty()) {
+    note(fmt::format("the file has no group of events for these banks, so they are masked: {}",
+                     fmt::join(masked, ", ")));
   }
   if (!absent.empty()) {
     note(fmt::format("the file has no group of events for these sources, so they are not live: {}",

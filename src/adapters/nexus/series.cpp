@@ -38,7 +38,38 @@ bool is_harmless(const std::string& severity) {
          });
 }
 
-Alarms read_alarms(const Node& log, const FileClock& clock) {
+/// Entries count in the file's order, since a rebooted IOC dates its alarm 1990. One that steps
+/// back begins as early, or ends as late, as the times of the values in `value_times` allow.
+Alarms in_order(const std::vector<int64_t>& times, const std::vector<bool>& invalid,
+                const std::vector<int64_t>& value_times) {
+  Alarms alarms;
+  std::vector<int64_t> strays;
+  int64_t latest = INT64_MIN;
+  for (size_t at = 0; at < std::min(times.size(), invalid.size()); ++at) {
+    if (times[at] >= latest) {
+      alarms[latest = times[at]] = invalid[at];
+    } else if (invalid[at]) {
+      const auto own = std::ranges::find(value_times, times[at]);
+      if (own != value_times.end() && own != value_times.begin())
+        latest = std::max(latest, *std::max_element(value_times.begin(), own));
+      if (latest < INT64_MAX) alarms[++latest] = true;
+      strays.push_back(times[at]);
+    } else if (const auto next =
+                   std::ranges::find_if(value_times, [&](int64_t time) { return time > latest; });
+               next != value_times.end()) {
+      alarms[latest = *next] = false;
+    }
+  }
+  // A value that came with such an alarm means nothing either.
+  for (const int64_t time : strays) {
+    const auto after = alarms.upper_bound(time + 1);
+    alarms.try_emplace(time + 1, after != alarms.begin() && std::prev(after)->second);
+    alarms.try_emplace(time, true);
+  }
+  return alarms;
+}
+
+Alarms read_alarms(const Node& log, const FileClock& clock, const Series& series) {
   const std::optional<Node> severities = log.find("alarm_severity");
   if (!severities) return {};
   std::vector<bool> invalid;
@@ -48,11 +79,7 @@ Alarms read_alarms(const Node& log, const FileClock& clock) {
       invalid.push_back(code < 0 || code >= kInvalidSeverity);
   }
   if (std::ranges::count(invalid, true) == 0) return {};
-  const std::vector<int64_t> times = clock.read_log(log.child("alarm_time"));
-  Alarms alarms;
-  for (size_t at = 0; at < std::min(times.size(), invalid.size()); ++at)
-    alarms[times[at]] = invalid[at];
-  return alarms;
+  return in_order(clock.read_log(log.child("alarm_time")), invalid, series.times_ns);
 }
 
 /// Repeats the value in force wherever an alarm begins or ends, and no value comes with it.
@@ -192,14 +219,14 @@ std::vector<double> read_scaled(const Node& field) {
 
 Series read_series(const Node& log, const FileClock& clock) {
   Series series = read_without_alarms(log, clock);
-  if (!series.times_ns.empty()) apply_alarms(read_alarms(log, clock), series);
+  if (!series.times_ns.empty()) apply_alarms(read_alarms(log, clock, series), series);
   return series;
 }
 
 Series read_sensor_series(const Node& log, const FileClock& clock) {
   Series series = read_without_alarms(log, clock);
   if (series.times_ns.empty()) return series;
-  const Alarms alarms = read_alarms(log, clock);
+  const Alarms alarms = read_alarms(log, clock, series);
   add_alarm_entries(alarms, series);
   apply_alarms(alarms, series);
   apply_disconnections(read_disconnections(log, clock), series);

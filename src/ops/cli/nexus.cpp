@@ -118,15 +118,15 @@ void define_reading(CLI::App& command, nexus::ReadOptions& options) {
   add("--events", options.events, "The only groups that hold a detector's events")
       ->delimiter(',')
       ->allow_extra_args(false);
-  add("--period", options.period, "The period to count; the pulses of the others are vetoed");
+  add("--period", options.period, "The period to count; the run is paused for the others");
 }
 
-Settings masks_of(const cluster::Cluster& cluster, const std::string& instrument) {
+nexus::PresentMasks masks_of(const cluster::Cluster& cluster, const std::string& instrument) {
   const nlohmann::json state =
       client::Api(client::access_to(cluster, instrument), instrument).state();
-  Settings settings{.veto_mask = state["veto_mask"]};
-  for (const nlohmann::json& range : state["mask"]) settings.mask.push_back({range[0], range[1]});
-  return settings;
+  nexus::PresentMasks masks{.veto_mask = state["veto_mask"], .version = state["mask_version"]};
+  for (const nlohmann::json& range : state["mask"]) masks.mask.push_back({range[0], range[1]});
+  return masks;
 }
 
 int replay(const cluster::Cluster& cluster, nexus::ReplayOptions options) {
@@ -178,7 +178,7 @@ Action define_replay(CLI::App& command) {
                   "With pulse skipping, one of the file's pulses that is in use, from 0")
       ->check(CLI::Range(0, 1'000'000'000));
   command.add_flag("--ignore-places", options->ignore_places,
-                   "Play it even if it has its pixels elsewhere than the instrument does");
+                   "Play it even if its places, band, energy or crystal are not the instrument's");
   return [options, load = cluster_option(command)] { return replay(load(), *options); };
 }
 

@@ -316,7 +316,9 @@ void Timeline::rebin(const Instrument& described, bool in_mid_run, Record& recor
 void Timeline::take_pulse(PulseInfo info, Record& record) {
   const uint64_t skipped = state_.last_pulse ? info.pulse - *state_.last_pulse - 1 : 0;
   const RunPlan* within = run_at(info.pulse);
-  info.held = within != nullptr ? within->held : 0;
+  // A source states a hold only to play a recorded pulse.
+  const auto played = static_cast<uint8_t>(info.held & (PulseInfo::kPaused | PulseInfo::kGated));
+  info.held = within != nullptr ? within->held | played : 0;
   info.vetoed = (info.veto_bits & state_.veto_mask) != 0 || info.held != 0;
   const uint64_t own = within != nullptr ? std::min(skipped, info.pulse - within->begin) : skipped;
   info.skipped = follows_briefly(info.pulse) ? static_cast<uint32_t>(own) : 0;

@@ -1,0 +1,149 @@
+"""What stood during an exported run stands in its replay, or the replay is refused."""
+
+import h5py
+import numpy as np
+import pytest
+from harness.program import wait_for
+from harness.round_trips import END, FIRST, HISTOGRAMS, SENSORS, RoundTrip, time_of
+
+CRYSTAL = "incident_energy = 50\nub = [[0.25, 0, 0], [0, 0.25, 0], [0, 0, 0.25]]\n"
+ARM = """
+sensor = [{ name = "arm", unit = "deg", drives = "turn", banks = ["a"] }]
+histogram = [{ name = "angles", axis = "two_theta", range = [0, 180], bins = 36 }]
+"""
+
+
+def test_paused_and_gated_pulses_are_no_time(start_cluster):
+    trip = RoundTrip(start_cluster, rest=SENSORS + HISTOGRAMS, gates={"t": (0, 10)})
+    trip.view.pause(1, at=180)
+    trip.view.resume(1, at=200)
+
+    def wait_for_gate():
+        wait_for(lambda: (run := trip.view.state()["run"]) and not run["gated"], "an open gate")
+
+    readings = {pulse: {"t": (5.0, {})} for pulse in range(120, END, 10)}
+    trip.count(readings=readings, waits={143: wait_for_gate})
+    live = trip.assert_replays()
+    assert (live["gated_pulses"][0][0], live["paused_pulses"]) == (0, [[79, 98]])
+    assert 0 < live["seconds"] <= 81 / 60
+    run = int(trip.play("--ignore-masks").stdout.split()[1])
+    assert trip.outcome(run)["seconds"] == 2
+
+
+def test_skipped_ids_that_end_a_paused_run_are_no_time(start_cluster):
+    trip = RoundTrip(start_cluster)
+    trip.view.pause(1, at=END - 2)
+    trip.count(skipped=range(END - 5, END))
+    assert trip.assert_replays()["seconds"] == 115 / 60
+
+
+def test_pixels_are_masked_for_the_same_pulses(start_cluster):
+    trip = RoundTrip(start_cluster)
+    for pulse, mask in (FIRST, [5]), (161, [1, 2, 5]), (END, []):
+        trip.view.set_mask(mask, at=pulse)
+    trip.count()
+    for _ in range(2):
+        live = trip.assert_replays()
+        assert trip.view.state()["mask"] == []
+    assert (live["a", "masked"], live["b", "masked"]) == (120, 120)
+    assert live["image", "charge"][:4] == [-1, -1, 1, 1]
+
+    # The instrument's own mask holds too, and stays.
+    trip.view.set_mask([8])
+    run = int(trip.play().stdout.split()[1])
+    assert trip.outcome(run)["image", "bins"] == [60, 60, 120, 120, 0, 120, 120, 0]
+    assert trip.view.state()["mask"] == [[8, 8]]
+
+
+def test_a_replay_does_not_replace_a_mask_that_another_has_ordered(start_cluster):
+    trip = RoundTrip(start_cluster)
+    trip.view.set_mask([1], at=161)
+    trip.view.set_mask([], at=END)
+    trip.count()
+    trip.view.set_mask([8], at=260)
+    stopped = trip.play(check=False)
+    assert stopped.returncode == 1
+    assert "has been changed since" in stopped.stderr
+    assert trip.view.state()["mask"] == [[8, 8]]
+
+
+def test_vetoes_from_before_the_run_hold_under_any_veto_mask(start_cluster):
+    trip = RoundTrip(start_cluster, "wavelength_start = 8\nperiod_distance = 30\nveto_mask = 1\n")
+    trip.count(vetoes=range(90, FIRST))
+    assert trip.assert_replays()["counts"] < 8 * (END - FIRST)
+    trip.view.set_veto_mask(0)
+    assert "the veto mask of x is 0" in trip.refusal()
+
+
+def test_another_energy_crystal_or_place_is_refused(start_cluster):
+    trip = RoundTrip(start_cluster, CRYSTAL)
+    trip.count()
+    ub = np.diag([0.25] * 3).tolist()
+    changes = [
+        ("energy", {"incident_energy": 70}, "incident_energy is 50, but x has 70"),
+        ("energy", {"final_energy": 50}, "incident_energy is 50, but x has none"),
+        ("goniometer", {"goniometer": [0, 5, 0]}, "goniometer's chi is 0, but x has 5"),
+        ("crystal", {"ub": np.eye(3).tolist()}, "the file's ub is 0.25"),
+        ("place/a", {"distance": 1, "two_theta": [-40, -85]}, "round the beam"),
+        ("monitor/m", {"flight_path": 50}, "'m' has a flight path of 59 m, but one of 50 m"),
+    ]
+    first = {
+        "energy": {"incident_energy": 50},
+        "goniometer": {"goniometer": [0, 0, 0]},
+        "crystal": {"ub": ub},
+        "place/a": {"distance": 1, "two_theta": [40, 85]},
+        "monitor/m": {"flight_path": 59},
+    }
+    for part, keys, cause in changes:
+        trip.view.set_description({part: keys})
+        assert cause in trip.refusal()
+        trip.view.set_description({part: first[part]})
+    trip.assert_replays()
+
+
+def test_an_energy_that_changes_during_the_run_is_refused(start_cluster):
+    trip = RoundTrip(start_cluster, CRYSTAL)
+    for pulse, energy in (161, 70), (END, 50):
+        trip.view.set_description({"energy": {"incident_energy": energy}}, at=pulse)
+    trip.count()
+    assert "the incident_energy changes during the file's run" in trip.refusal()
+    trip.play("--ignore-places")
+
+
+def test_an_energy_that_follows_a_motor_is_not_compared(start_cluster):
+    motor = 'sensor = [{ name = "ei", unit = "meV", drives = "incident_energy" }]'
+    trip = RoundTrip(start_cluster, CRYSTAL, motor)
+
+    def wait_for_motor():
+        wait_for(lambda: trip.view.state()["description_version"] > 0, "the motor's position")
+
+    trip.count(readings={120: {"ei": (70.0, {})}}, waits={170: wait_for_motor})
+    trip.assert_replays()
+
+
+def test_a_log_with_stated_times_loads_in_scippnexus(start_cluster):
+    trip = RoundTrip(start_cluster)
+    again = (77.0, {"time_ns": time_of(110)})
+    trip.count(readings={110: {"t": again}, 120: {"t": (None, {})}, 130: {"t": again}})
+    with h5py.File(trip.file) as root:
+        assert any(name.startswith("stated") for name in root["entry/DASlogs/t"])
+    trip.load_in_scippnexus()
+
+
+def test_an_export_tells_when_a_motors_place_was_not_known(start_cluster):
+    trip = RoundTrip(start_cluster, rest=ARM)
+    readings = {113: {"arm": (10.0, {})}, 161: {"arm": (None, {})}, 173: {"arm": (10.0, {})}}
+
+    def wait_for_motor():
+        wait_for(lambda: trip.view.state()["description_version"] > 0, "the motor's position")
+
+    trip.count(readings=readings, waits={143: wait_for_motor})
+    with h5py.File(trip.file) as root:
+        angles = root["entry/angles_histogram"]
+        counts = angles["counts"][()].sum()
+        assert 0 < counts < 8 * (END - FIRST)
+        assert angles["good_frames"][()] == angles["raw_frames"][()] == counts / 8
+        turn = root["entry/instrument/a/transformations/turn"]
+        np.testing.assert_array_equal(turn["value"], [np.nan, 10, np.nan, 10])
+        assert turn["time"][()] == pytest.approx([0, 0.2, 1, 1.2])
+    trip.load_in_scippnexus()
