@@ -102,6 +102,26 @@ TEST_F(TakingOverTest, ItWritesNoBodyAgainAndKeepsThemAllThroughAPowerCut) {
   EXPECT_TRUE(has(*open_archive(disk, kDirectory, FileSystem::Mode::kRead), 0, 30));
 }
 
+TEST_F(TakingOverTest, ABadBlockCostsTheNextProcessOnlyItsOwnEntry) {
+  save(0, 7);
+  take(*files, 0, 7);
+  std::vector<log::Entry> written;
+  for (uint64_t number = 7; number < 14; ++number) written.push_back(piece(number));
+  files->write(written, {});
+  files->secure();
+  trim_log();
+  for (const auto& [ending, number] : {std::pair{".pieces", 3}, std::pair{".entries", 10}}) {
+    const auto [path, position] = disk->locate(ending, store::tag_of(number));
+    disk->spoil_block(path, position + kPiece / 2);
+    EXPECT_FALSE(has(*files, number, number + 1));
+  }
+  for (const auto mode : {FileSystem::Mode::kRead, FileSystem::Mode::kWrite}) {
+    const auto next = open_archive(disk, kDirectory, mode);
+    EXPECT_TRUE(has(*next, 0, 3) && has(*next, 4, 10) && has(*next, 11, 14));
+    EXPECT_EQ(log::size_of(next->held()), 12);
+  }
+}
+
 TEST_F(TakingOverTest, APieceThatIsDamagedInTheLogIsWrittenAfresh) {
   save(0, 16);
   damage(3);

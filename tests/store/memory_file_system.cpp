@@ -35,6 +35,9 @@ class MemoryFileSystem::OpenFile : public store::File {
 
   Bytes read(uint64_t position, size_t size) override {
     const std::lock_guard lock(disk_->mutex_);
+    if (const auto bad = content_->bad_block;
+        bad && *bad < position + size && position < *bad + kBlockBytes)
+      throw std::system_error(std::make_error_code(std::errc::io_error));
     const std::string_view all = content_->now;
     Bytes bytes = Bytes::copy_of(all.substr(std::min(position, all.size()), size));
     disk_->bytes_read_ += bytes.size();
@@ -167,6 +170,11 @@ void MemoryFileSystem::flip_bit(const Path& path, uint64_t position) {
   Content& content = *names_.at(path);
   content.now.at(position) ^= 4;
   content.synced = content.now;
+}
+
+void MemoryFileSystem::spoil_block(const Path& path, uint64_t position) {
+  const std::lock_guard lock(mutex_);
+  names_.at(path)->bad_block = position / kBlockBytes * kBlockBytes;
 }
 
 void MemoryFileSystem::zero(const Path& path, uint64_t position, size_t size) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "storage/store/file_system.hpp"
 
@@ -35,6 +36,8 @@ class MemoryFileSystem : public store::FileSystem,
   /// Durably puts a copy of the other disk's file in place of its own.
   void copy_from(MemoryFileSystem& other, const Path& path);
   void flip_bit(const Path& path, uint64_t position);
+  /// Each read of the block with that position fails from now on.
+  void spoil_block(const Path& path, uint64_t position);
   void zero(const Path& path, uint64_t position, size_t size);
   uint64_t total_bytes() const;
   uint64_t bytes_read() const;
@@ -43,6 +46,7 @@ class MemoryFileSystem : public store::FileSystem,
   struct Content {
     std::string now;
     std::string synced;
+    std::optional<uint64_t> bad_block;
   };
   class OpenFile;
 

@@ -1,6 +1,7 @@
 #include "storage/archive/chunk.hpp"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <system_error>
 
@@ -146,6 +147,28 @@ void describe(Chunk& chunk, const Table& table) {
   chunk.last_reach = table.back().reach;
 }
 
+/// A file with more than this is taken for unreadable as a whole, since each may take seconds.
+constexpr size_t kMaxBadBlocks = 256;
+
+/// It gives zeros for each block that the disk cannot read, and counts it.
+// NOLINTNEXTLINE(misc-no-recursion): each call halves the stretch
+Bytes read_around_bad_blocks(store::File& file, uint64_t position, size_t size,
+                             size_t& bad_blocks) {
+  try {
+    return file.read(position, size);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::io_error || bad_blocks == kMaxBadBlocks) throw;
+  }
+  if (size <= store::kBlockBytes) {
+    ++bad_blocks;
+    return Bytes(std::vector<uint8_t>(size));
+  }
+  const size_t half = store::round_up(size / 2, store::kBlockBytes);
+  return Bytes::join(
+      std::array{read_around_bad_blocks(file, position, half, bad_blocks),
+                 read_around_bad_blocks(file, position + half, size - half, bad_blocks)});
+}
+
 /// A chunk's versions are told apart by their sizes. So each goes one byte further past its last
 /// block than the one before, which takes no room.
 uint64_t size_after_rewriting(const Chunk& old, uint64_t needed) {
@@ -222,24 +245,31 @@ ChunkFiles::Listing ChunkFiles::list(bool measure) const {
 Table ChunkFiles::scan(Chunk& chunk) const {
   Table table;
   const std::unique_ptr<store::File> file = files_->open(data_path(chunk), Mode::kRead);
-  const Bytes bytes = file->read(0, file->size());
+  size_t bad_blocks = 0;
+  const Bytes bytes = read_around_bad_blocks(*file, 0, file->size(), bad_blocks);
   store::scan_records(bytes, salt_of(chunk), [&](uint64_t position, const Bytes& payload) {
     const auto [entries, run, body] = contents_of(payload, true);
     add_rows(table, entries, run, position, {payload});
     if (body.length > 0) table.back().body = body;
   });
-  drop_rows_without_bodies(chunk, table);
+  drop_rows_without_bodies(chunk, table, bad_blocks);
+  // It must not pass for a chunk that never had anything, which is removed.
+  if (table.empty() && bad_blocks > 0)
+    throw std::system_error(std::make_error_code(std::errc::io_error), data_path(chunk).string());
   chunk.bytes = bytes.size();
   if (!table.empty()) describe(chunk, table);
   return table;
 }
 
-void ChunkFiles::drop_rows_without_bodies(const Chunk& chunk, Table& table) const {
-  std::erase_if(table, [taken = taken_file(chunk)](const Row& row) {
+void ChunkFiles::drop_rows_without_bodies(const Chunk& chunk, Table& table,
+                                          size_t& bad_blocks) const {
+  std::erase_if(table, [&bad_blocks, taken = taken_file(chunk)](const Row& row) {
     try {
       return row.body.length > 0 && taken.read({&row.body, 1}).empty();
     } catch (const std::system_error& error) {
-      if (error.code() != std::errc::no_such_file_or_directory) throw;
+      if (error.code() == std::errc::no_such_file_or_directory) return true;
+      if (error.code() != std::errc::io_error || bad_blocks == kMaxBadBlocks) throw;
+      ++bad_blocks;
       return true;
     }
   });

@@ -129,7 +129,7 @@ class ChunkFiles {
  private:
   Path data_path(const Chunk& chunk) const;
   TakenFile taken_file(const Chunk& chunk) const { return {*files_, taken_path(chunk)}; }
-  void drop_rows_without_bodies(const Chunk& chunk, Table& table) const;
+  void drop_rows_without_bodies(const Chunk& chunk, Table& table, size_t& bad_blocks) const;
   /// Without the bodies that are in its `TakenFile`.
   std::vector<log::Entry> read(const Path& path, const Chunk& chunk,
                                std::span<const Row> rows) const;
