@@ -24,6 +24,14 @@ TEST(Evening, TheFullestHostEndsNearTheMeanThoughItsPlanIsUneven) {
   }
 }
 
+TEST(Evening, AReaderFindsEveryPulseOfTheTermsThatWereHandedOn) {
+  ManyHosts hosts({.hosts = 6, .instruments = 1, .term_entries = 4});
+  hosts.play(12, 3s);
+  ASSERT_TRUE(hosts.settle());
+  ASSERT_GT(hosts.part_moved(), 0);
+  EXPECT_THAT(hosts.refusals_by_pulse(), IsEmpty());
+}
+
 TEST(Evening, ManyHostsShareARepair) {
   std::map<bool, double> bytes_per_second;
   size_t host = 0;

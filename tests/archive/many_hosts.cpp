@@ -136,11 +136,31 @@ void ManyHosts::play(size_t terms, Duration each) {
         std::vector<uint64_t> words(static_cast<size_t>(stream.entry_bytes) / 8 + 1);
         std::ranges::generate(words, std::ref(world_.random()));
         const std::span bytes(reinterpret_cast<const uint8_t*>(words.data()), 8 * words.size());
-        stream.writer->append(
-            {.head = Bytes::copy_of(bytes.first(8)), .body = Bytes::copy_of(bytes)});
+        stream.writer->append({.reach = Pulse{entries_ + 1},
+                               .head = Bytes::copy_of(bytes.first(8)),
+                               .body = Bytes::copy_of(bytes)});
       }
     }
   }
+}
+
+std::vector<std::string> ManyHosts::refusals_by_pulse() {
+  std::vector<std::string> refusals;
+  for (const auto& [name, stream] : streams_) {
+    for (Pulse pulse; pulse.value < entries_; ++pulse) {
+      bool ended = false;
+      const auto gone = [&](const std::string& sentence) {
+        refusals.push_back(sentence);
+        ended = true;
+      };
+      const auto reader = client_->read(
+          {.stream = name, .from = pulse, .on_gone = gone},
+          [&](const log::Delivery& entry) { ended = ended || entry.offset.value == pulse.value; });
+      if (!world_.run_until([&] { return ended; }, 10s))
+        refusals.push_back(fmt::format("Pulse {} of {} does not come.", pulse, name));
+    }
+  }
+  return refusals;
 }
 
 double ManyHosts::metric(size_t host, const std::string& name) {

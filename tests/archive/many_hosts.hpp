@@ -56,6 +56,8 @@ class ManyHosts {
   size_t partners_of(size_t host) const;
   /// By the disks alone. With racks, two copies in one count as one.
   uint64_t entries_with_fewer_copies_than(size_t count);
+  /// Why readers of a stream, one from each pulse, were turned away. Entry N tells of pulse N.
+  std::vector<std::string> refusals_by_pulse();
   std::vector<std::string> problems();
   sim::World& world() { return world_; }
   const Address& archiver(size_t host) const { return roster_.archivers.at(host); }

@@ -93,6 +93,11 @@ Offset Replica::seek_floor(const store::Store& store, Pulse pulse) const {
 std::optional<Offset> Replica::seek(const store::Store& store, Pulse pulse, Offset floor) const {
   const Offset first = first_held_past(store, pulse);
   if (first == floor && first < view.committed) return first;
+  // An archive names the hole before the place, and another node may have all of that hole.
+  if (first < floor && floor < view.committed) {
+    const std::optional<store::SegmentId> segment = segment_at(floor);
+    if (segment && contains(store.held(*segment), floor)) return floor;
+  }
   if (first == view.committed && is_left_behind) return std::nullopt;
   // No held entry before `first` passes the pulse, so the nearest one shows that none does.
   for (Offset start = first; start > Offset{}; start = start - 1) {
