@@ -50,6 +50,11 @@ struct Window {
   uint32_t skipped = 0;
   /// As of the pulse before `begin`.
   Flight flight;
+  /// False in those that f716f8f8 stored, whose totals leave the events out of band uncounted and
+  /// have no `Overruns`.
+  bool counts_out_of_band = false;
+  /// The number of the instrument's makeup in those settings.
+  uint32_t makeup = 0;
 
   /// As `Flight::follow`. Returns the flight as of its end.
   Flight follow_flight(const Flight::Visit& visit) const {
@@ -73,7 +78,7 @@ struct Window {
   }
   bool operator==(const Window&) const = default;
   MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses,
-                 records_gaps, revision, earlier, skipped, flight)
+                 records_gaps, revision, earlier, skipped, flight, counts_out_of_band, makeup)
 };
 
 /// An order to fill a histogram that was added at `end` from the start of its run.

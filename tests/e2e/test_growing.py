@@ -3,8 +3,10 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import time
+import urllib.error
 
 import h5py
 import halvard
@@ -426,4 +428,47 @@ def test_an_ingest_that_is_yet_to_be_replaced_turns_no_new_source_away(loopback_
     woken_ns = time.time_ns()
     wait_for(lambda: playing.ledger()[-1]["time_ns"] > woken_ns or not playing.running(), "more")
     assert playing.stop() == 0, playing.errors()
+    assert cluster.process(name=stale["name"])["pid"] == stale["pid"]
+
+
+def frames_of_run(cluster, run):
+    frames = cluster.api("frames", after=0)["frames"]
+    own = [one for one in frames if one["run"] == run and one["complete"]]
+    return [(one["seq"], one["monitors"], one["absent"]) for one in own]
+
+
+def test_under_a_band_a_monitor_is_swapped_and_earlier_runs_stay_as_they_were(start_cluster):
+    old = '[[instrument.monitor]]\nname = "old"\nflight_path = 6\n'
+    cluster = start_cluster(edit={"silence_limit_s = 30": "wavelength_start = 0.5"}, up=False)
+    first = cluster.config.read_text()
+    cluster.config.write_text(f"{first}\n{old}")
+    cluster.start().check_run(1, cluster.generate(0.3))
+    before = frames_of_run(cluster, 1)
+    assert sum(monitors["old"] for _, monitors, _ in before) > 0
+
+    done = reload(cluster, f"{first}\n{old.replace('old', 'new')}")
+    assert done.returncode == 0, done.stderr
+    cluster.check_run(2, cluster.generate(0.3))
+    assert frames_of_run(cluster, 1) == before
+    assert set(frames_of_run(cluster, 2)[0][1]) == {"monitor", "new"}
+    cluster.run("reduce", "small", "again", "--run", 1, "--axis", "tof:0:16000:4")
+
+
+def test_a_gateway_that_has_missed_a_change_vouches_for_nothing(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3], fronts=(9, 4))
+    cluster.config.write_text(
+        re.sub(r"(?m)^node = .*", f"node = ['{hosts.stem}9']", cluster.config.read_text())
+    )
+    hosts.start_all(1, 2, 3, 4)
+    stale = cluster.process("gateway", host=f"{hosts.stem}4")
+    cluster.api("state", gateway=1)
+    hosts.ups[4].stop(signal.SIGKILL)
+    reload(cluster, cluster.config.read_text() + REAR)
+    wait_for(lambda: "rear" in str(cluster.api("description", gateway=0)), "the change")
+
+    for path, query in {"state": {"stale": "false"}, "description": {}, "runs": {}}.items():
+        with pytest.raises(urllib.error.HTTPError, match="503") as refusal:
+            cluster.api(path, gateway=1, retry_503=False, **query)
+        assert "banks or sources of small have changed" in refusal.value.__notes__[0]
     assert cluster.process(name=stale["name"])["pid"] == stale["pid"]

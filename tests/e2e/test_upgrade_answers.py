@@ -2,7 +2,18 @@
 
 import json
 
-from harness.released import JUDGED, answers_of, unpack_release
+from harness import wait_for
+from harness.by_hand import ByHand
+from harness.released import (
+    BANDED,
+    BANDED_BINS,
+    BANDED_TOFS_NS,
+    JUDGED,
+    answers_of,
+    play_banded,
+    send_banded_late,
+    unpack_release,
+)
 
 
 def as_released(now, then):
@@ -32,3 +43,25 @@ def test_a_run_of_14da856_keeps_its_record_frames_and_bins(start_cluster, tmp_pa
         cluster.run("export", "small", "--run", run, "--output", tmp_path / f"{run}.nxs")
     cluster.generate(1)
     assert "temperature" in cluster.audited_run(3)["sensors"]
+
+
+def test_runs_of_f716f8f8_keep_their_counts_under_a_band_and_their_slices(start_cluster, tmp_path):
+    then = json.loads((BANDED / "answers.json").read_text())
+    assert then["run"]["sources"]["bank1"]["out_of_band"] > 0
+    cluster = unpack_release(start_cluster, BANDED).start()
+    assert as_released(answers_of(cluster, BANDED_BINS), then) == then
+    cluster.run("reduce", "small", "anew", "--run", 1, "--axis", "tof:0:30000:3")
+    assert (cluster.bins("anew", "run:1")[0] == cluster.bins("again", "run:1")[0]).all()
+
+    cluster.run("run", "stop", "small", "--at", 792, "--no-wait")
+    with ByHand(cluster, "monitor", "sample") as beam:
+        play_banded(beam, 762, 804)
+        send_banded_late(beam, 630)
+        late = 2 * len(BANDED_TOFS_NS)
+        wait_for(lambda: cluster.api("runs/1")["sources"]["bank1"]["late"] == late, "late events")
+    second = cluster.audited_run(2)
+    sent = (792 - 690) * len(BANDED_TOFS_NS)
+    assert (second["audit"], second["sources"]["bank1"]["events"]) == ("equal", sent)
+    for run in (1, 2):
+        cluster.run("recount", "small", "--run", run)
+        cluster.run("export", "small", "--run", run, "--output", tmp_path / f"{run}.nxs")

@@ -128,8 +128,23 @@ TEST(Counts, EachKindOfDamageIsRefused) {
     expect_refused({with_bins(Bytes(damaged))});
   }
   expect_refused({with_bins(Bytes::join(std::array{bytes, bytes}))});
-  expect_refused({sound, one_bin(kSize + 1, 5000, 3)});
   expect_refused({one_bin(~0U, 0, 1)});
+}
+
+TEST(Counts, ASumHasTheGreatestSizeOfItsParts) {
+  const Counts shorter = one_bin(6000, 5000, 3);
+  const Counts longer = one_bin(kSize, kSize - 1, 2);
+  for (const auto& parts : {std::vector{shorter, longer}, std::vector{longer, shorter}}) {
+    Totals totals;
+    for (const Counts& part : parts) ASSERT_TRUE(totals.add(part));
+    for (const Counts& sum : {merge(parts).value(), totals.to_counts()}) {
+      ASSERT_EQ(sum.histograms.at(0).size, kSize);
+      std::vector<uint64_t> found(kSize);
+      ASSERT_TRUE(bins::add_to(sum.histograms[0], 0, found));
+      EXPECT_EQ(found[5000], 3);
+      EXPECT_EQ(found.back(), 2);
+    }
+  }
 }
 
 TEST(Counts, ABinBeyondTheSizeIsRefusedInEveryWidth) {

@@ -76,7 +76,7 @@ double longest_path_m(const Instrument& instrument) {
       longest = std::max(longest, geometry.at(position).flight_path_m);
   }
   for (const SourceSpec& source : instrument.sources) {
-    if (source.kind == SourceKind::kMonitor && source.flight_path_m == 0)
+    if (source.is_monitor() && source.flight_path_m == 0)
       throw Error("a sample needs the 'flight_path' of monitor '{}'", source.name);
     longest = std::max(longest, source.flight_path_m);
   }

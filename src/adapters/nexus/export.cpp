@@ -81,7 +81,7 @@ void write_slices(const Node& group, const Instrument& instrument, const Histogr
 void read_bins(const Instrument& instrument, const HistogramSpec& spec, const Counts& totals,
                uint32_t first, std::span<uint64_t> counts) {
   for (const HistogramCounts& histogram : totals.histograms) {
-    if (histogram.id == spec.id && (histogram.size != stored_size(instrument, spec) ||
+    if (histogram.id == spec.id && (!is_stored_size(instrument, spec, histogram.size) ||
                                     !bins::add_to(histogram, first, counts))) {
       throw Error("the totals of histogram '{}' do not fit the instrument's description",
                   spec.name);

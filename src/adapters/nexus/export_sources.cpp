@@ -40,7 +40,7 @@ void write_tallies(const Node& group, const Tallies& tallies) {
   group.add_scalar("masked", tallies.masked);
   group.add_scalar("undeclared", tallies.undeclared);
   group.add_scalar("not_live", tallies.not_live);
-  group.add_scalar("out_of_band", tallies.out_of_band);
+  group.add_scalar("out_of_band", tallies.all_out_of_band());
 }
 
 void write_bank_exposures(const Node& banks, const Instrument& instrument,

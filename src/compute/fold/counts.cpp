@@ -91,9 +91,8 @@ std::optional<Counts> merge(std::span<const Counts> parts) {
     merged.tallies += part.tallies;
     for (const HistogramCounts& histogram : part.histograms) {
       Sum& sum = sums.try_emplace(histogram.id, Sum{{histogram.id, histogram.size}}).first->second;
-      if (sum.counts.size != histogram.size || !bins::list_pages(histogram, sum.pages)) {
-        return std::nullopt;
-      }
+      if (!bins::list_pages(histogram, sum.pages)) return std::nullopt;
+      sum.counts.size = std::max(sum.counts.size, histogram.size);
       sum.counts.binned += histogram.binned;
       sum.counts.outside += histogram.outside;
       if (histogram.bins.empty()) continue;

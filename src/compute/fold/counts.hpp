@@ -11,7 +11,7 @@
 namespace halvard {
 
 /// Where events went before any histogram saw them. For each histogram,
-/// binned + outside + masked + unknown + vetoed + undeclared + not_live = saved.
+/// binned + outside + masked + unknown + vetoed + undeclared + not_live + shut_out = saved.
 struct Tallies {
   uint64_t saved = 0;
   uint64_t vetoed = 0;
@@ -24,10 +24,15 @@ struct Tallies {
   /// Of the counted ones, those that the choppers' band cannot explain. They have no time of
   /// flight.
   uint64_t out_of_band = 0;
+  /// Likewise, but not counted. Only windows without `counts_out_of_band` have any.
+  uint64_t shut_out = 0;
   Overruns overruns;
 
   /// Those that reach the histograms.
-  uint64_t counted() const { return saved - vetoed - unknown - masked - undeclared - not_live; }
+  uint64_t counted() const {
+    return saved - vetoed - unknown - masked - undeclared - not_live - shut_out;
+  }
+  uint64_t all_out_of_band() const { return out_of_band + shut_out; }
   /// If so, nothing bounds its lags.
   bool stamps_ahead() const { return overruns.early > saved / kEventsForEachStraggler; }
   Tallies& operator+=(const Tallies& more) {
@@ -38,16 +43,19 @@ struct Tallies {
     undeclared += more.undeclared;
     not_live += more.not_live;
     out_of_band += more.out_of_band;
+    shut_out += more.shut_out;
     overruns += more.overruns;
     return *this;
   }
   bool operator==(const Tallies&) const = default;
-  MSGPACK_DEFINE(saved, vetoed, unknown, masked, undeclared, not_live, out_of_band, overruns)
+  MSGPACK_DEFINE(saved, vetoed, unknown, masked, undeclared, not_live, shut_out, overruns,
+                 out_of_band)
 };
 
 struct HistogramCounts {
   HistogramId id = 0;
-  /// How many bins the whole histogram has.
+  /// How many bins the whole histogram has. A sum has the most of any part, since stored parts may
+  /// lack a ledger's later sheets.
   uint32_t size = 0;
   uint64_t binned = 0;
   /// Off its axis, or from a pixel or monitor that it does not cover.

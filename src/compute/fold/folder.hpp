@@ -31,10 +31,12 @@ struct PulseBlocks {
   uint32_t spacing = 0;
   /// Whether it was declared, and is within a stride of its window's end.
   bool at_end = false;
+  /// As in its `Window`.
+  bool counts_out_of_band = true;
 
   bool is_binned() const { return !vetoed && !undeclared && !not_live; }
   MSGPACK_DEFINE(blocks, vetoed, undeclared, not_live, pulse, recent, into_run, exposure, sensor,
-                 spacing, at_end)
+                 spacing, at_end, counts_out_of_band)
 };
 
 /// Turns one source's events into counts under one version of the settings.

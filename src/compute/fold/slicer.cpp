@@ -46,6 +46,7 @@ void Slicer::add(double slice, uint32_t field, uint64_t amount) {
 }
 
 void Slicer::take(const PulseBlocks& pulse) {
+  notes_events_ = pulse.counts_out_of_band;
   slice_ = takes_readings_ && !pulse.sensor ? NAN : 0;
   double offset = 0;
   for (const auto& [kernel, bins_per_slice] : axes_) {
@@ -67,7 +68,7 @@ void Slicer::take(const PulseBlocks& pulse) {
 
 void Slicer::count(const Hits& hits, GridInput* input, const RecentPulses& recent, bool may_lack) {
   if (!passing_) return add(slice_, kLedgerCounts, is_monitor_ ? hits.slots.size() : 0);
-  add(slice_, kLedgerEvents, hits.slots.size());
+  if (notes_events_) add(slice_, kLedgerEvents, hits.slots.size());
   if (!is_monitor_ && !may_lack) return;
   passing_->find_periods(input->events, hits.lags, recent);
   uint64_t lacking = 0;

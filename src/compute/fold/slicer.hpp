@@ -45,6 +45,8 @@ class Slicer {
   const Instrument& instrument_;
   bool is_monitor_;
   bool takes_readings_;
+  /// False in a window whose stored ledger has only the first sheet.
+  bool notes_events_ = true;
   /// Of the source's entry in slice 0.
   uint32_t first_entry_;
   uint32_t sheet_size_;

@@ -117,7 +117,7 @@ bool Totals::add(const Counts& counts) {
     if (!bins::list_pages(part, pages)) return false;
     Histogram& sum =
         state_->histograms.try_emplace(part.id, Histogram{{part.id, part.size}}).first->second;
-    if (sum.head.size != part.size) return false;
+    sum.head.size = std::max(sum.head.size, part.size);
     sum.head.binned += part.binned;
     sum.head.outside += part.outside;
     sum.add(pages);

@@ -115,14 +115,27 @@ Hits Unwrapper::unwrap(Hits hits, const PulseBlocks& pulse, Tallies& tallies) {
   if (bool& not_own = tallies.overruns.not_own; !not_own && most > 0 && pulse.spacing > 0)
     not_own = std::ranges::any_of(std::span(hits.lags, hits.slots.size()), std::identity());
   const uint64_t bad = recent.vetoed | ~recent.declared;
-  if (most == Unwrapped::kTooOld ||
-      ((bad >> least) << (RecentPulses::kLags - 1 - (most - least))) != 0)
+  if (!pulse.counts_out_of_band) {
+    shut_out(hits, recent, tallies);
+  } else if (most == Unwrapped::kTooOld ||
+             ((bad >> least) << (RecentPulses::kLags - 1 - (most - least))) != 0)
     sift(hits, recent, tallies);
   if (band_.end) {
     tallies.out_of_band += std::ranges::count_if(std::span(hits.rounded_ns, hits.slots.size()),
                                                  [](float ns) { return std::isnan(ns); });
   }
   return hits;
+}
+
+void Unwrapper::shut_out(Hits& hits, const RecentPulses& recent, Tallies& tallies) {
+  uint64_t out = 0;
+  for (size_t at = 0; at < hits.slots.size(); ++at) {
+    if (std::isnan(events_.flights_ns[at])) events_.lags[at] = Unwrapped::kTooOld;
+    out += static_cast<uint32_t>(events_.lags[at]) == Unwrapped::kTooOld ? 1 : 0;
+  }
+  sift(hits, recent, tallies);
+  tallies.undeclared -= out;
+  tallies.shut_out += out;
 }
 
 void Unwrapper::sift(Hits& hits, const RecentPulses& recent, Tallies& tallies) {

@@ -38,6 +38,8 @@ class Unwrapper {
   LongTimes note_overruns(const Hits& hits, const PulseBlocks& pulse, Overruns& overruns) const;
 
  private:
+  /// As `sift`, and leaves out those that are out of band too.
+  void shut_out(Hits& hits, const RecentPulses& recent, Tallies& tallies);
   void sift(Hits& hits, const RecentPulses& recent, Tallies& tallies);
 
   UnwrappedEvents events_;

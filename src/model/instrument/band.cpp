@@ -14,8 +14,7 @@ std::optional<std::string> check_band(const Instrument& instrument) {
         "'wavelength_start' needs 'moderator_distance' and the distance of bank '{}'", bank.name);
   }
   for (const SourceSpec& source : instrument.sources) {
-    if (source.kind != SourceKind::kMonitor || source.flight_path_m > 0 || source.whole_times)
-      continue;
+    if (!source.is_monitor() || source.flight_path_m > 0 || source.whole_times) continue;
     return fmt::format(
         "'wavelength_start' needs the 'flight_path' of monitor '{}', unless that has times_from = "
         "\"own_pulse\"",

@@ -71,6 +71,12 @@ uint32_t ledger_size(const Instrument& instrument, const HistogramSpec& spec) {
   return sheet_size(instrument, spec) * sheet_count(spec);
 }
 
+bool is_stored_size(const Instrument& instrument, const HistogramSpec& spec, uint32_t size) {
+  return size == stored_size(instrument, spec) ||
+         (slice_count(spec) > 0 &&
+          size == ledger_begin(instrument, spec) + sheet_size(instrument, spec));
+}
+
 uint32_t stored_size(const Instrument& instrument, const HistogramSpec& spec) {
   const uint32_t ledger = ledger_size(instrument, spec);
   return ledger == 0 ? shape_of(instrument, spec).size() : ledger_begin(instrument, spec) + ledger;

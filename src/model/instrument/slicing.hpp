@@ -79,6 +79,8 @@ uint32_t sheet_size(const Instrument& instrument, const HistogramSpec& spec);
 uint32_t ledger_size(const Instrument& instrument, const HistogramSpec& spec);
 /// Of its bins and its ledger together.
 uint32_t stored_size(const Instrument& instrument, const HistogramSpec& spec);
+/// Whether it is that, or ends after the first sheet, which is all that f716f8f8 stored.
+bool is_stored_size(const Instrument& instrument, const HistogramSpec& spec, uint32_t size);
 
 /// The histogram as workers fold it. They know no readings, so in place of a sensor's bins it has
 /// one for each pulse of a window: the remainder of its ID.

@@ -152,10 +152,12 @@ void Follower::start_afresh() {
 
 void Follower::take(const log::Delivery& entry, const std::optional<Commit>& commit) {
   const auto stop = [&] {
-    spdlog::error("cannot read entry {} of {}: it is malformed, or from a newer release",
-                  entry.offset, instrument_.frame_stream());
+    trouble_ = fmt::format("cannot read entry {} of {}: it is malformed, or from a newer release",
+                           entry.offset, instrument_.frame_stream());
+    spdlog::error("{}", trouble_);
     stop_reading();
   };
+  trouble_.clear();
   if (commit && commit->settings && !knows_makeups(instrument_, commit->settings->revision.parts)) {
     spdlog::info("the banks or sources of {} have changed, so this process is soon replaced",
                  instrument_.name);

@@ -34,6 +34,8 @@ class Follower {
   const FrameState& frame_state() const { return frame_state_; }
   /// The bins of each run that is in the frame state and has any.
   const RunTotals& totals() const { return totals_; }
+  /// Why it cannot go on, or nothing.
+  const std::string& trouble() const { return trouble_; }
   /// As for `OpenWindows`.
   void hold_at_most(size_t frames);
   /// Saves the present state in the background, unless a save is under way.
@@ -78,6 +80,7 @@ class Follower {
   std::deque<log::Delivery> heads_;
   Pending awaiting_early_;
   std::unique_ptr<log::Reader> reader_;
+  std::string trouble_;
   bool reading_ = true;
   bool found_checkpoint_ = false;
 };

@@ -28,6 +28,8 @@ Bytes comparable(const Totals& totals, const RunSummary& run) {
   std::erase_if(counts.histograms, [](const HistogramCounts& histogram) {
     return histogram.binned == 0 && histogram.outside == 0 && histogram.bins.empty();
   });
+  // Either side may have been stored with a shorter ledger.
+  for (HistogramCounts& histogram : counts.histograms) histogram.size = 0;
   return encode(counts);
 }
 

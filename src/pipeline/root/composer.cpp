@@ -103,7 +103,8 @@ Commit compose_provisional(const Instrument& instrument, const FrameState& frame
   Window guess{.begin = last.end,
                .end = round_down(last.end, length) + length,
                .settings_version = last.settings_version,
-               .revision = last.revision};
+               .revision = last.revision,
+               .makeup = last.makeup};
   for (const auto& [id, run] : frame_state.runs) {
     if (run.plan.begin <= guess.begin && guess.begin < run.plan.end.value_or(Pulse::max())) {
       guess.run = id;

@@ -311,6 +311,7 @@ Report Root::report() const {
       report.problems.push_back("frames cannot be committed: " + trouble);
     }
   }
+  if (!follower_.trouble().empty()) report.problems.push_back("it " + follower_.trouble());
   tracer_.add_to(report);
   if (term_) {
     term_->publisher.add_to(report);

@@ -1,6 +1,7 @@
 #include "pipeline/root/write_off.hpp"
 
 #include <ranges>
+#include "model/instrument/makeup.hpp"
 
 namespace halvard::root {
 namespace {
@@ -35,7 +36,8 @@ Commit compose_without_timing(const Instrument& instrument, const FrameState& fr
   if (frame_state.published < order.pulses.end) {
     const Window window{.begin = frame_state.published,
                         .end = order.pulses.end,
-                        .settings_version = frame_state.settings.version};
+                        .settings_version = frame_state.settings.version,
+                        .makeup = makeup_of(frame_state.settings.revision.parts)};
     std::vector<Progress> progress(instrument.sources.size(), {.frontier = {window.begin}});
     progress[kTimingSource] = {};
     commit = compose(instrument, frame_state, window, {}, progress);

@@ -16,8 +16,9 @@ inline PulseBlocks facts_of(const Window& window, Pulse pulse, bool not_live) {
           .pulse = pulse,
           .recent = window.recent_at(pulse),
           .into_run = window.run == kNoRun ? std::nullopt : std::optional(pulse - window.run_begin),
-          .spacing = window.flight.spacing(window.pulses),
-          .at_end = declared && pulse + window.flight.plan().stride >= window.end};
+          .spacing = window.counts_out_of_band ? window.flight.spacing(window.pulses) : 0,
+          .at_end = declared && pulse + window.flight.plan().stride >= window.end,
+          .counts_out_of_band = window.counts_out_of_band};
 }
 
 /// One for each of the window's pulses that a source was live for, without events. Folding them

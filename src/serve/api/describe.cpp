@@ -117,7 +117,7 @@ Json describe_sources(const Instrument& instrument, const RunSummary& run) {
                      {"unknown", tallies.unknown},
                      {"undeclared", tallies.undeclared},
                      {"not_live", tallies.not_live},
-                     {"out_of_band", tallies.out_of_band},
+                     {"out_of_band", tallies.all_out_of_band()},
                      {"late", run.late_of(source)},
                      {"left_out", live.left_out}});
   }
@@ -303,7 +303,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"unknown", all.unknown},
           {"undeclared", all.undeclared},
           {"not_live", all.not_live},
-          {"out_of_band", all.out_of_band},
+          {"out_of_band", all.all_out_of_band()},
           {"late", uncounted.late},
           {"left_out", uncounted.left_out},
           {"absent", absent_from(instrument, frame, exposure)},

@@ -25,7 +25,7 @@ void describe_late(const Instrument& instrument, const RunSummary& run, const La
                                       {"unknown", tallies.unknown},
                                       {"undeclared", tallies.undeclared},
                                       {"not_live", tallies.not_live},
-                                      {"out_of_band", tallies.out_of_band}});
+                                      {"out_of_band", tallies.all_out_of_band()}});
     uncounted += own - tallies.saved + known.unbinned;
     events += tallies.saved;
     if (spec.kind == SourceKind::kDetector) counts += tallies.counted();

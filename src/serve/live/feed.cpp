@@ -65,7 +65,10 @@ Feed::Summary Feed::summarise(Offset at, const std::optional<Commit>& commit) co
   const Exposure exposure = exposure_of(frame);
   // The viewer client reads no further than these.
   Json json{{"type", "frame"}, {"seq", nullptr}, {"mark", summary.mark.text()}};
-  json.update(describe(instrument_, frame, commit->provisional, env_.wall_ns()));
+  // A gateway that has yet to learn of the window's makeup describes the sources that it knows.
+  const Instrument& counted_with =
+      instrument_.under(std::min(frame.window.makeup, instrument_.makeup));
+  json.update(describe(counted_with, frame, commit->provisional, env_.wall_ns()));
   json["seq"] = summary.number;
   summary.json = Bytes::copy_of(to_text(json));
   summary.begin = frame.window.begin;

@@ -118,6 +118,11 @@ std::shared_ptr<void> LiveState::fetch_settings(std::function<void(FetchedSettin
 
 std::string LiveState::explain_doubt(bool log_has_answered) {
   last_wanted_ = env_.now();
+  if (orders_ && orders_->is_outgrown()) {
+    return fmt::format(
+        "the banks or sources of {} have changed, and `halvard up` has yet to replace this gateway",
+        instrument_.name);
+  }
   const std::string cause =
       log_has_answered
           ? fmt::format("this gateway has yet to add up the newest frames of {}", instrument_.name)

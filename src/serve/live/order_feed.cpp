@@ -37,8 +37,8 @@ void OrderFeed::take(const log::Delivery& entry) {
 }
 
 void OrderFeed::adopt(std::optional<Settings> settings) {
-  // With a makeup that it does not know, this gateway is about to be replaced.
-  if (settings && knows_makeups(instrument_, settings->revision.parts))
+  if (settings) is_outgrown_ = !knows_makeups(instrument_, settings->revision.parts);
+  if (settings && !is_outgrown_)
     latest_.settings = std::make_shared<const Settings>(std::move(*settings));
   const std::unique_ptr<log::Reader> finished = std::move(settings_reader_);
   orders_ = latest_;
@@ -65,7 +65,8 @@ void OrderFeed::end_waits() {
   for (const std::weak_ptr<Wait>& weak : std::exchange(waits_, {})) {
     const std::shared_ptr<Wait> wait = weak.lock();
     if (!wait) continue;
-    if (settings_reader_ || (wait->in_frame_state && in_frame_state_ < orders_.ordered.runs_end)) {
+    if (is_outgrown_ || settings_reader_ ||
+        (wait->in_frame_state && in_frame_state_ < orders_.ordered.runs_end)) {
       waits_.push_back(wait);
     } else {
       wait->done();

@@ -17,6 +17,9 @@ class OrderFeed {
             std::function<void()> on_change);
 
   const Orders& orders() const { return orders_; }
+  /// The settings have banks or sources that came after this process read its description. So
+  /// `orders` lacks them, and no wait ends.
+  bool is_outgrown() const { return is_outgrown_; }
   /// The frames' frame state has the runs of the timing stream's entries before `end`.
   void set_in_frame_state(Offset end);
   /// Calls `done` once `orders` has every command that was answered before this call, and with
@@ -44,6 +47,7 @@ class OrderFeed {
   /// It takes the place of `orders_` once its settings have been read.
   Orders latest_;
   std::unique_ptr<log::Reader> settings_reader_;
+  bool is_outgrown_ = false;
   Offset in_frame_state_;
   /// Those for which the tail has caught up.
   std::list<std::weak_ptr<Wait>> waits_;

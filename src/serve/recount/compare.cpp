@@ -97,6 +97,7 @@ class Comparison {
     check("events in undeclared pulses of " + whose, recounted.undeclared, committed.undeclared);
     check("events in lost pulses of " + whose, recounted.not_live, committed.not_live);
     check("events out of band of " + whose, recounted.out_of_band, committed.out_of_band);
+    check("uncounted events out of band of " + whose, recounted.shut_out, committed.shut_out);
   }
 
   /// The declared pulses in `span`, other than those in `not_live`.
@@ -208,8 +209,8 @@ class Comparison {
     check("binned events of " + name, std::reduce(recounted.bins.begin(), recounted.bins.end()),
           committed.binned);
     check("events outside " + name, recounted.outside, committed.outside);
-    check("bins of " + name, stored, committed.size);
-    if (stored != committed.size) return;
+    if (committed.size != stored && !is_stored_size(instrument_, span.spec, committed.size))
+      return check("bins of " + name, stored, committed.size);
 
     std::vector<uint64_t> bins(size);
     totals_.read(span.spec.id, 0, bins);

@@ -214,7 +214,8 @@ PulseFacts facts_of(const Run& run, SourceIndex source, Pulse pulse) {
           run.is_binned(source, pulse),
           !run.is_live(source, pulse),
           window.recent_at(pulse),
-          pulse - run.begin()};
+          pulse - run.begin(),
+          window.counts_out_of_band};
 }
 
 Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,

@@ -360,7 +360,9 @@ void Counter::unwrap(SourceIndex source, const Geometry& geometry, const PulseFa
     const double path_m =
         monitor ? geometry.monitor_paths_m[source] : geometry.flight_paths_m[pixel];
     const auto flight = geometry.beamline.unwrap(facts.pulse, block.tofs_ns[event], path_m);
-    if (flight && facts.recent.is_vetoed(flight->lag)) {
+    if (!facts.counts_out_of_band && (!flight || std::isnan(flight->ns))) {
+      ++tallies.shut_out;
+    } else if (flight && facts.recent.is_vetoed(flight->lag)) {
       ++tallies.vetoed;
     } else if (!flight || !facts.recent.is_declared(flight->lag)) {
       ++tallies.undeclared;

@@ -71,10 +71,12 @@ struct PulseFacts {
   bool not_live = false;
   RecentPulses recent;
   uint64_t into_run = 0;
+  /// As in its `Window`.
+  bool counts_out_of_band = true;
   /// The histograms that await sensors and take the pulse, each with its sensor's value or 0.
   std::map<HistogramId, double> sorted;
   MSGPACK_DEFINE(pulse, settings_version, vetoed, undeclared, binned, not_live, recent, into_run,
-                 sorted)
+                 sorted, counts_out_of_band)
 };
 
 /// Any number of threads may count with it.

@@ -195,7 +195,9 @@ void Timeline::cut(Record& record) {
     window.settings_at = state_.settings_at;
     window.joins = state_.joins;
     window.records_gaps = true;
+    window.counts_out_of_band = true;
     window.revision = state_.revision;
+    window.makeup = state_.makeup;
     record.windows.push_back(std::move(window));
   }
   while (!state_.runs.empty() && state_.runs.front().end.value_or(Pulse::max()) <= end) {
