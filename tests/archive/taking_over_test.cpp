@@ -122,6 +122,17 @@ TEST_F(TakingOverTest, ABadBlockCostsTheNextProcessOnlyItsOwnEntry) {
   }
 }
 
+TEST_F(TakingOverTest, ItVouchesForNothingNewInAFileWhoseLinkHasVanished) {
+  save(0, 6);
+  take(*files, 0, 3);
+  disk->remove(disk->find(".pieces").at(0));
+  EXPECT_THROW(take(*files, 3, 6), std::system_error);
+  EXPECT_FALSE(log::contains(files->held(), Offset{3}));
+  take(*files, 3, 6);
+  trim_log();
+  EXPECT_TRUE(has(*files, 3, 6));
+}
+
 TEST_F(TakingOverTest, APieceThatIsDamagedInTheLogIsWrittenAfresh) {
   save(0, 16);
   damage(3);

@@ -354,6 +354,12 @@ void ChunkFiles::append(Draft& draft, std::span<const log::Entry>& entries, size
 
 void ChunkFiles::verify(Draft& draft, size_t batch_bytes) const {
   verify(data_path(draft.chunk), draft, batch_bytes);
+  // The bodies were read under the log node's name for this file, which goes when the log trims.
+  if (draft.chunk.taken_end > 0 &&
+      taken_file(draft.chunk).size().value_or(0) < draft.chunk.taken_end) {
+    throw std::system_error(std::make_error_code(std::errc::no_such_file_or_directory),
+                            taken_path(draft.chunk).string());
+  }
 }
 
 void ChunkFiles::verify(const Path& path, Draft& draft, size_t batch_bytes) const {
