@@ -13,6 +13,8 @@ using Level = uint16_t;
 /// That of the releases before programs had levels. Sources, tokens' holders and supervisors are
 /// spoken to at this level for good, since they may lag by many releases.
 inline constexpr Level kBaseLevel = 1;
+/// The first that a program has. Earlier releases noted and reported up to 2 in the same places.
+inline constexpr Level kFirstLevel = 3;
 
 /// The levels at which a program can work in a cluster. They are at most one apart.
 struct Levels {

@@ -3,7 +3,7 @@
 namespace halvard {
 
 Levels program_levels() {
-  return {.oldest = 2, .newest = 2};
+  return {.oldest = kFirstLevel, .newest = kFirstLevel};
 }
 
 }  // namespace halvard

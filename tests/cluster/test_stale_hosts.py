@@ -396,11 +396,17 @@ def test_a_log_disk_is_checked_though_a_process_outlasts_the_kill(cluster):
     assert "from another history" in cluster.run("status", check=False).stdout
 
 
-def test_processes_of_another_protocol_are_neither_adopted_nor_joined(cluster):
+def note_protocol(data, protocol):
+    """As a release leaves it: f716f8f8 noted 2, and those before it nothing."""
+    file = data / "run" / "protocol"
+    file.write_text(protocol) if protocol else file.unlink()
+
+
+@pytest.mark.parametrize("protocol", [None, "2"])
+def test_processes_of_another_protocol_are_neither_adopted_nor_joined(cluster, protocol):
     before = {one["name"]: one["pid"] for one in cluster.status()}
     cluster.up.stop(signal.SIGKILL)
-    # As the releases leave it.
-    (cluster.data / "run" / "protocol").unlink(missing_ok=True)
+    note_protocol(cluster.data, protocol)
     up = cluster.spawn("up", cluster.config, "--data", cluster.data)
     wait_for(lambda: up.lines or not up.running(), "`halvard up` to start or end")
     assert "stop every host with `halvard down`" in up.errors()
@@ -409,12 +415,13 @@ def test_processes_of_another_protocol_are_neither_adopted_nor_joined(cluster):
     cluster.start().wait_for_health()
 
 
-def test_a_reload_is_refused_by_a_host_of_another_protocol(loopback_hosts):
+@pytest.mark.parametrize("protocol", [None, "2"])
+def test_a_reload_is_refused_by_a_host_of_another_protocol(loopback_hosts, protocol):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 9])
     hosts.start_all(1, 2)
     hosts.ups[1].stop()
-    (hosts.data(2) / "run" / "protocol").unlink(missing_ok=True)
+    note_protocol(hosts.data(2), protocol)
     refused = cluster.run("reload", "--all", check=False)
     assert f"{hosts.stem}2 runs a version" in refused.stderr
     assert not refused.stdout

@@ -29,8 +29,8 @@ void require_fit(Levels levels, const LevelRecord& working, const std::string& h
       "To change versions, stop every host with `halvard down`, install the program on each, and "
       "then start them{}",
       host, levels.oldest,
-      working.level > kBaseLevel ? ". Or go one release at a time, and raise the level after each"
-                                 : "");
+      working.level >= kFirstLevel ? ". Or go one release at a time, and raise the level after each"
+                                   : "");
 }
 
 std::vector<std::filesystem::path> labelled_disks(const Cluster& cluster) {
@@ -56,7 +56,7 @@ void note_fresh_start(const std::filesystem::path& data) {
 Level working_level(const std::filesystem::path& data) {
   Level noted = 0;
   std::ifstream(start_level_file(data)) >> noted;
-  return noted <= kBaseLevel ? noted : std::max(noted, read_level(data).level);
+  return noted < kFirstLevel ? noted : std::max(noted, read_level(data).level);
 }
 
 void require_level(const std::filesystem::path& data, Levels levels) {
