@@ -207,6 +207,16 @@ TEST(Assembler, ReportsARateThatIsOffEitherWayButNotDriftJitterOrATrip) {
   }
 }
 
+TEST(Assembler, ReportsAFirstPulseThatHasDriftedFromTheStatedOne) {
+  for (const double drift : {0.1, 0.4}) {
+    Rig rig;
+    rig.instrument().band = Band{.stride = 2, .phase = 1};
+    rig.config().used_pulse_ns = at(-1000 - drift);
+    rig.event(kEventsA, at(0));
+    EXPECT_EQ(rig.close(kNowNs).omissions.size(), drift > 0.25 ? 1 : 0);
+  }
+}
+
 TEST(Assembler, KeepsThePhaseOfASourceThatHasDriftedAcrossALongSilence) {
   Rig rig;
   rig.instrument().band = Band{.stride = 2, .phase = 1};

@@ -69,7 +69,7 @@ class Trial {
             sent[burst.tofs_ns.back()] = burst.time_ns;
           }
         }
-        topics_[below(2)].push_back({ev44("detector", bursts), bursts});
+        topics_[below(2)].push_back({ev44("detector", bursts, std::ssize(sent)), bursts});
       }
       topics_[kMotion].push_back({f144("temperature", time_ns - (below(3) * kPeriodNs), below(2))});
       if (pulse % 25 == 0) {

@@ -1,5 +1,8 @@
 // Topics as facilities write them, and what the bridge cannot read.
 
+#include <gtest/gtest-spi.h>
+
+#include "compute/events/blocks.hpp"
 #include "kafka/messages_generated.h"
 #include "kafka/rig.hpp"
 
@@ -81,6 +84,64 @@ TEST(Dialects, ABanksProducerFillsNoOtherBankUnlessItHasAnOffset) {
     EXPECT_THAT(counts(yield, 2), ElementsAre(right));
     EXPECT_EQ(yield.omissions.empty() ? 0 : yield.omissions[0].events, 3 - left - right);
   }
+}
+
+TEST(Dialects, AnIdOfZeroFromAProducerThatCountsFromOneIsInNoBank) {
+  const Instrument instrument = parse_instrument(R"(
+    [[instrument]]
+    name = "test"
+    pulse_hz = 10
+    bank = [{name = "a", width = 10, height = 10, first_id = 1},
+            {name = "b", width = 10, height = 10, first_id = 101}])");
+  for (const auto& [offset, id] : {std::pair(100, UINT32_MAX), {101, 101}}) {
+    const Config config{.pixel_offsets = {{"efu", offset}}};
+    std::vector<Piece> pieces;
+    Splitter(instrument, config).split("events", "efu", std::array{0U}, std::array{5}, pieces);
+    std::vector<uint32_t> pixels;
+    std::vector<int32_t> tofs_ns;
+    ASSERT_TRUE(events::unpack(pieces.at(0).blocks.span(), pixels, tofs_ns));
+    EXPECT_THAT(pixels, ElementsAre(id));
+  }
+}
+
+TEST(Dialects, AMessageThatIsSentAgainCountsOnceWhileItsPulseIsOpen) {
+  for (const bool restarts : {false, true}) {
+    Rig rig;
+    const Bytes message = ev44("efu", {{at(0), {1}, {5}}}, 7);
+    rig.put(kEventsA, message);
+    rig.put(kEventsA, message);
+    rig.put(kEventsA, ev44("efu", {{at(0), {2}, {5}}}, 7));
+    rig.put(kEventsA, ev44("efu", {{at(0), {1}, {5}}}, 8));
+    const Step waiting{.now_ns = kNowNs, .horizon_ns = at(9), .complete_ns = {0, 0}};
+    const Yield first = rig.close(waiting);
+    EXPECT_THAT(counts(first), ElementsAre(3));
+    EXPECT_THAT(incidents(first), ElementsAre(Pair("repeated", 1)));
+    if (restarts) rig.restart();
+    rig.put(kEventsA, message);
+    const Yield second = rig.close(at(9));
+    EXPECT_THAT(second.additions, IsEmpty());
+    EXPECT_THAT(incidents(second), ElementsAre(Pair("repeated", 4)));
+    EXPECT_EQ(rig.assembler().checkpoint().places[kEventsA].first(), 5) << "nothing is held";
+  }
+}
+
+TEST(Dialects, OpenBugAMessageThatIsSentAgainAfterItsPulseHasClosedIsNotSavedAsLate) {
+  Rig rig;
+  const Bytes message = ev44("efu", {{at(0), {1}, {5}}}, 7);
+  rig.put(kEventsA, message);
+  EXPECT_THAT(counts(rig.close(at(9))), ElementsAre(1));
+  rig.put(kEventsA, message);
+  const size_t saved_again = rig.close(at(9)).additions.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_again, 0), "saved_again");
+}
+
+TEST(Dialects, OpenBugDetectorsAreNotLiveWhereAMessageOfTheirsIsUnreadable) {
+  Rig rig;
+  rig.event(kEventsA, at(0));
+  rig.put(kEventsA, as_schema("ev42", ev44("efu", {{at(1), {1}, {5}}})));
+  rig.event(kEventsA, at(2));
+  const bool is_lost = rig.close(at(9)).pulses.at(1).lost.detectors;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_lost), "is_lost");
 }
 
 TEST(Dialects, TopicsThatSharePixelIdsAreReported) {

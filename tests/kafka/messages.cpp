@@ -14,7 +14,7 @@ Bytes finish(flatbuffers::FlatBufferBuilder& builder, flatbuffers::Offset<Table>
 
 }  // namespace
 
-Bytes ev44(const std::string& source, const std::vector<Burst>& pulses) {
+Bytes ev44(const std::string& source, const std::vector<Burst>& pulses, int64_t id) {
   std::vector<int64_t> times;
   std::vector<int32_t> firsts;
   std::vector<int32_t> tofs;
@@ -28,7 +28,7 @@ Bytes ev44(const std::string& source, const std::vector<Burst>& pulses) {
   flatbuffers::FlatBufferBuilder builder(1024 + (8 * tofs.size()));
   return finish(
       builder,
-      wire::CreateEventsDirect(builder, source.c_str(), 1, &times, &firsts, &tofs, &pixels),
+      wire::CreateEventsDirect(builder, source.c_str(), id, &times, &firsts, &tofs, &pixels),
       "ev44");
 }
 

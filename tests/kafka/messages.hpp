@@ -17,7 +17,7 @@ struct Burst {
   std::vector<int32_t> tofs_ns;
 };
 
-Bytes ev44(const std::string& source, const std::vector<Burst>& pulses);
+Bytes ev44(const std::string& source, const std::vector<Burst>& pulses, int64_t id = 1);
 Bytes f144(const std::string& source, int64_t time_ns, double value);
 Bytes al00(const std::string& source, int64_t time_ns, int severity);
 Bytes ep01(const std::string& source, int64_t time_ns, bool connected);

@@ -211,6 +211,30 @@ def test_complete_frames_are_published_as_da00(cluster, kafka):
     assert messages["small/d_spacing"][1]["signal"][0].shape == (8, 2048)
 
 
+def test_a_published_ramp_has_its_sensors_unit_and_each_slices_charge(start_cluster, kafka):
+    ramp = """name = "image"
+        [[instrument.histogram]]
+        name = "ramp"
+        axes = [
+          { sensor = "temperature", range = [0, 300], bins = 3 },
+          { quantity = "tof", range = [0, 16667], bins = 2 },
+        ]"""
+    cluster = start_cluster(edit={'name = "image"': ramp})
+    more = '[publish]\ntopic = "results"\nhistograms = ["ramp"]'
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", True, more)
+    bridge = start(cluster, file)
+    wait_for(lambda: "Publishing" in bridge.errors(), "the publisher to start")
+    for pulse, value in ((0, 50.0), (7, 250.0)):
+        kafka.send("motion", f144("temperature", time_of(pulse), value))
+    kafka.flush()
+    Beam(kafka, timing=True).play(30)
+    values = wait_for(lambda: len(found := kafka.read("results")) >= 2 and found, "two windows")
+    variables = read_da00(values[1])[2]
+    assert variables["sensor"][1:] == (["sensor"], "K")
+    charges, axes, _ = variables["proton_charge"]
+    assert (charges.tolist(), axes) == ([0.5, 0, 1], ["sensor"])
+
+
 class FlakyGateway(http.server.BaseHTTPRequestHandler):
     """Passes requests on. Pictures get a 429, and then 503 for longer than a client's patience."""
 

@@ -2,8 +2,9 @@
 
 import pytest
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 
-from .beam import Beam, bridge_file, plan, said, start, time_of
+from .beam import Beam, bridge_file, plan, said, start, time_of, wait_for_pulse
 from .facility import (
     aborted_gps_run,
     al00,
@@ -159,3 +160,15 @@ def test_a_first_bridge_takes_up_the_standing_mask_and_no_old_run_or_dead_probe(
     frame = next(one for one in cluster.frames()[::-1] if one["complete"])
     assert frame["in_force"] == {"temperature": None, "field": 77}
     assert frame["in_force_from"]["field"]["age_s"] == pytest.approx(86_401, abs=1)
+
+
+@open_bug("run-beside-the-bridge-starts-early")
+def test_a_run_that_halvard_starts_has_no_pulse_from_before_its_order(cluster, kafka):
+    start(cluster, bridge_file(cluster, kafka, "disorder_ms = 1000\nidle_ms = 600000"))
+    beam = Beam(kafka)
+    beam.play(120)
+    wait_for_pulse(cluster, 30)
+    run = cluster.api("commands", {"command": "start_run", "preset": {"seconds": 0.1}})["run"]
+    beam.play(120)
+    first = cluster.audited_run(run)["first_pulse"]
+    expect(first > 120, f"it began at pulse {first}, though 120 had passed")

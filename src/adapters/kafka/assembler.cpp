@@ -177,6 +177,12 @@ std::optional<int64_t> Assembler::take_events(const Record& record, const EventM
     report(Incident{record.origin, "unknown_source", cause, time_ns, events, kTimingSource});
     return std::nullopt;
   }
+  if (events > 0 && repeats_.is_repeat(record, message)) {
+    held_.skip(record.origin);
+    const auto cause = fmt::format("'{}' sent its message {} again", message.source, message.id);
+    report(Incident{record.origin, "repeated", cause, message.parts.front().time_ns});
+    return std::nullopt;
+  }
   const SourceIndex source = monitor ? *monitor : source_of(record.origin);
   std::optional<int64_t> latest;
   for (size_t index = 0; index < message.parts.size(); ++index) {
@@ -287,6 +293,7 @@ std::vector<HeldTime> Assembler::data_times() const {
 std::vector<HeldTime> Assembler::held_times() const {
   std::vector<HeldTime> times = data_times();
   runs_.list(times);
+  repeats_.list(times);
   return times;
 }
 

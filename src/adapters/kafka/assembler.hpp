@@ -10,6 +10,7 @@
 #include "adapters/kafka/decode.hpp"
 #include "adapters/kafka/pulse_times.hpp"
 #include "adapters/kafka/readings.hpp"
+#include "adapters/kafka/repeats.hpp"
 #include "adapters/kafka/runs.hpp"
 #include "adapters/kafka/yield.hpp"
 
@@ -103,6 +104,7 @@ class Assembler {
   PulseTimes times_;
   Readings readings_;
   Runs runs_;
+  Repeats repeats_{state_};
   Decoder decoder_;
   Splitter splitter_;
   bool restoring_ = false;

@@ -19,6 +19,8 @@ constexpr int64_t kRatePulses = 16;
 constexpr int64_t kMostRatePulses = 1024;
 /// A source that follows the mains strays by less than one part in so many. Jitter adds a period.
 constexpr int64_t kRateParts = 200;
+/// A pulse that is further from a whole number of periods may as well be its neighbour.
+constexpr double kMostDriftPeriods = 0.25;
 /// With more numbers than this in `Place::held`, the cursor is on its way to being too large.
 constexpr size_t kMaxHeldNumbers = 2000;
 
@@ -79,6 +81,7 @@ Yield Assembler::close(const Step& step) {
   if (step.format >= 3) unpin(step);
   yield_.open = open_after(step);
   yield_.was_open = std::exchange(progress_.open, yield_.open);
+  repeats_.forget_old(config_.disorder);
   drop_repeated_reports();
   sum_up_omissions();
   times_.save();
@@ -182,8 +185,18 @@ void Assembler::skip_into_phase(const Step& step, int64_t time_ns) {
   const Anchor known = was_in_phase && step.format >= 4
                            ? Anchor{next - 1, progress_.last_pulse_ns}
                            : Anchor{Pulse{band->phase}, config_.used_pulse_ns};
-  const int64_t periods =
-      std::llround(static_cast<double>(time_ns - known.time_ns) * instrument_.pulse_hz / 1e9);
+  const double since = static_cast<double>(time_ns - known.time_ns) * instrument_.pulse_hz / 1e9;
+  const int64_t periods = std::llround(since);
+  if (step.format >= 4 && std::abs(since - static_cast<double>(periods)) > kMostDriftPeriods) {
+    report(
+        Incident{{0, -1},
+                 "pulse_rate",
+                 "the source has drifted, so the pulses in use may have the wrong phase: state a "
+                 "recent used_pulse_ns",
+                 time_ns,
+                 0,
+                 kTimingSource});
+  }
   const uint64_t wanted =
       static_cast<uint64_t>(periods % band->stride + band->stride) + id_of(known.pulse);
   for (; id_of(next) % band->stride != wanted % band->stride; ++next)
@@ -333,6 +346,7 @@ void Assembler::unpin(const Step& step) {
 void Assembler::drop(const HeldTime& held, const std::string& cause) {
   if (held_.is_skipped(held.origin)) return;
   held_.skip(held.origin);
+  repeats_.forget(held.origin);
   const SourceIndex source = readings_.drop(held).value_or(source_of(held.origin));
   Incident incident{held.origin, "bad_time", cause, held.time_ns};
   for (auto entry = parts_.begin(); entry != parts_.end();) {

@@ -76,6 +76,8 @@ struct Place {
   int64_t left_end = 0;
   /// Messages before this offset are older than the place. Only the state that they left is read.
   int64_t looked_back_end = 0;
+  /// `Repeats` remembers its messages of this time and later.
+  int64_t repeats_from_ns = 0;
 
   /// Holds the offsets from `first` up to `next`, apart from `skipped`.
   void hold(int64_t first, const std::set<int64_t>& skipped);
@@ -84,7 +86,7 @@ struct Place {
   std::set<int64_t> skipped() const;
   MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
                  surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end, last_passed,
-                 left_end, looked_back_end)
+                 left_end, looked_back_end, repeats_from_ns)
 };
 
 struct LastReading {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <map>
 
@@ -10,6 +11,7 @@
 #include "compute/events/buffer.hpp"
 #include "kafka/messages_generated.h"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/slicing.hpp"
 #include "sdk/client/picture.hpp"
 
 namespace halvard::kafka {
@@ -61,6 +63,11 @@ std::vector<int64_t> counts_of(const json& header, const json& tile, std::string
   return counts;
 }
 
+json axes_of(const json& histogram) {
+  const json axes = histogram.value("axes", json());
+  return axes.is_null() ? json::array({histogram.at("axis")}) : axes;
+}
+
 void add_spectra(DataArray& array, const json& axes, const std::vector<int64_t>& counts) {
   std::vector<std::string> names;
   std::vector<int64_t> shape;
@@ -78,7 +85,7 @@ void add_spectra(DataArray& array, const json& axes, const std::vector<int64_t>&
     const std::string name = axis.at("quantity");
     const Axis spec{parse_quantity(name).value_or(Quantity::kTimeOfFlight), axis.at("low"),
                     axis.at("high"), axis.at("bins"), axis.at("logarithmic")};
-    array.add(name.c_str(), std::string(unit_of(spec.quantity)).c_str(), {name}, {spec.bins + 1},
+    array.add(name.c_str(), axis.at("unit").get<std::string>().c_str(), {name}, {spec.bins + 1},
               bin_edges(spec));
   }
 }
@@ -100,6 +107,43 @@ std::vector<double> charges_of(const Instrument& instrument, const json& header,
   return charges;
 }
 
+/// Each slice has pulses of its own, and so its own charge.
+void add_sliced_charges(DataArray& array, const json& histogram, const json& slices) {
+  std::vector<std::string> names;
+  std::vector<int64_t> shape;
+  const int64_t copies = std::max<int64_t>(histogram.at("groups_per_bank").get<int64_t>(), 1);
+  if (const int64_t groups = copies * std::ssize(slices); groups > 1) {
+    names.emplace_back("group");
+    shape.push_back(groups);
+  }
+  for (const json& axis : axes_of(histogram)) {
+    const std::string name = axis.at("quantity");
+    if (!is_of_pulse({parse_quantity(name).value_or(Quantity::kTimeOfFlight)})) continue;
+    names.push_back(name);
+    shape.push_back(axis.at("bins"));
+  }
+  std::vector<double> charges;
+  for (const json& bank : slices) {
+    for (int64_t copy = 0; copy < copies; ++copy) {
+      for (const json& charge : bank.at("charge_uah"))
+        charges.push_back(charge.is_null() ? std::nan("") : charge.get<double>());
+    }
+  }
+  array.add("proton_charge", "uAh", names, shape, charges);
+}
+
+void add_charges(DataArray& array, const Instrument& instrument, const json& header,
+                 const json& tile) {
+  if (const json::json_pointer slices("/divisors/slices"); header.contains(slices))
+    return add_sliced_charges(array, header.at("histogram"), header.at(slices));
+  const std::vector<double> charges = charges_of(instrument, header, tile);
+  if (charges.size() == 1 || std::ranges::min(charges) == std::ranges::max(charges)) {
+    array.add_scalar("proton_charge", "uAh", charges.front());
+  } else {
+    array.add("proton_charge", "uAh", {"group"}, {std::ssize(charges)}, charges);
+  }
+}
+
 }  // namespace
 
 std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view picture,
@@ -116,18 +160,12 @@ std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view
       source += "/" + tile.at("bank").get<std::string>();
       array.add("signal", "counts", {"y", "x"}, {tile.at("rows"), tile.at("columns")}, counts);
     } else {
-      const json axes = histogram.value("axes", json());
-      add_spectra(array, axes.is_null() ? json::array({histogram.at("axis")}) : axes, counts);
+      add_spectra(array, axes_of(histogram), counts);
     }
     array.add_scalar<int64_t>("start_time", "datetime64[ns]", time_ns);
     array.add_scalar<int64_t>("first_pulse", nullptr, header.at("first_pulse"));
     array.add_scalar<int64_t>("last_pulse", nullptr, header.at("last_pulse"));
-    const std::vector<double> charges = charges_of(instrument, header, tile);
-    if (charges.size() == 1 || std::ranges::min(charges) == std::ranges::max(charges)) {
-      array.add_scalar("proton_charge", "uAh", charges.front());
-    } else {
-      array.add("proton_charge", "uAh", {"group"}, {std::ssize(charges)}, charges);
-    }
+    add_charges(array, instrument, header, tile);
     if (const double doubt = header.at("exposure").value("beam_doubt", 0.0); doubt > 0)
       array.add_scalar("beam_doubt", "dimensionless", doubt);
     messages.push_back(array.finish(source, time_ns));

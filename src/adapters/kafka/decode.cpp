@@ -57,7 +57,7 @@ Decoded convert(const wire::Events& events) {
   if (!tofs.empty() && (firsts.empty() || firsts.front() != 0)) {
     return Malformed{fmt::format("not all of its {} events belong to a pulse", tofs.size())};
   }
-  EventMessage message{.source = text_of(events.source_name())};
+  EventMessage message{.source = text_of(events.source_name()), .id = events.message_id()};
   for (size_t pulse = 0; pulse < firsts.size(); ++pulse) {
     const int64_t first = firsts[pulse];
     const int64_t end = pulse + 1 < firsts.size() ? firsts[pulse + 1] : std::ssize(tofs);

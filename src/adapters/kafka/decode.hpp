@@ -21,6 +21,8 @@ struct EventMessage {
   std::string source;
   /// One for each pulse.
   std::vector<Part> parts;
+  /// Its producer's count of messages.
+  int64_t id = 0;
 };
 
 /// An f144 message. It has no value if that is an array.

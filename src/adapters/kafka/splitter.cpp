@@ -6,6 +6,17 @@
 #include "formats/batch.hpp"
 
 namespace halvard::kafka {
+namespace {
+
+/// Whether the offset puts a producer's 1 at the start of a bank, and its 0 at the end of another.
+bool numbers_from_one(const Instrument& instrument, int64_t offset) {
+  if (offset <= 0 || offset >= UINT32_MAX) return false;
+  const auto zero = static_cast<uint32_t>(offset);
+  const auto both = instrument.banks_by_id.touching({zero, zero + 1});
+  return both.size() == 2 && both[0].bank != both[1].bank && both[0].ids.first < zero;
+}
+
+}  // namespace
 
 void pack_pieces(SourceIndex source, std::span<const uint32_t> pixels,
                  std::span<const int32_t> tofs_ns, std::vector<Piece>& pieces) {
@@ -59,7 +70,10 @@ size_t Splitter::split(const std::string& topic, const std::string& producer,
   const auto bank = std::ranges::find(instrument_.banks, producer, &Bank::name);
   if (offset != offsets_.end()) {
     changed_.ids.resize(events);
-    std::ranges::transform(pixels, changed_.ids.begin(), [by = offset->second](uint32_t id) {
+    const int64_t by = offset->second;
+    const bool lacks_zero = numbers_from_one(instrument_, by);
+    std::ranges::transform(pixels, changed_.ids.begin(), [by, lacks_zero](uint32_t id) {
+      if (id == 0 && lacks_zero) return UINT32_MAX;
       return static_cast<uint32_t>(std::min<uint64_t>(id + by, UINT32_MAX));
     });
     pixels = changed_.ids;
