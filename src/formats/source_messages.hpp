@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "formats/batch.hpp"
@@ -23,8 +24,12 @@ namespace halvard::source {
 inline constexpr size_t kMaxFlightBytes = size_t{32} << 20;
 inline constexpr size_t kMaxFlightParcels = 512;
 
-/// An ingest turns away a library that speaks another.
+/// An ingest leaves the `Open` of a library that speaks another unanswered, and says why in each
+/// `Pong`. So that library keeps its batches.
 inline constexpr uint32_t kProtocol = 1;
+
+/// A spool's cursors begin with this. It is not UTF-8, so no cursor that is text does.
+inline constexpr std::string_view kSpoolCursorMark = "\xffHSPL";
 
 /// Asks an ingest to take the source's stream over.
 struct Open {

@@ -73,6 +73,9 @@ class Ingest final : public Role {
     std::unique_ptr<Connection> connection;
     std::map<uint64_t, std::unique_ptr<CommandErrand>> commands;
     std::map<uint64_t, Pending> forwards;
+    /// The source that it has named, and why that cannot be understood, if it cannot.
+    std::optional<SourceIndex> source;
+    std::string misfit;
   };
 
   void follow_roster() {
@@ -114,18 +117,30 @@ class Ingest final : public Role {
           if (can_judge) take_command(peer, std::move(command));
         },
         [&](Forward forward) { take_forward(peer, std::move(forward)); });
-    if (!understood) {
-      peer.link->send(source::Rejected{
-          fmt::format("a message of type {:#06x} is malformed or unknown", message.type)});
+    if (!understood && peer.source && peer.misfit.empty()) {
+      hold(peer, fmt::format("Its message of type {:#06x} is malformed or unknown.", message.type));
     }
-    return understood && can_judge &&
+    return (understood || peer.source) && can_judge &&
            peer.commands.size() + peer.forwards.size() <= kMaxLinkCommands &&
            peer.link->backlog_bytes() <= kMaxUnreadBytes;
   }
 
+  /// `Rejected` would make the source drop its batches, which another ingest may yet save.
+  void hold(Peer& peer, std::string_view cause) {
+    peer.connection.reset();
+    peer.misfit = fmt::format(
+        "{} This source was built with another release of the library than the cluster's, so "
+        "nothing of it is saved. It keeps its batches while it runs, and for good if it has a "
+        "spool.",
+        cause);
+    streams_[*peer.source]->complain(peer.misfit);
+  }
+
   void answer(uint64_t id, const source::Ping& ping) {
     const Peer& peer = peers_.at(id);
-    peer.link->send(peer.connection ? peer.connection->pong() : source::Pong{});
+    const bool is_held = !peer.misfit.empty();
+    if (is_held) streams_[*peer.source]->complain(peer.misfit);
+    peer.link->send(peer.connection ? peer.connection->pong() : source::Pong{is_held, peer.misfit});
     if (!ping.stamp || !peer.link->peer_may(Right::kSend, instrument_.name)) return;
     const auto reply = [this, id, answer = source::LogReached{*ping.stamp}] {
       if (const auto found = peers_.find(id); found != peers_.end())
@@ -149,18 +164,19 @@ class Ingest final : public Role {
                                : check_may_join(instrument_, open.source);
     }
     if (!cause && open.session == 0) cause = "a source needs a session";
-    if (!cause && open.protocol != source::kProtocol) {
-      cause =
-          "this source was built with another release of the library: rebuild it with the "
-          "cluster's";
-    }
     if (cause) return peer.link->send(source::Rejected{*cause});
+    const SourceIndex source = *instrument_.find_source(open.source);
+    peer.source = source;
+    if (open.protocol != source::kProtocol) {
+      return hold(peer, fmt::format("It speaks protocol {}, and the cluster speaks {}.",
+                                    open.protocol, source::kProtocol));
+    }
+    peer.misfit.clear();
 
     const int64_t now = env_.now().time_since_epoch().count();
     if (!open.stamp || open.patience_ns < 0 || *open.stamp < now - open.patience_ns) {
       return peer.link->send(source::Challenge{now});
     }
-    const SourceIndex source = *instrument_.find_source(open.source);
     peer.connection.reset();
     peer.connection =
         std::make_unique<Connection>(context_, *peer.link, *streams_[source], source, open);

@@ -191,6 +191,7 @@ class Core final : public SourceCore {
 
   void send_watermark(std::optional<Moment> now) {
     if (ended_ || is_signing_off()) return;
+    if (now && options_.replaces_watermark && options_.replaces_watermark(*now)) return;
     replace_batch(waiting_.emplace_back(), {.taken = now});
     proceed();
   }
@@ -240,7 +241,11 @@ class Core final : public SourceCore {
           ingest_selector_->retry();
         },
         [&](const Rejected& rejected) { fail(rejected.reason, highest_sent_); });
-    if (!understood) fail("the ingest sent a message that is not understood", highest_sent_);
+    // Whatever it was, the batches are kept until an ingest says what became of them.
+    if (!understood) {
+      ingest_selector_->note_trouble(
+          "the ingest sent a message that is not understood, so it may be of another release");
+    }
   }
 
   void challenged(const Challenge& challenge) {

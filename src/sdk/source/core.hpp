@@ -26,6 +26,9 @@ struct SourceOptions {
   bool outlasts_first_refusal = false;
   /// Whether the caller has batches still to send that were taken before now. It may be empty.
   std::function<bool()> has_backlog;
+  /// Is offered each watermark of the library's own, and returns true if it has sent a batch in its
+  /// place. It may be empty.
+  std::function<bool(const Moment&)> replaces_watermark;
   /// As in `source::Open`.
   std::optional<bool> resumes;
   bool plays = false;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "runtime/durations.hpp"
@@ -42,6 +43,9 @@ class IngestSelector {
   void satisfied(std::optional<Duration> took = {});
   /// The ingest lost the stream. Starts again on the same link, after a pause if this recurs.
   void retry();
+
+  /// It stands until the ingest next does what was expected.
+  void note_trouble(std::string trouble) { trouble_ = std::move(trouble); }
 
   /// It stays with a silent ingest for longer than this.
   Duration least_stay() const { return usual_.value() + kLeastWait; }
