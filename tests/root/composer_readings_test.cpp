@@ -138,6 +138,19 @@ TEST_F(ASensor, GoesStaleWithinAStandstill) {
   }
 }
 
+TEST_F(ASensor, GoesStaleBeforeTimingsFirstPulse) {
+  EXPECT_EQ(next({{{0}, "t", 300, time_ns - 15'000'000'000}}).sensor_gaps.count("t"), 1);
+}
+
+TEST_F(ASensor, IsAsOldAsItsOwnTimeSaysIfItHasNoEarliestPulse) {
+  next();
+  next({{.pulse = {6},
+         .name = "t",
+         .time_ns = time_ns - 15'000'000'000,
+         .placement = Placing::kLate}});
+  EXPECT_FALSE(next().in_force.at(0).valid);
+}
+
 TEST_F(ASensor, HasNoValueAfterReadingsThatAreWrittenOff) {
   next({{{1}, "t", 300}});
   next({}, /*lost=*/true);

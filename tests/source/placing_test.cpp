@@ -1224,6 +1224,17 @@ TEST(ASensorSource, ClosesEachWindowWithOneEntrySoonAfterTiming) {
   EXPECT_LT(waits.back(), 6ms);
 }
 
+TEST(AReadingOfAStandstill, IsDatedByWhenItWasTakenAndNotByWhenItIsPlaced) {
+  Thermometer beam;
+  beam.rig.world.set_clocks("thermometer", {.name = 4, .wall_error = 3600s});
+  beam.start();
+  beam.stop_timing(1200, 0);
+  beam.rig.world.run_for(5s);
+  const Duration taken = beam.rig.world.now().time_since_epoch() + World::kWallOffset;
+  beam.read(1, 20s);
+  EXPECT_LT(std::chrono::abs(Duration(beam.readings().at(0).read_ns) - taken), 100ms);
+}
+
 TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {
   Thermometer beam;
   beam.start(true);

@@ -126,15 +126,21 @@ class SensorWalk {
     const auto next =
         std::ranges::lower_bound(window_.pulses, reading.pulse, {}, &PulseInfo::pulse);
     const int64_t after_ns = next == window_.pulses.begin() ? before_.time_ns : next[-1].time_ns;
-    int64_t time_ns = std::max(reading.time_ns != 0 ? reading.time_ns : given_ns, after_ns);
+    const int64_t own_ns = reading.time_ns != 0 ? reading.time_ns : given_ns;
+    int64_t time_ns = std::max(own_ns, after_ns);
     if (next != window_.pulses.end()) {
-      const bool stood =
-          after_ns != 0 && ns_between(after_ns, next->time_ns) > period_ns_ + kStandstillNs;
+      // Timing stood before its first pulse, too.
+      const bool stood = after_ns == 0
+                             ? window_.earlier.declared == 0
+                             : ns_between(after_ns, next->time_ns) > period_ns_ + kStandstillNs;
       time_ns = stood ? std::min(time_ns, next->time_ns) : next->time_ns;
     }
-    if (!reading.has_range() || reading.earliest >= reading.pulse) return time_ns;
-    const double early_ns = static_cast<double>(reading.pulse - reading.earliest) * period_ns_;
-    return early_ns < static_cast<double>(time_ns) ? time_ns - std::llround(early_ns) : 0;
+    if (!reading.has_range()) return time_ns;
+    const uint64_t periods = reading.pulse - std::min(reading.earliest, reading.pulse);
+    const double early_ns = static_cast<double>(periods) * period_ns_;
+    time_ns = early_ns < static_cast<double>(time_ns) ? time_ns - std::llround(early_ns) : 0;
+    // With no earliest pulse, it may be from before the era's first.
+    return reading.earliest_id() ? time_ns : std::min(time_ns, own_ns);
   }
 
   /// Makes the reading invalid if it is too old for a pulse before `end`.

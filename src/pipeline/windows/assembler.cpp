@@ -121,7 +121,7 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
   for (Reading& reading : record.readings) {
     if (!wanted(reading.pulse)) continue;
     PulseData& data = room_in(reading.pulse, held_bytes(reading));
-    reading.read_ns = readings_given_ns(record);
+    if (reading.read_ns == 0) reading.read_ns = readings_given_ns(record);
     data.readings.push_back(std::move(reading));
   }
   for (const PulseRange& range : std::exchange(record.gaps.not_live, {})) {

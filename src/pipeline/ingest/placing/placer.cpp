@@ -18,6 +18,8 @@ void mark(Reading& reading, const Position& earliest, const Position& latest, bo
   reading.pulse = latest.pulse;
   reading.earliest = has_floor ? std::min(earliest.pulse, latest.pulse) : Pulse{};
   reading.latest = latest.is_sure ? std::max(latest.pulse, latest.last_skipped) : kPulseLimit - 1;
+  // Its source does not know its order among the other readings.
+  if (reading.placement == Placing::kUnplaced) return;
   if (has_floor && latest.is_sure && reading.earliest >= latest.window) {
     reading.placement = Placing::kExact;
   } else if (latest.is_sure || reading.earliest != Pulse{} || has_met) {
@@ -167,6 +169,8 @@ Placer::Wait Placer::place_reading(const WaitingBatch& batch, Reading& reading) 
   const auto ahead_ns = static_cast<double>(time_between(batch.taken->wall_ns, reading.time_ns));
   if (shares_clock_ && ahead_ns > 1e9 / instrument_.pulse_hz) latest.is_sure = false;
   mark(reading, *earliest, latest, shares_clock_ || time.has_met_cluster());
+  // It may be placed long after it was saved, and pulses cannot date it within a standstill.
+  reading.read_ns = earliest->time_ns;
   if (!goes_by_own_time(reading, shares_clock_)) keep_order(reading, moment, latest.window);
   if (!progress_.position || latest.pulse < progress_.position->pulse) progress_.position = latest;
   return Wait::kNone;

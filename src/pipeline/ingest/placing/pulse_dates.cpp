@@ -79,17 +79,22 @@ Position PulseDates::find(const ReadingTime& time, Bound bound) const {
     position.last_skipped = following->pulse - 1;
     return position;
   };
+  const auto dated = [&, &nearest = next != nullptr ? *next : *last](Position position) {
+    if (bound == Bound::kEarliest && nearest.time_ns != 0)
+      position.time_ns = time_after(nearest.time_ns, time.since(nearest, bound).ns);
+    return position;
+  };
   if (last == nullptr) {
-    if (!is_whole_) return {Position::kEarlier, next->pulse, next->pulse, is_sure(next)};
+    if (!is_whole_) return dated({Position::kEarlier, next->pulse, next->pulse, is_sure(next)});
     if (bound != Bound::kEarliest) return among_skipped({}, is_sure(next));
-    if (!before_era_) return at({}, true);
+    if (!before_era_) return dated(at({}, true));
     const ReadingTime::Since since = time.since(*before_era_, bound);
-    return at({}, since.is_sure && static_cast<double>(since.ns) >= period_ns_);
+    return dated(at({}, since.is_sure && static_cast<double>(since.ns) >= period_ns_));
   }
   Pulse pulse = last->pulse + (periods > 0 ? 1 : 0);
   if (next != nullptr) pulse = std::max(pulse, std::min(last->pulse + periods, next->pulse - 1));
   const bool sure = is_sure(last) && (bound == Bound::kEarliest || is_sure(next));
-  return periods > 0 ? among_skipped(pulse, sure) : at(pulse, sure);
+  return dated(periods > 0 ? among_skipped(pulse, sure) : at(pulse, sure));
 }
 
 Pulse PulseDates::count_back(const ReadingTime& time, Bound bound) const {

@@ -27,6 +27,8 @@ struct Position {
   bool is_sure = false;
   /// If the moment is in no declared pulse, the last ID before the next. IDs may have jumped there.
   Pulse last_skipped;
+  /// For `Bound::kEarliest`: the moment by timing's own clock, or 0 if that is not known.
+  int64_t time_ns = 0;
 };
 
 /// The dates of a stretch of one era's pulses, as the timing stream records them.
