@@ -64,7 +64,7 @@ and the program had not closed the pulse. Comparing contents was weighed. A moni
 - Before the first batch, the writer reads every head from that pulse to the stream's end, since late events may lie anywhere.
 - Events of a doubtful era are mostly of pulses that their source was not live for. They are then tallied and exported, but have no charge, and so no bins.
 - Timing's pulses, and readings that state their pulses, are kept and listed, but cannot be sent late.
-- Wall clocks can still get a sensors' spool refused and kept, if they say that a life without it came later. They cannot clear it: unless one steady clock shows its readings to be
-  the newer, those go without their clock's name, and are saved as `unplaced`. A source that shares timing's clock is still placed by that.
+- A sensors' spool is refused and kept if one steady clock shows that a life without it came later. [Wall clocks used to decide that](bugs/slow-clock-refuses-a-spool.md). Unless one steady clock shows
+  its readings to be the newer, they are saved as `unplaced`.
 
 **Tests.** `tests/source/setting_aside_test.cpp` and `tests/e2e/test_set_aside.py`.

@@ -244,10 +244,13 @@ struct Record {
   std::optional<PulseDate> date_before_era;
   /// Those of the timing program, which relate the dates to other clocks.
   ClockMeetings meetings;
+  /// With `origin`: that batch's checksum, by which a copy of it is known. f716f8f8 wrote none.
+  std::optional<uint64_t> origin_checksum;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
                  orders_end, section, given, given_age_ns, interrupted_at, unwatched, unplaced,
-                 origin, planned_sensors, waiting, has_waiting, dates, date_before_era, meetings)
+                 origin, planned_sensors, waiting, has_waiting, dates, date_before_era, meetings,
+                 origin_checksum)
 };
 
 }  // namespace halvard

@@ -91,6 +91,55 @@ def test_a_spool_from_before_a_restart_reaches_its_own_era_alone(stepped, tmp_pa
     cluster.run("recount", "x", "--run", old)
 
 
+def test_a_repeated_command_means_the_same_group(stepped, tmp_path):
+    cluster, first = stepped.cluster, stepped.pulse
+    stepped.bank.close()
+    stepped.play(12, bank=False)
+    for pulse in (first + 1, first + 2):
+        bank = stepped.source("a", spool=tmp_path, on_outcome=lambda outcome: None)
+        bank.close_through(first + 5)
+        bank.send_events(pulse, [1], [500_000])
+        bank.flush(PATIENCE)
+        bank.close()
+    assert len(groups_in(cluster, tmp_path)) == 2
+
+    cluster.run("spool", "discard", tmp_path, "--group", 1, "--yes")
+    again = cluster.run("spool", "discard", tmp_path, "--group", 1, "--yes", check=False)
+    assert "no batch is in that group" in again.stderr
+    (left,) = json.loads(cluster.run("spool", "list", tmp_path, "--json").stdout)["groups"]
+    assert (left["group"], left["first_pulse"]) == (2, first + 2)
+
+
+def test_the_list_has_all_of_what_cannot_be_sent(cluster, tmp_path):
+    outcomes = []
+
+    def start(name):
+        options = {"follow_timing": False, "on_outcome": outcomes.append, "spool": tmp_path / name}
+        return halvard.Source(
+            "small", name, cluster.client_file, program=cluster.program, timeout=1, **options
+        )
+
+    def group_of(name):
+        listed = cluster.run("spool", "list", tmp_path / name, "--json")
+        return json.loads(listed.stdout)["groups"][0]
+
+    with cluster.paused(*cluster.status("ingest")):
+        timing, sample = start("timing"), start("sample")
+        timing.send_pulse(5, period=3)
+        sample.send_reading("temperature", 4, pulse=5, unit="K", alarm="minor")
+        sample.send_reading("temperature", "vanadium", pulse=5)
+        for source in (timing, sample):
+            with contextlib.suppress(halvard.SourceError):
+                source.close()
+    cluster.run("timing", "restart", "small")
+    outcomes.clear()
+    with contextlib.closing(start("timing")), contextlib.closing(start("sample")):
+        wait_for(lambda: len(outcomes) == 3, "the batches to be set aside")
+    assert group_of("timing")["pulses"][0]["period"] == 3
+    number, text = group_of("sample")["readings"]
+    assert (number["unit"], number["alarm"], text["text"]) == ("K", "minor", "vanadium")
+
+
 def test_the_spools_of_14da856_open_whole(start_cluster):
     cluster = unpack_release(start_cluster, Path(__file__).parent / "released/spools").start()
     spools = {name: cluster.data / f"spool-{name}" for name in "ab"}

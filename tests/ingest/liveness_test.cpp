@@ -212,6 +212,35 @@ TEST_F(Liveness, ASplitCallThatIsMadeAgainCountsOnce) {
   EXPECT_EQ(events, 201);
 }
 
+TEST_F(Liveness, ASplitCallThatIsMadeAgainAsLateCountsOnce) {
+  uint64_t calls = 0;
+  for (const uint64_t pulse : {0, 1}) {
+    Batch part = tagged_batch(pulse, 1, 100);
+    Batch rest = tagged_batch(pulse, 2);
+    part.continued = part.late = rest.late = true;
+    // Pulse 0 is closed before the first part comes, and pulse 1 after it.
+    live({{.closed = {1}}, part});
+    live({{.closed = {pulse + 1}}, part, rest});
+    // This one is a call of its own.
+    live({part, rest});
+    calls += 2;
+    uint64_t events = gaps().late;
+    for (const Seen& seen : rig.stream("left")) events += seen.record.events;
+    EXPECT_EQ(events, 101 * calls);
+  }
+}
+
+TEST_F(Liveness, ARefusedBatchLosesItsPulseUnlessItsIdIsWild) {
+  Life& life = rig.connect("left");
+  rig.send(life, whole(0));
+  Batch damaged = begun(1);
+  ++damaged.checksum;
+  EXPECT_EQ(rig.send(life, damaged).fate, Outcome::kRefused);
+  EXPECT_EQ(rig.send(life, begun(700)).fate, Outcome::kRefused);
+  for (const uint64_t pulse : {1, 400, 800}) EXPECT_EQ(rig.send(life, whole(pulse)).reason, "");
+  EXPECT_EQ(not_live(), ranges({{1, 2}}));
+}
+
 TEST_F(Liveness, ASplitCallThatIsNeverEndedLosesItsPulse) {
   Batch part = tagged_batch(1, 1, 100);
   part.continued = true;

@@ -431,7 +431,9 @@ TEST(AStormOfSources, LeavesEveryReadingInItsOwnWindowOrInItsMarkedRange) {
     std::istringstream(text) >> first >> colon >> count;
   }
   StormTally tally;
-  for (uint64_t seed = first; seed < first + count; ++seed) {
+  // One mark is rare, so further seeds are run until it has occurred too.
+  for (uint64_t seed = first; seed < first + count + 30; ++seed) {
+    if (seed >= first + count && tally.size() == 22) break;
     SCOPED_TRACE(fmt::format("seed {}", seed));
     PlacingStorm(seed, tally).run();
     if (HasFailure()) return;

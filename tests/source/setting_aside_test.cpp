@@ -82,7 +82,7 @@ class SettingAside : public Spooling {
     EXPECT_TRUE(rig.world.run_until(
         [&] {
           if (meanwhile) meanwhile(errors.size());
-          return errors.size() == files.aside.size();
+          return errors.size() >= interrupt_after.value_or(files.aside.size());
         },
         60s));
     rig.world.kill(name);
@@ -100,6 +100,8 @@ class SettingAside : public Spooling {
   }
 
   int commands = 0;
+  /// A command is killed once so many of its batches are answered.
+  std::optional<size_t> interrupt_after;
   std::function<void(size_t answered)> meanwhile;
 };
 
@@ -353,6 +355,91 @@ TEST_P(SettingAside, EachPacketIsSavedOrSetAsideThroughWrongWatermarksAndRestart
   EXPECT_EQ(packets_in(0).size() + files.aside.size(), tag);
   EXPECT_THAT(send_aside({}, true), IsEmpty());
   expect_once_each(0, tag);
+}
+
+TEST_P(SettingAside, ACopyIsKeptHoweverOftenItIsSent) {
+  close_too_far();
+  for (int copy = 0; copy < 2; ++copy) sent = core()->send(tagged_batch(20, 100, kEvents));
+  settle();
+  EXPECT_EQ(send_aside().size(), 1);
+  files.aside.erase(files.aside.begin());
+  send_aside();
+  EXPECT_EQ(packets_in(0).at(100), 1);
+}
+
+TEST_P(SettingAside, EachBatchIsSavedOnceThroughAStormOfInterruptedCommands) {
+  close_too_far();
+  play(120);
+  settle();
+  // Reading the stream anew then takes longer than a command waits between its tries.
+  for (int entry = 0; entry < 2000; ++entry) sent = core()->send({});
+  settle();
+  rig.world.run_for(1s);
+  for (const Address& ingest : rig.ingests) rig.world.set_bandwidth(ingest, 300e3);
+  const auto all = files.aside;
+  // Each command begins at an earlier pulse than the one before.
+  for (size_t skipped = all.size(); skipped > 0;) {
+    skipped -= std::min<size_t>(skipped, 10 + rig.world.below(20));
+    files.aside = {std::next(all.begin(), static_cast<int>(skipped)), all.end()};
+    interrupt_after = 1 + rig.world.below(files.aside.size());
+    send_aside({}, true);
+  }
+  interrupt_after.reset();
+  EXPECT_THAT(send_aside({}, true), IsEmpty());
+  rig.world.run_for(30s);
+  expect_once_each(0, 150);
+}
+
+TEST_P(SettingAside, IdsThatBeginAgainAreOfNoEraUntilOneIsNamed) {
+  start_again();
+  rig.play(rig.connect("timing"), 0, 180);
+  for (uint64_t pulse = 0; pulse < 180; ++pulse) sent = core()->send({.closed = {pulse + 1}});
+  settle();
+  if (GetParam() % 2 == 0) {
+    close();
+    start_again();
+  }
+  for (uint32_t pulse = 0; pulse < 170; ++pulse)
+    sent = core()->send(tagged_batch(pulse, pulse, kEvents, pulse + 1));
+  settle();
+  EXPECT_THAT(send_aside(), testing::AllOf(testing::SizeIs(170), Each(HasSubstr("eras 0 to 1"))));
+  EXPECT_THAT(packets_in(0), IsEmpty());
+
+  restart_timing();
+  rig.world.kill("readout");
+  rig.play(rig.connect("timing"), 170, 200);
+  start_again();
+  EXPECT_THAT(send_aside(1), IsEmpty());
+  expect_once_each(1, 170);
+}
+
+TEST_P(SettingAside, ALifeThatRepeatsWhatASignOffClosedCountsNothingTwice) {
+  for (int life = 0; life < 2; ++life) {
+    start_again();
+    core()->send(tagged_batch(3, 1, kEvents));
+    sent = core()->send({.sign_off = true});
+    settle();
+    rig.world.kill("readout");
+  }
+  expect_once_each(0, 1);
+  EXPECT_EQ(files.aside.size(), 1);
+}
+
+TEST_P(SettingAside, WhatAFullSpoolDroppedBeforeARestartIsStillTallied) {
+  limit = 32 << 10;
+  start();
+  set_away(true);
+  play(600);
+  restart_timing();
+  set_away(false);
+  settle();
+  const size_t dropped = tag - files.aside.size();
+  ASSERT_GT(dropped, 0);
+  sent = core()->send({.closed = {1}});
+  settle();
+  rig.world.run_for(1s);
+  for (const Seen& seen : rig.stream("left")) gaps.add(seen.record.gaps);
+  EXPECT_EQ(gaps.left_out, dropped * kEvents);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SettingAside, testing::Range<uint64_t>(1, 9));

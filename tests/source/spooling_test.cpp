@@ -62,6 +62,23 @@ TEST_P(Spooling, WhatDoesNotFitIsDeclaredAndCounted) {
   }
 }
 
+TEST_P(Spooling, AWildIdAmongWhatDoesNotFitHidesNoneOfIt) {
+  limit = 32 << 10;
+  start();
+  rig.play(rig.connect("timing"), 0, 400);
+  play(30);
+  set_away(true);
+  play(500);
+  core()->send(tagged_batch(uint64_t{1} << 30, 0, kEvents));
+  play(100);
+  set_away(false);
+  play(300);
+  settle();
+  finish();
+  EXPECT_EQ(outcomes.at(530).fate, Outcome::kLost);
+  EXPECT_EQ(gaps.left_out, (tag + 1 - saved.size()) * kEvents);
+}
+
 TEST_P(Spooling, ClosingKeepsEverythingForTheNextLife) {
   start();
   play(30);

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include <map>
+#include <span>
 
 #include "base/error.hpp"
 #include "model/instrument/joining.hpp"
@@ -31,7 +32,7 @@ struct SpoolArguments {
 
   bool chooses(const AsideBatches::Found& found) const {
     const uint64_t pulse = source::pulse_of(found.record).value;
-    return group.value_or(found.group + 1) == found.group + 1 && from <= pulse && pulse <= through;
+    return group.value_or(found.group) == found.group && from <= pulse && pulse <= through;
   }
 };
 
@@ -56,47 +57,64 @@ bool tell_of_damage(const AsideBatches& aside) {
   return !aside.damaged_files().empty();
 }
 
+/// No ingest has checked what a spool sets aside, so the value may be none of the enumeration's.
+nlohmann::json name_in(std::span<const char* const> names, auto value) {
+  const auto index = static_cast<size_t>(value);
+  return index < names.size() ? nlohmann::json(names[index]) : nlohmann::json(index);
+}
+
 /// Readings and timing's pulses cannot be sent late, so this is how they are got out.
 void add_items(const Batch& batch, nlohmann::json& group) {
   for (const Reading& one : batch.readings) {
-    group["readings"].push_back({{"name", one.name},
-                                 {"value", one.value},
-                                 {"pulse", one.pulse.value},
-                                 {"time_ns", one.time_ns},
-                                 {"valid", one.valid}});
+    nlohmann::json listed{{"name", one.name},
+                          {"value", one.value},
+                          {"pulse", one.pulse.value},
+                          {"time_ns", one.time_ns},
+                          {"valid", one.valid}};
+    if (one.unit) listed["unit"] = *one.unit;
+    if (one.text) listed["text"] = *one.text;
+    if (one.alarm != Alarm::kNone) listed["alarm"] = name_in(kAlarmNames, one.alarm);
+    if (one.placement != Placing::kExact)
+      listed["placement"] = name_in(kPlacingNames, one.placement);
+    if (const auto id = one.earliest_id()) listed["earliest_pulse"] = *id;
+    if (const auto id = one.latest_id()) listed["latest_pulse"] = *id;
+    group["readings"].push_back(std::move(listed));
   }
   for (const PulseInfo& one : batch.pulses) {
     group["pulses"].push_back({{"pulse", one.pulse.value},
                                {"time_ns", one.time_ns},
                                {"charge_uah", one.charge_uah},
-                               {"veto_bits", one.veto_bits}});
+                               {"veto_bits", one.veto_bits},
+                               {"period", one.period}});
   }
 }
 
 int list_aside(const SpoolArguments& arguments) {
   AsideBatches aside(arguments.directory);
-  nlohmann::json groups = nlohmann::json::array();
+  std::map<size_t, nlohmann::json> items;
   aside.walk([&](const AsideFound& found) {
     for (const AsideBatches::Found& one : found)
-      add_items(one.record.spooled.batch, groups[one.group]);
+      add_items(one.record.spooled.batch, items[one.group]);
   });
+  nlohmann::json groups = nlohmann::json::array();
   constexpr std::string_view kRow = "{:>5}  {:12}  {:6}  {:>23}  {:>8}  {:>12}  {}\n";
   std::string table =
       fmt::format(kRow, "group", "cause", "era", "pulses", "batches", "events", "taken");
-  for (size_t index = 0; const source::AsideGroup& group : aside.groups()) {
+  for (const auto& [number, group] : aside.groups()) {
     const char* cause = group.cause == source::AsideRecord::kShutOut ? "shut out" : "doubtful era";
-    groups[index].update({{"group", index + 1},
-                          {"cause", cause},
-                          {"first_era", group.first_era},
-                          {"last_era", group.last_era},
-                          {"first_pulse", group.pulses.begin.value},
-                          {"last_pulse", group.pulses.end.value - 1},
-                          {"batches", group.batches},
-                          {"events", group.events},
-                          {"taken_ns", group.taken_ns}});
+    groups.emplace_back(std::move(items[number]))
+        .update({{"group", number},
+                 {"cause", cause},
+                 {"first_era", group.first_era},
+                 {"last_era", group.last_era},
+                 {"first_pulse", group.pulses.begin.value},
+                 {"last_pulse", group.pulses.end.value - 1},
+                 {"batches", group.batches},
+                 {"events", group.events},
+                 {"taken_ns", group.taken_ns}});
     const std::time_t taken = group.taken_ns / 1'000'000'000;
     table +=
-        fmt::format(kRow, ++index, cause,
+        fmt::format(kRow, number, cause,
                     group.first_era == group.last_era
                         ? fmt::to_string(group.first_era)
                         : fmt::format("{} to {}", group.first_era, group.last_era),
@@ -196,7 +214,7 @@ Action define_spool(CLI::App& command) {
   }
   list->add_flag("--json", arguments->json, "Print JSON, with any readings and pulses in full");
   for (CLI::App* verb : {send, discard}) {
-    verb->add_option("--group", arguments->group, "Only this group of the present list");
+    verb->add_option("--group", arguments->group, "Only this group of the list");
     verb->add_option("--from", arguments->from, "Only from this pulse on")->type_name("PULSE");
     verb->add_option("--through", arguments->through, "Only up to this pulse")->type_name("PULSE");
   }

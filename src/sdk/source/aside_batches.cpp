@@ -47,12 +47,14 @@ void AsideBatches::walk(const std::function<void(std::vector<Found>&)>& visit) {
   if (lock && flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     throw Error("another command is working on {}", files_.directory().string());
   }
+  saved_numbering_ = numbering_ = files_.read_numbering();
   groups_.clear();
   damaged_files_.clear();
   std::set<SpoolPlace> seen;
   for (const std::filesystem::path& file : files_.list()) {
     auto [records, is_damaged] = files_.read(file);
     if (is_damaged) damaged_files_.push_back(file.string());
+    std::ranges::sort(records, {}, [](const AsideRecord& one) { return one.spooled.place; });
     std::vector<Found> found;
     for (AsideRecord& record : records) {
       if (!seen.insert(record.spooled.place).second) continue;
@@ -64,27 +66,51 @@ void AsideBatches::walk(const std::function<void(std::vector<Found>&)>& visit) {
     for (Found& one : found) {
       if (!one.is_done) kept.push_back(std::move(one.record));
     }
-    if (!is_damaged && kept.size() < records.size()) files_.replace(file, kept);
+    if (!is_damaged && kept.size() < records.size()) replace(file, kept);
   }
+}
+
+void AsideBatches::replace(const std::filesystem::path& file,
+                           const std::vector<AsideRecord>& kept) {
+  if (numbering_ != saved_numbering_) {
+    try {
+      files_.write_numbering(numbering_);
+    } catch (const Error&) {
+      // A full disk has room for it only once a file is gone.
+      files_.replace(file, kept);
+      files_.write_numbering(numbering_);
+    }
+    saved_numbering_ = numbering_;
+  }
+  files_.replace(file, kept);
 }
 
 size_t AsideBatches::add_to_a_group(const AsideRecord& record) {
   const Batch& batch = record.spooled.batch;
   const Pulse pulse = pulse_of(record);
-  if (groups_.empty() || !goes_on_from(groups_.back(), record)) {
-    groups_.push_back({.cause = static_cast<AsideRecord::Cause>(record.cause),
-                       .life = record.spooled.place.life,
-                       .first_era = record.first_era,
-                       .last_era = record.last_era,
-                       .pulses = {pulse, pulse},
-                       .taken_ns = record.spooled.taken_ns});
+  const SpoolPlace place = record.spooled.place;
+  auto& [starts, through] = numbering_;
+  if (place > through || starts.empty()) {
+    const auto last = groups_.find(starts.size());
+    if (last == groups_.end() || !goes_on_from(last->second, record)) starts.push_back(place);
+    through = place;
   }
-  AsideGroup& group = groups_.back();
+  const size_t number =
+      std::max<size_t>(std::ranges::upper_bound(starts, place) - starts.begin(), 1);
+  if (!groups_.contains(number)) {
+    groups_.emplace(number, AsideGroup{.cause = static_cast<AsideRecord::Cause>(record.cause),
+                                       .life = record.spooled.place.life,
+                                       .first_era = record.first_era,
+                                       .last_era = record.last_era,
+                                       .pulses = {pulse, pulse},
+                                       .taken_ns = record.spooled.taken_ns});
+  }
+  AsideGroup& group = groups_.at(number);
   group.pulses = {std::min(group.pulses.begin, pulse), std::max(group.pulses.end, pulse + 1)};
   group.closed = std::max(group.closed, batch.closed);
   ++group.batches;
   group.events += record.spooled.events();
-  return groups_.size() - 1;
+  return number;
 }
 
 }  // namespace halvard::source

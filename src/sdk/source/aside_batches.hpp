@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,7 +33,7 @@ class AsideBatches {
  public:
   struct Found {
     AsideRecord record;
-    /// Its place in `groups`.
+    /// Its key in `groups`.
     size_t group = 0;
     /// The visitor sets this to have it removed.
     bool is_done = false;
@@ -44,17 +45,20 @@ class AsideBatches {
   const SpoolIdentity& identity() const { return identity_; }
   /// Gives each batch once, a file's worth at a time. Throws `Error` if another walk is under way.
   void walk(const std::function<void(std::vector<Found>&)>& visit);
-  /// These two are as far as the last walk has come.
-  const std::vector<AsideGroup>& groups() const { return groups_; }
+  /// These two are as far as the last walk has come. Groups are numbered from 1, for good.
+  const std::map<size_t, AsideGroup>& groups() const { return groups_; }
   /// Their sound batches are given, but the files are never changed.
   const std::vector<std::string>& damaged_files() const { return damaged_files_; }
 
  private:
   size_t add_to_a_group(const AsideRecord& record);
+  void replace(const std::filesystem::path& file, const std::vector<AsideRecord>& kept);
 
   SpoolIdentity identity_;
   AsideFiles files_;
-  std::vector<AsideGroup> groups_;
+  AsideNumbering numbering_;
+  AsideNumbering saved_numbering_;
+  std::map<size_t, AsideGroup> groups_;
   std::vector<std::string> damaged_files_;
 };
 

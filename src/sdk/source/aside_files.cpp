@@ -60,4 +60,18 @@ void AsideFiles::replace(const std::filesystem::path& file,
   if (error) throw Error("cannot remove {}: {}", file.string(), error.message());
 }
 
+AsideNumbering AsideFiles::read_numbering() const {
+  std::error_code error;
+  if (!std::filesystem::exists(numbering_, error)) return {};
+  const auto numbering = read_aside_numbering(Bytes::copy_of(shell::read_file(numbering_)), id_);
+  if (!numbering) {
+    throw Error("{} is damaged: remove it, and list the groups again", numbering_.string());
+  }
+  return *numbering;
+}
+
+void AsideFiles::write_numbering(const AsideNumbering& numbering) const {
+  shell::write_private_file(numbering_, Bytes::join(spool_frame(encode(numbering), id_)).text());
+}
+
 }  // namespace halvard::source

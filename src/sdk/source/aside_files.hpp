@@ -19,7 +19,7 @@ class AsideFiles {
   };
 
   AsideFiles(const std::filesystem::path& spool, uint64_t id)
-      : directory_(spool / "aside"), id_(id) {}
+      : directory_(spool / "aside"), numbering_(spool / "aside.groups"), id_(id) {}
 
   const std::filesystem::path& directory() const { return directory_; }
   /// Makes one file of them. Throws if all files would then have over `limit` bytes.
@@ -29,11 +29,14 @@ class AsideFiles {
   Contents read(const std::filesystem::path& file) const;
   /// With no records, the file is removed.
   void replace(const std::filesystem::path& file, const std::vector<AsideRecord>& records) const;
+  AsideNumbering read_numbering() const;
+  void write_numbering(const AsideNumbering& numbering) const;
 
  private:
   Bytes frames_of(const std::vector<AsideRecord>& records) const;
 
   std::filesystem::path directory_;
+  std::filesystem::path numbering_;
   uint64_t id_;
 };
 

@@ -33,6 +33,8 @@ class AsideWriter {
   void add(AsideRecord record);
   /// Begins to write what has been added, unless a write is under way.
   void proceed();
+  /// These events were left out too, and the batch that said so is not saved.
+  void add_loss(uint64_t events) { unreported_loss_ += events; }
   /// Has `batch` tell the cluster of what has been set aside, or could not be, since the last call.
   void report_in(Batch& batch);
   /// `done` is not called again.

@@ -30,8 +30,11 @@ std::optional<std::string> LateSender::check_era(const AsideRecord& record) cons
     return std::nullopt;
   }
   if (is_known) return fmt::format("it is of era {}", record.first_era);
-  return fmt::format("--era must say which of the eras {} to {} it is of", record.first_era,
-                     record.last_era);
+  return fmt::format("{}--era must say which of the eras {} to {} it is of",
+                     record.cause == AsideRecord::kShutOut
+                         ? "its pulse ID fell back, as when timing's IDs begin again, so "
+                         : "",
+                     record.first_era, record.last_era);
 }
 
 void LateSender::send(const AsideRecord& record, Done done) {
@@ -42,9 +45,6 @@ void LateSender::send(const AsideRecord& record, Done done) {
   if (const auto cause = check_era(record)) return done(*cause);
   const Era era = options_.era.value_or(record.first_era);
   const bool is_new = options_.are_new || (record.is_new_in_first_era && era == record.first_era);
-  if (!checksums_.insert(batch.checksum).second && !is_new) {
-    return done("it has the same pulse and events as another batch that was set aside");
-  }
   waiting_.push_back({{in_era(era, batch.pulse), batch.blocks, batch.checksum, batch.without_ids,
                        origin_of(options_.spool, record.spooled.place), is_new},
                       std::move(done)});

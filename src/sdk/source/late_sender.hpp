@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "pipeline/ingest/orders/command_client.hpp"
@@ -48,8 +47,6 @@ class LateSender {
   Env& env_;
   Options options_;
   std::unique_ptr<CommandClient> client_;
-  /// Those of the batches so far, each of which covers its pulse too.
-  std::set<uint64_t> checksums_;
   std::deque<Errand> waiting_;
   std::map<uint64_t, Errand> under_way_;
   size_t bytes_under_way_ = 0;

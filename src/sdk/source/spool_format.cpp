@@ -5,13 +5,12 @@
 
 #include "base/error.hpp"
 #include "compute/events/blocks.hpp"
+#include "formats/source_messages.hpp"
 
 namespace halvard::source {
 namespace {
 
 constexpr std::string_view kFrameMark = "HSPL";
-/// Not UTF-8, so no cursor that is text begins with it.
-constexpr std::string_view kCursorMark = "\xffHSPL";
 
 static_assert(std::endian::native == std::endian::little);
 struct [[gnu::packed]] FrameHead {
@@ -77,6 +76,10 @@ std::vector<AsideRecord> read_aside_records(const Bytes& bytes, uint64_t spool, 
   return read_frames<AsideRecord>(bytes, spool, is_damaged);
 }
 
+std::optional<AsideNumbering> read_aside_numbering(const Bytes& bytes, uint64_t spool) {
+  return decode<AsideNumbering>(content_at(bytes, 0, spool).value_or(Bytes()));
+}
+
 SpoolIdentity read_spool_identity(const Bytes& bytes) {
   if (const auto head = head_at(bytes, 0); head && head->version != kSpoolVersion) {
     throw Error("it has format {}, and this program reads format {}", uint32_t{head->version},
@@ -89,12 +92,13 @@ SpoolIdentity read_spool_identity(const Bytes& bytes) {
 }
 
 Bytes write_spool_cursor(const SpoolCursor& cursor) {
-  return Bytes::join(Rope{Bytes::copy_of(kCursorMark), encode(cursor)});
+  return Bytes::join(Rope{Bytes::copy_of(kSpoolCursorMark), encode(cursor)});
 }
 
 std::optional<SpoolCursor> read_spool_cursor(const Bytes& bytes) {
-  if (!bytes.text().starts_with(kCursorMark)) return std::nullopt;
-  return decode<SpoolCursor>(bytes.slice(kCursorMark.size(), bytes.size() - kCursorMark.size()));
+  if (!bytes.text().starts_with(kSpoolCursorMark)) return std::nullopt;
+  return decode<SpoolCursor>(
+      bytes.slice(kSpoolCursorMark.size(), bytes.size() - kSpoolCursorMark.size()));
 }
 
 }  // namespace halvard::source

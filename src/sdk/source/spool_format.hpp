@@ -103,7 +103,9 @@ struct SpoolCursor {
   uint64_t overhang = 0;
   /// The highest watermark that the program itself has given, with its era. 14da856 wrote none.
   std::optional<Pulse> closed;
-  MSGPACK_DEFINE(spool, place, state, disorder, overhang, closed)
+  /// The stream's watermark before that one, with no era. f716f8f8 wrote none.
+  std::optional<Pulse> stood_at;
+  MSGPACK_DEFINE(spool, place, state, disorder, overhang, closed, stood_at)
 };
 
 /// A frame of a file in the directory `aside`. After a crash, two files may have the same one.
@@ -111,7 +113,7 @@ struct AsideRecord {
   enum Cause : uint8_t {
     /// It may be from before a restart of timing.
     kDoubtfulEra,
-    /// Its own source had closed its pulse.
+    /// Its own source had closed its pulse, or one with the same ID.
     kShutOut,
   };
 
@@ -125,6 +127,17 @@ struct AsideRecord {
   MSGPACK_DEFINE(spooled, cause, first_era, last_era, is_new_in_first_era)
 };
 
+/// The one frame of the file `aside.groups`. A group keeps its number when batches are removed, so
+/// that a repeated command means the same ones.
+struct AsideNumbering {
+  /// Where each group begins, in order.
+  std::vector<SpoolPlace> starts;
+  /// The last batch that is in any.
+  SpoolPlace through;
+  bool operator==(const AsideNumbering&) const = default;
+  MSGPACK_DEFINE(starts, through)
+};
+
 /// The parts of one frame, to be written one after the other.
 Rope spool_frame(Bytes content, uint64_t seed);
 
@@ -132,6 +145,8 @@ Rope spool_frame(Bytes content, uint64_t seed);
 /// places that are missing. Safe on any input.
 std::vector<SpoolRecord> read_spool_records(const Bytes& bytes, uint64_t spool);
 std::vector<AsideRecord> read_aside_records(const Bytes& bytes, uint64_t spool, bool& is_damaged);
+/// Nothing if it is damaged.
+std::optional<AsideNumbering> read_aside_numbering(const Bytes& bytes, uint64_t spool);
 
 /// Throws `Error` if it is damaged, or of a version that this program does not know.
 SpoolIdentity read_spool_identity(const Bytes& bytes);

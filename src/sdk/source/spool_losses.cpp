@@ -1,6 +1,7 @@
 #include "sdk/source/spool_losses.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "compute/events/blocks.hpp"
 #include "pipeline/ingest/checks/admission.hpp"
@@ -27,6 +28,13 @@ void add_dropped(Batch& declaration, const Batch& dropped, SpoolOptions::Kind ki
   if (lost.size() > 1) lost = {{lost.front().begin, lost.back().end}};
 }
 
+bool leaps_from(const Batch& declaration, const Batch& dropped) {
+  if (declaration.lost.empty()) return false;
+  const Pulse from = ingest::reach_of(declaration);
+  const Pulse to = ingest::reach_of(dropped);
+  return to != Pulse{} && std::max(from, to) - std::min(from, to) > ingest::kUsualSkew;
+}
+
 SpoolLosses::SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint64_t spool)
     : kind_(kind),
       spool_(spool),
@@ -34,13 +42,17 @@ SpoolLosses::SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint
       closed_at_joining_(standing.closed),
       closed_(standing.closed),
       reach_(standing.open.empty() ? standing.closed : standing.open.back().pulse + 1) {
-  if (!standing.open.empty()) highest_ = standing.open.back().pulse;
+  if (!standing.open.empty()) {
+    highest_ = standing.open.back().pulse;
+    told_end_ = reach_;
+  }
   if (standing.cursor.empty()) return;
   const SpoolCursor cursor = read_spool_cursor(standing.cursor).value_or(SpoolCursor{});
   disorder_ = std::min<uint64_t>(cursor.disorder, kMaxOpenPulses);
   overhang_ = std::min<uint64_t>(cursor.overhang, kMaxOpenPulses);
   if (cursor.closed && era_of(*cursor.closed) == era_) {
     own_closed_ = std::min(Pulse{id_of(*cursor.closed)}, closed_);
+    stood_at_ = cursor.stood_at.value_or(own_closed_);
   }
   if (cursor.state == SpoolCursor::kSignedOff) return;
   has_begun_ = true;
@@ -51,6 +63,20 @@ SpoolLosses::SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint
 bool SpoolLosses::shuts_out(const Batch& batch) const {
   return kind_ == SpoolOptions::kEvents && batch.has_events() && !batch.late &&
          batch.pulse < own_closed_;
+}
+
+AsideRecord SpoolLosses::label(SpoolRecord record) {
+  has_fallen_ = has_fallen_ || record.batch.pulse + ingest::kUsualSkew < stood_at_;
+  const Era last = has_fallen_ && era_ < kLastEra ? era_ + 1 : era_;
+  return {std::move(record), AsideRecord::kShutOut, era_, last};
+}
+
+bool SpoolLosses::precedes_join(const Batch& batch) const {
+  if (batch.has_events()) return batch.pulse < closed_at_joining_;
+  return std::ranges::any_of(batch.readings, [&](const Reading& reading) {
+    return !batch.lacks_pulse(reading) && own_closed_ <= reading.pulse &&
+           reading.pulse < closed_at_joining_;
+  });
 }
 
 size_t SpoolLosses::threats_to(const Batch& batch) const {
@@ -82,7 +108,7 @@ bool SpoolLosses::prepare(SpoolRecord& record) {
   batch.kept_if_refused = threats > 0;
 
   // The program has no standing, so it cannot know which pulses were closed before it began.
-  if (batch.has_events() && batch.pulse < closed_at_joining_) batch.late = true;
+  batch.late = batch.late || precedes_join(batch);
   const Pulse first_open = declares_loss ? closed_ : closed_at_joining_;
   std::erase_if(batch.lost,
                 [&](const PulseRange& range) { return !range.empty() && range.end <= first_open; });
@@ -112,11 +138,19 @@ void SpoolLosses::give_cursors(SpoolRecord& record, bool is_broken_if_refused) c
       watermarks_.empty() ? own_closed_ : std::max(own_closed_, *watermarks_.rbegin());
   const auto cursor = [&](SpoolCursor::State state, Pulse closed) {
     return write_spool_cursor({spool_, record.place, state, disorder_, overhang_,
-                               in_era(era_, std::min(closed, kPulseLimit - 1))});
+                               in_era(era_, std::min(closed, kPulseLimit - 1)),
+                               closed > before ? std::max(before, closed_) : stood_at_});
   };
+  Pulse after = std::max(before, batch.closed);
+  // A sign-off closes every pulse that has been told of.
+  if (batch.sign_off && kind_ == SpoolOptions::kEvents) {
+    after = std::max({after, told_end_, ingest::reach_of(batch)});
+    for (const Unsettled& earlier : unsettled_) {
+      if (earlier.pulse) after = std::max(after, *earlier.pulse + 1);
+    }
+  }
   const SpoolCursor::State state = broken_ ? SpoolCursor::kBroken : SpoolCursor::kWhole;
-  batch.cursor =
-      cursor(batch.sign_off ? SpoolCursor::kSignedOff : state, std::max(before, batch.closed));
+  batch.cursor = cursor(batch.sign_off ? SpoolCursor::kSignedOff : state, after);
   if (batch.kept_if_refused) return;
   batch.cursor_if_refused =
       cursor(is_broken_if_refused ? SpoolCursor::kBroken : SpoolCursor::kWhole, before);
@@ -147,10 +181,12 @@ void SpoolLosses::settle(bool saved) {
     reach_ = std::max(reach_, batch.reach);
     if (batch.pulse) {
       highest_ = std::max(highest_, *batch.pulse);
+      told_end_ = highest_ + 1;
       disorder_ = std::max<uint64_t>(disorder_, highest_ - *batch.pulse);
     }
     if (batch.closed <= closed_) return;
-    closed_ = batch.closed;
+    stood_at_ = std::exchange(closed_, batch.closed);
+    has_fallen_ = false;
     if (highest_ >= closed_) overhang_ = std::max(overhang_, highest_ + 1 - closed_);
   } else if (batch.declares_loss) {
     broken_ = true;

@@ -14,6 +14,10 @@ namespace halvard::source {
 void add_dropped(Batch& declaration, const Batch& dropped, SpoolOptions::Kind kind,
                  std::string_view cause);
 
+/// Whether the pulses of `dropped` lie far from those that `declaration` has lost. Its ID may be
+/// wild, and would get the whole declaration refused.
+bool leaps_from(const Batch& declaration, const Batch& dropped);
+
 /// Sees to it that no pulse which may lack events is closed without being declared lost.
 ///
 /// Where a record does not follow the one before, as after a crash or damage, nobody knows what lay
@@ -27,9 +31,16 @@ class SpoolLosses {
 
   /// Whether the batch has events of a pulse that a saved watermark of the program's has closed.
   bool shuts_out(const Batch& batch) const;
+  /// For each record that is shut out, in order. A wrong watermark explains only the pulses that it
+  /// closed. IDs that fall back further may have begun again, and so be of the next era.
+  AsideRecord label(SpoolRecord record);
   /// Gives the next record's batch its cursor, and any loss that it must declare. Returns false,
   /// and changes nothing, if it must wait for earlier outcomes.
   [[nodiscard]] bool prepare(SpoolRecord& record);
+  /// Whether every batch up to `place` has been prepared, or is declared missing.
+  bool is_whole_through(SpoolPlace place) const {
+    return !broken_ && last_.value_or(SpoolPlace{place.life, 0}) == place;
+  }
   /// Batches are missing before the next record, even if it seems to follow.
   void note_break() { broken_ = true; }
   /// The outcome of the oldest prepared record.
@@ -46,6 +57,7 @@ class SpoolLosses {
     size_t threats = 0;
   };
 
+  bool precedes_join(const Batch& batch) const;
   size_t threats_to(const Batch& batch) const;
   void give_cursors(SpoolRecord& record, bool is_broken_if_refused) const;
   void declare_break(Batch& batch) const;
@@ -59,6 +71,11 @@ class SpoolLosses {
   /// As far as is saved: the watermark, and the end of the pulses that were told about.
   Pulse closed_;
   Pulse reach_;
+  /// One past the last pulse with saved events, or 0 if it knows of none.
+  Pulse told_end_;
+  /// The watermark before the program's last, and whether its IDs have since fallen behind that.
+  Pulse stood_at_;
+  bool has_fallen_ = false;
   /// The highest pulse with events, and as in `SpoolCursor`.
   Pulse highest_;
   uint64_t disorder_ = 0;

@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "base/error.hpp"
+#include "base/find_pulse.hpp"
 #include "sdk/source/aside_writer.hpp"
 #include "sdk/source/era_doubt.hpp"
 #include "sdk/source/spool_losses.hpp"
@@ -19,6 +20,8 @@ namespace {
 
 constexpr std::string_view kFull = "the source's spool was full";
 constexpr std::string_view kDamaged = "it was damaged in the source's spool";
+/// Beyond so many that wait in memory, one declaration stands for all further dropped batches.
+constexpr size_t kMostDeclarations = 256;
 
 /// For a note that only guards against misuse, and so is not worth a failure.
 void save_if_possible(SpoolDisk& disk, const SpoolIdentity& identity) {
@@ -89,7 +92,10 @@ class Spooled final : public SpooledCore {
       queue_.push(
           {.place = place, .batch = std::move(batch), .taken_ns = (wall_time() - age).count()});
     } else {
-      if (dropped_ && dropped_->batch.left_out > UINT32_MAX - kMaxBatchEvents) declare_dropped();
+      if (dropped_ && (dropped_->batch.left_out > UINT32_MAX - kMaxBatchEvents ||
+                       (drops_.size() < kMostDeclarations && leaps_from(dropped_->batch, batch)))) {
+        declare_dropped();
+      }
       if (!dropped_) dropped_.emplace();
       dropped_->place = place;
       ++dropped_->dropped;
@@ -145,12 +151,14 @@ class Spooled final : public SpooledCore {
     uint64_t dropped = 0;
     uint64_t dropped_events = 0;
     bool signs_off = false;
-    /// It stands in for the last batches, which could not be read back.
+    /// It stands in for the last batches, if any could not be read back.
     bool damaged = false;
     /// The outcome of its events, if they were taken out of it.
     std::optional<Outcome> of_events;
     /// A copy, while a refusal would have it set aside.
     std::optional<SpoolRecord> kept;
+    /// The events that the library itself tallies in it as left out.
+    uint64_t tallied = 0;
     /// The core's.
     std::optional<Outcome> outcome;
 
@@ -169,9 +177,21 @@ class Spooled final : public SpooledCore {
     return sent_.empty() && remainders_.empty() && aside_.is_idle() && queue_.exhausted();
   }
 
+  /// Whether batches are missing before this life's next one, and that is not yet declared.
+  bool owes_break() const {
+    return losses_ && !losses_->is_whole_through({identity_.life, last_number_});
+  }
+
+  /// A watermark says that the sensors were watched up to it, so none may pass such a break.
   SourceOptions with_backlog(SourceOptions options) {
     options.has_backlog = [this, callers = std::move(options.has_backlog)] {
-      return dropped_ || !queue_.exhausted() || (callers && callers());
+      return dropped_ || !queue_.exhausted() || (owes_break() && !is_drained()) ||
+             (callers && callers());
+    };
+    options.replaces_watermark = [this](const Moment& now) {
+      if (!owes_break()) return false;
+      declare_break(now);
+      return true;
     };
     options.resumes = true;
     return options;
@@ -192,7 +212,10 @@ class Spooled final : public SpooledCore {
       return "it has run without this spool since the spool was written, so nobody knows which of "
              "its batches are saved";
     }
-    if (standing.last_reading_ns > identity_.empty_ns) {
+    // Only one steady clock can show that. Where none does, `may_be_overtaken` marks the readings.
+    const Moment& last = standing.last_reading;
+    if (last.clock == env_.clock() &&
+        last.steady_ns > time_between(clock_offset_.count(), identity_.empty_ns)) {
       return "it has run without this spool since the spool was written, so the spool's readings "
              "would replace newer ones";
     }
@@ -250,11 +273,19 @@ class Spooled final : public SpooledCore {
     return {record.taken_ns - clock_offset_.count(), record.taken_ns, env_.clock()};
   }
 
-  /// Such readings go without their clock's name, so that they are saved but never in force.
+  /// Whether a reading that did not come through this spool may be newer.
   bool may_be_overtaken(const SpoolRecord& record) const {
-    const std::optional<Moment>& taken = record.batch.taken;
-    return rival_reading_ && taken && record.place.life < identity_.life &&
-           (taken->clock != rival_reading_->clock || taken->steady_ns < rival_reading_->steady_ns);
+    const Moment taken = record.batch.taken.value_or(moment_of(record));
+    return rival_reading_ && record.place.life < identity_.life &&
+           (taken.clock != rival_reading_->clock || taken.steady_ns < rival_reading_->steady_ns);
+  }
+
+  /// Its readings are then saved, but never in force.
+  static void leave_unplaced(Batch& batch) {
+    if (batch.taken) batch.taken->clock = 0;
+    for (Reading& reading : batch.readings) {
+      if (batch.late || batch.lacks_pulse(reading)) reading.placement = Placing::kUnplaced;
+    }
   }
 
   void enter_era() {
@@ -277,7 +308,7 @@ class Spooled final : public SpooledCore {
       aside_.proceed();
       if (!dropped_ && is_drained()) {
         if (doubt_) enter_era();
-        if (told_ < last_number_) declare_damaged_end();
+        if (told_ < last_number_) declare_break(moment_at(env_));
       }
     }
     if (spool_.on_change) spool_.on_change();
@@ -305,7 +336,7 @@ class Spooled final : public SpooledCore {
       if (!sent_.empty()) return false;
       aside_.add(doubt_->label(std::move(*record)));
     } else if (!doubt_ && losses_->shuts_out(record->batch)) {
-      aside_.add({std::move(*record), AsideRecord::kShutOut, era_, era_});
+      aside_.add(losses_->label(std::move(*record)));
     } else if (!aside_.is_idle()) {
       return false;
     } else if (ends_doubt) {
@@ -322,13 +353,15 @@ class Spooled final : public SpooledCore {
     const bool has_omission = !record.batch.omission.empty();
     if (!losses_->prepare(record)) return false;
     sent_.push_back({record.place, record.dropped, record.batch.left_out, record.batch.sign_off});
+    const uint64_t programs_own = record.dropped > 0 ? 0 : record.batch.left_out;
     if (record.batch.kept_if_refused) {
       sent_.back().kept = record;
     } else if (!has_omission && spool_.kind != SpoolOptions::kTiming) {
       aside_.report_in(record.batch);
     }
+    sent_.back().tallied = record.batch.left_out - programs_own;
     if (is_timed_ && !record.batch.taken) record.batch.taken = moment_of(record);
-    if (record.batch.taken && may_be_overtaken(record)) record.batch.taken->clock = 0;
+    if (may_be_overtaken(record)) leave_unplaced(record.batch);
     core_->send(std::move(record.batch));
     return true;
   }
@@ -352,6 +385,7 @@ class Spooled final : public SpooledCore {
   void go_on_from(SpoolRecord record, Outcome outcome) {
     if (doubt_) {
       identity_.before_era = record.place;
+      aside_.add_loss(record.batch.left_out);
       if (!record.batch.sign_off) {
         return conclude({record.place, record.dropped, record.batch.left_out}, std::move(outcome));
       }
@@ -367,10 +401,10 @@ class Spooled final : public SpooledCore {
     remainders_.push_back({std::move(record), std::move(outcome)});
   }
 
-  /// No later record shows that these are missing, and their outcomes are owed.
-  void declare_damaged_end() {
+  /// For when no later record shows that batches are missing. Any of this life are damaged.
+  void declare_break(const Moment& now) {
     SpoolRecord record{.place = {identity_.life, last_number_}};
-    if (is_timed_) record.batch.taken = moment_at(env_);
+    if (is_timed_) record.batch.taken = now;
     losses_->note_break();
     HALVARD_CHECK(losses_->prepare(record));
     sent_.push_back({.place = record.place, .damaged = true});
@@ -393,8 +427,12 @@ class Spooled final : public SpooledCore {
     if (std::exchange(identity_.predecessor, identity_.id) != identity_.id) {
       save_if_possible(*disk_, identity_);
     }
-    if (outcome.fate == Outcome::kSaved) sent.kept.reset();
-    if (sent.kept) aside_.add({*sent.kept, AsideRecord::kShutOut, era_, era_});
+    if (outcome.fate == Outcome::kSaved) {
+      sent.kept.reset();
+    } else {
+      aside_.add_loss(sent.tallied);
+    }
+    if (sent.kept) aside_.add(losses_->label(*sent.kept));
     tell_settled();
     feed();
   }
@@ -416,7 +454,8 @@ class Spooled final : public SpooledCore {
     if (sent.damaged) outcome = damage;
     if (!drops_.empty() && drops_.front().place == sent.place) drops_.pop_front();
     if (sent.place.life == identity_.life) {
-      tell_through(sent.place.number - std::max<uint64_t>(sent.dropped, 1), damage);
+      const uint64_t own = std::min(std::max<uint64_t>(sent.dropped, 1), sent.place.number);
+      tell_through(sent.place.number - own, damage);
       tell_through(sent.place.number, outcome);
     } else if (events_.on_outcome) {
       outcome.number = 0;

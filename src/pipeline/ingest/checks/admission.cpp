@@ -97,8 +97,9 @@ Cause check_pulses(const StreamState& state, const Batch& batch) {
   std::map<Pulse, uint64_t> items;
   if (batch.has_events() && !is_late(state, batch)) items[batch.pulse];
   for (const Reading& reading : batch.readings) {
-    if (!batch.lacks_pulse(reading) && !state.was_closed_for_it(reading.pulse))
-      ++items[reading.pulse];
+    const bool comes_late =
+        state.was_closed_for_it(reading.pulse) || (batch.late && reading.pulse < state.closed);
+    if (!batch.lacks_pulse(reading) && !comes_late) ++items[reading.pulse];
   }
   for (const PulseInfo& info : batch.pulses) ++items[info.pulse];
 

@@ -8,6 +8,9 @@
 
 namespace halvard::ingest {
 
+/// How many pulses apart two sources, or two batches of one, may be from delays alone.
+inline constexpr uint64_t kUsualSkew = 64;
+
 /// The most readings that one pulse may have from one source.
 inline constexpr uint64_t kMaxPulseReadings = uint64_t{1} << 16;
 

@@ -12,8 +12,6 @@ namespace {
 // timing may be that far behind.
 constexpr Duration kWildWait = 200ms;
 constexpr Duration kAnnouncedJumpWait = 60s;
-/// How many pulses apart two sources may be from delays alone.
-constexpr uint64_t kUsualSkew = 64;
 /// A watermark that rises by no more, or is no further ahead of timing, is not held against timing.
 constexpr uint64_t kUsualStep = 8;
 

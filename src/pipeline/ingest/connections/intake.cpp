@@ -2,10 +2,29 @@
 
 #include <utility>
 
+#include "base/find_pulse.hpp"
+#include "pipeline/ingest/placing/reading_time.hpp"
 #include "runtime/wall_clock_uses.hpp"
 #include "storage/pieces/receipts.hpp"
 
 namespace halvard::ingest {
+namespace {
+
+/// For how long the batch had waited when it came, in its library or on the way. One without
+/// readings that no clock dates may be of any age.
+Duration wait_before(const Arrival& arrival, ClockMeetings meetings, ClockName clock) {
+  const source::Parcel& parcel = arrival.parcel;
+  const Duration stated(parcel.given_age_ns);
+  std::optional<int64_t> taken_ns;
+  if (parcel.batch.taken) {
+    for (const ClockMeeting& meeting : parcel.meetings) add_meeting(meetings, meeting);
+    taken_ns = ReadingTime(*parcel.batch.taken, false, meetings).latest_on(clock);
+  }
+  if (!taken_ns) return parcel.batch.readings.empty() ? Duration::max() : stated;
+  return std::max(stated, Duration(time_between(*taken_ns, arrival.at.time_since_epoch().count())));
+}
+
+}  // namespace
 
 Intake::Intake(const Context& context, Link& link, Stream& stream, SourceIndex source, Ends ends)
     : context_(context),
@@ -69,7 +88,7 @@ bool Intake::judge_arrival(Arrival& arrival) {
     ends_.drop();
     return false;
   }
-  const Duration waited(arrival.parcel.given_age_ns);
+  const Duration waited = wait_before(arrival, state.meetings, context_.env.clock());
   arrival.verdict = judge(context_.sensors.instrument(), source_, state, batch,
                           context_.sensors.least_version(state.sensors, arrival.at, waited));
   arrival.verdict->listing = std::move(*listing);

@@ -13,14 +13,14 @@ void join_sensors(StreamState& state, Pulse from) {
 }
 
 void keep_as_late(StreamState& state, Batch& batch) {
-  std::optional<Pulse>& own = state.sensors.own_watermark;
-  if (!own) return;
   for (Reading& reading : batch.readings) {
     if (reading.pulse >= state.closed) continue;
     if (reading.placement == Placing::kExact) reading.earliest = reading.latest = reading.pulse;
     if (reading.placement != Placing::kUnplaced) reading.placement = Placing::kLate;
     reading.pulse = state.closed;
   }
+  std::optional<Pulse>& own = state.sensors.own_watermark;
+  if (!own) return;
   for (PulseRange& lost : batch.lost) lost.begin = std::max(lost.begin, state.closed);
   std::erase_if(batch.lost, std::mem_fn(&PulseRange::empty));
   own = std::max(*own, batch.closed);

@@ -14,7 +14,8 @@ void join_sensors(StreamState& state, Pulse from);
 /// lost, so it may raise the batch's watermark.
 void sign_sensors_off(StreamState& state, Batch& batch);
 
-/// Moves what a batch says of the pulses that a suspension has closed to the first open one.
+/// Moves an admitted batch's readings of closed pulses to the first open one, and likewise its
+/// losses of the pulses that a suspension has closed.
 void keep_as_late(StreamState& state, Batch& batch);
 
 }  // namespace halvard::ingest

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/codec.hpp"
+#include "base/ids.hpp"
 
 namespace halvard::ingest {
 
@@ -53,6 +55,50 @@ class SplitEvents {
 
  public:
   MSGPACK_DEFINE(parts_)
+};
+
+/// The unfinished calls of closed pulses, which a later life makes again as late ones.
+class ClosedSplits {
+ public:
+  /// The pulse has closed with these.
+  void keep(Pulse pulse, SplitEvents split) {
+    if (split.events() > 0) split_of(pulse) = std::move(split);
+  }
+  /// These three are as in `SplitEvents`.
+  [[nodiscard]] bool add(Pulse pulse, uint64_t checksum, uint64_t events) {
+    return split_of(pulse).add(checksum, events);
+  }
+  void finish(Pulse pulse) {
+    for (Call& call : calls_) {
+      if (call.pulse == pulse) call.split.finish();
+    }
+    std::erase_if(calls_, [](const Call& call) { return call.split.events() == 0; });
+  }
+  void begin_life() {
+    for (Call& call : calls_) call.split.begin_life();
+  }
+
+ private:
+  /// They travel in every entry, so the oldest give way. A crash leaves one for each thread.
+  static constexpr size_t kMostCalls = 16;
+
+  struct Call {
+    Pulse pulse;
+    SplitEvents split;
+    MSGPACK_DEFINE(pulse, split)
+  };
+
+  SplitEvents& split_of(Pulse pulse) {
+    const auto found = std::ranges::find(calls_, pulse, &Call::pulse);
+    if (found != calls_.end()) return found->split;
+    if (calls_.size() >= kMostCalls) calls_.erase(calls_.begin());
+    return calls_.emplace_back(Call{pulse}).split;
+  }
+
+  std::vector<Call> calls_;
+
+ public:
+  MSGPACK_DEFINE(calls_)
 };
 
 }  // namespace halvard::ingest

@@ -192,6 +192,7 @@ struct StreamState {
   Moment written;
   /// As in a `Standing`.
   Moment last_reading;
+  ClosedSplits closed_splits;
 
   /// Whether the pulse has been closed by a suspension, and not yet by the source itself.
   bool was_closed_for_it(Pulse pulse) const {
@@ -205,7 +206,7 @@ struct StreamState {
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
                  recorded, blocks, answers, timing, liveness, era, answers_from, life,
                  pieces_listed, last_reading_ns, unused, era_age_ns, sensors, meetings, dating,
-                 waiting, is_leaving, is_dismissed, written, last_reading)
+                 waiting, is_leaving, is_dismissed, written, last_reading, closed_splits)
 };
 
 }  // namespace halvard::ingest

@@ -1,6 +1,7 @@
 #include "pipeline/ingest/stream/entry_composer.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/find_pulse.hpp"
@@ -19,6 +20,14 @@ namespace {
 auto first_from(std::vector<OpenEntry>& open, Pulse pulse) {
   return std::ranges::lower_bound(open, pulse, {},
                                   [](const OpenEntry& entry) { return entry.saved.pulse; });
+}
+
+/// Whether refusing the batch leaves an open pulse without some of its events. A wild ID names
+/// none.
+bool spoils_its_pulse(const StreamState& state, const Batch& batch) {
+  return batch.has_events() && !is_late(state, batch) && state.closed <= batch.pulse &&
+         batch.pulse < std::min(state.reach + kUsualSkew, kPulseLimit - 1) &&
+         state.liveness.open_losses() < kMaxOpenLosses;
 }
 
 }  // namespace
@@ -80,7 +89,10 @@ void EntryComposer::begin_session(const source::Open& open) {
   state_.session = {.id = open.session, .plays = open.plays};
   state_.sensors.suspended = false;
   if (has_events_) state_.life = std::max(state_.life + 1, outlet_.floor_across_restores());
-  state_.liveness.restart(state_.told_end(), !state_.cursor.empty(), open.resumes);
+  // A program is not given a spool's cursor, and a spool says that it resumes.
+  const bool is_withheld = has_sensors_ && !open.resumes.has_value() &&
+                           state_.cursor.text().starts_with(source::kSpoolCursorMark);
+  state_.liveness.restart(state_.told_end(), !state_.cursor.empty() && !is_withheld, open.resumes);
   state_.sensors.crashed = has_sensors_ && state_.joined && state_.liveness.is_starting();
   // Windows still wait for the source, so this life carries that join on.
   if (std::exchange(state_.is_leaving, false)) {
@@ -88,6 +100,7 @@ void EntryComposer::begin_session(const source::Open& open) {
     if (!state_.sensors.crashed) join_sensors(state_, state_.closed);
   }
   for (OpenEntry& entry : state_.open) entry.split.begin_life();
+  state_.closed_splits.begin_life();
   // No window waits for the timing system, so it needs no join.
   state_.joined = state_.joined || timeline_;
   write({}, {});
@@ -112,6 +125,7 @@ void EntryComposer::begin_next_era() {
   state_.liveness = {};
   state_.closed = state_.reach = state_.recorded = {};
   state_.open.clear();
+  state_.closed_splits = {};
   state_.sensors.own_watermark.reset();
   if (state_.timing) {
     Window& forming = state_.timing->forming;
@@ -148,19 +162,24 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
   if (!verdict.refusal.empty()) {
     settled.refusals.push_back({parcel.sequence, std::move(verdict.refusal)});
     // No window waits for a source that has left.
-    if (state_.joined && has_events_ && !batch.kept_if_refused)
+    if (state_.joined && has_events_ && !batch.kept_if_refused) {
       record.gaps.left_out = verdict.index.events;
+      if (spoils_its_pulse(state_, batch)) state_.liveness.lose({batch.pulse, batch.pulse + 1});
+    }
     return write(std::move(record), {});
   }
 
   record.gaps.left_out = batch.left_out;
   if (!batch.omission.empty()) record.gaps.omissions = {1, std::move(batch.omission)};
-  if (is_late(state_, batch)) {
+  const bool comes_late = is_late(state_, batch);
+  if (!batch.has_events() || !note_events(batch, verdict.index.events, comes_late)) {
+    verdict.index = {};
+  } else if (comes_late) {
     record.pulse = batch.unplaced ? state_.closed : batch.pulse;
     record.unplaced = batch.unplaced;
     record.gaps.late = verdict.index.events;
-    late_parcels_end_ = next_ + 1;
-  } else if (batch.has_events() && note_events(batch, verdict.index.events)) {
+    late_end_ = late_parcels_end_ = next_ + 1;
+  } else {
     record.pulse = batch.pulse;
     record.events = verdict.index.events;
     record.listing = std::move(verdict.listing);
@@ -171,8 +190,6 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
       // Otherwise its pieces already lie beside workers that all have some of it to fold.
       record.listing.phase = log::with_width(record.listing.phase, width);
     }
-  } else {
-    verdict.index = {};
   }
   if (!verdict.readings.empty()) batch.readings = std::move(verdict.readings);
   if (!batch.readings.empty() || (placed && placed->saves_readings)) {
@@ -256,9 +273,15 @@ OpenEntry& EntryComposer::open_entry(Pulse pulse) {
   return *entry;
 }
 
-bool EntryComposer::note_events(const Batch& batch, uint64_t events) {
+bool EntryComposer::note_events(const Batch& batch, uint64_t events, bool comes_late) {
+  const bool ends_call = !batch.continued || (batch.cursor && !batch.cursor->empty());
+  if (comes_late) {
+    if (!ends_call) return state_.closed_splits.add(batch.pulse, batch.checksum, events);
+    state_.closed_splits.finish(batch.pulse);
+    return true;
+  }
   OpenEntry& entry = open_entry(batch.pulse);
-  if (!batch.continued || batch.closed > batch.pulse || (batch.cursor && !batch.cursor->empty())) {
+  if (ends_call || batch.closed > batch.pulse) {
     entry.split.finish();
   } else if (!entry.split.add(batch.checksum, events)) {
     return false;
@@ -322,8 +345,12 @@ void EntryComposer::restore_settings(Settings settings) {
 }
 
 void EntryComposer::save_late(const LateBatch& batch, events::BlockIndex index) {
-  Record record{.pulse = batch.pulse, .gaps_at = state_.closed, .origin = batch.origin};
+  Record record{.pulse = batch.pulse,
+                .gaps_at = state_.closed,
+                .origin = batch.origin,
+                .origin_checksum = batch.checksum};
   record.gaps.late = index.events;
+  late_end_ = next_ + 1;
   const uint64_t phase = std::exchange(state_.blocks, state_.blocks + index.ends.size());
   write(std::move(record),
         {.wakes = true, .body = batch.blocks, .block_ends = std::move(index.ends), .phase = phase});
@@ -398,7 +425,10 @@ void EntryComposer::append(Record record, log::Entry entry) {
   if (!timeline_ && !state_.open.empty()) {
     state_.reach = std::max(state_.reach, state_.open.back().saved.pulse + 1);
   }
-  state_.open.erase(state_.open.begin(), first_from(state_.open, state_.closed));
+  const auto first_open = first_from(state_.open, state_.closed);
+  for (OpenEntry& ended : std::ranges::subrange(state_.open.begin(), first_open))
+    state_.closed_splits.keep(ended.saved.pulse, std::move(ended.split));
+  state_.open.erase(state_.open.begin(), first_open);
   record.signed_off = state_.signed_off;
   record.received_ns = outlet_.label_ns();
   forget_old_answers(state_, next_);

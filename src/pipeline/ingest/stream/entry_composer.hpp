@@ -56,6 +56,8 @@ class EntryComposer : public OrderBook {
   void save_late(const LateBatch& batch, events::BlockIndex index);
   /// No entry from here on has late events from a parcel.
   Offset late_parcels_end() const { return late_parcels_end_; }
+  /// Nor has any from here on late events at all.
+  Offset late_end() const { return late_end_; }
 
   std::optional<Offset> missing_settings() const override;
   void restore_settings(Settings settings);
@@ -81,7 +83,7 @@ class EntryComposer : public OrderBook {
   bool leave_if_placed();
   OpenEntry& open_entry(Pulse pulse);
   /// Returns false if they only repeat what an earlier life saved.
-  bool note_events(const Batch& batch, uint64_t events);
+  bool note_events(const Batch& batch, uint64_t events, bool comes_late);
   void write(Record record, log::Entry entry, std::optional<TableSection> section = {});
   void complete_listing(pieces::Listing& listing, Pulse reach);
   void append(Record record, log::Entry entry);
@@ -93,6 +95,7 @@ class EntryComposer : public OrderBook {
   StreamState state_;
   Offset next_;
   Offset late_parcels_end_ = next_;
+  Offset late_end_ = next_;
   /// Whether a record since the last that woke readers lists pieces.
   bool listed_since_wake_ = false;
   /// An order, which is to be the body of the next entry.

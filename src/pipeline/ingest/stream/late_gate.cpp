@@ -34,25 +34,27 @@ std::string LateGate::admit(const LateBatch& late) {
 
   used_at_ = composer_.next();
   if (!survey_ || late.pulse < survey_->from) {
-    survey_ = Survey{.from = late.pulse};
+    survey_ = Survey{.from = late.pulse, .until = composer_.late_end()};
     read();
   }
-  if (survey_->next < composer_.late_parcels_end() || survey_->closed <= late.pulse) {
+  if (survey_->next < std::max(survey_->until, composer_.late_parcels_end()) ||
+      survey_->closed <= late.pulse) {
     return without_saving(kStillLooking);
   }
   if (survey_->origins[late.pulse].contains(late.origin)) return without_saving("");
   if (const std::string cause = check_repeat(late); !cause.empty()) return without_saving(cause);
-  survey_->origins[late.pulse].insert(late.origin);
+  survey_->origins[late.pulse][late.origin] = late.checksum;
   composer_.save_late(late, std::move(verdict.index));
   return "";
 }
 
 std::string LateGate::check_repeat(const LateBatch& late) const {
   if (late.is_new) return "";
-  const auto is_another_lifes = [&](uint64_t origin) { return (origin ^ late.origin) >> 32 != 0; };
-  if (contains(survey_->held, late.pulse) ||
-      std::ranges::any_of(survey_->origins.at(late.pulse), is_another_lifes)) {
-    return std::string(kMayRepeat);
+  if (contains(survey_->held, late.pulse)) return std::string(kMayRepeat);
+  for (const auto& [origin, checksum] : survey_->origins.at(late.pulse)) {
+    const bool is_another_lifes = (origin ^ late.origin) >> 32 != 0;
+    if (is_another_lifes || checksum.value_or(late.checksum) == late.checksum)
+      return std::string(kMayRepeat);
   }
   if (!contains(survey_->unknown, late.pulse)) return "";
   return "the records that would tell what its pulse holds are deleted or lost";
@@ -87,7 +89,7 @@ void LateGate::note(const log::Delivery& entry) {
   survey_->closed = record->closed;
   if (record->pulse < survey_->from || record->unplaced) return;
   if (record->origin != 0) {
-    survey_->origins[record->pulse].insert(record->origin);
+    survey_->origins[record->pulse][record->origin] = record->origin_checksum;
   } else if (record->events > 0 || record->gaps.late > 0) {
     add_range(survey_->held, {record->pulse, record->pulse + 1});
   }

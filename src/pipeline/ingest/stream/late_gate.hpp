@@ -2,7 +2,7 @@
 
 #include <map>
 #include <memory>
-#include <set>
+#include <optional>
 #include <string>
 
 #include "pipeline/ingest/stream/entry_composer.hpp"
@@ -27,14 +27,16 @@ class LateGate {
   /// What the records that have been read say of the pulses from `from` on.
   struct Survey {
     Pulse from;
+    /// What gates saved before it began is in the entries before this one.
+    Offset until;
     /// The next entry to read, and the watermark before it.
     std::optional<Offset> next;
     Pulse closed;
     /// Those with events that came in parcels, and those whose records are gone.
     PulseRanges held;
     PulseRanges unknown;
-    /// The batches that came through a gate.
-    std::map<Pulse, std::set<uint64_t>> origins;
+    /// The batches that came through a gate, with their checksums.
+    std::map<Pulse, std::map<uint64_t, std::optional<uint64_t>>> origins;
   };
 
   std::string check_repeat(const LateBatch& late) const;
