@@ -10,4 +10,4 @@
 
 **Cost.** A program that sends a refused batch again, corrected, still has that pulse out of its histograms. The events are saved.
 
-**Test.** `Liveness.ARefusedBatchLosesItsPulseUnlessItsIdIsWild`.
+**Test.** `Liveness.ARefusedBatchLosesItsPulseUnlessItsIdIsWild`. Two older tests had a refused batch's pulse counted as whole. They now require its events to be tallied as `not_live`.

@@ -204,5 +204,7 @@ def test_small_packets_with_a_tick_are_counted_exactly_around_a_refused_one(clus
     assert [one.batch for one in outcomes] == list(range(1, 1503))
     assert [(one.batch, one.events) for one in outcomes if one.fate != "saved"] == [(refused, 3)]
     assert cluster.audited_run(1)["exposure"]["events"] == bank.saved_events == pixels.size
-    image = np.bincount(pixels.ravel() - 1, minlength=2 * 8192)
+    # The pulse of the refused packet is not live.
+    assert cluster.api("runs/1")["sources"]["bank1"]["not_live"] == pixels[1].size
+    image = np.bincount(pixels[[0, 2]].ravel() - 1, minlength=2 * 8192)
     assert np.array_equal(cluster.bins("image", "run:1")[0], image)

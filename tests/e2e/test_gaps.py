@@ -235,7 +235,8 @@ def test_what_reaches_no_histogram_shows_in_the_record_and_in_status(beam):
     ours = record["sources"]["bank1"]
     assert (ours["events"], ours["late"], ours["left_out"]) == (1200, 10, 507)
     assert record["omissions"] == [{"source": "bank1", "count": 1, "latest": "a <damaged> message"}]
-    assert beam.cluster.bins("image", f"run:{run}")[0].sum() == 1200
+    # The pulse of the refused batch is not live.
+    assert (beam.cluster.bins("image", f"run:{run}")[0].sum(), ours["not_live"]) == (1190, 10)
     told = ("bank2 have unknown pixel ids", "10 events of bank1", "507 events", "<damaged>")
     assert [words for words in told if words not in beam.problems()] == []
     with beam.cluster.paused(beam.cluster.process("root", state="leader")):
