@@ -192,6 +192,17 @@ test("slices stand side by side, as maps and as spectra", async (t) => {
   await plotReads(cut, 0.25, /0 to 1 s 8 ± 1.26 .* 1 to 2 s 8 ± 1.33 .* 2 to 3 s 8 ± 1.63$/);
 });
 
+test("a link is followed though the view changes before the page hears of it", async (t) => {
+  const page = await view(t, "sum=run:1");
+  await shows(coverageOf(page), "Run 1");
+  await linkOf(page);
+  await page.getByRole("button", { name: "Per µAh" }).evaluate((button: HTMLElement) => {
+    location.hash += "&tab=runs";
+    button.click();
+  });
+  await shows(panel(page, "Runs"), "second");
+});
+
 test("any plot zooms, also by a finger", async (t) => {
   const page = await view(t, "sum=run:1", true);
   const monitors = panel(page, "Monitors");

@@ -80,6 +80,14 @@ export type Region = z.infer<typeof region>;
 /** The state of each entry of the browser's history that this page has been at. */
 const VISITED = "visited";
 
+/** The address as this page last left it. Any other is a link that it has yet to hear of. */
+let known = "";
+
+function replaceAddress(target: Route): void {
+  history.replaceState(VISITED, "", addressOf(target));
+  known = location.hash;
+}
+
 function tryJson(text: string): unknown {
   try {
     return JSON.parse(text);
@@ -100,7 +108,7 @@ function readAddress(): Route {
       found[key] = schema.safeParse(text).data ?? schema.safeParse(tryJson(text)).data;
     }
   }
-  history.replaceState(VISITED, "", addressOf(found));
+  replaceAddress(found);
   return found;
 }
 
@@ -125,15 +133,13 @@ const ADDRESS_PAUSE_MS = 125;
 let pausing = false;
 
 function writeAddress(): void {
-  if (pausing) return;
+  if (pausing || location.hash !== known) return;
   const written = route.peek();
-  history.replaceState(VISITED, "", addressOf(written));
-  const { hash } = location;
+  replaceAddress(written);
   pausing = true;
   setTimeout(() => {
     pausing = false;
-    // A link may have been followed meanwhile.
-    if (route.peek() !== written && location.hash === hash) writeAddress();
+    if (route.peek() !== written) writeAddress();
   }, ADDRESS_PAUSE_MS);
 }
 
