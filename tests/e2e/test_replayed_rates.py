@@ -21,7 +21,8 @@ def test_a_run_whose_last_pulse_is_vetoed_replays_with_its_doubt(start_cluster, 
         assert found.exposure.beam_doubt == pytest.approx(1 / 59)
 
 
-def test_a_replay_keeps_losses_that_end_or_begin_at_a_skipped_id(start_cluster, tmp_path):
+@pytest.mark.parametrize("earlier_form", [False, True])
+def test_a_replay_keeps_losses_that_end_or_begin_at_a_skipped_id(start_cluster, tmp_path, earlier_form):
     """Timing skips 651 and 661. Two sources lose the pulse before the one, and the other itself."""
     keys = """wavelength_start = 3
     histogram = [{ name = "tof", axis = "tof", range = [0, 40000], bins = 40 }]"""

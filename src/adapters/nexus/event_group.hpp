@@ -59,6 +59,15 @@ class EventGroup {
     tofs_.add(tofs_ns, [this] { return group(); });
   }
 
+  /// Says that its events from `first` on have the stamp `id`, and times that are `by_ns` longer.
+  void note_moved(uint64_t first, uint64_t id, int64_t by_ns) {
+    if (first == events_) return;
+    moved_.insert(moved_.end(), {static_cast<int64_t>(id), static_cast<int64_t>(first),
+                                 static_cast<int64_t>(events_ - first), by_ns});
+  }
+  /// As the rows of `kMovedEvents`.
+  const std::vector<int64_t>& moved() const { return moved_; }
+
   /// All groups link to one `event_time_zero`, which the first writes.
   void finish(const std::vector<uint64_t>& times_ns, std::optional<Node>& times) {
     index_.resize(times_ns.size(), events_);
@@ -85,6 +94,7 @@ class EventGroup {
   Column<uint32_t> ids_;
   Column<int32_t> tofs_{"event_time_offset", Number::kInt32};
   std::vector<uint64_t> index_;
+  std::vector<int64_t> moved_;
   uint64_t events_ = 0;
 };
 

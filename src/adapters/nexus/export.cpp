@@ -270,7 +270,7 @@ WrittenEvents write_file(recount::History& history, const recount::Run& run, con
   // These come before the monitors, which may have any name.
   for (const char* name :
        {kSources, kBankExposures, kSliceExposures, kRejectedEvents, kMaskedEvents,
-        kUndeclaredEvents, kLateEvents, kUnplacedEvents, kLatePart})
+        kUndeclaredEvents, kLateEvents, kUnplacedEvents, kMovedEvents, kLatePart})
     entry.add_group(name, "NXcollection");
   write_histograms(entry, instrument, run);
   write_reductions(entry, instrument, history, run);

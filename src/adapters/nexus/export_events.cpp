@@ -142,6 +142,7 @@ class EventWriter {
     const auto finish_listed = [&](EventGroup& group) {
       group.finish(times_ns_, times_);
       written.groups.push_back(group.group().path());
+      write_moved(group);
     };
     for (auto& [bank, group] : groups_) finish_listed(group);
     for (EventGroup* group : {&apart.rejected, &apart.masked}) {
@@ -149,6 +150,23 @@ class EventWriter {
     }
     finish(apart.undeclared, written.groups);
     groups_.clear();
+  }
+
+  void write_moved(EventGroup& group) {
+    const std::vector<int64_t>& rows = group.moved();
+    if (rows.empty()) return;
+    entry_.child(kMovedEvents)
+        .add(fmt::format("group_{}", moved_groups_++), rows,
+             {rows.size() / kMovedColumns, kMovedColumns})
+        .set(kMovedOf, group.group().path());
+  }
+
+  /// Each group that lists the source's events by the run's pulses, with how many it has so far.
+  std::vector<std::pair<EventGroup*, uint64_t>> listed_groups(Apart& apart) {
+    std::vector<std::pair<EventGroup*, uint64_t>> all{{&apart.rejected, apart.rejected.events()},
+                                                      {&apart.masked, apart.masked.events()}};
+    for (auto& [bank, group] : groups_) all.emplace_back(&group, group.events());
+    return all;
   }
 
   static void add(Unlisted& group, Pulse pulse, Ids ids, Times tofs_ns) {
@@ -209,22 +227,25 @@ class EventWriter {
       return unpack(pulse, blocks, std::bind_front(take, binned));
     const RecentPulses recent = window.recent_at(pulse);
     const auto moved = static_cast<int64_t>(pulse - pulses_[position]);
+    const int64_t moved_ns = std::llround(static_cast<double>(moved) * rule->period_ns);
+    const auto before = listed_groups(apart);
     unpack(pulse, blocks, [&](Ids ids, Times tofs_ns) {
-      sort_by_origin(source, *rule, recent, moved, ids, tofs_ns);
+      sort_by_origin(source, *rule, recent, moved_ns, ids, tofs_ns);
       take(true, counted_.ids, counted_.tofs_ns);
       take(false, uncounted_.ids, uncounted_.tofs_ns);
     });
+    if (moved == 0) return;
+    for (const auto& [group, first] : before) group->note_moved(first, id_of(pulse), moved_ns);
   }
 
-  /// Fills `counted_` and `uncounted_`. The first are to be listed under the pulse that is `moved`
-  /// IDs before their stamp, since the run lists only declared ones.
+  /// Fills `counted_` and `uncounted_`. The first are to be listed under the pulse that is
+  /// `moved_ns` before their stamp, since the run lists only declared ones.
   void sort_by_origin(SourceIndex source, const UnwrapRule& rule, const RecentPulses& recent,
-                      int64_t moved, Ids ids, Times tofs_ns) {
+                      int64_t moved_ns, Ids ids, Times tofs_ns) {
     for (EventList* list : {&counted_, &uncounted_}) {
       list->ids.clear();
       list->tofs_ns.clear();
     }
-    const int64_t moved_ns = std::llround(static_cast<double>(moved) * rule.period_ns);
     double path_m = 0;
     for (size_t at = 0; at < ids.size(); ++at) {
       if (at == 0 || ids[at] != ids[at - 1]) path_m = origins_.flight_path_m(source, ids[at]);
@@ -269,6 +290,7 @@ class EventWriter {
   const Number id_type_ = id_type_of(history_.instrument());
   std::map<uint32_t, EventGroup> groups_;
   uint64_t events_ = 0;
+  size_t moved_groups_ = 0;
   WrittenEvents written_;
   events::Block block_;
 };

@@ -105,6 +105,44 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
   }
 }
 
+/// By the path of their group of events.
+std::map<std::string, Node> lists_of_moved(const Node& entry) {
+  std::map<std::string, Node> lists;
+  const std::optional<Node> all = entry.find(kMovedEvents);
+  // In an earlier export, a monitor may have that name.
+  if (!all || all->attribute("NX_class") != "NXcollection") return lists;
+  for (const std::string& name : all->names())
+    lists.emplace(all->child(name).attribute(kMovedOf), all->child(name));
+  return lists;
+}
+
+/// Gives the events that the export moved their own stamps and times again.
+void move_back(EventStream& stream, const Node& list) {
+  constexpr const char* kFault = "each row must name events of one pulse, in the file's order";
+  const std::vector<int64_t> rows = list.read<int64_t>();
+  std::vector<Slice> cut;
+  size_t at = 0;
+  for (Slice rest : stream.slices) {
+    const uint64_t end = rest.first + rest.count;
+    for (; at + kMovedColumns <= rows.size() && std::cmp_less(rows[at + 1], end);
+         at += kMovedColumns) {
+      const Slice own{static_cast<uint64_t>(rows[at]), static_cast<uint64_t>(rows[at + 1]),
+                      static_cast<uint64_t>(rows[at + 2]), rows[at + 3]};
+      if (own.pulse >= kPulseLimit.value || own.first < rest.first || own.first >= end ||
+          own.count == 0 || own.count > end - own.first ||
+          !std::in_range<int32_t>(own.earlier_ns / 2)) {
+        list.fail(kFault);
+      }
+      if (own.first > rest.first) cut.push_back({rest.pulse, rest.first, own.first - rest.first});
+      cut.push_back(own);
+      rest.first = own.first + own.count;
+    }
+    if (rest.first < end) cut.push_back({rest.pulse, rest.first, end - rest.first});
+  }
+  if (at != rows.size()) list.fail(kFault);
+  stream.slices = std::move(cut);
+}
+
 bool has_counted_events(const Recording& recording, const EventStream& stream, const Loss& of) {
   using enum EventStream::Kind;
   if (stream.kind == kMonitor || stream.kind == kMasked) return stream.name == of.source;
@@ -117,8 +155,8 @@ bool has_counted_events(const Recording& recording, const EventStream& stream, c
   return stream.kind == kDetector && std::ranges::any_of(recording.contents.detectors, is_its_bank);
 }
 
-/// Under a band, a skipped ID's counted events are listed under the pulse before. If their source
-/// lost that pulse, they go to the ID at which the loss ended, where they count again.
+/// Earlier exports do not say which events they moved. Those under a pulse that their source lost
+/// were, and go to the ID at which the loss ended, where they count again.
 void move_out_of_loss(Recording& recording, const Loss& loss) {
   const std::vector<PulseInfo>& pulses = recording.pulses;
   std::map<uint64_t, uint64_t> moves;
@@ -137,7 +175,7 @@ void move_out_of_loss(Recording& recording, const Loss& loss) {
       if (move == moves.end()) continue;
       const double earlier_ns = static_cast<double>(move->second - move->first) * id_ns;
       slice.pulse = move->second;
-      slice.earlier_ns = static_cast<int32_t>(std::llround(std::fmin(earlier_ns, INT32_MAX)));
+      slice.earlier_ns = std::llround(std::fmin(earlier_ns, INT32_MAX));
     }
     std::ranges::stable_sort(stream.slices, {}, &Slice::pulse);
   }
@@ -154,15 +192,16 @@ void read_exported_gaps(Recording& recording, double pulse_hz) {
     log.fail("the IDs must rise");
   Renumbering& numbers = recording.renumbering;
   for (const uint64_t id : declared) numbers[id];
+  const std::map<std::string, Node> moved = lists_of_moved(recording.contents.entry);
   for (EventStream& stream : recording.streams) {
     const bool own = stream.kind == EventStream::Kind::kUndeclared;
     const std::vector<uint64_t> ids =
         own ? read_ids(stream.group.child(kPulseIdLog), stream.times_ns.size())
             : std::vector<uint64_t>();
-    for (Slice& slice : stream.slices) {
-      slice.pulse = (own ? ids : declared)[slice.pulse];
-      numbers[slice.pulse];
-    }
+    for (Slice& slice : stream.slices) slice.pulse = (own ? ids : declared)[slice.pulse];
+    if (const auto rows = moved.find(stream.group.path()); rows != moved.end())
+      move_back(stream, rows->second);
+    for (const Slice& slice : stream.slices) numbers[slice.pulse];
     std::ranges::stable_sort(stream.slices, {}, &Slice::pulse);
   }
   add_ends_of_run(recording.contents.entry, numbers);

@@ -14,10 +14,10 @@ constexpr uint64_t kManyEvents = 16384;
 using EventsBySource = std::vector<std::pair<size_t, EventList>>;
 
 /// A time that was not known stays so.
-void count_from_later(EventList& events, int32_t by_ns) {
+void count_from_later(EventList& events, int64_t by_ns) {
   for (int32_t& tof_ns : events.tofs_ns) {
     if (tof_ns != std::numeric_limits<int32_t>::max())
-      tof_ns = std::max(tof_ns, std::numeric_limits<int32_t>::min() + by_ns) - by_ns;
+      tof_ns = static_cast<int32_t>(std::clamp<int64_t>(tof_ns - by_ns, INT32_MIN, INT32_MAX));
   }
 }
 
@@ -64,7 +64,7 @@ void Feed::start_helping() {
       const Slice& slice = slices[place.slice];
       const uint64_t count = std::min(slice.count - place.done, room);
       parts.emplace_back(stream, read(stream, slice.first + place.done, count));
-      if (slice.earlier_ns > 0) count_from_later(parts.back().second, slice.earlier_ns);
+      if (slice.earlier_ns != 0) count_from_later(parts.back().second, slice.earlier_ns);
       room -= count;
       place.done = (place.done + count) % slice.count;
       if (place.done == 0) ++place.slice;

@@ -22,8 +22,9 @@ struct Slice {
   uint64_t pulse = 0;
   uint64_t first = 0;
   uint64_t count = 0;
-  /// How long before that pulse the file's times count from.
-  int32_t earlier_ns = 0;
+  /// How long before that pulse the file's times count from. It is negative if they count from
+  /// later.
+  int64_t earlier_ns = 0;
 };
 
 /// One NXevent_data.
