@@ -13,6 +13,5 @@ the next export follow as in a live run. Each order names the masks' version, so
 but a plan cannot be withdrawn, and after an interrupt it would have overwritten a later mask.
 
 **Cost** Such a replay needs the right to control, and refuses a mask of over 65,536 ranges. One that is killed leaves the mask in force, where it shows.
-Under a band, an export lists a skipped ID's events under the pulse before. If the mask changed at that very ID, they go by the earlier mask. Those pixels are marked as partly masked either way.
 
 **Tests** `test_pixels_are_masked_for_the_same_pulses` and `test_a_replay_does_not_replace_a_mask_that_another_has_ordered` in `tests/nexus/test_replayed_state.py`.

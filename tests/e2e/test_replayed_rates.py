@@ -1,5 +1,6 @@
 """A run whose beam differs between its ends is exported, and played again."""
 
+import h5py
 import pytest
 from test_slices import open_lab
 
@@ -21,8 +22,8 @@ def test_a_run_whose_last_pulse_is_vetoed_replays_with_its_doubt(start_cluster, 
         assert found.exposure.beam_doubt == pytest.approx(1 / 59)
 
 
-@pytest.mark.parametrize("earlier_form", [False, True])
-def test_a_replay_keeps_losses_that_end_or_begin_at_a_skipped_id(start_cluster, tmp_path, earlier_form):
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_replay_keeps_losses_that_end_or_begin_at_a_skipped_id(start_cluster, tmp_path, is_older):
     """Timing skips 651 and 661. Two sources lose the pulse before the one, and the other itself."""
     keys = """wavelength_start = 3
     histogram = [{ name = "tof", axis = "tof", range = [0, 40000], bins = 40 }]"""
@@ -37,6 +38,9 @@ def test_a_replay_keeps_losses_that_end_or_begin_at_a_skipped_id(start_cluster, 
                 lab.sources[name].send_events(pulse, ids, [1_000_000], last=True)
     lab.finish()
     lab.cluster.run("export", "x", "--run", 1, "--output", tmp_path / "run.nxs")
+    if is_older:
+        with h5py.File(tmp_path / "run.nxs", "r+") as root:
+            del root["entry/moved_events"]
     lab.cluster.run("replay", tmp_path / "run.nxs", "--instrument", "x", "--run", "--fast")
     lab.finish(2)
     for run in (1, 2):

@@ -32,7 +32,7 @@ pulse_hz = 20
 moderator_distance = 10
 processes = { workers = 1, nodes = 1, mergers = 0 }
 bank = [{ name = "a", width = 16, height = 4, first_id = 1, distance = 4 }]
-sensor = [{ name = "heater" }]
+sensor = [{ name = "heater" }, { name = "probe", stale_after_s = 10 }]
 """
 
 
@@ -252,6 +252,13 @@ def test_an_alarm_counts_in_the_files_order_though_its_clock_was_reset(play):
 
     values = play(add_heater)["DASlogs/heater/value"]
     np.testing.assert_array_equal(values, [80, 81, np.nan, 82])
+
+
+def test_a_reading_from_before_the_first_pulse_is_not_made_fresh(play):
+    # The instrument has had later pulses than the file's.
+    play(None)
+    record = play(lambda data: add_log(data.parent, "probe", [-9.48], [4])).record
+    assert record["sensors"]["probe"]["unknown_pulses"] in (PULSES - 11, PULSES - 12)
 
 
 def virtual_ids(data):

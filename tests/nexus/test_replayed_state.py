@@ -75,6 +75,31 @@ def test_vetoes_from_before_the_run_hold_under_any_veto_mask(start_cluster):
     assert "the veto mask of x is 0" in trip.refusal()
 
 
+def test_events_of_skipped_ids_keep_their_periods_and_masks(start_cluster):
+    trip = RoundTrip(start_cluster, "wavelength_start = 2.4\nperiod_distance = 50\n")
+    for pulse, mask in (140, [1]), (151, []):
+        trip.view.set_mask(mask, at=pulse)
+    trip.count(skipped=[FIRST, *range(150, 154)])
+    trip.assert_replays()
+
+    with h5py.File(trip.file, "r+") as root:
+        rows = root["entry/moved_events/group_0"]
+        root[rows.attrs["events"]]["event_time_offset"][rows[-1, 1]] = 2**31 - 1
+    assert "1 times of flight were beyond" in trip.play().stderr
+    with h5py.File(trip.file, "r+") as root:
+        root["entry/moved_events/group_0"][0, 2] = 1000
+    assert "each row must name events of one pulse" in trip.refusal()
+
+
+def test_a_reading_from_before_the_run_keeps_its_age(start_cluster):
+    trip = RoundTrip(start_cluster)
+    trip.count(readings={FIRST - 20: {"t": (5.0, {})}})
+    trip.assert_replays()
+    trip.cluster.run("export", "x", "--run", 2, "--output", trip.file)
+    with h5py.File(trip.file) as root:
+        assert root["entry/DASlogs/t/age"][0] == pytest.approx(20 / 60 * 1e9, abs=2e7)
+
+
 def test_another_energy_crystal_or_place_is_refused(start_cluster):
     trip = RoundTrip(start_cluster, CRYSTAL)
     trip.count()

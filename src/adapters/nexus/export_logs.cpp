@@ -108,6 +108,17 @@ void write_doubts(const Node& log, const recount::Run& run, const std::vector<Ro
   log.add(kLatestPulseLog, latest);
 }
 
+void write_ages(const Node& log, const recount::Run& run, const std::vector<Row>& rows) {
+  std::vector<int64_t> ages;
+  for (const auto& [time, reading, pulse] : rows) {
+    int64_t age_ns = reading != nullptr ? reading->age_ns : 0;
+    if (reading != nullptr && pulse < run.begin() && reading->read_ns > 0)
+      age_ns = std::max(run.summary.start_ns, reading->read_ns) - reading->read_ns;
+    ages.push_back(age_ns);
+  }
+  if (std::ranges::count(ages, 0) < std::ssize(ages)) log.add(kAgeLog, ages).set("units", "ns");
+}
+
 void write_texts_and_alarms(const Node& log, const std::vector<Row>& rows) {
   std::vector<std::string> texts;
   std::vector<int32_t> alarms;
@@ -148,6 +159,7 @@ void write_sensor_log(const Node& log, const recount::Run& run, const std::vecto
   if (std::ranges::count(valid, 0) > 0) log.add(kValidLog, valid);
   write_texts_and_alarms(log, rows);
   write_doubts(log, run, rows);
+  write_ages(log, run, rows);
 }
 
 void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::History& history,

@@ -7,6 +7,7 @@
 #include "adapters/nexus/beam.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/recording.hpp"
+#include "formats/batch.hpp"
 
 namespace halvard::nexus {
 namespace {

@@ -62,6 +62,8 @@ inline constexpr const char* kPulseIdLog = "pulse_id";
 // A sensor's log has these only if its times or pulses are in doubt. No name may end in
 // `_time`, which scippnexus takes for the times of a further log.
 inline constexpr const char* kStatedTimeLog = "stated_times";
+/// How old each reading already was at its pulse, or at the run's start if that is later.
+inline constexpr const char* kAgeLog = "age";
 inline constexpr const char* kTextLog = "text";
 inline constexpr const char* kAlarmLog = "alarm";
 inline constexpr const char* kValidLog = "value_valid";

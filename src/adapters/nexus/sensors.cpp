@@ -31,6 +31,7 @@ struct Remarks {
   std::vector<int64_t> latest;
   std::vector<int64_t> alarms;
   std::vector<int64_t> valid;
+  std::vector<int64_t> ages;
   std::vector<std::string> texts;
 };
 
@@ -40,7 +41,8 @@ Remarks remarks_in(const Recording& recording, const Node& log, size_t readings)
     return found && found->size() == readings ? found->read<int64_t>() : std::vector<int64_t>();
   };
   Remarks stated{read(kPulseIdLog),     read(kPlacementLog), read(kEarliestPulseLog),
-                 read(kLatestPulseLog), read(kAlarmLog),     read(kValidLog)};
+                 read(kLatestPulseLog), read(kAlarmLog),     read(kValidLog),
+                 read(kAgeLog)};
   if (recording.renumbering.empty()) return stated;
   if (const std::optional<Node> texts = log.find(kTextLog)) stated.texts = texts->texts();
   if (!stated.texts.empty() && stated.texts.size() != readings)
@@ -77,6 +79,18 @@ void add_placement(const Recording& recording, const Remarks& stated, size_t at,
   reading.latest = stated.latest[at] < 0 ? kPulseLimit : bound_of(recording, stated.latest[at]);
 }
 
+/// How old a reading from before the first pulse is at the ID before that, where it is played. An
+/// export states that, since a reading's time may be that of the value's last change.
+int64_t opening_age(const Recording& recording, const Reading& reading) {
+  if (reading.age_ns == kUnknownAge) return kUnknownAge;
+  const PulseInfo& first = recording.pulses.front();
+  int64_t age_ns = reading.age_ns;
+  if (recording.renumbering.empty() && reading.time_ns > 0 && first.time_ns > reading.time_ns)
+    age_ns = first.time_ns - reading.time_ns;
+  const double early_ns = static_cast<double>(first.pulse.value + 1) * recording.period_ns;
+  return std::max<int64_t>(age_ns - static_cast<int64_t>(std::fmin(std::ceil(early_ns), 1e18)), 0);
+}
+
 /// Of the readings before the first pulse, only the one in force is kept. Returns
 /// how many others had no place.
 size_t place_readings(const Recording& recording, const PulseFinder& finder, const Series& series,
@@ -96,6 +110,7 @@ size_t place_readings(const Recording& recording, const PulseFinder& finder, con
     }
     if (!stated.alarms.empty()) reading.alarm = static_cast<Alarm>(stated.alarms[at]);
     if (!reading.valid) reading.value = 0;
+    if (!stated.ages.empty()) reading.age_ns = std::max<int64_t>(stated.ages[at], 0);
     add_placement(recording, stated, at, reading);
     if (!pulse) {
       ++unplaced;
@@ -106,6 +121,7 @@ size_t place_readings(const Recording& recording, const PulseFinder& finder, con
       in_force = std::move(reading);
     }
   }
+  if (in_force) in_force->age_ns = opening_age(recording, *in_force);
   std::ranges::stable_sort(sensor.readings, {}, &Reading::time_ns);
   return unplaced;
 }

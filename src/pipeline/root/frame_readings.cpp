@@ -41,7 +41,9 @@ class SensorWalk {
       Held& held = held_[name] = {reading, sensor_of(reading), window_.begin};
       if (reading.pulse <= before_.pulse || window_.pulses.empty()) continue;
       // No pulse has been declared since the reading, so this is the first bound on its time.
-      held.reading.read_ns = std::min(reading.read_ns, window_.pulses.front().time_ns);
+      const int64_t bound_ns = window_.pulses.front().time_ns;
+      const int64_t age_ns = std::max<int64_t>(reading.age_ns, 0);
+      held.reading.read_ns = std::min(reading.read_ns, std::max(bound_ns, age_ns) - age_ns);
       held.changed = true;
     }
   }
