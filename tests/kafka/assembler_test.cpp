@@ -193,6 +193,15 @@ TEST(Assembler, KeepsAllChargeOfPulsesThatComeTooFastAndSaysSo) {
   }
 }
 
+TEST(Assembler, KeepsAllChargeOfJitteringPulsesThatComeTwiceAsFast) {
+  Rig rig(true);
+  for (int pulse = 0; pulse < 100; ++pulse)
+    rig.put(kEventsA, pu00(at((pulse * 0.5) + (pulse * 7 % 11 * 1e-4)), 0.25));
+  double charge_uah = 0;
+  for (const NumberedPulse& pulse : rig.close(kNowNs).pulses) charge_uah += pulse.info.charge_uah;
+  EXPECT_EQ(charge_uah, 25);
+}
+
 TEST(Assembler, ReportsARateThatIsOffEitherWayButNotDriftJitterOrATrip) {
   for (const auto& [spacing, word] :
        {std::pair(1.2, "slower"), {1.01, "slower"}, {0.99, "faster"}, {1.002, ""}, {0.998, ""}}) {

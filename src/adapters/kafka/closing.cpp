@@ -50,6 +50,12 @@ bool are_several_pulses(const Charges& charges, int64_t last_header_ns, int64_t 
   return nearest_ns < (even_ns + period_ns) / 2;
 }
 
+/// Jitter would part two producers' times that were so far apart, so these are of two pulses.
+bool span_half_a_period(const Charges& charges, int64_t period_ns) {
+  return !charges.empty() &&
+         charges.back().first - charges.front().first > (period_ns / 2) - (period_ns / 32);
+}
+
 }  // namespace
 
 Yield Assembler::close(const Step& step) {
@@ -237,7 +243,8 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
     std::ranges::move(part.pieces, std::back_inserter(pulse.pieces));
   }
   const bool merged = are_several_pulses(charges, progress_.last_header_ns,
-                                         first_time(parts_) - time_ns, period_ns_);
+                                         first_time(parts_) - time_ns, period_ns_) ||
+                      (step.format >= 4 && span_half_a_period(charges, period_ns_));
   if (!charges.empty()) progress_.last_header_ns = charges.back().first;
   for (double& sum = pulse.info.charge_uah; const auto& [header_ns, charge_uah] : charges) {
     sum = merged ? sum + charge_uah : std::max(sum, charge_uah);
