@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import json
 import math
 import os
@@ -9,6 +10,7 @@ import secrets
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import asdict
+from types import EllipsisType
 from typing import Any
 
 from numpy.typing import ArrayLike
@@ -42,6 +44,11 @@ class Instrument(Viewer):
     if someone else's change came in between: give `state()["mask_version"]` for the two masks, and
     for a histogram its id, or 0 if it must not exist.
     """
+
+    @functools.cached_property
+    def _described(self) -> dict[int, dict[str, Any]]:
+        """By pulse, the changes of the description that it has planned, with only their bands."""
+        return {}
 
     def _command(self, command: str, deadline: Deadline | None = None, **fields: Any) -> Json:
         """If time is up first it raises `UnavailableError`, since the command may yet act."""
@@ -192,28 +199,60 @@ class Instrument(Viewer):
     def set_description(self, parts: Mapping[str, Json | None], *, at: int | None = None) -> int:
         """Replaces these parts of the description in one step. See docs/reference/instrument.md."""
         pulse = int(self._command("set_description", parts=parts, at=at)["at"])
+        if at is not None:
+            band = {"band": parts["band"]} if "band" in parts else {}
+            self._described.setdefault(pulse, {}).update(band)
         self.changes()
         return pulse
 
     def set_band(
         self,
         wavelength_start: float,
-        wavelength_end: float | None = None,
+        wavelength_end: float | EllipsisType | None = ...,
         *,
-        pulse_stride: int = 1,
-        pulse_phase: int | None = None,
-        period_distance: float | None = None,
+        pulse_stride: int | EllipsisType | None = ...,
+        pulse_phase: int | EllipsisType | None = ...,
+        period_distance: float | EllipsisType | None = ...,
         at: int | None = None,
     ) -> int:
-        """Gives the choppers' whole band, by a facility file's keys. Times are unwrapped by it."""
-        band = {
+        """Changes the choppers' band, by a facility file's keys. Times are unwrapped by it.
+
+        A key that is not given keeps its value, and one that is given as None is removed.
+        """
+        given = {
             "wavelength_start": wavelength_start,
             "wavelength_end": wavelength_end,
             "pulse_stride": pulse_stride,
             "pulse_phase": pulse_phase,
             "period_distance": period_distance,
         }
+        band = {key: value for key, value in given.items() if value is not ...}
+        if len(band) < len(given):
+            kept = self._band_before(at)
+            kept.pop("times_from", None)
+            if band.get("pulse_stride", kept.get("pulse_stride")) != kept.get("pulse_stride"):
+                kept.pop("pulse_phase", None)  # It belongs to the old stride.
+            band = kept | band
         return self.set_description({"band": band}, at=at)
+
+    def _band_before(self, at: int | None) -> dict[str, Any]:
+        """The keys of the band that a change at that pulse would replace."""
+        planned = [
+            change
+            for change in self.state()["pending"]
+            if change["command"] == "set_description" and change["by"] != "motor"
+            if at is not None and change["at"] <= at
+        ]
+        self.changes()
+        band = self.description["band"]
+        for change in sorted(planned, key=lambda change: int(change["at"])):
+            if change["at"] not in self._described:
+                raise HalvardError(
+                    f"{change['by']} has planned a change of the description for pulse "
+                    f"{change['at']}, so the band there is not known; give every key of the band"
+                )
+            band = self._described[change["at"]].get("band", band)
+        return dict(band or {})
 
     def load_calibration(
         self,

@@ -210,6 +210,14 @@ std::optional<int64_t> close_ns(const Instrument& instrument, const Frame& frame
                               static_cast<uint64_t>(instrument.close_delay.count()));
 }
 
+Json describe_band(const Band& band) {
+  return {{"wavelength_start", band.start},
+          {"wavelength_end", or_null(band.end)},
+          {"pulse_stride", band.stride},
+          {"pulse_phase", band.phase},
+          {"period_distance", or_null(band.period_distance_m)}};
+}
+
 }  // namespace
 
 Json run_or_null(RunId run) {
@@ -244,6 +252,7 @@ Json describe(const Instrument& first, const Revision& revision) {
           {"window_pulses", instrument.window_pulses},
           {"close_delay_ns", instrument.close_delay.count()},
           {"exports", !instrument.export_pattern.empty()},
+          {"band", instrument.band ? describe_band(*instrument.band) : Json()},
           {"makeup", instrument.makeup},
           {"banks", describe_banks(instrument)},
           {"earlier_makeups", describe_earlier_makeups(instrument)},
