@@ -45,6 +45,14 @@ Live live_in(std::span<const uint64_t> entry) {
           .held = entry[kLedgerHeld]};
 }
 
+void set_whole(const Live& whole, Exposure& exposure) {
+  exposure.pulses = whole.pulses;
+  exposure.good_pulses = whole.good_pulses;
+  exposure.charge_uah = whole.charge_uah;
+  exposure.skipped = whole.skipped;
+  exposure.held = whole.held;
+}
+
 /// By `UnrestField`.
 using UnrestEntry = std::array<uint64_t, size_t{kStepsSheet} * kLedgerFields>;
 
@@ -201,12 +209,7 @@ std::vector<Exposure> slices_of(const Instrument& instrument, const HistogramSpe
       slice.live.push_back(live_in(entry));
       slice.tallies.push_back({.saved = entry[kLedgerCounts]});
     }
-    const Live most = std::ranges::max(slice.live, {}, &Live::pulses);
-    slice.pulses = most.pulses;
-    slice.good_pulses = most.good_pulses;
-    slice.charge_uah = most.charge_uah;
-    slice.skipped = most.skipped;
-    slice.held = most.held;
+    set_whole(std::ranges::max(slice.live, {}, &Live::pulses), slice);
   }
   const auto read_sheets = [&](uint32_t first, uint32_t end, auto steps) {
     for (uint32_t sheet = first; sheet < end && open_sheet(sheet); ++sheet) {
@@ -242,6 +245,9 @@ std::vector<Exposure> slices_of(const Instrument& instrument, const HistogramSpe
 
 void keep_only_sliced(const Instrument& instrument, std::span<const Exposure> slices,
                       Exposure& sum) {
+  Live whole;
+  for (const Exposure& slice : slices) whole += slice.whole();
+  set_whole(whole, sum);
   sum.live.resize(instrument.sources.size());
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     Live& live = sum.live[source];

@@ -23,7 +23,7 @@ using ReadStoredBins = std::function<void(uint32_t first, std::span<uint64_t>)>;
 /// all the windows whose bins are read.
 std::vector<Exposure> slices_of(const Instrument& instrument, const HistogramSpec& spec,
                                 const Exposure& sum, const ReadStoredBins& read);
-/// Leaves the sum's sources live for only the pulses that are in any of its slices.
+/// Leaves the sum, and each of its sources, only the pulses that are in any of its slices.
 void keep_only_sliced(const Instrument& instrument, std::span<const Exposure> slices,
                       Exposure& sum);
 

@@ -87,6 +87,20 @@ def test_a_region_that_lacks_a_motors_lagging_pulses_has_a_rate_but_no_total(lin
     assert float(line.get("H:RATE:peak")) == pytest.approx(rate)
 
 
+def test_a_region_that_was_masked_for_a_part_of_a_run_has_no_rate_and_no_total(line):
+    line.start_bridge()
+    instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
+    region = halvard.Region.rectangle("a", 10, 10, 20, 20)
+    instrument.set_histogram("spot", halvard.Axis("tof", 0, 20000, 1), region=region)
+    instrument.start_run()
+    wait_for(lambda: float(line.get("H:RATE:spot", seconds=1) or 0) > 0, "a rate")
+    instrument.set_mask([region])
+    wait_for(lambda: instrument.run(1).exposure.masked, "masked events")
+    instrument.stop_run()
+    wait_for(lambda: line.get("H:RUN") == "1" and line.get("H:STATE") == "idle", "the last PVs")
+    assert [line.get(f"H:{name}:spot") for name in ("RATE", "REGION")] == ["nan", "nan"]
+
+
 def test_under_a_band_a_rate_comes_with_its_doubt(line):
     line.start_bridge()
     instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)

@@ -228,7 +228,7 @@ class Histogram:
 
     @property
     def partly_masked(self) -> NDArray[np.bool_]:
-        """True for each count that has, or may have, a pixel which was masked part of the time."""
+        """True for each count that has, or may have, a pixel that was masked or regrouped."""
         flags = np.full(self.counts.size, self._partly_masked is None)
         for first, last in self._partly_masked or ():
             flags[first : last + 1] = True

@@ -4,20 +4,25 @@ from __future__ import annotations
 
 import itertools
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._errors import HalvardError
-from ._histogram import MOST_BEAM_DOUBT, OF_PULSE, Histogram
-from ._records import Run
+from ._histogram import MOST_BEAM_DOUBT, Axis
+from ._records import Json, Run
 from ._run_options import Bounds
 
 
 class _Signal(NamedTuple):
+    """Some counts, what made them, and their rate."""
+
     counts: int
+    seconds: float
+    charge_uah: float
+    monitors: Mapping[str, float]
     per_uah: float = math.nan
     error: float = math.nan
     doubt: float = 0
@@ -25,52 +30,47 @@ class _Signal(NamedTuple):
 
 
 def _of_sources(run: Run, names: Sequence[str]) -> _Signal:
+    whole = run.exposure
+    signal = _Signal(whole.counts, whole.seconds, whole.charge_uah, whole.monitors)
     sources = [run.sources[name] for name in names]
     if not sources or any(
         one.charge_uah == 0 or one.beam_doubt > MOST_BEAM_DOUBT for one in sources
     ):
-        return _Signal(run.exposure.counts)
-    return _Signal(
-        run.exposure.counts,
-        sum(one.counts / one.charge_uah for one in sources),
-        math.sqrt(sum(one.counts / one.charge_uah**2 for one in sources)),
+        return signal
+    return signal._replace(
+        per_uah=sum(one.counts / one.charge_uah for one in sources),
+        error=math.sqrt(sum(one.counts / one.charge_uah**2 for one in sources)),
     )
 
 
-def _of_slices(histogram: Histogram, chosen: NDArray[np.bool_]) -> _Signal:
-    """Slices' counts add up, and so do their charges, but not their rates."""
-    slices = histogram.slices
-    charges, doubts = slices.charge_uah, slices.beam_doubt
-    if histogram.axes[-1].quantity in OF_PULSE:
-        charges, doubts = charges[..., chosen], doubts[..., chosen]
-    banks = len(charges) if histogram.counts.ndim > len(histogram.axes) else 1
-    doubted = (charges * doubts).reshape(banks, -1).sum(axis=1)
-    charges = charges.reshape(banks, -1).sum(axis=1)
-    counts = histogram.counts[..., chosen].reshape(banks, -1).sum(axis=1)
-    if not (charges > 0).all() or histogram.partly_masked[..., chosen].any():
-        return _Signal(int(counts.sum()))
-    rates = counts / charges
-    error = math.sqrt((rates / charges).sum())
-    return _Signal(int(counts.sum()), float(rates.sum()), error, float((doubted / charges).max()))
+def _of_total(header: Json) -> _Signal:
+    def known(amount: float | None) -> float:
+        return math.nan if amount is None else amount
+
+    rate = header["rate"]
+    return _Signal(
+        header["total"],
+        known(rate["seconds"]),
+        known(rate["charge_uah"]),
+        {name: known(counts) for name, counts in rate["monitors"].items()},
+        known(rate["per_uah"]),
+        known(rate["error"]),
+        rate["beam_doubt"],
+    )
 
 
-def _of_bins(histogram: Histogram, within: Bounds | None) -> _Signal:
-    chosen = np.full(histogram.counts.shape[-1], True)
-    low, high = within or (None, None)
-    if low is not None:
-        chosen &= histogram.centres >= low
-    if high is not None:
-        chosen &= histogram.centres <= high
-    counts = histogram.counts[..., chosen]
-    if any(axis.quantity in OF_PULSE for axis in histogram.axes):
-        return _of_slices(histogram, chosen)
-    try:
-        rates = histogram.normalised()[..., chosen]
-    except HalvardError:
-        return _Signal(int(counts.sum()))
-    variance = (rates**2 / np.maximum(counts, 1)).sum()
-    doubt = histogram.exposure.beam_doubt
-    return _Signal(int(counts.sum()), float(rates.sum()), math.sqrt(variance), doubt)
+def bins_within(spec: Json, within: Bounds) -> Json:
+    """The part of a view that picks the bins whose centres on the last axis lie in the range."""
+    if spec["axis"] is None:
+        raise HalvardError(f"'{spec['name']}' is a detector image, which has no bin edges")
+    edges = Axis.from_json(spec["axis"]).edges
+    centres = (edges[:-1] + edges[1:]) / 2
+    low, high = within
+    first = 0 if low is None else int(np.searchsorted(centres, low))
+    end = len(centres) if high is None else int(np.searchsorted(centres, high, "right"))
+    if first >= end:
+        raise HalvardError(f"no bin of '{spec['name']}' has its centre within {within}")
+    return {"binning": spec["id"], "x": first, "width": end - first}
 
 
 class Scan(dict[str, NDArray[Any]]):
@@ -86,8 +86,8 @@ class Scan(dict[str, NDArray[Any]]):
         """Those of the sensors' columns."""
         self._add("run", [run.id for run in runs])
         self._add("title", [run.title for run in runs])
-        self._add("seconds", [run.exposure.seconds for run in runs])
-        self._add("charge_uah", [run.exposure.charge_uah for run in runs])
+        self._add("seconds", [signal.seconds for signal in signals])
+        self._add("charge_uah", [signal.charge_uah for signal in signals])
         self._add("counts", [signal.counts for signal in signals])
         self._add("counts_per_uah", [signal.per_uah for signal in signals])
         self._add("error_per_uah", [signal.error for signal in signals])
@@ -99,8 +99,8 @@ class Scan(dict[str, NDArray[Any]]):
         self._add("file", [(run.file or {}).get("path") for run in runs])
         for name in dict.fromkeys(name for run in runs for name in run.sensors):
             self._add_sensor(name)
-        for name in dict.fromkeys(name for run in runs for name in run.exposure.monitors):
-            self._add(name, [run.exposure.monitors.get(name) for run in runs])
+        for name in dict.fromkeys(name for signal in signals for name in signal.monitors):
+            self._add(name, [signal.monitors.get(name) for signal in signals])
         for name in dict.fromkeys(name for run in runs for name in run.fields):
             self._add(name, [run.fields.get(name) for run in runs])
 
@@ -121,10 +121,9 @@ class Scan(dict[str, NDArray[Any]]):
         return cls(runs, [_of_sources(run, used) for run in runs])
 
     @classmethod
-    def of_histograms(
-        cls, runs: Sequence[Run], histograms: Iterable[Histogram], within: Bounds | None
-    ) -> Scan:
-        return cls(runs, [_of_bins(histogram, within) for histogram in histograms])
+    def of_totals(cls, runs: Sequence[Run], headers: Iterable[Json]) -> Scan:
+        """Each header is that of a picture which has one cell in each tile."""
+        return cls(runs, [_of_total(header) for header in headers])
 
     def _add(self, name: str, values: Sequence[Any]) -> str:
         while name in self:

@@ -21,9 +21,9 @@ from ._errors import HalvardError, RefusedError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Histogram
 from ._polls import Polls
-from ._records import Frame, Json, Part, Reading, Run
+from ._records import Frame, Json, Part, Reading, Run, split_picture
 from ._run_options import Bounds
-from ._scan import Scan
+from ._scan import Scan, bins_within
 from ._stream import Deadline, Stream
 from ._windows import Start, final_in_order, first_steady
 
@@ -477,8 +477,18 @@ class Viewer:
             raise HalvardError(f"{self.name} has no finished run of the scan {runs!r}")
         if histogram is None:
             return Scan.of_detectors(points)
-        bins = (self.histogram(histogram, run=run.id) for run in points)
-        return Scan.of_histograms(points, bins, within)
+        return Scan.of_totals(points, (self._total(histogram, run.id, within) for run in points))
+
+    def _total(self, histogram: str, run: int, within: Bounds | None) -> Json:
+        def header(part: Json) -> Json:
+            view = {"sum": f"run:{run}", "columns": 1, "rows": 1, **part}
+            path = self._path + _histogram_path(histogram)
+            return split_picture(self._gateways.request(path, view))[0]
+
+        whole = header({})
+        if within is None or all(end is None for end in within):
+            return whole
+        return header(bins_within(whole["histogram"], within))
 
     def orders(self, *, limit: int | None = 100) -> list[Json]:
         """The newest `limit` orders, or all with `None`, newest first, as the API gives them."""

@@ -26,16 +26,20 @@ inline std::vector<SourceIndex> sources_of(const Instrument& instrument,
   return sources;
 }
 
+/// Equal charges differ a little if they were summed in another order. NaN is like nothing.
+inline bool same_amount(double one, double other) {
+  constexpr double kRounding = 1e-9;
+  return std::abs(one - other) <= kRounding * one;
+}
+
 /// The amount that each of them had, unless they differ.
 template <class Amount>
 std::optional<double> common_amount(const std::vector<SourceIndex>& sources,
                                     const Exposure& exposure, Amount amount_of) {
-  // Equal charges that were summed in another order.
-  constexpr double kRounding = 1e-9;
   std::optional<double> common;
   for (const SourceIndex source : sources) {
     const double amount = amount_of(exposure.of(source));
-    if (common && std::abs(amount - *common) > kRounding * *common) return std::nullopt;
+    if (common && !same_amount(*common, amount)) return std::nullopt;
     common = amount;
   }
   return common.value_or(0);

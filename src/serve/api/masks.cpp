@@ -1,5 +1,6 @@
 #include "serve/api/masks.hpp"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -35,7 +36,25 @@ Masked with_mask(const Masked& before, const std::vector<PixelRange>& mask) {
   Settings most = least;
   most.mask.insert(most.mask.end(), before.partly.begin(), before.partly.end());
   const Settings more{.mask = mask};
-  return masked_under({&least, &most, &more});
+  Masked masked = masked_under({&least, &most, &more});
+  masked.regrouped = before.regrouped;
+  return masked;
+}
+
+Groupings groupings_in(const Settings& settings) {
+  constexpr std::string_view kKind = "grouping/";
+  Groupings groupings;
+  for (const auto& [name, part] : settings.revision.parts) {
+    if (name.starts_with(kKind))
+      groupings[name.substr(kKind.size())] = part.table ? part.table->hash : 0;
+  }
+  return groupings;
+}
+
+void note_regrouped(const Groupings& before, const Groupings& after, Masked& masked) {
+  Groupings changed;
+  std::ranges::set_symmetric_difference(before, after, std::inserter(changed, changed.end()));
+  for (const auto& [bank, hash] : changed) masked.regrouped.insert(bank);
 }
 
 }  // namespace halvard::gateway

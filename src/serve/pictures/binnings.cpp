@@ -132,7 +132,8 @@ const Masked* Binnings::masked_in(Pulse begin, Pulse end) {
   if (sum != masked_.begin() && std::prev(sum)->first.first == from) {
     --sum;
   } else {
-    sum = masked_.insert({{from, from}, {masked_under({&first->settings}), first->end}}).first;
+    MaskSum own{masked_under({&first->settings}), first->end, groupings_in(first->settings)};
+    sum = masked_.emplace(std::pair(from, from), std::move(own)).first;
   }
   while (sum->first.second != to) {
     sum->second.used_at = env_.now();
@@ -144,7 +145,9 @@ const Masked* Binnings::masked_in(Pulse begin, Pulse end) {
         next = &one;
     }
     if (!follows(*next, version, sum->second.end)) return nullptr;
-    MaskSum longer{with_mask(sum->second.masked, next->settings.mask), next->end};
+    MaskSum longer{with_mask(sum->second.masked, next->settings.mask), next->end,
+                   sum->second.groupings};
+    note_regrouped(longer.groupings, groupings_in(next->settings), longer.masked);
     if (!sum->second.asked_for) masked_.erase(sum);
     sum = masked_.try_emplace({from, next->settings.version}, std::move(longer)).first;
   }

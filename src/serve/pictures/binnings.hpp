@@ -51,6 +51,8 @@ class Binnings {
     Masked masked;
     /// The last of them is known to have been in force until before this pulse.
     Pulse end;
+    /// Those of the first of them.
+    Groupings groupings;
     /// If not, it is only a step towards a longer one, which replaces it.
     bool asked_for = false;
     Instant used_at;

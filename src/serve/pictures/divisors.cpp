@@ -26,6 +26,7 @@ Divisor divisor_of(const Instrument& instrument, const Exposure& exposure, doubl
     const double own = beam_of(exposure.of(source), exposure);
     const auto counts = static_cast<double>(exposure.tallies_of(source).counted());
     divisor.monitors[source] = own > 0 ? counts * (beam / own) : 0;
+    if (own == 0 && beam > 0) divisor.blind.insert(source);
   }
   return divisor;
 }

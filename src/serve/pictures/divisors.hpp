@@ -2,6 +2,8 @@
 
 // What a histogram's counts are divided by, where sources were not all live for the same pulses.
 
+#include <set>
+
 #include "formats/exposure.hpp"
 #include "serve/api/fields.hpp"
 #include "serve/api/view.hpp"
@@ -17,6 +19,8 @@ struct Divisor {
   /// As in `Live`: by what fraction a rate by the charge may be off, and one by each monitor.
   double beam_doubt = 0;
   std::map<SourceIndex, double> monitor_doubts;
+  /// The monitors that saw none of its beam. Their 0 is not a count that others can be added to.
+  std::set<SourceIndex> blind;
 
   /// Widens the doubts to those of one of the exposure's sources.
   void doubt(const Exposure& exposure, SourceIndex source);

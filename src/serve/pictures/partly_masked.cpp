@@ -50,7 +50,36 @@ void flag_rows(const Tile& tile, const HistogramShape& shape, const std::vector<
   }
 }
 
+bool has_masked_events(const Summed& summed) {
+  return !(summed.order && summed.order->mask) &&
+         std::ranges::any_of(summed.extent.exposure.tallies, std::identity(), &Tallies::masked);
+}
+
+bool may_be_regrouped(const Summed& summed) {
+  const Exposure& exposure = summed.extent.exposure;
+  // A reduction's exposure does not name its versions.
+  return (summed.order || exposure.first_revision != exposure.last_revision) &&
+         std::ranges::count(summed.spec.axes(), Quantity::kGroup, &Axis::quantity) > 0;
+}
+
 }  // namespace
+
+bool may_count_partly(const Summed& summed) {
+  return !summed.extent.empty() && (has_masked_events(summed) || may_be_regrouped(summed));
+}
+
+std::vector<PixelRange> counted_partly(const Instrument& instrument, const Summed& summed,
+                                       const Masked& masked) {
+  std::vector<PixelRange> pixels;
+  if (has_masked_events(summed)) pixels = masked.partly;
+  if (!may_be_regrouped(summed)) return pixels;
+  for (const Bank& bank : instrument.banks) {
+    const bool has_own = summed.order && summed.order->parts.contains("grouping/" + bank.name);
+    if (!has_own && masked.regrouped.contains(bank.name))
+      pixels.insert(pixels.end(), bank.ids.ranges().begin(), bank.ids.ranges().end());
+  }
+  return normalise(std::move(pixels));
+}
 
 std::vector<BinRun> cells_counting(const Instrument& instrument, const HistogramSpec& spec,
                                    const std::vector<Tile>& tiles,

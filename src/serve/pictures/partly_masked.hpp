@@ -1,5 +1,6 @@
 #pragma once
 
+#include "serve/api/masks.hpp"
 #include "serve/pictures/picture.hpp"
 
 namespace halvard::gateway {
@@ -8,5 +9,12 @@ namespace halvard::gateway {
 std::vector<BinRun> cells_counting(const Instrument& instrument, const HistogramSpec& spec,
                                    const std::vector<Tile>& tiles,
                                    const std::vector<PixelRange>& pixels);
+
+/// Whether the sum may count some pixel for only a part of its pulses. If not, its settings need
+/// not be looked up.
+bool may_count_partly(const Summed& summed);
+/// Those pixels: the ones that were masked meanwhile, and on a `group` axis the regrouped ones.
+std::vector<PixelRange> counted_partly(const Instrument& instrument, const Summed& summed,
+                                       const Masked& masked);
 
 }  // namespace halvard::gateway

@@ -12,6 +12,7 @@
 #include "serve/pictures/cell_loops.hpp"
 #include "serve/pictures/in_parts.hpp"
 #include "serve/pictures/slice_divisors.hpp"
+#include "serve/pictures/total_rate.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -217,6 +218,7 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
   Json header = describe(instrument, summed.spec, summed.extent, seq);
   header.update({{"divisors", describe_divisors(instrument.under(summed.spec.makeup), summed,
                                                 cells.tiles.front())},
+                 {"rate", describe_rate(instrument.under(summed.spec.makeup), summed, cells)},
                  {"partly_masked_cells", std::move(partly_masked)},
                  {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
                  {"total", figures.total},

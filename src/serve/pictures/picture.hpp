@@ -39,8 +39,8 @@ struct Tile {
 struct Cells {
   std::vector<Tile> tiles;
   std::vector<uint64_t> values;
-  /// Those that count a pixel which was masked for only some of the pulses, so that no divisor is
-  /// right for them. Nothing if that is not known.
+  /// Those that count a pixel for only some of the pulses, because it was masked or regrouped, so
+  /// that no divisor is right for them. Nothing if that is not known.
   std::optional<std::vector<BinRun>> partly_masked;
 };
 

@@ -1,7 +1,6 @@
 #include "serve/pictures/slice_divisors.hpp"
 
 #include <numeric>
-#include <set>
 
 #include "formats/slices.hpp"
 #include "model/instrument/histogram.hpp"
@@ -56,8 +55,10 @@ std::vector<double> amounts_of(const std::vector<std::vector<Divisor>>& all,
                                std::optional<SourceIndex> monitor) {
   std::vector<double> amounts;
   for (const std::vector<Divisor>& its : all) {
-    for (const Divisor& slice : its)
-      amounts.push_back(monitor ? slice.monitors.at(*monitor) : slice.charge_uah);
+    for (const Divisor& slice : its) {
+      const double amount = monitor ? slice.monitors.at(*monitor) : slice.charge_uah;
+      amounts.push_back(monitor && slice.blind.contains(*monitor) ? NAN : amount);
+    }
   }
   return amounts;
 }
@@ -79,20 +80,6 @@ Json describe_cells(const Instrument& instrument, const HistogramSpec& spec,
   for (const auto& [source, counts] : all.front().front().monitors)
     cells["monitor:" + instrument.sources[source].name] = rows_for(source);
   return cells;
-}
-
-/// Of the cells whose first row is `y`.
-double divisor_of_row(std::span<const double> divisors, const Tile& tile, uint32_t y,
-                      Amounts amounts) {
-  if (divisors.size() == 1) return divisors.front();
-  if (tile.bank) return divisors[*tile.bank];
-  if (!tile.is_map) {
-    const size_t bank_rows = tile.grid.height / divisors.size();
-    const size_t last = (std::min(y + tile.step_y, tile.y + tile.height) - 1) / bank_rows;
-    divisors = divisors.first(last + 1).subspan(y / bank_rows);
-  }
-  const auto [least, most] = std::ranges::minmax(divisors);
-  return least == most || amounts == Amounts::kDoubts ? most : 0;
 }
 
 }  // namespace
@@ -163,38 +150,62 @@ std::vector<double> doubts_for(const Normalisation& normalisation, const Instrum
   return divisors;
 }
 
-std::vector<double> divisors_along(const Instrument& instrument, const HistogramSpec& spec,
-                                   std::span<const double> divisors, const Tile& tile, uint32_t row,
-                                   Amounts amounts) {
-  if (!has_pulse_axis(spec))
-    return {divisor_of_row(divisors, tile, tile.y + row * tile.step_y, amounts)};
-  const std::vector<Axis> axes = spec.axes();
-  const size_t slices = slice_count(spec);
-  const size_t bank_bins = shape_of(instrument, spec).size() / (divisors.size() / slices);
-  // By bank, the slices of the first bins of the lines that the row adds up.
-  std::map<size_t, std::set<uint32_t>> firsts;
+size_t slices_per_bank(const HistogramSpec& spec) {
+  return has_pulse_axis(spec) ? slice_count(spec) : 1;
+}
+
+std::vector<uint32_t> first_bins(const Tile& tile, uint32_t row) {
+  std::vector<uint32_t> bins;
   const uint32_t end = tile.y + std::min((row + 1) * tile.step_y, tile.height);
   for (uint32_t line = tile.y + row * tile.step_y; line < end; ++line) {
     for (uint32_t whole = 0; whole < tile.groups * tile.layers; ++whole) {
-      const uint32_t bin = tile.origin + whole / tile.layers * tile.group_bins +
-                           (whole % tile.layers * tile.grid.height + line) * tile.grid.width;
-      firsts[bin / bank_bins].insert(slice_of_bin(axes, bin));
+      bins.push_back(tile.origin + whole / tile.layers * tile.group_bins +
+                     (whole % tile.layers * tile.grid.height + line) * tile.grid.width);
     }
   }
+  return bins;
+}
+
+SlicesByBank slices_joined(const Instrument& instrument, const HistogramSpec& spec,
+                           const Tile& tile, uint32_t row) {
+  if (!spec.axis) return {{tile.bank.value(), {0}}};
+  const Instrument& counted_with = instrument.under(spec.makeup);
+  const std::vector<Axis> axes = spec.axes();
+  const size_t banks = spec.groups_per_bank > 0 ? counted_with.banks.size() : 1;
+  const size_t bank_bins = shape_of(instrument, spec).size() / banks;
+  SlicesByBank joined;
+  for (const uint32_t bin : first_bins(tile, row))
+    joined[bin / bank_bins].insert(slice_of_bin(axes, bin));
+  if (joined.size() == 1) return joined;
+  // A bank that the histogram leaves out has rows too, which add nothing to a cell.
+  const std::vector<uint32_t> counted = banks_of(counted_with, spec);
+  const auto adds_nothing = [&](const auto& one) {
+    return !std::ranges::binary_search(counted, one.first);
+  };
+  if (!std::ranges::all_of(joined, adds_nothing)) std::erase_if(joined, adds_nothing);
+  return joined;
+}
+
+std::vector<double> divisors_along(const Instrument& instrument, const HistogramSpec& spec,
+                                   std::span<const double> divisors, const Tile& tile, uint32_t row,
+                                   Amounts amounts) {
+  if (divisors.size() == 1 && !has_pulse_axis(spec)) return {divisors.front()};
+  const size_t slices = slices_per_bank(spec);
+  const SlicesByBank joined = slices_joined(instrument, spec, tile, row);
   const auto divisor = [&](uint32_t x, uint32_t width) {
     std::optional<double> common;
-    for (const auto& [bank, its] : firsts) {
+    for (const auto& [bank, its] : joined) {
       double sum = 0;
       for (const uint32_t first : its) {
         const auto run = divisors.subspan(bank * slices + first + x, width);
         sum = std::accumulate(run.begin(), run.end(), sum);
       }
-      if (amounts == Amounts::kDivisors && common.value_or(sum) != sum) return 0.0;
+      if (amounts == Amounts::kDivisors && !same_amount(common.value_or(sum), sum)) return 0.0;
       common = std::fmax(common.value_or(sum), sum);
     }
     return common.value_or(0);
   };
-  if (!is_of_pulse(axes.back())) return {divisor(0, 1)};
+  if (!spec.axis || !is_of_pulse(*spec.axis)) return {divisor(0, 1)};
   std::vector<double> along(tile.columns);
   for (uint32_t column = 0; column < tile.columns; ++column) {
     const uint32_t x = column * tile.step_x;

@@ -24,6 +24,17 @@ std::vector<double> divisors_for(const Normalisation& normalisation, const Instr
 std::vector<double> doubts_for(const Normalisation& normalisation, const Instrument& instrument,
                                const Summed& summed, std::vector<double> divisors);
 
+/// 1 without an axis of the pulse.
+size_t slices_per_bank(const HistogramSpec& spec);
+/// Of a histogram with an axis, where each line of bins begins that a row of the tile adds up.
+std::vector<uint32_t> first_bins(const Tile& tile, uint32_t row);
+
+/// The bank is 0 in a histogram that adds all banks.
+using SlicesByBank = std::map<size_t, std::set<uint32_t>>;
+/// The slices of those bins: whose exposure the row's cells have.
+SlicesByBank slices_joined(const Instrument& instrument, const HistogramSpec& spec,
+                           const Tile& tile, uint32_t row);
+
 enum class Amounts : uint8_t { kDivisors, kDoubts };
 
 /// From either, one for each cell of a tile's row, or one for them all. A cell that joins slices

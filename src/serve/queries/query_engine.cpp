@@ -220,8 +220,10 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   const Instrument& counted_with = instrument_.under(summed.spec.makeup);
   cells_.tiles = plan_tiles(counted_with, view, summed.spec);
   cells_.partly_masked.reset();
-  if (*partly != nullptr)
-    cells_.partly_masked = cells_counting(counted_with, summed.spec, cells_.tiles, **partly);
+  if (*partly != nullptr) {
+    cells_.partly_masked = cells_counting(counted_with, summed.spec, cells_.tiles,
+                                          counted_partly(counted_with, summed, **partly));
+  }
   if (!view.csv) return Answer{.body = picture_of(view, summed, version), .version = version};
 
   if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
@@ -243,18 +245,14 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
 
 std::optional<QueryEngine::PartlyMasked> QueryEngine::find_partly_masked(const Open& open,
                                                                          const Summed& summed) {
-  static const std::vector<PixelRange> kNone;
+  static const Masked kNone;
   const View& view = *open.question.view;
   const Extent& extent = summed.extent;
-  if (extent.empty() || (summed.order && summed.order->mask) ||
-      std::ranges::none_of(extent.exposure.tallies, std::identity(), &Tallies::masked)) {
-    return &kNone;
-  }
+  if (!may_count_partly(summed)) return &kNone;
   // Their list could outweigh such a picture's cells, and the sum's mask tells the same.
   if (!view.download && view.coarse && !summed.spec.axis) return nullptr;
   try {
-    if (const Masked* masked = binnings_.masked_in(extent.begin, extent.end))
-      return &masked->partly;
+    if (const Masked* masked = binnings_.masked_in(extent.begin, extent.end)) return masked;
     if (!view.download) return nullptr;
     const bool log_works = !open.question.stale && open.question.doubt.empty();
     if (log_works || env_.now() - open.asked_at < kRootPatience) return std::nullopt;

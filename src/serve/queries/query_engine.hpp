@@ -31,8 +31,8 @@ class QueryEngine {
 
  private:
   using QuestionId = uint64_t;
-  /// The pixels that were masked for only a part of a sum, or null if they are not known.
-  using PartlyMasked = const std::vector<PixelRange>*;
+  /// What was masked during a sum, or null if that is not known.
+  using PartlyMasked = const Masked*;
   /// A run that a curve has beside its own sum.
   struct OtherRun {
     Question question;

@@ -1,7 +1,6 @@
 #include "adapters/epics/program/display.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 
 #include "sdk/client/picture.hpp"
@@ -23,32 +22,6 @@ double state_of(const json& run) {
     if (state == "running" && run.at(held)) state = held;
   }
   return static_cast<double>(std::ranges::find(kStates, state) - kStates.begin());
-}
-
-/// The `seconds` or `charge_uah` of the pulses that a picture has counts of. A lagging motor, a
-/// sensor's axis or a bank's gap makes those fewer than its run's.
-double own_amount(const json& header, const char* key) {
-  const json& own = header.at("divisors");
-  if (own.is_null()) return header.at("exposure").at(key);
-  if (!own.contains("slices")) return own.at("summed").at(key);
-  double sum = 0;
-  for (const json& slice : own.at("slices").at(0).at(key))
-    sum += slice.is_null() ? std::nan("") : slice.get<double>();
-  return sum;
-}
-
-/// By what fraction its total over its own charge may be off.
-double own_doubt(const json& header, double charge_uah) {
-  const json& own = header.at("divisors");
-  if (own.is_null()) return header.at("exposure").value("beam_doubt", 0.0);
-  if (!own.contains("slices")) return own.at("summed").value("beam_doubt", 0.0);
-  const json& slices = own.at("slices").at(0);
-  const std::vector<double> charges = slices.at("charge_uah");
-  const std::vector<double> doubts = slices.at("beam_doubt");
-  double doubted_uah = 0;
-  for (size_t slice = 0; slice < charges.size(); ++slice)
-    doubted_uah += charges[slice] * doubts.at(slice);
-  return doubted_uah / charge_uah;
 }
 
 }  // namespace
@@ -81,13 +54,15 @@ Display::Numbers Display::numbers_of(const json& run) {
     const std::string picture =
         api_->fetch(fmt::format("/histograms/{}?sum=run:{}&columns=1&rows=1", name, present_));
     const json header = client::parse_picture(picture).header;
-    if (const double charge_uah = own_amount(header, "charge_uah"); charge_uah > 0) {
-      numbers["RATE:" + name] = header.at("total").get<double>() / charge_uah;
-      numbers["DOUBT:" + name] = own_doubt(header, charge_uah);
+    const json rate = header.value("rate", json());
+    if (rate.is_null()) continue;
+    if (!rate.at("per_uah").is_null()) {
+      numbers["RATE:" + name] = rate.at("per_uah");
+      numbers["DOUBT:" + name] = rate.at("beam_doubt");
     }
     if (header.at("first_pulse") == run.at("first_pulse") &&
-        header.at("exposure").at("pulses") >= exposure.at("pulses") &&
-        own_amount(header, "seconds") + kRoundingS >= exposure.at("seconds").get<double>()) {
+        header.at("partly_masked_cells") == json::array() && !rate.at("seconds").is_null() &&
+        rate.at("seconds").get<double>() + kRoundingS >= exposure.at("seconds").get<double>()) {
       numbers["REGION:" + name] = header.at("total");
     }
   }

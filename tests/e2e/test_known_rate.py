@@ -1,0 +1,226 @@
+"""A sample of known rate, through every interface, whatever is done to the instrument meanwhile."""
+
+import contextlib
+import csv
+import random
+import urllib.error
+
+import halvard
+import numpy as np
+import pytest
+from halvard import Axis
+from harness.program import PATIENCE
+
+FACILITY = """
+[[instrument]]
+name = "x"
+pulse_hz = 60
+moderator_distance = 9
+processes = { workers = 2, nodes = 1, mergers = 0 }
+bank = [
+  { name = "a", width = 2, height = 1, first_id = 0, distance = 1, two_theta = [40, 50] },
+  { name = "b", width = 2, height = 1, first_id = 2, distance = 1, two_theta = [40, 50] },
+]
+monitor = [{ name = "m", flight_path = 8 }]
+sensor = [{ name = "t" }, { name = "arm", unit = "deg", drives = "turn", position = 0 }]
+"""
+# For each uAh, in each pixel and in the monitor.
+RATE, MONITOR_RATE = 5, 20
+RUN_PULSES = 48
+TOF, HEAT = Axis("tof", 0, 16000, 1), Axis("sensor", 0, 2, 2, sensor="t")
+# Each has its options, and how many pixels a bin counts.
+HISTOGRAMS = {
+    "image": ({}, 1),
+    "summed": ({"axis": TOF}, 4),
+    "by_bank": ({"axis": TOF, "groups_per_bank": 2}, 1),
+    "only_a": ({"axis": TOF, "groups_per_bank": 2, "banks": ["a"]}, 1),
+    "angle": ({"axis": Axis("two_theta", 0, 180, 1)}, 4),
+    "groups": ({"axes": [Axis("group", 0.5, 2.5, 2)]}, 2),
+    "heat": ({"axes": [HEAT]}, 4),
+    "heat_by_bank": ({"axes": [HEAT, TOF], "groups_per_bank": 1}, 2),
+}
+UPSETS = ("vetoes", "skips", "pause", "mask", "regroup", "rebin", "motor", "b_away", "m_away")
+
+
+class Night:
+    def __init__(self, cluster, stack):
+        self.cluster = cluster
+        self.view = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+        options = {"program": cluster.program, "follow_timing": False, "timeout": PATIENCE}
+        self.sources = {
+            name: stack.enter_context(halvard.Source("x", name, cluster.client_file, **options))
+            for name in ("timing", "a", "b", "m", "sample")
+        }
+        self.pulse, self.arm = 600, 0.0
+        self.view.load_grouping(range(4), [1, 2, 1, 2])
+        for name, (binning, _) in HISTOGRAMS.items():
+            self.view.set_histogram(name, **binning)
+
+    def play(self, charge=1, veto=False, away=(), heat=0):
+        pulse, self.pulse = self.pulse, self.pulse + 1
+        self.sources["timing"].send_pulse(pulse, None, charge, int(veto))
+        for name, ids in {"a": [0, 1], "b": [2, 3], "m": None}.items():
+            if name in away:
+                self.sources[name].declare_loss(pulse, pulse)
+            count = charge * (2 * RATE if ids else MONITOR_RATE)
+            pixels = ids and ids * (count // 2)
+            self.sources[name].send_events(pulse, pixels, [5_000_000] * count, last=True)
+        for name, value in {"t": heat, "arm": self.arm}.items():
+            self.sources["sample"].send_reading(name, value, pulse)
+        self.sources["sample"].close_through(pulse)
+
+    def run(self, upsets, seed=0):
+        """The upsets come in the run's second half, which has the second of two temperatures."""
+        view, chance = self.view, random.Random(seed)
+        first = self.pulse + 6
+        half, end = first + RUN_PULSES // 2, first + RUN_PULSES
+        run = view.start_run(at=first)
+        if "pause" in upsets:
+            view.pause(run=run, at=half + 3)
+            view.resume(run=run, at=half + 8)
+        if "mask" in upsets:
+            view.set_mask([3], at=half + 6)
+            view.set_mask([], at=end)
+        if "regroup" in upsets:
+            view.load_grouping([0, 1], [1, 0], at=half)
+            view.load_grouping([0, 1], [1, 2], at=end)
+        if "rebin" in upsets:
+            view.set_histogram("summed", Axis("tof", 0, 16000 + run, 1), at=half)
+        self.cluster.run("run", "stop", "x", "--at", end, "--no-wait")
+        while self.pulse < end + 12:
+            late = half <= self.pulse < end
+            if late and "skips" in upsets and chance.random() < 0.2:
+                self.pulse += 1
+            if late and "motor" in upsets:
+                # It comes back, so no new position is ever recorded.
+                self.arm = 1 + self.pulse / 1000
+            else:
+                self.arm = 0
+            self.play(
+                charge=chance.randint(1, 3),
+                veto=late and "vetoes" in upsets and chance.random() < 0.3,
+                away=[name for name in "bm" if late and f"{name}_away" in upsets],
+                heat=int(late),
+            )
+        for source in self.sources.values():
+            source.flush(PATIENCE)
+        view.wait_for_run(run, PATIENCE)
+        return run
+
+    def column(self, name, run, per, **view):
+        """A CSV file's normalised values, or none if it is refused."""
+        query = {"sum": f"run:{run}", "format": "csv", "normalise": per, **view}
+        try:
+            rows = csv.DictReader(
+                self.cluster.fetch(f"histograms/{name}", **query).decode().splitlines()
+            )
+        except urllib.error.HTTPError as error:
+            if error.code != 409:
+                raise
+            return []
+        return [float(row["normalised"] or "nan") for row in rows]
+
+    def answers(self, run):
+        """By what gave them, values that must be 1 or NaN."""
+        answers = {}
+        for name, (binning, pixels) in HISTOGRAMS.items():
+            histogram = self.view.histogram(name, run=run)
+            counted = 2 if "banks" in binning else 4
+            for monitor, rate in (None, RATE), ("m", RATE / MONITOR_RATE):
+                try:
+                    rates = histogram.normalised(monitor).ravel()
+                except halvard.HalvardError:
+                    rates = np.full(histogram.counts.size, np.nan)
+                rates = rates[: 2 if "banks" in binning else None]
+                answers["python", name, monitor] = rates / (pixels * rate)
+                if name in ("image", "groups"):
+                    continue
+                per = f"monitor:{monitor}" if monitor else "charge"
+                joined = self.column(name, run, per, rows=1, columns=1) or [np.nan]
+                answers["joined", name, monitor] = np.array(joined) / (counted * rate)
+            table = self.view.scan([run], histogram=name)
+            answers["scan", name] = table["counts_per_uah"] / (counted * RATE)
+            if not histogram.partly_masked.any():
+                answers["columns", name] = table["counts"] / table["charge_uah"] / (counted * RATE)
+        return answers
+
+
+@pytest.fixture(scope="module")
+def night(start_shared_cluster):
+    with contextlib.ExitStack() as stack:
+        yield Night(start_shared_cluster(text=FACILITY), stack)
+
+
+def lacking(answers):
+    for what, values in answers.items():
+        assert values[~np.isnan(values)] == pytest.approx(1), what
+    return {what for what, values in answers.items() if np.isnan(values).any()}
+
+
+def test_no_rate_is_lost_to_what_takes_counts_and_charge_alike(night):
+    assert not lacking(night.answers(night.run({"vetoes", "skips", "pause", "rebin", "motor"})))
+
+
+def test_every_interface_gives_the_samples_rate_or_none(night):
+    given = without = 0
+    for seed in range(8):
+        upsets = set(random.Random(seed).sample(UPSETS, 3))
+        answers = night.answers(night.run(upsets, seed))
+        given += len(answers)
+        without += len(lacking(answers))
+    assert without < given / 2
+
+
+def test_groups_that_changed_during_a_sum_have_no_rate(night):
+    run = night.run({"regroup"})
+    assert {what[1] for what in lacking(night.answers(run))} == {"groups"}
+    assert np.isnan(night.column("groups", run, "charge")).all()
+    axes = HISTOGRAMS["groups"][0]["axes"]
+    assert np.isnan(night.view.reduce("as_it_was", run=run, axes=axes).normalised()).all()
+    parts = {"grouping/a": {"table": [1, 2]}}
+    again = night.view.reduce("alike", run=run, axes=axes, parts=parts)
+    assert again.normalised().tolist() == [2 * RATE] * 2
+
+
+def test_a_lagging_motor_takes_charge_and_monitor_counts_alike(night):
+    run = night.run({"motor"})
+    angle = night.view.histogram("angle", run=run)
+    assert angle.exposure.pulses == RUN_PULSES // 2
+    assert angle.exposure.monitors["m"] == MONITOR_RATE * angle.exposure.charge_uah
+    assert angle.counts.sum() == 4 * RATE * angle.exposure.charge_uah
+
+
+def test_a_bank_that_is_not_counted_takes_no_rate_away(night):
+    assert night.column("only_a", night.run({"b_away"}), "charge", rows=1) == [2 * RATE]
+
+
+def test_slices_are_not_joined_by_a_monitor_that_missed_one(night):
+    assert np.isnan(night.column("heat", night.run({"m_away"}), "monitor:m", columns=1)).all()
+
+
+def test_a_rebinned_point_of_a_scan_has_the_exposure_of_its_counts(night):
+    table = night.view.scan([night.run({"rebin"})], histogram="summed")
+    assert table["counts"] == 4 * RATE * table["charge_uah"]
+    assert table["m"] == MONITOR_RATE * table["charge_uah"]
+    assert table["seconds"] == pytest.approx(RUN_PULSES / 2 / 60)
+
+
+def test_a_change_of_the_band_keeps_the_keys_that_it_does_not_name(start_cluster):
+    keys = "wavelength_start = 2\nwavelength_end = 9\npulse_stride = 2\npulse_phase = 1\n"
+    cluster = start_cluster(text=FACILITY + keys)
+    view, other = (halvard.connect("x", cluster.client_file, patience=PATIENCE) for _ in "ab")
+    view.set_band(3.1)
+    band = {"wavelength_start": 3.1, "wavelength_end": 9, "pulse_stride": 2, "pulse_phase": 1}
+    assert view.changes()["parts"]["band"] == band
+    with pytest.raises(halvard.HalvardError, match="needs 'pulse_phase'"):
+        view.set_band(3, pulse_stride=3)
+
+    view.set_band(3.2, None, pulse_stride=3, pulse_phase=2, at=606)
+    view.set_band(3.3, at=612)
+    with pytest.raises(halvard.HalvardError, match="give every key"):
+        other.set_band(3.4, at=618)
+    with halvard.Source("x", "timing", cluster.client_file, program=cluster.program) as timing:
+        for pulse in range(600, 624):
+            timing.send_pulse(pulse, None, 1)
+    band = {"wavelength_start": 3.3, "pulse_stride": 3, "pulse_phase": 2}
+    assert view.changes()["parts"]["band"] == band
