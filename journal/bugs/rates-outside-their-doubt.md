@@ -19,8 +19,9 @@ It is not 0 in a steady beam, and would leave no frame a rate. So a sum has the 
 
 | assumption | how it is kept |
 | --- | --- |
-| No stamp is held past a sum's end. | Observed, except [across declared pulses](#what-is-open). Workers tally the times that overrun the next due pulse, and by how many pulses. The tallies travel with the others, so late events and reductions need no code for it. |
-| No stamp from before a sum is held into it. | No event of the sum can show that, so the skipped IDs before a stretch's first pulse in use always count as doubt. |
+| No stamp is held past a sum's end. | Observed, except [through good pulses](#what-is-open). Workers tally the times that overrun the next due pulse, and by how many pulses. The tallies travel with the others, so late events and reductions need no code for it. |
+| No stamp from before a sum is held into it. | No event of the sum can show that, so the IDs before a stretch's first good and charged pulse in use always count as doubt. |
+| No neutron is stamped before the pulse that made it. | Observed. Such an event is too slow for the band, and counts as doubt. |
 | The band and the distances are as described. | Observed. Each frame has how far its motors' readings strayed in the last 64 IDs, which gives the longest lag. A motor without a reading gives 63. |
 | They do not change within a sum, or within a flight before it. | Each window has a hash of its geometry, and the wake of the last change. |
 | Nor between a slice's last stamp and the next. | If a sum has a move, and its stamps last over a period, each end of a slice has one more pulse's doubt. |
@@ -71,11 +72,11 @@ An independent model, run against a cluster, found five more:
 **Tests.** `Unrest.*` flies neutrons one by one through made-up beamlines, and counts them with the fold, the root's readings, the sorter and the planner. It has four kinds of readout, skips, trips, vetoes, gaps,
 and motors that jump, drift, come back or go unread. `Flight.ARateIsWithinItsDoubtThoughStampsAreHeld` and `test_beam_doubt.py` have the cases above.
 
-## What is open
+## Holds through vetoed pulses, and those with no charge
 
 A readout may also hold its stamp across pulses that timing did declare. In the independent model, one that holds it across vetoed pulses had a rate of 0.926 with a doubt of 0.037,
-and one of 0.9944 with none, where the truth is 1. `Unrest.OpenBugEveryRateIsWithinItsDoubtThoughStampsAreHeldAcrossVetoes` has such a readout, and 4 of its 150 nights have wrong rates.
-Holds across pulses with no charge, and across every 41st pulse, give wrong rates too. From the code, there are three ways:
+and one of 0.9944 with none, where the truth is 1. With such a readout, 4 of the property test's 150 nights had wrong rates.
+Holds across pulses with no charge, and across every 41st pulse, gave wrong rates too. From the code, there are three ways:
 
 - A stretch that begins with such pulses loses their arrivals to the stamp before it. Only skipped IDs are allowed for there.
 - A stretch that ends with them gains later arrivals. Its last stamp is not its window's last, so its overruns pass for a habit, and any declared pulse in use is taken to end a hold.
@@ -104,6 +105,34 @@ So it was not kept. What it taught:
   which is the likely reason for the 0.926. Only an event of an earlier pulse shows that the stamp was renewed.
 - An ordinary readout also stamps nothing with a pulse during which nothing arrives, as in a trip. Silence is evidence only where the source's other events say that something was due.
 - `added_by` adds a window's `Unrest` again with each correction, so a new sum in it must be left out there. The patch does not do that, and in 11 of 450 nights a run's doubt differs from that of its frames.
+
+### Built: one rule for where a stamp may be held
+
+The failed patch asked the events which pulses a readout ignores. This one does not ask. `Flight::renews_stamps` says that only a declared pulse which is not vetoed and has a charge is sure to renew a stamp.
+Every other ID is treated as a skipped one always was, by the same code: it counts as doubt at a stretch's start, it ends no hold, and the stamp before it is one whose overruns may show a hold.
+That closes the first two ways. A steady beam has no such IDs, so it keeps its doubt of 0. A pause is no such ID, since no readout knows of it.
+
+The third way can be seen in the event itself. A neutron that is stamped before its own pulse has a time that is too slow for the band, by whole frames. Workers tally those, and each counts as the beam that makes one event.
+If they are over a thousandth of the events, they count as whole pulses instead, since they may all be in the nearest pixels. They fall outside the band, so only totals and images gain by them.
+
+| check | before | now |
+| --- | --- | --- |
+| Nights with a wrong rate: held across vetoes | 4 of 150 | 0 of 1,500 |
+| Held across pulses with no charge | 4 of 150 | 0 of 1,500 |
+| Held across both | not run | 0 of 1,500 |
+| `Flight.ARateIsWithinItsDoubtThoughStampsAreHeld`: rates that reach their doubt | over 2,900 | 2,585 |
+
+The last row is the cost: a span that begins with a vetoed pulse has one pulse's more doubt, also for a readout that never holds. A block with times of over a period takes one more pass.
+A slice's allowance for holds that began in other slices now needs the sum to show a hold. Otherwise a readout that overruns by habit would have had every vetoed pulse of a slice counted against it.
+
+**Test.** `Unrest.EveryRateIsWithinItsDoubtThoughStampsAreHeldAcrossVetoesAndTrips`.
+
+## What is open
+
+A readout that keeps its stamp through a good pulse, as one that now and then misses its timing signal does, can still put a rate outside its doubt, by one pulse's neutrons at each end of a span.
+So can one that holds through vetoes which the veto mask ignores. `Unrest.OpenBugEveryRateIsWithinItsDoubtThoughAReadoutMissesGoodPulses` misses every 41st.
+
+A span whose first pulse was missed has only the events of a steady span, less one pulse's. No function of the span's own charges can tell, and allowing for it always would leave no frame of a steady beam its rate. Only the silence shows it.
 
 ### Not built: go by silence, not by marks
 

@@ -9,11 +9,14 @@
 namespace halvard {
 namespace {
 
+double own_beam(const Live& live) {
+  return std::max({live.charge_uah * kBeamUnitsPerUah, static_cast<double>(live.good_pulses), 1.0});
+}
+
 /// The beam that made its events, over its own.
 std::ranges::minmax_result<double> made_over_own(const Live& live) {
   const auto [least, most] = live.surplus.range();
-  const double own =
-      std::max({live.charge_uah * kBeamUnitsPerUah, static_cast<double>(live.good_pulses), 1.0});
+  const double own = own_beam(live);
   const auto [below, above] = live.leeway.value_or(Leeway());
   return {1 + (static_cast<double>(least) - below) / own,
           1 + (static_cast<double>(most) + above) / own};
@@ -60,6 +63,7 @@ Live Exposure::of(SourceIndex source) const {
     const Overruns overruns = tallies_of(source).overruns;
     if (overruns.show_hold() && !one.spells.end_holds_up_to(overruns.latest))
       upsets.held = static_cast<double>(ends.stretches * overruns.at_ends.size()) * unrest.arriving;
+    upsets.premature = premature_beam(source, overruns.premature(), one, ends.stretches);
     one.leeway = tallies_of(source).stamps_ahead() ? Leeway{INFINITY, 0}
                                                    : leeway_of(one.surplus, ends, upsets);
   }
@@ -70,6 +74,22 @@ Ends Exposure::ends_of(SourceIndex source) const {
   Ends ends = source < live.size() ? live[source].spells.ends() : Ends();
   const double strayed = static_cast<double>(ends.stretches) * unrest.strayed;
   return ends += {.flying_in = strayed, .flying_out = strayed};
+}
+
+double Exposure::premature_beam(SourceIndex source, uint64_t events, const Live& part,
+                                uint64_t stretches) const {
+  if (events == 0 || source >= live.size()) return 0;
+  const Tallies all = tallies_of(source);
+  const uint64_t rightly = all.counted() - std::min(all.counted(), all.overruns.premature());
+  if (rightly == 0) return INFINITY;
+  // Their pulses' charge is in no sum, so the other events tell how much beam makes one.
+  const double made = own_beam(live[source]) + ends_of(source).flying_in +
+                      static_cast<double>(live[source].surplus.range().max);
+  const double by_events = static_cast<double>(events) * made / static_cast<double>(rightly);
+  if (all.overruns.premature() <= all.saved / kEventsForEachStraggler) return by_events;
+  // They may all be in a few pixels, which then have whole pulses too many.
+  const uint64_t pulses = part.pulses - part.good_pulses + stretches * all.overruns.at_ends.size();
+  return std::max(by_events, static_cast<double>(std::min(pulses, events)) * unrest.arriving);
 }
 
 Tallies Exposure::tallies_of(SourceIndex source) const {

@@ -70,6 +70,10 @@ struct Exposure {
   Live of(SourceIndex source) const;
   Tallies tallies_of(SourceIndex source) const;
   Ends ends_of(SourceIndex source) const;
+  /// The most beam that can have made so many `premature` events of a source, in the pulses that
+  /// `part` has of this sum and in those just after its `stretches`.
+  double premature_beam(SourceIndex source, uint64_t events, const Live& part,
+                        uint64_t stretches) const;
   /// The greatest of any source.
   double beam_doubt() const;
   /// The greatest of any detector's or monitor's rate by any monitor.

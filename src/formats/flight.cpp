@@ -219,6 +219,13 @@ uint32_t Flight::spacing(std::span<const PulseInfo> next) const {
   return static_cast<uint32_t>(spacing);
 }
 
+bool Flight::renews_stamps(const PulseInfo& pulse) const {
+  // No readout knows of a pause.
+  if (pulse.vetoed && (pulse.held == 0 || pulse.veto_bits != 0)) return false;
+  return pulse.charge_uah > 0 ||
+         !(offset_of(pulse.pulse) == 0 ? habits_.charges_used : habits_.charges_unused);
+}
+
 uint32_t Flight::offset_of(Pulse pulse) const {
   return plan_.stride > 1
              ? static_cast<uint32_t>((id_of(pulse) + plan_.stride - plan_.phase) % plan_.stride)
@@ -256,7 +263,7 @@ void Flight::for_origins(Pulse stamp, const std::function<void(uint32_t, int64_t
 }
 
 Passage Flight::passage_at(Pulse stamp) const {
-  Passage passage{.anchors = visited_.declared && offset_of(stamp) == 0, .moved = wake_.ids > 0};
+  Passage passage{.anchors = visited_.renews && offset_of(stamp) == 0, .moved = wake_.ids > 0};
   bool any_good = false;
   bool any_bad = false;
   for_origins(stamp, [&](uint32_t lag, int64_t beam) {
@@ -269,7 +276,7 @@ Passage Flight::passage_at(Pulse stamp) const {
     if (lag < most_lag()) passage.flying_out = wrapping_sum(passage.flying_out, beam);
     passage.arriving = std::max(passage.arriving, beam);
   });
-  if (!visited_.declared && offset_of(stamp) % spacing() == 0) passage.skipped = passage.arriving;
+  if (!visited_.renews && offset_of(stamp) % spacing() == 0) passage.skipped = passage.arriving;
   if (wake_.misjudged_ids == 0 || !any_good || !any_bad) passage.misjudged = 0;
   passage.misjudged = wrapping_sum(passage.misjudged, visited_.underweight);
   return passage;
@@ -317,12 +324,12 @@ void Flight::follow(PulseRange ids, std::span<const PulseInfo> pulses, const Vis
     wake_.ids -= std::min(wake_.ids, count);
     if (wake_.ids == 0) wake_ = {};
   };
-  const auto take = [&](Pulse id, int64_t beam, bool declared) {
+  const auto take = [&](Pulse id, int64_t beam, bool renews) {
     std::shift_right(beam_.begin(), beam_.end(), 1);
     beam_.front() = beam;
     if (plan_.stride > 1 && !habits_.charges_unused)
       habits_.unweighted = wrapping_sum(habits_.unweighted, good_part(beam));
-    visited_.declared = declared;
+    visited_.renews = renews;
     ++visited_.uncounted;
     if (visits) visit(id, *this);
     visited_.underweight = 0;
@@ -338,7 +345,7 @@ void Flight::follow(PulseRange ids, std::span<const PulseInfo> pulses, const Vis
   for (const PulseInfo& pulse : pulses) {
     skip(std::exchange(next, pulse.pulse + 1), pulse.pulse);
     const bool elsewhere = habits_.charges_only_used() && offset_of(pulse.pulse) != 0;
-    take(pulse.pulse, elsewhere ? 0 : beam_units(pulse), true);
+    take(pulse.pulse, elsewhere ? 0 : beam_units(pulse), renews_stamps(pulse));
   }
   skip(next, ids.end);
   visited_ = {};

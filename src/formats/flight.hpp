@@ -99,9 +99,9 @@ struct Passage {
   int64_t flying_out = 0;
   /// The most that arrives during it at any lag.
   int64_t arriving = 0;
-  /// Whether it is a declared pulse in use, which ends any readout's hold.
+  /// Whether it is a pulse in use that `renews_stamps`, which ends any readout's hold.
   bool anchors = false;
-  /// If timing skipped it against its habit, `arriving`.
+  /// `arriving`, if a pulse is due at this ID and a readout may hold its stamp through it.
   int64_t skipped = 0;
   /// Whether the band or a distance may have changed during the flight of its neutrons.
   bool moved = false;
@@ -136,6 +136,9 @@ class Flight {
   double charge_uah_at(uint32_t lag) const;
   /// How many IDs apart timing declares its pulses by habit, counting some that follow.
   uint32_t spacing(std::span<const PulseInfo> next = {}) const;
+  /// Whether every readout that goes by timing stamps with it. A readout may hold its stamp through
+  /// any ID that makes no neutrons to be counted: one that is skipped, is vetoed or has no charge.
+  bool renews_stamps(const PulseInfo& pulse) const;
 
   /// Moves on through `ids`, of which `pulses` were declared, and visits itself at each in which
   /// neutrons of a band may arrive.
@@ -182,7 +185,7 @@ class Flight {
 
   /// Only during a visit.
   struct Visited {
-    bool declared = false;
+    bool renews = false;
     /// How many of the latest IDs' beam has not been counted as misjudged yet.
     uint32_t uncounted = 0;
     /// What earlier IDs have just turned out to lack.

@@ -60,7 +60,9 @@ using UnrestEntry = std::array<uint64_t, size_t{kStepsSheet} * kLedgerFields>;
 class SliceJudge {
  public:
   SliceJudge(const HistogramSpec& spec, const Exposure& sum, SourceIndex source)
-      : unrest_(sum.unrest),
+      : sum_(sum),
+        source_(source),
+        unrest_(sum.unrest),
         overruns_(sum.tallies_of(source).overruns),
         ends_(sum.ends_of(source)),
         stamps_ahead_(sum.tallies_of(source).stamps_ahead()),
@@ -74,7 +76,7 @@ class SliceJudge {
     if (by_time_) ends_ += any_ends(unrest_.last_run - unrest_.first_run);
   }
 
-  Leeway leeway(const Surplus& surplus, const UnrestEntry& entry) const {
+  Leeway leeway(const Live& live, const UnrestEntry& entry) const {
     if (stamps_ahead_) return {INFINITY, 0};
     const bool moved = entry[kLedgerMoved] > 0 || entry[kLedgerStrayed] > 0 ||
                        entry[kLedgerIds] * entry[kLedgerSquaredGeometries] !=
@@ -95,7 +97,7 @@ class SliceJudge {
              unrest_.arriving;
     };
     const uint64_t in_others =
-        overruns_.allow_hold()
+        overruns_.show_hold()
             ? std::reduce(overruns_.at_ends.begin(), overruns_.at_ends.end()) - at_ends
             : 0;
     ends.skipped =
@@ -105,8 +107,10 @@ class SliceJudge {
     const double overtaken =
         outlasts_moves_ ? static_cast<double>(ends.stretches) * unrest_.arriving : 0;
     ends.skipped += overtaken;
-    const Upsets upsets{moved, overtaken + (held ? held_beam(at_ends) : 0), misjudged};
-    if (!by_period_) return leeway_of(surplus, ends, upsets);
+    const double premature = sum_.premature_beam(
+        source_, std::min(entry[kLedgerSlowAtEnds], overruns_.premature()), live, ends.stretches);
+    const Upsets upsets{moved, overtaken + (held ? held_beam(at_ends) : 0), misjudged, premature};
+    if (!by_period_) return leeway_of(live.surplus, ends, upsets);
     // All of a wavelength's events may be in no bin.
     if (entry[kLedgerWithoutPeriod] > entry[kLedgerEvents] / kEventsForEachStraggler)
       return {INFINITY, 0};
@@ -115,7 +119,7 @@ class SliceJudge {
     // events the wrong side of a flip.
     double either = misjudged + (moved || held ? ends.flying_in + ends.flying_out : overtaken);
     if (moved) either += 2 * static_cast<double>(unrest_.flips.loose()) * unrest_.flying;
-    return {either + ends.skipped, either};
+    return {either + ends.skipped, either + premature};
   }
 
  private:
@@ -125,6 +129,8 @@ class SliceJudge {
     return {stretches, flying, flying};
   }
 
+  const Exposure& sum_;
+  SourceIndex source_;
   const Unrest& unrest_;
   Overruns overruns_;
   Ends ends_;
@@ -237,7 +243,7 @@ std::vector<Exposure> slices_of(const Instrument& instrument, const HistogramSpe
     const SliceJudge judge(spec, sum, source);
     for (size_t slice = 0; slice < slices.size(); ++slice) {
       Live& live = slices[slice].live[source];
-      live.leeway = judge.leeway(live.surplus, unrest[size_t{firsts[slice]} * sources + source]);
+      live.leeway = judge.leeway(live, unrest[size_t{firsts[slice]} * sources + source]);
     }
   }
   return slices;

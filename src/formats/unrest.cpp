@@ -101,8 +101,9 @@ Leeway leeway_of(const Surplus& surplus, const Ends& ends, const Upsets& upsets)
   const double own = surplus.steps.empty() ? 0 : static_cast<double>(surplus.steps.front());
   const double below = std::max(static_cast<double>(least) - (own - ends.flying_out), 0.0);
   const double above = std::max(own + ends.flying_in - static_cast<double>(most), 0.0);
-  return {upsets.misjudged + (upsets.moved ? below : std::min(below, ends.skipped)),
-          upsets.misjudged + (upsets.moved ? above : std::min(above, upsets.held))};
+  return {
+      upsets.misjudged + (upsets.moved ? below : std::min(below, ends.skipped)),
+      upsets.misjudged + upsets.premature + (upsets.moved ? above : std::min(above, upsets.held))};
 }
 
 Unrest unrest_of(const Window& window, const Strays& strays) {

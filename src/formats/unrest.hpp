@@ -16,7 +16,8 @@ struct Ends {
   uint64_t stretches = 0;
   double flying_in = 0;
   double flying_out = 0;
-  /// What arrives in their skipped IDs, and may be stamped with a pulse before the stretch.
+  /// What arrives before their first pulse that anchors, and may be stamped with a pulse before the
+  /// stretch.
   double skipped = 0;
 
   Ends& operator+=(const Ends& more);
@@ -101,6 +102,8 @@ struct Upsets {
   /// The most that stamps which were held past its ends can have brought.
   double held = 0;
   double misjudged = 0;
+  /// The beam of pulses that do not count, whose events were stamped before them and so do.
+  double premature = 0;
 };
 
 /// A hold that began before a stretch shows in none of its events, so it is always allowed for.

@@ -215,8 +215,9 @@ void check_rates_within_doubts(Stamping stamping) {
     }
   }
   EXPECT_GT(rates, 8000);
-  // What a hold brings is rounded up to the strongest pulse's beam.
-  EXPECT_GT(at_the_bound, stamping == Stamping::kAtEvenSteps ? 3000 : 2900);
+  // What a hold brings is rounded up to the strongest pulse's beam. The doubt also allows for holds
+  // through vetoes, which this readout does not make.
+  EXPECT_GT(at_the_bound, stamping == Stamping::kAtEvenSteps ? 3000 : 2500);
 }
 
 TEST(Flight, EveryWavelengthsRateIsWithinItsDoubt) {

@@ -54,7 +54,7 @@ constexpr const char* kNightKeys = R"(
 enum class Readout : uint8_t { kEveryId, kLatestDeclared, kLatestUsed, kOwnPulse, kCount };
 
 /// Besides skipped IDs, what the readouts that go by timing hold their stamps across.
-enum class Holds : uint8_t { kNothing, kVetoed };
+enum class Holds : uint8_t { kNothing, kVetoed, kUncharged, kBoth, kEvery41st };
 
 struct NightScore {
   size_t rates = 0;
@@ -159,7 +159,11 @@ class Night {
   }
 
   bool renews_stamp(uint64_t id) const {
-    return pulses_.contains(id) && (holds_ != Holds::kVetoed || !pulses_.at(id).vetoed);
+    if (!pulses_.contains(id)) return false;
+    const bool vetoed = pulses_.at(id).vetoed;
+    const bool uncharged = pulses_.at(id).charge_uah == 0;
+    const std::array holds{false, vetoed, uncharged, vetoed || uncharged, id % 41 == 0};
+    return !holds.at(static_cast<size_t>(holds_));
   }
 
   void fly_to(SourceIndex source) {
@@ -381,11 +385,18 @@ TEST(Unrest, EveryRateIsWithinItsDoubtThoughIdsAreSkippedAndMotorsMove) {
   EXPECT_GT(score.restless, 30);
 }
 
-TEST(Unrest, OpenBugEveryRateIsWithinItsDoubtThoughStampsAreHeldAcrossVetoes) {
+TEST(Unrest, EveryRateIsWithinItsDoubtThoughStampsAreHeldAcrossVetoesAndTrips) {
+  for (const Holds holds : {Holds::kVetoed, Holds::kUncharged, Holds::kBoth}) {
+    SCOPED_TRACE(static_cast<int>(holds));
+    EXPECT_GT(score_of_nights(150, /*calm=*/false, holds).rates, 850);
+  }
+}
+
+TEST(Unrest, OpenBugEveryRateIsWithinItsDoubtThoughAReadoutMissesGoodPulses) {
   testing::TestPartResultArray wrong_rates;
   {
     const testing::ScopedFakeTestPartResultReporter reporter(&wrong_rates);
-    score_of_nights(150, /*calm=*/false, Holds::kVetoed);
+    score_of_nights(30, /*calm=*/false, Holds::kEvery41st);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_rates.size(), 0), "wrong_rates");
 }

@@ -113,7 +113,8 @@ struct Folder::State {
     if (unwrapper && !hits.slots.empty()) {
       long_times = unwrapper->note_overruns(hits, pulse, tallies.overruns);
       for (Target& target : targets) {
-        if (target.slicer) target.slicer->count_overruns(long_times.overruns, pulse.at_end);
+        if (target.slicer)
+          target.slicer->count_overruns(long_times.overruns, long_times.slow, pulse.at_end);
       }
       hits = unwrapper->unwrap(hits, pulse, tallies);
     }

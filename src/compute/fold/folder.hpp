@@ -29,7 +29,8 @@ struct PulseBlocks {
   std::optional<double> sensor;
   /// How many IDs later timing's next pulse is due. With 0, no `Overruns` are tallied.
   uint32_t spacing = 0;
-  /// Whether it was declared, and is within a stride of its window's end.
+  /// Whether it was declared, and is within a stride of its window's end or of a pulse through
+  /// which a readout may hold its stamp.
   bool at_end = false;
   /// As in its `Window`.
   bool counts_out_of_band = true;

@@ -25,8 +25,9 @@ class Slicer {
   /// Notes a monitor's events, and those of any source that have no period. Only where `may_lack`
   /// is set are those looked for, and the columns must then serve a period axis.
   void count(const Hits& hits, GridInput* input, const RecentPulses& recent, bool may_lack);
-  void count_overruns(uint64_t events, bool at_end) {
+  void count_overruns(uint64_t events, uint64_t slow, bool at_end) {
     add(slice_, at_end ? kLedgerOverrunsAtEnds : kLedgerOverrunsElsewhere, events);
+    if (at_end) add(slice_, kLedgerSlowAtEnds, slow);
   }
   /// Returns the histogram's encoded bins with the ledger after them.
   Bytes finish(const Bytes& bins) const;

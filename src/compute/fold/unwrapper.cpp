@@ -74,8 +74,22 @@ constexpr double kPulseJitter = 1e-3;
 
 }  // namespace
 
-LongTimes Unwrapper::note_overruns(const Hits& hits, const PulseBlocks& pulse,
-                                   Overruns& overruns) const {
+const double* Unwrapper::paths_of(const Hits& hits) {
+  return paths_m_.of(layout_, hits,
+                     [this](uint32_t slot) { return layout_.pixel_at(slot).flight_path_m; });
+}
+
+uint64_t Unwrapper::count_slow(const Hits& hits, const UnwrapRule& rule) {
+  const double* const paths_m = paths_of(hits);
+  const double until_next_ns = rule.frame_ns - rule.least_lag * rule.period_ns;
+  uint64_t slow = 0;
+  for (size_t at = 0; at < hits.slots.size(); ++at)
+    slow +=
+        hits.tofs_ns[at] - until_next_ns >= rule.least_slowness * paths_m[hits.slots[at]] ? 1 : 0;
+  return slow;
+}
+
+LongTimes Unwrapper::note_overruns(const Hits& hits, const PulseBlocks& pulse, Overruns& overruns) {
   if (pulse.spacing == 0) return {};
   const UnwrapRule rule(band_, layout_.instrument.pulse_hz, pulse.pulse);
   const auto later_than = [&](double periods) -> uint64_t {
@@ -95,13 +109,14 @@ LongTimes Unwrapper::note_overruns(const Hits& hits, const PulseBlocks& pulse,
   }
   overruns.not_latest_used =
       overruns.not_latest_used || rule.least_lag > 0 || (all > 0 && later_than(rule.stride) > 0);
-  return {long_times, all};
+  const uint64_t slow = all > 0 ? count_slow(hits, rule) : 0;
+  (pulse.at_end ? overruns.slow_at_ends : overruns.slow_elsewhere) += slow;
+  return {long_times, all, slow};
 }
 
 Hits Unwrapper::unwrap(Hits hits, const PulseBlocks& pulse, Tallies& tallies) {
   const RecentPulses& recent = pulse.recent;
-  const double* const paths_m = paths_m_.of(
-      layout_, hits, [this](uint32_t slot) { return layout_.pixel_at(slot).flight_path_m; });
+  const double* const paths_m = paths_of(hits);
   double* path_m = events_.paths_m.data();
 #pragma GCC unroll 8
   for (const uint32_t slot : hits.slots) *path_m++ = paths_m[slot];

@@ -18,10 +18,12 @@ struct UnwrappedEvents {
   alignas(64) std::array<uint32_t, events::kBlockEvents> slots{};
 };
 
-/// How many of a block's times are over a period, and how many of those overran.
+/// How many of a block's times are over a period, how many of those overran, and how many of those
+/// are too slow for the band.
 struct LongTimes {
   uint64_t all = 0;
   uint64_t overruns = 0;
+  uint64_t slow = 0;
 };
 
 /// Finds the pulse that made each of one source's events, and its whole flight.
@@ -35,11 +37,13 @@ class Unwrapper {
   /// Those that are out of band stay, with a flight of NaN. The result lasts until the next call.
   Hits unwrap(Hits hits, const PulseBlocks& pulse, Tallies& tallies);
   /// Of hits that are not unwrapped yet.
-  LongTimes note_overruns(const Hits& hits, const PulseBlocks& pulse, Overruns& overruns) const;
+  LongTimes note_overruns(const Hits& hits, const PulseBlocks& pulse, Overruns& overruns);
 
  private:
   /// As `sift`, and leaves out those that are out of band too.
   void shut_out(Hits& hits, const RecentPulses& recent, Tallies& tallies);
+  const double* paths_of(const Hits& hits);
+  uint64_t count_slow(const Hits& hits, const UnwrapRule& rule);
   void sift(Hits& hits, const RecentPulses& recent, Tallies& tallies);
 
   UnwrappedEvents events_;

@@ -45,6 +45,8 @@ enum UnrestField : uint32_t {
   /// With a period axis: all events, and those that passed the flipper after their stamp.
   kLedgerEvents,
   kLedgerWithoutPeriod,
+  /// As in `Overruns`.
+  kLedgerSlowAtEnds,
 };
 inline constexpr uint32_t kStepsSheet = 3;
 

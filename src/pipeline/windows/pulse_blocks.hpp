@@ -5,6 +5,14 @@
 
 namespace halvard {
 
+/// Whether a readout may hold the stamp of that declared pulse, for all that its window knows.
+inline bool may_be_held(const Window& window, Pulse stamp) {
+  const Pulse last = stamp + window.flight.plan().stride;
+  return last >= window.end || std::ranges::any_of(window.pulses, [&](const PulseInfo& next) {
+           return stamp < next.pulse && next.pulse <= last && !window.flight.renews_stamps(next);
+         });
+}
+
 /// All that a fold must know about a source's events of one of the window's pulses, but for the
 /// blocks themselves.
 inline PulseBlocks facts_of(const Window& window, Pulse pulse, bool not_live) {
@@ -17,7 +25,7 @@ inline PulseBlocks facts_of(const Window& window, Pulse pulse, bool not_live) {
           .recent = window.recent_at(pulse),
           .into_run = window.run == kNoRun ? std::nullopt : std::optional(pulse - window.run_begin),
           .spacing = window.counts_out_of_band ? window.flight.spacing(window.pulses) : 0,
-          .at_end = declared && pulse + window.flight.plan().stride >= window.end,
+          .at_end = declared && may_be_held(window, pulse),
           .counts_out_of_band = window.counts_out_of_band};
 }
 
