@@ -228,6 +228,36 @@ def test_workers_are_added_and_removed_in_a_run_and_all_of_them_fold(cluster):
     assert_exact(cluster, generator)
 
 
+def test_workers_that_are_added_while_one_is_paused_fold_each_event_once(start_cluster):
+    cluster = start_cluster(
+        edit={PROCESSES: "processes = { workers = 4, nodes = 2 }\nstand_in = false"}
+    )
+    generator = start_traffic(cluster)
+
+    def lacks_the_worker():
+        return any("worker-000" in one["missing"] for one in cluster.frames())
+
+    def progress():
+        workers = cluster.status("worker", metrics=True)
+        folded = sum(one.get("metrics", {}).get("folded_events_total", 0) for one in workers)
+        return folded, cluster.api("runs/1")["exposure"]["events"]
+
+    def folds_once():
+        folded, counted = progress()
+        wait_for(lambda: progress()[1] > counted + 200_000, "more events")
+        now = progress()
+        return 0 < now[0] - folded < 1.2 * (now[1] - counted)
+
+    wait_for(lambda: progress()[1], "the run's first events")
+    with cluster.paused(cluster.process("worker", name="worker-000")):
+        wait_for(lacks_the_worker, "a partly counted window")
+        cluster.config.write_text(cluster.config.read_text().replace("workers = 4", "workers = 8"))
+        cluster.run("reload")
+    await_health(cluster)
+    wait_for(folds_once, "each event to be folded once")
+    assert_exact(cluster, generator)
+
+
 def test_etcd_members_that_return_with_old_or_empty_disks_lose_nothing(cluster):
     def restart_with(name, disk):
         member = cluster.process("etcd", name=name)

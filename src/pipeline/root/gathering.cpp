@@ -154,11 +154,19 @@ void Gathering::follow(const Coverage& cover, Pulse end) {
     for (const Share share : cover.shares) {
       frontier.at(share.value) = std::max(frontier.at(share.value), end);
     }
-    // It took over in the middle of a window, and so had to go on with the former shares.
-    const uint32_t wanted = instrument.sources[cover.source].shares;
-    if (leading_ && wanted > 0 && frontier.size() != wanted &&
-        cover.shares.size() == frontier.size())
-      resume_after(cover.source, {});
+  }
+}
+
+void Gathering::cut_shares_anew() {
+  for (SourceIndex source = 0; source < std::min(sources_.size(), frame_state_.frontier.size());
+       ++source) {
+    const uint32_t wanted = context_.instrument.sources[source].shares;
+    const std::vector<Pulse>& published = frame_state_.frontier[source];
+    if (wanted == 0 || sources_[source].received.empty() ||
+        progress_[source].frontier.size() == wanted)
+      continue;
+    if (std::ranges::adjacent_find(published, std::not_equal_to()) == published.end())
+      resume_after(source, {});
   }
 }
 

@@ -45,6 +45,9 @@ class Gathering {
   /// again only at `resume_put_off`.
   void put_off(Pulse begin);
   void resume_put_off();
+  /// A root that takes over in a partly counted window must go on with the former shares. This
+  /// gives a source the wanted ones once its published shares stand level.
+  void cut_shares_anew();
   /// Takes the sensors' readings as far as the next window.
   void take_readings();
   /// Goes on without whatever the source has yet to give of these windows, which are its next.

@@ -226,6 +226,7 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
     }
   }
   appender_.append(std::move(commit), gathered.body);
+  gathering_.cut_shares_anew();
 }
 
 std::optional<Instant> Publisher::provisional_due() const {
