@@ -1,7 +1,6 @@
 #include "serve/live/stall.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace halvard::gateway {
 namespace {
@@ -51,10 +50,14 @@ TEST_F(StallTest, AFaultThatStopsNothingLeavesAnIdleInstrumentIdle) {
   EXPECT_EQ(cause({.pulses_overdue = true}), "idle") << "the timing source has since signed off";
 }
 
-// journal/bugs/warning-taken-for-a-stall.md
-TEST_F(StallTest, OpenBugAWarningAboutEventsLeavesAnIdleInstrumentIdle) {
-  at("root-0").report.problems = {"1 events of a came too late for their frames"};
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cause(), "idle"), "No frames are made");
+TEST_F(StallTest, AWarningAboutEventsLeavesAnIdleInstrumentIdle) {
+  Report& report = at("root-0").report;
+  report.problems = {"1 events of a came too late for their frames"};
+  report.metrics["frame_problems"] = 0;
+  EXPECT_EQ(cause(), "idle");
+  report.problems.insert(report.problems.begin(), "frames cannot be committed");
+  report.metrics["frame_problems"] = 1;
+  EXPECT_THAT(cause(), StartsWith("No frames are made (frames cannot be committed)"));
 }
 
 TEST_F(StallTest, TwoLogNodesAreBlamedAndNotWhatTheyHoldUp) {

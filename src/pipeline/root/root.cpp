@@ -315,8 +315,12 @@ Report Root::report() const {
   tracer_.add_to(report);
   if (term_) {
     term_->publisher.add_to(report);
-    event_problems_.add_to(report, context_.env.now());
     term_->saver.add_to(report);
+  }
+  // The rest are warnings, which stop no frame.
+  report.metrics["frame_problems"] = static_cast<double>(report.problems.size());
+  if (term_) {
+    event_problems_.add_to(report, context_.env.now());
     if (term_->controller) term_->controller->add_to(report);
   }
   return report;

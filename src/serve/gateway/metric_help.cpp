@@ -64,6 +64,7 @@ std::string help_for_metric(std::string name) {
       {"source_unknown_ratio", "The part of the source's recent events whose pixel no bank has."},
       {"stand_ins", "Children whose work another is doing as well."},
       {"state", "1, with the process's state as a label."},
+      {"frame_problems", "How many of a root's problems hold frames up. The others are warnings."},
       {"timing_silent", "1 while no pulse comes, though timing has not signed off."},
       {"unsaved_frames", "Published frames whose bins are not in the log yet."},
       {"up", "1 if the process answers."},

@@ -37,6 +37,9 @@ struct Group {
       }
       ++working;
       leads = leads || finding.report.state == "leader";
+      // A root lists first the problems that hold frames up, and says how many those are.
+      const auto stopping = finding.report.metrics.find("frame_problems");
+      if (stopping != finding.report.metrics.end() && stopping->second == 0) continue;
       if (trouble.empty() && !finding.report.problems.empty()) {
         trouble = finding.report.problems.front();
         if (trouble.ends_with('.')) trouble.pop_back();
@@ -47,7 +50,7 @@ struct Group {
   std::vector<std::string> down;
   size_t working = 0;
   bool leads = false;
-  /// The first problem that a working one reports.
+  /// The first problem that a working one reports, other than a warning.
   std::string trouble;
 };
 
