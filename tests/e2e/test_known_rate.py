@@ -122,7 +122,7 @@ class Night:
 
     def answers(self, run):
         """By what gave them, values that must be 1 or NaN."""
-        answers = {}
+        answers = {("scan", None): self.view.scan([run])["counts_per_uah"] / (4 * RATE)}
         for name, (binning, pixels) in HISTOGRAMS.items():
             histogram = self.view.histogram(name, run=run)
             counted = 2 if "banks" in binning else 4
@@ -182,6 +182,15 @@ def test_groups_that_changed_during_a_sum_have_no_rate(night):
     assert again.normalised().tolist() == [2 * RATE] * 2
 
 
+def test_a_scan_of_all_detectors_has_a_rate_only_under_one_mask(night):
+    changing = night.run({"mask"})
+    night.view.set_mask([3])
+    steady = night.run({"rebin"})
+    night.view.set_mask([])
+    rates = night.view.scan([changing, steady])["counts_per_uah"]
+    np.testing.assert_allclose(rates, [np.nan, 3 * RATE])
+
+
 def test_a_lagging_motor_takes_charge_and_monitor_counts_alike(night):
     run = night.run({"motor"})
     angle = night.view.histogram("angle", run=run)
@@ -224,3 +233,22 @@ def test_a_change_of_the_band_keeps_the_keys_that_it_does_not_name(start_cluster
             timing.send_pulse(pulse, None, 1)
     band = {"wavelength_start": 3.3, "pulse_stride": 3, "pulse_phase": 2}
     assert view.changes()["parts"]["band"] == band
+
+
+def test_runs_of_other_banks_and_monitors_are_refused_what_they_cannot_have(start_cluster):
+    heat = 'histogram = [{ name = "heat", axes = [{ sensor = "t", range = [0, 2], bins = 2 }] }]'
+    cluster = start_cluster(text=FACILITY + heat)
+    cluster.generate(0.3)
+    joined = """{ name = "c", source = "b", width = 2, height = 1, first_id = 4, distance = 1, two_theta = [9, 10] },
+]
+monitor = [{ name = "added", flight_path = 9 }, """  # noqa: E501
+    cluster.config.write_text(cluster.config.read_text().replace("]\nmonitor = [", joined))
+    cluster.run("reload")
+    cluster.generate(0.3)
+
+    view = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+    for histogram in None, "heat":
+        with pytest.raises(halvard.HalvardError, match="run 2 counted other banks than run 1"):
+            view.scan([1, 2], histogram=histogram)
+    with pytest.raises(urllib.error.HTTPError, match="409"):
+        cluster.fetch("histograms/heat", sum="run:1", format="csv", normalise="monitor:added")

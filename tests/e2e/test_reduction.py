@@ -105,7 +105,9 @@ def stormy(start_shared_cluster, tmp_path_factory):
             if pulse == 605:
                 lab.flush()
                 lab.view.start_run(at=621, seconds=170 / 60)
-                lab.view.set_band(2.1, pulse_stride=2, pulse_phase=1, period_distance=30, at=700)
+                lab.view.set_band(
+                    2.1, None, pulse_stride=2, pulse_phase=1, period_distance=30, at=700
+                )
             if pulse == 700:
                 described = described | {
                     "wavelength_start": 2.1,

@@ -281,6 +281,8 @@ class Run:
     """The `path` of the file that was written by itself, or the `error` that holds it up."""
     reductions: Sequence[Json] | None = field(default=(), repr=False)
     """Each with its `name`, `id`, `state` and `progress`. None while the gateway cannot tell."""
+    makeup: int = field(default=0, repr=False)
+    """The number of the set of banks and sources that it had."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:

@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-import itertools
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -29,13 +28,12 @@ class _Signal(NamedTuple):
     """Of a histogram, which may have other pulses than its run."""
 
 
-def _of_sources(run: Run, names: Sequence[str]) -> _Signal:
+def _of_sources(run: Run, names: Sequence[str], one_mask: bool) -> _Signal:
     whole = run.exposure
     signal = _Signal(whole.counts, whole.seconds, whole.charge_uah, whole.monitors)
-    sources = [run.sources[name] for name in names]
-    if not sources or any(
-        one.charge_uah == 0 or one.beam_doubt > MOST_BEAM_DOUBT for one in sources
-    ):
+    sources = [run.sources[name] for name in names if name in run.sources]
+    lacking = any(one.charge_uah == 0 or one.beam_doubt > MOST_BEAM_DOUBT for one in sources)
+    if lacking or not sources or not one_mask:
         return signal
     return signal._replace(
         per_uah=sum(one.counts / one.charge_uah for one in sources),
@@ -57,6 +55,15 @@ def _of_total(header: Json) -> _Signal:
         known(rate["error"]),
         rate["beam_doubt"],
     )
+
+
+def _require_same_banks(runs: Sequence[Run], banks: Sequence[Iterable[str]]) -> None:
+    for run, its in zip(runs, banks, strict=True):
+        if differing := sorted(set(its) ^ set(banks[0])):
+            raise HalvardError(
+                f"run {run.id} counted other banks than run {runs[0].id}: only one of them has "
+                f"{', '.join(differing)}"
+            )
 
 
 def bins_within(spec: Json, within: Bounds) -> Json:
@@ -105,8 +112,16 @@ class Scan(dict[str, NDArray[Any]]):
             self._add(name, [run.fields.get(name) for run in runs])
 
     @classmethod
-    def of_detectors(cls, runs: Sequence[Run]) -> Scan:
-        """Each is divided by its own charge. One that had none in any run is left out."""
+    def of_detectors(
+        cls,
+        runs: Sequence[Run],
+        banks: Sequence[Mapping[str, Json]],
+        has_one_mask: Callable[[Run], bool],
+    ) -> Scan:
+        """Each is divided by its own charge. One that had none in any run is left out.
+
+        `banks` are each run's, by name.
+        """
         used = list(
             dict.fromkeys(
                 name
@@ -115,14 +130,14 @@ class Scan(dict[str, NDArray[Any]]):
                 if source.charge_uah and name not in run.exposure.monitors
             )
         )
-        for run, name in itertools.product(runs, used):
-            if name not in run.sources:
-                raise HalvardError(f"run {run.id} has no '{name}', which the others have counted")
-        return cls(runs, [_of_sources(run, used) for run in runs])
+        counted = [[name for name in its if its[name]["source"] in used] for its in banks]
+        _require_same_banks(runs, counted)
+        return cls(runs, [_of_sources(run, used, has_one_mask(run)) for run in runs])
 
     @classmethod
-    def of_totals(cls, runs: Sequence[Run], headers: Iterable[Json]) -> Scan:
+    def of_totals(cls, runs: Sequence[Run], headers: Sequence[Json]) -> Scan:
         """Each header is that of a picture which has one cell in each tile."""
+        _require_same_banks(runs, [header["rate"]["banks"] for header in headers])
         return cls(runs, [_of_total(header) for header in headers])
 
     def _add(self, name: str, values: Sequence[Any]) -> str:

@@ -57,8 +57,7 @@ bool has_masked_events(const Summed& summed) {
 
 bool may_be_regrouped(const Summed& summed) {
   const Exposure& exposure = summed.extent.exposure;
-  // A reduction's exposure does not name its versions.
-  return (summed.order || exposure.first_revision != exposure.last_revision) &&
+  return exposure.first_revision != exposure.last_revision &&
          std::ranges::count(summed.spec.axes(), Quantity::kGroup, &Axis::quantity) > 0;
 }
 

@@ -56,8 +56,14 @@ std::vector<double> amounts_of(const std::vector<std::vector<Divisor>>& all,
   std::vector<double> amounts;
   for (const std::vector<Divisor>& its : all) {
     for (const Divisor& slice : its) {
-      const double amount = monitor ? slice.monitors.at(*monitor) : slice.charge_uah;
-      amounts.push_back(monitor && slice.blind.contains(*monitor) ? NAN : amount);
+      // The monitor may be one that the instrument did not have during these pulses.
+      const bool lacks =
+          monitor && (!slice.monitors.contains(*monitor) || slice.blind.contains(*monitor));
+      if (lacks) {
+        amounts.push_back(NAN);
+      } else {
+        amounts.push_back(monitor ? slice.monitors.at(*monitor) : slice.charge_uah);
+      }
     }
   }
   return amounts;

@@ -116,7 +116,13 @@ Json describe_rate(const Instrument& instrument, const Summed& summed, const Cel
     monitors[instrument.sources[source].name] =
         common_to(parts, [source](const RatePart& part) { return part.monitors.at(source); });
   }
-  return {{"per_uah", refusal != nullptr ? NAN : rate},
+  Json banks = Json::array();
+  for (const uint32_t bank : banks_of(instrument, summed.spec)) {
+    const auto has_it = [bank](const Tile& tile) { return tile.bank.value_or(bank) == bank; };
+    if (std::ranges::any_of(cells.tiles, has_it)) banks.push_back(instrument.banks[bank].name);
+  }
+  return {{"banks", std::move(banks)},
+          {"per_uah", refusal != nullptr ? NAN : rate},
           {"error", refusal != nullptr ? NAN : std::sqrt(variance)},
           {"beam_doubt", doubt},
           {"refusal", refusal != nullptr ? Json(refusal) : Json()},

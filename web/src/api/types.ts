@@ -134,6 +134,7 @@ export interface Divisor {
 export interface Exposure extends Divisor {
   pulses: number;
   events: number;
+  masked: number;
   /** The detectors' events that a preset goes by. */
   counts: number;
   /** Those whose events may have another pulse's veto, because the band lagged its motor. */

@@ -2,6 +2,7 @@
 
 import type { Bank, Description, Run } from "../api/types";
 import { MOST_BEAM_DOUBT } from "./physics";
+import type { ScanPoint } from "./scan";
 
 export interface Signal {
   value: number | null;
@@ -24,7 +25,7 @@ export function mixesBanks(runs: Run[], description: Description): boolean {
 }
 
 /** Each detector is divided by its own charge. One that had none in any run is left out. */
-export function countsPerCharge(runs: Run[], description: Description): (run: Run) => Signal {
+export function countsPerCharge(runs: Run[], description: Description): (run: ScanPoint) => Signal {
   const banks = mixesBanks(runs, description)
     ? []
     : runs.flatMap((run) => banksOf(run, description));
@@ -32,6 +33,7 @@ export function countsPerCharge(runs: Run[], description: Description): (run: Ru
     runs.some((run) => run.sources[name]?.charge_uah),
   );
   return (run) => {
+    if (run.oneMask === false) return { value: null, error: 0 };
     let [value, variance] = [0, 0];
     for (const name of used) {
       const { counts = 0, charge_uah = 0, beam_doubt = 0 } = run.sources[name] ?? {};

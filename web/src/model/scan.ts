@@ -1,18 +1,37 @@
 // The runs that share the field `scan`, as points.
 
 import { useEffect, useState } from "preact/hooks";
-import { describeError } from "../api/http";
-import type { Run } from "../api/types";
+import { PATIENCE_MS, describeError, instrumentPath, request } from "../api/http";
+import type { MaskHeader, Run } from "../api/types";
 import { withUnit } from "./format";
 import { pagesOfRuns } from "./run-search";
 
 const POLL_MS = 1000;
 
+/** A finished run. If it may have had more than one mask, it has no rate. */
+export interface ScanPoint extends Run {
+  oneMask?: boolean;
+}
+
+/** Only a histogram of the whole run can tell which masks it had. */
+async function hasOneMask(instrument: string, run: Run): Promise<boolean> {
+  if (run.exposure.masked === 0) return true;
+  const first = Math.min(...run.histograms.map((one) => one.first_pulse));
+  const last = Math.max(...run.histograms.map((one) => one.last_pulse));
+  const whole = run.histograms.find((one) => one.first_pulse === first && one.last_pulse === last);
+  if (!whole) return false;
+  const path = `${instrumentPath(instrument)}/histograms/${encodeURIComponent(whole.name)}`;
+  const query = `sum=run:${run.id}&binning=${whole.id}&mask=true`;
+  const { content } = await request(`${path}?${query}`, PATIENCE_MS);
+  // Such a picture is a length of four bytes and a header.
+  return (JSON.parse(await content.slice(4).text()) as MaskHeader).partly_masked.length === 0;
+}
+
 /** Its finished runs, oldest first. Each is read once, however long the scan. */
-export function useScan(instrument: string, scan: string): { runs: Run[]; error?: string } {
-  const [found, setFound] = useState<{ runs: Run[]; error?: string }>({ runs: [] });
+export function useScan(instrument: string, scan: string): { runs: ScanPoint[]; error?: string } {
+  const [found, setFound] = useState<{ runs: ScanPoint[]; error?: string }>({ runs: [] });
   useEffect(() => {
-    const points = new Map<number, Run>();
+    const points = new Map<number, ScanPoint>();
     const stop = new AbortController();
     let timer: number | undefined;
     // No run up to this one can still be added.
@@ -26,7 +45,9 @@ export function useScan(instrument: string, scan: string): { runs: Run[]; error?
       for await (const page of pagesOfRuns(instrument, { "field.scan": scan, limit: "20" })) {
         runs.push(...page.runs);
         for (const run of page.runs) {
-          if (run.state === "finished" && !run.cancelled) points.set(run.id, run);
+          if (run.state !== "finished" || run.cancelled) continue;
+          const oneMask = points.get(run.id)?.oneMask ?? (await hasOneMask(instrument, run));
+          points.set(run.id, { ...run, oneMask });
         }
         show();
         if (stop.signal.aborted || (page.older ?? 0) <= settled + 1) break;

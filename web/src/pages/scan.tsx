@@ -1,9 +1,9 @@
 import { useLayoutEffect } from "preact/hooks";
-import type { Description, Run } from "../api/types";
+import type { Description } from "../api/types";
 import { saveTable } from "../model/downloads";
 import { list, plural } from "../model/format";
 import { adjust, route } from "../model/route";
-import { positionsOf, useScan } from "../model/scan";
+import { positionsOf, useScan, type ScanPoint } from "../model/scan";
 import { countsOf, countsPerCharge, mixesBanks } from "../model/scan-rates";
 import type { Session } from "../model/session";
 import { Menu, Switch } from "../parts/controls";
@@ -11,7 +11,7 @@ import { Empty, Panel } from "../parts/panel";
 import { Chart } from "../plot/chart";
 import { THEME } from "../plot/theme";
 
-function saveScan(description: Description, scan: string, runs: Run[]): void {
+function saveScan(description: Description, scan: string, runs: ScanPoint[]): void {
   const positions = positionsOf(runs);
   const rateOf = countsPerCharge(runs, description);
   const rows = runs.map((run) => {
@@ -31,7 +31,7 @@ let written: string | undefined;
  * The scan to plot, given the listed runs once they are known. An open page moves on to each new
  * scan, but a link must not, so the address names that one too.
  */
-export function useShownScan(runs: Run[] | undefined): string | undefined {
+export function useShownScan(runs: ScanPoint[] | undefined): string | undefined {
   const { scan, newest_scan: named } = route.value;
   const newest = scan === undefined ? runs?.[0]?.fields.scan?.toString() : undefined;
   useLayoutEffect(() => {
