@@ -122,7 +122,9 @@ If they are over a thousandth of the events, they count as whole pulses instead,
 | Held across both | not run | 0 of 1,500 |
 | `Flight.ARateIsWithinItsDoubtThoughStampsAreHeld`: rates that reach their doubt | over 2,900 | 2,585 |
 
-The last row is the cost: a span that begins with a vetoed pulse has one pulse's more doubt, also for a readout that never holds. A block with times of over a period takes one more pass.
+At first every span that began with a vetoed pulse had one pulse's more doubt, which `test_together.py` caught with a readout that never holds.
+But one neutron of an earlier pulse at the first stamp proves that this stamp was renewed, so the tallies keep the first such stamp, and the allowance then goes.
+The last row is the cost where there is no such neutron, as that test tallies none. A block with times of over a period takes one more pass.
 A slice's allowance for holds that began in other slices now needs the sum to show a hold. Otherwise a readout that overruns by habit would have had every vetoed pulse of a slice counted against it.
 
 **Test.** `Unrest.EveryRateIsWithinItsDoubtThoughStampsAreHeldAcrossVetoesAndTrips`.

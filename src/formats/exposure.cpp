@@ -71,7 +71,8 @@ Live Exposure::of(SourceIndex source) const {
 }
 
 Ends Exposure::ends_of(SourceIndex source) const {
-  Ends ends = source < live.size() ? live[source].spells.ends() : Ends();
+  const std::optional<Pulse> renewed = tallies_of(source).overruns.first_renewed;
+  Ends ends = source < live.size() ? live[source].spells.ends(renewed) : Ends();
   const double strayed = static_cast<double>(ends.stretches) * unrest.strayed;
   return ends += {.flying_in = strayed, .flying_out = strayed};
 }

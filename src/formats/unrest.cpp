@@ -65,9 +65,12 @@ Spells& Spells::operator+=(const Spells& more) {
   return *this;
 }
 
-Ends Spells::ends() const {
+Ends Spells::ends(std::optional<Pulse> renewed) const {
   Ends all = older_;
-  for (const Spell& spell : latest_) all += spell.ends;
+  for (Spell spell : latest_) {
+    if (spell.ids.begin == renewed) spell.ends.skipped = 0;
+    all += spell.ends;
+  }
   return all;
 }
 

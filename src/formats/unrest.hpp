@@ -39,7 +39,8 @@ class Spells {
 
   void add(const Spell& spell);
   Spells& operator+=(const Spells& more);
-  Ends ends() const;
+  /// Nothing is lost to a hold at the start of a stretch whose first stamp is `renewed`.
+  Ends ends(std::optional<Pulse> renewed) const;
   /// Whether every hold of a stamp up to this one has ended within the stretch in which it began.
   bool end_holds_up_to(Pulse stamp) const;
   bool operator==(const Spells&) const = default;

@@ -228,14 +228,24 @@ def test_workers_are_added_and_removed_in_a_run_and_all_of_them_fold(cluster):
     assert_exact(cluster, generator)
 
 
+ONE_BANK = """
+[[instrument]]
+name = "x"
+pulse_hz = 60
+stand_in = false
+processes = { workers = 4, nodes = 2 }
+bank = [{ name = "a", width = 256, height = 256, first_id = 1 }]
+histogram = [{ name = "image" }]
+"""
+
+
 def test_workers_that_are_added_while_one_is_paused_fold_each_event_once(start_cluster):
-    cluster = start_cluster(
-        edit={PROCESSES: "processes = { workers = 4, nodes = 2 }\nstand_in = false"}
-    )
-    generator = start_traffic(cluster)
+    cluster = start_cluster(text=ONE_BANK)
+    generator = cluster.start_generator(600, rate="480k")
+    wait_for(generator.ledger, "the first acknowledged pulse")
 
     def lacks_the_worker():
-        return any("worker-000" in one["missing"] for one in cluster.frames())
+        return any("worker-003" in one["missing"] for one in cluster.frames())
 
     def progress():
         workers = cluster.status("worker", metrics=True)
@@ -244,12 +254,12 @@ def test_workers_that_are_added_while_one_is_paused_fold_each_event_once(start_c
 
     def folds_once():
         folded, counted = progress()
-        wait_for(lambda: progress()[1] > counted + 200_000, "more events")
+        wait_for(lambda: progress()[1] > counted + 1_000_000, "more events")
         now = progress()
         return 0 < now[0] - folded < 1.2 * (now[1] - counted)
 
     wait_for(lambda: progress()[1], "the run's first events")
-    with cluster.paused(cluster.process("worker", name="worker-000")):
+    with cluster.paused(cluster.process("worker", name="worker-003")):
         wait_for(lacks_the_worker, "a partly counted window")
         cluster.config.write_text(cluster.config.read_text().replace("workers = 4", "workers = 8"))
         cluster.run("reload")

@@ -116,7 +116,7 @@ def test_under_a_band_a_rate_comes_with_its_doubt(line):
     )
     # So short a run has no rate if neutrons from before the change are still in flight.
     next(one for one in instrument.summaries() if one.complete and one.first_pulse > changed + 6)
-    instrument.count(seconds=31 / 60)
+    instrument.count(seconds=181 / 60)
     wait_for(lambda: line.get("H:RUN") == "1" and line.get("H:STATE") == "idle", "the last PVs")
     doubt = instrument.run(1).sources["a"].beam_doubt
     assert doubt > 0

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/codec.hpp"
@@ -35,6 +36,8 @@ struct Overruns {
   /// they have not taken its veto.
   uint64_t slow_at_ends = 0;
   uint64_t slow_elsewhere = 0;
+  /// The first stamp that has a neutron of an earlier pulse, and so was surely not held through.
+  std::optional<Pulse> first_renewed;
 
   /// A readout that overruns by habit does so at all stamps alike, and most are not a window's
   /// last.
@@ -58,6 +61,8 @@ struct Overruns {
   Overruns& operator+=(const Overruns& more) {
     for (size_t due = 0; due < more.at_ends.size(); ++due) add(true, due, more.at_ends[due]);
     for (size_t due = 0; due < more.elsewhere.size(); ++due) add(false, due, more.elsewhere[due]);
+    if (more.first_renewed && more.first_renewed < first_renewed.value_or(Pulse::max()))
+      first_renewed = more.first_renewed;
     early += more.early;
     slow_at_ends += more.slow_at_ends;
     slow_elsewhere += more.slow_elsewhere;
@@ -68,7 +73,7 @@ struct Overruns {
   }
   bool operator==(const Overruns&) const = default;
   MSGPACK_DEFINE(at_ends, elsewhere, not_own, not_latest_used, latest, early, slow_at_ends,
-                 slow_elsewhere)
+                 slow_elsewhere, first_renewed)
 };
 
 }  // namespace halvard

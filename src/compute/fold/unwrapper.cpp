@@ -127,8 +127,13 @@ Hits Unwrapper::unwrap(Hits hits, const PulseBlocks& pulse, Tallies& tallies) {
   hits.flights_ns = events_.flights_ns.data();
   hits.rounded_ns = events_.rounded_ns.data();
   hits.lags = events_.lags.data();
-  if (bool& not_own = tallies.overruns.not_own; !not_own && most > 0 && pulse.spacing > 0)
-    not_own = std::ranges::any_of(std::span(hits.lags, hits.slots.size()), std::identity());
+  if (Overruns& overruns = tallies.overruns;
+      most > 0 && pulse.spacing > 0 &&
+      pulse.pulse < overruns.first_renewed.value_or(Pulse::max()) &&
+      std::ranges::any_of(std::span(hits.lags, hits.slots.size()), std::identity())) {
+    overruns.not_own = true;
+    overruns.first_renewed = pulse.pulse;
+  }
   const uint64_t bad = recent.vetoed | ~recent.declared;
   if (!pulse.counts_out_of_band) {
     shut_out(hits, recent, tallies);

@@ -47,11 +47,15 @@ std::string cause_of_doubt(const Exposure& exposure, SourceIndex source) {
   if (exposure.tallies_of(source).stamps_ahead())
     return "many of its times are negative, so it is not known which pulses' charge made its "
            "events";
+  Live with_fixed_lags = exposure.of(source);
+  with_fixed_lags.leeway.reset();
   const char* cause = "the beam differed between the start and the end of these pulses";
   if (exposure.unrest.moved) {
     cause = "the band or a detector's distance changed, or was not known, around these pulses";
-  } else if (exposure.of(source).leeway.value_or(Leeway()) != Leeway()) {
-    cause = "a readout may have held its stamp across skipped IDs at an end of these pulses";
+  } else if (with_fixed_lags.beam_doubt() <= kMostBeamDoubt) {
+    cause =
+        "a readout may have held its stamp through skipped, vetoed or empty pulses at an end of "
+        "these pulses";
   }
   return fmt::format(
       "{}, and neutrons fly for more than one; take more pulses, or reduce the run with a filter",
