@@ -20,4 +20,6 @@ test("a scan goes by the banks of its runs, and has no rates if those differ", (
   const rates = (...runs: Run[]) =>
     runs.map(countsPerCharge(runs, description)).map(({ value }) => value);
   assert.deepEqual([rates(before), rates(after), rates(before, after)], [[20], [10], [null, null]]);
+  const remasked = { ...after, oneMask: false };
+  assert.deepEqual(rates(after, remasked), [10, null]);
 });

@@ -1,5 +1,5 @@
 import { useLayoutEffect } from "preact/hooks";
-import type { Description } from "../api/types";
+import type { Description, Run } from "../api/types";
 import { saveTable } from "../model/downloads";
 import { list, plural } from "../model/format";
 import { adjust, route } from "../model/route";
@@ -31,7 +31,7 @@ let written: string | undefined;
  * The scan to plot, given the listed runs once they are known. An open page moves on to each new
  * scan, but a link must not, so the address names that one too.
  */
-export function useShownScan(runs: ScanPoint[] | undefined): string | undefined {
+export function useShownScan(runs: Run[] | undefined): string | undefined {
   const { scan, newest_scan: named } = route.value;
   const newest = scan === undefined ? runs?.[0]?.fields.scan?.toString() : undefined;
   useLayoutEffect(() => {
