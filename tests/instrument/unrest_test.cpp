@@ -231,7 +231,7 @@ class Night {
       window.run = run_.contains(window.begin) ? 1 : kNoRun;
       window.run_begin = run_.begin;
       window.settings_version = settings_.size() - 1;
-      window.records_gaps = true;
+      window.records_gaps = window.counts_out_of_band = true;
       Frame frame{.window = window, .unheard = {kNightSensors}};
       if (below(gaps) == 0) {
         const Pulse end = std::min(window.begin + 1 + below(6), window.end);
