@@ -11,6 +11,7 @@
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/movement.hpp"
 #include "adapters/nexus/places.hpp"
+#include "formats/batch.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/motors.hpp"
 #include "model/instrument/pixels.hpp"
