@@ -72,7 +72,6 @@ A whole instrument that is late at 40 M events/s is therefore counted more slowl
 
 - Late events that 14da856 tallied are in no late part, since stored runs are not judged anew. The record shows them as `uncounted`.
 - So are those of which the entry, the timing or the earlier bins have lost every copy. Waiting would hold up all later ones.
-- A gateway confirms that its catalogue is fresh before it shows a late part. For a running run with no sign of late events it does
-  not, so that watching a run needs no catalogue. Its record may then show none just after another gateway's showed the first.
+- A gateway confirms that its catalogue is fresh before it shows a late part. It [used not to](bugs/totals-hide-a-late-part.md) for a running run with no sign of late events.
 
 **Tests.** `LatePart.OnlyGrowsAndEndsExactWhateverFails`, `LateRecount.*`, `test_a_saved_late_event_counts_in_its_runs_totals` and `web/tests/late.test.ts`.

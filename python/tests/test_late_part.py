@@ -115,6 +115,12 @@ def test_a_saved_late_event_counts_in_its_runs_totals(lab, tmp_path):
     assert (run.late.counts, run.late.uncounted) == (3, 0)
     assert [run.late.sources["a"][key] for key in ("masked", "vetoed", "unknown")] == [1, 1, 1]
     assert lab.counts("on_time") == [9, 0, 0, 0]
+    # A gateway that has just started may not have the catalogue yet, and then says None.
+    wait_for(lambda: instrument.histogram("image", run=1).late_events == 7, "the sum to tell")
+    wait_for(
+        lambda: "has late events" in cluster.run("histogram", "csv", "x", "image").stderr,
+        "the command to tell",
+    )
     assert lab.counts("late") == [0, 1, 0, 2]
     assert lab.counts("all") == [9, 1, 0, 2]
     assert lab.counts("all", "tof") == [11, 1]

@@ -806,6 +806,21 @@ TEST_F(LiveStateTest, ARunsPicturesHoldItsFramesAndNoOthers) {
   EXPECT_EQ(screen.pictures.back()["total"], 10);
 }
 
+TEST_F(LiveStateTest, ARunningRunHasNoLateEventsOnlyIfTheCatalogueSaysSo) {
+  SimulatedGateway& gateway = start_gateway();
+  run_ = 1;
+  publish(3);
+  const auto late_part = [&] {
+    std::optional<Answer> answer;
+    const auto asking = gateway.engine.ask({.run = 1}, [&answer](Answer given) { answer = given; });
+    EXPECT_TRUE(world_.run_until([&answer] { return answer.has_value(); }, 5s));
+    return Json::parse(answer.value().body.text()).at("late");
+  };
+  EXPECT_EQ(late_part()["events"], 0);
+  world_.cut("gateway-0", "*");
+  EXPECT_TRUE(late_part().is_null());
+}
+
 TEST_F(LiveStateTest, FramesThatOnlyGuessAtAWindowAreNotLive) {
   LiveState& live = start_gateway().live;
   publish(5);

@@ -162,6 +162,8 @@ class Histogram:
     """Why no divisor is right."""
     _partly_masked: Sequence[Sequence[int]] | None = field(repr=False)
     part: Part = "on_time"
+    late_events: int | None = None
+    """For a run's sum, how many late events the run has. The part "on_time" lacks them."""
     _slice_pulses: Sequence[int] = field(default=(), repr=False)
     _context: Context | None = field(default=None, repr=False)
 

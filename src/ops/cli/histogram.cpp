@@ -183,6 +183,9 @@ void csv(Call& call, const HistogramOptions& options) {
                "halvard: these counts are partial: some events of their pulses are still to come, "
                "or lost\n");
   }
+  if (file.disposition.find("-without-late") != std::string::npos) {
+    fmt::print(stderr, "halvard: the run also has late events, which `--part all` includes\n");
+  }
   fmt::print("{}", file.body);
   if (std::fflush(stdout) != 0) throw Error("cannot write the CSV to the standard output");
 }

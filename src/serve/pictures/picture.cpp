@@ -223,7 +223,8 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
                  {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
                  {"total", figures.total},
                  {"low", figures.low},
-                 {"high", figures.high}});
+                 {"high", figures.high},
+                 {"late_events", cells.late_events ? Json(*cells.late_events) : Json()}});
   std::string text = to_text(header);
   text.pop_back();
   text += fmt::format(R"(,"tiles":[{}]}})",

@@ -4,7 +4,7 @@
 
 namespace halvard::gateway {
 
-std::string Extent::name() const {
+std::string Extent::name(bool run_has_late) const {
   std::string text;
   if (run != kNoRun) {
     text = fmt::format("run-{}-", run);
@@ -13,6 +13,7 @@ std::string Extent::name() const {
   }
   text += empty() ? "no-pulses" : fmt::format("pulses-{}-{}", begin, end - 1);
   if (part != RunPart::kOnTime) text += part == RunPart::kLate ? "-only-late" : "-with-late";
+  if (part == RunPart::kOnTime && run_has_late) text += "-without-late";
   return complete ? text : text + "-partial";
 }
 

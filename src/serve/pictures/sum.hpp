@@ -29,7 +29,7 @@ struct Extent {
     return std::max(begin, other.begin) < std::min(end, other.end);
   }
   /// As a part of a file's name, such as `run-17-pulses-100-125`.
-  std::string name() const;
+  std::string name(bool run_has_late = false) const;
 };
 
 /// One binning summed over some pulses: all that a picture is made from.

@@ -190,6 +190,7 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
     return std::nullopt;
   }
   if (view.span.kind == Span::Kind::kRun && !view.region) {
+    if (!view.mask && !open.runs->count_late_events()) return std::nullopt;
     const Summed* summed = sum_of_run(view, *open.runs);
     return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
   }
@@ -214,9 +215,12 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   if (view.mask) return mask_of(open.question, summed);
   const std::optional<PartlyMasked> partly = find_partly_masked(open, summed);
   if (!partly) return std::nullopt;
-  const uint64_t version = version_of({summed.spec.id, extent.run, summed.changed,
-                                       extent.complete ? 1U : 0U, *partly != nullptr ? 1U : 0U});
+  const std::optional<uint64_t> late_events = open.runs->late_events();
+  const uint64_t version =
+      version_of({summed.spec.id, extent.run, summed.changed, extent.complete ? 1U : 0U,
+                  *partly != nullptr ? 1U : 0U, late_events.value_or(UINT64_MAX)});
   if (version == open.question.known_version) return std::nullopt;
+  cells_.late_events = late_events;
   const Instrument& counted_with = instrument_.under(summed.spec.makeup);
   cells_.tiles = plan_tiles(counted_with, view, summed.spec);
   cells_.partly_masked.reset();
@@ -236,7 +240,7 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
        doubts = doubts_for(*view.csv, counted_with, summed, divisors)] {
         *text = encode_csv(instrument, spec, cells, divisors, doubts);
       },
-      [this, id, text, seq, name = extent.name()] {
+      [this, id, text, seq, name = extent.name(late_events > 0U)] {
         const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
         open_.extract(id).mapped().done({.body = body, .seq = seq, .extent = name});
       });

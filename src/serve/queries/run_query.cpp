@@ -1,5 +1,6 @@
 #include "serve/queries/run_query.hpp"
 
+#include "pipeline/frames/late_events.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/json_object.hpp"
 #include "serve/api/late_part.hpp"
@@ -84,14 +85,12 @@ const catalogue::Search::Found* RunQuery::search(RunId run, size_t earlier) {
 
 // Its first events may have been deleted. Watching a run must not depend on the catalogue, so a
 // question waits only briefly for all such notes.
-const catalogue::Record* RunQuery::record_of_unfinished(RunId run, size_t earlier) {
-  if (const catalogue::Search::Found* found = poll(run, earlier)) {
-    const bool has_late = found->record.late.at || !runs_.at_hand(run)->late.empty();
-    return !has_late || await_freshness() ? &found->record : nullptr;
-  }
-  if (!unfinished_since_) unfinished_since_ = runs_.env_.now();
+const catalogue::Record* RunQuery::record_if_prompt(RunId run, size_t earlier) {
+  if (const catalogue::Search::Found* found = poll(run, earlier))
+    return await_freshness() ? &found->record : nullptr;
+  if (!lacks_record_since_) lacks_record_since_ = runs_.env_.now();
   const bool waits = !question_.stale && question_.doubt.empty() &&
-                     runs_.env_.now() - *unfinished_since_ < kFreshnessPatience;
+                     runs_.env_.now() - *lacks_record_since_ < kFreshnessPatience;
   return waits ? nullptr : &kNoRecord;
 }
 
@@ -127,6 +126,25 @@ std::optional<RunQuery::BothParts> RunQuery::both_parts() {
                    found->record.reductions};
 }
 
+// The totals themselves need no catalogue, so they wait only briefly for it.
+bool RunQuery::count_late_events() {
+  const RunSummary* found_run = summary();
+  if (found_run == nullptr) return false;
+  const auto count = [this](const RunSummary& run, const LatePart& part) {
+    late_events_ = 0;
+    for (SourceIndex source = 0; source < runs_.instrument_.sources.size(); ++source)
+      *late_events_ += KnownLate(run, part, source).events;
+    return true;
+  };
+  if (!found_run->totals_at) return count(*found_run, {});
+  RunSummary run = *found_run;
+  const catalogue::Record* record = record_if_prompt(run.plan.id, 0);
+  if (record == nullptr) return false;
+  late_events_.reset();
+  if (record == &kNoRecord || !(caught_up_ || question_.stale)) return true;
+  return count(with_late_tallies(std::move(run), *record), record->late);
+}
+
 // Late events that came after the run finished are in the catalogue, or on their way there.
 RunSummary RunQuery::with_late_tallies(RunSummary run, const catalogue::Record& record) const {
   if (record.summary && record.summary->totals_at == run.totals_at) run.late = record.summary->late;
@@ -139,9 +157,8 @@ RunSummary RunQuery::with_late_tallies(RunSummary run, const catalogue::Record& 
 Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) const {
   const RunSummary shown = with_late_tallies(run, record);
   Json json = gateway::describe(runs_.instrument_, shown, runs_.frame_state_.published);
-  const bool has_none = !run.totals_at && shown.late.empty() && !record.late.at;
   json["late"] = nullptr;
-  if (&record != &kNoRecord && (caught_up_ || question_.stale || has_none))
+  if (&record != &kNoRecord && (caught_up_ || question_.stale))
     describe_late(runs_.instrument_, shown, record.late, json);
   Json& reductions = json["reductions"] = Json::array();
   for (const Reduction& reduction : record.reductions)
@@ -158,7 +175,7 @@ std::optional<Json> RunQuery::describe() {
   if (!question_.run) return describe_page();
   const RunSummary* run = runs_.at_hand(*question_.run);
   if (run != nullptr && !run->totals_at) {
-    const catalogue::Record* record = record_of_unfinished(*question_.run, 0);
+    const catalogue::Record* record = record_if_prompt(*question_.run, 0);
     return record != nullptr ? std::optional(describe(*run, *record)) : std::nullopt;
   }
   const catalogue::Search::Found* found = await_freshness() ? search(*question_.run, 0) : nullptr;
@@ -190,7 +207,7 @@ std::optional<Json> RunQuery::describe_page() {
     const bool unfinished = run != nullptr && !run->totals_at;
     const auto* found = unfinished ? nullptr : search(id, ids_left_ - 1);
     const catalogue::Record* record = found != nullptr ? &found->record : nullptr;
-    if (unfinished) record = record_of_unfinished(id, ids_left_ - 1);
+    if (unfinished) record = record_if_prompt(id, ids_left_ - 1);
     if (record == nullptr) return std::nullopt;
     if (run == nullptr && record->summary) run = &*record->summary;
     // Without its notes, a run that is at hand would pass for kept.

@@ -27,6 +27,10 @@ class RunQuery {
   };
   /// The same with its late part and its reductions, which are no older than any gateway has shown.
   std::optional<BothParts> both_parts();
+  /// Returns whether the wait for `late_events` is over.
+  bool count_late_events();
+  /// How many that run has. Nothing if it has not been counted, or the catalogue does not say.
+  std::optional<uint64_t> late_events() const { return late_events_; }
   /// The run, or the page of runs, that the question asks for.
   std::optional<Json> describe();
 
@@ -39,7 +43,7 @@ class RunQuery {
   [[noreturn]] void refuse_for_now() const;
   const catalogue::Search::Found* search(RunId run, size_t earlier);
   const catalogue::Search::Found* poll(RunId run, size_t earlier);
-  const catalogue::Record* record_of_unfinished(RunId run, size_t earlier);
+  const catalogue::Record* record_if_prompt(RunId run, size_t earlier);
   RunSummary with_late_tallies(RunSummary run, const catalogue::Record& record) const;
   Json describe(const RunSummary& run, const catalogue::Record& record) const;
   std::optional<Json> describe_page();
@@ -55,8 +59,9 @@ class RunQuery {
   Pending freshness_deadline_;
   std::optional<catalogue::Search> search_;
   Instant reading_since_;
-  /// When it first had to wait for the record of an unfinished run.
-  std::optional<Instant> unfinished_since_;
+  /// When it first had to wait for a record that it can do without.
+  std::optional<Instant> lacks_record_since_;
+  std::optional<uint64_t> late_events_;
 
   /// The page so far, and the next run for it.
   Json listed_ = Json::array();
