@@ -62,5 +62,7 @@ At 2191c91, on one machine of 32 cores that other work kept at a load of 45 to 9
 
 - A missing packet goes undeclared if it was further ahead of the packets after it than any had been before, and no later pulse is
   told of by the next watermark. That needs damage, or a restart within the packets' delay.
-- A batch that was refused just before a crash is judged again, so its events may be tallied twice as `left_out`.
+  Only syncing each packet's pulse before taking it would close that, which no readout can afford.
+- A batch that was refused just before a crash used to be judged again, and tallied twice as `left_out`. Its refusal now moves the cursor (`Spooling.ABatchThatWasRefusedIsNeverSentAgain`).
+- Readings that a full spool drops are not counted. Each gets the outcome `lost`, and the run has the gap and an omission, so no answer is wrong.
 - What it cannot send, it [sets aside](setting-aside.md).

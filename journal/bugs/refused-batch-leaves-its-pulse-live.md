@@ -7,6 +7,7 @@
 **Cause.** A refusal only tallied the events. The program could declare a loss, but hears of the refusal only after it has closed the pulse.
 
 **Fix.** The ingest makes the pulse not live, if it is open and within 64 pulses of what the source has told about. A wild ID names no real pulse.
+The library declares the same loss for a batch that is too large to send.
 
 **Cost.** A program that sends a refused batch again, corrected, still has that pulse out of its histograms. The events are saved.
 

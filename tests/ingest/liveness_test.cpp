@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -241,12 +242,31 @@ TEST_F(Liveness, ARefusedBatchLosesItsPulseUnlessItsIdIsWild) {
   EXPECT_EQ(not_live(), ranges({{1, 2}}));
 }
 
+TEST_F(Liveness, ABatchThatIsTooLargeToSendLosesItsPulse) {
+  Life& life = rig.connect("left");
+  rig.send(life, whole(0));
+  Batch large = whole(1);
+  large.cursor = Bytes::copy_of(std::string(kMaxCursorBytes + 1, 'x'));
+  EXPECT_EQ(rig.send(life, large).fate, Outcome::kRefused);
+  rig.send(life, whole(2));
+  EXPECT_EQ(not_live(), ranges({{1, 2}}));
+  EXPECT_EQ(gaps().left_out, 1);
+}
+
 TEST_F(Liveness, ASplitCallThatIsNeverEndedLosesItsPulse) {
   Batch part = tagged_batch(1, 1, 100);
   part.continued = true;
   live({whole(0), part});
   live({tagged_batch(1, 2, 1, 2)});
   EXPECT_EQ(not_live(), ranges({{1, 2}}));
+}
+
+TEST_F(Liveness, OpenBugAPulseThatAWrongWatermarkClosedIsNotLive) {
+  Life& life = rig.connect("left");
+  rig.send(life, tagged_batch(0, 1, 1, 2));
+  ASSERT_EQ(rig.send(life, whole(1)).fate, Outcome::kRefused);
+  const bool is_live = !contains(not_live(), {1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_live), "is_live");
 }
 
 TEST_F(Liveness, ADeclaredLossOutlivesItsLife) {

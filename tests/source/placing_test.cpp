@@ -1235,6 +1235,38 @@ TEST(AReadingOfAStandstill, IsDatedByWhenItWasTakenAndNotByWhenItIsPlaced) {
   EXPECT_LT(std::chrono::abs(Duration(beam.readings().at(0).read_ns) - taken), 100ms);
 }
 
+/// How many of 20 readings that `counts` chooses are listed outside their own windows.
+size_t listed_elsewhere(Thermometer& beam, const std::function<bool(const Reading&)>& counts) {
+  beam.rig.world.run_for(2s);
+  beam.start();
+  beam.rig.world.run_for(1s);
+  for (int reading = 0; reading < 20; ++reading) {
+    beam.wait_for_phase(0.03);
+    beam.read(1, 20ms);
+  }
+  beam.rig.world.run_for(4s);
+  EXPECT_EQ(beam.placed(), 20);
+  return std::ranges::count_if(beam.readings(), [&](const Reading& one) {
+    return counts(one) && one.pulse.value / 6 != static_cast<uint64_t>(one.value) / 6;
+  });
+}
+
+TEST(Marks, OpenBugLeaveEveryReadingInItsOwnWindowThoughTimingsClockIsBehind) {
+  Thermometer beam;
+  // After a stop, the earlier pulses no longer show that the clock is wrong.
+  beam.stop_timing(60, 0);
+  beam.clock_error = -500ms;
+  const size_t strays = listed_elsewhere(beam, std::mem_fn(&Reading::has_range));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(strays, 0), "strays");
+}
+
+TEST(Marks, OpenBugAreGivenIfPulsesTimesAreOffByUnderAPeriod) {
+  Thermometer beam;
+  beam.clock_error = 10ms;
+  const size_t unmarked = listed_elsewhere(beam, std::not_fn(&Reading::has_range));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unmarked, 0), "unmarked");
+}
+
 TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {
   Thermometer beam;
   beam.start(true);

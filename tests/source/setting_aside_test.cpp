@@ -413,6 +413,15 @@ TEST_P(SettingAside, IdsThatBeginAgainAreOfNoEraUntilOneIsNamed) {
   expect_once_each(1, 170);
 }
 
+TEST_P(SettingAside, ANewSpoolSendsNoIdsThatHaveBegunAgainAsLate) {
+  rig.play(rig.connect("timing"), 6000, 6012);
+  start_again();
+  play(30);
+  settle();
+  EXPECT_THAT(send_aside(), testing::AllOf(testing::SizeIs(30), Each(HasSubstr("eras 0 to 1"))));
+  EXPECT_THAT(packets_in(0), IsEmpty());
+}
+
 TEST_P(SettingAside, ALifeThatRepeatsWhatASignOffClosedCountsNothingTwice) {
   for (int life = 0; life < 2; ++life) {
     start_again();

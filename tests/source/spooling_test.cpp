@@ -1,5 +1,7 @@
 #include "source/spooling.hpp"
 
+#include <gtest/gtest-spi.h>
+
 namespace halvard::sim {
 namespace {
 
@@ -351,6 +353,21 @@ TEST_P(Spooling, ADamagedPulseIsDeclaredThoughItsWatermarkLags) {
   tag = 3 * 60;
   finish();
   EXPECT_FALSE(saved.contains(45));
+}
+
+TEST_P(Spooling, OpenBugAKilledLifesOnePacketFromFarAheadIsDeclared) {
+  start();
+  play(30);
+  settle();
+  set_away(true);
+  core()->send(tagged_batch(30, 1000, kEvents));
+  rig.world.kill("readout", true);
+  for (const Address& ingest : rig.ingests) rig.world.reset_links(ingest);
+  set_away(false);
+  start();
+  play(90);
+  const bool is_missed = contains(finish(), {30}) || saved.contains(1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_missed), "is_missed");
 }
 
 TEST_P(Spooling, ASpoolOfTheLastReleaseIsSentWhole) {

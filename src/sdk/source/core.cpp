@@ -38,6 +38,14 @@ constexpr Duration kBriskTime = 500ms;
 constexpr uint64_t kMostSortedAtOnce = 160'000;
 constexpr uint64_t kLeastSortedAside = 16'000;
 
+/// What takes the place of a batch that is too large to send, so that its events are missed.
+Batch stand_in_for(const Batch& batch, uint64_t events) {
+  if (events == 0) return {};
+  Batch stand_in{.left_out = std::min<uint64_t>(events, UINT32_MAX)};
+  if (!batch.late) stand_in.lost = {{batch.pulse, batch.pulse + 1}};
+  return stand_in;
+}
+
 class Core final : public SourceCore {
  public:
   Core(Env& env, SourceOptions options, SourceEvents events)
@@ -113,7 +121,7 @@ class Core final : public SourceCore {
     /// For each of the batches that were joined into it.
     std::vector<uint64_t> events;
     Pulse pulse;
-    /// Why the batch is too large to send. An empty one keeps its place.
+    /// Why the batch is too large to send. A stand-in keeps its place.
     std::optional<std::string> too_large;
     /// While its events are being sorted on another thread.
     Pending sorting;
@@ -152,7 +160,7 @@ class Core final : public SourceCore {
     added.pulse = added.batch.pulse;
     added.too_large = check_size(added.batch);
     added.batch.manifest = {};
-    if (added.too_large) return replace_batch(added, {});
+    if (added.too_large) return replace_batch(added, stand_in_for(added.batch, joined.all_events));
     if (joined.parts.empty() || ended_) return;
     const size_t queued = waiting_.size() - in_flight_;
     if (joined.all_events >= kLeastSortedAside && joined.all_events * queued > kMostSortedAtOnce)

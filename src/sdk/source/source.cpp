@@ -83,7 +83,7 @@ struct Source::State {
     standing.emplace();
     auto made =
         source::make_spooled_core(env, source::open_spool_directory(options.spool, label),
-                                  {options.spool_bytes, kind, [this] { on_spool_change(); }},
+                                  {options.spool_bytes, kind, [this] { on_spool_change(); }, instrument.pulse_hz},
                                   std::move(own), std::move(events));
     spool = made.get();
     totals.spooled_bytes = spool->disk_bytes();

@@ -35,9 +35,12 @@ bool leaps_from(const Batch& declaration, const Batch& dropped) {
   return to != Pulse{} && std::max(from, to) - std::min(from, to) > ingest::kUsualSkew;
 }
 
-SpoolLosses::SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint64_t spool)
-    : kind_(kind),
+SpoolLosses::SpoolLosses(const SpoolOptions& options, const Standing& standing, uint64_t spool,
+                         Duration now)
+    : kind_(options.kind),
+      pulse_hz_(options.pulse_hz),
       spool_(spool),
+      joined_at_(now),
       era_(standing.era),
       closed_at_joining_(standing.closed),
       closed_(standing.closed),
@@ -60,13 +63,25 @@ SpoolLosses::SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint
   broken_ = cursor.state == SpoolCursor::kBroken;
 }
 
-bool SpoolLosses::shuts_out(const Batch& batch) const {
+bool SpoolLosses::shuts_out(const SpoolRecord& record) const {
+  const Batch& batch = record.batch;
   return kind_ == SpoolOptions::kEvents && batch.has_events() && !batch.late &&
-         batch.pulse < own_closed_;
+         (batch.pulse < own_closed_ || is_too_far_back(record));
+}
+
+bool SpoolLosses::is_too_far_back(const SpoolRecord& record) const {
+  // Two sources may be 10 s apart, and a pulse rate is only nominal.
+  constexpr double kSkewSeconds = 10;
+  constexpr double kMargin = 1.01;
+  const Pulse pulse = record.batch.pulse;
+  if (pulse < own_closed_ || pulse + ingest::kUsualSkew >= closed_at_joining_) return false;
+  const double age_s = std::max(ns_between(record.taken_ns, joined_at_.count()) / 1e9, 0.0);
+  return static_cast<double>(closed_at_joining_ - pulse) >
+         (age_s * kMargin + kSkewSeconds) * pulse_hz_;
 }
 
 AsideRecord SpoolLosses::label(SpoolRecord record) {
-  has_fallen_ = has_fallen_ || record.batch.pulse + ingest::kUsualSkew < stood_at_;
+  has_fallen_ = has_fallen_ || record.batch.pulse + ingest::kUsualSkew < stood_at_ || is_too_far_back(record);
   const Era last = has_fallen_ && era_ < kLastEra ? era_ + 1 : era_;
   return {std::move(record), AsideRecord::kShutOut, era_, last};
 }

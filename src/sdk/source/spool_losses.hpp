@@ -27,10 +27,12 @@ bool leaps_from(const Batch& declaration, const Batch& dropped);
 /// since it needs the true watermark and may be refused.
 class SpoolLosses {
  public:
-  SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint64_t spool);
+  /// `now` is by the spool's clock.
+  SpoolLosses(const SpoolOptions& options, const Standing& standing, uint64_t spool, Duration now);
 
-  /// Whether the batch has events of a pulse that a saved watermark of the program's has closed.
-  bool shuts_out(const Batch& batch) const;
+  /// Whether the record has events of a pulse that a saved watermark of the program's has closed,
+  /// or of one too long before its join for them to be merely late.
+  bool shuts_out(const SpoolRecord& record) const;
   /// For each record that is shut out, in order. A wrong watermark explains only the pulses that it
   /// closed. IDs that fall back further may have begun again, and so be of the next era.
   AsideRecord label(SpoolRecord record);
@@ -57,13 +59,16 @@ class SpoolLosses {
     size_t threats = 0;
   };
 
+  bool is_too_far_back(const SpoolRecord& record) const;
   bool precedes_join(const Batch& batch) const;
   size_t threats_to(const Batch& batch) const;
   void give_cursors(SpoolRecord& record, bool is_broken_if_refused) const;
   void declare_break(Batch& batch) const;
 
   SpoolOptions::Kind kind_;
+  double pulse_hz_;
   uint64_t spool_;
+  Duration joined_at_;
   Era era_;
   Pulse closed_at_joining_;
   /// The highest saved watermark of the program's own. A join may have closed more.

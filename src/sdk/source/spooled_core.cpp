@@ -260,7 +260,7 @@ class Spooled final : public SpooledCore {
       rival_reading_ = standing.last_reading;
     doubt_ = EraDoubt::at_joining(identity_, standing, wall_time());
     doubt_ ? save_if_possible(*disk_, identity_) : enter_era();
-    losses_.emplace(spool_.kind, standing, identity_.id);
+    losses_.emplace(spool_, standing, identity_.id, wall_time());
     if (events_.on_ready) events_.on_ready(standing);
     feed();
   }
@@ -335,7 +335,7 @@ class Spooled final : public SpooledCore {
       // Its outcome does not come from the core, and must not overtake those that do.
       if (!sent_.empty()) return false;
       aside_.add(doubt_->label(std::move(*record)));
-    } else if (!doubt_ && losses_->shuts_out(record->batch)) {
+    } else if (!doubt_ && losses_->shuts_out(*record)) {
       aside_.add(losses_->label(std::move(*record)));
     } else if (!aside_.is_idle()) {
       return false;

@@ -15,6 +15,8 @@ struct SpoolOptions {
   enum Kind : uint8_t { kEvents, kReadings, kTiming } kind = kEvents;
   /// Called when `memory_bytes` or `disk_bytes` may have changed.
   std::function<void()> on_change;
+  /// The instrument's. It tells how far back a batch of some age can be.
+  double pulse_hz = 60;
 };
 
 /// One life of a source with a spool. It takes batches before it has joined and while the cluster
