@@ -70,6 +70,38 @@ TEST(Evening, HeirsThatAnswerButCopyNothingArePassedOver) {
   EXPECT_EQ(hosts.entries_with_fewer_copies_than(2), 0U);
 }
 
+/// Two archivers stay away after a restore, until the new history has so many terms.
+class ScatteredRestore : public testing::TestWithParam<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Terms, ScatteredRestore, testing::Values(1, 3, 8));
+
+TEST_P(ScatteredRestore, SetsAsideWhatIsUndoneAndNothingElse) {
+  const ManyHosts::Shape shape{.hosts = 7, .instruments = 1, .term_entries = 4};
+  ManyHosts undone(shape);
+  ManyHosts hosts(shape);
+  for (ManyHosts* one : {&undone, &hosts}) {
+    one->play(6, 3s);
+    ASSERT_TRUE(one->settle());
+  }
+  undone.fork();
+  undone.play(6, 3s);
+  ASSERT_TRUE(undone.settle());
+  ASSERT_GT(undone.part_moved(), 0);
+  hosts.take_archives_of(undone);
+  ASSERT_EQ(hosts.entries_of_another_history(), 2 * (undone.entries() - hosts.entries()));
+
+  for (const size_t host : {0, 1, 3, 5, 6}) hosts.world().restart(hosts.archiver(host));
+  hosts.world().run_for(15s);
+  hosts.play(GetParam(), 10s);
+  for (const size_t host : {2, 4}) hosts.world().restart(hosts.archiver(host));
+  hosts.world().run_for(3s);
+  hosts.play(1, 30s);
+  ASSERT_TRUE(hosts.settle());
+  EXPECT_EQ(hosts.entries_of_another_history(), 0U);
+  EXPECT_EQ(hosts.entries_with_fewer_copies_than(2), 0U);
+  EXPECT_THAT(hosts.problems(), IsEmpty());
+}
+
 TEST(PlantedBug, ACopyDroppedOutOfTurnIsCaught) {
   planted_bug = Bug::kDroppedOutOfTurn;
   ManyHosts hosts({.hosts = 24, .instruments = 1, .term_entries = 2});

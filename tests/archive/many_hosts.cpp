@@ -137,7 +137,7 @@ void ManyHosts::play(size_t terms, Duration each) {
         std::ranges::generate(words, std::ref(world_.random()));
         const std::span bytes(reinterpret_cast<const uint8_t*>(words.data()), 8 * words.size());
         stream.writer->append({.reach = Pulse{entries_ + 1},
-                               .head = Bytes::copy_of(bytes.first(8)),
+                               .head = stream.heads.emplace_back(Bytes::copy_of(bytes.first(8))),
                                .body = Bytes::copy_of(bytes)});
       }
     }
@@ -200,6 +200,31 @@ std::optional<Duration> ManyHosts::lose(size_t host, Duration limit) {
     if (world_.now() - began > limit) return std::nullopt;
   }
   return world_.now() - began;
+}
+
+void ManyHosts::take_archives_of(const ManyHosts& other) {
+  for (size_t host = 0; host < shape_.hosts; ++host) {
+    world_.kill(archiver(host));
+    disks_[host] = other.disks_[host]->after_power_cut(0);
+  }
+}
+
+uint64_t ManyHosts::entries_of_another_history() const {
+  uint64_t found = 0;
+  for (const auto& [stream, holders] : holdings()) {
+    if (!streams_.contains(stream)) continue;
+    const std::vector<Bytes>& heads = streams_.at(stream).heads;
+    for (const auto& [host, held] : holders) {
+      StreamFiles files(disks_[host], stream_directory("archive", stream), FileSystem::Mode::kRead,
+                        {});
+      for (const OffsetRange& range : held) {
+        found += std::ranges::count_if(files.read_all(range), [&](const log::Entry& entry) {
+          return entry.offset.value >= heads.size() || entry.head != heads[entry.offset.value];
+        });
+      }
+    }
+  }
+  return found;
 }
 
 uint64_t ManyHosts::weighed_bytes_on(size_t host) const {

@@ -40,6 +40,13 @@ class ManyHosts {
   /// without the time for which the others wait for it.
   std::optional<Duration> lose(size_t host, Duration limit);
 
+  /// What it plays from now on is unlike that of another with the same shape and past.
+  void fork() { world_.random().discard(1); }
+  /// Stops the archivers, and gives them copies of the other's disks.
+  void take_archives_of(const ManyHosts& other);
+  /// How many copies on the disks are not of what it has played.
+  uint64_t entries_of_another_history() const;
+
   uint64_t bytes_on(size_t host) {
     return static_cast<uint64_t>(metric(host, "archive_used_bytes"));
   }
@@ -67,6 +74,7 @@ class ManyHosts {
     double entry_bytes = 0;
     std::unique_ptr<log::Writer> writer;
     bool open = false;
+    std::vector<Bytes> heads;
   };
 
   void add_streams(const cluster::Facility& facility, const Instrument& instrument, double traffic);

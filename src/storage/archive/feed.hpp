@@ -27,6 +27,8 @@ class Feed {
   /// Whether an archived entry is the one that belongs at its offset, if it can tell without a
   /// fetch.
   virtual std::optional<bool> recognises(const log::Entry& /*entry*/) const { return std::nullopt; }
+  /// For a stripe: whether its source has a record that was taken later than this archived entry.
+  virtual bool has_later_record(const log::Entry& /*entry*/) const { return false; }
   /// Two archives durably hold every entry before `end`. Each archiver that has to do with the
   /// stream calls it at its start and then at least once a second, and the highest counts.
   virtual void release(Offset end) = 0;

@@ -20,6 +20,10 @@ void HistoryCheck::advance(std::optional<Offset> log_end) {
   const log::Ranges open = log::in_both(log::gaps(unknown_, {proven_, top}), stream_.files.held());
   const log::Ranges in_log = log::in_both(open, {*kept});
   if (!in_log.empty()) return try_one_of(in_log, top);
+  if (log_end_ && *log_end_ < end_ && !last_) return read_last();
+  const OffsetRange released{std::max(proven_, marks_end_), std::min(top, kept->begin)};
+  if (released.begin < released.end && waymarks_.may_mark(log::in_both(open, {released})))
+    return ask_waymarks(released);
   asked_log_ = true;
   const log::Ranges at_partners = log::in_both(open, stream_.partners.held_by_any());
   if (!at_partners.empty()) return try_one_of(at_partners, top);
@@ -50,12 +54,15 @@ void HistoryCheck::compare(Offset offset, const std::vector<log::Entry>& own) {
     return note_verdict(offset, *same, own.front().reach);
   }
   stream_.fetch({offset, offset + 1}, step_, [this, offset, ours = own.front()](const auto& reply) {
-    if (!reply && ours.deleted == 0) return;
+    // A partner that has hidden or given up its copy is about to say so.
+    const bool is_released = offset < stream_.feed->kept().value_or(OffsetRange()).begin;
+    if ((!reply || (reply->empty() && is_released)) && ours.deleted == 0) return;
     if (!reply || reply->empty()) return note_no_verdict({offset, ours.end()});
     const log::Entry& theirs = reply->front();
     const Pulse reach = std::min(ours.reach, theirs.reach);
     if (ours.deleted == 0 && theirs.deleted == 0) {
-      return note_verdict(offset, !differ(ours, theirs), reach);
+      return note_verdict(offset, mark_of(stream_.name, ours) == mark_of(stream_.name, theirs),
+                          reach);
     }
     if (ours.deleted > 0 && theirs.deleted > 0) {
       deleted_by_both_ = log::in_either(deleted_by_both_, {{std::max(ours.offset, theirs.offset),
@@ -71,6 +78,7 @@ void HistoryCheck::note_verdict(Offset offset, bool same, Pulse reach) {
     proven_ = offset + 1;
   } else {
     differs_ = offset;
+    has_rival_ = true;
     reaches_[offset] = reach;
     uncontested_ = {};
   }
@@ -84,48 +92,66 @@ void HistoryCheck::note_no_verdict(OffsetRange offsets) {
   advance(log_end_);
 }
 
+// Until then, the log that was started may be the wrong one, and nothing is moved.
+bool HistoryCheck::has_gone_on(OffsetRange kept) const {
+  return log_end_ && last_ && (*log_end_ < kept.end || stream_.feed->has_later_record(*last_));
+}
+
 void HistoryCheck::conclude(OffsetRange kept) {
-  // The log has only now written entries that this archive had deleted already.
-  if (!differs_ && log_end_ && proven_ <= *log_end_ && *log_end_ < kept.end && kept.end < end_) {
-    differs_ = kept.end;
+  // An archive takes only committed entries, so those that the log lacked at the start are undone.
+  if (has_gone_on(kept) && proven_ <= *log_end_ && *log_end_ < differs_.value_or(end_)) {
+    differs_ = log_end_;
+    has_rival_ = false;
+    uncontested_ = {};
   }
-  if (needs_waymarks(kept)) return ask_waymarks();
   if (!differs_) {
-    uncontested_ = kept.begin;
+    uncontested_ = std::min(kept.begin, log_end_.value_or(Offset::max()));
     done_ = kept.end >= end_;
     return;
   }
-  // The log keeps its last entry. So if even its first differs, the histories parted before that,
-  // and nothing can be taken on trust. Pieces can, since each is read by its checksum.
   const bool stripe = pieces::is_stripe(stream_.name);
-  if (!stripe && *differs_ <= kept.begin) return set_aside(proven_);
-  // Of what is not proven, it keeps what nobody else can give. Had the log trimmed entries of a new
-  // history, a partner would have them.
   log::Ranges at_partners = stream_.partners.held_by_any();
   // Each would otherwise give its mark up for the other's, and those pieces would seem lost.
   if (stripe) at_partners = log::without(at_partners, deleted_by_both_);
   const log::Ranges obtainable = log::in_either(at_partners, {{kept.begin, Offset::max()}});
-  const log::Ranges only_here = log::gaps(obtainable, {proven_, *differs_});
+  const log::Ranges only_here =
+      log::in_both(log::gaps(obtainable, {proven_, *differs_}), stream_.files.held());
+  // Had the log given up other entries in their place, two archives would have those.
   const auto has_shown = [](const Holding& word) { return !word.checking; };
-  needs_partners_ = !only_here.empty() && !stripe && !stream_.partners.all_but(has_shown).empty();
-  if (!needs_partners_) set_aside(only_here.empty() ? proven_ : only_here.back().end);
+  needs_partners_ =
+      !only_here.empty() && stream_.partners.all_but(has_shown).size() >= log::kArchiveCopies;
+  if (needs_partners_) return;
+  // A restored log has its last entry, though not its last piece. So if even the first that others
+  // have differs, this archive never went on from that copy, and nothing can be taken on trust.
+  const bool is_foreign =
+      has_rival_ && !stripe && !only_here.empty() && !log::contains(obtainable, *differs_ - 1);
+  set_aside(only_here.empty() || is_foreign ? proven_ : only_here.back().end);
 }
 
-// A partner that agrees proves nothing unless its own entries go on to the log's.
-bool HistoryCheck::needs_waymarks(OffsetRange kept) const {
-  if (differs_ || asked_waymarks_ || end_ > kept.begin || pieces::is_stripe(stream_.name))
-    return false;
-  return proven_ < end_ || log::run_end(stream_.partners.held_by_any(), end_) <= kept.begin;
-}
-
-void HistoryCheck::ask_waymarks() {
-  waymarks_.find_stranger(step_, [this](const std::optional<log::Entry>& stranger) {
-    asked_waymarks_ = !stranger;
-    if (!stranger) return advance(log_end_);
-    proven_ = std::min(proven_, stranger->offset);
-    reaches_[stranger->offset] = stranger->reach;
-    set_aside(stranger->offset);
+void HistoryCheck::ask_waymarks(OffsetRange offsets) {
+  waymarks_.compare(offsets, step_, [this, offsets](const Waymarks::Findings& found) {
+    marks_end_ = offsets.end;
+    if (found.known) proven_ = *found.known + 1;
+    if (found.stranger) {
+      differs_ = found.stranger->offset;
+      has_rival_ = false;
+      reaches_[*differs_] = found.stranger->reach;
+      uncontested_ = {};
+    }
+    advance(log_end_);
   });
+}
+
+void HistoryCheck::read_last() {
+  const auto own = std::make_shared<std::vector<log::Entry>>();
+  step_ = stream_.context.env.offload(
+      [directory = stream_.context.directory, &files = stream_.files, last = end_ - 1, own] {
+        *own = files.read(last, 1);
+      },
+      [this, own] {
+        last_ = log::Entry{.head = own->empty() ? Bytes() : own->front().head};
+        advance(log_end_);
+      });
 }
 
 void HistoryCheck::set_aside(Offset from) {

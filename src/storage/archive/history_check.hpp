@@ -9,9 +9,9 @@ namespace halvard::archive {
 /// their writer's state, so two histories that agree on one entry agree on all before it.
 ///
 /// It compares the last entry that both sides have. If that differs, it searches for the first that
-/// does, and moves the rest out of the way, untouched. An entry that either side has deleted or
-/// lost proves nothing, and the search goes round it. If no entry links the archive to the log,
-/// it goes by the waymarks.
+/// does, and moves the rest out of the way, untouched. The other side is the log, then the
+/// waymarks, and only then what partners show. An entry that either side has deleted or lost proves
+/// nothing, and the search goes round it.
 class HistoryCheck {
  public:
   HistoryCheck(Stream& stream, Waymarks& waymarks)
@@ -33,19 +33,25 @@ class HistoryCheck {
   void note_verdict(Offset offset, bool same, Pulse reach);
   void note_no_verdict(OffsetRange offsets);
   void conclude(OffsetRange kept);
-  bool needs_waymarks(OffsetRange kept) const;
-  void ask_waymarks();
+  void ask_waymarks(OffsetRange offsets);
+  void read_last();
+  bool has_gone_on(OffsetRange kept) const;
   void set_aside(Offset from);
 
   Stream& stream_;
   Waymarks& waymarks_;
-  bool asked_waymarks_ = false;
+  /// The waymarks before this have been compared.
+  Offset marks_end_;
   /// Where the entries that were found at the start end.
   Offset end_;
   std::optional<Offset> log_end_;
+  /// The last of those entries, once it is known to lie beyond the log's.
+  std::optional<log::Entry> last_;
   /// The entry before this has been seen to agree, and that at `differs_` is of another history.
   Offset proven_;
   std::optional<Offset> differs_;
+  /// Whether that entry has been held against another copy.
+  bool has_rival_ = false;
   /// Those that cannot be compared, and how many tries in a row have met such.
   log::Ranges unknown_;
   size_t misses_ = 0;

@@ -198,6 +198,11 @@ std::optional<bool> StripeFeed::recognises(const log::Entry& entry) const {
          listing.pieces.size() == 1 && listing.pieces[0].hash == piece->listed.hash;
 }
 
+bool StripeFeed::has_later_record(const log::Entry& entry) const {
+  const std::optional<Record> record = decode<Record>(entry.head);
+  return record && record->received_ns < index_.release().records.received_ns;
+}
+
 void StripeFeed::release(Offset end) {
   index_.raise(
       {.end = planted(Bug::kReleasedUnarchived) ? index_.end() : std::min(end, index_.end())});

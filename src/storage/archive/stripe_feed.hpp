@@ -25,6 +25,7 @@ class StripeFeed final : public Feed {
   Pending fetch(store::OffsetRange range, log::OnFetched done) override;
   Leads take_leads(store::OffsetRange range) override { return leads_.take(range); }
   std::optional<bool> recognises(const log::Entry& entry) const override;
+  bool has_later_record(const log::Entry& entry) const override;
   void release(Offset end) override;
   void set_progress(Offset secured, const std::vector<Address>& takers) override;
   void learn_released(Offset end) override { exchange({.end = end}, false); }

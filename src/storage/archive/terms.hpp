@@ -4,6 +4,7 @@
 // hold a term at first. Once the log has given all of it up, the term is closed, and its copies may
 // be handed on to the stream's heirs, which are the next few archivers in its order.
 
+#include <algorithm>
 #include <utility>
 
 #include "storage/log/archiver_order.hpp"
@@ -23,6 +24,12 @@ class Terms {
   store::OffsetRange around(Offset offset) const {
     const Offset begin{number_of(offset) * entries_};
     return {begin, entries_ == 0 ? Offset::max() : begin + entries_};
+  }
+  /// Whether one of the ranges has an entry beside the border between two terms.
+  bool has_edge(const log::Ranges& ranges) const {
+    return std::ranges::any_of(ranges, [this](const store::OffsetRange& range) {
+      return number_of(range.begin - (range.begin == Offset{} ? 0 : 1)) != number_of(range.end);
+    });
   }
   /// Calls `visit` with the part of `ranges` in each term, in order.
   void split(const log::Ranges& ranges, const auto& visit) const {
