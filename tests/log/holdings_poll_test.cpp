@@ -43,6 +43,20 @@ TEST_F(SurveyTest, FindsAStreamThatHasLeftAllItsFirstNodes) {
   EXPECT_LT(time_to_find(), 20ms) << "it forgot where the stream is";
 }
 
+TEST_F(SurveyTest, AStreamThatWasNeverOpenedNeedsEtcdOrAllItsNodes) {
+  world.run_for(3s);
+  world.kill(preferred_nodes(logs.roster(), kStream).front());
+  world.set_etcd_up(false);
+  const std::unique_ptr<Client> client = make_client(world.add_client("gateway"), logs.roster());
+  std::optional<Offset> found;
+  const auto survey = client->survey(kStream, [&found](Offset bound) { found = bound; });
+  world.run_for(10s);
+  EXPECT_EQ(found, std::nullopt);
+  world.set_etcd_up(true);
+  world.run_for(10s);
+  EXPECT_EQ(found, Offset{});
+}
+
 TEST_F(SurveyTest, FindsTheEndWithoutEtcdAndOneNode) {
   EXPECT_EQ(end_without_etcd_and_one_node(3s), Offset{2});
 }

@@ -22,10 +22,8 @@ class HoldingsPoll final : Peers::Listener {
   HoldingsPoll(Peers& peers, View& known, std::function<void(Offset)> on_bound)
       : Listener(peers, peers.env().random()),
         on_bound_(std::move(on_bound)),
-        first_nodes_(preferred_nodes(peers.roster(), known.chain.stream)),
         known_(known),
         view_(known) {
-    first_nodes_.resize(std::min(first_nodes_.size(), kCopies));
     repeat(kLeastWait);
   }
 
@@ -38,8 +36,12 @@ class HoldingsPoll final : Peers::Listener {
 
   void repeat(Duration rest) {
     repeat_ = env().after(rest, [this, rest] { repeat(std::min(2 * rest, kRetryPause)); });
+    first_nodes_ = preferred_nodes(peers().roster(), view_.chain.stream);
+    first_nodes_.resize(std::min(first_nodes_.size(), kCopies));
     ask_all();
-    if (!knows_quorums() && !asking_etcd_.waiting()) ask_etcd();
+    const bool may_be_unopened = rest >= kRestBeforeAskingAll && view_.chain.segments.empty() &&
+                                 lowest_ == Offset::max() && !etcd_agreed_;
+    if ((!knows_quorums() || may_be_unopened) && !asking_etcd_.waiting()) ask_etcd();
     if (rest >= kRestBeforeAskingAll && !knows_quorums()) ask_the_rest();
   }
 
@@ -129,9 +131,18 @@ class HoldingsPoll final : Peers::Listener {
     conclude();
   }
 
+  // Nothing is committed before etcd has the stream's quorum, so its word stands in for one node's.
+  std::vector<Address> awaited_nodes() const {
+    std::vector<Address> nodes = first_nodes_;
+    const auto silent =
+        std::ranges::find_if(nodes, [this](const Address& one) { return !answers_.contains(one); });
+    if (etcd_agreed_ && nodes.size() == kCopies && silent != nodes.end()) nodes.erase(silent);
+    return nodes;
+  }
+
   void conclude() {
     if (!knows_quorums()) return;
-    const std::optional<Offset> bound = end_bound(view_, answers_, first_nodes_);
+    const std::optional<Offset> bound = end_bound(view_, answers_, awaited_nodes());
     if (!bound || *bound >= lowest_) return;
     lowest_ = *bound;
     // The callback may destroy this survey, so it runs from a copy.
