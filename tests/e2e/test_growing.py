@@ -364,6 +364,23 @@ def test_a_runs_curve_stays_the_same_when_a_bank_is_retired(start_cluster):
     assert curves() == before
 
 
+def test_a_retired_bank_comes_back_at_the_end_of_the_file_and_keeps_its_place(start_cluster):
+    cluster = start_cluster()
+    cluster.check_run(1, cluster.generate(0.3))
+    text, heading = cluster.config.read_text(), '[[instrument.bank]]\nname = "bank1"'
+    table = next(one for one in text.split("\n\n") if one.strip().startswith(heading))
+
+    def banks():
+        return [bank["name"] for bank in cluster.api("")["banks"]]
+
+    assert reload(cluster, without(text, heading)).returncode == 0
+    assert reload(cluster, f"{without(text, heading)}\n{table}\n").returncode == 0
+    cluster.check_run(2, cluster.generate(0.3))
+    cluster.stop()
+    cluster.start().check_run(3, cluster.generate(0.3))
+    assert banks() == ["bank1", "bank2"]
+
+
 def test_a_change_gives_up_no_runs_backlog_and_later_sources_have_no_counts_in_it(start_cluster):
     cluster = start_cluster(up=False)
     first = cluster.config.read_text() + BY_TIME

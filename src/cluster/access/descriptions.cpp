@@ -129,6 +129,20 @@ void keep_common(toml::table& first, toml::table& filed, std::string_view key, b
   if (in_both) keep(filed, first);
 }
 
+/// The first description's order holds whatever the file's is. Both lists have the same names.
+void put_in_order_of(const toml::table& first, toml::table& filed, std::string_view key) {
+  const toml::array* wanted = first[key].as_array();
+  if (wanted == nullptr) return;
+  toml::array ordered;
+  for (const toml::node& one : *wanted) {
+    for (const toml::node& item : *filed[key].as_array()) {
+      if (name_of(*item.as_table()) == name_of(*one.as_table()))
+        ordered.push_back(*item.as_table());
+    }
+  }
+  filed.insert_or_assign(key, std::move(ordered));
+}
+
 /// The keys in which the file contradicts the first description.
 std::vector<std::pair<std::string, std::string>> contradictions(toml::table first,
                                                                 toml::table filed) {
@@ -139,7 +153,10 @@ std::vector<std::pair<std::string, std::string>> contradictions(toml::table firs
     return toml::node_view(one) == toml::node_view(other);
   };
   const bool remade = !makeup_text(first, filed).empty();
-  for (const char* key : {"bank", "monitor"}) keep_common(first, filed, key, true, by_name);
+  for (const char* key : {"bank", "monitor"}) {
+    keep_common(first, filed, key, true, by_name);
+    put_in_order_of(first, filed, key);
+  }
   // Those that name what is retired cannot stay in a file.
   for (const char* key : {"histogram", "mask"}) {
     if (remade) keep_common(first, filed, key, false, by_value);
