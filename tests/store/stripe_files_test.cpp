@@ -5,6 +5,7 @@
 #include <random>
 
 #include "storage/store/journal_file.hpp"
+#include "storage/store/wrapped_file_system.hpp"
 #include "store/fixture.hpp"
 
 namespace halvard::store {
@@ -39,6 +40,53 @@ TEST_F(StripeFilesTest, OnlyAStripeThatWasAskedForHasThem) {
       contents_of("log" / Path(file_of(where).name())).slice(where.position, where.length);
   EXPECT_EQ(parse_record(record, where.salt, where.position),
             encode(StoredEntry{kStripe, make_entry(20, kPiece)}));
+}
+
+/// Writes to a stripe's own files hang while `frozen` is set.
+class FreezingDisk : public WrappedFileSystem {
+ public:
+  using WrappedFileSystem::WrappedFileSystem;
+
+  std::unique_ptr<File> open(const Path& path, Mode mode) override {
+    auto file = WrappedFileSystem::open(path, mode);
+    if (!path.string().ends_with("-stripe.journal")) return file;
+    return std::make_unique<FreezingFile>(std::move(file), frozen);
+  }
+
+  std::atomic<bool> frozen = false;
+
+ private:
+  struct FreezingFile : WrappedFile {
+    FreezingFile(std::unique_ptr<File> inner, const std::atomic<bool>& now)
+        : WrappedFile(std::move(inner)), frozen(now) {}
+
+    void write(uint64_t position, std::span<const uint8_t> blocks) override {
+      frozen.wait(true);
+      WrappedFile::write(position, blocks);
+    }
+
+    const std::atomic<bool>& frozen;
+  };
+};
+
+TEST_F(StripeFilesTest, AWriterThatHangsIsReportedThoughOthersGoOn) {
+  const auto freezing = std::make_shared<FreezingDisk>(disk);
+  options.file_system = freezing;
+  open();
+  append_wanted(0, 1);
+  freezing->frozen = true;
+  bool synced = false;
+  store->append(kStripe, make_entry(1, kPiece), [&](WriteStatus) { synced = true; });
+  Report report;
+  for (uint64_t offset = 0; offset < 100 && report.problems.empty(); ++offset) {
+    EXPECT_FALSE(mailbox.run_until([&] { return synced; }, 200ms));
+    append(kBank, offset, offset + 1);
+    store->add_to(report);
+  }
+  EXPECT_THAT(report.problems, testing::Contains(testing::StartsWith("Its disk has stalled")));
+  freezing->frozen = false;
+  freezing->frozen.notify_all();
+  EXPECT_TRUE(mailbox.run_until([&] { return synced; }));
 }
 
 TEST_F(StripeFilesTest, WhatWasSyncedOutlastsAPowerCut) {

@@ -151,7 +151,7 @@ class DiskStore : public Store {
     if (const Duration waited = std::chrono::steady_clock::now() - progress_at_;
         !turns_.empty() && waited > kStalledAlarm) {
       report.problems.push_back(fmt::format(
-          "Its disk has stalled: no write has finished for {:.0f} s.", to_seconds(waited)));
+          "Its disk has stalled: a write has not finished for {:.0f} s.", to_seconds(waited)));
     }
     if (used_bytes() > free_bytes() && space() == Space::kPlenty &&
         std::chrono::steady_clock::now() - freed_at_ > kUntrimmedAlarm) {
@@ -275,12 +275,12 @@ class DiskStore : public Store {
   void finish(std::vector<Write>& writes, Duration took, const std::string& failure) {
     const std::weak_ptr<bool> alive = alive_;
     const Instant now = std::chrono::steady_clock::now();
-    progress_at_ = now;
     ++counters_["disk_syncs_total"];
     counters_["disk_sync_seconds_total"] += to_seconds(took);
     for (Write& write : writes) {
       auto& [segment, entry] = write.stored;
       const Offset offset = entry.offset;
+      if (write.id == turns_.begin()->first) progress_at_ = now;
       const Turn turn = std::move(turns_.extract(write.id).mapped());
       unsynced_bytes_ -= log::weight(entry);
       if (write.file.of_one_stripe) stripes_.note_finished(write);
@@ -326,7 +326,7 @@ class DiskStore : public Store {
   std::map<uint64_t, Turn> turns_;
   std::vector<Write> gathered_;
   uint64_t last_write_ = 0;
-  /// When a write last finished, or was submitted while none waited.
+  /// Since when the oldest write has been the oldest. Other writers may go on while its own hangs.
   Instant progress_at_;
   Catalog catalog_;
   Instant freed_at_ = std::chrono::steady_clock::now();
