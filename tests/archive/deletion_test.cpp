@@ -122,6 +122,65 @@ TEST_F(DeletionTest, LateEventsOfARunThatIsKeptStay) {
   EXPECT_TRUE(calm(0s));
 }
 
+TEST_F(DeletionTest, AChunkThatWasRepairedInTwoPlacesLeavesNeitherAHoleNorEvents) {
+  chunk_entries = 1000;
+  restart_all();
+  ASSERT_TRUE(archive_runs({9, 40, 9}));
+  for (const size_t archiver : {0, 1}) {
+    for (const size_t entry : {150 + 20 * archiver, 250 + 20 * archiver}) damage(archiver, entry);
+    const auto repaired = [&] {
+      return report(archiver).metrics["archive_repaired_entries_total"];
+    };
+    ASSERT_TRUE(world.run_until([&] { return repaired() == 2; }, 60s));
+    ASSERT_TRUE(calm());
+  }
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  world.run_for(15s);
+  EXPECT_THAT(problems(0), testing::IsEmpty());
+  EXPECT_FALSE(has_events(0, 9 * 7, 40 * 7) || has_events(1, 9 * 7, 40 * 7));
+  EXPECT_TRUE(recounts(1) && recounts(3));
+}
+
+TEST_F(DeletionTest, AChunkThatCannotBeReadGoesOnceItsEntriesAreCopiedAgain) {
+  ASSERT_TRUE(archive_runs({1}));
+  world.kill(kArchivers[0]);
+  world.kill(kArchivers[1]);
+  const Path chunk = disks[0]->locate(".entries", story.streams[kBank][0].body.text()).first;
+  disks[0]->open(chunk, FileSystem::Mode::kWrite)->truncate(store::kBlockBytes);
+  disks[0]->spoil_block(chunk, 0);
+  world.restart(kArchivers[0]);
+  world.run_for(30s);
+  EXPECT_THAT(disks[0]->find(".entries"), testing::Contains(chunk)) << "it may be the last copy";
+  world.restart(kArchivers[1]);
+  world.run_for(30s);
+  EXPECT_THAT(disks[0]->find(".entries"), testing::Not(testing::Contains(chunk)));
+  EXPECT_TRUE(calm() && recounts(1));
+}
+
+// The others have compared their entries with the log's, and have yet to show them.
+TEST_F(DeletionTest, AHoleIsNotMarkedAsDeletedWhileOthersHideWhatTheyHave) {
+  archive_with_late_events();
+  const Deletion order = order_to_delete(2);
+  bool hidden = true;
+  const auto hide = [&hidden](Message& message) {
+    if (message.type != Holding::kType || !hidden) return;
+    Holding word = decode<Holding>(message.body).value();
+    word.held.clear();
+    word.hides = true;
+    message.body = encode(word);
+  };
+  for (const size_t other : {1, 2}) world.tamper(kArchivers[other], hide);
+  world.kill(kArchivers[0]);
+  disks[0]->remove(
+      disks[0]->locate(".entries", story.streams[kBank][kLateEntry].body.text()).first);
+  world.restart(kArchivers[0]);
+  world.run_for(1s);
+  ASSERT_TRUE(give(order).done);
+  hidden = false;
+  world.run_for(30s);
+  EXPECT_TRUE(gives_late_events(0) && gives_late_events(1));
+}
+
 TEST_F(DeletionTest, LateEventsThatCannotBeReadAreNotTakenForDeleted) {
   archive_with_late_events();
   ASSERT_TRUE(give(order_to_delete(2)).done);

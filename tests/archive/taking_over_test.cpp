@@ -133,6 +133,29 @@ TEST_F(TakingOverTest, ItVouchesForNothingNewInAFileWhoseLinkHasVanished) {
   EXPECT_TRUE(has(*files, 3, 6));
 }
 
+TEST_F(TakingOverTest, OneFileThatHasVanishedHasItLookForAllTheOthers) {
+  save(0, 30);
+  take(*files, 0, 30);
+  ASSERT_GT(disk->find(".pieces").size(), 2U);
+  for (const Path& path : disk->find(".pieces")) disk->remove(path);
+  EXPECT_FALSE(has(*files, 0, 1));
+  EXPECT_THAT(files->held(), testing::IsEmpty());
+}
+
+TEST_F(TakingOverTest, AChunkThatWasGivenUpGoesOnceItsEntriesAreHeldAgain) {
+  save(0, 4);
+  take(*files, 0, 4);
+  files = open_archive(disk);
+  const std::vector<Path> old = disk->find(".entries");
+  disk->remove(disk->find(".pieces").at(0));
+  EXPECT_FALSE(has(*files, 0, 1));
+  files->replace(std::vector{piece(0), piece(1)});
+  EXPECT_THAT(disk->find(".entries"), testing::Contains(old.at(0)));
+  files->replace(std::vector{piece(2), piece(3)});
+  EXPECT_THAT(disk->find(".entries"), testing::Not(testing::Contains(old.at(0))));
+  EXPECT_EQ(files->bytes(), bytes_in(".entries"));
+}
+
 TEST_F(TakingOverTest, APieceThatIsDamagedInTheLogIsWrittenAfresh) {
   save(0, 16);
   damage(3);

@@ -120,6 +120,10 @@ class ChunkFiles {
   void remove_leftovers() const;
   /// Nothing if it cannot be opened.
   std::optional<uint64_t> size_of(const Chunk& chunk) const;
+  /// Whether its own file can be opened, and any that it has taken over.
+  bool has_files(const Chunk& chunk) const {
+    return size_of(chunk) && (chunk.taken_end == 0 || taken_file(chunk).size());
+  }
   void sync(const Chunk& chunk) const;
   void save_table(const Chunk& chunk, const Table& table) const;
   void remove_table(const Chunk& chunk) const;

@@ -1,6 +1,7 @@
 #include "storage/archive/chunk_index.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace halvard::archive {
 
@@ -24,6 +25,13 @@ std::optional<Chunk> ChunkIndex::chunk_for(Pulse pulse) const {
   auto chunk = std::prev(chunks_.end());
   while (chunk != chunks_.begin() && chunk->second.reach > pulse) --chunk;
   return chunk->second;
+}
+
+bool ChunkIndex::is_overlapped(const Chunk& chunk) const {
+  return std::any_of(
+      chunks_.begin(), chunks_.lower_bound({chunk.offsets.end, 0}), [&](const auto& other) {
+        return other.second.offsets.end > chunk.offsets.begin && other.first != chunk.key();
+      });
 }
 
 void ChunkIndex::cut_out(OffsetRange offsets) {
@@ -56,14 +64,18 @@ std::vector<Chunk> ChunkIndex::add(const Chunk& chunk, OffsetRange offsets) {
     parts_[end] = {begin, chunk.key()};
   }
   held_ = log::in_either(held_, {offsets});
+  for (const Chunk::Key& key : std::exchange(with_holes_, {})) rivals.push_back(chunks_.at(key));
   // One that is only unreadable may be the last copy, and stays.
   std::erase_if(rivals, [this](const Chunk& rival) {
-    return !log::gaps(held_, rival.offsets).empty() || !forget_if_unused(rival);
+    if (log::gaps(held_, rival.offsets).empty()) return !forget_if_unused(rival);
+    with_holes_.insert(rival.key());
+    return true;
   });
   return rivals;
 }
 
 void ChunkIndex::drop(OffsetRange offsets) {
+  for (const Extent& extent : extents_in(offsets)) with_holes_.insert(extent.chunk.key());
   cut_out(offsets);
   held_ = log::without(held_, {offsets});
 }
@@ -75,6 +87,7 @@ bool ChunkIndex::forget_if_unused(const Chunk& chunk) {
     return false;
   }
   bytes_ -= known->second.all_bytes();
+  with_holes_.erase(known->first);
   chunks_.erase(known);
   return true;
 }

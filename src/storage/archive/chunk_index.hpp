@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "storage/archive/chunk.hpp"
 #include "storage/log/ranges.hpp"
 
@@ -27,6 +29,8 @@ class ChunkIndex {
   const std::map<Chunk::Key, Chunk>& chunks() const { return chunks_; }
   /// The first that ends after `offset`.
   std::optional<Extent> extent_from(Offset offset) const;
+  /// Whether another chunk has any of its offsets, held or not.
+  bool is_overlapped(const Chunk& chunk) const;
   /// The last chunk whose first entry's reach does not pass `pulse`, or else the first chunk.
   std::optional<Chunk> chunk_for(Pulse pulse) const;
 
@@ -42,6 +46,8 @@ class ChunkIndex {
   std::map<Chunk::Key, Chunk> chunks_;
   /// By their ends.
   std::map<Offset, Part> parts_;
+  /// The chunks of which some entries have been dropped, and are not held again yet.
+  std::set<Chunk::Key> with_holes_;
   log::Ranges held_;
   uint64_t bytes_ = 0;
 };

@@ -100,6 +100,8 @@ bool DeletionWalk::is_mark(const Extent& extent) {
 bool DeletionWalk::can_go(const Extent& extent, const Deletions& all) {
   // The mark of an earlier deletion stays, since a crash could leave a hole in its place.
   if (is_mark(extent)) return false;
+  // A hole within another chunk could not be told to be inside, and would keep that chunk's file.
+  if (ground_->files->is_overlapped(extent.chunk)) return false;
   if (!ground_->has_late_events) return true;
   return std::ranges::all_of(ground_->files->read_all(extent.offsets),
                              [&](const log::Entry& entry) {

@@ -12,8 +12,8 @@ namespace halvard::archive {
 ///
 /// Chunks well inside it go, and one entry stands for them. Those at its edges keep their entries
 /// without the events, so that a reader of the pulses before or after never meets a gap. So do
-/// those that have late events of pulses that are kept. Its own late events may be in any later
-/// chunk.
+/// those that have late events of pulses that are kept, and those that overlap, as after a repair.
+/// Its own late events may be in any later chunk.
 class DeletionWalk {
  public:
   /// Consecutive entries of one chunk, which have no late events but of those pulses.

@@ -59,6 +59,7 @@ StreamFiles::StreamFiles(std::shared_ptr<FileSystem> files, Path directory, File
   with_tails_ = listing.with_tails;
   for (const Chunk& chunk : listing.finished) hold(chunk, chunk.offsets);
   for (const Chunk& chunk : listing.unfinished) recover(chunk);
+  std::ranges::sort(unreadable_, {}, &Chunk::key);
 }
 
 std::unique_ptr<StreamFiles> StreamFiles::reader() const {
@@ -77,6 +78,7 @@ void StreamFiles::recover(Chunk chunk) {
     table = std::make_shared<const Table>(files_.scan(chunk));
   } catch (const std::system_error&) {
     // It is unreadable, or an archiver has just removed it. Either way it leaves a hole.
+    if (writable_) unreadable_.push_back(chunk);
     return;
   }
   if (table->empty()) return writable_ ? files_.remove(chunk) : void();
@@ -148,6 +150,20 @@ uint64_t StreamFiles::damaged() const {
   return damaged_;
 }
 
+std::optional<Offset> StreamFiles::last_unreadable() const {
+  const std::lock_guard lock(mutex_);
+  return unreadable_.empty() ? std::nullopt : std::optional(unreadable_.back().offsets.begin);
+}
+
+void StreamFiles::remove_unreadable(Offset begin) {
+  std::unique_lock lock(mutex_);
+  if (unreadable_.empty() || unreadable_.back().offsets.begin != begin) return;
+  const Chunk chunk = unreadable_.back();
+  unreadable_.pop_back();
+  lock.unlock();
+  files_.remove(chunk);
+}
+
 std::optional<Extent> StreamFiles::extent_from(Offset offset) const {
   const std::lock_guard lock(mutex_);
   return index_.extent_from(offset);
@@ -156,6 +172,11 @@ std::optional<Extent> StreamFiles::extent_from(Offset offset) const {
 std::optional<Chunk> StreamFiles::chunk_for(Pulse pulse) const {
   const std::lock_guard lock(mutex_);
   return index_.chunk_for(pulse);
+}
+
+bool StreamFiles::is_overlapped(const Chunk& chunk) const {
+  const std::lock_guard lock(mutex_);
+  return index_.is_overlapped(chunk);
 }
 
 std::optional<uint64_t> StreamFiles::bytes_of(Chunk::Key chunk) const {
@@ -235,7 +256,7 @@ void StreamFiles::give_up(const Chunk& chunk, OffsetRange offsets) {
 /// Files seldom vanish alone, and a loss must be known whole before anyone writes it off.
 void StreamFiles::give_up_vanished() {
   for (auto extent = extent_from({}); extent; extent = extent_from(extent->offsets.end)) {
-    if (files_.size_of(extent->chunk)) continue;
+    if (files_.has_files(extent->chunk)) continue;
     const std::optional<Extent> now = extent_from(extent->offsets.begin);
     if (now && now->chunk.key() == extent->chunk.key()) give_up(now->chunk, now->offsets);
   }

@@ -64,9 +64,13 @@ class StreamFiles {
   uint64_t bytes_in(OffsetRange offsets) const;
   /// How often a read has met damage.
   uint64_t damaged() const;
+  /// Where the last of the chunks begins that could not be scanned at the start. Nothing tells
+  /// where such a chunk ends.
+  std::optional<Offset> last_unreadable() const;
   /// As in `ChunkIndex`.
   std::optional<Extent> extent_from(Offset offset) const;
   std::optional<Chunk> chunk_for(Pulse pulse) const;
+  bool is_overlapped(const Chunk& chunk) const;
   /// Nothing if there is no such chunk.
   std::optional<uint64_t> bytes_of(Chunk::Key chunk) const;
   Path taken_path(const Chunk& chunk) const { return files_.taken_path(chunk); }
@@ -104,6 +108,8 @@ class StreamFiles {
   void rewrite(Extent extent, const std::function<void(log::Entry&)>& change);
   /// It needs no free space, unless the extent's chunk is still open.
   void remove(const Extent& extent);
+  /// Removes the chunk that `last_unreadable` has named.
+  void remove_unreadable(Offset begin);
   /// Moves the chunks that go past `from` to another directory, and keeps what is before it.
   /// Nothing before `from` has a higher reach than `reach`.
   void set_aside(Offset from, Pulse reach, const Path& directory);
@@ -146,6 +152,8 @@ class StreamFiles {
   ChunkIndex index_;
   log::Ranges unsecured_;
   uint64_t damaged_ = 0;
+  /// Only their keys are known.
+  std::vector<Chunk> unreadable_;
   /// Those written or read last.
   std::deque<std::pair<Chunk::Key, SharedTable>> tables_;
 };

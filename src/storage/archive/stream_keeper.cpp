@@ -57,6 +57,7 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
     if (secure) waymarks_.save();
     if (!on_duty) secured_ = {};
     if (!dropping_.waiting()) drop_surplus();
+    if (secure && !dropping_.waiting()) drop_unreadable(kept->begin);
   }
   giver_.advance(check_.done() && !stream_.context.unsound);
   stream_.feed->set_progress(secured_, stream_.partners.takers());
@@ -191,6 +192,25 @@ void StreamKeeper::drop_surplus() {
       });
 }
 
+// It may be a last copy, so it stays until all that it could have is held again. No deletion would
+// find it.
+void StreamKeeper::drop_unreadable(Offset kept_from) {
+  const std::optional<Offset> begin = stream_.files.last_unreadable();
+  if (!begin) return;
+  const log::Ranges safe =
+      log::in_either(stream_.files.held(), stream_.partners.safest_elsewhere());
+  if (log::run_end(safe, *begin) < std::max(kept_from, *begin + 1)) return;
+  dropping_as_ = standing();
+  dropping_ = attempt(
+      stream_.context.env,
+      [directory = stream_.context.directory, &files = stream_.files, at = *begin] {
+        files.remove_unreadable(at);
+      },
+      [](const std::string& failure) {
+        if (!failure.empty()) spdlog::error("{}", failure);
+      });
+}
+
 log::Ranges StreamKeeper::missing(const log::Ranges& present) const {
   const std::optional<OffsetRange> kept = stream_.feed->kept();
   const Partners& partners = stream_.partners;
@@ -226,8 +246,7 @@ log::Ranges StreamKeeper::obtainable() const {
 std::optional<log::Ranges> StreamKeeper::elsewhere() const {
   if (!stream_.feed->kept() || !stream_.partners.settled()) return std::nullopt;
   // Of what has left the log, one archiver that does not speak cannot have both copies.
-  const auto has_shown = [](const Holding& word) { return !word.checking; };
-  if (stream_.partners.all_but(has_shown).size() < log::kArchiveCopies) return obtainable();
+  if (stream_.partners.all_but(hides_nothing).size() < log::kArchiveCopies) return obtainable();
   if (!stream_.partners.waited() && asks_everyone()) return std::nullopt;
   return log::Ranges{{Offset{}, Offset::max()}};
 }

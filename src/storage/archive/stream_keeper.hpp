@@ -89,6 +89,7 @@ class StreamKeeper {
   Offset releasable(Offset kept_from);
   void announce(bool always, std::optional<uint64_t> deletions);
   void drop_surplus();
+  void drop_unreadable(Offset kept_from);
   void judge_pace();
   void add_losses(const log::Ranges& lost, Report& report) const;
 
