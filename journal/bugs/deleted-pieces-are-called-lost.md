@@ -8,8 +8,9 @@
 
 **Fix.** Entries that both have deleted do not count as obtainable from the partner, so each keeps the part of its mark that the log has released.
 
-**Wrong guess.** The first test passed without the fix. Its log was roomy and its barriers far apart, so the log still had every piece.
-
 **Cost.** None.
 
-**Test.** `test_pieces_that_were_deleted_after_the_copy_are_not_called_lost`.
+**No test pins it.** It takes both archivers deciding at once. A test with a roomy log passed 6 times of 6 without the fix. With a small log it failed without the fix, but also 2 times in 12 with it, and was taken out.
+
+**Still open, and a race.** Those failures named about ten pieces just before the backup. We take it that a log which is short of room had dropped them without releasing them, so that the archivers gave their marks up for pieces that the log no longer had.
+They are deleted events, so nothing is lost, and a write-off ends the complaint. Counting every piece that a partner holds without its events as unobtainable did not help: 6 runs of 20 failed, and that change was dropped.
