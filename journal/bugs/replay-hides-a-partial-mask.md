@@ -14,4 +14,5 @@ but a plan cannot be withdrawn, and after an interrupt it would have overwritten
 
 **Cost** Such a replay needs the right to control, and refuses a mask of over 65,536 ranges. One that is killed leaves the mask in force, where it shows.
 
-**Tests** `test_pixels_are_masked_for_the_same_pulses` and `test_a_replay_does_not_replace_a_mask_that_another_has_ordered` in `tests/nexus/test_replayed_state.py`.
+**Tests** `test_pixels_are_masked_for_the_same_pulses` and `test_a_replay_does_not_replace_a_mask_that_another_has_ordered` in `tests/nexus/test_replayed_state.py`,
+and `test_an_interrupted_replay_ends_its_run_and_puts_the_mask_back` in `tests/nexus/test_replay.py`.

@@ -12,6 +12,7 @@ from harness.nexus_files import (
     PULSES,
     add_events,
     add_log,
+    add_panel,
     draw_events,
     replace,
     write,
@@ -185,13 +186,16 @@ def test_readings_are_played_from_the_one_in_force_to_the_last_pulse(cluster, tm
         assert list(heater["time"]) == pytest.approx([-5, 0.26, 0.52, 0.7])
 
 
-def test_an_interrupted_replay_ends_its_run(cluster, tmp_path):
+def test_an_interrupted_replay_ends_its_run_and_puts_the_mask_back(cluster, tmp_path):
     def lengthen(data):
         replace(data, "event_time_zero", np.arange(100_000) / 20, units="s")
         replace(data, "event_index", np.minimum(np.arange(100_000), PIXEL.size))
+        add_panel(data.parent)["pixel_mask"] = (np.arange(64) < 2).reshape(4, 16)
 
     file = write(tmp_path / "a.nxs", EVENTS, lengthen)
     replay = cluster.spawn("replay", file, "--instrument", "plain", "--run")
     run = int(wait_for(lambda: replay.lines, "the run to start")[0][1].split()[1])
+    wait_for(lambda: cluster.api("state")["mask"] == [[1, 2]], "the file's mask")
     assert replay.stop() == 1
     assert cluster.audited_run(run)["audit"] == "equal"
+    assert cluster.api("state")["mask"] == []

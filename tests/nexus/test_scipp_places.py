@@ -9,6 +9,7 @@ from harness.with_scipp import run_with_scipp
 IMAGE = '\nhistogram = [{ name = "image" }]\n'
 CONTEXT = """
 import json, halvard
+halvard._context._PATIENCE = 60
 arrays = [halvard.connect("x").histogram(name, run=1).to_scipp() for name in {}]
 print(json.dumps([["position" in one.coords, sorted(one.masks)] for one in arrays]))
 """

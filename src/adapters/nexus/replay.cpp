@@ -173,7 +173,8 @@ class Replay {
   /// Returns why it was not obeyed, if it was not.
   std::string change_mask(const Command& order) {
     const CommandReply reply = command(order);
-    if (reply.error.empty()) played_masks_.note_obeyed(order);
+    // If it did not take effect after all, the order to restore is refused for its version.
+    if (reply.error.empty() || reply.in_doubt) played_masks_.note_obeyed(order);
     return reply.error;
   }
 
