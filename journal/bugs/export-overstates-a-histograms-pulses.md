@@ -6,8 +6,8 @@
 
 **Cause** Only each source's exposure was narrowed to the histogram's slices, and the pulses were taken from the whole.
 
-**Fix** They are the sum of the slices' too. Besides, a reduction's `sources` no longer lists those that the run never had.
+**Fix** `keep_only_sliced`, which pictures use as well, narrows the whole too. Besides, a reduction's `sources` no longer lists those that the run never had.
 
 **Cost** None.
 
-**Test** `test_an_export_tells_when_a_motors_place_was_not_known` in `tests/nexus/test_replayed_state.py`.
+**Tests** `test_an_export_tells_when_a_motors_place_was_not_known` and `test_a_reduction_lists_no_source_that_came_after_its_run` in `tests/nexus/test_replayed_state.py`.

@@ -1,8 +1,17 @@
 """A run whose beam differs between its ends is exported, and played again."""
 
+import os
+
 import h5py
 import pytest
+from harness.with_scipp import run_with_scipp
 from test_slices import open_lab
+
+DOUBT_OF_SUM = """
+import halvard
+one, two = (halvard.connect("x").histogram("image", run=run) for run in (1, 2))
+print((one.to_scipp_group(context=False) + two.to_scipp_group(context=False))["beam_doubt"].value)
+"""
 
 
 def test_a_run_whose_last_pulse_is_vetoed_replays_with_its_doubt(start_cluster, tmp_path):
@@ -20,6 +29,8 @@ def test_a_run_whose_last_pulse_is_vetoed_replays_with_its_doubt(start_cluster, 
         found = lab.view.histogram("image", run=run)
         assert found.normalised() == pytest.approx([60 / 59, 0, 1, 1])
         assert found.exposure.beam_doubt == pytest.approx(1 / 59)
+    if "HALVARD_CONDA_PYTHON" in os.environ:
+        assert float(run_with_scipp(lab.cluster, DOUBT_OF_SUM)) == pytest.approx(2 / 59)
 
 
 @pytest.mark.parametrize("is_older", [False, True])

@@ -172,3 +172,15 @@ def test_an_export_tells_when_a_motors_place_was_not_known(start_cluster):
         np.testing.assert_array_equal(turn["value"], [np.nan, 10, np.nan, 10])
         assert turn["time"][()] == pytest.approx([0, 0.2, 1, 1.2])
     trip.load_in_scippnexus()
+
+
+def test_a_reduction_lists_no_source_that_came_after_its_run(start_cluster):
+    trip = RoundTrip(start_cluster)
+    trip.count()
+    config = trip.cluster.config
+    config.write_text(config.read_text().replace("monitor = [", 'monitor = [{ name = "new" }, '))
+    trip.cluster.run("reload")
+    trip.view.reduce("again", run=1)
+    trip.cluster.run("export", "x", "--run", 1, "--output", trip.file)
+    with h5py.File(trip.file) as root:
+        assert sorted(root["entry/reductions/again/sources"]) == ["a", "b", "m"]

@@ -328,12 +328,7 @@ class Histogram:
             exposure |= {
                 name: one for name, one in logs.items() if name not in (*array.coords, *exposure)
             }
-        for name in ("beam_doubt", "monitor_doubt"):
-            doubts = self._doubts(name)
-            if name == "monitor_doubt" and len(self.exposure.monitors) > 1:
-                doubts = np.minimum(doubts, MOST_BEAM_DOUBT)  # Another may still give a rate.
-            if doubt := doubts[doubts <= MOST_BEAM_DOUBT].max(initial=0):
-                exposure[name] = scipp().scalar(float(doubt))
+        exposure |= {name: one for name, one in self._scipp_doubts().items() if one.value}
         for name, amounts in exposure.items():
             array.coords[name] = amounts
             array.coords.set_aligned(name, False)
@@ -346,7 +341,19 @@ class Histogram:
         if not (self._refusal or unequal or (self._doubts() > MOST_BEAM_DOUBT).any()):
             for amounts in exposure.values():
                 amounts.values = np.nan_to_num(amounts.values)
-        return scipp().DataGroup(counts=array, **exposure)
+        # Even at 0, since a sum of groups has only what they all have.
+        return scipp().DataGroup(counts=array, **exposure, **self._scipp_doubts())
+
+    def _scipp_doubts(self) -> dict[str, Any]:
+        """The greatest of those that leave a rate."""
+        greatest = {}
+        for name in ("beam_doubt", "monitor_doubt"):
+            doubts = self._doubts(name)
+            if name == "monitor_doubt" and len(self.exposure.monitors) > 1:
+                doubts = np.minimum(doubts, MOST_BEAM_DOUBT)  # Another may still give a rate.
+            doubt = doubts[doubts <= MOST_BEAM_DOUBT].max(initial=0)
+            greatest[name] = scipp().scalar(float(doubt))
+        return greatest
 
     def _doubts(self, name: str = "beam_doubt") -> NDArray[np.float64]:
         return np.array([one.get(name, 0) for one in self._divisors], dtype=np.float64)

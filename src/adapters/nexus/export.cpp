@@ -101,11 +101,6 @@ HistogramSpan write_ledger(const Node& entry, const Instrument& instrument, Hist
     write_slices(add_named_group(entry.child(kSliceExposures), name, "NXcollection"), instrument,
                  span.spec, slices);
   keep_only_sliced(instrument, slices, span.exposure);
-  span.exposure.pulses = span.exposure.good_pulses = 0;
-  for (const Exposure& slice : slices) {
-    span.exposure.pulses += slice.pulses;
-    span.exposure.good_pulses += slice.good_pulses;
-  }
   return span;
 }
 
