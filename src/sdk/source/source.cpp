@@ -81,10 +81,10 @@ struct Source::State {
       throw Error("a spool holds at least {} bytes, not {}", kLeastSpoolBytes, options.spool_bytes);
     }
     standing.emplace();
-    auto made =
-        source::make_spooled_core(env, source::open_spool_directory(options.spool, label),
-                                  {options.spool_bytes, kind, [this] { on_spool_change(); }, instrument.pulse_hz},
-                                  std::move(own), std::move(events));
+    auto made = source::make_spooled_core(
+        env, source::open_spool_directory(options.spool, label),
+        {options.spool_bytes, kind, [this] { on_spool_change(); }, instrument.pulse_hz},
+        std::move(own), std::move(events));
     spool = made.get();
     totals.spooled_bytes = spool->disk_bytes();
     return made;

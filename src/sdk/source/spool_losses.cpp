@@ -81,7 +81,8 @@ bool SpoolLosses::is_too_far_back(const SpoolRecord& record) const {
 }
 
 AsideRecord SpoolLosses::label(SpoolRecord record) {
-  has_fallen_ = has_fallen_ || record.batch.pulse + ingest::kUsualSkew < stood_at_ || is_too_far_back(record);
+  has_fallen_ =
+      has_fallen_ || record.batch.pulse + ingest::kUsualSkew < stood_at_ || is_too_far_back(record);
   const Era last = has_fallen_ && era_ < kLastEra ? era_ + 1 : era_;
   return {std::move(record), AsideRecord::kShutOut, era_, last};
 }
