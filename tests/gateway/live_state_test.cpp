@@ -22,10 +22,14 @@ struct SimulatedGateway {
         log(log::make_client(env, roster)),
         blobs(blobs::make_client(env, roster)),
         engine(env, *log, *blobs, toy(), {own, window_bytes},
-               [this](EngineStatus status) { live.set_status(std::move(status)); }),
+               [this](EngineStatus status) {
+                 if (!engine_is_busy) live.set_status(std::move(status));
+               }),
         live(env, *log, toy(), std::bind_front(&Queries::ask, &engine),
              [](const auto& /*done*/) { return nullptr; }) {}
 
+  /// Its news then fails to reach the live state, as from a thread that is behind.
+  bool engine_is_busy = false;
   Env& env;
   std::unique_ptr<log::Client> log;
   std::unique_ptr<blobs::Client> blobs;
@@ -421,6 +425,8 @@ class WakingGatewayTest : public LiveStateTest {
     for (uint64_t window = 5; window < 300; ++window) publish_for(window, true, 9000);
     world_.run_for(100ms);
     world_.set_paused("gateway-0", false);
+    gateway_.value().engine_is_busy = true;
+    world_.after(100ms, [this] { gateway_.value().engine_is_busy = false; });
   }
 
   static constexpr int kPulses = 6 * 300;

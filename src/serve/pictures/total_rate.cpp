@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/slicing.hpp"
 #include "pipeline/frames/summed_sources.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
