@@ -116,7 +116,7 @@ def count(cluster, runs, plan=lambda x, first_of: None):
 @pytest.fixture(scope="module")
 def lab(start_shared_cluster):
     def plan(x, first_of):
-        x.set_mask([2], at=first_of["masked"] + 6)
+        x.set_mask([1], at=first_of["masked"] + 6)
         x.set_mask([], at=first_of["moved"] - 6)
         x.move_bank("a", **FAR, at=first_of["moved"] + 6)
 
@@ -201,6 +201,17 @@ def test_each_slice_and_each_filter_has_its_own_transmission(lab):
     assert (whole.values, whole.notes) == (approx([1 / SOLID_ANGLE], rel=1e-3), [])
 
 
+@pytest.mark.parametrize("per", [{"monitor": "m"}, {"incident": "m"}])
+def test_slices_that_a_monitor_missed_do_not_add_to_the_others(lab, per):
+    outage = {"run": lab.id["outage"], **per}
+    (whole,) = lab.x.curve("q", **outage).values
+    assert whole == approx(1 if "monitor" in per else 1 / SOLID_ANGLE, rel=1e-3)
+    assert lab.x.curve("kinetic", **outage).values == approx([whole, np.nan], nan_ok=True)
+    joined = lab.x.curve("kinetic", rows=1, **outage)
+    assert np.isnan(joined.values).all()
+    assert "a slice with nothing to divide by" in joined.notes[0]
+
+
 def test_a_monitor_that_lacks_some_wavelengths_is_noted_or_refused(lab):
     (note,) = lab.x.curve("q", run=lab.id["few strays"], incident="m").notes
     assert "'m' lacks the wavelengths of 2.0% of its monitor's neutrons" in note
@@ -243,6 +254,8 @@ def test_a_filter_has_the_geometry_of_the_pulses_that_pass(lab, only):
 
 
 def test_a_filter_has_the_mask_of_the_pulses_that_pass(lab):
+    with pytest.raises(halvard.RefusedError, match="masked for only a part"):
+        lab.x.curve("q", run=lab.id["masked"])
     lab.x.reduce("unmasked", Q, run=lab.id["masked"], seconds=(0, 0.6))
     assert lab.x.curve("unmasked", run=lab.id["masked"]).values == approx([100])
 
@@ -321,6 +334,23 @@ sensor = [{ name = "c", unit = "angstrom", drives = "wavelength_start", position
     assert x.curve("late", run=1, incident="late_m").values == approx(
         [1 / SOLID_ANGLE] * 2, rel=1e-3
     )
+
+
+def test_groups_whose_pixels_changed_during_a_run_are_refused(start_cluster):
+    ids = np.arange(1, 101)
+    halves, groups = 1 + (ids > 50), Axis("group", 1, 3, 2)
+
+    def plan(x, first_of):
+        x.load_grouping(ids, halves)
+        x.set_histogram("groups", groups)
+        x.load_grouping(ids, np.where(ids <= 50, 1, 0), at=first_of["only"] + 6)
+
+    cluster = start_cluster(text=HEAD + HISTOGRAMS + "]" + BANK)
+    x = count(cluster, {"only": lambda i: steady()}, plan).x
+    with pytest.raises(halvard.RefusedError, match="regrouped"):
+        x.curve("groups", run=1)
+    x.reduce("alike", groups, run=1, parts=x.grouping_parts(ids, halves))
+    assert x.curve("alike", run=1).values == approx([30, 70])
 
 
 def test_a_trial_band_does_not_silently_end_pulse_skipping(start_cluster):

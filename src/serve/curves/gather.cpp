@@ -237,7 +237,9 @@ class Gatherer {
     const std::vector<double> doubts = doubts_for(per, counted_with, summed, amounts);
     if (std::ranges::any_of(doubts, [](double doubt) { return doubt > 0; }))
       counted.doubts = by_cell(doubts, Amounts::kDoubts);
-    if (std::ranges::none_of(counted.divisors, [](double divisor) { return divisor > 0; }))
+    // Cells that join a spoilt slice have no value, and a note says why.
+    if (!counted.has_divisor() &&
+        std::ranges::none_of(amounts, [](double one) { return std::isnan(one); }))
       throw Refusal(Status::kConflict, "its banks were not live for the same beam; choose a bank");
   } catch (const Refusal& refusal) {
     throw Refusal(refusal.status(), "{}: {}", whose(counted), refusal.what());
@@ -256,11 +258,13 @@ class Gatherer {
       waits_ = true;
       return;
     }
-    if (counts_any(counted, found->masked.partly)) {
-      throw Refusal(Status::kConflict,
-                    "{} has pixels that were masked for only a part of it; sum the pulses since "
-                    "that change, or reduce the run again with one mask",
-                    whose(counted));
+    const Instrument& counted_with = instrument_.under(summed.spec.makeup);
+    if (counts_any(counted, counted_partly(counted_with, summed, found->masked))) {
+      throw Refusal(
+          Status::kConflict,
+          "{} has pixels that were masked for only a part of it, or regrouped during it; sum the "
+          "pulses since that change, or reduce the run again with one mask and one grouping",
+          whose(counted));
     }
     if (!found->changed.empty() && (needs_places || recipe_.ki_over_kf)) {
       throw Refusal(Status::kConflict,

@@ -30,6 +30,9 @@ struct Counted {
   /// If its bins of energy transfer are each to be weighed: the counts of `unjoined_tile`.
   std::vector<uint64_t> unjoined;
 
+  bool has_divisor() const {
+    return std::ranges::any_of(divisors, [](double divisor) { return divisor > 0; });
+  }
   /// All that its monitor counted in its pulses.
   double monitor_total() const {
     return static_cast<double>(extent.exposure.tallies_of(monitor.value()).counted());

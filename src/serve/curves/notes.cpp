@@ -51,6 +51,7 @@ class Noter {
       for (const Measurement& one : *term) {
         note_geometry(one.detectors);
         note_shared_events(one.detectors);
+        note_no_divisor(one.detectors);
         if (one.flux) note_monitors(one, *one.flux);
       }
     }
@@ -71,6 +72,13 @@ class Noter {
     }
     if (!counted.changed.empty())
       add("During {} there was a change of {}.", when(counted), listed(counted.changed));
+  }
+
+  void note_no_divisor(const Counted& counted) {
+    if (counted.has_divisor()) return;
+    add("In {}, each cell has a slice with nothing to divide by, as when a monitor or a bank was "
+        "not live for it. Ask for more rows or columns, or for other slices.",
+        when(counted));
   }
 
   void note_shared_events(const Counted& counted) {

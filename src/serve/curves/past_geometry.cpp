@@ -134,6 +134,7 @@ std::optional<PastGeometry::Found> PastGeometry::of(const Summed& summed,
   std::optional<uint64_t> version;
   for (const Settings* settings : versions) {
     if (std::exchange(version, settings->revision.version) == settings->revision.version) continue;
+    note_regrouped(groupings_in(*versions.front()), groupings_in(*settings), found.masked);
     Revision revision{.parts = settings->revision.parts};
     if (summed.order) revise(revision, summed.order->parts, /*from_file=*/false);
     if (!descriptions.empty()) {
