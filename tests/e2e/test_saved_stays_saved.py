@@ -193,6 +193,7 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
         time.sleep(2)
     with cluster.paused(*victims):
         uncounted = len(generator.ledger())
+        saved = least_in_log(cluster, "bank1", "log_committed_entries")
         wait_for(lambda: len(generator.ledger()) > uncounted + 480, "the log to be trimmed")
         if streams != "bank1":
             # A log node's shelf still has a copy of the trimmed pieces.
@@ -200,6 +201,8 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
                 cluster.signal(log, signal.SIGKILL)
             restarted = len(generator.ledger())
             wait_for(lambda: len(generator.ledger()) > restarted + 480, "it to be trimmed again")
+        # Otherwise the archivers rightly fetch them from the log again.
+        wait_for(lambda: entries_trimmed(cluster, "bank1") > saved, "the log to give them up")
         shown_before = max(frame["first_pulse"] for frame in cluster.frames(stale="true"))
         for chunk in chunks_of(cluster, streams):
             chunk.unlink()
@@ -410,10 +413,14 @@ def lose_timing(cluster, **options):
         write_timing_off(cluster, **options)
 
 
-def entries_trimmed(cluster, stream):
+def least_in_log(cluster, stream, metric):
     logs = [one for one in cluster.api("health")["processes"] if one["role"] == "log"]
     parts = [part for one in logs for part in one["parts"] if part["name"] == f"small/{stream}"]
-    return min((part["metrics"]["log_archived_entries"] for part in parts), default=0)
+    return min((part["metrics"][metric] for part in parts), default=0)
+
+
+def entries_trimmed(cluster, stream):
+    return least_in_log(cluster, stream, "log_archived_entries")
 
 
 def write_timing_off(cluster, but=None, also_kill=(), also_lose=(), meanwhile=lambda: None):

@@ -81,7 +81,10 @@ def test_a_sliding_sum_loses_its_counts_as_the_ids_go_on_without_beam(cluster):
         assert events_after(839, ["window", "last:2", "last:9"]) == [0, 0, 120]
         beam.pulse = 840
         beam.play(12)
-        assert cluster.bins("image", "last:2")[1]["first_pulse"] == 840
+        # A window without pulses is shown, and so is in the sum, only if it was partial at first.
+        shown = [one["first_pulse"] for one in cluster.frames() if one["last_pulse"] >= 852 - 120]
+        counts, header = cluster.bins("image", "last:2")
+        assert (counts.sum(), header["first_pulse"]) == (12 * EVENTS_PER_PULSE, min(shown))
 
 
 @pytest.mark.parametrize("era", [0, 1])
