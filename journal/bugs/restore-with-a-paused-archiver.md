@@ -11,11 +11,12 @@ An undone piece stayed in the place of a new one. Archivers also said for good t
 - If an entry before the log's first differed, all that was not proven went. An heir has no entry in common with the log, so that was everything.
 - An heir could compare only with partners. If the other holder was checking too, or had not been heard, nothing differed and the undone term was shown.
 - An empty answer from a partner that had just hidden its copy counted as "cannot be compared, and can be had elsewhere". Each holder could drop its copy on the other's word.
-- The wait was only a flag that one way out of the check never cleared.
+- An archiver that had been paused took its wait for the others to be over, though it had heard none of them.
+- The wait for each other was only a flag that one way out of the check never cleared.
 
 **Fix.** Waymarks now include both ends of every term, of stripes too, and are consulted before any partner. They lie on the log nodes and are restored with the log, so a holder judges its terms alone.
 Entries beyond the log's end at the archiver's start count as undone once the stream has gone on, however far it has gone. What nobody else shows is kept, but only after all other archivers but one have spoken.
-It goes only if even the entry before the first that differs is with nobody, which cannot be after a restore from a common copy. An empty answer is asked for again.
+It goes only if even the entry before the first that differs is with nobody, which cannot be after a restore from a common copy. An empty answer is asked for again, and after a pause the wait for the others begins afresh.
 
 On the way: two keepers encode a piece's head themselves, so copies written by two releases looked like two histories. Pieces are now compared by their batch, time and checksum.
 
@@ -26,3 +27,5 @@ Waiting for all archivers at every start would hide last copies while a rack is 
 Entries that have no mark still rest on partners' words: those of terms written before this, and a stand-in's stretch within a term.
 
 **Test.** `ScatteredRestore.SetsAsideWhatIsUndoneAndNothingElse`, which plays stripes as plain streams. Real stripes were tried with the finder's script.
+Its first version had one fixed order of events, and passed without the fix, since an heir with many terms nearly always has a later one that proves the rest.
+With seeded orders, 23 of 120 failed before the fix and none after. With the waymarks left out, 16 of 80 still failed until a pause restarted the wait, which had at first seemed needless.

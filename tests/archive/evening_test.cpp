@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "archive/many_hosts.hpp"
 #include "base/planted.hpp"
 #include "storage/archive/repair.hpp"
+#include "storage/blobs/messages.hpp"
 
 namespace halvard::archive {
 namespace {
@@ -70,17 +73,31 @@ TEST(Evening, HeirsThatAnswerButCopyNothingArePassedOver) {
   EXPECT_EQ(hosts.entries_with_fewer_copies_than(2), 0U);
 }
 
-/// Two archivers stay away after a restore, until the new history has so many terms.
+void lose_waymarks(ManyHosts& hosts, size_t count) {
+  for (size_t host = 0; host < count; ++host) {
+    hosts.world().tamper(hosts.archiver(host), [](Message& message) {
+      if (message.type != blobs::Put::kType) return;
+      blobs::Put put = decode<blobs::Put>(message.body).value();
+      ++put.sum;
+      message.body = encode(put);
+    });
+  }
+}
+
+/// Some archivers are paused or down after a restore, while the new history goes on. The seed
+/// chooses which, and for how long. With an odd one, the log nodes keep no waymarks.
 class ScatteredRestore : public testing::TestWithParam<size_t> {};
 
-INSTANTIATE_TEST_SUITE_P(Terms, ScatteredRestore, testing::Values(1, 3, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, ScatteredRestore, testing::Range<size_t>(0, 11));
 
 TEST_P(ScatteredRestore, SetsAsideWhatIsUndoneAndNothingElse) {
+  std::mt19937_64 random(GetParam());
   const ManyHosts::Shape shape{.hosts = 7, .instruments = 1, .term_entries = 4};
   ManyHosts undone(shape);
   ManyHosts hosts(shape);
-  for (ManyHosts* one : {&undone, &hosts}) {
-    one->play(6, 3s);
+  for (const size_t common = 1 + random() % 4; ManyHosts * one : {&undone, &hosts}) {
+    if (GetParam() % 2 == 1) lose_waymarks(*one, shape.hosts);
+    one->play(common, 3s);
     ASSERT_TRUE(one->settle());
   }
   undone.fork();
@@ -88,13 +105,25 @@ TEST_P(ScatteredRestore, SetsAsideWhatIsUndoneAndNothingElse) {
   ASSERT_TRUE(undone.settle());
   ASSERT_GT(undone.part_moved(), 0);
   hosts.take_archives_of(undone);
-  ASSERT_EQ(hosts.entries_of_another_history(), 2 * (undone.entries() - hosts.entries()));
+  ASSERT_GE(hosts.entries_of_another_history(), 2 * (undone.entries() - hosts.entries()));
 
-  for (const size_t host : {0, 1, 3, 5, 6}) hosts.world().restart(hosts.archiver(host));
-  hosts.world().run_for(15s);
-  hosts.play(GetParam(), 10s);
-  for (const size_t host : {2, 4}) hosts.world().restart(hosts.archiver(host));
-  hosts.world().run_for(3s);
+  std::vector<size_t> order{0, 1, 2, 3, 4, 5, 6};
+  for (size_t place = 1; place < order.size(); ++place)
+    std::swap(order[place], order[random() % (place + 1)]);
+  sim::World& world = hosts.world();
+  const std::span late = std::span(order).first(2 + random() % 3);
+  const bool paused = random() % 2 == 0;
+  for (const size_t host : std::span(order).subspan(paused ? 0 : late.size()))
+    world.restart(hosts.archiver(host));
+  world.run_for(random() % 2 == 0 ? 1ms : 1s);
+  for (const size_t host : paused ? late : late.first(0))
+    world.set_paused(hosts.archiver(host), true);
+  world.run_for(15s);
+  hosts.play(1 + random() % 8, 10s);
+  for (const size_t host : late) {
+    paused ? world.set_paused(hosts.archiver(host), false) : world.restart(hosts.archiver(host));
+    world.run_for(random() % 2 == 0 ? 1ms : 15s);
+  }
   hosts.play(1, 30s);
   ASSERT_TRUE(hosts.settle());
   EXPECT_EQ(hosts.entries_of_another_history(), 0U);

@@ -57,6 +57,10 @@ const Holding* Partners::word_of(const Address& archiver) const {
   return heard == heard_.end() ? nullptr : &heard->second.holding;
 }
 
+void Partners::note_running(Instant now) {
+  if (now - std::exchange(ran_at_, now).value_or(now) > kAwayAfter / 2) started_ = now;
+}
+
 void Partners::review(Instant now, Room room, bool knows_log) {
   const auto long_ago = [now](Instant then) { return now - then > kAwayAfter; };
   if (std::erase_if(heard_, [&](const auto& one) { return long_ago(one.second.at); }) > 0) {

@@ -24,6 +24,9 @@ class Partners {
   /// Forgets those that have been silent for long, and chooses again. `room` and `knows_log` are
   /// this archiver's own, as in `Holding`.
   void review(Instant now, Room room, bool knows_log);
+  /// Call it before each `review`. A process that was paused has heard nobody meanwhile, so it
+  /// waits for the others as after its start.
+  void note_running(Instant now);
   /// From now on the heirs may hold entries.
   void note_closed_term() { has_closed_term_ = true; }
 
@@ -103,6 +106,7 @@ class Partners {
   Succession succession_;
   size_t own_;
   Instant started_;
+  std::optional<Instant> ran_at_;
   bool waited_ = false;
   bool has_closed_term_ = false;
   std::map<Address, Heard> heard_;

@@ -38,6 +38,7 @@ StreamKeeper::StreamKeeper(Stream stream) : stream_(std::move(stream)) {
 void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
   const Instant now = stream_.context.env.now();
   const std::optional<OffsetRange> kept = stream_.feed->kept();
+  stream_.partners.note_running(now);
   stream_.partners.review(now, room(), kept.has_value());
   // It is always safe to take nothing for released.
   if (!kept && !stream_.partners.is_planned() && stream_.partners.waited()) {
