@@ -87,7 +87,7 @@ struct Ack {
 
   uint64_t through = 0;
   std::vector<Refusal> refusals;
-  /// How often the silence limit has ended the values of this life's sensors.
+  /// How often this life's sensors have lost their values: at its start, and by the silence limit.
   uint64_t suspensions = 0;
   MSGPACK_DEFINE(through, refusals, suspensions)
 };

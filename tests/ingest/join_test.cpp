@@ -42,6 +42,11 @@ TEST_F(Joins, ASourceOfSensorsLearnsOfItsSuspensionWithItsNextOutcome) {
   }
 }
 
+TEST_F(Joins, ASourceOfSensorsLearnsThatItsPredecessorsDeathEndsTheirValues) {
+  EXPECT_EQ(rig.connect("sensors").core->suspensions(), 0);
+  EXPECT_EQ(rig.connect("sensors").core->suspensions(), 1);
+}
+
 TEST_F(Joins, ASourceIsWaitedForFromTheFirstUncutWindow) {
   Life& left = rig.connect("left");
   EXPECT_EQ(left.standing->closed, Pulse{12});

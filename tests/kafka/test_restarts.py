@@ -313,3 +313,27 @@ def test_readings_are_converted_to_the_unit_that_is_in_force(cluster, kafka, is_
         start(cluster, file)
     beam.play(60)
     assert [play(300.0), play(250.0)] == [300, 250]
+
+
+def test_a_start_that_is_interrupted_costs_no_sensor_its_value(cluster, kafka):
+    file = bridge_file(cluster, kafka, PATIENT, timing=True)
+    bridge, beam = start(cluster, file), Beam(kafka, timing=True)
+    kafka.send("motion", f144("temperature", time_of(0), 77))
+    beam.play(60)
+    wait_for(lambda: readings(cluster), "the reading")
+    assert bridge.stop() == 0
+    kafka.set_brokers("down")
+    bridge = cluster.spawn("bridge", "small", file)
+    wait_for(lambda: "Waiting for Kafka" in bridge.errors(), "the bridge to join and wait")
+    bridge.stop(signal.SIGKILL)
+    kafka.set_brokers("up")
+    # With a backlog, its first batch of sensors closes many pulses at once.
+    beam.play(120)
+    start(cluster, file)
+
+    def complete():
+        return [one for one in cluster.frames() if one["complete"]]
+
+    wait_for(lambda: complete()[-1]["first_pulse"] > 120, "later frames")
+    assert [gap for one in complete() for gap in one["sensor_gaps"]] == []
+    assert complete()[-1]["in_force"]["temperature"] == 77

@@ -81,6 +81,8 @@ class Thermometer {
     }
   }
 
+  int64_t wall_ns() const { return source::moment_at(*env_).wall_ns; }
+
   void give(const Reading& reading, Duration age) {
     core().send({.readings = {reading}, .taken = source::moment_at(*env_, env_->now() - age)});
     ++taken_;
@@ -1127,6 +1129,24 @@ TEST(Marks, AreNotGivenToAValueThatStillStandsThoughTheClockIsShared) {
   beam.give({.name = "temperature", .value = pulse, .time_ns = 1, .age_ns = 60'000'000'000}, 0s);
   EXPECT_EQ(beam.expect_honest(), 0);
   EXPECT_EQ(beam.readings().at(0).age_ns, 60'000'000'000);
+}
+
+TEST(Marks, SayLateForAChangeThatIsStampedBeforeItsFormerValuesRenewal) {
+  Thermometer beam(60, 60, 1, true);
+  beam.start();
+  beam.rig.world.run_for(1s);
+  for (const double phase : {0.5, 0.1}) {
+    beam.wait_for_phase(phase);
+    beam.give({.name = "temperature", .value = 1, .age_ns = 1}, 0s);
+    beam.give({.name = "temperature", .value = 2, .time_ns = beam.wall_ns() - 200'000'000}, 0s);
+    beam.rig.world.run_for(3s);
+  }
+  const std::vector<Reading> placed = beam.readings();
+  ASSERT_EQ(placed.size(), 4);
+  EXPECT_EQ(placed[1].pulse, placed[0].pulse);
+  EXPECT_EQ(placed[1].placement, Placing::kExact) << "it is in its own window";
+  EXPECT_EQ(placed[3].pulse, placed[2].pulse);
+  EXPECT_EQ(placed[3].placement, Placing::kLate);
 }
 
 TEST(Marks, AreGivenIfASharedClockIsFarWrongAndNoWindowWaitsForIt) {

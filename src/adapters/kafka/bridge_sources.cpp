@@ -99,6 +99,14 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
                    standing.closed_by, spec.name, standing.closed);
     }
   }
+  // Until a life has given a cursor, its death ends its sensors' values, and Kafka may be long in
+  // answering or lack a topic.
+  for (const auto& [index, standing] : standings_) {
+    if (instrument.sources[index].kind != SourceKind::kSensors) continue;
+    if (readings_displaced_ || standing.cursor.empty() || standing.closed == Pulse{}) continue;
+    send(index, {.closed = standing.closed, .jump = true, .cursor = standing.cursor});
+  }
+  flush_all();
 }
 
 Pulse BridgeSources::first_free() const {

@@ -53,7 +53,7 @@ class BridgeSources {
   /// Throws `Error` if a source has failed, as when another bridge has taken over.
   void check();
   uint64_t saved_events() const;
-  /// The sources whose values the silence limit has ended since the last call.
+  /// The sources whose values Halvard has ended since the last call.
   std::vector<SourceIndex> newly_suspended();
 
   /// A message that tells of this time has just been read.

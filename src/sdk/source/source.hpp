@@ -30,7 +30,8 @@ struct SourceTotals {
   /// What counts against `buffer_bytes`, and against `spool_bytes`, just now.
   uint64_t buffered_bytes = 0;
   uint64_t spooled_bytes = 0;
-  /// How often the silence limit had ended its sensors' values, as of the last outcome.
+  /// How often an earlier life's death or the silence limit had ended its sensors' values, as of
+  /// the last outcome.
   uint64_t suspensions = 0;
 };
 

@@ -58,6 +58,7 @@ PulseSearch& Placer::search() {
     // An era ends only once no saved batch waits.
     while (!queue_.held().empty()) queue_.pop();
     closable_ = watched_end_ = newest_at_ = {};
+    restated_at_.clear();
   }
   return search_.emplace(env_, log_, instrument_, recent_, state_.era, [this] { proceed_soon(); });
 }
@@ -171,7 +172,14 @@ Placer::Wait Placer::place_reading(const WaitingBatch& batch, Reading& reading) 
   mark(reading, *earliest, latest, shares_clock_ || time.has_met_cluster());
   // It may be placed long after it was saved, and pulses cannot date it within a standstill.
   reading.read_ns = earliest->time_ns;
-  if (!goes_by_own_time(reading, shares_clock_)) keep_order(reading, moment, latest.window);
+  if (!goes_by_own_time(reading, shares_clock_)) {
+    keep_order(reading, moment, latest.window);
+    if (reading.age_ns > 0) restated_at_[reading.name] = reading.pulse;
+  } else if (const auto restated = restated_at_.find(reading.name);
+             restated != restated_at_.end()) {
+    // Its source did not know of it yet when it said that the former value still stood.
+    put_off(reading, restated->second, latest.window);
+  }
   if (!progress_.position || latest.pulse < progress_.position->pulse) progress_.position = latest;
   return Wait::kNone;
 }
@@ -182,12 +190,18 @@ void Placer::keep_order(Reading& reading, const Moment& moment, Pulse window) {
   }
   const bool is_older = moment.clock == newest_.clock && moment.steady_ns < newest_.steady_ns;
   if (is_older || reading.placement == Placing::kUnplaced) return;
-  if (reading.pulse < newest_at_ && is_before(reading, newest_at_) &&
-      recent_.at(newest_at_, true).window != window) {
+  put_off(reading, newest_at_, window);
+  newest_ = moment;
+  newest_at_ = reading.pulse;
+}
+
+void Placer::put_off(Reading& reading, Pulse pulse, Pulse window) {
+  if (reading.pulse >= pulse) return;
+  if (reading.placement != Placing::kUnplaced && is_before(reading, pulse) &&
+      recent_.at(pulse, true).window != window) {
     reading.placement = Placing::kLate;
   }
-  newest_ = moment;
-  newest_at_ = reading.pulse = std::max(reading.pulse, newest_at_);
+  reading.pulse = pulse;
 }
 
 Placer::Wait Placer::place_batch(WaitingBatch& batch) {

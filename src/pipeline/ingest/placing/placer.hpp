@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "formats/source_messages.hpp"
@@ -61,6 +62,8 @@ class Placer {
   Wait place_reading(const WaitingBatch& batch, Reading& reading);
   /// A later reading must not be overruled by an earlier one that is listed beyond its pulse.
   void keep_order(Reading& reading, const Moment& moment, Pulse window);
+  /// Lists it no earlier than `pulse`, and as late if that is beyond its own `window`.
+  void put_off(Reading& reading, Pulse pulse, Pulse window);
   Wait place_batch(WaitingBatch& batch);
   void list(WaitingBatch batch, Placed& placed) const;
   /// The first window that a batch which still waits has a reading for.
@@ -89,6 +92,8 @@ class Placer {
   /// The newest reading so far, and the last pulse at which it or an earlier life's is listed.
   Moment newest_;
   Pulse newest_at_;
+  /// By sensor, where a value that still stood was last listed.
+  std::map<std::string, Pulse> restated_at_;
   uint64_t session_ = 0;
   /// The source's last watermark, and whether it owes another.
   std::optional<Moment> watermark_;

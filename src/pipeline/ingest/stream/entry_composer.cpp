@@ -99,6 +99,7 @@ void EntryComposer::begin_session(const source::Open& open) {
     state_.sensors.crashed = std::exchange(state_.is_dismissed, false);
     if (!state_.sensors.crashed) join_sensors(state_, state_.closed);
   }
+  if (state_.sensors.crashed) state_.session.settled.suspensions = 1;
   for (OpenEntry& entry : state_.open) entry.split.begin_life();
   state_.closed_splits.begin_life();
   // No window waits for the timing system, so it needs no join.
