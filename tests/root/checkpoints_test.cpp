@@ -162,9 +162,8 @@ TEST_F(LargeCheckpoints, ARunThatIsUnderWayInOneOf14da856GetsNoSumsOfSensors) {
                         run == 1 ? Pulse{300} : state.published};
     Coverage cover{.source = 1, .shares = {Share{}}};
     cover.sums["field"] = {.pulses = 6, .sum = 12, .extremes = ValueRange{2, 2}};
-    state.apply({.frame = Frame{.window = window, .complete = true},
-                 .covers = {cover},
-                 .late_due = true});
+    state.apply(
+        {.frame = Frame{.window = window, .complete = true}, .covers = {cover}, .late_due = true});
     EXPECT_EQ(state.runs.at(run).sensors.size(), run - 1);
   }
 }
