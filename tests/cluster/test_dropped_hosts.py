@@ -63,11 +63,11 @@ def test_hosts_whose_drains_are_unfinished_are_not_dropped_together(hosts):
 def test_a_drained_host_that_does_not_answer_is_not_taken_for_finished(hosts):
     cluster = hosts.cluster
     leaving = [f"{hosts.stem}{number}" for number in (1, 2)]
-    with cluster.paused(*(one for one in cluster.status("archiver") if one["host"] not in leaving)):
+    staying = [one for one in cluster.status("archiver") if one["host"] not in leaving]
+    with cluster.paused(*staying, *whole_host(hosts.ups[1])):
         cluster.spawn("drain", "--host", leaving[0])
         wait_for(lambda: cluster.client["places"]["drained"], "the order")
-        with cluster.paused(*whole_host(hosts.ups[1])):
-            assert "Drain them first" in refusal(hosts, [5, 6, 9])
+        assert "Drain them first" in refusal(hosts, [5, 6, 9])
 
 
 def test_a_second_host_is_not_dropped_while_the_first_ones_data_is_copied(hosts):
