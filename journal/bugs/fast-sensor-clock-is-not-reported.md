@@ -12,6 +12,9 @@ It is marked `estimated`, from the pulse that was open then. Readings that are p
 **On the way** Placing it at once would be nearer the truth. But a sensor's times must rise for repeats to be dropped, so one wild time would then shut out all right ones.
 A new bridge cannot know when held messages first came. The cursor has a bit for each sensor, and those readings get no earliest pulse.
 
+The first version took the pulses' clock from how far the pacer had come, which is capped at the computers' clocks. An independent test of the fix, by a model, set timing's clock 4 s ahead:
+readings that agreed with the pulses were called early, and went stale. The pacer now keeps that lead, which also holds through a silence.
+
 **Cost** Such readings still take effect late, and count as that old. A fast clock cannot be seen in a backlog, nor a lag of under 10 s told from producers that linger.
 
-**Test** `Readings.ThatComeBeforeTheirTimesAreMarkedAndReported`, and `Readings.ByKafkasClockAreMarkedOverTheLag`.
+**Test** `Readings.ThatComeBeforeTheirTimesAreMarkedAndReported`, `Pacing.ReckonsWithAPulseClockThatIsAheadButNotWithOneWildTime`, and `Readings.ByKafkasClockAreMarkedOverTheLag`.

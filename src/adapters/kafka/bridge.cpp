@@ -241,7 +241,7 @@ class Bridge {
     const std::vector<int64_t> before = pacer_.positions();
     const bool more = read();
     Step step = pacer_.step(began, now_ns);
-    step.read_by_ns = std::max(step.read_by_ns, system_ns());
+    step.read_by_ns += std::max<int64_t>(system_ns() - now_ns, 0);
     // Brokers are not asked at one instant. By the next step, all have been asked since these
     // pulses were read, so a run's start that was written before them has been seen.
     const int64_t allowed_ns = std::exchange(last_horizon_ns_, step.horizon_ns);

@@ -31,6 +31,8 @@ Pacer::Pacer(const Config& config, const std::vector<Place>& places, Instant now
                       .sure_ns = std::min(last_ns, closed_ns),
                       .told_at = now,
                       .heard_at = quiet_from});
+    if (place.pulse_ns != 0 && is_date(place.written_ns))
+      lanes_.back().leads_ns.fill(place.pulse_ns - place.written_ns);
     note_present(place.written_ns, now);
   }
 }
@@ -78,6 +80,8 @@ void Pacer::note(size_t partition, std::optional<int64_t> time_ns, int64_t writt
   const int64_t told_ns =
       *time_ns - kMaxClockLeadNs > clock_ns ? written_ns : std::min(*time_ns, clock_ns);
   Lane& lane = lanes_[partition];
+  const int64_t sent_ns = std::min(written_ns, now_ns);
+  lane.leads_ns = {lane.leads_ns[1], *time_ns - (is_date(sent_ns) ? sent_ns : now_ns)};
   const int64_t pair_ns = std::min({lane.last_ns, told_ns, written_ns});
   const int64_t near_ns = lane.sure_ns == 0 ? now_ns : lane.sure_ns + config_.disorder.count();
   if (pair_ns > lane.sure_ns && pair_ns <= near_ns) {
@@ -98,7 +102,6 @@ void Pacer::note(size_t partition, std::optional<int64_t> time_ns, int64_t writt
   lane.last_ns = told_ns;
   lane.told_at = now;
   note_present(told_ns, now);
-  const int64_t sent_ns = std::min(written_ns, now_ns);
   if (lane.use.has_pulses() && sent_ns >= lag_written_ns_) {
     lag_written_ns_ = sent_ns;
     pulse_lag_ns_ = std::max<int64_t>(sent_ns - std::max(told_ns, newest_ns()), 0);
@@ -206,7 +209,7 @@ Step Pacer::step(Instant now, int64_t now_ns) const {
   Step step{positions(), now_ns, std::min(present_ns, std::ranges::min(numberable(now)))};
   step.silent_ns = std::min(step.horizon_ns, present_less(pulse_lag_ns_));
   step.pulse_lag_ns = pulse_lag_ns_;
-  step.read_by_ns = std::max(now_ns, newest_ns() + config_.disorder.count());
+  step.read_by_ns = now_ns;
   const std::vector<Duration> patience = patiences(now);
   for (size_t partition = 0; partition < lanes_.size(); ++partition) {
     const Lane& lane = lanes_[partition];
@@ -214,6 +217,10 @@ Step Pacer::step(Instant now, int64_t now_ns) const {
     auto& [detectors_ns, monitors_ns] = step.complete_ns;
     if (lane.use.detectors) detectors_ns = std::min(detectors_ns, limit_ns);
     if (lane.use.monitors) monitors_ns = std::min(monitors_ns, limit_ns);
+    if (lane.use.has_pulses()) {
+      const int64_t lead_ns = std::ranges::min(lane.leads_ns) + config_.disorder.count();
+      step.read_by_ns = std::max(step.read_by_ns, now_ns + lead_ns);
+    }
     step.silent_ns = std::min(step.silent_ns, closable(lane, now, config_.idle));
   }
   return step;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -80,6 +81,8 @@ class Pacer {
     Instant told_at;
     Instant heard_at;
     std::optional<Instant> stalled_at;
+    /// How far each of its last two times was ahead of the computers' clocks.
+    std::array<int64_t, 2> leads_ns{};
 
     int64_t read_ns() const { return next < end ? std::min(sure_ns, reached_ns) : reached_ns; }
   };
