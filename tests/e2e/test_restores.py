@@ -120,6 +120,29 @@ def test_a_run_that_retention_deleted_after_the_copy_is_not_listed_as_kept(start
     assert listed(cluster, 1)["state"] == "running"
 
 
+def test_undone_pieces_are_set_aside_though_their_source_sends_no_more_events(cluster):
+    def pieces_in(folder):
+        return list(cluster.data.glob(f"archiver-?/{folder}/small/bank1/stripe-00/*.entries"))
+
+    cluster.check_run(1, cluster.generate(0.3, rate="1M"))
+    copy = copy_without_archives(cluster)
+    cluster.check_run(2, cluster.generate(0.3, rate="1M", seed=2))
+    wait_for(lambda: cluster.run(*CHECK, check=False).returncode == 0, "nothing to be missing")
+    mounts = [word for one in cluster.data.glob("archiver-?") for word in ("--archive", one)]
+    cluster.run(*RECOUNT, 2, *mounts)
+    assert pieces_in("streams")
+    restore_under_the_newer_archives(cluster, copy)
+    tables = cluster.config.read_text().split("\n\n")
+    cluster.config.write_text("\n\n".join(one for one in tables if 'name = "bank1"' not in one))
+    cluster.run("reload")
+    wait_for(lambda: pieces_in("set-aside/*/streams"), "the retired bank's pieces to be set aside")
+    wait_for(
+        lambda: "of small/bank1/stripe-00 and" not in cluster.run("status", check=False).stdout,
+        "its archivers to settle",
+    )
+    cluster.run(*RECOUNT, 1)
+
+
 def test_a_deletion_that_outlasts_a_restore_spares_the_new_late_events(cluster, tmp_path):
     def gain_late(pixel, events):
         with ByHand(cluster) as beam:
