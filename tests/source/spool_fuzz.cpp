@@ -13,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::vector<SpoolRecord> records = read_spool_records(mixed, 0);
   HALVARD_CHECK(!records.empty() && records.back().place == sound.place);
 
-  SpoolLosses losses(SpoolOptions::kEvents, {.cursor = input}, 0);
+  SpoolLosses losses({.kind = SpoolOptions::kEvents}, {.cursor = input}, 0, {});
   for (SpoolRecord& record : records) {
     HALVARD_CHECK(losses.prepare(record));
     losses.settle(size % 2 == 0);
