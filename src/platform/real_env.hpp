@@ -76,9 +76,9 @@ class RealEnv final : public Env {
   uint64_t random() override;
   Pending after(Duration delay, std::function<void()> callback) override;
   Pending offload(std::function<void()> work, std::function<void()> done) override;
-  /// Work waits only for earlier work of its own lane. Each lane keeps a thread.
+  /// Each lane keeps a thread.
   Pending offload_in(const std::string& lane, std::function<void()> work,
-                     std::function<void()> done);
+                     std::function<void()> done) override;
   std::unique_ptr<Link> dial(const Address& peer) override;
   void listen(std::function<void(std::unique_ptr<Link>)> accept) override;
   MetaStore& meta() override;

@@ -37,6 +37,11 @@ class Env {
   /// Runs `work` on a background thread, in order of calling, and then `done` on this one.
   /// `work` may outlive the handle, so it must own all that it touches.
   virtual Pending offload(std::function<void()> work, std::function<void()> done) = 0;
+  /// The same, but it need wait only for earlier work of its own lane.
+  virtual Pending offload_in(const std::string& /*lane*/, std::function<void()> work,
+                             std::function<void()> done) {
+    return offload(std::move(work), std::move(done));
+  }
 
   /// Never null: a failure to connect is reported through `on_close`.
   virtual std::unique_ptr<Link> dial(const Address& peer) = 0;

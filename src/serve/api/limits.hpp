@@ -15,6 +15,8 @@ inline constexpr size_t kMaxBodyBytes = 1 << 20;
 /// For those who may steer. As JSON, these hold the most ranges of a mask, and numbers of a change.
 inline constexpr size_t kMaxCommandBodyBytes = 4 << 20;
 inline constexpr size_t kMaxTableBodyBytes = 256 << 20;
+/// Of all bodies over `kMaxBodyBytes` that one gateway holds. Parsing takes four times as much.
+inline constexpr size_t kMaxLargeBodiesBytes = 2 * kMaxTableBodyBytes;
 inline constexpr size_t kMaxAnonymousBodyBytes = 8 << 10;
 inline constexpr size_t kMaxSocketMessageBytes = 64 << 10;
 inline constexpr Duration kRequestTime = 10s;

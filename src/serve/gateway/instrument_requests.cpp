@@ -228,9 +228,17 @@ Work InstrumentRequests::curve(const Request& request, const WriteCanSas& write_
 }
 
 Respond InstrumentRequests::counted(Respond respond) {
-  return [respond = std::move(respond), ticket = take_ticket({.count = 1})](Response response) {
-    respond(std::move(response));
-  };
+  return
+      [this, respond = std::move(respond), ticket = take_ticket({.count = 1})](Response response) {
+        size_t bytes = 0;
+        for (const Bytes& piece : response.body) bytes += piece.size();
+        try {
+          response.ticket = take_ticket({.bytes = bytes});
+        } catch (const Refusal& refusal) {
+          response = error_response(refusal.status(), refusal.what());
+        }
+        respond(std::move(response));
+      };
 }
 
 Work InstrumentRequests::ticket(const Request& request, Respond respond) {

@@ -56,7 +56,7 @@ class InstrumentRequests {
     size_t bytes = 0;
   };
   std::shared_ptr<void> take_ticket(Load share);
-  /// Counts it as a download until it has been answered.
+  /// Counts it as a download until it has been answered, and its answer until that has been sent.
   Respond counted(Respond respond);
   void limit_rate(const shell::Principal& giver);
   Response download(const View& view, const Answer& answer);

@@ -44,6 +44,7 @@ class HttpSession final : public Session {
 
   void abandon_work() {
     work_.reset();
+    body_room_.reset();
     answering_.cancel();
     overdue_.cancel();
   }
@@ -71,14 +72,31 @@ class HttpSession final : public Session {
         group().site.body_limit(std::string(parser_->get().target()), token_of(parser_->get()));
     parser_->body_limit(body_limit_);
     if (parser_->content_length().value_or(0) > body_limit_) return refuse(http::error::body_limit);
-    if (const uint64_t bytes = parser_->content_length().value_or(body_limit_);
-        bytes > kMaxBodyBytes)
-      close_after(kRequestTime + static_cast<int64_t>(bytes - kMaxBodyBytes) * kRequestTimePerByte);
+    const uint64_t bytes = parser_->content_length().value_or(body_limit_);
+    const Duration allowed =
+        kRequestTime + static_cast<int64_t>(bytes - std::min<uint64_t>(bytes, kMaxBodyBytes)) *
+                           kRequestTimePerByte;
+    if (bytes > kMaxBodyBytes) close_after(allowed);
     const bool large = parser_->content_length().value_or(kMaxBodyBytes) > kMaxAnonymousBodyBytes;
     if (large && !group().site.is_valid(token_of(parser_->get()))) {
       return send(error_response(Status::kUnauthorised, "a body this large needs a valid token"));
     }
+    if (!make_room_for(bytes)) {
+      // Most clients look for an answer only once they have sent everything.
+      discarding_ = allowed;
+      return send(error_response(Status::kUnavailable,
+                                 "this gateway is reading as many large requests as it may"));
+    }
     http::async_read(stream_, buffer_, *parser_, parsed([this] { serve(); }));
+  }
+
+  bool make_room_for(size_t bytes) {
+    if (bytes <= kMaxBodyBytes) return true;
+    const auto held = traffic().large_body_bytes;
+    const bool fits = (*held += bytes) <= kMaxLargeBodiesBytes;
+    body_room_ = {held.get(), [held, bytes](void* /*held*/) { *held -= bytes; }};
+    if (!fits) body_room_.reset();
+    return fits;
   }
 
   void refuse(error_code error) {
@@ -116,8 +134,9 @@ class HttpSession final : public Session {
     }
     charge_to(token_of(message));
     keep_alive_ = message.keep_alive();
-    Request request{.method = std::string(message.method_string()),
-                    .body = std::make_shared<const std::string>(std::move(message.body()))};
+    const auto body = std::make_shared<std::pair<std::string, std::shared_ptr<void>>>(
+        std::move(message.body()), body_room_);
+    Request request{.method = std::string(message.method_string()), .body = {body, &body->first}};
     if (!request.body->empty())
       request.unread = since_last_byte(stream_.next_layer().native_handle());
     parse_target(std::string(message.target()), request);
@@ -217,7 +236,7 @@ class HttpSession final : public Session {
     // Closing with bytes unread would reset the connection, and the caller might lose the answer.
     error_code ignored;
     stream_.next_layer().shutdown(client::Stream::Socket::shutdown_send, ignored);
-    close_after(1s);
+    close_after(discarding_);
     discard();
   }
 
@@ -231,6 +250,9 @@ class HttpSession final : public Session {
   boost::beast::flat_buffer buffer_{kMaxBodyBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   uint64_t body_limit_ = 0;
+  /// Counts a large body among the gateway's, until it is answered and nothing reads it.
+  std::shared_ptr<void> body_room_;
+  Duration discarding_ = 1s;
   Allowance requests_{kRequestsPerSecond, kRequestsPerSecond};
   bool keep_alive_ = false;
   /// The page that asked, if it is one of ours.

@@ -21,6 +21,8 @@ struct Traffic {
   std::atomic<uint64_t> refused = 0;
   std::atomic<uint64_t> sent_bytes = 0;
   TokenShares shares;
+  /// Work in the background may hold a body after the server has gone.
+  std::shared_ptr<std::atomic<size_t>> large_body_bytes = std::make_shared<std::atomic<size_t>>();
 };
 
 /// A connection that has asked to become a WebSocket. It may go to another thread.

@@ -5,6 +5,12 @@
 #include "serve/queries/query_engine.hpp"
 
 namespace halvard::gateway {
+namespace {
+
+/// Each takes many times the memory of its counts. Others wait, with no copy of theirs.
+constexpr int kMaxCurveDownloadsAtOnce = 2;
+
+}  // namespace
 
 const Summed* QueryEngine::sum_for(Open& open, const View& view) {
   curved_at_ = env_.now();
@@ -23,19 +29,25 @@ const Summed* QueryEngine::sum_for(Open& open, const View& view) {
 
 void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   const View& view = open.question.view.value();
+  // Those that need solid angles can take many seconds, so they hold up no other kind.
+  const bool is_slow = !view.curve->incident.empty();
+  const std::shared_ptr<bool>& making = is_slow ? making_slow_curves_ : making_curves_;
+  if (view.download && making.use_count() > kMaxCurveDownloadsAtOnce) return;
   std::optional<Ingredients> all = gather(
       instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)), geometry_);
   if (!all || all->version == open.question.known_version) return;
   if (!acceptances_) acceptances_ = std::make_shared<Acceptances>(instrument_);
   const auto shared = std::make_shared<const Ingredients>(std::move(*all));
-  answer_later(id, open, shared->version,
-               [shared, acceptances = acceptances_, coarse = view.coarse, download = view.download,
-                number = follower_.frame_state().number()] {
-                 const auto curve = std::make_shared<const Curve>(
-                     make_curve(acceptances->instrument(), *shared, std::ref(*acceptances)));
-                 return Answer{.body = encode_curve(*curve, coarse, number),
-                               .curve = download ? curve : nullptr};
-               });
+  answer_later(
+      id, open, shared->version, is_slow ? "solid-angles" : "",
+      [shared, acceptances = acceptances_, coarse = view.coarse,
+       counted = view.download ? making : nullptr, number = follower_.frame_state().number()] {
+        const auto curve = std::make_shared<const Curve>(
+            make_curve(acceptances->instrument(), *shared, std::ref(*acceptances)));
+        Answer answer{.body = encode_curve(*curve, coarse, number)};
+        if (counted) answer.curve = {curve.get(), [curve, counted](const Curve* /*own*/) {}};
+        return answer;
+      });
 }
 
 void QueryEngine::answer_with_places(QuestionId id, Open& open) {
@@ -49,13 +61,13 @@ void QueryEngine::answer_with_places(QuestionId id, Open& open) {
   const uint64_t version = checksum(encode(without_values(found->parts)).span()) | 1;
   if (version == open.question.known_version) return;
   answer_later(
-      id, open, version,
+      id, open, version, "",
       [described = revised(instrument_, found->parts), number = follower_.frame_state().number()] {
         return Answer{.body = encode_places(described, number)};
       });
 }
 
-void QueryEngine::answer_later(QuestionId id, Open& open, uint64_t version,
+void QueryEngine::answer_later(QuestionId id, Open& open, uint64_t version, const std::string& lane,
                                std::function<Answer()> make) {
   const auto answer = std::make_shared<Answer>();
   const auto work = [answer, wanted = std::weak_ptr(open.life), make = std::move(make)] {
@@ -65,8 +77,8 @@ void QueryEngine::answer_later(QuestionId id, Open& open, uint64_t version,
       *answer = {Status::kConflict, Bytes::copy_of(std::string_view(error.what()))};
     }
   };
-  open.formatting =
-      env_.offload(work, [this, id, answer, version, seq = follower_.frame_state().next.value] {
+  open.formatting = env_.offload_in(
+      lane, work, [this, id, answer, version, seq = follower_.frame_state().next.value] {
         answer->seq = seq;
         answer->version = version;
         open_.extract(id).mapped().done(std::move(*answer));

@@ -69,7 +69,8 @@ class QueryEngine {
   void answer_with_curve(QuestionId id, Open& open);
   void answer_with_places(QuestionId id, Open& open);
   /// `make` runs in the background, and whatever it throws is a refusal.
-  void answer_later(QuestionId id, Open& open, uint64_t version, std::function<Answer()> make);
+  void answer_later(QuestionId id, Open& open, uint64_t version, const std::string& lane,
+                    std::function<Answer()> make);
   HistogramSpan span_in(const RunSummary& run, const View& view);
 
   Env& env_;
@@ -83,7 +84,7 @@ class QueryEngine {
   Binnings binnings_;
   Sums sums_;
   PastGeometry geometry_;
-  /// Null until a curve is asked for. Only background work touches it.
+  /// Null until a curve is asked for. Only the lane for solid angles changes it.
   std::shared_ptr<Acceptances> acceptances_;
   Instant curved_at_;
   std::shared_ptr<const Settings> told_settings_;
@@ -99,6 +100,9 @@ class QueryEngine {
   size_t picture_bytes_ = 0;
   /// Each CSV file that is being written in the background holds a copy.
   std::shared_ptr<bool> writing_csv_ = std::make_shared<bool>();
+  /// So does each curve that is to be downloaded, until its file is written.
+  std::shared_ptr<bool> making_curves_ = std::make_shared<bool>();
+  std::shared_ptr<bool> making_slow_curves_ = std::make_shared<bool>();
   Pending working_;
   Pending ticking_;
 };
