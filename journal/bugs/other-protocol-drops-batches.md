@@ -18,4 +18,4 @@ That would be code only for old programs. Having `halvard up` refuse while a sou
 
 **Cost.** A source of the wrong release fails to start only after its `connect_limit`, with the cause, instead of at once.
 
-**Test.** `AcrossReleases.*`.
+**Test.** `AcrossReleases.*`. `OpenBugARunningLibraryOf14da856DeliversWhatItHolds` pins what stays.
