@@ -14,3 +14,7 @@
 
 **Still open, and a race.** Those failures named about ten pieces just before the backup. We take it that a log which is short of room had dropped them without releasing them, so that the archivers gave their marks up for pieces that the log no longer had.
 They are deleted events, so nothing is lost, and a write-off ends the complaint. Counting every piece that a partner holds without its events as unobtainable did not help: 6 runs of 20 failed, and that change was dropped.
+
+**A second way to the same complaint.** In 1 of 12 runs of the finder's script, both keepers gave up a whole mark of 229 pieces. From reading, each had asked the other just after that one had hidden its entries.
+An empty answer about a deleted entry counted as "cannot be compared", and the partner's older word still said that it could be had. Such an answer is now asked for again, as for any other entry that has left the log.
+The script then passed 20 times of 20, which is too few to prove it. No test pins this either.

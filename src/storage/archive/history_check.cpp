@@ -56,7 +56,7 @@ void HistoryCheck::compare(Offset offset, const std::vector<log::Entry>& own) {
   stream_.fetch({offset, offset + 1}, step_, [this, offset, ours = own.front()](const auto& reply) {
     // A partner that has hidden or given up its copy is about to say so.
     const bool is_released = offset < stream_.feed->kept().value_or(OffsetRange()).begin;
-    if ((!reply || (reply->empty() && is_released)) && ours.deleted == 0) return;
+    if (is_released ? !reply || reply->empty() : !reply && ours.deleted == 0) return;
     if (!reply || reply->empty()) return note_no_verdict({offset, ours.end()});
     const log::Entry& theirs = reply->front();
     const Pulse reach = std::min(ours.reach, theirs.reach);
