@@ -12,3 +12,7 @@ A reduction that brings its own grouping keeps its rates.
 All groups of such a bank lose their rate, as they do for a mask. Telling which groups changed needs every table of the sum to be fetched for each picture.
 
 **Test.** `test_groups_that_changed_during_a_sum_have_no_rate`.
+
+**The fix broke curves at first.** An independent test of it, by a model, masked a dead tube half way through a run, and its curve was 25% low where it had been refused.
+The shared routine had taken in the pictures' shortcut, that a mask which caught no event does not count. A curve divides by its pixels' solid angle, so for it such a mask does.
+The shortcut now only decides whether a picture looks its masks up. `test_a_curve_is_refused_though_its_part_time_mask_caught_no_event` has that case.

@@ -191,6 +191,13 @@ def test_a_scan_of_all_detectors_has_a_rate_only_under_one_mask(night):
     np.testing.assert_allclose(rates, [np.nan, 3 * RATE])
 
 
+def test_a_curve_is_refused_though_its_part_time_mask_caught_no_event(night):
+    run = night.run({"mask", "b_away"})
+    assert night.view.run(run).exposure.masked == 0
+    with pytest.raises(halvard.RefusedError, match="masked for only a part"):
+        night.view.curve("by_bank", run=run, bank="b")
+
+
 def test_a_lagging_motor_takes_charge_and_monitor_counts_alike(night):
     run = night.run({"motor"})
     angle = night.view.histogram("angle", run=run)
