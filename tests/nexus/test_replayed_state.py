@@ -4,8 +4,9 @@ import h5py
 import numpy as np
 import pytest
 from harness.program import wait_for
-from harness.round_trips import END, FIRST, HISTOGRAMS, SENSORS, RoundTrip, time_of
+from harness.round_trips import END, FIRST, HISTOGRAMS, LAST, SENSORS, RoundTrip, time_of
 
+BAND = "wavelength_start = 2.4\nperiod_distance = 50\n"
 CRYSTAL = "incident_energy = 50\nub = [[0.25, 0, 0], [0, 0.25, 0], [0, 0, 0.25]]\n"
 ARM = """
 sensor = [{ name = "arm", unit = "deg", drives = "turn", banks = ["a"] }]
@@ -76,7 +77,7 @@ def test_vetoes_from_before_the_run_hold_under_any_veto_mask(start_cluster):
 
 
 def test_events_of_skipped_ids_keep_their_periods_and_masks(start_cluster):
-    trip = RoundTrip(start_cluster, "wavelength_start = 2.4\nperiod_distance = 50\n")
+    trip = RoundTrip(start_cluster, BAND)
     for pulse, mask in (140, [1]), (151, []):
         trip.view.set_mask(mask, at=pulse)
     trip.count(skipped=[FIRST, *range(150, 154)])
@@ -184,3 +185,75 @@ def test_a_reduction_lists_no_source_that_came_after_its_run(start_cluster):
     trip.cluster.run("export", "x", "--run", 1, "--output", trip.file)
     with h5py.File(trip.file) as root:
         assert sorted(root["entry/reductions/again/sources"]) == ["a", "b", "m"]
+
+
+def replay_in_a_run(trip, times):
+    """Returns the ID of a run that is started by hand, and holds that many replays."""
+    run = trip.view.start_run()
+    for _ in range(times):
+        trip.cluster.run("replay", trip.file, "--instrument", "x", "--fast")
+    trip.view.stop_run(run)
+    return run
+
+
+def test_a_replay_in_a_run_of_ones_own_is_not_live_for_earlier_pulses(start_cluster):
+    trip = RoundTrip(start_cluster, BAND)
+    trip.count()
+    live, again = trip.outcome(1), trip.outcome(replay_in_a_run(trip, 2))
+    for source in "abm":
+        for key in ("counts", "charge_uah"):
+            assert again[source, key] == 2 * live[source, key] > 0
+    assert again["image", "charge"] == pytest.approx(live["image", "charge"])
+
+
+@pytest.mark.parametrize(("keys", "times"), [("", 2), (BAND, 1)], ids=["twice", "band"])
+def test_a_run_of_masked_replays_has_rates(start_cluster, keys, times):
+    trip = RoundTrip(start_cluster, keys)
+    for pulse, mask in (FIRST, [5]), (END, []):
+        trip.view.set_mask(mask, at=pulse)
+    trip.count()
+    live, again = trip.outcome(1), trip.outcome(replay_in_a_run(trip, times))
+    assert again["b", "masked"] == times * live["b", "masked"] > 0
+    for name in ("image", "tof"):
+        assert np.min(live[name, "charge"]) >= 0
+        np.testing.assert_allclose(again[name, "charge"], live[name, "charge"])
+    assert trip.view.state()["mask"] == []
+
+
+def test_a_mask_planned_for_before_a_replay_does_not_undo_the_files(start_cluster):
+    trip = RoundTrip(start_cluster)
+    for pulse, mask in (FIRST, [5]), (END, []):
+        trip.view.set_mask(mask, at=pulse)
+    trip.count()
+    trip.view.set_mask([8], at=LAST + 2)
+    stopped = trip.cluster.run("replay", trip.file, "--instrument", "x", "--fast", check=False)
+    assert stopped.returncode == 1
+    assert "has been changed since" in stopped.stderr
+    assert trip.view.state()["mask"] == [[8, 8]]
+
+
+def draft_of(trip):
+    path = trip.cluster.directory / "draft.toml"
+    said = trip.cluster.run("draft", trip.file, "--output", path, "--name", "x").stderr
+    return path.read_text().replace('"draft-', f'"{path.parent}/draft-'), said
+
+
+def test_the_draft_of_a_rotation_scan_plays_it(start_cluster):
+    trip = RoundTrip(start_cluster, CRYSTAL)
+    trip.view.set_description({"goniometer": {"goniometer": [10, 0, 0]}}, at=161)
+    trip.count()
+    text, said = draft_of(trip)
+    drafted = start_cluster(text=text)
+    drafted.run("replay", trip.file, "--instrument", "x", "--run", "--fast")
+    assert drafted.audited_run(1)["exposure"]["counts"] == trip.outcome(1)["counts"]
+    assert "the crystal changes during the file's run" in said
+    assert "will stop" not in said
+
+
+def test_a_draft_keeps_a_crystal_at_rest_and_tells_of_a_changing_energy(start_cluster):
+    trip = RoundTrip(start_cluster, CRYSTAL)
+    trip.view.set_description({"energy": {"incident_energy": 70}}, at=161)
+    trip.count()
+    text, said = draft_of(trip)
+    assert "\nub = [0.25," in text
+    assert "a replay will stop at this: the incident_energy changes" in said

@@ -128,6 +128,17 @@ std::optional<std::string> first_unlike(const BeamValues& stated, const BeamValu
   return std::nullopt;
 }
 
+bool crystal_changes(const std::vector<Node>& stretches) {
+  const auto crystal_in = [](const Node& stretch) {
+    BeamValues values = values_in(stretch);
+    return BeamValues{{"ub", values["ub"]}, {"goniometer", values["goniometer"]}};
+  };
+  const BeamValues first = crystal_in(stretches.front());
+  return std::ranges::any_of(stretches, [&](const Node& later) {
+    return first_unlike(first, crystal_in(later)).has_value();
+  });
+}
+
 void check_values(const Instrument& instrument, const Recording& recording,
                   const std::vector<Node>& stretches, const Note& note) {
   const auto fixed_in = [&](const auto& holder) {
@@ -155,11 +166,18 @@ void check_values(const Instrument& instrument, const Recording& recording,
 
 }  // namespace
 
-std::string beam_keys_of(const Recording& recording) {
+std::string beam_keys_of(const Recording& recording, const Note& note) {
   const std::optional<Node> stretch = stretch_of(recording);
   if (!stretch) return "";
-  return band_keys_in(*stretch) +
-         keys_in(*stretch, {"incident_energy", "final_energy", "ub", "goniometer"});
+  std::string keys =
+      band_keys_in(*stretch) + keys_in(*stretch, {"incident_energy", "final_energy"});
+  const std::string crystal = keys_in(*stretch, {"ub", "goniometer"});
+  const std::vector<Node> stretches = stretches_of(recording.contents.entry);
+  if (crystal.empty() || stretches.empty() || !crystal_changes(stretches)) return keys + crystal;
+  note(
+      "the crystal changes during the file's run, so the draft has no ub; to bin by it, add ub "
+      "and give the goniometer's sensors their 'drives'");
+  return keys;
 }
 
 bool has_whole_times(const Recording& recording, const std::string& monitor) {

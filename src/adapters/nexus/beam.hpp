@@ -8,7 +8,8 @@
 namespace halvard::nexus {
 
 /// What an export says of its first pulse, as lines of a facility file. Empty for any other file.
-std::string beam_keys_of(const Recording& recording);
+/// A crystal that changes during the run is left out.
+std::string beam_keys_of(const Recording& recording, const Note& note);
 bool has_whole_times(const Recording& recording, const std::string& monitor);
 std::optional<Band> exported_band(const Recording& recording);
 

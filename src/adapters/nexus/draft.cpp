@@ -186,7 +186,7 @@ class Drafter {
         if (tof_ns < 2'147'000'000) longest_ns_ = std::max(longest_ns_, tof_ns + 1.0);
       }
     }
-    const std::string beam_keys = beam_keys_of(recording_);
+    const std::string beam_keys = beam_keys_of(recording_, note_);
     add("{}", beam_keys);
     states_origin_ = beam_keys.starts_with("times_from");
     // A readout that counts from the latest pulse may overshoot by its jitter.
@@ -392,10 +392,17 @@ void draft(const ReadOptions& options, const std::string& name, const fs::path& 
   for (const auto& [path, text] : files) {
     if (!(std::ofstream(path) << text << std::flush)) throw Error("cannot write {}", path.string());
   }
+  Instrument drafted;
   try {
-    check_pixel_files(load_instruments(output).front());
+    drafted = load_instruments(output).front();
+    check_pixel_files(drafted);
   } catch (const Error& error) {
     throw Error("the draft is written, but needs editing: {}", error.what());
+  }
+  try {
+    check_beam(drafted, recording, {.read = options}, note);
+  } catch (const Error& error) {
+    note(fmt::format("a replay will stop at this: {}", error.what()));
   }
 }
 

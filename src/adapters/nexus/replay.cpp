@@ -95,12 +95,15 @@ class Replay {
     // Or the skipped IDs could count as time, by following an earlier pulse closely.
     if (recording_.begins_with_gap) first = first + std::llround(std::ceil(instrument_.pulse_hz));
     first = Pulse{(first.value / instrument_.window_pulses + 1) * instrument_.window_pulses};
+    // A run of the user's own may also have the IDs before the file's, and must have one mask.
+    if (!options_.run && played_masks_.changes_at(0)) widen_mask(0, std::nullopt);
     const std::optional<Band>& band = instrument_.band;
+    std::vector<PulseRange> eventless;
     if (band) {
       first = first_pulse_under(*band, first, recording_, options_);
-      declare_earlier_pulses();
+      eventless = declare_earlier_pulses();
     }
-    jump();
+    jump(eventless);
     if (!options_.run) return;
     Command start{.kind = Command::Kind::kStartRun, .name = options_.read.file.filename()};
     // A run with no stated start would wait for the first pulse that is declared.
@@ -116,14 +119,19 @@ class Replay {
     stop_run(progress_.planned_pulses);
   }
 
-  void declare_earlier_pulses() {
+  /// Returns their span. The file lacks the events that came during it, so no bank has its charge.
+  std::vector<PulseRange> declare_earlier_pulses() {
     Batch batch{.closed = progress_.first_pulse, .jump = true};
     for (const PulseInfo& info : pulses_before(progress_.first_pulse, recording_)) {
       PulseInfo& declared = batch.pulses.emplace_back(declaration(info, 0));
       declared.pulse = info.pulse;
       declared.time_ns = time_before(progress_.first_pulse - info.pulse);
     }
+    std::vector<PulseRange> span;
+    if (!batch.pulses.empty())
+      span = {{std::ranges::min(batch.pulses, {}, &PulseInfo::pulse).pulse, batch.closed}};
     send(*sources_[kTimingSource], std::move(batch));
+    return span;
   }
 
   /// That of the pulse this many IDs before the file's first.
@@ -143,7 +151,7 @@ class Replay {
   }
 
   /// The sensors are set just before the first pulse, so that no earlier reading is in force at it.
-  void jump() {
+  void jump(const std::vector<PulseRange>& eventless = {}) {
     for (SourceIndex source = 0; source < sources_.size(); ++source) {
       Batch batch{
           .readings = readings_[source].opening, .closed = progress_.first_pulse, .jump = true};
@@ -153,6 +161,7 @@ class Replay {
         std::erase_if(batch.readings, std::not_fn(&Reading::valid));
       for (Reading& reading : batch.readings)
         place(reading, Pulse{progress_.first_pulse.value - 1});
+      if (instrument_.sources[source].has_events()) batch.lost = eventless;
       send(*sources_[source], std::move(batch));
     }
     flush();
@@ -178,14 +187,19 @@ class Replay {
     return reply.error;
   }
 
-  /// Timing has sent every pulse before this one, so the change takes effect at once.
+  void widen_mask(uint64_t index, std::optional<Pulse> at) {
+    Command order = played_masks_.order_at(index);
+    order.at = at;
+    if (const std::string cause = change_mask(order); !cause.empty())
+      throw Error("cannot mask the pixels that the file has no counts for: {}", cause);
+  }
+
+  /// Timing has sent every pulse before this one, so the change takes effect at once. The first is
+  /// ordered even if `join` has done so, since another's plan may have replaced it meanwhile.
   void play_mask(uint64_t index) {
     if (!played_masks_.changes_at(index)) return;
     flush();
-    Command order = played_masks_.order_at(index);
-    order.at = progress_.first_pulse + index;
-    if (const std::string cause = change_mask(order); !cause.empty())
-      throw Error("cannot mask the pixels that the file has no counts for: {}", cause);
+    widen_mask(index, progress_.first_pulse + index);
   }
 
   void restore_mask() {
