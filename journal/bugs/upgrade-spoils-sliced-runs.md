@@ -17,3 +17,12 @@ A root still refuses a node's part of any other size than today's, so the guard 
 That replaces one line of `Counts.EachKindOfDamageIsRefused`, which demanded that unlike sizes be refused.
 
 **Cost.** None.
+
+## The largest ledgers
+
+A second independent test, of this fix, found that half of the bug was left. With a period axis the whole ledger has 350 sheets, so one of 7,200 slices and 17 sources no longer fitted.
+`up` refused the release's own stored description. If the histogram had been added by a command, nothing checked it, and every worker aborted for good.
+
+Raising the limit cannot reach all that the release took: 8,192 slices of 256 sources would pass 32 bits. So a ledger that does not fit keeps only its first sheet. That is all that exact rates need without a band.
+Under a band its doubts are not known, so its slices have no rates. `test_the_most_slices_of_many_sources_count_and_have_rates_unless_under_a_band` shows both.
+Such a histogram is no longer refused, so the test of the largest ledgers lost that assertion.

@@ -217,6 +217,14 @@ std::vector<Exposure> slices_of(const Instrument& instrument, const HistogramSpe
     }
     set_whole(std::ranges::max(slice.live, {}, &Live::pulses), slice);
   }
+  const uint32_t sheets = sheet_count(instrument, spec);
+  if (sheets == 1) {
+    if (!sum.unrest.geometry) return slices;
+    for (Exposure& slice : slices) {
+      for (Live& live : slice.live) live.leeway = Leeway{INFINITY, 0};
+    }
+    return slices;
+  }
   const auto read_sheets = [&](uint32_t first, uint32_t end, auto steps) {
     for (uint32_t sheet = first; sheet < end && open_sheet(sheet); ++sheet) {
       for (Exposure& slice : slices) {
@@ -228,7 +236,7 @@ std::vector<Exposure> slices_of(const Instrument& instrument, const HistogramSpe
     }
   };
   read_sheets(kStepsSheet, kPassingSheet, &Surplus::steps);
-  read_sheets(kPassingSheet, sheet_count(spec), &Surplus::passing);
+  read_sheets(kPassingSheet, sheets, &Surplus::passing);
   if (!sum.unrest.geometry) return slices;
   const std::vector<uint32_t> firsts = first_periods(spec);
   std::vector<UnrestEntry> unrest(slices.size() * sources);

@@ -291,13 +291,11 @@ def test_a_readout_that_stamps_with_the_next_pulse_has_no_rate(start_cluster):
         lab.view.histogram("tof", run=1).normalised()
 
 
-def test_the_largest_ledgers_are_kept_and_a_larger_one_is_refused(start_cluster):
+def test_the_largest_ledgers_are_kept_whole(start_cluster):
     sensors = ", ".join(f'{{ name = "s{n}", source = "s{n}" }}' for n in range(9))
     keys = f"wavelength_start = 14\nperiod_distance = 1\nsensor = [{sensors}]"
     spin = halvard.Axis("period", 0, 2, 2)
     with open_lab(start_cluster, keys, sources=()) as lab:
-        with pytest.raises(halvard.RefusedError, match="sources make 106496, and the limit"):
-            lab.view.set_histogram("most", axes=[spin, halvard.Axis("run_time", 0, 4096, 4096)])
         lab.view.set_histogram("most", axes=[spin, halvard.Axis("run_time", 0, 3900, 3900)])
         lab.view.start_run(at=620, seconds=1)
         for pulse in range(600, 690):

@@ -497,3 +497,32 @@ def test_a_slice_in_which_the_beam_starts_has_the_right_rate_or_none(chopped):
     rates = chopped.view.histogram("heat", run=2).normalised()
     assert rates[1] == 1
     assert rates[0] == 1 or np.isnan(rates[0])
+
+
+@pytest.mark.parametrize("band", ["", "wavelength_start = 0.5\nperiod_distance = 5"])
+def test_the_most_slices_of_many_sources_count_and_have_rates_unless_under_a_band(
+    start_cluster, band
+):
+    banks = [
+        f'{{ name = "b{n}", width = 2, height = 1, first_id = {2 * n}, distance = 1, two_theta = [90, 80] }}'  # noqa: E501
+        for n in range(15)
+    ]
+    cluster = start_cluster(
+        text=f"""[[instrument]]
+name = "x"
+pulse_hz = 60
+moderator_distance = 9
+{band}
+processes = {{ workers = 2, nodes = 1 }}
+bank = [{", ".join(banks)}]
+histogram = [{{ name = "spin", axes = [{{ quantity = "period", bins = 2 }}, {{ quantity = "run_time", range = [0, 3600], bins = 3600 }}] }}]
+"""  # noqa: E501
+    )
+    cluster.check_run(1, cluster.generate(1))
+    spin = halvard.connect("x", cluster.client_file, patience=PATIENCE).histogram("spin", run=1)
+    assert spin.counts.sum() == cluster.audited_run(1)["exposure"]["counts"] > 0
+    if band:
+        with pytest.raises(halvard.HalvardError, match="no proton charge with a doubt of at most"):
+            spin.normalised()
+    else:
+        assert spin.normalised()[0, 0] > 0

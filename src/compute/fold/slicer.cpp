@@ -16,7 +16,8 @@ Slicer::Slicer(const SourceLayout& layout, const HistogramSpec& spec, bool senso
       first_entry_(ledger_begin(instrument_, spec) +
                    static_cast<uint32_t>(&layout.source - instrument_.sources.data()) *
                        kLedgerFields),
-      sheet_size_(sheet_size(instrument_, spec)) {
+      sheet_size_(sheet_size(instrument_, spec)),
+      fields_(sheet_count(instrument_, spec) * kLedgerFields) {
   const std::vector<Axis> axes = spec.axes();
   uint32_t slices = 1;
   uint32_t other_bins = 1;
@@ -39,7 +40,7 @@ double Slicer::value_of(Quantity quantity, const PulseBlocks& pulse) const {
 }
 
 void Slicer::add(double slice, uint32_t field, uint64_t amount) {
-  if (std::isnan(slice) || amount == 0) return;
+  if (std::isnan(slice) || amount == 0 || field >= fields_) return;
   const auto entries = instrument_.counted_sources() * kLedgerFields;
   const uint32_t entry = first_entry_ + static_cast<uint32_t>(slice) * entries;
   ledger_[field / kLedgerFields * sheet_size_ + entry + field % kLedgerFields] += amount;

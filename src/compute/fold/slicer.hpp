@@ -51,6 +51,8 @@ class Slicer {
   /// Of the source's entry in slice 0.
   uint32_t first_entry_;
   uint32_t sheet_size_;
+  /// Of an entry, in all sheets.
+  uint32_t fields_;
   std::vector<StampAxis> axes_;
   /// A period axis under a band, on which each event has its own value.
   std::optional<AxisKernel> passing_;

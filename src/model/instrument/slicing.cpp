@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/validate.hpp"
 
 namespace halvard {
 namespace {
@@ -56,11 +57,15 @@ uint32_t ledger_begin(const Instrument& instrument, const HistogramSpec& spec) {
          kLedgerAlignment;
 }
 
-uint32_t sheet_count(const HistogramSpec& spec) {
+uint32_t sheet_count(const Instrument& instrument, const HistogramSpec& spec) {
   constexpr uint32_t kPassingSteps = RecentPulses::kLags * (RecentPulses::kLags - 1) / 2;
   static_assert(kPassingSteps % kStepsPerSheet == 0);
   const auto is_period = [](const Axis& axis) { return axis.quantity == Quantity::kPeriod; };
-  return kPassingSheet + (axis_where(spec, is_period) ? kPassingSteps / kStepsPerSheet : 0);
+  const uint32_t all =
+      kPassingSheet + (axis_where(spec, is_period) ? kPassingSteps / kStepsPerSheet : 0);
+  const uint64_t sheet =
+      std::max(sheet_size(instrument, spec), sheet_size(instrument, as_folded(instrument, spec)));
+  return all * sheet <= kMaxStoredBins - kMaxHistogramBins ? all : 1;
 }
 
 uint32_t sheet_size(const Instrument& instrument, const HistogramSpec& spec) {
@@ -68,7 +73,7 @@ uint32_t sheet_size(const Instrument& instrument, const HistogramSpec& spec) {
 }
 
 uint32_t ledger_size(const Instrument& instrument, const HistogramSpec& spec) {
-  return sheet_size(instrument, spec) * sheet_count(spec);
+  return sheet_size(instrument, spec) * sheet_count(instrument, spec);
 }
 
 bool is_stored_size(const Instrument& instrument, const HistogramSpec& spec, uint32_t size) {

@@ -76,7 +76,8 @@ uint32_t slice_count(const HistogramSpec& spec);
 uint32_t slice_of_bin(std::span<const Axis> axes, uint32_t bin);
 /// It starts a page.
 uint32_t ledger_begin(const Instrument& instrument, const HistogramSpec& spec);
-uint32_t sheet_count(const HistogramSpec& spec);
+/// It is 1 if the others would not fit. The slices then have no rates under a band.
+uint32_t sheet_count(const Instrument& instrument, const HistogramSpec& spec);
 uint32_t sheet_size(const Instrument& instrument, const HistogramSpec& spec);
 uint32_t ledger_size(const Instrument& instrument, const HistogramSpec& spec);
 /// Of its bins and its ledger together.

@@ -131,8 +131,7 @@ Cause check_size(const Instrument& instrument, const HistogramSpec& spec) {
   const uint64_t entries =
       uint64_t{std::max(slice_count(spec), slice_count(as_folded(instrument, spec)))} *
       instrument.counted_sources();
-  const uint32_t most_entries =
-      (kMaxStoredBins - kMaxHistogramBins) / kLedgerFields / sheet_count(spec);
+  const uint32_t most_entries = (kMaxStoredBins - kMaxHistogramBins) / kLedgerFields;
   if (entries > most_entries) {
     return fmt::format("its slices times the instrument's sources make {}, and the limit is {}",
                        entries, most_entries);

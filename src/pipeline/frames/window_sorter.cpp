@@ -36,6 +36,7 @@ class PulseMover {
         ledger_(ledger_begin(instrument, spec)),
         ledger_stride_(instrument.under(spec.makeup).counted_sources() * kLedgerFields),
         folded_sheet_(sheet_size(instrument, as_folded(instrument, spec))),
+        sheets_(sheet_count(instrument, spec)),
         targets_(instrument.window_pulses) {
     const Window& window = frame.window;
     const std::vector<Axis> axes = spec.axes();
@@ -82,7 +83,7 @@ class PulseMover {
     const uint32_t place = in_ledger ? bin - folded_ledger_ : bin;
     const auto pulses = static_cast<uint32_t>(targets_.size());
     std::optional<Target>& target = targets_[place / stride % pulses];
-    if (!target) return;
+    if (!target || (in_ledger && place / folded_sheet_ >= sheets_)) return;
     if (in_ledger && !target->enters &&
         place / folded_sheet_ * kLedgerFields + place % kLedgerFields == kLedgerEntries) {
       return;
@@ -99,6 +100,7 @@ class PulseMover {
   uint32_t stride_ = 1;
   uint32_t ledger_stride_;
   uint32_t folded_sheet_;
+  uint32_t sheets_;
   /// By the bin that the pulse was folded into.
   std::vector<std::optional<Target>> targets_;
 };
