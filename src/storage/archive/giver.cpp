@@ -16,7 +16,7 @@ void Giver::advance(bool trusted) {
   const Instant now = stream_.context.env.now();
   std::erase_if(shunned_, [now](const auto& one) { return one.second < now; });
   const log::Ranges closed = stream_.closed();
-  const bool able = trusted && !closed.empty() && partners.waited() &&
+  const bool able = trusted && !closed.empty() && partners.has_listened() &&
                     !partners.succession().is_retired(partners.rank());
   if (!able) under_way_.reset();
   if (under_way_) follow_hand_over();

@@ -27,7 +27,8 @@ void HistoryCheck::advance(std::optional<Offset> log_end) {
   asked_log_ = true;
   const log::Ranges at_partners = log::in_both(open, stream_.partners.held_by_any());
   if (!at_partners.empty()) return try_one_of(at_partners, top);
-  if (open.empty() || stream_.partners.settled()) conclude(*kept);
+  if (open.empty() || stream_.partners.settled() || stream_.partners.has_listened())
+    conclude(*kept);
 }
 
 void HistoryCheck::try_one_of(const log::Ranges& candidates, Offset top) {

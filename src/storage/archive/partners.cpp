@@ -12,7 +12,9 @@ constexpr Duration kSearchPace = 1s;
 }  // namespace
 
 Partners::Partners(const Address& own, Succession succession, Instant now)
-    : succession_(std::move(succession)), own_(succession_.rank_of(own).value()) {
+    : succession_(std::move(succession)),
+      own_(succession_.rank_of(own).value()),
+      awake_since_(now) {
   presume_planned(now);
 }
 
@@ -58,7 +60,8 @@ const Holding* Partners::word_of(const Address& archiver) const {
 }
 
 void Partners::note_running(Instant now) {
-  if (now - std::exchange(ran_at_, now).value_or(now) > kAwayAfter / 2) started_ = now;
+  if (now - std::exchange(ran_at_, now).value_or(now) > kAwayAfter / 2)
+    started_ = awake_since_ = now;
 }
 
 void Partners::review(Instant now, Room room, bool knows_log) {
@@ -69,6 +72,7 @@ void Partners::review(Instant now, Room room, bool knows_log) {
   }
   std::erase_if(worked_, [&](const auto& one) { return long_ago(one.second); });
   waited_ = long_ago(started_);
+  has_listened_ = long_ago(awake_since_);
 
   // It keeps trying though it fails or lags. The others then choose another as well.
   Succession::Able able{{own_, room}};

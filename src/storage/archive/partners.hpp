@@ -49,6 +49,9 @@ class Partners {
 
   /// Whether every holder that can reach it has had the time to speak.
   bool waited() const { return waited_; }
+  /// Whether it has run for that long, under whichever plans. A change of the plan begins the other
+  /// wait afresh, and comes just when a host's copies must be made again.
+  bool has_listened() const { return has_listened_; }
   /// Whether the planned archivers and any heirs have spoken, or have had the time to.
   bool heard_all() const;
   /// As in `Holding`.
@@ -107,7 +110,9 @@ class Partners {
   size_t own_;
   Instant started_;
   std::optional<Instant> ran_at_;
+  Instant awake_since_;
   bool waited_ = false;
+  bool has_listened_ = false;
   bool has_closed_term_ = false;
   std::map<Address, Heard> heard_;
   /// By rank, when each last said that it works.
