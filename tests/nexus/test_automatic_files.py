@@ -350,7 +350,7 @@ def test_late_events_that_a_restore_undid_keep_their_file(start_exporting, tmp_p
     assert events_in(tmp_path / "2.nxs", "late_events/bank1") == later
 
 
-@open_bug("restored-run-cannot-get-its-file.md")
+@open_bug("restored-run-cannot-get-its-file")
 def test_a_file_that_was_written_again_after_the_copy_can_be_fetched(start_exporting, tmp_path):
     cluster = start_exporting()
     with ByHand(cluster) as beam:
