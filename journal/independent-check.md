@@ -709,3 +709,4 @@ Two tests of spools and a draft's case of 300 m had been dropped, and are back i
 
 One test is weaker, and cannot be restored. `AnIngestThatHearsLateOfARestartTakesANewerSpool` required a good spool to be sent by itself, and now fails.
 Its successor lets an operator send it. That is the price of [trusting no wall clock](setting-aside.md): nothing is lost, but those events are late.
+That verdict proved wrong: the test was [later put back](weakened-tests-checked.md#as-strict), and passes.

@@ -20,14 +20,21 @@ Those that hide a fault of the product come first.
 | `Flight.ARateIsWithinItsDoubtThoughStampsAreHeld` | That over 3,000 rates reach their doubt. The floor fell to 2,900 because a hold is rounded up, which the manual does not say. It then fell to 2,500 for holds through vetoes. The manual allows for those only if the first stamp has no earlier neutron, and the test tallies none. | Tally that stamp as the workers do, and ask for 3,000 again. | Probably not. It [finds 2,585](bugs/rates-outside-their-doubt.md), and found about 2,900 before. The doubts are too wide, not too narrow. |
 | `check_doubt` in `test_together.py` | Any upper bound where a motor moved, and anywhere in a replay. A doubt of 1 passes, and the rate is then not compared. The manual says that a move widens the doubt, but also by how much. | Have `expected` add up what the manual's table allows for a move, and require that the doubt is no greater. | Not known. Only the floors of `Unrest.*` limit such doubts now. |
 | `test_frames_keep_coming_during_a_pause` | That frames never freeze. It takes the median of 20 waits, so a freeze of a second passes. `OneFailure` bounds the longest wait, but only in simulation. | Keep the new checks, and again require 17 windows to arrive in the pause's first 2 s. | Yes, unless the machine is starved. |
-| `test_a_detector_that_moves_away_leaves_a_doubt_in_a_steady_beam` | Anything of a position that is recorded within the run, which is the usual case. Its readings now come after all its pulses. | Add a longer run that sends each reading with its pulse, holds the motor at 37 m, and waits for `position/t` before the end. Require exact counts, and a rate within its doubt. | Yes. |
-| `test_runs_have_rates_within_their_doubts` | Any check of a change of the band's start with a stride of 3. That change was moved out of every run. | Change the band at pulse 1250 for every stride. With a stride of 3, still call `check`, but accept that there is no rate. | Yes. |
-| "a sensor's slices are added in the dialog" in `maps.test.ts` | Anything of the two slices in which the beam begins. Their rates were wrong when they were dropped. | Require each of them to have no rate, or one within its stated error of the others. | Yes. `test_slices.py` has the like case. |
-| `AfterTheNodesPortsWereFull.*` | That all six seeds fetch their events through the narrow ports. Most now read shelves. | Let `Cluster` be told its layout, and run each seed both ways. | Yes. [All six passed without shelves](independent-check.md). |
 | `storm_main --racks`, which waits for the first frames | That a rack may go before the first window. | On some seeds strike at once, and there allow the promised 5 s. | Yes. It took 2 s. |
 | `test_six_log_nodes_have_time_for_twelve_small_instruments_at_once` | The whole time of a thread. It subtracts an estimate of the time at rest, [0.05 to 0.09](bugs/races-in-the-harness-and-its-tests.md) against a limit of 0.8. | Remove `at_rest`. Give all generators one `--start-at`, and measure from then until the last has ended. | On a quiet machine. It found 0.54 to 0.87 on a busy one. |
-| `test_a_host_that_missed_a_change_learns_it_and_no_event_is_lost_meanwhile` | That a root dies. If `status` gives no pid, nothing is killed and nothing notices. | Note the roots' pids before the reload, and after the kill wait for one of them to have ended. | Yes. |
 | The page's tests | That a cluster starts, or restarts, within 15 s. They allow 90 s. No promise bounds a start, so little is lost. | Remove `START_PATIENCE_MS`, or keep 15 s in one test of a start. | Yes, unless syncs stall. |
+
+## Put back
+
+These were weaker too. Each now asks what it had stopped asking, and passes.
+
+| test | what it asks again |
+| --- | --- |
+| `test_a_detectors_move_that_is_recorded_within_the_run_is_covered_by_the_doubt` | Exact counts and a rate within its doubt, where each reading comes with its pulse. The older test's readings come after all its pulses. |
+| `test_runs_have_rates_within_their_doubts` | With a stride of 3, one case has the band's start change within a run. |
+| "a sensor's slices are added in the dialog" in `maps.test.ts` | The two slices in which the beam begins have no rate, or one within its stated error. One had none, and the other was 6.7% low with an error of 8.6%. |
+| `AfterTheNodesPortsWereFull.*` | All six seeds also run with every node on its own machine, and so fetch their events through the narrow ports. |
+| `test_a_host_that_missed_a_change_learns_it_and_no_event_is_lost_meanwhile` | A root from before the change has died. If `status` gave no pid, nothing had been killed. |
 
 ## Weaker, and justified
 
@@ -47,10 +54,10 @@ Those that hide a fault of the product come first.
 
 | test | why |
 | --- | --- |
-| `test_six_log_nodes_have_time_for_twelve_instruments` | It has 200 workers and its first limit again, and must now pass. [Its bug's entry](bugs/twelve-instruments-on-one-machine.md) still says that it is expected to fail. No test pins twelve that fall behind, as the README admits. |
+| `test_six_log_nodes_have_time_for_twelve_instruments` | It has 200 workers and its first limit again, and must now pass. No test pins twelve that fall behind, as the README admits. |
 | `Placement.FewArchivesMoveWhenHostsComeAndGo` | Spare stripes count again, under the old limits. Only the count of copies on a host leaves them out, since even traffic puts nothing in them. |
 | `Places.HoldWhileTimingCatchesUpSlowly` | It asks for pulses within 2 again, with and without times. |
-| `AnIngestThatHearsLateOfARestartTakesANewerSpool`, `ASpoolOfAnEarlierEraDoesNotEndIt` | A good spool is sent by itself again, and an old era's spool displaces no standby. [The earlier check](independent-check.md) still says that the first cannot be restored. |
+| `AnIngestThatHearsLateOfARestartTakesANewerSpool`, `ASpoolOfAnEarlierEraDoesNotEndIt` | A good spool is sent by itself again, and an old era's spool displaces no standby. |
 | `AfterTheNodesPortsWereFull.*`, as to links within a machine | Those pass no port on a real machine either, and the limits are the same. A follower without shelves behind a full port is untested, but the old test had none. |
 | `test_uncounted_events_that_lose_every_copy_are_written_off` | A shelf is a copy, so the log nodes' restart only makes its premise true. |
 | `linkOf` in the page's tests | The page writes its address every 125 ms. The wait is a fixed 150 ms, and the same address is required. |

@@ -24,5 +24,5 @@ The loops that made [a backlog](slow-corrections-after-silence.md) feed itself a
 was built. It would take one reader and one fetch for all the nodes of a machine, or fewer shares at low rates. Twelve were not run again
 afterwards, for want of a quiet machine. Separate machines have a log node each, and [keep up](../../docs/performance.md#separate-machines).
 
-**Test** `test_six_log_nodes_have_time_for_twelve_instruments` is expected to fail. It runs one, and found 1.1 s for each second.
+**Test** `test_six_log_nodes_have_time_for_twelve_instruments` was expected to fail. It runs one, and found 1.1 s for each second. It has since come to pass, with the same limit.
 It has since been made an ordinary test again. [A later check](../weakened-tests-checked.md) says how strict it is.

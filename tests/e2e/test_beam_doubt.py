@@ -7,6 +7,7 @@ import h5py
 import halvard
 import numpy as np
 import pytest
+from harness.program import wait_for
 from harness.with_scipp import run_with_scipp
 from test_slices import open_lab
 
@@ -262,6 +263,25 @@ histogram = [{ name = "image" }]"""
     assert lab.view.histogram("image", pulses=(624, 647)).exposure.beam_doubt == 0
     with pytest.raises(halvard.HalvardError, match="a detector's distance changed"):
         lab.view.histogram("image", pulses=(648, 659)).normalised()
+
+
+def test_a_detectors_move_that_is_recorded_within_the_run_is_covered_by_the_doubt(start_cluster):
+    keys = """wavelength_start = 3
+sensor = [{ name = "t", unit = "m", drives = "shift", banks = ["b"], position = 0 }]
+histogram = [{ name = "image" }]"""
+    with open_lab(start_cluster, keys) as lab:
+        lab.view.start_run(at=620, seconds=4)
+        for pulse in range(600, 870):
+            if pulse == 720:
+                lab.flush()
+                wait_for(lambda: "position/t" in lab.view.changes()["parts"], "the position")
+            times = [8_089_000] if pulse < 650 else [4_685_000] * (pulse > 651)
+            lab.play(pulse, {"b": ([2] * len(times), times)})
+            lab.read(pulse, t=0 if pulse < 650 else 37)
+    lab.finish()
+    for found in lab.view.histogram("image", run=1), lab.view.reduce("again", run=1):
+        assert found.counts.sum() == 238
+        assert abs(found.normalised().sum() - 1) <= found.exposure.beam_doubt < 0.1
 
 
 def test_periods_have_no_rate_if_events_pass_the_flipper_after_their_stamps(start_cluster):

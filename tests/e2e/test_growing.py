@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import re
 import signal
 import time
@@ -11,6 +10,7 @@ import urllib.error
 import h5py
 import halvard
 import numpy as np
+import psutil
 import pytest
 from halvard.source import Source
 from harness import wait_for
@@ -265,7 +265,7 @@ def test_a_host_that_missed_a_change_learns_it_and_no_event_is_lost_meanwhile(lo
     playing = cluster.start_generator(8, rate="1M", run=False)
     wait_for(lambda: playing.ledger() and watching.records(), "frames")
     # This host's processes run on with the first makeup, and nobody replaces them.
-    roots = {one["host"] for one in cluster.status("root")}
+    roots = {one["host"]: psutil.Process(one["pid"]) for one in cluster.roll_call(roles=["root"])}
     stale = next(number for number in (1, 2, 3) if f"{hosts.stem}{number}" in roots)
     hosts.ups[stale].stop(signal.SIGKILL)
     cluster.config.write_text(first + ADDED)
@@ -276,9 +276,10 @@ def test_a_host_that_missed_a_change_learns_it_and_no_event_is_lost_meanwhile(lo
     reloading.wait(check=False)
     cluster.kill("ingest")
     # A root that has met the change ends by itself, and both roots' hosts lack `halvard up`.
-    for pid in [one["pid"] for one in cluster.status("root") if one["pid"]][:1]:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGKILL)
+    root = max(roots.values(), key=psutil.Process.is_running)
+    with contextlib.suppress(psutil.NoSuchProcess):
+        root.kill()
+    cluster.wait_for_death({"pid": root.pid})
     cluster.kill("node")
     cluster.start("--host", f"{hosts.stem}9")
     hosts.ups[stale] = hosts.start(stale, own)

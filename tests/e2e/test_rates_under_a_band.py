@@ -46,8 +46,8 @@ GATE_ORDERS = {894: "open_gate", 1110: "shut_gate", 1122: "open_gate"}
 
 
 class Beamline:
-    def __init__(self, start, stride, spacing):
-        self.stride, self.spacing = stride, spacing
+    def __init__(self, start, stride, spacing, band_changes):
+        self.stride, self.spacing, self.band_changes = stride, spacing, band_changes
         self.colours = halvard.Axis("wavelength", 2.5, 2.5 + 1.44 * stride, 6)
         axis = f'{{ quantity = "wavelength", range = [2.5, {self.colours.high}], bins = 6 }}'
         self.cluster = start(text=FACILITY.replace("STRIDE", str(stride)).replace("COLOURS", axis))
@@ -116,7 +116,9 @@ class Beamline:
 
 
 @pytest.fixture(
-    scope="module", params=[(1, 1), (3, 1), (2, 2)], ids=["every", "unused", "undeclared"]
+    scope="module",
+    params=[(1, 1, 1250), (3, 1, 1340), (3, 1, 1250), (2, 2, 1250)],
+    ids=["every", "unused", "unused_and_changed", "undeclared"],
 )
 def line(request, start_shared_cluster):
     line = Beamline(start_shared_cluster, *request.param)
@@ -125,9 +127,9 @@ def line(request, start_shared_cluster):
         gates = {"t": (0, 5)} if number == 2 else None
         view.start_run(at=pulses.start, seconds=len(pulses) / 60, gates=gates)
     view.set_band(2.4, pulse_stride=line.stride, pulse_phase=0, period_distance=21, at=1075)
-    # With the longest flights, run 3 would be too short for a rate across a change of the band.
-    change = 1250 if line.stride < 3 else 1340
-    view.set_band(2.5, pulse_stride=line.stride, pulse_phase=0, period_distance=21, at=change)
+    view.set_band(
+        2.5, pulse_stride=line.stride, pulse_phase=0, period_distance=21, at=line.band_changes
+    )
     with contextlib.ExitStack() as stack:
         options = {"program": cluster.program, "follow_timing": False}
         sources = {
@@ -165,7 +167,9 @@ def test_runs_have_rates_within_their_doubts(line):
             name
         )
     assert line.check(line.view.histogram("back", run=2)) == 1
-    assert line.check(line.view.histogram("plain", run=3, part="all")) == 1
+    given = line.check(line.view.histogram("plain", run=3, part="all"))
+    # With the longest flights, run 3 is too short for a rate across a change of the band.
+    assert given == 1 or (line.stride == 3 and line.band_changes in RUNS[3])
     for name in ("beam", "spin"):
         line.check(line.view.histogram(name, run=3, part="all"))
 

@@ -76,7 +76,7 @@ struct Cluster::Viewer {
 };
 
 Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_held,
-                 size_t part_bytes, const Plan& replan)
+                 size_t part_bytes, const Plan& replan, bool apart)
     : random_(seed),
       instrument_(adjusted(make_instrument(random_), adjust)),
       script_(make_script(instrument_, random_, pulse_count)),
@@ -90,7 +90,7 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
       operator_(world_.add_client("operator")),
       commands_(make_command_client(operator_, ingest_addresses(instrument_))) {
   // Otherwise each node is alone on its machine, and fetches every piece.
-  const bool one_machine = seed % 5 < 3;
+  const bool one_machine = !apart && seed % 5 < 3;
   if (!one_machine) world_.set_shelf_bytes(0);
   processes_["log"] = logs_.roster().logs;
   for (const Address& address : processes_["ingest"] = ingest_addresses(instrument_)) {

@@ -20,9 +20,10 @@ class Cluster {
   using Plan = std::function<void(log::Roster&)>;
 
   /// `adjust` may change the instrument that the seed draws, and `replan` the roster.
+  /// The seed also decides whether the nodes share a machine, unless they must be `apart`.
   Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust = {},
           size_t max_held = OpenWindows::kMaxHeld, size_t part_bytes = kWindowPartBytes,
-          const Plan& replan = {});
+          const Plan& replan = {}, bool apart = false);
 
   /// Changes what the roles expect, but not what the sources do.
   void expect_close_delay(Duration delay) { instrument_.close_delay = delay; }

@@ -292,10 +292,10 @@ TEST(WhileNoNodeReachesTheLog, TheRootsDoNotReplaceEachOther) {
 // A node needs about 130 kB/s. With every stand-in at work, each would need four times that.
 // The sources go on sending for longer than the tree is given.
 void expect_recovery_from_full_ports(void (sim::World::*set_bandwidth)(const Address&, double),
-                                     size_t seconds, Duration limit) {
+                                     size_t seconds, Duration limit, bool apart = false) {
   spdlog::set_level(spdlog::level::off);
   for (const uint64_t seed : seeds_with(true, 6)) {
-    Cluster cluster(seed, 60 * seconds);
+    Cluster cluster(seed, 60 * seconds, {}, OpenWindows::kMaxHeld, kWindowPartBytes, {}, apart);
     ASSERT_TRUE(cluster.start());
     sim::World& world = cluster.world();
     const auto set_ports = [&](double bytes_per_second) {
@@ -323,6 +323,14 @@ TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFull) {
 
 TEST(AfterTheNodesPortsWereFull, WindowsAreCompleteWithin5SecondsOfTheirWidening) {
   expect_recovery_from_full_ports(&sim::World::set_bandwidth_at_once, 14, 5s);
+}
+
+TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFullThoughAllPiecesAreFetched) {
+  expect_recovery_from_full_ports(&sim::World::set_bandwidth, 38, 20s, true);
+}
+
+TEST(AfterTheNodesPortsWereFull, WindowsAreCompleteInTimeThoughAllPiecesAreFetched) {
+  expect_recovery_from_full_ports(&sim::World::set_bandwidth_at_once, 14, 5s, true);
 }
 
 TEST(NoFailure, GivesNoPartialFrame) {

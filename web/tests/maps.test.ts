@@ -105,4 +105,8 @@ test("a sensor's slices are added in the dialog, and each is divided by its own 
   // The beam begins in the first two, before its neutrons arrive.
   const rates = rows.slice(2).map((row) => Number(row[6]));
   assert(rates.length > 1 && Math.max(...rates) < 1.02 * Math.min(...rates), String(rows));
+  for (const row of rows.slice(0, 2).filter((one) => one[6] !== "")) {
+    const [rate, error] = [Number(row[6]), Number(row[7])];
+    assert(Math.abs(rate / Math.min(...rates) - 1) < 0.02 + error / rate, String(rows));
+  }
 });
