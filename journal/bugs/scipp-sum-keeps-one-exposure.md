@@ -25,12 +25,15 @@ short of a wrong charge makes two runs' coordinates differ.
 | Keep the exposure on the Python object, and show it through `coords` | Chosen. scipp's C++ never sees it, so no function can carry it into a sum. Methods run on a shallow copy that has it. |
 
 The earlier guess, that hiding the exposure must break every script, was wrong: scripts read it through `coords`, which is Python.
-A user who builds a plain array from those coordinates, or saves and loads one, has ordinary coordinates again.
-No code of this package runs when such arrays are loaded or added, so that stays open, as `test_rebuilt_arrays_do_not_keep_one_runs_exposure`.
-Leaving the exposure out of a saved array would lose it for every single run, where it is right. `to_scipp_group` survives both.
+
+**Copies** A plain array that was built from those coordinates, or saved and loaded, had ordinary coordinates again, and no code of this package runs when such arrays are added.
+Leaving the exposure out would lose it for every single run. Making charges differ in their last bits would make them wrong.
+So whatever lists the coordinates now gets each amount as `original_NAME`, wrapped with a checksum of the counts. Two runs' differ, so `+` drops them.
+`+=` keeps the first's, as does adding equal counts, and the name then says whose it is. A random mark was tried first, and made `assert_identical` fail on an array's own copy.
 
 **Cost** A script that adds with `+=` and then reads the sum's exposure gets a `KeyError`. So does one that reads it from the result of
-a function such as `sc.rebin`.
+a function such as `sc.rebin`, or from a loaded array under its old name.
 
 **Tests** `test_added_runs_do_not_keep_one_runs_exposure` in `python/tests/test_gaps.py`.
 `test_runs_that_scipps_functions_add_do_not_keep_one_runs_exposure` was expected to fail until then.
+`test_rebuilt_arrays_do_not_keep_one_runs_exposure` and `test_a_saved_array_has_its_exposure_and_a_sum_of_them_has_none` have the copies.

@@ -10,7 +10,6 @@ import halvard
 import numpy as np
 import pytest
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, PROGRAM
 from harness.with_scipp import run_with_scipp
 
@@ -171,11 +170,31 @@ def test_runs_that_scipps_functions_add_do_not_keep_one_runs_exposure(cluster):
     assert json.loads(run_with_scipp(cluster, ADDED.format(sums))) == [[2, False]] * 4
 
 
-@open_bug("scipp-sum-keeps-one-exposure")
 def test_rebuilt_arrays_do_not_keep_one_runs_exposure(cluster):
     rebuilt = "scipp.DataArray(one.data, coords=dict(one.coords))"
     said = json.loads(run_with_scipp(cluster, ADDED.format(f"[{rebuilt} + {rebuilt}]")))
-    expect(said == [[2, False]], "the sum has one run's charge")
+    assert said == [[2, False]]
+
+
+COPIED = """
+import json, tempfile, halvard, scipp
+one = halvard.connect("gappy").histogram("image", run=1).to_scipp("whole")
+def loaded(save):
+    with tempfile.NamedTemporaryFile() as file:
+        save(file.name)
+        return scipp.io.load_hdf5(file.name)
+ways = [lambda one: loaded(one.save_hdf5),
+        lambda one: loaded(lambda file: scipp.io.save_hdf5(one, file)),
+        lambda one: loaded(scipp.DataGroup(one=one).save_hdf5)["one"],
+        lambda one: scipp.DataArray(one.data, coords=one.coords),
+        lambda one: scipp.DataArray(one.data, coords=one.coords.copy())]
+print(json.dumps([(way(one).coords["original_proton_charge"].value.value,
+                   sorted((way(one) + way(2 * one)).coords)) for way in ways]))
+"""
+
+
+def test_a_saved_array_has_its_exposure_and_a_sum_of_them_has_none(cluster):
+    assert json.loads(run_with_scipp(cluster, COPIED)) == [[10, ["detector_number", "x", "y"]]] * 5
 
 
 GROUPS = """

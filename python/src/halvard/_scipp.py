@@ -2,14 +2,16 @@
 
 scipp never adds coordinates: of two that are equal, it keeps one. So the exposure is kept on the
 Python object, where `coords` shows it and scipp's own functions cannot carry it along.
+Whatever lists the coordinates, to save them or to build a plain array, gets it sealed instead.
 """
 
 from __future__ import annotations
 
 import functools
 import importlib
+import zlib
 from collections import ChainMap
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from ._errors import HalvardError
@@ -17,6 +19,7 @@ from ._errors import HalvardError
 _ADDITIONS = ("__add__", "__radd__", "__iadd__")
 _OPERATORS = ("sub", "rsub", "mul", "rmul", "truediv", "neg", "getitem", "copy", "deepcopy", "repr")
 _IN_PLACE = ("sub", "mul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor")
+_SEALED = "original_"
 _PARTS = ("data", "masks", "name")
 # The names that scippneutron and its relatives give these coordinates.
 SCIPP_NAMES = {"d_spacing": "dspacing", "q": "Q", "qx": "Qx", "qy": "Qy", "qz": "Qz"}
@@ -40,7 +43,7 @@ def unit_or_none(text: str) -> Any:
 def _is_exposure(name: str, coord: Any) -> bool:
     return not coord.aligned and (
         name in ("proton_charge", "duration", "beam_doubt", "monitor_doubt")
-        or name.endswith("_counts")
+        or (name.endswith("_counts") and coord.dtype != scipp().DType.DataArray)
     )
 
 
@@ -61,9 +64,19 @@ def _exposed(array: Any) -> Any:
     """A plain array on the same memory, whose own coordinates include the exposure."""
     if not isinstance(array, _classes()[0]):
         return array
-    return scipp().DataArray(
-        array.data, coords=dict(array.coords), masks=array.masks, name=array.name
-    )
+    coords = dict(ChainMap(*array.coords.maps))
+    return scipp().DataArray(array.data, coords=coords, masks=array.masks, name=array.name)
+
+
+def _sealed(amounts: Any, array: Any) -> Any:
+    """A coordinate that differs from that of any other counts, so scipp drops it from a sum."""
+    sc = scipp()
+    counts = (array.data if array.bins is None else array.data.bins.sum()).values
+    checksum = sc.scalar(zlib.crc32(counts.tobytes()))
+    sealed = sc.scalar(sc.DataArray(amounts, coords={"checksum_of_counts": checksum}))
+    holder = sc.DataArray(sc.scalar(0), coords={"sealed": sealed})
+    holder.coords.set_aligned("sealed", False)
+    return holder.coords["sealed"]
 
 
 class _Coords(ChainMap[str, Any]):
@@ -76,6 +89,19 @@ class _Coords(ChainMap[str, Any]):
     def _holder(self, name: str) -> Any:
         return self.maps[0 if name in self.maps[0] else 1]
 
+    def unsealed(self, name: str) -> str:
+        short = name.removeprefix(_SEALED)
+        return short if short in self.maps[0] else name
+
+    def __iter__(self) -> Iterator[str]:
+        return iter([*self.maps[1], *(_SEALED + name for name in self.maps[0])])
+
+    def __missing__(self, name: str) -> Any:
+        return _sealed(self.maps[0][self.unsealed(name)], self._array)
+
+    def __contains__(self, name: object) -> bool:
+        return isinstance(name, str) and super().__contains__(self.unsealed(name))
+
     def __setitem__(self, name: str, coord: Any) -> None:
         if name in self.maps[0]:
             checked = _exposed(self._array).coords
@@ -85,13 +111,15 @@ class _Coords(ChainMap[str, Any]):
         self._holder(name)[name] = coord
 
     def __delitem__(self, name: str) -> None:
+        name = self.unsealed(name)
         del self._holder(name)[name]
 
     def pop(self, name: str, *default: Any) -> Any:
+        name = self.unsealed(name)
         return self._holder(name).pop(name, *default)
 
     def copy(self, deep: bool = True) -> Any:
-        return _exposed(self._array).coords.copy(deep=deep)
+        return scipp().DataArray(self._array.data, coords=dict(self)).coords.copy(deep=deep)
 
     def set_aligned(self, name: str, aligned: bool) -> None:
         if name not in self.maps[0]:
@@ -137,6 +165,9 @@ def _override(name: str) -> Callable[..., Any]:
     def method(self: Any, *arguments: Any, **options: Any) -> Any:
         adds_arrays = name in _ADDITIONS and isinstance(arguments[0], plain)
         target = self if self._slice is None else self._slice
+        if name == "drop_coords" and arguments:
+            listed = [arguments[0]] if isinstance(arguments[0], str) else arguments[0]
+            arguments = ([self.coords.unsealed(one) for one in listed],)
         if name.startswith("__i"):
             result = inherited(target, *arguments)
             if adds_arrays:
@@ -159,6 +190,7 @@ def _classes() -> tuple[Any, Any]:
     """Of arrays, and of their slices. What their operators and methods return is of these too."""
     plain = scipp().DataArray
     names = [name for name in dir(plain) if name[0] != "_" and callable(getattr(plain, name))]
+    names = [name for name in names if name != "save_hdf5"]
     names += [*_ADDITIONS, *(f"__{name}__" for name in _OPERATORS)]
     names += [f"__i{name}__" for name in _IN_PLACE if hasattr(plain, f"__i{name}__")]
     members: dict[str, Any] = {name: _override(name) for name in names}
