@@ -10,7 +10,7 @@
 | No rate for the pixel, and leave spectra alone | A bank that is masked halfway would still halve its group's rate. |
 | No rate for any cell that counts such a pixel | Chosen. It is the rule that sums over banks with different charges already have. |
 
-The gateway names those cells in each download. If no event of the sum was masked, no count is short, so it does not look the masks up.
+The gateway names those cells in each download. At first it did not look the masks up if no event was masked, which was [wrong](part-time-mask-that-caught-nothing.md).
 If they cannot be read, raw counts are still given, and rates are refused.
 
 **Cost** After a hot pixel is masked in mid-run, its group has no rate over the whole run. A sum since the change has one.

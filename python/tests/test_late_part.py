@@ -86,6 +86,21 @@ def lab(start_cluster):
     return Lab(start_cluster(text=FACILITY))
 
 
+def test_curves_and_scans_say_that_they_leave_late_events_out(lab):
+    instrument = lab.instrument
+    instrument.set_histogram("tof", halvard.Axis("tof", 0, 2, 2))
+    lab.play(10, 22)
+    lab.end()
+    lab.send_without_beam(19, [4, 4])
+    lab.await_late(2)
+    for histogram in None, "tof":
+        assert instrument.scan([1], histogram=histogram)["late_events"].tolist() == [2]
+    note = "Run 1 has late events that this leaves out (2). The part 'all' has them."
+    assert list(instrument.curve("tof", run=1).notes) == [note]
+    assert not instrument.curve("tof", run=1, part="all").notes
+    assert note in lab.cluster.fetch("curves/tof", sum="run:1", format="gsas").decode()
+
+
 def test_a_saved_late_event_counts_in_its_runs_totals(lab, tmp_path):
     instrument, cluster = lab.instrument, lab.cluster
     instrument.set_mask([2], at=16)

@@ -9,6 +9,8 @@
 namespace halvard {
 namespace {
 
+constexpr uint64_t kSeveralMasks = 2;
+
 double own_beam(const Live& live) {
   return std::max({live.charge_uah * kBeamUnitsPerUah, static_cast<double>(live.good_pulses), 1.0});
 }
@@ -51,6 +53,10 @@ Live& Live::operator+=(const Live& more) {
   left_out += more.left_out;
   held += more.held;
   return *this;
+}
+
+std::optional<uint64_t> Exposure::one_mask() const {
+  return mask % 2 == 1 ? std::optional(mask) : std::nullopt;
 }
 
 Live Exposure::of(SourceIndex source) const {
@@ -127,6 +133,8 @@ Exposure& Exposure::operator+=(const Exposure& more) {
     if (more.live.empty()) live[source] += more.whole();
     tallies[source] += more.tallies_of(source);
   }
+  if (more.pulses > 0 || more.mask != 0)
+    mask = (pulses == 0 && mask == 0) || mask == more.mask ? more.mask : kSeveralMasks;
   if (more.pulses > 0) {
     first_revision = std::min(pulses > 0 ? first_revision : UINT64_MAX, more.first_revision);
     last_revision = std::max(pulses > 0 ? last_revision : 0, more.last_revision);
@@ -188,6 +196,7 @@ Exposure exposure_of(const Frame& frame) {
   Exposure exposure{whole.pulses,  whole.good_pulses, whole.charge_uah,      frame.tallies,
                     whole.skipped, std::move(live),   frame.window.revision, frame.window.revision,
                     whole.held,    doubtful};
+  exposure.mask = frame.mask;
   add_flights(frame.window, frame, exposure);
   return exposure;
 }

@@ -64,7 +64,11 @@ struct Exposure {
   /// Those in windows whose frames have a `doubted_by`.
   uint64_t doubtful_pulses = 0;
   Unrest unrest;
+  /// As in `Frame`, or an even number if its frames differ in it.
+  uint64_t mask = 0;
 
+  /// The hash of the mask, if all its pulses are known to have had the same.
+  std::optional<uint64_t> one_mask() const;
   /// What a source has that is live throughout.
   Live whole() const { return {pulses, good_pulses, charge_uah, skipped, 0, held}; }
   Live of(SourceIndex source) const;
@@ -84,7 +88,7 @@ struct Exposure {
   double seconds(double pulse_hz) const { return whole().seconds(pulse_hz); }
   Exposure& operator+=(const Exposure& more);
   MSGPACK_DEFINE(pulses, good_pulses, charge_uah, tallies, skipped, live, first_revision,
-                 last_revision, held, doubtful_pulses, unrest)
+                 last_revision, held, doubtful_pulses, unrest, mask)
 };
 
 struct Frame;

@@ -80,6 +80,8 @@ struct Frame {
   std::optional<SourceIndex> doubted_by;
   /// Those of this window, and of the earlier ones whose neutrons may arrive in it.
   Strays strays;
+  /// The `hash_of_mask` of its settings. It is 0 in what was stored before this was recorded.
+  uint64_t mask = 0;
 
   bool is_last() const { return complete || given_up; }
   uint64_t events() const {
@@ -89,7 +91,7 @@ struct Frame {
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
                  in_force, run_events, stamps, unheard, gaps, lost, given_up, sensor_gaps, overdue,
-                 motors, waited, doubted_by, strays)
+                 motors, waited, doubted_by, strays, mask)
 };
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts

@@ -5,6 +5,7 @@ import csv
 import random
 import urllib.error
 
+import h5py
 import halvard
 import numpy as np
 import pytest
@@ -56,7 +57,7 @@ class Night:
         for name, (binning, _) in HISTOGRAMS.items():
             self.view.set_histogram(name, **binning)
 
-    def play(self, charge=1, veto=False, away=(), heat=0):
+    def play(self, charge=1, veto=False, away=(), heat=0, dead=False):
         pulse, self.pulse = self.pulse, self.pulse + 1
         self.sources["timing"].send_pulse(pulse, None, charge, int(veto))
         for name, ids in {"a": [0, 1], "b": [2, 3], "m": None}.items():
@@ -64,6 +65,9 @@ class Night:
                 self.sources[name].declare_loss(pulse, pulse)
             count = charge * (2 * RATE if ids else MONITOR_RATE)
             pixels = ids and ids * (count // 2)
+            if dead and name == "b":
+                count //= 2
+                pixels = [2] * count
             self.sources[name].send_events(pulse, pixels, [5_000_000] * count, last=True)
         for name, value in {"t": heat, "arm": self.arm}.items():
             self.sources["sample"].send_reading(name, value, pulse)
@@ -101,6 +105,7 @@ class Night:
                 veto=late and "vetoes" in upsets and chance.random() < 0.3,
                 away=[name for name in "bm" if late and f"{name}_away" in upsets],
                 heat=int(late),
+                dead="dead" in upsets and half + 6 <= self.pulse < end,
             )
         for source in self.sources.values():
             source.flush(PATIENCE)
@@ -196,6 +201,55 @@ def test_a_curve_is_refused_though_its_part_time_mask_caught_no_event(night):
     assert night.view.run(run).exposure.masked == 0
     with pytest.raises(halvard.RefusedError, match="masked for only a part"):
         night.view.curve("by_bank", run=run, bank="b")
+
+
+def test_a_part_time_mask_takes_rates_away_though_it_caught_no_event(night):
+    run = night.run({"mask", "dead"})
+    assert night.view.run(run).exposure.masked == 0
+    without = lacking(night.answers(run))
+    assert {what[1] for what in without} == {None, *HISTOGRAMS} - {"only_a"}
+    image = night.view.histogram("image", run=run)
+    np.testing.assert_allclose(image.normalised(), [RATE, RATE, RATE, np.nan])
+
+
+def test_a_scan_scales_a_monitor_that_was_away_and_says_if_a_detector_was(night):
+    table = night.view.scan([night.run({"m_away"}), night.run({"b_away"})])
+    np.testing.assert_allclose(table["m"], MONITOR_RATE * table["charge_uah"])
+    assert table["missed_pulses"].tolist() == [0, RUN_PULSES // 2]
+
+
+def test_a_scan_says_which_points_had_which_mask(night):
+    runs = []
+    for mask in [3], [2], [3]:
+        night.view.set_mask(mask)
+        runs.append(night.run(set()))
+    night.view.set_mask([])
+    for histogram in None, "summed":
+        assert night.view.scan(runs, histogram=histogram)["mask"].tolist() == [0, 1, 0]
+        assert "mask" not in night.view.scan(runs[::2], histogram=histogram)
+    for run in runs:
+        night.view.reduce("one_mask", run=run, axis=TOF, mask=[2, 3])
+    assert "mask" not in night.view.scan(runs, histogram="one_mask")
+
+
+@pytest.mark.parametrize(
+    ("upsets", "marks"),
+    [
+        ({"mask", "dead"}, {"image": [0, 0, 0, 1], "by_bank": [0, 0, 0, 1], "groups": 1}),
+        ({"regroup"}, {"groups": 1}),
+    ],
+)
+def test_an_export_marks_what_was_masked_or_regrouped_meanwhile(night, tmp_path, upsets, marks):
+    run = night.run(upsets)
+    night.view.reduce("unmasked", run=run, axis=TOF, mask=[3])
+    night.cluster.run("export", "x", "--run", run, "--output", tmp_path / "run.nxs")
+    charge = night.view.run(run).exposure.charge_uah
+    with h5py.File(tmp_path / "run.nxs") as file:
+        for name in "image", "by_bank", "groups", "only_a", "reductions/unmasked/unmasked":
+            data = file[f"entry/{name}_histogram"]
+            marked = data["partly_masked"][()].tolist() if "partly_masked" in data else None
+            assert marked == marks.get(name), name
+            np.testing.assert_equal(data["proton_charge"][()], np.nan if marked else charge)
 
 
 def test_a_lagging_motor_takes_charge_and_monitor_counts_alike(night):

@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Description, Run } from "../src/api/types";
-import { countsPerCharge } from "../src/model/scan-rates";
+import type { Description } from "../src/api/types";
+import type { ScanPoint } from "../src/model/scan";
+import { countsPerCharge, lateEventsOf, masksOf } from "../src/model/scan-rates";
 
 test("a scan goes by the banks of its runs, and has no rates if those differ", () => {
   const makeup = (...names: string[]) => ({ banks: names.map((name) => ({ name, source: name })) });
@@ -13,13 +14,32 @@ test("a scan goes by the banks of its runs, and has no rates if those differ", (
     sources: [{ name: "a", kind: "detector" }],
   } as unknown as Description;
   const counted = { counts: 10, charge_uah: 1 };
+  const rate = { per_uah: 10, error: 3 };
   const [before, after] = [
-    { makeup: 0, sources: { a: counted, b: counted }, exposure: {} },
-    { makeup: 1, sources: { a: counted }, exposure: {} },
-  ] as unknown as [Run, Run];
-  const rates = (...runs: Run[]) =>
+    {
+      makeup: 0,
+      sources: { a: counted, b: counted },
+      exposure: {},
+      rates: { sources: { a: rate, b: rate } },
+    },
+    { makeup: 1, sources: { a: counted }, exposure: {}, rates: { sources: { a: rate } } },
+  ] as unknown as [ScanPoint, ScanPoint];
+  const rates = (...runs: ScanPoint[]) =>
     runs.map(countsPerCharge(runs, description)).map(({ value }) => value);
   assert.deepEqual([rates(before), rates(after), rates(before, after)], [[20], [10], [null, null]]);
-  const remasked = { ...after, oneMask: false };
+  const remasked = {
+    ...after,
+    rates: { mask: null, sources: { a: { per_uah: null, error: null } } },
+  };
   assert.deepEqual(rates(after, remasked), [10, null]);
+});
+
+test("a scan tells its masks apart, and late events from not knowing of any", () => {
+  const runs = [
+    { rates: { mask: "1" }, late: {}, sources: { a: { late: 0 } } },
+    { rates: { mask: null }, late: {}, sources: { a: { late: 2 }, b: { late: 1 } } },
+    { rates: { mask: "3" }, late: null, sources: { a: { late: 0 } } },
+  ] as unknown as ScanPoint[];
+  assert.deepEqual(masksOf(runs), ["1", "3"]);
+  assert.deepEqual(runs.map(lateEventsOf), [0, 3, null]);
 });

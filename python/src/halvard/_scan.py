@@ -3,14 +3,14 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._errors import HalvardError
-from ._histogram import MOST_BEAM_DOUBT, Axis
+from ._histogram import Axis
 from ._records import Json, Run
 from ._run_options import Bounds
 
@@ -22,37 +22,51 @@ class _Signal(NamedTuple):
     seconds: float
     charge_uah: float
     monitors: Mapping[str, float]
-    per_uah: float = math.nan
-    error: float = math.nan
+    late_events: int | None
+    mask: str | None
+    per_uah: float
+    error: float
     doubt: float = 0
     """Of a histogram, which may have other pulses than its run."""
 
 
-def _of_sources(run: Run, names: Sequence[str], one_mask: bool) -> _Signal:
+def _known(amount: float | None) -> float:
+    return math.nan if amount is None else amount
+
+
+def _of_sources(run: Run, rates: Json, names: Sequence[str]) -> _Signal:
     whole = run.exposure
-    signal = _Signal(whole.counts, whole.seconds, whole.charge_uah, whole.monitors)
-    sources = [run.sources[name] for name in names if name in run.sources]
-    lacking = any(one.charge_uah == 0 or one.beam_doubt > MOST_BEAM_DOUBT for one in sources)
-    if lacking or not sources or not one_mask:
-        return signal
-    return signal._replace(
-        per_uah=sum(one.counts / one.charge_uah for one in sources),
-        error=math.sqrt(sum(one.counts / one.charge_uah**2 for one in sources)),
+    parts = [rates["sources"][name] for name in names if name in rates["sources"]]
+    return _Signal(
+        whole.counts,
+        whole.seconds,
+        whole.charge_uah,
+        {name: _known(counts) for name, counts in rates["monitors"].items()},
+        sum(source.late for source in run.sources.values()) if run.late else None,
+        rates["mask"],
+        sum(_known(one["per_uah"]) for one in parts) if parts else math.nan,
+        math.hypot(*(_known(one["error"]) for one in parts)) if parts else math.nan,
     )
 
 
-def _of_total(header: Json) -> _Signal:
-    def known(amount: float | None) -> float:
-        return math.nan if amount is None else amount
+def _missed_pulses(run: Run, names: Sequence[str]) -> int:
+    """The most good pulses that any of these sources was not live for."""
+    good = run.exposure.good_pulses
+    live = [run.sources[name].good_pulses for name in names if name in run.sources]
+    return good - min(live, default=good)
 
+
+def _of_total(header: Json) -> _Signal:
     rate = header["rate"]
     return _Signal(
         header["total"],
-        known(rate["seconds"]),
-        known(rate["charge_uah"]),
-        {name: known(counts) for name, counts in rate["monitors"].items()},
-        known(rate["per_uah"]),
-        known(rate["error"]),
+        _known(rate["seconds"]),
+        _known(rate["charge_uah"]),
+        {name: _known(counts) for name, counts in rate["monitors"].items()},
+        header["late_events"],
+        None if header["histogram"]["monitor"] else rate["mask"],
+        _known(rate["per_uah"]),
+        _known(rate["error"]),
         rate["beam_doubt"],
     )
 
@@ -103,6 +117,11 @@ class Scan(dict[str, NDArray[Any]]):
         pairs = zip(runs, signals, strict=True)
         if any(doubts := [max(run.exposure.beam_doubt, signal.doubt) for run, signal in pairs]):
             self._add("beam_doubt", doubts)
+        if any(signal.late_events != 0 for signal in signals):
+            self._add("late_events", [_known(signal.late_events) for signal in signals])
+        masks = list(dict.fromkeys(signal.mask for signal in signals if signal.mask))
+        if len(masks) > 1:
+            self._add("mask", [masks.index(one.mask) if one.mask else None for one in signals])
         self._add("file", [(run.file or {}).get("path") for run in runs])
         for name in dict.fromkeys(name for run in runs for name in run.sensors):
             self._add_sensor(name)
@@ -112,16 +131,12 @@ class Scan(dict[str, NDArray[Any]]):
             self._add(name, [run.fields.get(name) for run in runs])
 
     @classmethod
-    def of_detectors(
-        cls,
-        runs: Sequence[Run],
-        banks: Sequence[Mapping[str, Json]],
-        has_one_mask: Callable[[Run], bool],
-    ) -> Scan:
-        """Each is divided by its own charge. One that had none in any run is left out.
+    def of_detectors(cls, records: Sequence[Json], banks: Sequence[Mapping[str, Json]]) -> Scan:
+        """Adds the `rates` in each run's record. A detector with no charge in any is left out.
 
         `banks` are each run's, by name.
         """
+        runs = [Run.from_json(record) for record in records]
         used = list(
             dict.fromkeys(
                 name
@@ -132,7 +147,11 @@ class Scan(dict[str, NDArray[Any]]):
         )
         counted = [[name for name in its if its[name]["source"] in used] for its in banks]
         _require_same_banks(runs, counted)
-        return cls(runs, [_of_sources(run, used, has_one_mask(run)) for run in runs])
+        pairs = zip(runs, records, strict=True)
+        scan = cls(runs, [_of_sources(run, record["rates"], used) for run, record in pairs])
+        if any(missed := [_missed_pulses(run, used) for run in runs]):
+            scan._add("missed_pulses", missed)
+        return scan
 
     @classmethod
     def of_totals(cls, runs: Sequence[Run], headers: Sequence[Json]) -> Scan:

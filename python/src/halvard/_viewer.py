@@ -477,20 +477,9 @@ class Viewer:
             raise HalvardError(f"{self.name} has no finished run of the scan {runs!r}")
         if histogram is None:
             banks = [self._banks_of(run.makeup) for run in points]
-            return Scan.of_detectors(points, banks, self._has_one_mask)
+            records = [self._get(f"/runs/{run.id}", rates=True) for run in points]
+            return Scan.of_detectors(records, banks)
         return Scan.of_totals(points, [self._total(histogram, run.id, within) for run in points])
-
-    def _has_one_mask(self, run: Run) -> bool:
-        """Only a histogram of the whole run can tell which masks it had."""
-        if run.exposure.masked == 0:
-            return True
-        end = max((one["last_pulse"] for one in run.histograms), default=None)
-        for one in run.histograms:
-            if (one["first_pulse"], one["last_pulse"]) == (run.first_pulse, end):
-                view = {"sum": f"run:{run.id}", "binning": one["id"], "mask": True}
-                picture = self._gateways.request(self._path + _histogram_path(one["name"]), view)
-                return not split_picture(picture)[0]["partly_masked"]
-        return False
 
     def _total(self, histogram: str, run: int, within: Bounds | None) -> Json:
         def header(part: Json) -> Json:

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <climits>
-#include <limits>
 #include <numeric>
 
 #include "adapters/nexus/layout.hpp"
@@ -17,7 +16,6 @@
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
 #include "pipeline/frames/late_events.hpp"
-#include "pipeline/frames/summed_sources.hpp"
 #include "platform/files.hpp"
 #include "serve/recount/entries.hpp"
 #include "serve/recount/every_gap.hpp"
@@ -115,7 +113,7 @@ std::string group_name(const recount::Run& run, const HistogramSpec& spec) {
 /// Returns the name of its group.
 std::string write_histogram(const Node& parent, const Instrument& instrument,
                             const recount::Run& run, const HistogramSpan& span,
-                            const Counts& totals) {
+                            const Counts& totals, const ReductionOrder* order = nullptr) {
   const HistogramSpec& spec = span.spec;
   const HistogramShape shape = shape_of(instrument, spec);
   std::vector<uint64_t> counts(shape.size());
@@ -134,27 +132,7 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
     data.add_scalar("doubtful_pulses", span.exposure.doubtful_pulses);
   data.add_scalar("first_description", span.exposure.first_revision);
   data.add_scalar("last_description", span.exposure.last_revision);
-  const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
-  Live live = monitor ? span.exposure.of(*monitor) : span.exposure.whole();
-  const std::optional<double> charge = common_amount(
-      sources_of(instrument, spec), span.exposure, [](const Live& one) { return one.charge_uah; });
-  const bool by_slice = has_pulse_axis(spec);
-  live.charge_uah = charge && !by_slice ? *charge : std::numeric_limits<double>::quiet_NaN();
-  live.surplus = {};
-  live.leeway.reset();
-  for (const SourceIndex source : sources_of(instrument, spec)) {
-    const Live its = span.exposure.of(source);
-    if (!charge || by_slice || its.beam_doubt() <= live.beam_doubt()) continue;
-    live.surplus = its.surplus;
-    live.leeway = its.leeway;
-  }
-  write_live(data, live);
-  if (by_slice) {
-    data.child("proton_charge").set("note", "each slice has its own charge; see slice_exposures");
-  } else if (!charge) {
-    data.child("proton_charge")
-        .set("note", "its banks were live for different charges; see bank_exposures");
-  }
+  write_divisor(data, instrument, run, span, order);
   return data.name();
 }
 
@@ -198,14 +176,14 @@ void write_reduction(const Node& group, const Instrument& instrument, const reco
       write_ledger(group, instrument,
                    {order.histogram, result.covered().begin, result.covered().end, result.exposure},
                    result.counts, group_name(run, order.histogram));
-  const std::string name = write_histogram(group, instrument, run, span, result.counts);
+  const std::string name = write_histogram(group, instrument, run, span, result.counts, &order);
   if (span.spec.monitor.empty()) {
     write_bank_exposures(group.child(kBankExposures).add_group(name, "NXcollection"), instrument,
                          span.exposure);
   }
   if (!result.late.at) return;
   const Node late = group.child(kLatePart);
-  write_histogram(late, instrument, run, span, result.late_counts);
+  write_histogram(late, instrument, run, span, result.late_counts, &order);
   if (result.lacks_late || result.late.at != run.late.at)
     late.add_text("note", "it lacks some of the run's late events");
 }

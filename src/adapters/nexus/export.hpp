@@ -112,6 +112,10 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
 /// Adds a group for each bank, with what normalises its part of a sum.
 void write_bank_exposures(const Node& banks, const Instrument& instrument,
                           const Exposure& exposure);
+/// Gives a histogram its pulses and its charge, which is NaN unless it is right for every bin.
+/// `order` is null unless it is a reduction.
+void write_divisor(const Node& data, const Instrument& instrument, const recount::Run& run,
+                   const HistogramSpan& span, const ReductionOrder* order);
 void write_live(const Node& group, const Live& live);
 void write_tallies(const Node& group, const Tallies& tallies);
 

@@ -30,6 +30,10 @@ std::vector<uint32_t> pixel_ids(const Bank& bank) {
   return ids;
 }
 
+uint64_t hash_of_mask(const std::vector<PixelRange>& mask) {
+  return checksum(encode(normalise(mask)).span()) | 1;
+}
+
 std::vector<PixelRange> normalise(std::vector<PixelRange> ranges) {
   std::ranges::sort(ranges, {}, &PixelRange::first);
   std::vector<PixelRange> joined;

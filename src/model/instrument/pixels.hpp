@@ -17,6 +17,8 @@ std::vector<uint32_t> pixel_ids(const Bank& bank);
 
 /// The same pixels as sorted ranges that neither overlap nor touch.
 std::vector<PixelRange> normalise(std::vector<PixelRange> ranges);
+/// The same for the same pixels, however they are listed. It is odd, and it is stored.
+uint64_t hash_of_mask(const std::vector<PixelRange>& mask);
 
 struct PixelPlace {
   uint32_t bank = 0;

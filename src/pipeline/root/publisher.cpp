@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "model/instrument/pixels.hpp"
 #include "pipeline/root/write_off.hpp"
 
 namespace halvard::root {
@@ -211,7 +212,12 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
   if (first != nullptr) {
     commit.window_at = first->offset;
     tracer_.note_window(*first);
-    if (commit.frame) commit.frame->stamps.raise({.ingested_ns = first->received_ns});
+    if (std::exchange(hashed_version_, first->settings->version) != first->settings->version)
+      mask_hash_ = hash_of_mask(first->settings->mask);
+    if (commit.frame) {
+      commit.frame->stamps.raise({.ingested_ns = first->received_ns});
+      commit.frame->mask = mask_hash_;
+    }
     if (first->settings->version != frame_state_.settings.version)
       commit.settings = *first->settings;
   }

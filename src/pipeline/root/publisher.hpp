@@ -68,6 +68,9 @@ class Publisher {
   uint32_t provisional_frames_ = 0;
   Instant provisional_at_;
   bool has_ended_old_sensors_ = false;
+  /// That of the mask in this version of the settings.
+  uint64_t mask_hash_ = 0;
+  uint64_t hashed_version_ = 0;
   uint64_t frames_ = 0;
   uint64_t partial_frames_ = 0;
   Pending timer_;

@@ -58,6 +58,8 @@ struct Question {
   bool only_keeps = false;
   /// The answer about `run` waits this long for it to finish.
   Duration for_finish{};
+  /// It has the rates of the run's detectors too.
+  bool with_rates = false;
 };
 
 struct Answer {

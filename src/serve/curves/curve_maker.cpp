@@ -178,7 +178,8 @@ class CurveMaker {
     curve_.name = fmt::format(
         "{}{}-{}", own_.spec.name,
         own_.tile.bank ? "-" + first_.under(own_.spec.makeup).banks[*own_.tile.bank].name : "",
-        extent.name());
+        extent.name(std::ranges::any_of(all_.late_left_out,
+                                        [](const auto& run) { return run.second.has_value(); })));
     curve_.origin = describe(first_, own_.spec, extent, 0);
     curve_.origin.update(
         {{"recipe", Json::parse(recipe_.text)}, {"notes", notes_on(first_, all_)}});

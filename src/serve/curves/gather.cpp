@@ -30,11 +30,12 @@ auto pixels_of(const HistogramSpec& spec) {
 class Gatherer {
  public:
   Gatherer(const Instrument& instrument, const View& view, const FindSum& find_sum,
-           PastGeometry& geometry)
+           const CountLate& count_late, PastGeometry& geometry)
       : instrument_(instrument),
         view_(view),
         recipe_(*view.curve),
         find_sum_(find_sum),
+        count_late_(count_late),
         geometry_(geometry),
         all_{recipe_} {}
 
@@ -64,6 +65,7 @@ class Gatherer {
       for (const Measurement& one : *less) check_alike(term->front().detectors, one.detectors);
     }
     if (!all_.reference.empty()) check_reference(first, all_.reference.front().detectors);
+    all_.version = checksum(encode(all_.late_left_out).span(), all_.version) | 1;
     return std::move(all_);
   }
 
@@ -81,6 +83,11 @@ class Gatherer {
   const Summed* find(const View& view) {
     const Summed* const summed = find_sum_(view);
     waits_ = waits_ || summed == nullptr;
+    if (summed != nullptr && view.span.kind == Span::Kind::kRun &&
+        view.span.part == RunPart::kOnTime) {
+      if (const std::optional<uint64_t> late = count_late_(view); late != 0U)
+        all_.late_left_out[summed->extent.run] = late;
+    }
     return summed;
   }
 
@@ -337,6 +344,7 @@ class Gatherer {
   const View& view_;
   const Recipe& recipe_;
   const FindSum& find_sum_;
+  const CountLate& count_late_;
   PastGeometry& geometry_;
   Ingredients all_;
   std::optional<Axis> wavelengths_;
@@ -349,8 +357,9 @@ class Gatherer {
 }  // namespace
 
 std::optional<Ingredients> gather(const Instrument& instrument, const View& view,
-                                  const FindSum& find_sum, PastGeometry& geometry) {
-  return Gatherer(instrument, view, find_sum, geometry).gather();
+                                  const FindSum& find_sum, const CountLate& count_late,
+                                  PastGeometry& geometry) {
+  return Gatherer(instrument, view, find_sum, count_late, geometry).gather();
 }
 
 }  // namespace halvard::gateway

@@ -7,10 +7,13 @@ namespace halvard::gateway {
 
 /// Null means not yet. The result lasts until the next call.
 using FindSum = std::function<const Summed*(const View&)>;
+/// How many late events the run of a sum that was just found has, if that is known.
+using CountLate = std::function<std::optional<uint64_t>(const View&)>;
 
 /// For a view with a curve. Nothing means not yet. Throws a `Refusal` if its runs cannot rightly be
 /// put together.
 std::optional<Ingredients> gather(const Instrument& instrument, const View& view,
-                                  const FindSum& find_sum, PastGeometry& geometry);
+                                  const FindSum& find_sum, const CountLate& count_late,
+                                  PastGeometry& geometry);
 
 }  // namespace halvard::gateway

@@ -67,6 +67,8 @@ struct Ingredients {
   /// It changes with any of their counts.
   uint64_t version = 0;
   bool complete = true;
+  /// By run, the late events that its counts lack. Nothing if it is not known whether it has any.
+  std::map<RunId, std::optional<uint64_t>> late_left_out;
 };
 
 }  // namespace halvard::gateway

@@ -46,6 +46,14 @@ class Noter {
       : first_(first), all_(all), own_(all.sample.front().detectors) {}
 
   std::vector<std::string> notes() {
+    for (const auto& [run, late] : all_.late_left_out) {
+      if (late) {
+        add("Run {} has late events that this leaves out ({}). The part 'all' has them.", run,
+            *late);
+      } else {
+        add("Run {} may have late events, which this would leave out.", run);
+      }
+    }
     for (const auto* term :
          {&all_.sample, &all_.background, &all_.reference, &all_.reference_background}) {
       for (const Measurement& one : *term) {

@@ -171,13 +171,14 @@ Work InstrumentRequests::run(const Request& request, Respond respond) {
   const auto run = parse_number<RunId>(request.path.back());
   if (!run) throw Refusal(Status::kNotFound, "there is no run '{:.200}'", request.path.back());
   const Json query = query_as_json(request, {});
-  const Fields fields(query, "the query", {"stale", "wait"});
+  const Fields fields(query, "the query", {"stale", "wait", "rates"});
   const double wait_s = fields.get("wait", 0.0);
   if (wait_s < 0 || wait_s > kLongestRunWaitS)
     throw Refusal(Status::kBadRequest, "'wait' must be from 0 to {} seconds", kLongestRunWaitS);
   return ask_({.run = run,
                .stale = fields.get("stale", false),
-               .for_finish = Duration(std::llround(wait_s * 1e9))},
+               .for_finish = Duration(std::llround(wait_s * 1e9)),
+               .with_rates = fields.get("rates", false)},
               passing_json_to(std::move(respond)));
 }
 

@@ -50,9 +50,12 @@ void flag_rows(const Tile& tile, const HistogramShape& shape, const std::vector<
   }
 }
 
-bool has_masked_events(const Summed& summed) {
-  return !(summed.order && summed.order->mask) &&
-         std::ranges::any_of(summed.extent.exposure.tallies, std::identity(), &Tallies::masked);
+bool has_own_mask(const Summed& summed) {
+  return summed.order && summed.order->mask;
+}
+
+bool may_be_remasked(const Summed& summed) {
+  return !has_own_mask(summed) && !summed.extent.exposure.one_mask();
 }
 
 bool may_be_regrouped(const Summed& summed) {
@@ -64,13 +67,13 @@ bool may_be_regrouped(const Summed& summed) {
 }  // namespace
 
 bool may_count_partly(const Summed& summed) {
-  return !summed.extent.empty() && (has_masked_events(summed) || may_be_regrouped(summed));
+  return !summed.extent.empty() && (may_be_remasked(summed) || may_be_regrouped(summed));
 }
 
 std::vector<PixelRange> counted_partly(const Instrument& instrument, const Summed& summed,
                                        const Masked& masked) {
   std::vector<PixelRange> pixels;
-  if (!(summed.order && summed.order->mask)) pixels = masked.partly;
+  if (!has_own_mask(summed)) pixels = masked.partly;
   if (!may_be_regrouped(summed)) return pixels;
   for (const Bank& bank : instrument.banks) {
     const bool has_own = summed.order && summed.order->parts.contains("grouping/" + bank.name);
@@ -80,6 +83,28 @@ std::vector<PixelRange> counted_partly(const Instrument& instrument, const Summe
   return normalise(std::move(pixels));
 }
 
+std::optional<uint64_t> one_mask_of(const Summed& summed, const Masked* masked) {
+  if (summed.order && summed.order->mask) return hash_of_mask(*summed.order->mask);
+  if (const std::optional<uint64_t> known = summed.extent.exposure.one_mask()) return known;
+  if (summed.extent.empty() || masked == nullptr || !masked->partly.empty()) return std::nullopt;
+  return hash_of_mask(masked->throughout);
+}
+
+std::vector<bool> groups_counting(const Instrument& instrument, const HistogramSpec& spec,
+                                  const std::vector<PixelRange>& pixels) {
+  if (pixels.empty() || !spec.monitor.empty()) return {};
+  std::vector<uint32_t> origins{0};
+  for (const Bank& bank : instrument.banks)
+    origins.push_back(origins.back() + bank.width * bank.height);
+  std::vector<bool> groups(spec.axis ? shape_of(instrument, spec).groups : origins.back());
+  visit_counted(instrument, spec, pixels, [&](const PixelPlace& place) {
+    const uint32_t group = spec.axis ? group_of(instrument, spec, place.bank, place.position)
+                                     : origins[place.bank] + place.position;
+    if (group < groups.size()) groups[group] = true;
+  });
+  return groups;
+}
+
 std::vector<BinRun> cells_counting(const Instrument& instrument, const HistogramSpec& spec,
                                    const std::vector<Tile>& tiles,
                                    const std::vector<PixelRange>& pixels) {
@@ -87,11 +112,7 @@ std::vector<BinRun> cells_counting(const Instrument& instrument, const Histogram
   std::vector<bool> cells(tiles.back().offset + size_t{tiles.back().rows} * tiles.back().columns);
   if (spec.axis) {
     const HistogramShape shape = shape_of(instrument, spec);
-    std::vector<bool> groups(shape.groups);
-    visit_counted(instrument, spec, pixels, [&](const PixelPlace& place) {
-      const uint32_t group = group_of(instrument, spec, place.bank, place.position);
-      if (group < groups.size()) groups[group] = true;
-    });
+    const std::vector<bool> groups = groups_counting(instrument, spec, pixels);
     for (const Tile& tile : tiles) flag_rows(tile, shape, groups, cells);
   } else {
     visit_counted(instrument, spec, pixels, [&](const PixelPlace& place) {

@@ -5,6 +5,10 @@
 
 namespace halvard::gateway {
 
+/// Whether each group, or each bin of an image, counts any of these pixels. Empty means that none
+/// does.
+std::vector<bool> groups_counting(const Instrument& instrument, const HistogramSpec& spec,
+                                  const std::vector<PixelRange>& pixels);
 /// The cells that count any of these pixels, as runs of their indices, in order.
 std::vector<BinRun> cells_counting(const Instrument& instrument, const HistogramSpec& spec,
                                    const std::vector<Tile>& tiles,
@@ -16,5 +20,8 @@ bool may_count_partly(const Summed& summed);
 /// Those pixels: the ones that were masked meanwhile, and on a `group` axis the regrouped ones.
 std::vector<PixelRange> counted_partly(const Instrument& instrument, const Summed& summed,
                                        const Masked& masked);
+/// The hash of the mask that all of the sum was counted under, if there is known to be one.
+/// `masked` is null if the settings of its pulses cannot be read.
+std::optional<uint64_t> one_mask_of(const Summed& summed, const Masked* masked);
 
 }  // namespace halvard::gateway

@@ -42,6 +42,8 @@ struct Cells {
   /// Those that count a pixel for only some of the pulses, because it was masked or regrouped, so
   /// that no divisor is right for them. Nothing if that is not known.
   std::optional<std::vector<BinRun>> partly_masked;
+  /// As `one_mask_of` gives it.
+  std::optional<uint64_t> mask;
   /// For a run's sum, how many late events the run has, if that is known.
   std::optional<uint64_t> late_events;
 };

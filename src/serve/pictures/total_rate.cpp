@@ -4,8 +4,10 @@
 #include <numeric>
 
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/pixels.hpp"
 #include "model/instrument/slicing.hpp"
 #include "pipeline/frames/summed_sources.hpp"
+#include "serve/pictures/partly_masked.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
 namespace halvard::gateway {
@@ -76,10 +78,9 @@ std::vector<RatePart> rate_parts(const Instrument& instrument, const Summed& sum
 }
 
 /// Null if the parts have a rate.
-const char* why_no_rate(const std::vector<RatePart>& parts, const Cells& cells) {
-  if (!cells.partly_masked) return "the masks of these pulses cannot be read";
-  if (!cells.partly_masked->empty())
-    return "some of its pixels were masked or regrouped during these pulses";
+const char* why_no_rate(const std::vector<RatePart>& parts, std::optional<bool> partly_masked) {
+  if (!partly_masked) return "the masks of these pulses cannot be read";
+  if (*partly_masked) return "some of its pixels were masked or regrouped during these pulses";
   if (parts.empty()) return "the histogram counts none of these banks";
   for (const RatePart& part : parts) {
     if (std::isnan(part.charge_uah)) return "it adds banks that were live for different pulses";
@@ -87,6 +88,23 @@ const char* why_no_rate(const std::vector<RatePart>& parts, const Cells& cells) 
     if (part.charge_uah <= 0) return "a source that it counts had no proton charge";
   }
   return nullptr;
+}
+
+/// `partly_masked` is nothing if that is not known.
+Json describe_parts(const std::vector<RatePart>& parts, std::optional<bool> partly_masked) {
+  const char* const refusal = why_no_rate(parts, partly_masked);
+  double rate = 0;
+  double variance = 0;
+  double doubt = 0;
+  for (const RatePart& part : parts) {
+    rate += part.counts / part.charge_uah;
+    variance += part.counts / (part.charge_uah * part.charge_uah);
+    doubt = std::fmax(doubt, part.doubted_uah / part.charge_uah);
+  }
+  return {{"per_uah", refusal != nullptr ? NAN : rate},
+          {"error", refusal != nullptr ? NAN : std::sqrt(variance)},
+          {"beam_doubt", doubt},
+          {"refusal", refusal != nullptr ? Json(refusal) : Json()}};
 }
 
 /// NaN, which JSON has as null, unless every part has the same.
@@ -97,20 +115,47 @@ double common_to(const std::vector<RatePart>& parts, Amount amount_of) {
   return std::ranges::all_of(parts, is_alike, amount_of) ? first : NAN;
 }
 
+Json describe_mask(std::optional<uint64_t> hash) {
+  return hash ? Json(fmt::format("{:016x}", *hash)) : Json();
+}
+
 }  // namespace
+
+Json describe_rates(const Instrument& instrument, const Summed& run, const Masked* masked) {
+  const Exposure& exposure = run.extent.exposure;
+  std::set<uint32_t> remasked;
+  if (masked != nullptr && !masked->partly.empty()) {
+    const PixelMap map(instrument);
+    for (const PixelRange& range : masked->partly) {
+      for (const PixelMap::Stretch& stretch : map.within(range))
+        remasked.insert(stretch.first.bank);
+    }
+  }
+  Json sources = Json::object();
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    const SourceSpec& spec = instrument.sources[source];
+    if (spec.kind != SourceKind::kDetector || spec.absent) continue;
+    const Live live = exposure.of(source);
+    RatePart part{.counts = static_cast<double>(exposure.tallies_of(source).counted())};
+    part.add({.charge_uah = live.charge_uah, .beam_doubt = live.beam_doubt()}, /*unequal=*/false);
+    std::optional<bool> partly;
+    if (masked != nullptr)
+      partly =
+          std::ranges::any_of(spec.banks, [&](uint32_t bank) { return remasked.contains(bank); });
+    sources[spec.name] = describe_parts({part}, partly);
+  }
+  Json monitors = Json::object();
+  const Divisor whole = divisors_of(instrument, std::vector{kTimingSource}, exposure).summed;
+  for (const auto& [source, counts] : whole.monitors)
+    monitors[instrument.sources[source].name] = whole.blind.contains(source) ? NAN : counts;
+  return {{"mask", describe_mask(one_mask_of(run, masked))},
+          {"sources", std::move(sources)},
+          {"monitors", std::move(monitors)}};
+}
 
 Json describe_rate(const Instrument& instrument, const Summed& summed, const Cells& cells) {
   if (cells.values.size() != cells.tiles.size()) return {};
   const std::vector<RatePart> parts = rate_parts(instrument, summed, cells);
-  const char* const refusal = why_no_rate(parts, cells);
-  double rate = 0;
-  double variance = 0;
-  double doubt = 0;
-  for (const RatePart& part : parts) {
-    rate += part.counts / part.charge_uah;
-    variance += part.counts / (part.charge_uah * part.charge_uah);
-    doubt = std::fmax(doubt, part.doubted_uah / part.charge_uah);
-  }
   Json monitors = Json::object();
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (!instrument.sources[source].is_monitor()) continue;
@@ -122,14 +167,14 @@ Json describe_rate(const Instrument& instrument, const Summed& summed, const Cel
     const auto has_it = [bank](const Tile& tile) { return tile.bank.value_or(bank) == bank; };
     if (std::ranges::any_of(cells.tiles, has_it)) banks.push_back(instrument.banks[bank].name);
   }
-  return {{"banks", std::move(banks)},
-          {"per_uah", refusal != nullptr ? NAN : rate},
-          {"error", refusal != nullptr ? NAN : std::sqrt(variance)},
-          {"beam_doubt", doubt},
-          {"refusal", refusal != nullptr ? Json(refusal) : Json()},
-          {"seconds", common_to(parts, &RatePart::seconds)},
-          {"charge_uah", common_to(parts, &RatePart::charge_uah)},
-          {"monitors", std::move(monitors)}};
+  Json rate = describe_parts(
+      parts, cells.partly_masked ? std::optional(!cells.partly_masked->empty()) : std::nullopt);
+  rate.update({{"banks", std::move(banks)},
+               {"mask", describe_mask(cells.mask)},
+               {"seconds", common_to(parts, &RatePart::seconds)},
+               {"charge_uah", common_to(parts, &RatePart::charge_uah)},
+               {"monitors", std::move(monitors)}});
+  return rate;
 }
 
 }  // namespace halvard::gateway

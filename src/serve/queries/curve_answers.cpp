@@ -12,19 +12,25 @@ constexpr int kMaxCurveDownloadsAtOnce = 2;
 
 }  // namespace
 
-const Summed* QueryEngine::sum_for(Open& open, const View& view) {
-  curved_at_ = env_.now();
-  if (view.span.kind != Span::Kind::kRun) {
-    const HistogramSpec* const spec = binnings_.find(view);
-    return spec != nullptr ? sums_.of_windows(*spec, view.span) : nullptr;
-  }
+RunQuery& QueryEngine::run_of(Open& open, const View& view) {
   OtherRun& run = open.other_runs[view.span.number];
   if (!run.query) {
     run.question = open.question;
     run.question.view = view;
     run.query.emplace(runs_, run.question);
   }
-  return sum_of_run(view, *run.query);
+  return *run.query;
+}
+
+const Summed* QueryEngine::sum_for(Open& open, const View& view) {
+  curved_at_ = env_.now();
+  if (view.span.kind != Span::Kind::kRun) {
+    const HistogramSpec* const spec = binnings_.find(view);
+    return spec != nullptr ? sums_.of_windows(*spec, view.span) : nullptr;
+  }
+  RunQuery& run = run_of(open, view);
+  if (open.question.view.value().curve && !run.count_late_events()) return nullptr;
+  return sum_of_run(view, run);
 }
 
 void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
@@ -33,8 +39,10 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   const bool is_slow = !view.curve->incident.empty();
   const std::shared_ptr<bool>& making = is_slow ? making_slow_curves_ : making_curves_;
   if (view.download && making.use_count() > kMaxCurveDownloadsAtOnce) return;
-  std::optional<Ingredients> all = gather(
-      instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)), geometry_);
+  const auto count_late = [&](const View& of_run) { return run_of(open, of_run).late_events(); };
+  std::optional<Ingredients> all =
+      gather(instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)),
+             count_late, geometry_);
   if (!all || all->version == open.question.known_version) return;
   if (!acceptances_) acceptances_ = std::make_shared<Acceptances>(instrument_);
   const auto shared = std::make_shared<const Ingredients>(std::move(*all));

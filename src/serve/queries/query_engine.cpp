@@ -10,6 +10,7 @@
 #include "serve/pictures/csv.hpp"
 #include "serve/pictures/partly_masked.hpp"
 #include "serve/pictures/slice_divisors.hpp"
+#include "serve/pictures/total_rate.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -180,8 +181,8 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
   if (!question.view) {
     if (env_.now() - open.asked_at < question.for_finish && !open.runs->names_finished_run())
       return std::nullopt;
-    const std::optional<Json> json = open.runs->describe();
-    if (!json) return std::nullopt;
+    std::optional<Json> json = open.runs->describe();
+    if (!json || (question.with_rates && !add_rates(open, *json))) return std::nullopt;
     return Answer{.body = Bytes::copy_of(to_text(*json))};
   }
   const View& view = *question.view;
@@ -208,12 +209,26 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
   return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
 }
 
+bool QueryEngine::add_rates(Open& open, Json& described) {
+  const RunSummary* run = open.runs->summary();
+  if (run == nullptr) return false;
+  const RunPlan& plan = run->plan;
+  const Pulse shown = run->totals_at ? Pulse::max() : follower_.frame_state().published;
+  const Summed whole{.bins = DenseBins(),
+                     .extent = {.begin = plan.begin,
+                                .end = std::min(plan.end.value_or(shown), shown),
+                                .exposure = run->exposure}};
+  const std::optional<PartlyMasked> masked = find_partly_masked(open, {.download = true}, whole);
+  if (masked) described["rates"] = describe_rates(run->counted_with(instrument_), whole, *masked);
+  return masked.has_value();
+}
+
 std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed& summed) {
   const View& view = *open.question.view;
   const uint64_t seq = follower_.frame_state().next.value;
   const Extent& extent = summed.extent;
   if (view.mask) return mask_of(open.question, summed);
-  const std::optional<PartlyMasked> partly = find_partly_masked(open, summed);
+  const std::optional<PartlyMasked> partly = find_partly_masked(open, view, summed);
   if (!partly) return std::nullopt;
   const std::optional<uint64_t> late_events = open.runs->late_events();
   const uint64_t version =
@@ -221,6 +236,7 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
                   *partly != nullptr ? 1U : 0U, late_events.value_or(UINT64_MAX)});
   if (version == open.question.known_version) return std::nullopt;
   cells_.late_events = late_events;
+  cells_.mask = one_mask_of(summed, *partly);
   const Instrument& counted_with = instrument_.under(summed.spec.makeup);
   cells_.tiles = plan_tiles(counted_with, view, summed.spec);
   cells_.partly_masked.reset();
@@ -248,9 +264,9 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
 }
 
 std::optional<QueryEngine::PartlyMasked> QueryEngine::find_partly_masked(const Open& open,
+                                                                         const View& view,
                                                                          const Summed& summed) {
   static const Masked kNone;
-  const View& view = *open.question.view;
   const Extent& extent = summed.extent;
   if (!may_count_partly(summed)) return &kNone;
   // Their list could outweigh such a picture's cells, and the sum's mask tells the same.

@@ -60,11 +60,15 @@ class QueryEngine {
   /// Nothing if the question has to wait. These throw a `Refusal`.
   std::optional<Answer> answer(QuestionId id, Open& open);
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
-  std::optional<PartlyMasked> find_partly_masked(const Open& open, const Summed& summed);
+  std::optional<PartlyMasked> find_partly_masked(const Open& open, const View& view,
+                                                 const Summed& summed);
   std::optional<Answer> mask_of(const Question& question, const Summed& summed);
+  /// Returns false if the question has to wait.
+  bool add_rates(Open& open, Json& described);
   Bytes picture_of(const View& view, const Summed& summed, uint64_t version);
   const Summed* sum_of_run(const View& view, RunQuery& runs);
-  // These four are in curve_answers.cpp.
+  // These five are in curve_answers.cpp.
+  RunQuery& run_of(Open& open, const View& view);
   const Summed* sum_for(Open& open, const View& view);
   void answer_with_curve(QuestionId id, Open& open);
   void answer_with_places(QuestionId id, Open& open);

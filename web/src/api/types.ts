@@ -204,6 +204,15 @@ export interface Run extends RunDetails {
   reductions?: Reduction[] | null;
   audit: "pending" | "equal" | "different" | "impossible";
   recount: { equal: boolean } | null;
+  /** Null while the gateway cannot tell whether it has late events. */
+  late?: object | null;
+}
+
+/** Those of a run's detectors. */
+export interface Rates {
+  /** Runs with the same mask have the same text. Null if it changed, or is not known. */
+  mask: string | null;
+  sources: Record<string, { per_uah: number | null; error: number | null }>;
 }
 
 export interface State {

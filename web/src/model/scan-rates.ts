@@ -1,7 +1,6 @@
 // The value of each point of a scan.
 
 import type { Bank, Description, Run } from "../api/types";
-import { MOST_BEAM_DOUBT } from "./physics";
 import type { ScanPoint } from "./scan";
 
 export interface Signal {
@@ -24,7 +23,17 @@ export function mixesBanks(runs: Run[], description: Description): boolean {
   return new Set(runs.map((run) => JSON.stringify(names(run).sort()))).size > 1;
 }
 
-/** Each detector is divided by its own charge. One that had none in any run is left out. */
+/** The different masks that the runs had, in order. */
+export function masksOf(runs: ScanPoint[]): string[] {
+  return [...new Set(runs.flatMap(({ rates }) => rates.mask ?? []))];
+}
+
+/** How many late events its counts leave out. Null if that is not known. */
+export function lateEventsOf({ late, sources }: Run): number | null {
+  return late === null ? null : Object.values(sources).reduce((sum, one) => sum + one.late, 0);
+}
+
+/** Adds the detectors' rates. One that had no charge in any run is left out. */
 export function countsPerCharge(runs: Run[], description: Description): (run: ScanPoint) => Signal {
   const banks = mixesBanks(runs, description)
     ? []
@@ -33,13 +42,12 @@ export function countsPerCharge(runs: Run[], description: Description): (run: Sc
     runs.some((run) => run.sources[name]?.charge_uah),
   );
   return (run) => {
-    if (run.oneMask === false) return { value: null, error: 0 };
     let [value, variance] = [0, 0];
     for (const name of used) {
-      const { counts = 0, charge_uah = 0, beam_doubt = 0 } = run.sources[name] ?? {};
-      if (charge_uah === 0 || beam_doubt > MOST_BEAM_DOUBT) return { value: null, error: 0 };
-      value += counts / charge_uah;
-      variance += counts / charge_uah ** 2;
+      const { per_uah = null, error = null } = run.rates.sources[name] ?? {};
+      if (per_uah === null || error === null) return { value: null, error: 0 };
+      value += per_uah;
+      variance += error ** 2;
     }
     return {
       value: used.length > 0 ? value : null,

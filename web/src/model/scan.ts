@@ -2,32 +2,26 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { PATIENCE_MS, describeError, instrumentPath, request } from "../api/http";
-import type { MaskHeader, Run } from "../api/types";
+import type { Rates, Run } from "../api/types";
 import { withUnit } from "./format";
 import { pagesOfRuns } from "./run-search";
 
 const POLL_MS = 1000;
+/** A finished run can still gain late events, so all are listed again after so many polls. */
+const POLLS_A_LISTING = 60;
 
-/** A finished run. If it may have had more than one mask, it has no rate. */
+/** A finished run. */
 export interface ScanPoint extends Run {
-  oneMask?: boolean;
+  rates: Rates;
 }
 
-/** Only a histogram of the whole run can tell which masks it had. */
-async function hasOneMask(instrument: string, run: Run): Promise<boolean> {
-  if (run.exposure.masked === 0) return true;
-  const first = Math.min(...run.histograms.map((one) => one.first_pulse));
-  const last = Math.max(...run.histograms.map((one) => one.last_pulse));
-  const whole = run.histograms.find((one) => one.first_pulse === first && one.last_pulse === last);
-  if (!whole) return false;
-  const path = `${instrumentPath(instrument)}/histograms/${encodeURIComponent(whole.name)}`;
-  const query = `sum=run:${run.id}&binning=${whole.id}&mask=true`;
-  const { content } = await request(`${path}?${query}`, PATIENCE_MS);
-  // Such a picture is a length of four bytes and a header.
-  return (JSON.parse(await content.slice(4).text()) as MaskHeader).partly_masked.length === 0;
+async function ratesOf(instrument: string, { id }: Run): Promise<Rates> {
+  const path = `${instrumentPath(instrument)}/runs/${id}?rates=true`;
+  const { content } = await request(path, PATIENCE_MS);
+  return (JSON.parse(await content.text()) as ScanPoint).rates;
 }
 
-/** Its finished runs, oldest first. Each is read once, however long the scan. */
+/** Its finished runs, oldest first. */
 export function useScan(instrument: string, scan: string): { runs: ScanPoint[]; error?: string } {
   const [found, setFound] = useState<{ runs: ScanPoint[]; error?: string }>({ runs: [] });
   useEffect(() => {
@@ -36,18 +30,20 @@ export function useScan(instrument: string, scan: string): { runs: ScanPoint[]; 
     let timer: number | undefined;
     // No run up to this one can still be added.
     let settled = 0;
+    let polls = 0;
     const show = (error?: string) => {
       if (!stop.signal.aborted)
         setFound({ runs: [...points.values()].sort((a, b) => a.id - b.id), error });
     };
     const read = async () => {
+      if (++polls % POLLS_A_LISTING === 0) settled = 0;
       const runs: Run[] = [];
       for await (const page of pagesOfRuns(instrument, { "field.scan": scan, limit: "20" })) {
         runs.push(...page.runs);
         for (const run of page.runs) {
           if (run.state !== "finished" || run.cancelled) continue;
-          const oneMask = points.get(run.id)?.oneMask ?? (await hasOneMask(instrument, run));
-          points.set(run.id, { ...run, oneMask });
+          const rates = points.get(run.id)?.rates ?? (await ratesOf(instrument, run));
+          points.set(run.id, { ...run, rates });
         }
         show();
         if (stop.signal.aborted || (page.older ?? 0) <= settled + 1) break;

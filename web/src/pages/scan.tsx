@@ -4,7 +4,7 @@ import { saveTable } from "../model/downloads";
 import { list, plural } from "../model/format";
 import { adjust, route } from "../model/route";
 import { positionsOf, useScan, type ScanPoint } from "../model/scan";
-import { countsOf, countsPerCharge, mixesBanks } from "../model/scan-rates";
+import { countsOf, countsPerCharge, lateEventsOf, masksOf, mixesBanks } from "../model/scan-rates";
 import type { Session } from "../model/session";
 import { Menu, Switch } from "../parts/controls";
 import { Empty, Panel } from "../parts/panel";
@@ -14,13 +14,22 @@ import { THEME } from "../plot/theme";
 function saveScan(description: Description, scan: string, runs: ScanPoint[]): void {
   const positions = positionsOf(runs);
   const rateOf = countsPerCharge(runs, description);
+  const masks = masksOf(runs);
+  const marks: Record<string, (run: ScanPoint) => number | null> = {};
+  if (runs.some((run) => lateEventsOf(run) !== 0)) marks.late_events = lateEventsOf;
+  if (masks.length > 1) marks.mask = ({ rates: { mask } }) => (mask ? masks.indexOf(mask) : null);
   const rows = runs.map((run) => {
     const { value, error } = rateOf(run);
     const { counts, charge_uah } = run.exposure;
-    return [...positions.map(({ of }) => of(run)), counts, charge_uah, value, value && error];
+    const own = [counts, charge_uah, value, value && error];
+    return [
+      ...positions.map(({ of }) => of(run)),
+      ...own,
+      ...Object.values(marks).map((of) => of(run)),
+    ];
   });
   const figures = ["counts", "charge_uah", "counts_per_uah", "error_per_uah"];
-  const heading = [...positions.map(({ label }) => label), ...figures];
+  const heading = [...positions.map(({ label }) => label), ...figures, ...Object.keys(marks)];
   saveTable([description.name, "scan", scan], [heading, ...rows]);
 }
 
@@ -41,6 +50,27 @@ export function useShownScan(runs: Run[] | undefined): string | undefined {
     if (named !== written) adjust({ scan: isKept ? named : scan, newest_scan: written });
   }, [runs === undefined, scan, named, newest]);
   return scan ?? newest;
+}
+
+/** What may keep the points from being compared. */
+function Cautions({ runs, description }: { runs: ScanPoint[]; description: Description }) {
+  const idsOf = (has: (run: ScanPoint) => unknown) => runs.filter(has).map(({ id }) => String(id));
+  const late = idsOf(lateEventsOf);
+  const maybeLate = idsOf((run) => lateEventsOf(run) === null);
+  const [firstMask] = masksOf(runs);
+  const remasked = idsOf(({ rates: { mask } }) => mask && mask !== firstMask);
+  return (
+    <>
+      {mixesBanks(runs, description) && <p class="warn">Its runs counted different banks.</p>}
+      {remasked.length > 0 && (
+        <p class="warn">Run {list(remasked)} had another mask than the scan began with.</p>
+      )}
+      {late.length > 0 && <p class="warn">The late events of run {list(late)} are left out.</p>}
+      {maybeLate.length > 0 && (
+        <p class="warn">Run {list(maybeLate)} may have late events, which are left out.</p>
+      )}
+    </>
+  );
 }
 
 /** The counts of a scan's runs against a motor, or against any other sensor or field. */
@@ -109,7 +139,7 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
       {unknown.length > 0 && (
         <p class="warn">The position or the rate of run {list(unknown)} is not known.</p>
       )}
-      {mixesBanks(runs, description) && <p class="warn">Its runs counted different banks.</p>}
+      <Cautions runs={runs} description={description} />
       {error && <p class="bad">{error}</p>}
     </Panel>
   );
