@@ -1,12 +1,23 @@
-# A run that Halvard starts beside the bridge begins before its order
+# A run that Halvard started beside the bridge began before its order
 
 **Found by** Suspected in an independent test of the connectors, by a model, and then reproduced.
 
-**How it showed** With `disorder_ms = 1000`, a run that is ordered after 120 pulses begins at about the 60th. It may count pulses from before a move that the script waited for.
+**How it showed** With `disorder_ms = 1000`, a run that was ordered after 120 pulses began at about the 60th. It could count pulses from before a move that the script had waited for.
+Stops, pauses, resumptions and changes of settings were as early.
 
-**Cause** An order takes effect at timing's first open pulse, and the bridge declares pulses `disorder_ms`, or a whole backlog, after they happen.
+**Cause** An order took effect at timing's first open pulse, and the bridge declares pulses `disorder_ms`, or a whole backlog, after they happen.
 
-**Still open** The bridge could tell the ingest the newest pulse that it has seen. But stops and pauses must then be put off as much as starts, or a short run would end before it began, and they would wait for a bridge
-that has stopped. It would not cover an unread backlog either. This was only designed, not built. A gate, or waiting for the bridge's own reading of the position, avoids it.
+**Fix** The ingest holds such an order and asks the bridge for the present pulse. The bridge gives its producers time, reads all that Kafka has, and works out which ID comes next.
+In a silence it counts the empty pulses too, and its cursor binds it to make them. With no answer in 5 s, a start is queued until one comes, and a resumption is refused.
 
-**Test** `test_a_run_that_halvard_starts_has_no_pulse_from_before_its_order`, which is expected to fail.
+**Not chosen**
+
+- The bridge could state its newest pulse with every batch. That is stale by a step, a producer's linger or a backlog.
+- The order could wait until its pulse is declared. With the beam off that takes longer than a command may.
+- The bridge could number its open pulses when asked. A charge or a veto that came afterwards would be lost.
+- The ingest could count on from the last statement by its clock. IDs do not count through a long silence, so a stop would have taken in later beam.
+
+**Cost** An order takes until a later pulse has come through Kafka, or else `disorder_ms`, up to 3 s. While the bridge is dead it takes 5 s, and a stop, a pause or a change of settings
+still acts where timing stands, as with any timing source that is away. There is one new message, and appended fields in `Open`, `Batch`, `Command`, the timing stream's state and the bridge's cursor.
+
+**Test** `test_a_run_that_halvard_starts_has_no_pulse_from_before_its_order` and the two after it, `LateTiming.*` and `ThePresent.*`.

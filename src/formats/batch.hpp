@@ -30,6 +30,14 @@ inline constexpr size_t kMaxOpenLosses = 256;
 /// How much a source may have unacknowledged, unless it asks otherwise.
 inline constexpr size_t kDefaultBufferBytes = size_t{256} << 20;
 
+/// The answer to a `source::AskPresent`.
+struct Present {
+  uint64_t question = 0;
+  /// Every pulse that had happened when it was asked is before this one.
+  Pulse pulse;
+  MSGPACK_DEFINE(question, pulse)
+};
+
 /// What a source sends at one time. Every part is optional. It is saved whole or refused whole.
 struct Batch {
   /// Events of this one pulse, from a detector or a monitor. `event_batch` fills these three.
@@ -78,9 +86,11 @@ struct Batch {
   std::optional<Moment> taken;
   /// The library is to sort the events before it sends them. `event_batch` sets it.
   bool unsorted = false;
+  /// Only from a timing source that declares its pulses late.
+  std::optional<Present> present;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
                  left_out, late, without_ids, omission, manifest, continued, cursor_if_refused,
-                 interrupted, kept_if_refused, unplaced, taken, unsorted)
+                 interrupted, kept_if_refused, unplaced, taken, unsorted, present)
 
   bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
   /// Whether one of its readings is to be placed by its time.

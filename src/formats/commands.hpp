@@ -121,9 +121,14 @@ struct Command {
   bool queues = false;
   /// A stop also cancels every run that has not begun.
   bool stops_all = false;
+  /// Its cause is in the frames, so it is due at the next open pulse, however old that is.
+  bool follows_frames = false;
+  /// The writer's own, and never sent: timing has failed to say which pulse is the present one.
+  bool lacks_present = false;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
                  if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting,
-                 only_recalls, settings, late, generation, fields, gates, queues, stops_all)
+                 only_recalls, settings, late, generation, fields, gates, queues, stops_all,
+                 follows_frames)
 };
 
 struct CommandReply {
@@ -153,7 +158,7 @@ struct CommandReply {
   Offset settings_at;
   /// If that source is timing, why no run could start at the command's `at`. Empty if one could.
   std::string no_start;
-  /// The new run waits for the one before it, so it begins at `at` or later.
+  /// The new run waits for the one before it or for timing, so it begins at `at` or later.
   bool queued = false;
   MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision,
                  era_age_ns, holder, settings_at, no_start, queued)

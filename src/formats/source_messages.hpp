@@ -59,8 +59,10 @@ struct Open {
   std::optional<uint64_t> only_replaces;
   /// A library that does not say speaks 0.
   uint32_t protocol = 0;
+  /// It is timing, and declares pulses well after they happen. So it answers each `AskPresent`.
+  bool declares_late = false;
   MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces, follows_timing,
-                 wants_preview, resumes, plays, only_replaces, protocol)
+                 wants_preview, resumes, plays, only_replaces, protocol, declares_late)
 };
 
 struct Challenge {
@@ -172,6 +174,14 @@ struct Tick {
   /// When the next tick is due, or 0 while timing is idle.
   int64_t next_in_ns = 0;
   MSGPACK_DEFINE(not_before_ns, next_in_ns)
+};
+
+/// Asks timing which pulse is the present one. A batch answers it, and all those before it.
+struct AskPresent {
+  static constexpr MessageType kType = 0x0310;
+
+  uint64_t question = 0;
+  MSGPACK_DEFINE(question)
 };
 
 /// Is answered at once, on any link. It has the source's steady clock.

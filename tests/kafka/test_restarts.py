@@ -167,7 +167,7 @@ def test_the_step_before_a_restart_of_timing_is_not_counted_again(cluster, kafka
         wait_for_pulse(cluster, len(beam.pulses) - 18)
         bridge.stop(signal.SIGKILL)
         cluster.run("timing", "restart", "small")
-        runs.append(cluster.api("commands", {"command": "start_run"})["run"])
+        runs.append(cluster.api("commands", {"command": "start_run", "at": 1})["run"])
         bridge = start(cluster, file)
     end = len(beam.pulses) + 10
     cluster.api("commands", {"command": "stop_run", "at": end + 1})
@@ -242,7 +242,7 @@ def test_a_reading_that_is_given_again_is_exported_after_the_one_that_it_replace
     beam.play(60)
     wait_for_pulse(cluster, 42)
     bridge.stop(signal.SIGINT)
-    run = cluster.api("commands", {"command": "start_run"})["run"]
+    run = cluster.api("commands", {"command": "start_run", "at": 61})["run"]
     with Source("small", "sample", cluster.client_file, program=cluster.program) as other:
         other.send_reading("temperature", 300, pulse=65, time_ns=time_of(30))
     cluster.api("commands", {"command": "stop_run", "at": 100})

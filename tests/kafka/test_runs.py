@@ -1,8 +1,10 @@
 """Kafka's runs among Halvard's own, and what their records show."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 
 from .beam import Beam, bridge_file, plan, said, start, time_of, wait_for_pulse
 from .facility import (
@@ -162,7 +164,6 @@ def test_a_first_bridge_takes_up_the_standing_mask_and_no_old_run_or_dead_probe(
     assert frame["in_force_from"]["field"]["age_s"] == pytest.approx(86_401, abs=1)
 
 
-@open_bug("run-beside-the-bridge-starts-early")
 def test_a_run_that_halvard_starts_has_no_pulse_from_before_its_order(cluster, kafka):
     start(cluster, bridge_file(cluster, kafka, "disorder_ms = 1000\nidle_ms = 600000"))
     beam = Beam(kafka)
@@ -171,4 +172,59 @@ def test_a_run_that_halvard_starts_has_no_pulse_from_before_its_order(cluster, k
     run = cluster.api("commands", {"command": "start_run", "preset": {"seconds": 0.1}})["run"]
     beam.play(120)
     first = cluster.audited_run(run)["first_pulse"]
-    expect(first > 120, f"it began at pulse {first}, though 120 had passed")
+    assert first == 121
+
+
+def test_pauses_and_stops_through_halvard_cut_at_the_pulse_of_their_order(cluster, kafka):
+    start(cluster, bridge_file(cluster, kafka, "disorder_ms = 300\nidle_ms = 600000"))
+    beam = Beam(kafka)
+    for order in ("start_run", "pause_run", "resume_run", "stop_run"):
+        beam.play(35)
+        assert cluster.api("commands", {"command": order})["at"] == len(beam.pulses) + 1
+    beam.play(35)
+    counted = beam.pulses[35:70] + beam.pulses[105:140]
+    assert cluster.audited_run(1)["exposure"]["counts"] == sum(map(len, counted))
+
+
+def test_a_run_that_is_started_while_the_bridge_is_away_has_none_of_its_backlog(cluster, kafka):
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000")
+    bridge, beam = start(cluster, file), Beam(kafka)
+    beam.play(35)
+    wait_for_pulse(cluster, 12)
+    assert bridge.stop() == 0
+    beam.play(70)
+    answer = cluster.api("commands", {"command": "start_run", "preset": {"seconds": 0.1}})
+    assert answer["at"] is None
+    start(cluster, file)
+    wait_for(lambda: any(run["first_pulse"] for run in runs(cluster)), "the run's first pulse")
+    beam.play(35)
+    beam.check(cluster, 1, 105, 111)
+
+
+def test_a_run_has_no_pulse_that_a_lingering_producer_held_at_its_order(cluster, kafka):
+    """Each event is on pixel 1 if its pulse was before the order, and otherwise on pixel 2."""
+    start(cluster, bridge_file(cluster, kafka, "disorder_ms = 3000\nidle_ms = 600000"))
+    ordered_ns = time.time_ns()
+
+    def play(pulses):
+        for pulse in pulses:
+            times = [ordered_ns + time_of(pulse) - time_of(0)]
+            for part in range(3):
+                kafka.send("events", ev44("efu", times, [0], [5_000_000], [1 + (pulse >= 0)]), part)
+            kafka.send("monitors", ev44("cbm1", times, [0], [2_000_000], []))
+        kafka.flush()
+
+    def count():
+        cluster.api("commands", {"command": "start_run", "preset": {"seconds": 0.1}})
+        return cluster.audited_run(1)
+
+    sent = -90
+    with ThreadPoolExecutor() as pool:
+        run = pool.submit(count)
+        while not run.done():
+            due = (time.time_ns() - ordered_ns) * 60 // 10**9 - 30
+            play(range(sent, due))
+            sent = due
+            time.sleep(0.02)
+    assert run.result()["exposure"]["pulses"] == 6
+    assert cluster.bins("image", "run:1")[0][:2].tolist() == [0, 18]

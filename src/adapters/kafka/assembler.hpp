@@ -40,6 +40,9 @@ class Assembler {
 
   /// Only between steps.
   Checkpoint checkpoint();
+  /// The ID after those of the pulses that messages tell of, up to `limit_ns`, and of the empty
+  /// ones from there to `present_ns`. Those will then be made. Only between steps.
+  Pulse promise_present(int64_t present_ns, int64_t limit_ns);
   const Progress& progress() const { return progress_; }
   size_t held_bytes() const;
   /// The time up to which a step must go, to be done with this partition's messages so far. Times

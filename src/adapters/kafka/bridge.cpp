@@ -8,6 +8,7 @@
 #include "adapters/kafka/assembler.hpp"
 #include "adapters/kafka/bridge_sources.hpp"
 #include "adapters/kafka/pacer.hpp"
+#include "adapters/kafka/questions.hpp"
 #include "adapters/kafka/repetition.hpp"
 #include "adapters/kafka/reports.hpp"
 #include "adapters/kafka/survey.hpp"
@@ -96,8 +97,10 @@ class Bridge {
     bool was_stalled = false;
     while (!stop_ && !consumer_.disturbed()) {
       if (now() - asked_at_ > kLongAbsence && !come_back()) break;
+      const uint64_t question = bridge_sources_.question();
       const Instant began = asked_at_ = now();
       const int64_t now_ns = system_ns();
+      questions_.note(question, began, now_ns);
       const auto ends = consumer_.ends(partitions_);
       // This comes second, so it has every partition with a message from before those ends.
       const auto layout = ends ? consumer_.layout(config_.topics, false) : std::nullopt;
@@ -117,7 +120,9 @@ class Bridge {
         summary_at = began + kSummaryPeriod;
         summarise();
       }
-      if (!step(began, now_ns)) std::this_thread::sleep_until(began + kStepPeriod);
+      const bool more = step(began, now_ns);
+      tell_present(began, now_ns);
+      if (!more) std::this_thread::sleep_until(began + kStepPeriod);
     }
     settle();
     Handover handover{.follows = true, .after_outage = !answered};
@@ -259,6 +264,18 @@ class Bridge {
     return more;
   }
 
+  /// The times are from before the brokers were last asked for their ends.
+  void tell_present(Instant began, int64_t now_ns) {
+    if (!pacer_.has_read_pulses(began)) return;
+    const auto question = questions_.take_ripe(began, now_ns, pacer_.newest_ns());
+    if (!question) return;
+    // One message with a time in the future must not put a stop off.
+    const int64_t limit_ns = std::max(system_ns(), pacer_.newest_ns() + config_.disorder.count());
+    const Pulse pulse = assembler_.promise_present(pacer_.pulse_clock_ns(began, now_ns), limit_ns);
+    settle();
+    bridge_sources_.answer({*question, pulse});
+  }
+
   /// Takes one step's messages, and returns whether it stopped at a step's limit.
   bool read() {
     const bool crowded = assembler_.held_bytes() > kCrowdedBytes;
@@ -383,6 +400,7 @@ class Bridge {
   Instant stepped_at_;
   Assembler assembler_;
   Pacer pacer_;
+  Questions questions_{config_.disorder};
   std::vector<Partition> partitions_;
   std::map<size_t, Consumer::Message> overshoots_;
   int64_t last_horizon_ns_ = 0;

@@ -87,9 +87,10 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
   for (SourceIndex index = 0; index < instrument.sources.size(); ++index) {
     const SourceSpec& spec = instrument.sources[index];
     if (!plays(config, spec.kind)) continue;
-    sources_[index] =
-        std::make_unique<Source>(cluster, instrument.name, spec.name,
-                                 Source::Options{.follow_timing = false, .resumes = true});
+    Source::Options options{.follow_timing = false, .resumes = true};
+    if (index == kTimingSource)
+      options.on_asked_present = [this](uint64_t asked) { question_ = asked; };
+    sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name, options);
     const Standing& standing = standings_[index] = sources_[index]->standing();
     if (spec.kind == SourceKind::kSensors && was_played_by_another(standing)) {
       readings_displaced_ = true;

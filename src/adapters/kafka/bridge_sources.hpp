@@ -56,6 +56,10 @@ class BridgeSources {
   /// The sources whose values Halvard has ended since the last call.
   std::vector<SourceIndex> newly_suspended();
 
+  /// Ingest's newest question for the present pulse, or 0.
+  uint64_t question() const { return question_; }
+  void answer(Present present) { send_timing({{.present = present}}); }
+
   /// A message that tells of this time has just been read.
   void note_read(int64_t time_ns);
 
@@ -79,6 +83,7 @@ class BridgeSources {
   const Instrument& instrument_;
   const SourceIndex notes_in_;
   const std::atomic<bool>& stop_;
+  std::atomic<uint64_t> question_ = 0;
   std::map<SourceIndex, std::unique_ptr<Source>> sources_;
   /// Where each will stand once all that was sent is saved.
   std::map<SourceIndex, Standing> standings_;

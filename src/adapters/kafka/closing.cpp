@@ -152,6 +152,10 @@ std::optional<int64_t> Assembler::next_pulse_time(const Step& step) const {
   if (fills && boundary_ns <= step.horizon_ns && boundary_ns - last_ns <= kMaxEmptyNs) {
     return last_ns + period_ns_;
   }
+  const int64_t promised_ns = progress_.promised_ns;
+  if (fills && last_ns + period_ns_ <= promised_ns && promised_ns - last_ns <= kMaxEmptyNs) {
+    return last_ns + period_ns_;
+  }
   // Before the first pulse, readings wait for it unless they are too many.
   const int64_t reading_ns = std::max(readings_.first_ns(), progress_.closed_ns);
   if ((fills || readings_.size() > ingest::kMaxPulseReadings) &&
@@ -159,6 +163,25 @@ std::optional<int64_t> Assembler::next_pulse_time(const Step& step) const {
     return fills && reading_ns - last_ns <= kMaxEmptyNs ? last_ns + period_ns_ : reading_ns;
   }
   return parts_.empty() ? std::nullopt : std::optional(real_ns);
+}
+
+Pulse Assembler::promise_present(int64_t present_ns, int64_t limit_ns) {
+  Pulse next = progress_.next_pulse;
+  int64_t last_ns = progress_.last_pulse_ns;
+  for (const auto& [key, part] : parts_) {
+    const int64_t time_ns = std::get<0>(key);
+    if (time_ns > limit_ns) break;
+    const int64_t periods = (time_ns - last_ns + (period_ns_ / 2)) / period_ns_;
+    if (periods < 1) continue;
+    // A leap skips up to a stride's IDs.
+    const int64_t leap = instrument_.band ? instrument_.band->stride : 1;
+    next = next + (time_ns - last_ns <= kMaxEmptyNs ? periods : leap);
+    last_ns = time_ns;
+  }
+  const int64_t silent_ns = present_ns - last_ns;
+  if (config_.uses(&TopicUse::timing) || silent_ns < 0 || silent_ns > kMaxEmptyNs) return next;
+  progress_.promised_ns = std::max(progress_.promised_ns, present_ns);
+  return next + silent_ns / period_ns_;
 }
 
 ByKind<Pulse> Assembler::open_after(const Step& step) const {

@@ -170,12 +170,15 @@ struct Progress {
   bool run_aborted = false;
   /// The `phasing_of` that the last pulse's ID keeps to, or 0.
   uint64_t phasing = 0;
+  /// An order counts on there being pulses up to this time, if only empty ones.
+  int64_t promised_ns = 0;
 
   /// No pulse so far takes more events, and when they were is forgotten.
   void close_all();
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
                  open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced,
-                 described, last_header_ns, units, unit_of, run_clock_lead_ns, run_aborted, phasing)
+                 described, last_header_ns, units, unit_of, run_clock_lead_ns, run_aborted, phasing,
+                 promised_ns)
 };
 
 /// The state between two steps.

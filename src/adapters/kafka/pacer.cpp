@@ -198,12 +198,24 @@ bool Pacer::holds_back(size_t partition, Instant now) const {
   return limits[partition] == std::ranges::min(limits);
 }
 
+bool Pacer::has_read_pulses(Instant now) const {
+  return std::ranges::none_of(
+      lanes_, [&](const Lane& lane) { return lane.use.has_pulses() && unread(lane, now); });
+}
+
+int64_t Pacer::pulse_clock_ns(Instant now, int64_t now_ns) const {
+  return pulse_lag_ns_ > kMaxEmptyNs ? 0 : agreed_ns(now, now_ns) - pulse_lag_ns_;
+}
+
+int64_t Pacer::agreed_ns(Instant now, int64_t now_ns) const {
+  return std::min<int64_t>(now_ns, present_ ? (now.time_since_epoch() + *present_).count() : 0);
+}
+
 Step Pacer::step(Instant now, int64_t now_ns) const {
   // With nothing to wait for, time is what both the bridge's clock and the messages agree on.
   // The pulses' own clock may be behind that. Runs do not wait for one that is far behind.
-  const int64_t told_ns = present_ ? (now.time_since_epoch() + *present_).count() : 0;
   const auto present_less = [&](int64_t lag_ns) {
-    return std::max(std::min(now_ns, told_ns) - lag_ns - config_.disorder.count() - 1, newest_ns());
+    return std::max(agreed_ns(now, now_ns) - lag_ns - config_.disorder.count() - 1, newest_ns());
   };
   const int64_t present_ns = present_less(pulse_lag_ns_ > kMaxEmptyNs ? 0 : pulse_lag_ns_);
   Step step{positions(), now_ns, std::min(present_ns, std::ranges::min(numberable(now)))};

@@ -48,6 +48,13 @@ class Pacer {
   /// A step up to what has been read. `now` and `now_ns` are from before `set_ends`.
   Step step(Instant now, int64_t now_ns) const;
   std::vector<int64_t> positions() const;
+  /// Whether no partition has or may be hiding messages of pulses that have not been read.
+  bool has_read_pulses(Instant now) const;
+  /// The latest time that messages of pulses bear out.
+  int64_t newest_ns() const;
+  /// What the pulses' clock must have reached, though no message may say so. It is 0 if that
+  /// clock is far behind, as a recording's is, which need not keep time.
+  int64_t pulse_clock_ns(Instant now, int64_t now_ns) const;
 
  private:
   /// A run of messages that all lie beyond what is sure.
@@ -95,7 +102,8 @@ class Pacer {
   /// The same for numbering them, and for each lane in turn.
   std::vector<int64_t> numberable(Instant now) const;
   std::vector<Duration> patiences(Instant now) const;
-  int64_t newest_ns() const;
+  /// The time that both the bridge's clock and the messages have reached.
+  int64_t agreed_ns(Instant now, int64_t now_ns) const;
   void note_present(int64_t time_ns, Instant now);
 
   Config config_;

@@ -47,7 +47,8 @@ void MotorFollower::advance() {
   };
   ordering_ = commands_.send({.kind = Command::Kind::kSetDescription,
                               .by = "motor",
-                              .parts = with_motors_at({}, positions)},
+                              .parts = with_motors_at({}, positions),
+                              .follows_frames = true},
                              note);
 }
 

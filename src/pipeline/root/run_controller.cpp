@@ -72,11 +72,11 @@ void RunController::enforce_presets() {
     if (!goes_on || stopping_.contains(id) ||
         !has_reached_preset(context_.instrument, run, follower_.totals()))
       continue;
-    stopping_[id] = commands_->send({.kind = Command::Kind::kStopRun, .by = "preset", .run = id},
-                                    [this, id = id](const CommandReply& /*reply*/) {
-                                      stopping_[id] =
-                                          context_.env.after(kRetryDelay, [this] { advance(); });
-                                    });
+    stopping_[id] = commands_->send(
+        {.kind = Command::Kind::kStopRun, .by = "preset", .run = id, .follows_frames = true},
+        [this, id = id](const CommandReply& /*reply*/) {
+          stopping_[id] = context_.env.after(kRetryDelay, [this] { advance(); });
+        });
   }
 }
 

@@ -228,8 +228,8 @@ class Core final : public SourceCore {
         std::min(ingest_selector_->least_stay() + 2 * round_trip_, kLongestWait);
     ingest_selector_->send(Open{options_.name, session_, established_, stamp, patience.count(),
                                 replaces_, watermarks_.has_value(), events_.may_replace != nullptr,
-                                options_.resumes, options_.plays, options_.only_replaces,
-                                kProtocol});
+                                options_.resumes, options_.plays, options_.only_replaces, kProtocol,
+                                options_.on_asked_present != nullptr});
   }
 
   void receive(const Message& message) {
@@ -238,6 +238,9 @@ class Core final : public SourceCore {
         message, [&](const Ack& ack) { acknowledged(ack); },
         [&](const Tick& tick) {
           if (watermarks_) watermarks_->on_tick(tick);
+        },
+        [&](const AskPresent& asked) {
+          if (options_.on_asked_present) options_.on_asked_present(asked.question);
         },
         [&](const ToldTime& answer) {
           if (clocks_) clocks_->take(answer);

@@ -71,6 +71,9 @@ class Source {
     /// For Halvard's own tools that play data.
     bool plays = false;
     std::optional<uint64_t> only_replaces;
+    /// For Halvard's own bridge, whose timing declares pulses late. Orders then wait for a batch
+    /// with the `present`. It is called on the source's thread.
+    std::function<void(uint64_t question)> on_asked_present;
   };
 
   /// Joins as the source `name` of `instrument`. `cluster_file` is a `client.toml`.

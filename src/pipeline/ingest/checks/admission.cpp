@@ -28,7 +28,7 @@ Cause check_kind(const SourceSpec& spec, const Batch& batch) {
   if (!batch.omission.empty() && spec.kind == SourceKind::kTiming) {
     return "the timing system cannot tell of an omission: pulses that it leaves out show as a gap";
   }
-  if (!batch.pulses.empty() && spec.kind != SourceKind::kTiming) {
+  if ((!batch.pulses.empty() || batch.present) && spec.kind != SourceKind::kTiming) {
     return fmt::format("'{}' is not the timing system, so it cannot declare pulses", spec.name);
   }
   if (!batch.readings.empty() && spec.kind != SourceKind::kSensors) {
@@ -103,7 +103,8 @@ Cause check_pulses(const StreamState& state, const Batch& batch) {
   }
   for (const PulseInfo& info : batch.pulses) ++items[info.pulse];
 
-  const Pulse highest = std::max(batch.closed, items.empty() ? Pulse{} : items.rbegin()->first);
+  const Pulse highest = std::max({batch.closed, batch.present.value_or(Present()).pulse,
+                                  items.empty() ? Pulse{} : items.rbegin()->first});
   if (highest >= kPulseLimit) {
     return fmt::format("pulse {} is wild: pulse IDs are below {}", highest.value,
                        kPulseLimit.value);

@@ -144,6 +144,10 @@ bool Connection::prompt(source::Tick tick) {
   return true;
 }
 
+void Connection::ask(source::AskPresent question) {
+  if (phase_ == Phase::kSending && open_.declares_late) link_.send(question);
+}
+
 void Connection::on_dropped() {
   link_.send(source::Dropped{});
   leave();

@@ -27,6 +27,7 @@ class Connection final : public Stream::Guest {
   void on_progress() override;
   void on_dropped() override;
   bool prompt(source::Tick tick) override;
+  void ask(source::AskPresent question) override;
 
  private:
   enum class Phase { kOpening, kConfirming, kJoining, kSending, kOver };

@@ -6,6 +6,7 @@
 #include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/ingest/orders/given_order.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
+#include "pipeline/ingest/orders/present_wait.hpp"
 #include "pipeline/ingest/orders/recent_answers.hpp"
 
 namespace halvard::ingest {
@@ -28,6 +29,12 @@ bool OrderDesk::can_obey(const WriterTask& order) const {
   // Pulses that wait for the settings have not been held against the run's preset yet.
   return !needs_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
          state_.timing->forming.end >= state_.closed;
+}
+
+bool OrderDesk::needs_present(const WriterTask& order) const {
+  const Command& command = order.command;
+  return !order.join && !command.wants_ticket && !command.only_recalls &&
+         goes_by_present(command, state_) && !earlier_answer(command);
 }
 
 CommandReply OrderDesk::obey(const WriterTask& order) {

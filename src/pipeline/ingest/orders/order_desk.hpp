@@ -23,6 +23,8 @@ class OrderDesk {
   KeptAnswers& kept_answers() { return kept_; }
   /// False while the answer depends on what is still to be read back. The order must then wait.
   bool can_obey(const WriterTask& order) const;
+  /// Whether obeying it would have an effect that `goes_by_present`.
+  bool needs_present(const WriterTask& order) const;
   CommandReply obey(const WriterTask& order);
   /// How much of its tables obeying it would write. These two need `can_obey`.
   size_t unsaved_table_bytes(const Command& command) const;

@@ -147,6 +147,12 @@ std::optional<std::string> try_step(const Instrument& first, const Command& step
   return std::nullopt;
 }
 
+/// They must not change in the part of a run that has already happened.
+Pulse next_for_settings(Pulse closed, const TimingState& state) {
+  const Pulse next = next_possible(closed, state);
+  return !state.runs.empty() && state.runs.front().begin < next ? next : closed;
+}
+
 /// A sum over a run's windows needs the same banks and sources in all of them.
 std::optional<std::string> check_new_makeup(const Instrument& instrument, Settings settings,
                                             Pulse closed, const Command& command,
@@ -155,9 +161,10 @@ std::optional<std::string> check_new_makeup(const Instrument& instrument, Settin
   std::ignore = change_settings(settings, command);
   const MakeupTexts after = makeups_in(settings.revision.parts);
   if (after.size() == before) return std::nullopt;
-  if (command.at > closed) return "banks and sources change at once, not at a stated pulse";
+  if (command.at > next_for_settings(closed, state))
+    return "banks and sources change at once, not at a stated pulse";
   for (const RunPlan& run : state.runs) {
-    if ((run.queued || run.begin <= closed) && closed < run.end.value_or(Pulse::max())) {
+    if ((run.queued || run.begin <= command.at) && closed < run.end.value_or(Pulse::max())) {
       return fmt::format(
           "banks and sources change only between runs; stop run {}, and reload again", run.id);
     }
@@ -202,7 +209,7 @@ std::optional<std::string> check_backfill(const Instrument& first, Settings sett
 std::optional<std::string> bind_to_settings(const Instrument& first, const Settings& present,
                                             Pulse closed, Command& command,
                                             const TimingState& state) {
-  const Pulse at = command.at.value_or(closed);
+  const Pulse at = command.at.value_or(next_possible(closed, state));
   Settings settings = settings_found_at(at, present, state);
   Instrument described = revised(first, settings.revision.parts);
   give_units(described, command.gates);
@@ -247,7 +254,7 @@ size_t planned_size(const Command& step) {
 
 CommandReply plan_settings(const Instrument& instrument, Settings settings, Pulse closed,
                            Command command, TimingState& state) {
-  const Pulse at = command.at.value_or(closed);
+  const Pulse at = command.at.value_or(next_for_settings(closed, state));
   command.at = at;
   if (const auto cause = check_version(settings, command, state)) return refuse("{}", *cause);
   if (command.kind == Kind::kSetHistogram) {
@@ -406,7 +413,8 @@ void go_back_to(Settings& earlier, TimingState& state) {
 }
 
 Ordered ordered_in(const TimingState& state, Pulse closed) {
-  const auto ahead = std::ranges::upper_bound(state.runs, closed, {}, &RunPlan::begin);
+  const auto ahead =
+      std::ranges::upper_bound(state.runs, next_possible(closed, state), {}, &RunPlan::begin);
   Ordered ordered{.settings_version = state.settings_version,
                   .settings_at = state.settings_at,
                   .mask_version = state.mask_version,

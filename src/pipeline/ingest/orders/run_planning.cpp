@@ -35,9 +35,10 @@ CommandReply start_run(const Instrument& instrument, Pulse closed, const Command
     state.runs.back().stopped_by = command.by;
     record.runs.push_back(state.runs.back());
   }
-  const bool queued = follows && command.queues;
-  Pulse begin = queued ? kPulseLimit - 1 : command.at.value_or(closed);
-  if (follows && !queued) {
+  const Pulse next = next_possible(closed, state);
+  const bool queued = (follows && command.queues) || command.lacks_present;
+  Pulse begin = queued ? kPulseLimit - 1 : command.at.value_or(next);
+  if (follows && !command.queues) {
     if (auto cause = check_start(command.at, state)) return {.error = std::move(*cause)};
     begin = std::max(begin, *state.runs.back().end);
   }
@@ -52,7 +53,9 @@ CommandReply start_run(const Instrument& instrument, Pulse closed, const Command
                         .held = command.gates.empty() ? uint8_t{0} : PulseInfo::kGated,
                         .queued = queued});
   record.runs.push_back(state.runs.back());
-  return {.at = queued ? closed : begin, .run = state.last_run, .queued = queued};
+  if (queued && next > closed) state.not_before[state.last_run] = next;
+  if (command.lacks_present) state.not_before[state.last_run] = Pulse::max();
+  return {.at = queued ? next : begin, .run = state.last_run, .queued = queued};
 }
 
 /// The run that the command names, or else the first that goes on until `end`.
@@ -75,7 +78,7 @@ CommandReply refuse_as_not_begun(const RunPlan& run) {
 }
 
 CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
-  const Pulse at = command.at.value_or(closed);
+  const Pulse at = command.at.value_or(next_possible(closed, state));
   const auto run = run_meant_by(command, at, state);
   if (run == state.runs.end()) return refuse_as_absent(command, state);
   if (run->end && *run->end < at) return refuse("run {} stops at pulse {}", run->id, *run->end);
@@ -83,7 +86,7 @@ CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, 
   CommandReply reply{.at = at, .run = run->id};
   // The root finishes an empty run at once, so its plan must not change again.
   const bool empty = at <= run->begin;
-  run->cancelled = empty && run->begin > closed;
+  run->cancelled = empty && run->begin > next_possible(closed, state);
   run->begin = std::min(run->begin, at);
   run->end = at;
   run->stopped_by = command.by;
@@ -97,14 +100,21 @@ CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, 
 /// To hold a run that is held, or to release one that is not, is no mistake.
 CommandReply hold_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
   using enum Command::Kind;
-  const Pulse at = command.at.value_or(closed);
+  const bool is_gates = command.kind == kShutGate || command.kind == kOpenGate;
+  const Pulse at = command.at.value_or(is_gates ? closed : next_possible(closed, state));
   const auto run = run_meant_by(command, at + 1, state);
   if (run == state.runs.end()) return refuse_as_absent(command, state);
   if (run->end && *run->end <= at) return refuse("run {} stops at pulse {}", run->id, *run->end);
-  if (command.kind == kShutGate || command.kind == kOpenGate) {
+  if (is_gates) {
     if (run->gates.empty()) return refuse("run {} has no gate", run->id);
     set_hold(*run, PulseInfo::kGated, command.kind == kShutGate, record);
     return {.at = closed, .run = run->id};
+  }
+  if (command.kind == kResumeRun && command.lacks_present) {
+    return refuse(
+        "the bridge is away or behind, so the present pulse is not known; resume run {} once it "
+        "has caught up",
+        run->id);
   }
   if (at > closed && state.pauses.size() >= kMaxPlanned)
     return refuse("at most {} pauses and resumptions can be planned ahead", kMaxPlanned);
@@ -127,7 +137,7 @@ std::optional<std::string> check_start(std::optional<Pulse> at, const TimingStat
 RunId stop_all_runs(Pulse closed, const std::string& by, TimingState& state, Record& record) {
   RunId first = kNoRun;
   for (const RunPlan& run : std::vector(state.runs)) {
-    if (run.end && *run.end <= closed) continue;
+    if (run.end && *run.end <= next_possible(closed, state)) continue;
     stop_run(closed, {.by = by, .run = run.id}, state, record);
     if (first == kNoRun) first = run.id;
   }
@@ -142,7 +152,7 @@ CommandReply plan_run(const Instrument& instrument, Pulse closed, const Command&
   if (!command.stops_all) return stop_run(closed, command, state, record);
   const RunId first = stop_all_runs(closed, command.by, state, record);
   return first == kNoRun ? refuse_as_absent(command, state)
-                         : CommandReply{.at = closed, .run = first};
+                         : CommandReply{.at = next_possible(closed, state), .run = first};
 }
 
 }  // namespace halvard::ingest

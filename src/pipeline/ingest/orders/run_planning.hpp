@@ -17,11 +17,16 @@ CommandReply refuse(fmt::format_string<Args...> text, Args&&... args) {
   return {.error = fmt::format(text, std::forward<Args>(args)...)};
 }
 
+/// Where an order that states no pulse takes effect.
+inline Pulse next_possible(Pulse closed, const TimingState& state) {
+  return std::max(closed, state.present);
+}
+
 /// Why the runs so far leave no room for one that starts at `at`, if they do not.
 [[nodiscard]] std::optional<std::string> check_start(std::optional<Pulse> at,
                                                      const TimingState& state);
 
-/// Stops or cancels each run at `closed`. Returns the first of them, if there is any.
+/// Stops or cancels each run at the next possible pulse. Returns the first, if there is any.
 RunId stop_all_runs(Pulse closed, const std::string& by, TimingState& state, Record& record);
 
 /// As `plan`, for a command that is about runs.

@@ -3,6 +3,7 @@
 // What ingest keeps in each entry's `state`: all that the stream's next writer needs.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -104,11 +105,15 @@ struct TimingState {
   uint32_t makeup = 0;
   /// The end of the last run that has left `runs` in this era.
   Pulse ran_until;
+  /// The latest that timing has called the present. No order takes effect earlier unless it says.
+  Pulse present;
+  /// That of each queued run's order, if it was ahead. It is `Pulse::max()` until timing has said.
+  std::map<RunId, Pulse> not_before;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
                  revision, last_order, run_lacked, keeps_run_lacked, unused, last_page, cancelled,
-                 generation, pauses, makeup, ran_until)
+                 generation, pauses, makeup, ran_until, present, not_before)
 };
 
 /// The source's latest life.
@@ -122,7 +127,8 @@ struct SessionState {
   std::vector<uint8_t> earlier_refusals;
   /// As in `source::Open`.
   bool plays = false;
-  MSGPACK_DEFINE(id, settled, ended, earlier_refusals, plays)
+  bool declares_late = false;
+  MSGPACK_DEFINE(id, settled, ended, earlier_refusals, plays, declares_late)
 };
 
 struct OpenEntry {

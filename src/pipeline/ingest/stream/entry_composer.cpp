@@ -86,7 +86,11 @@ void EntryComposer::probe() {
 }
 
 void EntryComposer::begin_session(const source::Open& open) {
-  state_.session = {.id = open.session, .plays = open.plays};
+  state_.session = {.id = open.session, .plays = open.plays, .declares_late = open.declares_late};
+  if (state_.timing && !open.declares_late) {
+    state_.timing->present = {};
+    state_.timing->not_before.clear();
+  }
   state_.sensors.suspended = false;
   if (has_events_) state_.life = std::max(state_.life + 1, outlet_.floor_across_restores());
   // A program is not given a spool's cursor, and a spool says that it resumes.
@@ -147,6 +151,14 @@ void EntryComposer::join(Pulse from, Era era, std::optional<int64_t> era_age_ns)
 
 void EntryComposer::note_meetings(const ClockMeetings& meetings) {
   for (const ClockMeeting& meeting : meetings) add_meeting(state_.meetings, meeting);
+}
+
+void EntryComposer::note_present(Pulse present, bool is_after_orders) {
+  TimingState& timing = *state_.timing;
+  timing.present = std::max(timing.present, present);
+  for (auto& [run, first] : timing.not_before) {
+    if (is_after_orders) first = std::min(first, timing.present);
+  }
 }
 
 void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional<Placed> placed) {
@@ -293,6 +305,8 @@ bool EntryComposer::note_events(const Batch& batch, uint64_t events, bool comes_
 
 void EntryComposer::dismiss(std::string why) {
   if (!state_.is_leaving) state_.is_dismissed = has_sensors_ && state_.joined;
+  // The pulses that it had heard of may never be declared.
+  if (state_.timing) state_.timing->present = {};
   sign_off(std::move(why));
 }
 

@@ -48,6 +48,8 @@ class EntryComposer : public OrderBook {
   void follow_restart(Era era) override;
   /// They are saved with the next entry.
   void note_meetings(const ClockMeetings& meetings);
+  /// So is this. If it `is_after_orders`, the runs that have waited for it begin there.
+  void note_present(Pulse present, bool is_after_orders);
   /// Saves or refuses the session's next parcel. `placed` goes into the same entry.
   void take(source::Parcel parcel, Admission verdict, std::optional<Placed> placed = {});
   void place(Placed placed);

@@ -122,6 +122,13 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
                             [this] { return floor_across_restores(env_); }});
   orders_ = std::make_unique<OrderDesk>(instrument_, *entry_composer_);
   if (instrument_.sources[source_].kind == SourceKind::kSensors) begin_placing();
+  if (source_ == kTimingSource) {
+    const auto ask = [this](source::AskPresent question) {
+      if (guest_ != nullptr) guest_->ask(question);
+    };
+    present_ =
+        std::make_unique<PresentWait>(env_, PresentWait::Outlet{ask, [this] { obey_queued(); }});
+  }
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
   late_gate_ = std::make_unique<LateGate>(log_, instrument_, source_, *entry_composer_);
   read_answers();
@@ -146,11 +153,14 @@ void Stream::take(source::Parcel parcel, Admission verdict) {
     parcel.batch.readings = std::exchange(verdict.readings, {});
     placed = placer_->take(parcel.batch, entry_composer_->next());
   }
+  const auto present = verdict.refusal.empty() ? parcel.batch.present : std::nullopt;
+  if (present) entry_composer_->note_present(present->pulse, present_->hear(*present));
   entry_composer_->take(std::move(parcel), std::move(verdict), std::move(placed));
 }
 
 void Stream::prompt_guest() {
   if (placer_) placer_->prompt();
+  if (present_) present_->ask_again(*entry_composer_->state().timing);
 }
 
 void Stream::on_timing() {
@@ -254,6 +264,17 @@ bool Stream::paces_tables(Queued& queued) {
   return true;
 }
 
+bool Stream::awaits_present(WriterTask& order) {
+  if (!present_) return false;
+  if (orders_->needs_present(order)) {
+    const auto verdict = present_->judge(order.command, entry_composer_->state());
+    if (verdict == PresentWait::Verdict::kWaits) return true;
+    order.command.lacks_present = verdict == PresentWait::Verdict::kUnknown;
+  }
+  if (!order.command.wants_ticket && !order.command.only_recalls) present_->forget(order.command);
+  return false;
+}
+
 CommandReply Stream::obey(const WriterTask& order) {
   const Command& command = order.command;
   if (command.kind == Command::Kind::kSendLate && !command.wants_ticket) {
@@ -271,7 +292,7 @@ void Stream::obey_queued() {
   if (!entry_composer_) return;
   for (auto queued = queued_.begin(); queued != queued_.end();) {
     const WriterTask& order = queued->order;
-    if (!orders_->can_obey(order) || paces_tables(*queued)) {
+    if (!orders_->can_obey(order) || paces_tables(*queued) || awaits_present(queued->order)) {
       ++queued;
       continue;
     }
@@ -295,11 +316,9 @@ void Stream::obey_queued() {
 void Stream::advance(Offset end) {
   committed_ = end;
   copy_answers();
-  if (placer_) {
-    placer_->on_commit();
-    // A restart of timing waits for the placing.
-    obey_queued();
-  }
+  if (placer_) placer_->on_commit();
+  // A restart of timing waits for the placing.
+  if (placer_ || (present_ && present_->holds_orders())) obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
   while (!obeyed_.empty() && committed(obeyed_.front().end)) {
     const Obeyed obeyed = std::move(obeyed_.front());
@@ -311,6 +330,7 @@ void Stream::advance(Offset end) {
 void Stream::lose() {
   writer_.reset();
   placer_.reset();
+  present_.reset();
   orders_.reset();
   late_gate_.reset();
   entry_composer_.reset();

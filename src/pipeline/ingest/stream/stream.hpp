@@ -9,6 +9,7 @@
 #include "pipeline/ingest/checks/flight_watch.hpp"
 #include "pipeline/ingest/checks/pulse_offset.hpp"
 #include "pipeline/ingest/orders/order_desk.hpp"
+#include "pipeline/ingest/orders/present_wait.hpp"
 #include "pipeline/ingest/placing/placer.hpp"
 #include "pipeline/ingest/stream/entry_composer.hpp"
 #include "pipeline/ingest/stream/late_gate.hpp"
@@ -52,6 +53,7 @@ class Stream {
     virtual void on_dropped() = 0;
     /// Returns false unless it follows timing, and was sent the tick.
     virtual bool prompt(source::Tick tick) = 0;
+    virtual void ask(source::AskPresent question) = 0;
   };
   /// Gets nothing if the stream was lost before the answer was safe.
   using Done = std::function<void(std::optional<CommandReply>)>;
@@ -78,7 +80,7 @@ class Stream {
   void detach(const Guest& guest);
   /// Saves or refuses the guest's next parcel.
   void take(source::Parcel parcel, Admission verdict);
-  /// Has a guest that follows timing send a watermark.
+  /// Has a guest that follows timing send a watermark, and timing answer what is open.
   void prompt_guest();
   /// Timing has moved, started or stopped.
   void on_timing();
@@ -112,6 +114,8 @@ class Stream {
   std::string copy_name() const { return instrument_.name + "/answers"; }
   /// Whether the order is to wait while its tables are saved and fetched. It takes the next step.
   bool paces_tables(Queued& queued);
+  /// Whether it is to wait until timing has said which pulse is the present one.
+  bool awaits_present(WriterTask& order);
   void obey_queued();
   CommandReply obey(const WriterTask& order);
   void advance(Offset end);
@@ -128,6 +132,8 @@ class Stream {
   std::unique_ptr<log::Writer> writer_;
   std::unique_ptr<EntryComposer> entry_composer_;
   std::unique_ptr<OrderDesk> orders_;
+  /// Only for timing.
+  std::unique_ptr<PresentWait> present_;
   /// Only for sensors.
   std::unique_ptr<Placer> placer_;
   std::unique_ptr<log::Reader> settings_reader_;

@@ -212,10 +212,19 @@ void Timeline::cut(Record& record) {
 }
 
 void Timeline::steer_runs(Record& record) {
-  if (!state_.runs.empty() && state_.runs.front().queued) {
+  std::erase_if(state_.not_before, [&](const auto& entry) {
+    const auto run = std::ranges::find(state_.runs, entry.first, &RunPlan::id);
+    return run == state_.runs.end() || !run->queued;
+  });
+  const auto first_for = [&](const RunPlan& run) {
+    const auto found = state_.not_before.find(run.id);
+    return std::max(state_.forming.end, found == state_.not_before.end() ? Pulse{} : found->second);
+  };
+  if (!state_.runs.empty() && state_.runs.front().queued &&
+      first_for(state_.runs.front()) != Pulse::max()) {
     cut(record);
     RunPlan& run = state_.runs.front();
-    run.begin = state_.forming.end;
+    run.begin = first_for(run);
     run.queued = false;
     record.runs.push_back(run);
   }

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "pipeline/ingest/state/state.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard::ingest {
+
+/// Whether the command is for the present pulse, and only timing's program can say which that is.
+bool goes_by_present(const Command& command, const StreamState& state);
+
+/// Holds orders while a timing source that declares its pulses late is asked which is the present.
+class PresentWait {
+ public:
+  /// It leaves a command's giver time for the answer.
+  static constexpr Duration kLongest = 5s;
+
+  enum class Verdict : uint8_t { kWaits, kKnown, kUnknown };
+  struct Outlet {
+    /// It does nothing while no source is connected.
+    std::function<void(source::AskPresent)> ask;
+    /// Some order has waited for as long as it may.
+    std::function<void()> on_overdue;
+  };
+
+  PresentWait(Env& env, Outlet outlet) : env_(env), outlet_(std::move(outlet)) {}
+
+  /// For a command that `goes_by_present`. The first call for an id asks the source.
+  Verdict judge(const Command& command, const StreamState& state);
+  /// It is being obeyed.
+  void forget(const Command& command) { waiting_.erase(command.id); }
+  bool holds_orders() const { return !waiting_.empty(); }
+  /// For a source that has just connected.
+  void ask_again(const TimingState& state);
+  /// Returns whether it is later than every order that has gone ahead without an answer.
+  bool hear(const Present& answer);
+
+ private:
+  struct Waiting {
+    uint64_t question = 0;
+    Instant until;
+    Pending timer;
+  };
+
+  uint64_t ask();
+
+  Env& env_;
+  Outlet outlet_;
+  /// They count from a random number, so that an answer to another writer's is not believed.
+  uint64_t asked_ = 0;
+  uint64_t answered_ = 0;
+  uint64_t owed_ = 0;
+  /// By the command's id, since it may come by several ways.
+  std::map<uint64_t, Waiting> waiting_;
+};
+
+}  // namespace halvard::ingest
