@@ -5,6 +5,7 @@ import { test } from "node:test";
 import type { Frame } from "../src/api/types";
 import { doubtsIn, History, lastSecondOf } from "../src/model/history";
 import { stateIn } from "../src/model/readings";
+import { perCountingSecond } from "../src/model/series";
 
 const IN_KELVIN = { pulse_hz: 60, description_version: 0, sensors: [{ name: "t", unit: "K" }] };
 
@@ -14,7 +15,8 @@ function frame(first_pulse: number, last_pulse: number, fields: Partial<Frame> =
     ...{ complete: true, correction: false, provisional: false, description_version: 0 },
     ...{ missing: [], incomplete_sources: [], absent: [], events: 5, run_events: 0 },
     ...{ time_ns: 1, close_ns: 1 },
-    ...{ seconds: 0.1, charge_uah: 1, monitors: {}, readings: [], in_force: { t: 4 }, ...fields },
+    ...{ seconds: 0.1, counting_seconds: 0.1, charge_uah: 1 },
+    ...{ monitors: {}, readings: [], in_force: { t: 4 }, ...fields },
   };
 }
 
@@ -86,4 +88,18 @@ test("a reading is fresh only if its age is known", () => {
   assert.deepEqual([aged(1), aged(20), aged(null)], [undefined, 20, "unknown"]);
   assert.equal(ageIn({ readings: [{ name: "t", value: 4 }] }), undefined);
   assert.equal(ageIn({ readings: [{ name: "t", value: 4, placement: "late" }] }), "unknown");
+});
+
+test("the beam's current is of the time that counted, and is not known during a pause", () => {
+  const history = new History({ sensors: [], description_version: 0, pulse_hz: 60 });
+  history.add(frame(0, 5, { counting_seconds: 0, charge_uah: 0 }));
+  assert.equal(
+    perCountingSecond(history.slots, (slot) => slot.charge_uah),
+    null,
+  );
+  history.add(frame(6, 11, {}));
+  assert.equal(
+    perCountingSecond(history.slots, (slot) => slot.charge_uah),
+    10,
+  );
 });

@@ -317,6 +317,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"left_out", uncounted.left_out},
           {"absent", absent_from(instrument, frame, exposure)},
           {"seconds", static_cast<double>(exposure.periods()) / instrument.pulse_hz},
+          {"counting_seconds", exposure.seconds(instrument.pulse_hz)},
           {"time_ns", window.pulses.empty() ? Json() : Json(window.pulses.front().time_ns)},
           {"close_ns", or_null(close_ns(instrument, frame))},
           {"description_version", window.revision},

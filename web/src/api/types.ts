@@ -237,7 +237,7 @@ export interface State {
 
 export interface PendingChange {
   at: Pulse;
-  command: "set_mask" | "set_veto_mask" | "set_histogram" | "remove_histogram";
+  command: "set_mask" | "set_veto_mask" | "set_histogram" | "remove_histogram" | "set_description";
   name: string | null;
   by: string;
 }
@@ -263,6 +263,7 @@ export interface Frame {
   time_ns: number | null;
   close_ns: number | null;
   seconds: number;
+  counting_seconds: number;
   charge_uah: number;
   beam_doubt?: number;
   monitor_doubt?: number;

@@ -1,6 +1,6 @@
 import { steady } from "../model/format";
 import { adjust, route } from "../model/route";
-import { overall } from "../model/series";
+import { perCountingSecond } from "../model/series";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
 import { Menu, named } from "../parts/controls";
@@ -15,13 +15,10 @@ function MonitorRates({ session }: { session: Session }) {
       {session.description.monitors.map((name) => {
         const live = recent?.filter((slot) => !slot.absent.includes(name));
         const known = live && (live.length > 0 || recent?.length === 0);
-        const rate = overall(live ?? [], (slot) => ({
-          amount: slot.monitors[name] ?? 0,
-          over: slot.seconds,
-        }));
+        const rate = known ? perCountingSecond(live, (slot) => slot.monitors[name] ?? 0) : null;
         return (
           <span>
-            {name} <b>{known ? steady(rate) : "–"}</b>/s
+            {name} <b>{rate === null ? "–" : steady(rate)}</b>/s
           </span>
         );
       })}

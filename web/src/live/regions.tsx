@@ -35,7 +35,7 @@ function rateOf(region: CountedRegion): Measure {
     const amount = countIn(region, slot);
     if (amount === null || slot.standing === "partial") return null;
     if (monitor !== undefined && slot.absent.includes(monitor)) return null;
-    if (per === undefined) return { amount, over: slot.seconds };
+    if (per === undefined) return { amount, over: slot.countingSeconds };
     const doubt = (monitor === undefined ? slot.beamDoubt : slot.monitorDoubt) ?? 0;
     return doubt > MOST_BEAM_DOUBT ? null : { amount, over: divisor(per, slot), doubt };
   };
@@ -62,7 +62,7 @@ function saveCounts({ session, regions }: Props): void {
   ];
   const slots = counted(regions, session.slots);
   const rows = slots.map((slot) => [
-    ...[slot.time, slot.first, slot.seconds, slot.charge_uah],
+    ...[slot.time, slot.first, slot.countingSeconds, slot.charge_uah],
     ...regions.map((region) => countIn(region, slot)),
     ...[...slot.sensors, slot.last, slot.run],
     ...normalised.flatMap((region) => {

@@ -2,7 +2,7 @@ import { useState } from "preact/hooks";
 import type { Run } from "../api/types";
 import { duration, exact, list, measured, steady } from "../model/format";
 import { namesIn } from "../model/history";
-import { eventRate, overall } from "../model/series";
+import { eventRate, overall, perCountingSecond } from "../model/series";
 import type { Session } from "../model/session";
 import { stateOf } from "../model/shortfalls";
 import { Dialog, Figure, NEEDS_STEER } from "../parts/controls";
@@ -95,7 +95,7 @@ function RunControl({ session, run }: { session: Session; run: Run | null }) {
 export function RunBar({ session }: { session: Session }) {
   const run = session.state.value?.run ?? null;
   const recent = session.lastSecond();
-  const beam = overall(recent ?? [], (slot) => ({ amount: slot.charge_uah, over: slot.seconds }));
+  const beam = recent ? perCountingSecond(recent, (slot) => slot.charge_uah) : null;
   const frame = session.runFrame.value;
   const events = frame && frame.run === run?.id ? frame.run_events : run?.exposure.events;
   const lagging = list(namesIn(recent ?? [], (slot) => slot.lagging));
@@ -123,7 +123,7 @@ export function RunBar({ session }: { session: Session }) {
         {recent ? steady(overall(recent, eventRate)) : "–"}
       </Figure>
       <Figure label="Beam" unit="µA">
-        {recent ? (beam * SECONDS_PER_HOUR).toFixed(1) : "–"}
+        {beam === null ? "–" : (beam * SECONDS_PER_HOUR).toFixed(1)}
       </Figure>
       <RunControl session={session} run={run?.state === "stopping" ? null : run} />
     </section>

@@ -2,6 +2,7 @@ import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Picture } from "../api/decode";
 import type { Axis, Bank, Histogram, View } from "../api/types";
 import { ofRun, saveHistogram } from "../model/downloads";
+import { labelOver } from "../model/extent";
 import { withUnit } from "../model/format";
 import { usePicture, usePictures, type Loading } from "../model/hooks";
 import {
@@ -45,10 +46,11 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
     const overlaid = others.map((other, index) => {
       const its = other.value && toSpectrum(other.value, banks, per);
       const fits = its?.x.length === curve.x.length && its.x.every((x, at) => x === curve.x[at]);
+      const name = other.value ? labelOver(picture, other.value, other.label, per) : other.label;
       const cause =
         other.error ?? (other.value && (its ? "It has other bins." : whyNoRate(other.value)));
       return {
-        label: fits || !cause ? other.label : `${other.label}: ${cause}`,
+        label: fits || !cause ? name : `${other.label}: ${cause}`,
         colour: seriesColour(index),
         curve: fits ? its : { ...curve, y: curve.y.map(() => null) },
       };

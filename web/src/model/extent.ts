@@ -49,9 +49,8 @@ export function describeExtent(extent: Extent, figures: string[] = []): string {
   return [...runsOf(extent), ...figures, pulses, ...(complete ? [] : ["partial"])].join(" · ");
 }
 
-/** Exactly what a picture adds up. */
-export function coverage(picture: Picture, per?: string): string {
-  const { exposure, divisors, total, tiles } = picture;
+function caveatsOf(picture: Picture, per?: string): string[] {
+  const { exposure, divisors, tiles } = picture;
   const gaps = tiles.some(({ bank }) => hasGaps(picture, bank));
   const { first_description: first, last_description: last } = exposure;
   const key = monitorOf(per) === undefined ? "beam_doubt" : "monitor_doubt";
@@ -62,13 +61,31 @@ export function coverage(picture: Picture, per?: string): string {
     (most, one) => (one > MOST_BEAM_DOUBT ? most : Math.max(most, one)),
     0,
   );
+  return [
+    ...(doubt >= 0.0005 ? [`rates ±${(100 * doubt).toFixed(1)}%`] : []),
+    ...(gaps ? ["with gaps"] : []),
+    ...(first === last ? [] : [`spans descriptions ${first}–${last}`]),
+  ];
+}
+
+/** A picture that is laid over another has no caption, so its label has the caveats. */
+export function labelOver(shown: Picture, picture: Picture, name: string, per?: string): string {
+  const caveats = [
+    ...caveatsOf(picture, per),
+    ...(picture.histogram.makeup === shown.histogram.makeup ? [] : ["of another makeup"]),
+    ...(picture.complete ? [] : ["partial"]),
+  ];
+  return caveats.length > 0 ? `${name} (${caveats.join(", ")})` : name;
+}
+
+/** Exactly what a picture adds up. */
+export function coverage(picture: Picture, per?: string): string {
+  const { exposure, total } = picture;
   return describeExtent(picture, [
     ...PART_WORDS[picture.part ?? "on_time"].map((words) => `${words} events`),
     `${exact(total)} counts`,
     `${measured(exposure.seconds)} s`,
     `${measured(exposure.charge_uah)} µAh`,
-    ...(doubt >= 0.0005 ? [`rates ±${(100 * doubt).toFixed(1)}%`] : []),
-    ...(gaps ? ["with gaps"] : []),
-    ...(first === last ? [] : [`spans descriptions ${first}–${last}`]),
+    ...caveatsOf(picture, per),
   ]);
 }

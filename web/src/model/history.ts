@@ -29,6 +29,8 @@ export interface Slot {
   lagging: readonly string[];
   events: number;
   seconds: number;
+  /** Without pauses and shut gates. Counts and charge are of this time, and `events` of all. */
+  countingSeconds: number;
   charge_uah: number;
   beamDoubt?: number;
   monitorDoubt?: number;
@@ -158,6 +160,7 @@ export class History {
       lagging: frame.lagging?.length ? frame.lagging : NOTHING,
       events: frame.events,
       seconds: frame.seconds,
+      countingSeconds: frame.counting_seconds,
       charge_uah: frame.charge_uah,
       beamDoubt: frame.beam_doubt ?? 0,
       monitorDoubt: frame.monitor_doubt ?? 0,

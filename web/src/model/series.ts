@@ -103,6 +103,13 @@ export function sensorMean(sensor: number): Measure {
   };
 }
 
+/** Of what adds up only while the run counts. Null if it was paused or gated throughout. */
+export function perCountingSecond(slots: Slot[], amountOf: (slot: Slot) => number): number | null {
+  const counted = slots.some((slot) => slot.countingSeconds > 0);
+  if (!counted && slots.some((slot) => slot.seconds > 0)) return null;
+  return overall(slots, (slot) => ({ amount: amountOf(slot), over: slot.countingSeconds }));
+}
+
 /** One ratio over all the slots, or 0. */
 export function overall(slots: Slot[], measure: Measure): number {
   return ratios([slots], [0], measure).y[0] ?? 0;

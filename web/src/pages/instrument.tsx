@@ -93,12 +93,9 @@ function Content({ session }: { session: Session }) {
 
 export function InstrumentPage(props: { description: Description; bar: TopBarProps }) {
   const { description, bar } = props;
-  const identity = JSON.stringify({
-    ...description,
-    rights: 0,
-    sensors: 0,
-    description_version: 0,
-  });
+  const { name, pulse_hz, window_pulses, gateways, banks, monitors } = description;
+  // Any other change keeps the windows that the page has collected.
+  const identity = JSON.stringify([name, pulse_hz, window_pulses, gateways, banks, monitors]);
   const session = useMemo(() => new Session(description), [identity]);
   useLayoutEffect(() => session.redescribe(description), [session, JSON.stringify(description)]);
   useLayoutEffect(() => () => session.close(), [session]);

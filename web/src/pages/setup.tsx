@@ -174,6 +174,7 @@ function describeChange({ at, command, name, by }: PendingChange): string {
     set_veto_mask: "The vetoes change",
     set_histogram: `The histogram ${name} is added or rebinned`,
     remove_histogram: `The histogram ${name} ends`,
+    set_description: "The description changes",
   }[command];
   return `${what} at pulse ${at}${by && `, as ordered by ${by}`}.`;
 }
