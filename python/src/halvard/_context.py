@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 
 # Seconds. The counts are of use without the rest, so it is not waited for long.
 _PATIENCE = 5.0
+# A run's record that lists so many may have joined some, or left them out.
+_MOST_LISTED_GAPS = 16
 
 
 def _no_context() -> None:
@@ -92,22 +94,30 @@ class Context:
         if distance := header["moderator_distance"]:
             array.coords["source_position"] = sc.vector([0, 0, -distance], unit="m")
 
+    def _pages(self, **query: Any) -> list[Json]:
+        pages = [json.loads(self._ask("/logs", **query))]
+        while (cursor := pages[-1]["next"]) is not None:
+            pages.append(json.loads(self._ask("/logs", **query, **{"from": cursor})))
+        return pages
+
     def logs(self, of: Histogram) -> dict[str, Any]:
         if of.first_pulse is None or of.last_pulse is None or of.era != of.last_era:
             return {}
         query = {"era": of.era, "first_pulse": of.first_pulse, "last_pulse": of.last_pulse}
         try:
-            pages = [json.loads(self._ask("/logs", **query))]
-            while (cursor := pages[-1]["next"]) is not None:
-                pages.append(json.loads(self._ask("/logs", **query, **{"from": cursor})))
+            pages = self._pages(**query)
             run = json.loads(self._ask(f"/runs/{of.run}", stale=True)) if of.run else {}
+            gaps = run.get("sensor_gaps", ())
+            if not run or len(gaps) >= _MOST_LISTED_GAPS:
+                listed = self._pages(**query, gaps=True)
+                gaps = [gap for page in listed for gap in page["sensor_gaps"]]
         except HalvardError as error:
             log.warning("'%s' lacks its sensors' logs: %s", of.name, error)
             return {}
         by_name: dict[str, list[Json]] = {}
         for reading in (one for page in pages for one in page["readings"]):
             by_name.setdefault(reading["name"], []).append(reading)
-        for gap in run.get("sensor_gaps", ()):
+        for gap in gaps:
             if of.first_pulse <= gap["first_pulse"] <= of.last_pulse:
                 end = {"pulse": gap["first_pulse"], "value": None, "time_ns": None, "unit": None}
                 by_name.setdefault(gap["sensor"], []).append(end)

@@ -119,20 +119,89 @@ class LogPage {
   Pending step_;
 };
 
+/// Only frames tell where a sensor had lost its value. A cursor is the next entry of their stream,
+/// or 0 for the first of these pulses.
+class GapPage {
+ public:
+  GapPage(Env& env, log::Client& log, const Instrument& instrument, PulseRange pulses,
+          uint64_t cursor, Respond respond)
+      : env_(env), pulses_(pulses), next_{cursor}, respond_(std::move(respond)) {
+    log::ReadOptions options{.stream = instrument.frame_stream(),
+                             .from = pulses.begin,
+                             .on_gone = [this](const std::string& cause) {
+                               answer(error_response(Status::kGone, cause));
+                             }};
+    if (cursor > 0) options.from = next_;
+    survey_ = log.survey(options.stream, [this](Offset end) {
+      if (next_ >= (end_ = end)) finish(nullptr);
+    });
+    reader_ = log.read(std::move(options), std::bind_front(&GapPage::take, this));
+  }
+
+ private:
+  void take(const log::Delivery& entry) {
+    next_ = entry.offset + 1;
+    const std::optional<Commit> commit = decode<Commit>(entry.head);
+    if (commit && commit->frame && !commit->provisional) {
+      const Frame& frame = *commit->frame;
+      for (const auto& [name, gaps] : frame.sensor_gaps) {
+        for (const PulseRange& gap : gaps) {
+          const PulseRange part{std::max(gap.begin, pulses_.begin), std::min(gap.end, pulses_.end)};
+          if (part.begin < part.end) add_range(gaps_[name], part);
+        }
+      }
+      if (frame.is_last() && frame.window.end >= pulses_.end) return finish(nullptr);
+    }
+    if (next_ >= end_) return finish(nullptr);
+    if (env_.now() >= due_) finish(next_.value);
+  }
+
+  void finish(Json next) {
+    Json listed = Json::array();
+    for (const auto& [name, gaps] : gaps_) {
+      for (const PulseRange& gap : gaps) {
+        listed.push_back({{"sensor", name},
+                          {"first_pulse", id_of(gap.begin)},
+                          {"last_pulse", id_of(gap.end - 1)}});
+      }
+    }
+    answer(json_response({{"sensor_gaps", std::move(listed)}, {"next", std::move(next)}}));
+  }
+
+  void answer(Response response) {
+    answering_ =
+        env_.after({}, [respond = respond_, response = std::move(response)] { respond(response); });
+    const auto finished = std::pair(std::move(reader_), std::move(survey_));
+  }
+
+  Env& env_;
+  PulseRange pulses_;
+  Offset next_;
+  Offset end_ = Offset::max();
+  Respond respond_;
+  Instant due_ = env_.now() + kLogPageTime;
+  std::map<std::string, PulseRanges> gaps_;
+  std::unique_ptr<log::Reader> reader_;
+  std::shared_ptr<void> survey_;
+  Pending answering_;
+};
+
 }  // namespace
 
 Work read_sensor_logs(Env& env, log::Client& log, const Instrument& instrument,
                       const Request& request, Respond respond) {
   const Json query = query_as_json(request, {});
-  const Fields fields(query, "the query", {"era", "first_pulse", "last_pulse", "from"});
+  const Fields fields(query, "the query", {"era", "first_pulse", "last_pulse", "from", "gaps"});
   const auto era = fields.get<Era>("era");
   const Pulse first{fields.get<uint64_t>("first_pulse")};
   const Pulse last{fields.get<uint64_t>("last_pulse")};
   if (era > kLastEra || first > last || last >= kPulseLimit)
     throw Refusal(Status::kBadRequest, "these are no pulses of an era");
-  return std::make_shared<LogPage>(env, log, instrument,
-                                   PulseRange{in_era(era, first), in_era(era, last) + 1},
-                                   fields.get<uint64_t>("from", 0), std::move(respond));
+  const PulseRange pulses{in_era(era, first), in_era(era, last) + 1};
+  const auto cursor = fields.get<uint64_t>("from", 0);
+  if (fields.get("gaps", false))
+    return std::make_shared<GapPage>(env, log, instrument, pulses, cursor, std::move(respond));
+  return std::make_shared<LogPage>(env, log, instrument, pulses, cursor, std::move(respond));
 }
 
 }  // namespace halvard::gateway
