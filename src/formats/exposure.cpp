@@ -20,7 +20,7 @@ std::ranges::minmax_result<double> made_over_own(const Live& live) {
   const auto [least, most] = live.surplus.range();
   const double own = own_beam(live);
   const auto [below, above] = live.leeway.value_or(Leeway());
-  return {1 + (static_cast<double>(least) - below) / own,
+  return {1 + (static_cast<double>(least) - below - live.lost_beam) / own,
           1 + (static_cast<double>(most) + above) / own};
 }
 
@@ -52,6 +52,7 @@ Live& Live::operator+=(const Live& more) {
   skipped += more.skipped;
   left_out += more.left_out;
   held += more.held;
+  lost_beam += more.lost_beam;
   return *this;
 }
 
@@ -198,6 +199,13 @@ Exposure exposure_of(const Frame& frame) {
                     whole.held,    doubtful};
   exposure.mask = frame.mask;
   add_flights(frame.window, frame, exposure);
+  for (const SourceIndex source : frame.lost) {
+    if (source >= exposure.live.size()) continue;
+    Live& part = exposure.live[source];
+    if (part.pulses + part.skipped == 0) continue;
+    part.lost_beam = (part.good_pulses > 0 ? own_beam(part) : 0) +
+                     static_cast<double>(std::max<int64_t>(part.surplus.range().max, 0));
+  }
   return exposure;
 }
 

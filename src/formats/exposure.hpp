@@ -30,6 +30,8 @@ struct Live {
   Spells spells;
   /// It follows from a whole sum, so it is neither stored nor added up. `Exposure::of` sets it.
   std::optional<Leeway> leeway;
+  /// The most beam, in a `Flight`'s units, whose events were written off for some of its pixels.
+  double lost_beam = 0;
 
   void add(const PulseInfo& pulse);
   /// By what fraction its rates by charge may be off, at any wavelength. It stops at 1.
@@ -41,7 +43,8 @@ struct Live {
     return static_cast<double>(pulses + skipped - held) / pulse_hz;
   }
   bool operator==(const Live&) const = default;
-  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, skipped, left_out, held, surplus, spells)
+  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, skipped, left_out, held, surplus, spells,
+                 lost_beam)
 };
 
 /// Exactly the pulses that a sum covers. A source's counts are normalised by `of(source)`.

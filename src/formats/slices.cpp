@@ -212,7 +212,11 @@ std::vector<Exposure> slices_of(const Instrument& instrument, const HistogramSpe
   for (Exposure& slice : slices) {
     while (slice.live.size() < sources) {
       const std::span<const uint64_t> entry = next_entry();
+      const size_t source = slice.live.size();
       slice.live.push_back(live_in(entry));
+      // It may have been lost from any slice.
+      if (source < sum.live.size() && slice.live[source].pulses > 0)
+        slice.live[source].lost_beam = sum.live[source].lost_beam;
       slice.tallies.push_back({.saved = entry[kLedgerCounts]});
     }
     set_whole(std::ranges::max(slice.live, {}, &Live::pulses), slice);
@@ -268,6 +272,7 @@ void keep_only_sliced(const Instrument& instrument, std::span<const Exposure> sl
     live.surplus = {};
     Leeway leeway;
     if (instrument.sources[source].has_events()) {
+      const double lost_beam = live.lost_beam;
       live = {.spells = std::move(live.spells)};
       for (const Exposure& slice : slices) {
         const Live part = slice.of(source);
@@ -275,6 +280,7 @@ void keep_only_sliced(const Instrument& instrument, std::span<const Exposure> sl
         leeway.below += part.leeway.value_or(Leeway()).below;
         leeway.above += part.leeway.value_or(Leeway()).above;
       }
+      live.lost_beam = lost_beam;
     }
     if (sum.unrest.geometry) live.leeway = leeway;
   }

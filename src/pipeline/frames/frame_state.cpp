@@ -49,6 +49,8 @@ Exposure added_by(const Commit& commit, const Frame& frame, bool first,
   added.doubtful_pulses = 0;
   for (const Coverage& cover : commit.covers) {
     grown_to(added.tallies, cover.source) += cover.tallies;
+    if (cover.lost && cover.source < added.live.size())
+      added.live[cover.source].lost_beam = so_far.live[cover.source].lost_beam;
     if (cover.source == frame.doubted_by) added.doubtful_pulses = so_far.doubtful_pulses;
   }
   return added;

@@ -47,6 +47,7 @@ std::string cause_of_doubt(const Exposure& exposure, SourceIndex source) {
   if (exposure.tallies_of(source).stamps_ahead())
     return "many of its times are negative, so it is not known which pulses' charge made its "
            "events";
+  if (exposure.of(source).lost_beam > 0) return "a part of its events is written off";
   Live with_fixed_lags = exposure.of(source);
   with_fixed_lags.leeway.reset();
   const char* cause = "the beam differed between the start and the end of these pulses";
