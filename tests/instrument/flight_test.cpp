@@ -69,6 +69,7 @@ class FlightStory {
       const auto found = slices_[source].find(stamp);
       if (found == slices_[source].end()) continue;
       overruns.not_own |= stamp != id;
+      if (stamp != id && !overruns.first_renewed) overruns.first_renewed = Pulse{stamp};
       overruns.not_latest_used |=
           (stamp - id) % band_.stride != 0 || id + periods - stamp >= band_.stride;
       if (stamping == Stamping::kByLatestDeclared && id + periods - stamp >= spacings_.at(stamp)) {
@@ -217,7 +218,7 @@ void check_rates_within_doubts(Stamping stamping) {
   EXPECT_GT(rates, 8000);
   // What a hold brings is rounded up to the strongest pulse's beam. The doubt also allows for holds
   // through vetoes, which this readout does not make.
-  EXPECT_GT(at_the_bound, stamping == Stamping::kAtEvenSteps ? 3000 : 2500);
+  EXPECT_GT(at_the_bound, stamping == Stamping::kAtEvenSteps ? 3000 : 2590);
 }
 
 TEST(Flight, EveryWavelengthsRateIsWithinItsDoubt) {
