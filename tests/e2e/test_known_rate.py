@@ -218,6 +218,18 @@ def test_a_scan_scales_a_monitor_that_was_away_and_says_if_a_detector_was(night)
     assert table["missed_pulses"].tolist() == [0, RUN_PULSES // 2]
 
 
+@pytest.mark.parametrize("low", [0.5, 1])
+def test_a_range_of_groups_goes_by_their_numbers(night, low):
+    run = night.run(set())
+    found = night.view.reduce("numbered", run=run, axes=[Axis("group", low, low + 2, 2)])
+    assert found.centres.tolist() == [1, 2]
+    assert night.view.curve("numbered", run=run).centres.tolist() == [1, 2]
+    points = night.cluster.fetch("curves/numbered", sum=f"run:{run}", format="xye")
+    assert np.loadtxt(points.splitlines())[:, 0].tolist() == [1, 2]
+    table = night.view.scan([run], histogram="numbered", within=(1, 2))
+    assert table["counts_per_uah"] == pytest.approx([4 * RATE])
+
+
 def test_a_scan_says_which_points_had_which_mask(night):
     runs = []
     for mask in [3], [2], [3]:

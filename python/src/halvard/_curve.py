@@ -9,6 +9,7 @@ from typing import Any, TypedDict
 import numpy as np
 from numpy.typing import NDArray
 
+from ._histogram import centres_of
 from ._records import Exposure, Json, known_fields, split_picture
 from ._scipp import SCIPP_NAMES, scipp, unit_or_none
 
@@ -74,9 +75,7 @@ class CurveAxis:
 
     @property
     def centres(self) -> NDArray[np.float64]:
-        """Groups and periods are whole numbers, each of which is its bin's lower edge."""
-        middles: NDArray[np.float64] = (self.edges[:-1] + self.edges[1:]) / 2
-        return middles - 0.5 if self.name in ("group", "period") else middles
+        return centres_of(self.name, self.edges)
 
 
 @dataclass(frozen=True, eq=False)

@@ -58,6 +58,13 @@ def _counts_of(monitor: str) -> Callable[[Json], Any]:
     return lambda divisor: divisor["monitors"][monitor]
 
 
+def centres_of(quantity: str, edges: NDArray[np.float64]) -> NDArray[np.float64]:
+    """That of a bin of groups or periods is the mean of the whole numbers that it holds."""
+    if quantity in ("group", "period"):
+        edges = np.ceil(edges) - 0.5
+    return (edges[:-1] + edges[1:]) / 2
+
+
 def ids_by_position(bank: Json) -> NDArray[Any]:
     return np.concatenate([np.arange(first, last + 1) for first, last in bank["ids"]])
 
@@ -245,7 +252,7 @@ class Histogram:
     @property
     def centres(self) -> NDArray[np.float64]:
         edges = self.edges
-        return (edges[:-1] + edges[1:]) / 2
+        return centres_of(self.axes[-1].quantity, edges)
 
     def bank(self, name: str) -> NDArray[np.int64]:
         """One bank of an image, by row and column. Row 0 is at the bottom."""

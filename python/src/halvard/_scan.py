@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._errors import HalvardError
-from ._histogram import Axis
+from ._histogram import Axis, centres_of
 from ._records import Json, Run
 from ._run_options import Bounds
 
@@ -84,8 +84,8 @@ def bins_within(spec: Json, within: Bounds) -> Json:
     """The part of a view that picks the bins whose centres on the last axis lie in the range."""
     if spec["axis"] is None:
         raise HalvardError(f"'{spec['name']}' is a detector image, which has no bin edges")
-    edges = Axis.from_json(spec["axis"]).edges
-    centres = (edges[:-1] + edges[1:]) / 2
+    axis = Axis.from_json(spec["axis"])
+    centres = centres_of(axis.quantity, axis.edges)
     low, high = within
     first = 0 if low is None else int(np.searchsorted(centres, low))
     end = len(centres) if high is None else int(np.searchsorted(centres, high, "right"))

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "model/instrument/bin_range.hpp"
 #include "model/instrument/spelling.hpp"
 
 namespace halvard::gateway {
@@ -73,6 +74,10 @@ void check_recipe(const Recipe& recipe) {
 }
 
 }  // namespace
+
+double CurveAxis::centre(size_t cell) const {
+  return bin_centre(quantity, edges[cell], edges[cell + 1]);
+}
 
 std::vector<std::string> Curve::cautions() const {
   std::vector<std::string> all = origin.at("notes");

@@ -56,9 +56,7 @@ struct CurveAxis {
   size_t cells() const { return edges.size() - 1; }
   /// Whether its bins are whole numbers, each of which is its bin's lower edge.
   bool is_numbered() const { return quantity == Quantity::kGroup || quantity == Quantity::kPeriod; }
-  double centre(size_t cell) const {
-    return (edges[cell] + edges[cell + 1] - (is_numbered() ? 1 : 0)) / 2;
-  }
+  double centre(size_t cell) const;
   double width(size_t cell) const { return edges[cell + 1] - edges[cell]; }
 };
 

@@ -65,7 +65,7 @@ export function isNumbered({ quantity }: Axis): boolean {
 
 /** That of the cell between two edges, as files and Python give it. */
 export function centreOf(axis: Axis, from: number, to: number): number {
-  return (from + to - (isNumbered(axis) ? 1 : 0)) / 2;
+  return (isNumbered(axis) ? Math.ceil(from) + Math.ceil(to) - 1 : from + to) / 2;
 }
 
 /** Such as "Period 1", or "temperature 100 to 120 K". */
