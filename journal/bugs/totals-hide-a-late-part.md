@@ -6,10 +6,10 @@
 
 **Cause.** Only the record told of late events. For a running run with no sign of any, it did not confirm that its catalogue was fresh.
 
-**Fix.** Each sum of a run has `late_events`, which Python gives too. A CSV file's name and `histogram csv` say when it lacks some. A record always confirms the catalogue, and its `late` is null if it cannot.
+**Fix.** Each sum of a run has `late_events`, which Python gives too. A CSV file's name and `histogram csv` say when it lacks some. A curve has a note for each such run, and a scan a column. A record always confirms the catalogue, and its `late` is null if it cannot.
 
-**What stays.** A running run's sum has the late events that its frames have told of, so that no live picture waits for the catalogue. Curves, scans' tables and EPICS do not mention them.
+**What stays.** A running run's sum has the late events that its frames have told of, so that no live picture waits for the catalogue. EPICS does not mention them.
 
 **Cost.** One more round trip to the log for a running run's record and for a finished run's sum, and a wait of 1 s while the catalogue is away.
 
-**Test.** `test_a_saved_late_event_counts_in_its_runs_totals` and `LiveStateTest.ARunningRunHasNoLateEventsOnlyIfTheCatalogueSaysSo`.
+**Test.** `test_curves_and_scans_say_that_they_leave_late_events_out`, `test_a_saved_late_event_counts_in_its_runs_totals` and `LiveStateTest.ARunningRunHasNoLateEventsOnlyIfTheCatalogueSaysSo`.
