@@ -37,7 +37,7 @@ wild time would then have added to every age for good. A plain difference is wro
 
 ## What is left
 
-A marked reading is listed where it comes into force. A run that ended within its range has the earlier value, with no mark, since that run's frames were complete before the doubt was known.
+A marked reading is listed where it comes into force. A run that ends within its range has the earlier value, and [says that it may be outdated](bugs/earlier-value-within-a-marked-range.md).
 
 ## Tests
 

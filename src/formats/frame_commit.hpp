@@ -82,6 +82,7 @@ struct Frame {
   Strays strays;
   /// The `hash_of_mask` of its settings. It is 0 in what was stored before this was recorded.
   uint64_t mask = 0;
+  SensorDoubts sensor_doubts;
 
   bool is_last() const { return complete || given_up; }
   uint64_t events() const {
@@ -91,7 +92,7 @@ struct Frame {
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
                  in_force, run_events, stamps, unheard, gaps, lost, given_up, sensor_gaps, overdue,
-                 motors, waited, doubted_by, strays, mask)
+                 motors, waited, doubted_by, strays, mask, sensor_doubts)
 };
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts
@@ -113,6 +114,8 @@ struct Coverage {
   std::shared_ptr<const std::map<std::string, Sensor>> sensors;
   /// What they add to the window's run, if it has one.
   SensorSums sums;
+  /// As in a `WindowInput`. They are not stored.
+  SensorDoubts doubts;
   MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated, sums)
 };
 
@@ -209,6 +212,8 @@ struct RunSummary {
   /// That of the instrument in all its windows. Nothing until it has one, or if a release that
   /// knew only the first recorded it.
   std::optional<uint32_t> makeup;
+  /// Joined as `sensor_gaps` are.
+  SensorDoubts sensor_doubts;
 
   /// The instrument with the banks and sources that the run has, or will have.
   const Instrument& counted_with(const Instrument& newest) const {
@@ -225,7 +230,7 @@ struct RunSummary {
     return late.contains(source) ? late.at(source).events : 0;
   }
   MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions,
-                 late, lost, sensor_gaps, presumed, sensors, paused, gated, makeup)
+                 late, lost, sensor_gaps, presumed, sensors, paused, gated, makeup, sensor_doubts)
 };
 
 /// From `at` on, a source has a sensor of this name, or no longer has it. A sensor that gets

@@ -146,6 +146,9 @@ struct Gaps {
   MSGPACK_DEFINE(not_live, late, left_out, omissions, late_by_pulse, unlisted, presumed)
 };
 
+/// By sensor, the pulses in which a reading may have been taken that is listed only after them.
+using SensorDoubts = std::map<std::string, PulseRanges>;
+
 /// A change of settings that is ordered for a later pulse.
 struct PlannedChange {
   uint64_t pulse_id = 0;
@@ -246,11 +249,13 @@ struct Record {
   ClockMeetings meetings;
   /// With `origin`: that batch's checksum, by which a copy of it is known. f716f8f8 wrote none.
   std::optional<uint64_t> origin_checksum;
+  /// Of pulses that were open before it: for its own readings, and for those that still wait.
+  SensorDoubts doubts;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
                  orders_end, section, given, given_age_ns, interrupted_at, unwatched, unplaced,
                  origin, planned_sensors, waiting, has_waiting, dates, date_before_era, meetings,
-                 origin_checksum)
+                 origin_checksum, doubts)
 };
 
 }  // namespace halvard

@@ -1,9 +1,12 @@
 """Readings that the source library cannot stamp at once."""
 
+import os
 import signal
 import time
 
+import h5py
 import pytest
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 
 
@@ -68,3 +71,46 @@ def test_a_line_without_a_time_that_is_given_to_a_paused_send_is_marked(stepped)
     assert reading["placement"] == "estimated"
     assert given_in - 30 < reading["earliest_pulse"] <= given_in
     assert given_in + 119 <= reading["latest_pulse"] == reading["pulse"]
+
+
+def test_a_run_that_ends_within_a_marked_readings_range_says_so(stepped, tmp_path):
+    with stepped.source("sample", timeout=PATIENCE) as sample:
+        sample.send_reading("temperature", 300, pulse=stepped.pulse)
+        sample.flush(PATIENCE)
+        stepped.play(6)
+        stepped.shown()
+        sample._process.send_signal(signal.SIGSTOP)
+        try:
+            os.waitpid(sample._process.pid, os.WUNTRACED)
+            sample._send({"readings": [{"name": "temperature", "value": 4}]})
+            run = stepped.instrument.start_run(seconds=0.2)
+            play_in_real_time(stepped, 30)
+        finally:
+            sample._process.send_signal(signal.SIGCONT)
+        record = stepped.instrument.wait_for_run(run, PATIENCE)
+
+    def doubt(first, last):
+        return [{"sensor": "temperature", "first_pulse": first, "last_pulse": last}]
+
+    assert record.sensor_doubts == doubt(612, 623)
+    assert record.sensors["temperature"].marked
+    frames = {one["first_pulse"]: one for one in stepped.cluster.frames() if one["complete"]}
+    assert (frames[618]["in_force"], frames[618]["readings"]) == ({"temperature": 300}, [])
+    assert (frames[606]["sensor_doubts"], frames[618]["sensor_doubts"]) == ([], doubt(618, 623))
+    stepped.cluster.run("export", "x", "--run", run, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as root:
+        assert root["entry/DASlogs/temperature/doubted_pulses"][:].tolist() == [[612, 624]]
+
+
+@open_bug("earlier-value-within-a-marked-range")
+def test_a_finished_run_learns_of_a_reading_that_comes_late(stepped):
+    with stepped.source("sample") as sample:
+        sample.send_reading("temperature", 300, pulse=stepped.pulse)
+    record = stepped.count(12)
+    with stepped.source("sample") as sample:
+        reading = {"name": "temperature", "value": 4, "pulse": record.first_pulse}
+        sample._send({"readings": [reading], "late": True})
+    stepped.play(12)
+    stepped.shown()
+    assert readings_in(stepped.cluster)[-1]["placement"] == "late"
+    expect(stepped.instrument.wait_for_run(record.id, PATIENCE).sensor_doubts, "no doubt")

@@ -108,3 +108,7 @@ def test_a_sensor_keeps_its_pulses_though_producers_linger(start_cluster, kafka,
     assert reading.get("placement") == (None if shares_clock else "estimated")
     if not shares_clock:
         assert 230 < reading["latest_pulse"] - reading["earliest_pulse"] < 600
+        doubted = range(reading["earliest_pulse"], reading["pulse"])
+        for one in cluster.frames():
+            if one["complete"] and one["last_pulse"] in doubted:
+                assert [doubt["sensor"] for doubt in one["sensor_doubts"]] == ["temperature"]

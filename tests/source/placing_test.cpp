@@ -145,7 +145,33 @@ class Thermometer {
       }
     }
     EXPECT_EQ(unplaced(), 0);
+    EXPECT_EQ(silently_outdated(), 0);
     return marked;
+  }
+
+  /// The pulses that were doubted while they were open.
+  PulseRanges doubted() const {
+    PulseRanges all;
+    Pulse closed;
+    for (const Seen& seen : rig.stream("sensors")) {
+      for (const auto& [name, ranges] : seen.record.doubts) {
+        for (const PulseRange& range : ranges) add_range(all, {std::max(range.begin, closed), range.end});
+      }
+      closed = seen.record.closed;
+    }
+    return all;
+  }
+
+  /// How many pulses had an outdated value and no doubt, though the newer was taken in time.
+  size_t silently_outdated() const {
+    const PulseRanges doubts = doubted();
+    size_t count = 0;
+    for (const Reading& reading : readings()) {
+      if (reading.placement != Placing::kEstimated) continue;
+      for (Pulse pulse{static_cast<uint64_t>(reading.value)}; pulse < reading.pulse; ++pulse)
+        count += contains(doubts, pulse) ? 0 : 1;
+    }
+    return count;
   }
 
   std::vector<Reading> readings() const {
@@ -1271,13 +1297,61 @@ size_t listed_elsewhere(Thermometer& beam, const std::function<bool(const Readin
   });
 }
 
-TEST(Marks, OpenBugLeaveEveryReadingInItsOwnWindowThoughTimingsClockIsBehind) {
+TEST(Marks, ReachEveryWindowThatAReadingCanBeOfThoughTimingsClockIsBehind) {
   Thermometer beam;
   // After a stop, the earlier pulses no longer show that the clock is wrong.
   beam.stop_timing(60, 0);
   beam.clock_error = -500ms;
-  const size_t strays = listed_elsewhere(beam, std::mem_fn(&Reading::has_range));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(strays, 0), "strays");
+  EXPECT_EQ(listed_elsewhere(beam, std::mem_fn(&Reading::has_range)), 20);
+  EXPECT_EQ(beam.silently_outdated(), 0);
+  const std::vector<Reading> readings = beam.readings();
+  EXPECT_EQ(beam.doubted(), (PulseRanges{{readings.front().earliest, readings.back().pulse}}));
+}
+
+TEST(Marks, ReachEveryWindowThatAReadingCanBeOfThroughFaults) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Thermometer beam(60, 6, seed);
+    World& world = beam.rig.world;
+    beam.stop_timing(600, 0);
+    beam.clock_error = seed < 3 ? -500ms : -5s;
+    world.run_for(11s);
+    beam.start(seed % 2 == 0);
+    world.run_for(1s);
+    for (int round = 0; round < 9; ++round) {
+      beam.read(1, 1ms * world.below(700));
+      if (round % 3 == 0) world.cut("thermometer", "*");
+      if (round % 3 == 1) world.cut("timing-0", "*");
+      for (const Address& ingest : beam.rig.ingests) {
+        if (round % 3 == 2) world.kill(ingest, true);
+      }
+      beam.read(2, 1ms * world.below(900));
+      world.heal();
+      beam.read(1, 8s);
+    }
+    EXPECT_EQ(beam.expect_honest(), 36);
+    EXPECT_EQ(std::ranges::count(beam.readings(), Placing::kEstimated, &Reading::placement), 36);
+  }
+}
+
+TEST(AReadingThatWaitsForLateTiming, HoldsNoWindowUp) {
+  for (const bool signs_off : {false, true}) {
+    Thermometer beam;
+    beam.stop_timing(600, 0);
+    beam.clock_error = -5s;
+    beam.rig.world.run_for(11s);
+    beam.start();
+    beam.rig.world.run_for(1s);
+    beam.read(1, 10ms);
+    if (signs_off) beam.core().send({.sign_off = true});
+    for (int window = 0; window < 30; ++window) {
+      beam.rig.world.run_for(1ms);
+      beam.wait_for_phase(0.3);
+      EXPECT_EQ(beam.rig.stream("sensors").back().record.closed, beam.rig.windows().back().end);
+    }
+    EXPECT_EQ(beam.unplaced(), 1);
+    EXPECT_EQ(beam.expect_honest(), 1);
+  }
 }
 
 TEST(Marks, OpenBugAreGivenIfPulsesTimesAreOffByUnderAPeriod) {

@@ -79,6 +79,13 @@ test("a gap of sensors is not taken for one of timing", () => {
   ]);
 });
 
+test("pulses that a later reading may be of are named", () => {
+  const sensor_doubts = [{ sensor: "t", first_pulse: 6, last_pulse: 11 }];
+  assert.deepEqual(shortfallsOf(run({ sensor_doubts })), [
+    "t may already have had a later value in pulses 6–11.",
+  ]);
+});
+
 test("pulses that are only presumed live are named", () => {
   const presumed = [{ source: "bank1", first_pulse: 6, last_pulse: 17 }];
   assert.match(shortfallsOf(run({ presumed })).join(), /bank1 is only presumed live .* 6–17/);

@@ -174,6 +174,8 @@ class Frame:
     """Each `sensor` that had lost its value from a `first_pulse` to a `last_pulse`."""
     lagging: Sequence[str] = ()
     """The motors that were not where the description has them."""
+    sensor_doubts: Sequence[Json] = ()
+    """Like `sensor_gaps`, the pulses that a reading which is listed later may be of."""
 
     @property
     def start(self) -> tuple[int, int]:
@@ -283,6 +285,8 @@ class Run:
     """Each with its `name`, `id`, `state` and `progress`. None while the gateway cannot tell."""
     makeup: int = field(default=0, repr=False)
     """The number of the set of banks and sources that it had."""
+    sensor_doubts: Sequence[Json] = ()
+    """Like `sensor_gaps`, the pulses that a reading which is listed later may be of."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:

@@ -116,6 +116,8 @@ void write_bank_exposures(const Node& banks, const Instrument& instrument,
 /// `order` is null unless it is a reduction.
 void write_divisor(const Node& data, const Instrument& instrument, const recount::Run& run,
                    const HistogramSpan& span, const ReductionOrder* order);
+/// A row for each range: its first ID, and one past its last.
+void write_pulses(const Node& group, const char* name, const PulseRanges& ranges);
 void write_live(const Node& group, const Live& live);
 void write_tallies(const Node& group, const Tallies& tallies);
 

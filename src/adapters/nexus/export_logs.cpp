@@ -174,8 +174,10 @@ void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::
         point.reading.unit = unit;
         if (unit != sensor.unit) other_units.emplace(sensor.name, unit);
       }
-      write_sensor_log(add_named_group(logs, sensor.name, "NXlog"), run,
-                       rows_of(instrument, run, points), sensor.unit);
+      const Node log = add_named_group(logs, sensor.name, "NXlog");
+      write_sensor_log(log, run, rows_of(instrument, run, points), sensor.unit);
+      if (run.summary.sensor_doubts.contains(sensor.name))
+        write_pulses(log, "doubted_pulses", run.summary.sensor_doubts.at(sensor.name));
     }
   }
   // These come last, so that none takes a sensor's name.

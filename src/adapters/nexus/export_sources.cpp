@@ -7,13 +7,6 @@
 namespace halvard::nexus {
 namespace {
 
-void write_pulses(const Node& group, const char* name, const PulseRanges& ranges) {
-  std::vector<uint64_t> rows;
-  for (const PulseRange& range : ranges)
-    rows.insert(rows.end(), {id_of(range.begin), id_of(range.end)});
-  group.add(name, rows, {ranges.size(), 2});
-}
-
 PulseRanges not_live_of(const recount::Run& run, SourceIndex source,
                         const std::vector<RunGap>& gaps) {
   PulseRanges ranges = source < run.not_live.size() ? run.not_live[source] : PulseRanges();
@@ -25,6 +18,13 @@ PulseRanges not_live_of(const recount::Run& run, SourceIndex source,
 }
 
 }  // namespace
+
+void write_pulses(const Node& group, const char* name, const PulseRanges& ranges) {
+  std::vector<uint64_t> rows;
+  for (const PulseRange& range : ranges)
+    rows.insert(rows.end(), {id_of(range.begin), id_of(range.end)});
+  group.add(name, rows, {ranges.size(), 2});
+}
 
 void write_live(const Node& group, const Live& live) {
   group.add_scalar("raw_frames", live.pulses);

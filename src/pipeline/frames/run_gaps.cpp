@@ -69,6 +69,9 @@ void list_sensor_gaps(RunSummary& run, const Frame& frame, ptrdiff_t most) {
   for (const auto& [name, ranges] : frame.sensor_gaps) {
     for (const PulseRange& range : ranges) list_range(run.sensor_gaps[name], range, most);
   }
+  for (const auto& [name, ranges] : frame.sensor_doubts) {
+    for (const PulseRange& range : ranges) list_range(run.sensor_doubts[name], range, most);
+  }
 }
 
 void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source, ptrdiff_t most) {

@@ -73,7 +73,12 @@ class SensorWalk {
       if (held.changed) cover_.readings.push_back(std::move(held.reading));
       if (held.outdated) cover_.outdated.push_back(name);
     }
-    if (cover_.sensors) cover_.sums = sums_.finish(*cover_.sensors);
+    if (!cover_.sensors) return;
+    cover_.sums = sums_.finish(*cover_.sensors);
+    for (auto& [name, pulses] : std::exchange(cover_.doubts, {})) {
+      if (cover_.sensors->contains(name)) frame_.sensor_doubts[name] = std::move(pulses);
+      if (cover_.sums.contains(name)) cover_.sums.at(name).marked = true;
+    }
   }
 
  private:

@@ -130,6 +130,10 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
   for (const PulseRange& range : std::exchange(record.gaps.presumed, {})) {
     add_range(presumed_, {std::max(range.begin, from_), range.end});
   }
+  for (const auto& [name, ranges] : record.doubts) {
+    for (const PulseRange& range : ranges)
+      add_range(doubts_[name], {std::max(range.begin, from_), range.end});
+  }
   if (record.gaps.has_tallies() && wanted(record.gaps_at)) {
     if (record.gaps.late > 0) record.gaps.late_by_pulse = {{record.pulse, record.gaps.late}};
     pulses_[record.gaps_at].gaps.add(record.gaps);
@@ -248,6 +252,11 @@ void Assembler::finish(WindowInput& input) {
                       std::back_inserter(input.blocks[first - shares_.shares.begin()]));
   }
   input.gaps.presumed = take_before(presumed_, input.window.end);
+  for (auto& [name, ranges] : doubts_) {
+    if (PulseRanges own = take_before(ranges, input.window.end); !own.empty())
+      input.doubts[name] = std::move(own);
+  }
+  std::erase_if(doubts_, [](const auto& one) { return one.second.empty(); });
   if (const auto barrier = barriers_.find(from_); barrier != barriers_.end()) {
     input.barrier = ResumePoint{from_, barrier->second, window_at};
   }

@@ -42,6 +42,8 @@ struct WindowInput {
   /// In the last part: the shares from this one on are idle, which is to say that no entry gives
   /// them a block of the window. Share 0 never is. Every reader finds the same width.
   uint32_t width = 0;
+  /// In the last part.
+  SensorDoubts doubts;
 };
 
 struct AssemblerOptions {
@@ -135,6 +137,7 @@ class Assembler {
   std::map<Pulse, Offset> barriers_;
   PulseRanges not_live_;
   PulseRanges presumed_;
+  SensorDoubts doubts_;
   /// The marks of the last record read, and the highest of any. They differ after reading again.
   Pulse closed_;
   uint64_t signed_off_ = 0;

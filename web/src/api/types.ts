@@ -197,6 +197,7 @@ export interface Run extends RunDetails {
   gaps: { source: string; first_pulse: Pulse; last_pulse: Pulse }[];
   lost: Run["gaps"];
   sensor_gaps?: SensorGap[];
+  sensor_doubts?: SensorGap[];
   presumed: Run["gaps"];
   omissions: { source: string; count: number; latest: string }[];
   deleted?: { by: string; time_ns: number };
@@ -272,6 +273,7 @@ export interface Frame {
   in_force: Record<string, number | null>;
   in_force_from?: Record<string, { age_s: number | null } & Placed>;
   sensor_gaps?: SensorGap[];
+  sensor_doubts?: SensorGap[];
 }
 
 export type Message =

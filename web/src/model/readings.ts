@@ -1,6 +1,6 @@
 // What a frame says of each sensor at the end of its window.
 
-import type { Frame, Placed } from "../api/types";
+import type { Frame, Placed, SensorGap } from "../api/types";
 
 /** A value that is younger than this many seconds is shown without its age. */
 const FRESH_SECONDS = 10;
@@ -27,13 +27,14 @@ export function stateIn(frame: Frame, name: string): SensorState {
   if (reading?.other_sensor)
     return { value: null, doubt: "the last reading may be of another sensor or unit" };
   if (reading?.placement === "unplaced") return { value: null, doubt: doubtOf(reading) };
-  if (frame.sensor_gaps?.some((gap) => gap.sensor === name && gap.last_pulse === frame.last_pulse))
+  const atEnd = (one: SensorGap) => one.sensor === name && one.last_pulse === frame.last_pulse;
+  if (frame.sensor_gaps?.some(atEnd))
     return { value: null, doubt: "not valid, stale or not watched" };
   const value = reading ? reading.value : frame.in_force[name];
   const from = frame.in_force_from?.[name];
   const placed = reading ?? from;
   if (typeof value !== "number" && placed?.text === undefined) return { value: null };
-  const doubt = [placed?.alarm && `${placed.alarm} alarm`, placed?.placement && doubtOf(placed)]
+  const doubt = [placed?.alarm && `${placed.alarm} alarm`, placed?.placement && doubtOf(placed), frame.sensor_doubts?.some(atEnd) && "may have been read again"]
     .filter(Boolean)
     .join(", ");
   // Only a reading whose pulse is exact is sure to have been taken in the window that lists it.

@@ -17,13 +17,13 @@ function rangesOf(gaps: Pick<SensorGap, "first_pulse" | "last_pulse">[]): string
 }
 
 /** Sensors with the same gaps share a sentence. */
-function withoutValues(gaps: SensorGap[]): string[] {
+function ofSensors(gaps: SensorGap[], what: string): string[] {
   const byPulses = new Map<string, string[]>();
   for (const sensor of new Set(gaps.map((gap) => gap.sensor))) {
     const pulses = rangesOf(gaps.filter((gap) => gap.sensor === sensor));
     byPulses.set(pulses, [...(byPulses.get(pulses) ?? []), sensor]);
   }
-  return [...byPulses].map(([pulses, names]) => `${list(names)} had no value in pulses ${pulses}.`);
+  return [...byPulses].map(([pulses, names]) => `${list(names)} ${what} in pulses ${pulses}.`);
 }
 
 export function shortfallsOf(run: Run): string[] {
@@ -55,7 +55,8 @@ export function shortfallsOf(run: Run): string[] {
         : `Nobody watched the sensors of ${source} in pulses ${pulses}.`,
     );
   }
-  sentences.push(...withoutValues(run.sensor_gaps ?? []));
+  sentences.push(...ofSensors(run.sensor_gaps ?? [], "had no value"));
+  sentences.push(...ofSensors(run.sensor_doubts ?? [], "may already have had a later value"));
   for (const [sensor, { unguarded, unguarded_pulses }] of Object.entries(run.gates)) {
     if (unguarded_pulses === 0) continue;
     sentences.push(

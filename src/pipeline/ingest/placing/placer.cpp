@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/find_pulse.hpp"
+#include "pipeline/ingest/state/sensor_gaps.hpp"
 
 namespace halvard::ingest {
 namespace {
@@ -12,15 +13,18 @@ namespace {
 /// A reading that is out of order by more batches than this may find its window closed.
 constexpr size_t kDisorderedBatches = 256;
 
+bool has_floor(const Position& earliest) {
+  return earliest.is_sure && earliest.side != Position::kEarlier;
+}
+
 /// It is listed at the latest pulse that it can be of, so that it is never in force too soon.
 void mark(Reading& reading, const Position& earliest, const Position& latest, bool has_met) {
-  const bool has_floor = earliest.is_sure && earliest.side != Position::kEarlier;
   reading.pulse = latest.pulse;
-  reading.earliest = has_floor ? std::min(earliest.pulse, latest.pulse) : Pulse{};
+  reading.earliest = has_floor(earliest) ? std::min(earliest.pulse, latest.pulse) : Pulse{};
   reading.latest = latest.is_sure ? std::max(latest.pulse, latest.last_skipped) : kPulseLimit - 1;
   // Its source does not know its order among the other readings.
   if (reading.placement == Placing::kUnplaced) return;
-  if (has_floor && latest.is_sure && reading.earliest >= latest.window) {
+  if (has_floor(earliest) && latest.is_sure && reading.earliest >= latest.window) {
     reading.placement = Placing::kExact;
   } else if (latest.is_sure || reading.earliest != Pulse{} || has_met) {
     reading.placement = Placing::kEstimated;
@@ -181,6 +185,8 @@ Placer::Wait Placer::place_reading(const WaitingBatch& batch, Reading& reading) 
     put_off(reading, restated->second, latest.window);
   }
   if (!progress_.position || latest.pulse < progress_.position->pulse) progress_.position = latest;
+  progress_.first_window = std::min(
+      progress_.first_window, earliest->side == Position::kEarlier ? Pulse{} : earliest->window);
   return Wait::kNone;
 }
 
@@ -262,6 +268,46 @@ Pulse Placer::first_awaited() {
   return first;
 }
 
+Pulse Placer::first_unheard() {
+  if (recent_.era() != state_.era || (state_.is_leaving && !queue_.has_unread()))
+    return search().horizon();
+  for (const auto& [batch, entry] : queue_.held() | std::views::reverse) {
+    if (!batch.taken) continue;
+    const Position position = recent_.find(time_of(*batch.taken), Bound::kClosing);
+    return position.side == Position::kEarlier ? Pulse{} : position.window;
+  }
+  return {};
+}
+
+SensorDoubts Placer::doubts_in(PulseRange closing) {
+  SensorDoubts doubts;
+  if (closing.empty() || recent_.era() != state_.era) return doubts;
+  const PulseRanges whole{closing};
+  size_t skipped = progress_.readings;
+  size_t later_batches = 0;
+  for (const auto& [batch, entry] : queue_.held()) {
+    std::optional<int64_t> sought_ns;
+    Position earliest;
+    for (const Reading& reading : batch.readings) {
+      const bool is_placed = skipped > 0;
+      if (is_placed) --skipped;
+      if (is_placed || !batch.lacks_pulse(reading)) {
+        add_doubt(doubts, reading, closing);
+        continue;
+      }
+      if (doubts.contains(reading.name) && doubts.at(reading.name) == whole) continue;
+      const Moment moment = moment_of(batch, reading);
+      if (std::exchange(sought_ns, moment.steady_ns) != moment.steady_ns)
+        earliest = recent_.find(time_of(moment), Bound::kEarliest);
+      if (earliest.pulse >= closing.end) continue;
+      const Pulse floor = has_floor(earliest) ? earliest.pulse : Pulse{};
+      add_range(doubts[reading.name], {std::max(floor, closing.begin), closing.end});
+    }
+    if (earliest.pulse >= closing.end && ++later_batches == kDisorderedBatches) break;
+  }
+  return doubts;
+}
+
 Placed Placer::step() {
   const Pulse horizon = search().horizon();
   Placed placed;
@@ -275,6 +321,7 @@ Placed Placer::step() {
     }
     wait = place_batch(batch);
     if (wait == Wait::kForLog) break;
+    const Pulse unheard = wait == Wait::kNone ? progress_.first_window : first_unheard();
     Position reached{Position::kLater, horizon, horizon};
     if (wait == Wait::kNone) reached = std::exchange(progress_, {}).position.value_or(Position{});
     const Pulse unwatched_from = std::max(state_.closed, watched_end_);
@@ -282,7 +329,8 @@ Placed Placer::step() {
       const Pulse end = std::max(reached.pulse, state_.closed);
       placed.unwatched = {std::min(unwatched_from, end), end};
     }
-    if (reached.side != Position::kEarlier) closable_ = std::max(closable_, reached.window);
+    if (reached.side != Position::kEarlier) 
+ closable_ = std::max(closable_, std::min(reached.window, unheard));
     watched_end_ = std::max(watched_end_, reached.pulse + (wait == Wait::kNone ? 1 : 0));
     if (wait == Wait::kNone) list(queue_.pop(), placed);
   }
@@ -292,10 +340,11 @@ Placed Placer::step() {
   if (closable_ > state_.closed) {
     placed.closed = std::max(placed.closed, std::min(closable_, first_awaited()));
   }
+  placed.doubts = doubts_in({state_.closed, placed.closed});
   placed.waiting = queue_.entries();
   placed.has_loss = queue_.take_loss();
-  if (!is_prompted_ && closable_ < horizon && queue_.held().empty() && !queue_.has_unread() &&
-      (std::exchange(has_missed_watermark_, false) || shortfall() > Duration{})) {
+  if (!is_prompted_ && closable_ < horizon && !queue_.has_unread() &&
+      ((queue_.held().empty() && std::exchange(has_missed_watermark_, false)) || shortfall() > Duration{})) {
     prompt();
   }
   return placed;

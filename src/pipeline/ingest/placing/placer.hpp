@@ -15,7 +15,8 @@ namespace halvard::ingest {
 /// marks those whose window is not certain, and turns the source's times into its watermark.
 ///
 /// Only a pulse that timing has declared is evidence. While timing is silent or idle, readings wait
-/// in the log, however long that is.
+/// in the log, however long that is. A window is closed once every reading that can be of it has
+/// come. Those that are not placed by then are told of as doubts.
 class Placer {
  public:
   struct Outlet {
@@ -51,6 +52,8 @@ class Placer {
     std::optional<Position> latest;
     /// Of the batch as a whole.
     std::optional<Position> position;
+    /// The first window that one of its readings can be of.
+    Pulse first_window = kPulseLimit;
   };
 
   PulseSearch& search();
@@ -68,6 +71,10 @@ class Placer {
   void list(WaitingBatch batch, Placed& placed) const;
   /// The first window that a batch which still waits has a reading for.
   Pulse first_awaited();
+  /// While batches wait: the first window that one which is not held yet can have a reading for.
+  Pulse first_unheard();
+  /// What the readings that wait leave of these pulses.
+  SensorDoubts doubts_in(PulseRange closing);
   /// As much as fits one entry.
   Placed step();
   void proceed();

@@ -79,8 +79,8 @@ ReadingTime::Since ReadingTime::since(const PulseDate& date, Bound bound) const 
       time_between(by_wall_ns, least_ns) > kTimingSilence.count() ||
       (date.is_bounded && time_between(most_ns, by_wall_ns) > kTimingSilence.count());
   if (shares && !is_belied) return {by_wall_ns, true};
-  if (bound == Bound::kEarliest) return {least_ns, true};
-  return {time_between(date.earliest_ns, end_of(*span)), date.is_bounded && !shares};
+  if (bound != Bound::kLatest) return {least_ns, true};
+  return {most_ns, date.is_bounded && !shares};
 }
 
 }  // namespace halvard::ingest

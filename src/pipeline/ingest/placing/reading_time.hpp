@@ -12,7 +12,7 @@ namespace halvard::ingest {
 enum class Bound : uint8_t {
   kEarliest,
   kLatest,
-  /// No later moment has an earlier `kLatest` than this. So the pulses before it can be closed.
+  /// No later moment has an earlier `kEarliest` than this. So the pulses before it can be closed.
   kClosing,
 };
 

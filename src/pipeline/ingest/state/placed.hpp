@@ -24,6 +24,8 @@ struct Placed {
   WaitingEntries waiting;
   /// Entries that held waiting readings were deleted or written off.
   bool has_loss = false;
+  /// What the readings that still wait leave of the pulses that it closes.
+  SensorDoubts doubts;
 };
 
 }  // namespace halvard::ingest

@@ -244,6 +244,8 @@ void EntryComposer::advance(Batch& batch, Record& record) {
     open_entry(std::max(reading.pulse, state_.closed)).saved.items +=
         reading.pulse < state_.closed ? 0 : 1;
   keep_as_late(state_, batch);
+  for (const Reading& reading : batch.readings)
+    add_doubt(record.doubts, reading, {state_.closed, kPulseLimit});
   for (const OpenEntry& entry : state_.open) {
     if (entry.saved.pulse >= batch.closed) break;
     if (entry.split.events() > 0) state_.liveness.lose({entry.saved.pulse, entry.saved.pulse + 1});
@@ -267,6 +269,7 @@ void EntryComposer::add_placed(Placed placed, Batch& batch, Record& record) {
   batch.readings = std::move(placed.readings);
   batch.closed = placed.closed;
   record.waiting = std::move(placed.saved);
+  record.doubts = std::move(placed.doubts);
   state_.waiting = placed.waiting;
   if (placed.unwatched) {
     state_.liveness.lose(*placed.unwatched);

@@ -17,12 +17,15 @@ void place_in_era(Record& record, Era era) {
   if (record.interrupted_at) place(*record.interrupted_at);
   if (record.barrier) place(record.barrier->cut);
   place(record.gaps_at);
-  for (PulseRanges* ranges : {&record.gaps.not_live, &record.gaps.presumed}) {
-    for (PulseRange& range : *ranges) {
+  const auto place_all = [&](PulseRanges& ranges) {
+    for (PulseRange& range : ranges) {
       place(range.begin);
       place(range.end);
     }
-  }
+  };
+  place_all(record.gaps.not_live);
+  place_all(record.gaps.presumed);
+  for (auto& [name, ranges] : record.doubts) place_all(ranges);
   for (Window& window : record.windows) {
     place(window.begin);
     place(window.end);
