@@ -25,4 +25,3 @@ The band of `test_together.py` had been cut to 2.9 Å to make its doubts agree. 
 - Under the stalling syncs, a log of 30 MB with incomplete windows takes less than 1 M events/s, so `test_uncounted_events_that_lose_every_copy_are_written_off` may not work its backlog off.
 - Under them, `archive delete` once ended with "give the order again". The likely cause is that it asks an archiver no more after one silence of 2 s. That is not confirmed.
 - Under `--stalls`, a test of the 3 s silence limit outlasted that limit, and no ticket came between a table's sections. Each happened once.
-- A source that has moved without etcd does not go back to its first ingest.

@@ -133,7 +133,9 @@ struct Ping {
 
   /// The source's clock. With none, only the `Pong` comes.
   std::optional<int64_t> stamp;
-  MSGPACK_DEFINE(stamp)
+  /// Its name, which a standby has not been told.
+  std::string source;
+  MSGPACK_DEFINE(stamp, source)
 };
 
 struct LogReached {

@@ -112,6 +112,42 @@ TEST_P(Failover, NoSourceLeavesForAStandbyThatCannotTakeOver) {
   expect_all_saved_once();
 }
 
+TEST_P(Failover, ASourceThatLeavesJustAsEtcdStopsGoesBack) {
+  play(1s);
+  const Address serving = rig.serving("left");
+  const uint64_t before = left.core->switches();
+  rig.world.set_paused(serving, true);
+  sent.push_back(rig.world.now());
+  left.core->send(tagged_batch(pulse, 1, 10, pulse + 1));
+  while (left.core->switches() == before) {
+    ASSERT_LT(rig.world.now() - sent.back(), 1s);
+    rig.world.run_for(10us);
+  }
+  rig.world.set_etcd_up(false);
+  timing.core->send({.pulses = {{{pulse}}}, .closed = {pulse + 1}});
+  ++pulse;
+  play(200ms);
+  ASSERT_LT(left.outcomes.size(), pulse - 10);
+  rig.world.set_paused(serving, false);
+  EXPECT_LT(play(5s), 500ms);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, ASourceThatTurnsToAStaleWriterWithoutEtcdGoesBack) {
+  play(1s);
+  for (const bool has_etcd : {true, false}) {
+    const Address serving = rig.serving("left");
+    const uint64_t before = left.core->switches();
+    rig.world.set_etcd_up(has_etcd);
+    rig.world.cut("left-0", serving);
+    play(300ms);
+    rig.world.mend("left-0", serving);
+    EXPECT_LT(play(5s), 1s);
+    EXPECT_TRUE(!has_etcd || left.core->switches() > before);
+  }
+  expect_all_saved_once();
+}
+
 TEST_P(Failover, ASteadilySlowIngestIsLeftWithinSeconds) {
   play(1s);
   const Address slow = rig.serving("left");

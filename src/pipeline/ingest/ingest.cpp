@@ -146,8 +146,9 @@ class Ingest final : public Role {
       if (const auto found = peers_.find(id); found != peers_.end())
         found->second.link->send(answer);
     };
-    if (peer.connection) return echo_.ask(reply);
-    // A standby is of use only if it could take the stream over.
+    const auto source = peer.connection ? peer.source : instrument_.find_source(ping.source);
+    if (source && streams_[*source]->entry_composer() != nullptr) return echo_.ask(reply);
+    // An ingest that does not write the stream is of use only if it could take it over.
     echo_.ask([this, reply] { etcd_echo_.ask(reply); });
   }
 

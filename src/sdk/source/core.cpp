@@ -56,7 +56,7 @@ class Core final : public SourceCore {
     // Names that differ in their last digit, as banks' do, spread evenly over the ingests.
     const size_t first = std::accumulate(options_.name.begin(), options_.name.end(), size_t{0});
     ingest_selector_ = std::make_unique<IngestSelector>(
-        env, options_.ingests, first,
+        env, options_.name, options_.ingests, first,
         IngestSelector::Events{
             [this] { open(); }, [this](const Message& message) { receive(message); },
             [this] {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "formats/source_messages.hpp"
 #include "runtime/env.hpp"
@@ -19,10 +20,10 @@ struct IngestLink {
   Duration round_trip{};
   Instant pinged_at;
 
-  void ping(Instant now) {
+  void ping(const std::string& source, Instant now) {
     if (!silent_since) silent_since = now;
     pinged_at = now;
-    link->send(Ping{now.time_since_epoch().count()});
+    link->send(Ping{now.time_since_epoch().count(), source});
   }
 
   void take(const LogReached& answer, Instant now) {

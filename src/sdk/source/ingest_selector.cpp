@@ -19,8 +19,8 @@ constexpr Duration kLongestGap = kLongestWait / 10;
 
 }  // namespace
 
-IngestSelector::IngestSelector(Env& env, std::vector<Address> ingests, size_t first, Events events)
-    : env_(env), ingests_(std::move(ingests)), events_(std::move(events)) {
+IngestSelector::IngestSelector(Env& env, std::string source, std::vector<Address> ingests, size_t first, Events events)
+    : env_(env), source_(std::move(source)), ingests_(std::move(ingests)), events_(std::move(events)) {
   HALVARD_CHECK(!ingests_.empty());
   standby_.index = first % ingests_.size();
   timer_ = env_.after({}, [this] { connect(); });
@@ -110,8 +110,8 @@ void IngestSelector::satisfied(std::optional<Duration> took) {
 
 void IngestSelector::ping_both() {
   keep_standby();
-  active_.ping(env_.now());
-  if (standby_.link) standby_.ping(env_.now());
+  active_.ping(source_, env_.now());
+  if (standby_.link) standby_.ping(source_, env_.now());
 }
 
 /// An ingest that is always slow is never late, so it is held against the standby now and then.

@@ -30,7 +30,7 @@ class IngestSelector {
   };
 
   /// It starts with `ingests[first % size]`.
-  IngestSelector(Env& env, std::vector<Address> ingests, size_t first, Events events);
+  IngestSelector(Env& env, std::string source, std::vector<Address> ingests, size_t first, Events events);
 
   template <class T>
   void send(const T& message) {
@@ -93,6 +93,7 @@ class IngestSelector {
   void pause_then(size_t repeats, std::function<void()> action);
 
   Env& env_;
+  std::string source_;
   std::vector<Address> ingests_;
   Events events_;
   IngestLink active_;
