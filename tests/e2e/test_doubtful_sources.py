@@ -111,23 +111,18 @@ def test_a_frame_lists_any_number_of_readings(stepped):
     assert [one.value for one in next(windows).readings] == [66] * 4000
 
 
-def test_a_run_says_that_its_times_of_flight_contradict_the_description(start_cluster, request):
+@pytest.mark.parametrize("ingests_die", [False, True])
+def test_a_run_says_that_its_times_of_flight_contradict_the_description(start_cluster, request, ingests_die):
     text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nlongest_flight_time_ms = 33")
     stepped = Stepped(start_cluster(text=text))
     request.addfinalizer(stepped.close)
 
-    def writer():
-        return re.search(r"x/a: \w+, writer (\d+)", stepped.cluster.run("log", "list").stdout)[1]
-
-    def run_at_one_ingest():
-        # An ingest judges only the batches that it has had since the source came to it.
-        before = writer()
-        for _ in range(250):
-            stepped.play(1)
-        run = stepped.count(12)
-        return (run.omissions or writer() == before) and run
-
-    (omission,) = wait_for(run_at_one_ingest, "a run without a change of ingest").omissions
+    for _ in range(250):
+        stepped.play(1)
+    if ingests_die:
+        for ingest in stepped.cluster.status("ingest"):
+            os.kill(ingest["pid"], signal.SIGKILL)
+    (omission,) = stepped.count(12).omissions
     assert (omission["source"], "lack whole periods" in omission["latest"]) == ("a", True)
 
     for _ in range(12):

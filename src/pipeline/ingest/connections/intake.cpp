@@ -126,8 +126,10 @@ void Intake::write(Arrival arrival) {
     // A monitor may stand so near the moderator that its flights are short.
     const std::optional<int32_t>& flight_ns = arrival.parcel.sampled_flight_ns;
     if (flight_ns && context_.instrument.sources[source_].kind == SourceKind::kDetector) {
-      stream_.flights().see(context_.sensors.instrument(), *flight_ns, arrival.at);
-      stream_.flights().annotate(context_.instrument, arrival.parcel.batch, arrival.at);
+      FlightWatch& flights = stream_.entry_composer()->flights();
+      flights.see(context_.sensors.instrument(), *flight_ns);
+      flights.annotate(context_.instrument, arrival.parcel.batch);
+      counts.sampled_flight_at = arrival.at;
     }
   } else {
     ++counts.refused_batches;

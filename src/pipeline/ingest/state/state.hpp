@@ -12,6 +12,7 @@
 #include "formats/source_messages.hpp"
 #include "formats/source_record.hpp"
 #include "model/instrument/missing_geometry.hpp"
+#include "pipeline/ingest/state/flight_watch.hpp"
 #include "pipeline/ingest/state/liveness.hpp"
 #include "pipeline/ingest/state/sensor_watch.hpp"
 #include "pipeline/ingest/state/split_events.hpp"
@@ -199,6 +200,7 @@ struct StreamState {
   /// As in a `Standing`.
   Moment last_reading;
   ClosedSplits closed_splits;
+  FlightWatch flights;
 
   /// Whether the pulse has been closed by a suspension, and not yet by the source itself.
   bool was_closed_for_it(Pulse pulse) const {
@@ -212,7 +214,7 @@ struct StreamState {
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
                  recorded, blocks, answers, timing, liveness, era, answers_from, life,
                  pieces_listed, last_reading_ns, unused, era_age_ns, sensors, meetings, dating,
-                 waiting, is_leaving, is_dismissed, written, last_reading, closed_splits)
+                 waiting, is_leaving, is_dismissed, written, last_reading, closed_splits, flights)
 };
 
 }  // namespace halvard::ingest

@@ -36,6 +36,8 @@ class EntryComposer : public OrderBook {
   const StreamState& state() const { return state_; }
   Offset next() const override { return next_; }
   Standing standing() const;
+  /// A change is saved with the next entry.
+  FlightWatch& flights() { return state_.flights; }
 
   /// Writes an entry that changes nothing. If it commits, this writer is not stale.
   void probe();

@@ -56,7 +56,6 @@ void Stream::attach(Guest& guest) {
   if (guest_ != &guest) drop_guest();
   guest_ = &guest;
   offset_ = {};
-  flights_ = {};
   if (!writer_) take_over();
 }
 
@@ -389,8 +388,10 @@ Report Stream::report() const {
   if (guest_ != nullptr || !queued_.empty() || !obeyed_.empty()) {
     if (std::string cause = trouble(); !cause.empty()) report.problems.push_back(std::move(cause));
   }
-  if (auto problem = flights_.problem(instrument_, env_.now()))
-    report.problems.push_back(std::move(*problem));
+  if (entry_composer_ && counts_.sampled_flight_at >= env_.now() - kComplaintMemory) {
+    if (auto problem = entry_composer_->state().flights.problem(instrument_))
+      report.problems.push_back(std::move(*problem));
+  }
   if (!counts_.complaint.empty() && env_.now() - counts_.complained_at <= kComplaintMemory) {
     report.problems.push_back(counts_.complaint);
   }

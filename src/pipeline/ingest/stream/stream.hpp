@@ -6,7 +6,6 @@
 #include <memory>
 #include <optional>
 
-#include "pipeline/ingest/checks/flight_watch.hpp"
 #include "pipeline/ingest/checks/pulse_offset.hpp"
 #include "pipeline/ingest/orders/order_desk.hpp"
 #include "pipeline/ingest/orders/present_wait.hpp"
@@ -35,6 +34,7 @@ struct StreamCounts {
   /// The latest thing that the source did wrong.
   std::string complaint;
   Instant complained_at;
+  std::optional<Instant> sampled_flight_at;
   /// A life whose receipts did not hold.
   uint64_t life_without_pieces = 0;
 };
@@ -86,7 +86,6 @@ class Stream {
   void on_timing();
 
   StreamCounts& counts() { return counts_; }
-  FlightWatch& flights() { return flights_; }
   void complain(std::string complaint);
   Report report() const;
 
@@ -153,7 +152,6 @@ class Stream {
   std::deque<Obeyed> obeyed_;
   StreamCounts counts_;
   PulseOffset offset_;
-  FlightWatch flights_;
 };
 
 }  // namespace halvard::ingest
