@@ -17,7 +17,7 @@ that are stamped between that and the stream's are kept as late.
 So the root asks who holds the source, four times a second while it holds a window back. Each answer is a write to that very stream, and only the time between answers counts.
 The order names the watermark that the root saw, and is refused if the source has moved since.
 
-The order goes into the source's stream, and its line in the history into timing's. A root that dies between the two leaves the gap without that line.
+The order goes into the source's stream, and its line in the history into timing's. The source's stream [keeps the order until that line is written](bugs/silence-limit-leaves-no-line.md).
 
 **A bug on the way.** The first version kept the connection of a program that was silent but alive. Its next readings were acknowledged though it had not joined again, and so were in no frame.
 The first test with such a program found it. A connection is now dropped whenever an order signs its join off.

@@ -13,6 +13,7 @@
 #include "pipeline/ingest/connections/stragglers.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/stream/command_errand.hpp"
+#include "pipeline/ingest/stream/suspension_notes.hpp"
 #include "pipeline/ingest/timeline/timing_feed.hpp"
 #include "storage/log/chain.hpp"
 #include "storage/log/roster_watch.hpp"
@@ -45,7 +46,7 @@ class Ingest final : public Role {
                  sensors_, std::move(objection)} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(
-          std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_, dates_));
+          std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_, dates_, std::bind_front(&SuspensionNotes::note, &suspensions_, source)));
       log_->prepare_to_write(instrument_.stream_of(source));
     }
     timing_feed_.emplace(
@@ -284,6 +285,7 @@ class Ingest final : public Role {
   PulseDates dates_{instrument_.pulse_hz, 0};
   std::vector<std::unique_ptr<Stream>> streams_;
   WriterFinder writer_finder_;
+  SuspensionNotes suspensions_{instrument_, writer_finder_, streams_};
   Stragglers stragglers_{env_, *log_, instrument_, writer_finder_};
   TimingView timing_;
   OrphanedReadings orphans_{env_, *log_, instrument_, timing_, writer_finder_};

@@ -58,13 +58,7 @@ void SilenceWatch::suspend(Pulse told_end) {
     spdlog::warn("{} has been silent for {} s, so windows go on without it", spec_.name,
                  to_seconds(spec_.silence_limit));
     silence_.reset();
-    // The order went into the source's own stream, and the history is in timing's.
-    step_ = commands_.send({.kind = Command::Kind::kNote,
-                            .by = kSilenceGiver,
-                            .at = reply.at,
-                            .name = spec_.name,
-                            .noted = "close_source"},
-                           [this](const CommandReply& /*noted*/) { rest(); });
+    rest();
   });
 }
 

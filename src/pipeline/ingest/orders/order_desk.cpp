@@ -162,6 +162,7 @@ CommandReply OrderDesk::suspend(const Command& command) {
     return {.error = "the source is not silent"};
   if (!state_.waiting.empty()) return {.error = "its readings are still being placed"};
   book_.suspend();
+  state_.sensors.unnoted.push_back({command.id, command.by, state_.closed, book_.next()});
   state_.closed_by = command.by;
   return {.at = state_.closed};
 }

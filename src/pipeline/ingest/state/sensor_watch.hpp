@@ -1,10 +1,21 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "base/codec.hpp"
 
 namespace halvard::ingest {
+
+/// An order that has suspended the source, and its entry.
+struct Suspension {
+  uint64_t id = 0;
+  std::string by;
+  Pulse at;
+  Offset entry;
+  MSGPACK_DEFINE(id, by, at, entry)
+};
 
 /// The part of a stream's state that only a source of sensors has.
 struct SensorWatch {
@@ -22,7 +33,9 @@ struct SensorWatch {
   /// Its own watermark, while a suspension has put the stream's ahead of that. Readings that it
   /// stamps between the two are late.
   std::optional<Pulse> own_watermark;
-  MSGPACK_DEFINE(described, heard, unwatched, crashed, suspended, own_watermark)
+  /// Those that the history of orders may still lack, oldest first.
+  std::vector<Suspension> unnoted;
+  MSGPACK_DEFINE(described, heard, unwatched, crashed, suspended, own_watermark, unnoted)
 };
 
 }  // namespace halvard::ingest

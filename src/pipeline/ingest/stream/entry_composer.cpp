@@ -322,6 +322,11 @@ void EntryComposer::suspend() {
   leave_if_placed();
 }
 
+void EntryComposer::forget_suspension(uint64_t id) {
+  const auto is_it = [id](const Suspension& one) { return one.id == id; };
+  if (std::erase_if(state_.sensors.unnoted, is_it) > 0) write({}, {});
+}
+
 /// It comes after every reading that is saved.
 void EntryComposer::interrupt() {
   interrupted_at_ = state_.open.empty() ? state_.closed : state_.open.back().saved.pulse;

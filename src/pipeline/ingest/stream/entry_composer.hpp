@@ -55,6 +55,8 @@ class EntryComposer : public OrderBook {
   /// Saves or refuses the session's next parcel. `placed` goes into the same entry.
   void take(source::Parcel parcel, Admission verdict, std::optional<Placed> placed = {});
   void place(Placed placed);
+  /// The history of orders has that suspension.
+  void forget_suspension(uint64_t id);
 
   /// Saves a batch that a spool had set aside. The session carries on.
   void save_late(const LateBatch& batch, events::BlockIndex index);

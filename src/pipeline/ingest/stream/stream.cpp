@@ -23,14 +23,14 @@ constexpr size_t kSectionsPerRest = 4;
 }  // namespace
 
 Stream::Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-               SourceIndex source, const TimingView& timing, const PulseDates& dates)
+               SourceIndex source, const TimingView& timing, const PulseDates& dates, OnUnnoted on_unnoted)
     : env_(env),
       log_(log),
       blobs_(blobs),
       instrument_(instrument),
       source_(source),
       timing_(timing),
-      dates_(dates) {}
+      dates_(dates), on_unnoted_(std::move(on_unnoted)) {}
 
 bool Stream::congested() const {
   return (entry_composer_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||
@@ -132,6 +132,7 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   late_gate_ = std::make_unique<LateGate>(log_, instrument_, source_, *entry_composer_);
   read_answers();
   if (const auto page = orders_->kept_answers().missing()) fetch_copy_of_answers(*page);
+  tell_of_unnoted();
   obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
 }
@@ -312,8 +313,15 @@ void Stream::obey_queued() {
   }
 }
 
+void Stream::tell_of_unnoted() {
+  if (!entry_composer_) return;
+  const std::vector<Suspension>& unnoted = entry_composer_->state().sensors.unnoted;
+  if (!unnoted.empty() && committed(unnoted.front().entry + 1)) on_unnoted_(unnoted.front());
+}
+
 void Stream::advance(Offset end) {
   committed_ = end;
+  tell_of_unnoted();
   copy_answers();
   if (placer_) placer_->on_commit();
   // A restart of timing waits for the placing.

@@ -57,9 +57,11 @@ class Stream {
   };
   /// Gets nothing if the stream was lost before the answer was safe.
   using Done = std::function<void(std::optional<CommandReply>)>;
+  /// Hears of a saved suspension again and again, until the stream forgets it.
+  using OnUnnoted = std::function<void(const Suspension&)>;
 
   Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-         SourceIndex source, const TimingView& timing, const PulseDates& dates);
+         SourceIndex source, const TimingView& timing, const PulseDates& dates, OnUnnoted on_unnoted);
 
   /// Whether it has a writer, open or opening. That writer may be stale without knowing it.
   bool held() const { return writer_ != nullptr; }
@@ -117,6 +119,7 @@ class Stream {
   bool awaits_present(WriterTask& order);
   void obey_queued();
   CommandReply obey(const WriterTask& order);
+  void tell_of_unnoted();
   void advance(Offset end);
   void lose();
   void drop_guest();
@@ -128,6 +131,7 @@ class Stream {
   SourceIndex source_;
   const TimingView& timing_;
   const PulseDates& dates_;
+  OnUnnoted on_unnoted_;
   std::unique_ptr<log::Writer> writer_;
   std::unique_ptr<EntryComposer> entry_composer_;
   std::unique_ptr<OrderDesk> orders_;
