@@ -1,9 +1,9 @@
 """What the cluster cannot yet tell of a source."""
 
-import re
 import time
 
 import halvard
+import pytest
 from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from harness.stepped import FACILITY, Stepped
@@ -120,8 +120,7 @@ def test_a_run_says_that_its_times_of_flight_contradict_the_description(start_cl
     for _ in range(250):
         stepped.play(1)
     if ingests_die:
-        for ingest in stepped.cluster.status("ingest"):
-            os.kill(ingest["pid"], signal.SIGKILL)
+        stepped.cluster.kill_all("ingest")
     (omission,) = stepped.count(12).omissions
     assert (omission["source"], "lack whole periods" in omission["latest"]) == ("a", True)
 
