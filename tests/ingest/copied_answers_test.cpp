@@ -63,7 +63,7 @@ class CopiedAnswers : public testing::Test {
  protected:
   /// Gives it to a new writer of the timing stream, which then lives on for a while.
   std::optional<CommandReply> give(const Command& command) {
-    ingest::Stream stream(env, log, blobs, instrument, kTimingSource, timing, dates);
+    ingest::Stream stream(env, log, blobs, instrument, kTimingSource, timing, dates, {});
     std::optional<CommandReply> answer;
     const Pending giving = stream.submit(
         {.command = command}, [&answer](std::optional<CommandReply> reply) { answer = reply; });

@@ -49,8 +49,10 @@ TEST(ASuspension, IsInTheHistoryOnceThoughEveryoneWhoKnewOfItDies) {
     rig.play(timing, 6, 15);
     Life& sensors = rig.connect("sensors");
     rig.play(timing, 15, 24);
-    const Command suspension{
-        .kind = Command::Kind::kSuspendSource, .at = Pulse{18}, .name = "sensors", .if_version = 12};
+    const Command suspension{.kind = Command::Kind::kSuspendSource,
+                             .at = Pulse{18},
+                             .name = "sensors",
+                             .if_version = 12};
     ASSERT_EQ(rig.command(suspension).error, "");
     rig.world.run_for(delay);
     for (const Address& ingest : rig.ingests) rig.world.kill(ingest);
@@ -58,7 +60,8 @@ TEST(ASuspension, IsInTheHistoryOnceThoughEveryoneWhoKnewOfItDies) {
     ASSERT_EQ(rig.send(sensors, {.closed = Pulse{30}}).fate, Outcome::kSaved);
     rig.world.run_for(5s);
     std::set<Offset> orders_ends{Offset{}};
-    for (const Seen& seen : rig.stream("timing")) orders_ends.insert(seen.record.orders_end.value());
+    for (const Seen& seen : rig.stream("timing"))
+      orders_ends.insert(seen.record.orders_end.value());
     EXPECT_EQ(orders_ends.size() - 1, 1) << to_seconds(delay);
   }
 }

@@ -155,7 +155,8 @@ class Thermometer {
     Pulse closed;
     for (const Seen& seen : rig.stream("sensors")) {
       for (const auto& [name, ranges] : seen.record.doubts) {
-        for (const PulseRange& range : ranges) add_range(all, {std::max(range.begin, closed), range.end});
+        for (const PulseRange& range : ranges)
+          add_range(all, {std::max(range.begin, closed), range.end});
       }
       closed = seen.record.closed;
     }

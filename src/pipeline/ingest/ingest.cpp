@@ -46,7 +46,8 @@ class Ingest final : public Role {
                  sensors_, std::move(objection)} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(
-          std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_, dates_, std::bind_front(&SuspensionNotes::note, &suspensions_, source)));
+          std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_, dates_,
+                                   std::bind_front(&SuspensionNotes::note, &suspensions_, source)));
       log_->prepare_to_write(instrument_.stream_of(source));
     }
     timing_feed_.emplace(

@@ -262,7 +262,9 @@ void Gathering::take_readings() {
               {},
               {input->ingested_ns},
               std::move(input->gaps)},
-             {.readings = std::move(input->readings), .sensors = std::move(input->sensors), .doubts = std::move(input->doubts)});
+             {.readings = std::move(input->readings),
+              .sensors = std::move(input->sensors),
+              .doubts = std::move(input->doubts)});
     }
   }
 }

@@ -19,8 +19,12 @@ constexpr Duration kLongestGap = kLongestWait / 10;
 
 }  // namespace
 
-IngestSelector::IngestSelector(Env& env, std::string source, std::vector<Address> ingests, size_t first, Events events)
-    : env_(env), source_(std::move(source)), ingests_(std::move(ingests)), events_(std::move(events)) {
+IngestSelector::IngestSelector(Env& env, std::string source, std::vector<Address> ingests,
+                               size_t first, Events events)
+    : env_(env),
+      source_(std::move(source)),
+      ingests_(std::move(ingests)),
+      events_(std::move(events)) {
   HALVARD_CHECK(!ingests_.empty());
   standby_.index = first % ingests_.size();
   timer_ = env_.after({}, [this] { connect(); });

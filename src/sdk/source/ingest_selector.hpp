@@ -30,7 +30,8 @@ class IngestSelector {
   };
 
   /// It starts with `ingests[first % size]`.
-  IngestSelector(Env& env, std::string source, std::vector<Address> ingests, size_t first, Events events);
+  IngestSelector(Env& env, std::string source, std::vector<Address> ingests, size_t first,
+                 Events events);
 
   template <class T>
   void send(const T& message) {

@@ -329,8 +329,8 @@ Placed Placer::step() {
       const Pulse end = std::max(reached.pulse, state_.closed);
       placed.unwatched = {std::min(unwatched_from, end), end};
     }
-    if (reached.side != Position::kEarlier) 
- closable_ = std::max(closable_, std::min(reached.window, unheard));
+    if (reached.side != Position::kEarlier)
+      closable_ = std::max(closable_, std::min(reached.window, unheard));
     watched_end_ = std::max(watched_end_, reached.pulse + (wait == Wait::kNone ? 1 : 0));
     if (wait == Wait::kNone) list(queue_.pop(), placed);
   }
@@ -344,7 +344,8 @@ Placed Placer::step() {
   placed.waiting = queue_.entries();
   placed.has_loss = queue_.take_loss();
   if (!is_prompted_ && closable_ < horizon && !queue_.has_unread() &&
-      ((queue_.held().empty() && std::exchange(has_missed_watermark_, false)) || shortfall() > Duration{})) {
+      ((queue_.held().empty() && std::exchange(has_missed_watermark_, false)) ||
+       shortfall() > Duration{})) {
     prompt();
   }
   return placed;

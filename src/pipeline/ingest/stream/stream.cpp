@@ -23,14 +23,16 @@ constexpr size_t kSectionsPerRest = 4;
 }  // namespace
 
 Stream::Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-               SourceIndex source, const TimingView& timing, const PulseDates& dates, OnUnnoted on_unnoted)
+               SourceIndex source, const TimingView& timing, const PulseDates& dates,
+               OnUnnoted on_unnoted)
     : env_(env),
       log_(log),
       blobs_(blobs),
       instrument_(instrument),
       source_(source),
       timing_(timing),
-      dates_(dates), on_unnoted_(std::move(on_unnoted)) {}
+      dates_(dates),
+      on_unnoted_(std::move(on_unnoted)) {}
 
 bool Stream::congested() const {
   return (entry_composer_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||

@@ -61,7 +61,8 @@ class Stream {
   using OnUnnoted = std::function<void(const Suspension&)>;
 
   Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-         SourceIndex source, const TimingView& timing, const PulseDates& dates, OnUnnoted on_unnoted);
+         SourceIndex source, const TimingView& timing, const PulseDates& dates,
+         OnUnnoted on_unnoted);
 
   /// Whether it has a writer, open or opening. That writer may be stale without knowing it.
   bool held() const { return writer_ != nullptr; }
