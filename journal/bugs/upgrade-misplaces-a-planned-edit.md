@@ -8,6 +8,9 @@
 
 **Fix** A planned edit has the pulse that it was planned for.
 
-**Cost** None. Several edits that fell due in one such entry all get the last one's pulse, so a reading between them may still be left out of `in_force` until the sensor's next.
+**Wrong guess** We first thought that several edits could fall due in one entry, and took the last one's pulse, which still dropped a reading between two edits.
+But that release ends an entry where the next change is due. So an entry's edit is the first of those that were planned.
+
+**Cost** None.
 
 **Test** `ASensorsHistory.HasAPlannedEditAtItsOwnPulseThoughItsEntryClosesMore`.

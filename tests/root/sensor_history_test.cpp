@@ -89,7 +89,7 @@ TEST(ASensorsHistory, HasAPlannedEditAtItsOwnPulseThoughItsEntryClosesMore) {
   Revision now;
   revise(now, {{"sensor/field", {"source = 'one'\nunit = 'mT'"}}}, false);
   const auto edit = static_cast<uint8_t>(Command::Kind::kSetDescription);
-  const std::vector<PlannedChange> planned{{660, edit}, {900, edit}};
+  const std::vector<PlannedChange> planned{{660, edit}, {720, edit}, {900, edit}};
   const std::vector<SensorChange> changes =
       dated_sensor_changes(instrument, {}, planned, now, Pulse{720}, 1);
   ASSERT_EQ(changes.size(), 2);

@@ -10,12 +10,12 @@ std::vector<SensorChange> dated_sensor_changes(const Instrument& first, const Re
                                                const std::vector<PlannedChange>& planned,
                                                const Revision& now, Pulse closed,
                                                int64_t received_ns) {
-  // One entry may close many pulses beyond that of a planned edit.
+  // An entry carries out only the first edit that is due, and may close the pulses up to the next.
   std::optional<uint64_t> planned_id;
   for (const PlannedChange& one : planned) {
     if (one.kind == static_cast<uint8_t>(Command::Kind::kSetDescription) &&
         one.pulse_id <= id_of(closed)) {
-      planned_id = std::max(planned_id.value_or(0), one.pulse_id);
+      planned_id = std::min(planned_id.value_or(UINT64_MAX), one.pulse_id);
     }
   }
   const Pulse at{closed.value - id_of(closed) + planned_id.value_or(id_of(closed))};
