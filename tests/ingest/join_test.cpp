@@ -180,7 +180,19 @@ TEST(JoinsWithoutTiming, NeedNoTimingSource) {
   EXPECT_THAT(rig.windows().back().joins, ElementsAre(0, 1, 1, 0, 0));
 }
 
-TEST_F(Joins, ASlowSensorClosesEachWindowInOneRoundTripAndItsReadingsAreStamped) {
+TEST_F(Joins, ASensorClosesAWindowOnlyOnceItsLastPulseIsSurelyOver) {
+  rig.connect("sensors", {});
+  rig.play(timing, 15, 60);
+  EXPECT_EQ(rig.stream("sensors").back().record.closed, Pulse{54});
+  rig.world.run_for(5ms);
+  EXPECT_EQ(rig.stream("sensors").back().record.closed, Pulse{60});
+}
+
+TEST(ASlowSensor, ClosesEachWindowInOneRoundTripAndItsReadingsAreStamped) {
+  IngestRig rig(3);
+  rig.play_ended_pulses();
+  Life& timing = rig.connect("timing");
+  rig.play(timing, 6, 15);
   Life& sensors = rig.connect("sensors", {});
   rig.play(timing, 15, 63);
   sensors.core->send({.readings = {{.name = "temperature", .value = 4.2}}});

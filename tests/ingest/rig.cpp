@@ -109,6 +109,11 @@ void IngestRig::play(Life& timing, uint64_t begin, uint64_t end) {
   }
 }
 
+void IngestRig::play_ended_pulses() {
+  world.set_clocks("timing-0", {.name = 2});
+  world.set_clocks("observer", {.name = 2, .wall_error = -16667us});
+}
+
 const std::vector<Seen>& IngestRig::stream(const std::string& source) const {
   return streams_[instrument.find_source(source).value()];
 }

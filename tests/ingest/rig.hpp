@@ -59,6 +59,8 @@ class IngestRig {
   CommandReply command(Command command);
   /// Declares and closes the pulses from `begin` up to `end`, one in each period.
   void play(Life& timing, uint64_t begin, uint64_t end);
+  /// From now on the first life's clock is right, and each pulse that is played has just ended.
+  void play_ended_pulses();
 
   const std::vector<Seen>& stream(const std::string& source) const;
   std::vector<Window> windows() const;

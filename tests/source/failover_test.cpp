@@ -243,6 +243,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Failover, testing::Range<uint64_t>(1, 5));
 TEST(SilentSensor, LeavesAnIngestThatPausesAtAnyMomentOfAWindow) {
   for (Duration phase{}; phase < 100ms; phase += 2ms) {
     IngestRig rig(1);
+    rig.play_ended_pulses();
     Life& timing = rig.connect("timing", {.ingests = {rig.ingests[0]}});
     rig.connect("sensors", {.ingests = rig.ingests});
     ASSERT_EQ(rig.serving("sensors"), rig.ingests[1]);

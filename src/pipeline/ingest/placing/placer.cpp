@@ -78,6 +78,8 @@ std::optional<Placed> Placer::take(Batch& batch, Offset entry) {
   const bool is_timed = batch.taken && (!tells || batch.interrupted ||
                                         std::ranges::any_of(batch.readings, lacks_pulse));
   if (!is_timed && state_.waiting.empty()) return std::nullopt;
+  // Windows need then wait for no further word of it.
+  if (batch.sign_off) proceed_soon();
   if (!is_timed && !tells) return step();
 
   WaitingBatch waiting{is_timed ? batch.taken : std::nullopt, std::exchange(batch.readings, {}),

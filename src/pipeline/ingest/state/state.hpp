@@ -200,7 +200,7 @@ struct StreamState {
   /// As in a `Standing`.
   Moment last_reading;
   ClosedSplits closed_splits;
-  FlightWatch flights;
+  std::optional<FlightWatch> flights;
 
   /// Whether the pulse has been closed by a suspension, and not yet by the source itself.
   bool was_closed_for_it(Pulse pulse) const {

@@ -91,7 +91,7 @@ void EntryComposer::begin_session(const source::Open& open) {
     state_.timing->present = {};
     state_.timing->not_before.clear();
   }
-  state_.flights = {};
+  state_.flights.reset();
   state_.sensors.suspended = false;
   if (has_events_) state_.life = std::max(state_.life + 1, outlet_.floor_across_restores());
   // A program is not given a spool's cursor, and a spool says that it resumes.

@@ -37,7 +37,7 @@ class EntryComposer : public OrderBook {
   Offset next() const override { return next_; }
   Standing standing() const;
   /// A change is saved with the next entry.
-  FlightWatch& flights() { return state_.flights; }
+  FlightWatch& flights() { return state_.flights ? *state_.flights : state_.flights.emplace(); }
 
   /// Writes an entry that changes nothing. If it commits, this writer is not stale.
   void probe();

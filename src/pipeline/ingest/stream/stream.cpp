@@ -399,7 +399,8 @@ Report Stream::report() const {
     if (std::string cause = trouble(); !cause.empty()) report.problems.push_back(std::move(cause));
   }
   if (entry_composer_ && counts_.sampled_flight_at >= env_.now() - kComplaintMemory) {
-    if (auto problem = entry_composer_->state().flights.problem(instrument_))
+    if (auto problem =
+            entry_composer_->state().flights.value_or(FlightWatch()).problem(instrument_))
       report.problems.push_back(std::move(*problem));
   }
   if (!counts_.complaint.empty() && env_.now() - counts_.complained_at <= kComplaintMemory) {
