@@ -13,7 +13,6 @@ import numpy as np
 import psutil
 import pytest
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from harness.shim import Shim
 
@@ -350,12 +349,11 @@ def test_late_events_that_a_restore_undid_keep_their_file(start_exporting, tmp_p
     assert events_in(tmp_path / "2.nxs", "late_events/bank1") == later
 
 
-@open_bug("restored-run-cannot-get-its-file")
 def test_a_file_that_was_written_again_after_the_copy_can_be_fetched(start_exporting, tmp_path):
     cluster = start_exporting()
     with ByHand(cluster) as beam:
         beam.play(6)
-        file_of(beam, count(beam))
+        path = file_of(beam, count(beam))
     cluster.stop()
     shutil.copytree(cluster.data, tmp_path / "copy", ignore=shutil.ignore_patterns("run"))
     with ByHand(cluster.start()) as beam:
@@ -371,10 +369,8 @@ def test_a_file_that_was_written_again_after_the_copy_can_be_fetched(start_expor
     with ByHand(cluster.start()) as beam:
         beam.pulse = 612
         beam.play(6)
-        # The exporters have then seen every record.
-        file_of(beam, count(beam))
-    try:
-        beam.small.fetch_file(1, tmp_path / "fetched.nxs")
-    except halvard.RefusedError as error:
-        expect("has changed since" not in str(error), error)
-        raise
+        wait_for(lambda: beam.small.run(1).file["path"] != str(path), "the run to get another file")
+    fetched = beam.small.fetch_file(1, tmp_path / "fetched.nxs")
+    assert events_in(fetched) == 6 * EVENTS_PER_PULSE
+    assert [events_in(one, "late_events/bank1") for one in (fetched, path)] == [0, 5]
+    assert len(list(path.parent.glob("*.nxs"))) == 2

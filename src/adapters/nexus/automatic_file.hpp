@@ -8,6 +8,9 @@ namespace halvard::nexus {
 /// processes may write the same one at once, if each has a number of its own.
 class AutomaticFile {
  public:
+  /// Whether that file of the run has late events that a restore has undone.
+  using IsUndone = std::function<bool(const std::filesystem::path&)>;
+
   /// Makes its folders. `writer` is an exporter's number.
   AutomaticFile(const Instrument& instrument, const recount::Run& run, bool is_supplement,
                 uint32_t writer);
@@ -21,12 +24,13 @@ class AutomaticFile {
 
   /// Gives the partial file its name, and returns that. It replaces only a file of the same run
   /// that holds less. If any other has the name, it takes the first free one that ends in a number.
-  std::filesystem::path publish(const catalogue::Manifest& manifest) const;
+  /// A fuller file of the same history is an error. `is_undone` tells that from one of another.
+  std::filesystem::path publish(const catalogue::Manifest& manifest, const IsUndone& is_undone) const;
 
  private:
   std::filesystem::path partial_of(uint32_t writer) const;
   /// Whether `path`, which exists, now has this content.
-  bool takes_over(const std::filesystem::path& path, const catalogue::Manifest& manifest) const;
+  bool takes_over(const std::filesystem::path& path, const catalogue::Manifest& manifest, const IsUndone& is_undone) const;
 
   std::string identity_;
   uint32_t writers_;

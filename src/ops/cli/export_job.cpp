@@ -28,6 +28,8 @@ constexpr unsigned kTidyingSeconds = 10;
 struct JobOptions : RunChoice {
   uint32_t exporter = 0;
   bool amends = false;
+  std::string instead_of;
+  bool is_supplement = false;
 };
 
 /// The hidden file that the job is writing. Another exporter may have finished the run's file and
@@ -79,6 +81,20 @@ void require_late_counted(const recount::Run& run) {
   }
 }
 
+/// The run is read after the file. Its late events only grow, unless a restore takes them back.
+bool has_undone_events(const std::filesystem::path& file, const cluster::Cluster& cluster,
+                       const JobOptions& options, recount::History& history) {
+  const std::optional<nexus::Label> label = nexus::read_label(file);
+  const auto has_late = [](const auto& source) { return source.second.late > 0; };
+  if (!label || std::ranges::none_of(label->sources, has_late)) return false;
+  const recount::Run run = options.load(cluster, history);
+  return label->identity == nexus::identity_of(history.instrument(), run) &&
+         std::ranges::any_of(label->sources, [&run](const auto& source) {
+           return source.second.late + source.second.late_deleted >
+                  recount::known_late(run, source.first).events;
+         });
+}
+
 nlohmann::json recount_for_file(recount::History& history, const recount::Run& run) {
   const Instant start = std::chrono::steady_clock::now();
   const recount::Sums sums = recount::count_run(history, run, [](uint64_t /*events*/) {});
@@ -91,6 +107,11 @@ nlohmann::json recount_for_file(recount::History& history, const recount::Run& r
 exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOptions& options,
                                 RunChoice::Saved saved) {
   recount::History& history = saved.history;
+  const auto is_undone = [&](const std::filesystem::path& file) {
+    return has_undone_events(file, cluster, options, history);
+  };
+  const bool renews = !options.instead_of.empty();
+  if (renews && !is_undone(options.instead_of)) return {.is_left = true};
   recount::Run run = options.load(cluster, history);
   // They come and go, and a second try must give the same bytes.
   run.reductions.clear();
@@ -98,10 +119,11 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   if (lack.empty()) require_late_counted(run);
   exports::Outcome outcome;
   auto which = nexus::ExportedEvents::kAll;
-  if (options.amends && (!lack.empty() || run.totals.tallies.saved > kMaxRewrittenEvents)) {
+  if (options.is_supplement || (options.amends && (!lack.empty() || run.totals.tallies.saved > kMaxRewrittenEvents))) {
     which = nexus::ExportedEvents::kOnlyLate;
     outcome.is_supplement = true;
   } else if (!lack.empty()) {
+    if (renews) return {.is_left = true};
     which = nexus::ExportedEvents::kNone;
     outcome.without_events = lack;
   }
@@ -124,7 +146,7 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
     outcome.recount = catalogue::text_of_note(verdict);
   }
   outcome.manifest.automatic = true;
-  outcome.manifest.path = file.publish(outcome.manifest);
+  outcome.manifest.path = file.publish(outcome.manifest, is_undone);
   return outcome;
 }
 
@@ -146,6 +168,8 @@ Action define_export_job(CLI::App& command) {
   options->define_run(command);
   command.add_option("--exporter", options->exporter)->required();
   command.add_flag("--amends", options->amends);
+  command.add_option("--instead-of", options->instead_of);
+  command.add_flag("--supplement", options->is_supplement);
   return [options, load = options->define_cluster(command)] {
     shell::start_logging(fmt::format("{}/export-of-{}", options->instrument, options->run));
     end_with_exporter();

@@ -34,7 +34,7 @@ class Duty {
       : instrument_(cluster.facility.instrument(process.instrument)),
         log_(log::make_client(env, cluster.roster())),
         editor_(env, *log_, instrument_),
-        files_(env, instrument_, editor_, export_in_children(env, cluster, process)),
+        files_(env, instrument_, editor_, export_in_children(env, cluster, process), has_changed),
         hosts_(env, instrument_.name, exporter_settings(cluster.facility, instrument_.name),
                hosts_at_work(cluster)),
         sweep_(env, *log_, instrument_, std::bind_front(&Duty::take, this)) {

@@ -1,5 +1,7 @@
 #include "ops/roles/file_checks.hpp"
 
+#include <sys/stat.h>
+
 #include <mutex>
 #include <thread>
 
@@ -27,6 +29,13 @@ std::string difference_from(const catalogue::Manifest& manifest) {
   } catch (const std::exception& error) {
     return error.what();
   }
+}
+
+bool has_changed(const exports::NewestFile& file) {
+  struct stat facts {};
+  if (::lstat(file.path.c_str(), &facts) != 0 || !S_ISREG(facts.st_mode)) return false;
+  const auto written = std::chrono::seconds(facts.st_mtim.tv_sec) + std::chrono::nanoseconds(facts.st_mtim.tv_nsec);
+  return std::cmp_not_equal(facts.st_size, file.bytes) || written.count() > file.noted_ns;
 }
 
 retention::Retention::CheckFile check_files_in_threads(shell::RealEnv& env) {

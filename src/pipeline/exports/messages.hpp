@@ -10,6 +10,10 @@ struct Job {
   RunId run = kNoRun;
   /// The run has a file, which lacks some late events.
   bool amends = false;
+  /// A file of the run that has changed. If it has gained late events that a restore has undone,
+  /// another is written.
+  std::string instead_of;
+  bool is_supplement = false;
 };
 
 struct Outcome {
@@ -21,7 +25,9 @@ struct Outcome {
   std::string without_events;
   /// The note of the recount, if there was one.
   std::string recount;
-  MSGPACK_DEFINE(error, manifest, is_supplement, without_events, recount)
+  /// The file that has changed stays the run's, so nothing was written.
+  bool is_left = false;
+  MSGPACK_DEFINE(error, manifest, is_supplement, without_events, recount, is_left)
 };
 
 inline constexpr uint64_t kFilePartBytes = uint64_t{1} << 20;

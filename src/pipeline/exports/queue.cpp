@@ -6,7 +6,6 @@
 #include <deque>
 
 #include "model/instrument/pixels.hpp"
-#include "pipeline/exports/run_files.hpp"
 #include "runtime/back_off.hpp"
 #include "runtime/wall_clock_uses.hpp"
 
@@ -25,23 +24,45 @@ constexpr double kLeastEventsPerSecond = 5e6;
 constexpr uint64_t kMaxWeight = 256'000'000;
 constexpr uint64_t kPixelWeight = 8;
 
+uint64_t saved_events_of(const catalogue::Record& record) {
+  uint64_t events = 0;
+  for (const Tallies& source : record.summary.value().exposure.tallies) events += source.saved;
+  return events;
+}
+
 }  // namespace
 
 void Queue::take(RunId run, const catalogue::Record& record) {
-  const std::optional<Job> job = job_for(instrument_, record);
-  if (!job) {
-    if (wanted_.erase(run) > 0) advance_soon();
-    return;
-  }
-  const auto [place, is_new] = wanted_.try_emplace(run);
+  looks_.erase(run);
+  if (const std::optional<Job> job = job_for(instrument_, record))
+    return want(*job, saved_events_of(record));
+  const std::optional<NewestFile> file = newest_file_of(record);
+  if (file && wanted_.contains(run) && wanted_.at(run).job.instead_of == file->path) return;
+  if (wanted_.erase(run) > 0) advance_soon();
+  if (file) look_at(run, *file, saved_events_of(record));
+}
+
+// A restore takes a record back, but not its file.
+void Queue::look_at(RunId run, const NewestFile& file, uint64_t events) {
+  const auto changed = std::make_shared<bool>();
+  const Job job{.run = run, .instead_of = file.path, .is_supplement = file.is_supplement};
+  looks_[run] = env_.offload_in(
+      "looks", [changed, file, has_changed = has_changed_] { *changed = has_changed(file); },
+      [this, changed, job, events] {
+        if (*changed) want(job, events);
+        looks_.erase(RunId{job.run});
+      });
+}
+
+void Queue::want(const Job& job, uint64_t events) {
+  const auto [place, is_new] = wanted_.try_emplace(job.run);
   Wanted& wanted = place->second;
-  wanted.job = *job;
+  wanted.job = job;
   if (!is_new) return;
-  for (const Tallies& source : record.summary.value().exposure.tallies)
-    wanted.events += source.saved;
-  wanted.is_fresh = run > newest_ && !job->amends;
-  newest_ = std::max(newest_, run);
-  wanted.at = env_.now() + (job->amends ? kLateGathering : Duration{});
+  wanted.events = events;
+  wanted.is_fresh = job.run > newest_ && !job.amends && job.instead_of.empty();
+  newest_ = std::max(newest_, job.run);
+  wanted.at = env_.now() + (job.amends ? kLateGathering : Duration{});
   advance_soon();
 }
 
@@ -76,13 +97,21 @@ void Queue::advance() {
     weight += weight_of(*wanted);
     if (weight > kMaxWeight) return;
     wanted->at = now;
-    wanted->writing = start_(wanted->job, std::bind_front(&Queue::finish, this, run));
+    wanted->writing = start_(wanted->job, std::bind_front(&Queue::finish, this, wanted->job));
   }
   if (wake_at != Instant::max()) waking_ = env_.after(wake_at - now, [this] { advance(); });
 }
 
-void Queue::finish(RunId run, const Outcome& outcome) {
+void Queue::finish(const Job& job, const Outcome& outcome) {
+  const RunId run = job.run;
   Wanted& wanted = wanted_.at(run);
+  advance_soon();
+  if (outcome.is_left) {
+    // Late events may have come meanwhile.
+    if (wanted.job.instead_of.empty()) return wanted.writing.reset();
+    wanted_.erase(run);
+    return;
+  }
   wanted.is_fresh = false;
   wanted.at = env_.now() + doubled(kFirstRetry, wanted.tries++, kLongestRunRest);
   const bool is_repeat = std::exchange(wanted.error, outcome.error) == outcome.error;
@@ -99,9 +128,9 @@ void Queue::finish(RunId run, const Outcome& outcome) {
   if (outcome.error.empty() || !is_repeat) {
     wanted.noting = editor_.edit(
         run,
-        [&instrument = instrument_, outcome, time_ns = label_ns(env_)](catalogue::Record& record,
+        [&instrument = instrument_, job, outcome, time_ns = label_ns(env_)](catalogue::Record& record,
                                                                        bool /*lost*/) {
-          return record_outcome(instrument, outcome, time_ns, record);
+          return record_outcome(instrument, job, outcome, time_ns, record);
         },
         [this, run](const catalogue::Record& record) {
           // A newer record may have been taken already, so this one must not end the wish. The
@@ -110,7 +139,6 @@ void Queue::finish(RunId run, const Outcome& outcome) {
           advance_soon();
         });
   }
-  advance_soon();
   wanted.writing.reset();
 }
 

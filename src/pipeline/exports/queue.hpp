@@ -3,7 +3,7 @@
 #include <map>
 
 #include "pipeline/catalogue/editor.hpp"
-#include "pipeline/exports/messages.hpp"
+#include "pipeline/exports/run_files.hpp"
 #include "runtime/role.hpp"
 
 namespace halvard::exports {
@@ -23,9 +23,12 @@ class Queue {
   /// Calls back once, later, unless the handle is dropped. That ends the job.
   using Start = std::function<std::shared_ptr<void>(const Job&, std::function<void(Outcome)>)>;
 
+  /// Whether it is there, and was changed after it was noted. It may block.
+  using HasChanged = bool (*)(const NewestFile&);
+
   /// All that it is given outlives it.
-  Queue(Env& env, const Instrument& instrument, catalogue::Editor& editor, Start start)
-      : env_(env), instrument_(instrument), editor_(editor), start_(std::move(start)) {}
+  Queue(Env& env, const Instrument& instrument, catalogue::Editor& editor, Start start, HasChanged has_changed)
+      : env_(env), instrument_(instrument), editor_(editor), start_(std::move(start)), has_changed_(has_changed) {}
 
   void take(RunId run, const catalogue::Record& record);
   void add_to(Report& report) const;
@@ -44,15 +47,19 @@ class Queue {
     Pending noting;
   };
 
+  void want(const Job& job, uint64_t events);
+  void look_at(RunId run, const NewestFile& file, uint64_t events);
   uint64_t weight_of(const Wanted& wanted) const;
   void advance_soon();
   void advance();
-  void finish(RunId run, const Outcome& outcome);
+  void finish(const Job& job, const Outcome& outcome);
 
   Env& env_;
   const Instrument& instrument_;
   catalogue::Editor& editor_;
   Start start_;
+  HasChanged has_changed_;
+  std::map<RunId, Pending> looks_;
   std::map<RunId, Wanted, std::greater<>> wanted_;
   RunId newest_ = kNoRun;
   /// In a row. All but the newest run wait after each, as the cause is often common to them.

@@ -15,6 +15,12 @@ uint64_t late_accounted_by(const Manifest& manifest) {
   return events;
 }
 
+uint64_t late_held_by(const Manifest& manifest) {
+  uint64_t events = 0;
+  for (const auto& [source, held] : manifest.sources) events += held.late;
+  return events;
+}
+
 json file_note_in(const catalogue::Record& record) {
   const auto text = record.notes.find(catalogue::kFileNote);
   json note = text == record.notes.end() ? json() : json::parse(text->second, nullptr, false);
@@ -60,14 +66,24 @@ std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record
   return Job{.run = run.plan.id, .amends = true};
 }
 
+std::optional<NewestFile> newest_file_of(const catalogue::Record& record) {
+  const catalogue::Record own = with_own_files(record);
+  const std::optional<Manifest>& file = own.supplement ? own.supplement : own.exported;
+  if (!file) return std::nullopt;
+  return NewestFile{file->path, file->bytes, file_note_in(record).value("time_ns", int64_t{0}),
+                    own.supplement.has_value()};
+}
+
 bool is_filed_whole(const Instrument& instrument, const catalogue::Record& record) {
   return record.summary &&
          deletion::cover_of(instrument, *record.summary, with_own_files(record)).whole();
 }
 
-bool record_outcome(const Instrument& instrument, const Outcome& outcome, int64_t time_ns,
+bool record_outcome(const Instrument& instrument, const Job& job, const Outcome& outcome, int64_t time_ns,
                     catalogue::Record& record) {
-  if (!job_for(instrument, record)) return false;
+  const std::optional<NewestFile> newest = newest_file_of(record);
+  const bool renews = newest && newest->path == job.instead_of && outcome.error.empty();
+  if (!renews && !job_for(instrument, record)) return false;
   json file = file_note_in(record);
   const auto save = [&](const char* name, json note) {
     note["time_ns"] = time_ns;
@@ -83,14 +99,16 @@ bool record_outcome(const Instrument& instrument, const Outcome& outcome, int64_
       outcome.is_supplement ? &catalogue::Record::supplement : &catalogue::Record::exported;
   const std::optional<Manifest> earlier = with_own_files(record).*slot;
   if (manifest.landmark.offset != record.summary.value().totals_at ||
-      (earlier && late_accounted_by(*earlier) >= late_accounted_by(manifest))) {
+      (earlier && late_accounted_by(*earlier) + (renews ? 0 : 1) > late_accounted_by(manifest))) {
     return false;
   }
   json note = catalogue::note_of(instrument, manifest);
   file.erase("error");
   if (outcome.is_supplement) {
     json& supplements = file["supplements"];
-    const bool replaces = !supplements.empty() && supplements.back()["path"] == note["path"];
+    // The changed one stays listed if it has the last copy of some.
+    const bool stands_in = renews && earlier && late_held_by(*earlier) <= late_held_by(manifest);
+    const bool replaces = !supplements.empty() && (stands_in || supplements.back()["path"] == note["path"]);
     (replaces ? supplements.back() : supplements.emplace_back()) = note;
   } else {
     file.update(note);

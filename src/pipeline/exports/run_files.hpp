@@ -17,11 +17,20 @@ std::vector<catalogue::Manifest> files_of(const catalogue::Record& record);
 /// The job that the run needs, if any.
 std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record& record);
 
+/// The file that further late events would replace.
+struct NewestFile {
+  std::string path;
+  uint64_t bytes = 0;
+  int64_t noted_ns = 0;
+  bool is_supplement = false;
+};
+std::optional<NewestFile> newest_file_of(const catalogue::Record& record);
+
 /// Whether the exporters' files hold all the run's events.
 bool is_filed_whole(const Instrument& instrument, const catalogue::Record& record);
 
 /// Returns false, and changes nothing, if the record has something better or is of another run.
-bool record_outcome(const Instrument& instrument, const Outcome& outcome, int64_t time_ns,
+bool record_outcome(const Instrument& instrument, const Job& job, const Outcome& outcome, int64_t time_ns,
                     catalogue::Record& record);
 
 }  // namespace halvard::exports
