@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
+#include "pipeline/supply/messages.hpp"
 #include "pipeline/worker/messages.hpp"
 #include "storage/log/messages.hpp"
 #include "system/cluster.hpp"
@@ -129,6 +130,56 @@ TEST_F(OneMachine, AWorkerWithNothingToFoldSleepsAndItsTotalsStayWhole) {
   EXPECT_GT(slept, woken_in_vain);
   expect_exact();
   EXPECT_EQ(cluster.metric("node", "replayed_windows_total"), 0);
+}
+
+TEST(OneMachineWithoutStandIns, ANodeThatAlsoReadsAloneGoesRoundAFollowerThatStopsInMidWindow) {
+  spdlog::set_level(spdlog::level::off);
+  Cluster cluster(seeds_with(true, 1).front(), 600, [](Instrument& one) { one.stand_in = false; });
+  sim::World& world = cluster.world();
+  world.set_shelf_bytes(size_t{64} << 20);
+  const std::vector<Address> nodes = cluster.processes().at("node");
+  ASSERT_TRUE(cluster.start());
+  cluster.command({.kind = Command::Kind::kStartRun});
+  world.run_for(3s);
+  Pulse folded;
+  world.tamper(nodes.back(), [&](const Message& message) {
+    std::ignore = dispatch(message, [&](const tree::Delta& one) { folded = std::max(folded, one.end); });
+  });
+  for (const size_t node : {0, 1}) world.set_paused(nodes.at(node), true);
+  world.run_for(2s);
+
+  // The follower comes back, and is the first to have a part of the next window.
+  for (const Address& log : cluster.processes().at("log")) world.cut(log, nodes.back());
+  world.run_for(20ms);
+  const Pulse next = folded;
+  size_t first_parts = 0;
+  world.tamper(nodes.front(), [&](Message& message) {
+    if (message.type != supply::CutWindow::kType) return;
+    supply::CutWindow window = decode<supply::CutWindow>(message.body).value();
+    if (window.begin < next) return;
+    if (window.begin == next && window.part == 0) {
+      ++first_parts;
+      window.more = true;
+      message.body = encode(window);
+    } else {
+      message.type = supply::StillFetching::kType;
+      message.body = encode(supply::StillFetching{});
+    }
+  });
+  world.set_paused(nodes.front(), false);
+  world.run_for(300ms);
+  world.set_paused(nodes.front(), true);
+  ASSERT_GT(first_parts, 0);
+  ASSERT_EQ(folded, next);
+  for (const Address& log : cluster.processes().at("log")) world.mend(log, nodes.back());
+  world.run_for(3s);
+  EXPECT_GT(folded, next + 60);
+
+  world.tamper(nodes.front(), {});
+  world.kill(nodes.front());
+  world.heal();
+  EXPECT_TRUE(cluster.finish(20s));
+  EXPECT_THAT(cluster.verdict(), testing::IsEmpty());
 }
 
 class PlantedBugOnOneMachine : public OneMachine, public testing::WithParamInterface<Bug> {};

@@ -49,6 +49,7 @@ void Supply::open(size_t choice) {
                    : ask_follower(context_, chosen.follower, wanted_,
                                   {on_change, std::bind_front(&Supply::on_end, this, choice),
                                    [this] { hurrying_.cancel(); }});
+  if (choice >= alone()) watch_midway();
   let_postpone(may_postpone_);
 }
 
@@ -120,6 +121,16 @@ void Supply::hurry(Pulse end) {
   });
 }
 
+void Supply::watch_midway() {
+  const auto blocks_own_way = [this] { return midway_ && *midway_ < alone() && open_end() > alone(); };
+  if (!blocks_own_way()) return;
+  watching_ = context_.env.after(kWaitForSecondFollower, [this, blocks_own_way] {
+    if (!blocks_own_way() || next_of(midway_.value()) != nullptr) return;
+    late_ = std::exchange(midway_, {});
+    on_change_();
+  });
+}
+
 void Supply::fetch_from(Pulse from) {
   const Instant now = context_.env.now();
   if (now - std::exchange(lost_at_, now) > 2 * kLongestFetching) losses_ = 0;
@@ -163,6 +174,7 @@ std::optional<Supply::Supplied> Supply::take() {
     if (!settings) continue;
     CutWindow window = way.pop();
     midway_ = window.more ? std::optional(choice) : std::nullopt;
+    watch_midway();
     if (!window.more) {
       wanted_.from = window.end;
       taken_at_ = context_.env.now();

@@ -53,6 +53,8 @@ class Supply {
   /// Drops what has been taken by another way. Null unless the next one is there.
   const CutWindow* next_of(size_t choice);
   bool awaits_follower(Pulse end);
+  /// Reading alone must not wait for good for a follower that has begun the window.
+  void watch_midway();
   void note_window(size_t choice, bool in_time);
   void try_cheaper_after(Duration delay);
 
@@ -73,6 +75,7 @@ class Supply {
   size_t tries_ = 0;
   bool may_postpone_ = false;
   Pending hurrying_;
+  Pending watching_;
   Pending returning_;
   Pending trying_;
 };
