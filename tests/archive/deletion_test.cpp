@@ -181,6 +181,40 @@ TEST_F(DeletionTest, AHoleIsNotMarkedAsDeletedWhileOthersHideWhatTheyHave) {
   EXPECT_TRUE(gives_late_events(0) && gives_late_events(1));
 }
 
+TEST_F(DeletionTest, AHoleIsNotMarkedAsDeletedWhileItsLastCopyIsAway) {
+  archive_with_late_events();
+  const Deletion order = order_to_delete(2);
+  for (const size_t keeper : {0, 1}) world.kill(kArchivers[keeper]);
+  disks[0]->remove(
+      disks[0]->locate(".entries", story.streams[kBank][kLateEntry].body.text()).first);
+  // It then cannot tell the hole from one of its own.
+  Deletions begun;
+  begun.add(order);
+  save_deletions(*disks[0], "archive", "story", begun);
+  world.restart(kArchivers[0]);
+  world.run_for(15s);
+  ASSERT_TRUE(give(order).done);
+  world.restart(kArchivers[1]);
+  world.run_for(30s);
+  EXPECT_TRUE(gives_late_events(0) && gives_late_events(1));
+}
+
+TEST_F(DeletionTest, LateEventsThatHaveLostBothCopiesAreNotDeletedWithAnotherRun) {
+  archive_with_late_events();
+  const Deletion order = order_to_delete(2);
+  for (const size_t keeper : {0, 1}) {
+    world.kill(kArchivers[keeper]);
+    disks[keeper]->remove(
+        disks[keeper]->locate(".entries", story.streams[kBank][kLateEntry].body.text()).first);
+  }
+  for (const size_t keeper : {0, 1}) world.restart(kArchivers[keeper]);
+  world.run_for(15s);
+  ASSERT_TRUE(give(order).done);
+  world.run_for(15s);
+  EXPECT_GT(report(0).metrics["archive_lost_entries"], 0);
+  EXPECT_THROW(gives_late_events(0), Error);
+}
+
 TEST_F(DeletionTest, LateEventsThatCannotBeReadAreNotTakenForDeleted) {
   archive_with_late_events();
   ASSERT_TRUE(give(order_to_delete(2)).done);

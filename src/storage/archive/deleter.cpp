@@ -79,6 +79,7 @@ struct Deleter::Job {
     } else if (walks.empty()) {
       deletions.pending.clear();
       for (auto& [stream, ground] : *grounds) {
+        ground.was_interrupted = false;
         while (ground.edges.size() > kEdgesKept) ground.edges.erase(ground.edges.begin());
         deletions.walked[stream] = ground.files->held();
         std::map<Chunk::Key, uint64_t>& sizes = deletions.edges[stream] = {};
@@ -113,7 +114,7 @@ Deleter::Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> director
   for (const std::string& stream : streams) {
     StreamFiles& files = *directory_->streams.at(stream);
     DeletionWalk::Ground& ground =
-        (*grounds_)[stream] = {stream, &files, !pieces::is_stripe(stream)};
+        (*grounds_)[stream] = {stream, &files, !pieces::is_stripe(stream), !deletions_.pending.empty()};
     for (const auto& [edge, bytes] : deletions_.edges[stream]) ground.edges.insert(edge);
     if (!deletions_.all.empty() &&
         (has_gained_old_entries(files.held(), deletions_.walked[stream]) ||

@@ -36,8 +36,11 @@ DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
     // What it has never seen may have late events, and so is left to repair.
     log::Ranges unseen;
     if (ground_->has_late_events) unseen = log::without({offsets}, ground_->removed);
-    if (!unseen.empty() && !elsewhere) return Step::kWaitsForPartners;
-    mark(log::without({offsets}, log::in_both(unseen, elsewhere.value_or(unseen))), reach);
+    if (!unseen.empty() && ground_->was_interrupted) {
+      if (!elsewhere) return Step::kWaitsForPartners;
+      unseen = log::in_both(unseen, *elsewhere);
+    }
+    mark(log::without({offsets}, unseen), reach);
   } else if (!hole && inside && can_go(*extent, all)) {
     ground_->removed = log::in_either(ground_->removed, {offsets});
     files.remove(*extent);

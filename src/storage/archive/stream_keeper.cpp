@@ -246,8 +246,8 @@ log::Ranges StreamKeeper::obtainable() const {
 
 std::optional<log::Ranges> StreamKeeper::elsewhere() const {
   if (!stream_.feed->kept() || !stream_.partners.settled()) return std::nullopt;
-  // Of what has left the log, one archiver that does not speak cannot have both copies.
-  if (stream_.partners.all_but(hides_nothing).size() < log::kArchiveCopies) return obtainable();
+  // Any that does not speak may have the last copy.
+  if (stream_.partners.all_but(hides_nothing).empty()) return obtainable();
   if (!stream_.partners.waited() && asks_everyone()) return std::nullopt;
   return log::Ranges{{Offset{}, Offset::max()}};
 }
