@@ -13,6 +13,7 @@ import halvard
 import pytest
 from harness import wait_for
 from harness.archived import data_files, largest_of_each, middle_of, stretches_of
+from harness.by_hand import EVENTS_PER_PULSE, ByHand
 from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
@@ -175,6 +176,54 @@ def test_the_loss_of_every_copy_is_named_and_the_instrument_carries_on(start_clu
     mounts = [word for one in cluster.data.glob("archiver-*") for word in ("--archive", one)]
     assert "missing" in cluster.run("recount", "small", "--run", 1, *mounts, check=False).stderr
     cluster.check_run(2, later)
+
+
+def test_a_loss_of_late_events_names_their_run(start_cluster, tmp_path):
+    cluster = quick(start_cluster)
+
+    def gain_late(beam, run, pulse):
+        beam.bank.send_events(pulse, [1] * 7, [5] * 7, late=True)
+        beam.play(12)
+        wait_for(lambda: getattr(beam.small.run(run).late, "events", 0) == 7, "their count")
+
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        for run in (1, 2):
+            beam.small.start_run(charge_uah=6)
+            beam.play(6)
+            cluster.audited_run(run)
+        gain_late(beam, 1, 607)
+
+        def play_until_archived():
+            saved = least_in_log(cluster, "bank1", "log_committed_entries") + 12
+            wait_for(lambda: beam.play(12) and entries_trimmed(cluster, "bank1") > saved, "a trim")
+
+        def begin_new_chunks():
+            play_until_archived()
+            archivers = cluster.status("archiver")
+            with cluster.paused({"pid": cluster.up.pid}):
+                for archiver in archivers:
+                    cluster.signal(archiver, signal.SIGKILL)
+                    cluster.wait_for_death(archiver)
+                chunks = set(chunks_of(cluster, "bank1"))
+            play_until_archived()
+            return chunks
+
+        earlier = begin_new_chunks()
+        gain_late(beam, 2, 613)
+        harmed = begin_new_chunks() - earlier
+    cluster.stop()
+    for chunk in harmed:
+        chunk.unlink()
+    cluster.start()
+    said = wait_for(lambda: "write-off" in (out := check(cluster).stdout) and out, "the loss")
+    assert "small/bank1 is incomplete for run 2.\n" in said
+    cluster.run("archive", "write-off", "small", "--yes")
+    wait_for(lambda: "written_off" in cluster.api("runs/2"), "the record to say so")
+    assert "written_off" not in cluster.api("runs/1")
+    exported = cluster.run("export", "small", "--run", 2, "--output", tmp_path / "2.nxs")
+    assert f"{6 * EVENTS_PER_PULSE} events" in exported.stdout
+    assert "7 late events of bank1 have been deleted or written off" in exported.stderr
 
 
 @pytest.mark.parametrize("streams", ["bank1", "bank1/stripe-01", "bank1/**"])

@@ -13,6 +13,7 @@
 #include "ops/cli/user_name.hpp"
 #include "pipeline/root/write_off.hpp"
 #include "serve/recount/ask_archivers.hpp"
+#include "serve/recount/late.hpp"
 #include "serve/recount/lost_pulses.hpp"
 #include "serve/recount/lost_timing.hpp"
 #include "storage/archive/copy_count.hpp"
@@ -253,10 +254,12 @@ class Losses {
     return *runs_;
   }
 
-  log::Ranges lost_timing() const {
+  log::Ranges lost_timing() const { return lost_of(instrument_.stream_of(kTimingSource)); }
+
+  log::Ranges lost_of(const std::string& stream) const {
     log::Ranges lost;
     for (const Loss& loss : losses_) {
-      if (loss.stream == instrument_.stream_of(kTimingSource)) lost.push_back(loss.entries);
+      if (loss.stream == stream) lost.push_back(loss.entries);
     }
     return lost;
   }
@@ -264,6 +267,28 @@ class Losses {
   LostSettings& settings() {
     if (settings_) return *settings_;
     return settings_.emplace(env_, cluster_, history_.value(), runs().frame_state(), lost_timing());
+  }
+
+  /// A run's late events lie among later pulses, in their source's own stream.
+  bool has_late_events_of(RunId id, const Loss& loss) {
+    for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
+      if (instrument_.stream_of(source) != loss.stream || !instrument_.sources[source].has_events())
+        continue;
+      const std::optional<catalogue::Record> record = runs().catalogue().find_unless_lost(id);
+      if (!record) return false;
+      const auto& open = runs().frame_state().runs;
+      if (!record->summary && !open.contains(id)) return false;
+      const recount::Run run{.summary = record->summary ? *record->summary : open.at(id),
+                             .late = record->late,
+                             .written_off = {{loss.stream, lost_of(loss.stream)}}};
+      const auto is_near = [told = loss.pulses.value().told](const PulseRange& came_in) {
+        return came_in.begin <= told.end && told.begin <= came_in.end;
+      };
+      return run.summary.plan.end &&
+             std::ranges::any_of(recount::known_late(run, source).came_in, is_near) &&
+             recount::has_lost_late(history_.value(), run, source);
+    }
+    return false;
   }
 
   /// By the stream that users know, the runs that its losses may have told about, or that were
@@ -276,7 +301,8 @@ class Losses {
       std::set<RunId>& ids = harmed[loss.owner()];
       const PulseRange told = loss.pulses->told;
       for (const RunPlan& plan : plans) {
-        if (plan.begin < told.end && plan.end.value_or(Pulse::max()) > told.begin)
+        if ((plan.begin < told.end && plan.end.value_or(Pulse::max()) > told.begin) ||
+            has_late_events_of(plan.id, loss))
           ids.insert(plan.id);
       }
       if (loss.stream == instrument_.stream_of(kTimingSource))

@@ -33,6 +33,7 @@ struct LateSearch {
   uint64_t stripped = 0;
   /// Whether it passed entries that were deleted whole, and may have had some.
   bool met_deletion = false;
+  bool met_write_off = false;
   /// Why an entry could not be read. That matters only if any events are missing.
   std::exception_ptr failure;
 
@@ -66,6 +67,8 @@ struct LateSearch {
       const std::optional<log::Entry> mark = history.find(stream, rest.begin);
       if (!mark || mark->deleted == 0) return false;
       next = mark->end();
+    } else {
+      met_write_off = true;
     }
     rest.begin = next;
     met_deletion = met_deletion || run.deleted_by ||
@@ -139,12 +142,21 @@ uint64_t read_late(History& history, const Run& run, SourceIndex source, const V
   const uint64_t seen = search.found + search.stripped;
   if (seen < known.events && search.failure) std::rethrow_exception(search.failure);
   // Deletions spare the events that have yet to be counted, and the files may not have those yet.
-  const bool rest_is_deleted = search.met_deletion && known.awaited == 0;
-  if (seen > known.events || (seen < known.events && !rest_is_deleted)) {
+  const bool rest_is_gone = (search.met_deletion || search.met_write_off) && known.awaited == 0;
+  if (seen > known.events || (seen < known.events && !rest_is_gone)) {
     throw Error("{} has {} late events of run {}, but its record has {}", stream, seen, id,
                 known.events);
   }
   return known.events - search.found;
+}
+
+bool has_lost_late(History& history, const Run& run, SourceIndex source) {
+  const KnownLate known = known_late(run, source);
+  const std::string stream = history.instrument().stream_of(source);
+  const VisitLate ignore = [](const auto&... /*batch*/) {};
+  LateSearch search{history, run, stream, known.reach, ignore};
+  for (const PulseRange& came_in : known.came_in) search.walk(came_in);
+  return search.met_write_off && search.found + search.stripped < known.events;
 }
 
 }  // namespace halvard::recount
