@@ -125,6 +125,14 @@ TEST_F(Policy, RoomIsThatOfTheArchivesOrOfTheQuota) {
   EXPECT_TRUE(lacks_room(rule, {41, 79, 21}));
 }
 
+TEST_F(Policy, AnArchiveThatDoesNotAnswerMayHaveTheRoom) {
+  rule = {.keep_free = 0.25};
+  EXPECT_FALSE(lacks_room(rule, {0, 80, 20, 30}));
+  EXPECT_TRUE(lacks_room(rule, {0, 80, 20, 5}));
+  EXPECT_FALSE(lacks_room(rule, {0, 80, 20, std::nullopt}));
+  EXPECT_TRUE(lacks_room(rule, {0, 91, 9, std::nullopt})) << "the others are about to fill up";
+}
+
 TEST_F(Policy, NoPulseOfARunGoesAsOutsideWhicheverRunsAreKnown) {
   rule.keep_outside_runs = hours(1);
   const KnownRuns all = runs;

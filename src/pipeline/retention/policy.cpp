@@ -105,8 +105,13 @@ bool lacks_room(const RetentionRule& rule, const Usage& usage) {
   const auto is_short = [&](uint64_t used, uint64_t size) {
     return size > 0 && static_cast<double>(used) > (1 - rule.keep_free) * static_cast<double>(size);
   };
-  return rule.keep_free > 0 && (is_short(usage.used_bytes, usage.used_bytes + usage.free_bytes) ||
-                                is_short(usage.own_bytes, rule.quota_bytes));
+  const uint64_t size = usage.used_bytes + usage.free_bytes;
+  // Those that answer take all new events, and must not fill up while another is away.
+  const bool is_urgent = usage.free_bytes < size / 10 && is_short(usage.used_bytes, size);
+  const bool all_are_short =
+      usage.silent_bytes && is_short(usage.used_bytes, size + *usage.silent_bytes);
+  return rule.keep_free > 0 &&
+         (is_urgent || all_are_short || is_short(usage.own_bytes, rule.quota_bytes));
 }
 
 // Events outside runs are in no file, so they never go before their time.

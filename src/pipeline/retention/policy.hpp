@@ -38,6 +38,8 @@ struct Usage {
   uint64_t own_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t free_bytes = 0;
+  /// The size of the archives that do not answer, if it is known. All of it may be free.
+  std::optional<uint64_t> silent_bytes = 0;
 };
 
 /// Whether the rule wants more room than there is, in the archives or within the quota.

@@ -39,6 +39,7 @@ void UsageWatch::take_round() {
 
 void UsageWatch::hear(const Address& archiver, const Message& message) {
   std::ignore = dispatch(message, [&](const archive::UsageReply& reply) {
+    sizes_[archiver] = reply.used_bytes + reply.free_bytes;
     heard_[archiver] = {{reply.events_bytes.value_or(0), reply.used_bytes, reply.free_bytes},
                         reply.events_bytes.has_value(),
                         env_.now()};
@@ -48,8 +49,14 @@ void UsageWatch::hear(const Address& archiver, const Message& message) {
 std::optional<Usage> UsageWatch::usage() const {
   Usage sum;
   size_t answers = 0;
-  for (const auto& [archiver, heard] : heard_) {
-    if (heard.at < measured_from_ || roster_.retired_archivers.contains(archiver)) continue;
+  for (const Address& archiver : roster_.archivers) {
+    if (roster_.retired_archivers.contains(archiver)) continue;
+    if (!heard_.contains(archiver) || heard_.at(archiver).at < measured_from_) {
+      if (!sizes_.contains(archiver)) sum.silent_bytes.reset();
+      if (sum.silent_bytes) *sum.silent_bytes += sizes_.at(archiver);
+      continue;
+    }
+    const Heard& heard = heard_.at(archiver);
     ++answers;
     sum.own_bytes += heard.usage.own_bytes;
     sum.used_bytes += heard.usage.used_bytes;

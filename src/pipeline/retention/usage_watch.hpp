@@ -34,6 +34,8 @@ class UsageWatch {
   log::RosterWatch roster_watch_{env_, roster_};
   Packet question_;
   std::map<Address, Heard> heard_;
+  /// They outlast `heard_`.
+  std::map<Address, uint64_t> sizes_;
 
   Instant measured_from_;
   Polls polls_;
