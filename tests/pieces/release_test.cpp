@@ -5,6 +5,8 @@
 
 #include "compute/events/blocks.hpp"
 #include "pieces/site.hpp"
+#include "runtime/role.hpp"
+#include "storage/archive/deletions.hpp"
 #include "storage/pieces/messages.hpp"
 
 namespace halvard::pieces {
@@ -40,6 +42,60 @@ TEST_F(Releasing, ANoteFromALaterBackupDropsNoNewPiece) {
   world.heal();
   EXPECT_TRUE(empties());
   EXPECT_GE(site.fewest_copies(), 2U);
+}
+
+// A log node drops archived pieces before it notes that, so a backup may have neither.
+TEST(ARestoredLog, HasLostNoneOfTheDroppedPiecesThatNewerArchivesHaveDeleted) {
+  spdlog::set_level(spdlog::level::off);
+  constexpr size_t kHosts = 3;
+  Site site(1, kHosts, 600);
+  Site undone(1, kHosts, 600);
+  const std::vector<Address>& archivers = site.logs().roster().archivers;
+  for (Site* const one : {&site, &undone}) {
+    one->chunk_limits.entries = 8;
+    for (const Address& archiver : archivers) one->world().kill(archiver);
+    one->world().heal();
+    one->world().run_for(20s);
+  }
+  std::vector<Site::Disks> restored;
+  for (size_t host = 0; host < kHosts; ++host) {
+    restored.push_back(site.copy_disks(host));
+    ASSERT_EQ(restored.back().log.notes.erase("pieces/released"), 1);
+  }
+
+  undone.world().set_paused(undone.source(), true);
+  undone.world().run_for(1s);
+  undone.world().heal();
+  undone.world().run_for(4s);
+  archive::Deletions everything;
+  everything.add({.end = Pulse::max() - 1, .by = "ada"});
+  const std::string instrument = site.stream().substr(0, site.stream().find('/'));
+  for (size_t host = 0; host < kHosts; ++host) {
+    const Site::Disks disks = undone.copy_disks(host);
+    archive::save_deletions(*disks.archive, "archive", instrument, everything);
+    undone.replace_disks(host, disks);
+  }
+  undone.world().kill(undone.source());
+  for (size_t host = 0; host < kHosts; ++host) {
+    for (const Address& process : undone.processes_on(host)) undone.world().restart(process);
+  }
+  undone.world().run_for(15s);
+
+  for (size_t host = 0; host < kHosts; ++host) {
+    restored[host].archive = undone.copy_disks(host).archive;
+    archive::save_deletions(*restored[host].archive, "archive", instrument, {});
+    site.replace_disks(host, restored[host]);
+  }
+  site.world().heal();
+  site.world().run_for(60s);
+  size_t set_aside = 0;
+  for (size_t host = 0; host < kHosts; ++host) {
+    for (const store::Path& file : site.copy_disks(host).archive->find(".entries"))
+      set_aside += file.string().find("set-aside") == std::string::npos ? 0 : 1;
+    EXPECT_EQ(site.world().find<Role>(archivers[host])->report().metrics["archive_lost_entries"],
+              0);
+  }
+  EXPECT_GT(set_aside, 0);
 }
 
 TEST_F(Releasing, AfterAFullStopTheNotesStillSayWhatWasReleased) {

@@ -10,6 +10,18 @@ namespace {
 /// So many tries, spread over a stretch, have found nothing to compare before it is given up.
 constexpr size_t kMaxMisses = 128;
 
+/// One that stands for the deleted pieces with which `offsets` begin. It blocks.
+log::Entry mark_for_first_of(StreamFiles& files, OffsetRange offsets, Pulse reach) {
+  log::Entry mark{.offset = offsets.begin};
+  while (mark.offset + mark.deleted < offsets.end) {
+    const std::vector<log::Entry> next = files.read(mark.offset + mark.deleted, 1);
+    if (next.empty() || !next.front().body.empty()) break;
+    mark.reach = std::min(next.front().reach, reach);
+    mark.deleted = std::min(next.front().end(), offsets.end) - mark.offset;
+  }
+  return mark;
+}
+
 }  // namespace
 
 void HistoryCheck::advance(std::optional<Offset> log_end) {
@@ -162,18 +174,22 @@ void HistoryCheck::set_aside(Offset from) {
   const Pulse reach = first == reaches_.end() ? Pulse::max() : first->second;
   stream_.deleter.forget_after(from == Offset{} ? Pulse{} : reach);
   const Path aside = context.directory->set_aside() / std::to_string(context.started_ns);
+  const OffsetRange unproven{from, pieces::is_stripe(stream_.name) ? differs_.value() : from};
+  const auto mark = std::make_shared<log::Entry>();
   step_ = attempt(
       context.env,
-      [directory = context.directory, &files = stream_.files, from, reach,
+      [directory = context.directory, &files = stream_.files, from, reach, unproven, mark,
        to = stream_directory(aside, stream_.name), instrument = stream_.instrument.name,
        frames = stream_.name == stream_.instrument.frame_stream()] {
         if (frames) remove_finish_marks(*directory, instrument, {from, Offset::max()});
+        *mark = mark_for_first_of(files, unproven, reach);
         files.set_aside(from, reach, to);
       },
-      [this, from, aside](const std::string& failure) {
+      [this, from, aside, mark](const std::string& failure) {
         if (!failure.empty()) return spdlog::error("{}", failure);
         spdlog::warn("entries {} to {} of {} are of another history, and are now in {}", from,
                      end_ - 1, stream_.name, aside.string());
+        stream_.unproven_mark = *mark;
         done_ = true;
       });
 }

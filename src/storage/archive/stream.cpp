@@ -32,7 +32,24 @@ void remove_finish_marks(const Directory& directory, const std::string& instrume
   files.sync_directory(marks);
 }
 
+log::Ranges Stream::still_deleted() const {
+  const auto shows_all = [](const Holding& word) { return !word.hides; };
+  if (unproven_mark.deleted == 0 || !partners.all_but(shows_all).empty()) return {};
+  const Offset kept_from = feed->kept().value_or(OffsetRange()).begin;
+  return log::gaps(log::in_either(partners.held_by_any(), {{kept_from, Offset::max()}}),
+                   {unproven_mark.offset, unproven_mark.end()});
+}
+
 void Stream::fetch(OffsetRange range, Pending& handle, log::OnFetched done) {
+  if (const log::Ranges gone = log::in_both(still_deleted(), {range});
+      log::contains(gone, range.begin)) {
+    const log::Entry mark{
+        .offset = range.begin,
+        .reach = std::min(unproven_mark.reach, files.reach_around(gone.front()).second),
+        .deleted = gone.front().end - range.begin};
+    handle = context.env.after({}, std::bind_front(std::move(done), std::vector{mark}));
+    return;
+  }
   log::OnFetched ask_partner = [this, range, &handle, done](auto from_feed) {
     if (from_feed && !from_feed->empty()) return done(std::move(from_feed));
     const std::optional<Address> holder = partners.holder_of(range.begin, context.env.random());

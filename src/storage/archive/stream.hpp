@@ -56,7 +56,12 @@ struct Stream {
   Deleter& deleter;
   std::unique_ptr<Feed> feed;
   Partners partners;
+  /// Stands for deleted pieces that were set aside only because the log seemed to have them.
+  log::Entry unproven_mark;
 
+  /// Those of them that the log had dropped after all. Had it given up others in their place, an
+  /// archiver would have those.
+  log::Ranges still_deleted() const;
   /// The terms that have left the log.
   log::Ranges closed() const {
     const Offset end = partners.terms().around(feed->kept().value_or(OffsetRange()).begin).begin;

@@ -241,7 +241,8 @@ log::Ranges StreamKeeper::holes() const {
 
 log::Ranges StreamKeeper::obtainable() const {
   const Offset kept_from = stream_.feed->kept().value_or(OffsetRange()).begin;
-  return log::in_either(stream_.partners.held_by_any(), {{kept_from, Offset::max()}});
+  const log::Ranges held = log::in_either(stream_.partners.held_by_any(), stream_.still_deleted());
+  return log::in_either(held, {{kept_from, Offset::max()}});
 }
 
 std::optional<log::Ranges> StreamKeeper::elsewhere() const {
