@@ -13,11 +13,17 @@ With over 500, the file would have been overwritten, and with it the last copy o
 
 **Test.** `test_late_events_that_a_restore_undid_keep_their_file`.
 
-**Still open.** Until the run gains another late event, the record names the file as it was at the backup, and a fetch gets 410. The file at the path has every event, and the undone ones too. Retention keeps the run, and says so.
-`halvard export` writes the right file. `test_a_file_that_was_written_again_after_the_copy_can_be_fetched` is expected to fail. None of these was built:
+## The record still named the old file
 
-| way | against |
-| --- | --- |
-| Serve the file if its label is of this run | It would have events that the cluster does not. |
-| Keep each replaced version | It doubles the room of every run that gains a late event. |
-| Have an exporter look at every file when it starts, and write those again that have more late events than their records | It would work. It needs a third kind of job, for supplements too, and an exception to the rule that a fuller file is never displaced. |
+Until the run gained another late event, a fetch got 410.
+
+**Fix.** An exporter compares the size and time of each run's newest file with its record. If they differ, a job reads the file's label and then the run. Late events only grow, so a file that has more is of an undone history.
+It stays, and the run's file is written under the next free name. The same test now frees a job that finds a fuller file in its way, as when the backup is from before the first file.
+
+Serving the old file would give events that the cluster does not have. Keeping each replaced version would double the room of every run that gains a late event.
+
+**Cost.** One `lstat` for each run when an exporter comes on duty, and a short job for each file that someone has changed.
+
+**What stays.** If newer archives have deleted the run's events, no right file can be written. The fetch gets 410, and the old file is at its path.
+
+**Test.** `test_a_file_that_was_written_again_after_the_copy_can_be_fetched`.

@@ -46,7 +46,8 @@ class ExportQueueTest : public testing::Test {
   std::unique_ptr<log::Client> log = log::make_client(env, logs.roster());
   catalogue::Editor editor{env, *log, gateway::toy()};
   Queue queue{env, gateway::toy(), editor,
-              [this](const Job& job, const auto& /*done*/) { return start(job.run); }, [](const NewestFile& /*file*/) { return false; }};
+              [this](const Job& job, const auto& /*done*/) { return start(job.run); },
+              [](const NewestFile& /*file*/) { return false; }};
   std::vector<Pending> jobs;
   std::map<RunId, Instant> ended;
   std::vector<RunId> begun;

@@ -143,7 +143,8 @@ TEST(OneMachineWithoutStandIns, ANodeThatAlsoReadsAloneGoesRoundAFollowerThatSto
   world.run_for(3s);
   Pulse folded;
   world.tamper(nodes.back(), [&](const Message& message) {
-    std::ignore = dispatch(message, [&](const tree::Delta& one) { folded = std::max(folded, one.end); });
+    std::ignore =
+        dispatch(message, [&](const tree::Delta& one) { folded = std::max(folded, one.end); });
   });
   for (const size_t node : {0, 1}) world.set_paused(nodes.at(node), true);
   world.run_for(2s);

@@ -128,7 +128,8 @@ fs::path AutomaticFile::partial_of(uint32_t writer) const {
          fmt::format(".{}.{}.{}.partial", wanted_.filename().string(), identity_, writer);
 }
 
-fs::path AutomaticFile::publish(const catalogue::Manifest& manifest, const IsUndone& is_undone) const {
+fs::path AutomaticFile::publish(const catalogue::Manifest& manifest,
+                                const IsUndone& is_undone) const {
   for (int number = 1; number <= kMaxNamesakes; ++number) {
     fs::path path = with_ending(wanted_, number == 1 ? "" : fmt::format(".{}", number));
     if (!name_if_free(partial_, path) && !takes_over(path, manifest, is_undone)) continue;
@@ -141,7 +142,8 @@ fs::path AutomaticFile::publish(const catalogue::Manifest& manifest, const IsUnd
   throw Error("other files have the name {} and {} like it", wanted_.string(), kMaxNamesakes);
 }
 
-bool AutomaticFile::takes_over(const fs::path& path, const catalogue::Manifest& manifest, const IsUndone& is_undone) const {
+bool AutomaticFile::takes_over(const fs::path& path, const catalogue::Manifest& manifest,
+                               const IsUndone& is_undone) const {
   const auto held = [&]() -> std::optional<HeldEvents> {
     const auto label =
         fs::is_regular_file(fs::symlink_status(path)) ? read_label(path) : std::nullopt;
@@ -155,7 +157,8 @@ bool AutomaticFile::takes_over(const fs::path& path, const catalogue::Manifest& 
   if (!old) return false;
   const bool keeps_all = holds_all(manifest.sources, *old) && has_late_events_of(partial_, path);
   const bool adds_none = holds_all(*old, manifest.sources) && has_late_events_of(path, partial_);
-  if (adds_none && !keeps_all && !is_undone(path)) throw Error("{} has more late events by now", path.string());
+  if (adds_none && !keeps_all && !is_undone(path))
+    throw Error("{} has more late events by now", path.string());
   if (adds_none || !keeps_all) return false;
   fs::rename(partial_, path);
   return true;

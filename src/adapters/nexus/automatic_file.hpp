@@ -25,12 +25,14 @@ class AutomaticFile {
   /// Gives the partial file its name, and returns that. It replaces only a file of the same run
   /// that holds less. If any other has the name, it takes the first free one that ends in a number.
   /// A fuller file of the same history is an error. `is_undone` tells that from one of another.
-  std::filesystem::path publish(const catalogue::Manifest& manifest, const IsUndone& is_undone) const;
+  std::filesystem::path publish(const catalogue::Manifest& manifest,
+                                const IsUndone& is_undone) const;
 
  private:
   std::filesystem::path partial_of(uint32_t writer) const;
   /// Whether `path`, which exists, now has this content.
-  bool takes_over(const std::filesystem::path& path, const catalogue::Manifest& manifest, const IsUndone& is_undone) const;
+  bool takes_over(const std::filesystem::path& path, const catalogue::Manifest& manifest,
+                  const IsUndone& is_undone) const;
 
   std::string identity_;
   uint32_t writers_;

@@ -119,7 +119,8 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   if (lack.empty()) require_late_counted(run);
   exports::Outcome outcome;
   auto which = nexus::ExportedEvents::kAll;
-  if (options.is_supplement || (options.amends && (!lack.empty() || run.totals.tallies.saved > kMaxRewrittenEvents))) {
+  if (options.is_supplement ||
+      (options.amends && (!lack.empty() || run.totals.tallies.saved > kMaxRewrittenEvents))) {
     which = nexus::ExportedEvents::kOnlyLate;
     outcome.is_supplement = true;
   } else if (!lack.empty()) {

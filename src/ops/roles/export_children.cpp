@@ -64,7 +64,8 @@ exports::Queue::Start export_in_children(shell::RealEnv& env, const Cluster& clu
         "--run",      std::to_string(job.run), "--exporter", std::to_string(exporter.index)};
     if (job.amends) arguments.emplace_back("--amends");
     if (job.is_supplement) arguments.emplace_back("--supplement");
-    if (!job.instead_of.empty()) arguments.insert(arguments.end(), {"--instead-of", job.instead_of});
+    if (!job.instead_of.empty())
+      arguments.insert(arguments.end(), {"--instead-of", job.instead_of});
     auto guarded = Pending::guard(std::move(done));
     const auto child = std::make_shared<ExportChild>();
     child->done = [&env, finish = std::move(guarded.second)](const exports::Outcome& outcome) {

@@ -34,7 +34,8 @@ std::string difference_from(const catalogue::Manifest& manifest) {
 bool has_changed(const exports::NewestFile& file) {
   struct stat facts {};
   if (::lstat(file.path.c_str(), &facts) != 0 || !S_ISREG(facts.st_mode)) return false;
-  const auto written = std::chrono::seconds(facts.st_mtim.tv_sec) + std::chrono::nanoseconds(facts.st_mtim.tv_nsec);
+  const auto written =
+      std::chrono::seconds(facts.st_mtim.tv_sec) + std::chrono::nanoseconds(facts.st_mtim.tv_nsec);
   return std::cmp_not_equal(facts.st_size, file.bytes) || written.count() > file.noted_ns;
 }
 

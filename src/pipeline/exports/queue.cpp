@@ -128,8 +128,8 @@ void Queue::finish(const Job& job, const Outcome& outcome) {
   if (outcome.error.empty() || !is_repeat) {
     wanted.noting = editor_.edit(
         run,
-        [&instrument = instrument_, job, outcome, time_ns = label_ns(env_)](catalogue::Record& record,
-                                                                       bool /*lost*/) {
+        [&instrument = instrument_, job, outcome, time_ns = label_ns(env_)](
+            catalogue::Record& record, bool /*lost*/) {
           return record_outcome(instrument, job, outcome, time_ns, record);
         },
         [this, run](const catalogue::Record& record) {

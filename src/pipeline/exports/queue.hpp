@@ -27,8 +27,13 @@ class Queue {
   using HasChanged = bool (*)(const NewestFile&);
 
   /// All that it is given outlives it.
-  Queue(Env& env, const Instrument& instrument, catalogue::Editor& editor, Start start, HasChanged has_changed)
-      : env_(env), instrument_(instrument), editor_(editor), start_(std::move(start)), has_changed_(has_changed) {}
+  Queue(Env& env, const Instrument& instrument, catalogue::Editor& editor, Start start,
+        HasChanged has_changed)
+      : env_(env),
+        instrument_(instrument),
+        editor_(editor),
+        start_(std::move(start)),
+        has_changed_(has_changed) {}
 
   void take(RunId run, const catalogue::Record& record);
   void add_to(Report& report) const;

@@ -79,8 +79,8 @@ bool is_filed_whole(const Instrument& instrument, const catalogue::Record& recor
          deletion::cover_of(instrument, *record.summary, with_own_files(record)).whole();
 }
 
-bool record_outcome(const Instrument& instrument, const Job& job, const Outcome& outcome, int64_t time_ns,
-                    catalogue::Record& record) {
+bool record_outcome(const Instrument& instrument, const Job& job, const Outcome& outcome,
+                    int64_t time_ns, catalogue::Record& record) {
   const std::optional<NewestFile> newest = newest_file_of(record);
   const bool renews = newest && newest->path == job.instead_of && outcome.error.empty();
   if (!renews && !job_for(instrument, record)) return false;
@@ -108,7 +108,8 @@ bool record_outcome(const Instrument& instrument, const Job& job, const Outcome&
     json& supplements = file["supplements"];
     // The changed one stays listed if it has the last copy of some.
     const bool stands_in = renews && earlier && late_held_by(*earlier) <= late_held_by(manifest);
-    const bool replaces = !supplements.empty() && (stands_in || supplements.back()["path"] == note["path"]);
+    const bool replaces =
+        !supplements.empty() && (stands_in || supplements.back()["path"] == note["path"]);
     (replaces ? supplements.back() : supplements.emplace_back()) = note;
   } else {
     file.update(note);

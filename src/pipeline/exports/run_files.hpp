@@ -30,7 +30,7 @@ std::optional<NewestFile> newest_file_of(const catalogue::Record& record);
 bool is_filed_whole(const Instrument& instrument, const catalogue::Record& record);
 
 /// Returns false, and changes nothing, if the record has something better or is of another run.
-bool record_outcome(const Instrument& instrument, const Job& job, const Outcome& outcome, int64_t time_ns,
-                    catalogue::Record& record);
+bool record_outcome(const Instrument& instrument, const Job& job, const Outcome& outcome,
+                    int64_t time_ns, catalogue::Record& record);
 
 }  // namespace halvard::exports

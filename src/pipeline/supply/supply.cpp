@@ -122,7 +122,9 @@ void Supply::hurry(Pulse end) {
 }
 
 void Supply::watch_midway() {
-  const auto blocks_own_way = [this] { return midway_ && *midway_ < alone() && open_end() > alone(); };
+  const auto blocks_own_way = [this] {
+    return midway_ && *midway_ < alone() && open_end() > alone();
+  };
   if (!blocks_own_way()) return;
   watching_ = context_.env.after(kWaitForSecondFollower, [this, blocks_own_way] {
     if (!blocks_own_way() || next_of(midway_.value()) != nullptr) return;

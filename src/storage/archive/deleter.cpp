@@ -113,8 +113,8 @@ Deleter::Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> director
       digest_(deletions_.digest()) {
   for (const std::string& stream : streams) {
     StreamFiles& files = *directory_->streams.at(stream);
-    DeletionWalk::Ground& ground =
-        (*grounds_)[stream] = {stream, &files, !pieces::is_stripe(stream), !deletions_.pending.empty()};
+    DeletionWalk::Ground& ground = (*grounds_)[stream] = {
+        stream, &files, !pieces::is_stripe(stream), !deletions_.pending.empty()};
     for (const auto& [edge, bytes] : deletions_.edges[stream]) ground.edges.insert(edge);
     if (!deletions_.all.empty() &&
         (has_gained_old_entries(files.held(), deletions_.walked[stream]) ||

@@ -1,0 +1,16 @@
+# Deleting one run destroyed another's late events
+
+**Found by.** An independent test of storage and the operator's tools, by a model.
+
+**How it showed.** Late events of run 1 came during run 2. One of their two archives was emptied while the other's host was stopped, and run 2 was deleted then. When that host returned, it gave its copy up, and the status was clean.
+
+**Cause.** A deletion marks the holes within it as deleted, unless others may have those entries. One silent archiver counted as harmless, since it cannot have both copies. But it can have the last. The mark then counted as a copy.
+If both copies were lost, the mark hid the loss, and an export left the events out.
+
+**Fix.** In a stream that may have late events, a deletion marks only the holes that it has made. One that a restart interrupted cannot know those, so it also marks the holes that nobody can fill, but only if every archiver has spoken.
+
+**Cost.** Deleting a run no longer ends the complaint about lost entries of a source's own stream within it. A write-off does.
+
+**What stays.** If both copies are lost, and an archiver also restarts in the middle of the deletion, that loss is still taken for deleted.
+
+**Tests.** `DeletionTest.AHoleIsNotMarkedAsDeletedWhileItsLastCopyIsAway` and `LateEventsThatHaveLostBothCopiesAreNotDeletedWithAnotherRun`.
