@@ -199,6 +199,21 @@ TEST_F(DeletionTest, AHoleIsNotMarkedAsDeletedWhileItsLastCopyIsAway) {
   EXPECT_TRUE(gives_late_events(0) && gives_late_events(1));
 }
 
+TEST_F(DeletionTest, OneThatMeetsAHoleEndsThoughTheLogIsSilent) {
+  archive_with_late_events();
+  const Deletion order = order_to_delete(2);
+  world.kill(kArchivers[0]);
+  disks[0]->remove(
+      disks[0]->locate(".entries", story.streams[kBank][kLateEntry].body.text()).first);
+  Deletions begun;
+  begun.add(order);
+  save_deletions(*disks[0], "archive", "story", begun);
+  for (const Address& node : logs.roster().logs) world.cut(node, kArchivers[0]);
+  world.restart(kArchivers[0]);
+  world.run_for(15s);
+  EXPECT_TRUE(give(order).done);
+}
+
 TEST_F(DeletionTest, LateEventsThatHaveLostBothCopiesAreNotDeletedWithAnotherRun) {
   archive_with_late_events();
   const Deletion order = order_to_delete(2);

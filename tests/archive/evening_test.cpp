@@ -73,6 +73,24 @@ TEST(Evening, HeirsThatAnswerButCopyNothingArePassedOver) {
   EXPECT_EQ(hosts.entries_with_fewer_copies_than(2), 0U);
 }
 
+TEST(Evening, NoStatusIsCleanUntilAnEmptiedArchivesTermsHaveTwoCopies) {
+  ManyHosts hosts({.hosts = 40, .instruments = 1, .term_entries = 2});
+  hosts.play(8, 3s);
+  ASSERT_TRUE(hosts.settle());
+  size_t mere_heirs = 0;
+  for (size_t host = 0; host < 40 && mere_heirs < 3; ++host) {
+    if (hosts.bytes_on(host) == 0 || hosts.is_planned(host)) continue;
+    ++mere_heirs;
+    hosts.kill_with_disk(host);
+    hosts.world().restart(hosts.archiver(host));
+    for (int looks = 0; !hosts.problems().empty(); hosts.world().run_for(50ms))
+      ASSERT_LT(++looks, 1200);
+    EXPECT_EQ(hosts.entries_with_fewer_copies_than(2), 0U) << host;
+    ASSERT_TRUE(hosts.settle());
+  }
+  EXPECT_GT(mere_heirs, 0);
+}
+
 void lose_waymarks(ManyHosts& hosts, size_t count) {
   for (size_t host = 0; host < count; ++host) {
     hosts.world().tamper(hosts.archiver(host), [](Message& message) {

@@ -191,9 +191,19 @@ void ManyHosts::weigh_bytes(size_t weight) {
   for (sim::Host& port : ports_) port.byte_weight = weight;
 }
 
-std::optional<Duration> ManyHosts::lose(size_t host, Duration limit) {
+bool ManyHosts::is_planned(size_t host) const {
+  return std::ranges::any_of(roster_.keepers, [&](const auto& stream) {
+    return std::ranges::count(stream.second, archiver(host)) > 0;
+  });
+}
+
+void ManyHosts::kill_with_disk(size_t host) {
   world_.kill(archiver(host), true);
   disks_[host] = std::make_shared<sim::MemoryFileSystem>();
+}
+
+std::optional<Duration> ManyHosts::lose(size_t host, Duration limit) {
+  kill_with_disk(host);
   world_.run_for(kAwaited);
   const Instant began = world_.now();
   for (world_.run_for(1s); sum("archive_missing_entries") > 0; world_.run_for(250ms)) {

@@ -36,6 +36,7 @@ class ManyHosts {
   [[nodiscard]] bool settle();
   /// From now on each byte counts so often at the hosts' ports.
   void weigh_bytes(size_t weight);
+  void kill_with_disk(size_t host);
   /// Its disk goes too. Returns how long the copying took until all of it had two copies again,
   /// without the time for which the others wait for it.
   std::optional<Duration> lose(size_t host, Duration limit);
@@ -52,6 +53,8 @@ class ManyHosts {
   }
   /// What its entries come to at a port, if they are sent one by one.
   uint64_t weighed_bytes_on(size_t host) const;
+  /// For any stream.
+  bool is_planned(size_t host) const;
   size_t fullest();
   double fullest_over_mean();
   /// Of all streams.

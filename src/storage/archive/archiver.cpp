@@ -6,6 +6,7 @@
 #include "model/shares/stripe_names.hpp"
 #include "runtime/new_links.hpp"
 #include "storage/archive/damage_check.hpp"
+#include "storage/archive/empty_heir.hpp"
 #include "storage/archive/evener.hpp"
 #include "storage/archive/frames_feed.hpp"
 #include "storage/archive/repair.hpp"
@@ -104,6 +105,8 @@ class Archiver : public Role {
       const auto keeper = keepers_.find(stream);
       return keeper != keepers_.end() && (keeper->second.filling() || served_->stalled());
     };
+    note_streams_it_may_have_lost();
+    ask_for_receipts();
     take_turn(0);
     try_disk_later();
   }
@@ -148,7 +151,8 @@ class Archiver : public Role {
     }
     if (offline_) offline_->add_to(report);
     for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
-    if (!std::ranges::all_of(keepers_, [](const auto& one) { return one.second.confirmed(); })) {
+    if (!empty_heir_.untold().empty() ||
+        !std::ranges::all_of(keepers_, [](const auto& one) { return one.second.confirmed(); })) {
       report.problems.emplace_back(
           "Since it started, recent entries may have only one copy, until it has caught up.");
     }
@@ -198,6 +202,26 @@ class Archiver : public Role {
     for (const auto& [name, files] : directory_->streams) {
       const bool planned = options_.roster.keepers.contains(name) && is_planned_here(name);
       if (planned || files->bytes() > 0) open(name);
+    }
+  }
+
+  void note_streams_it_may_have_lost() {
+    for (const auto& [name, planned] : options_.roster.keepers) {
+      const Instrument* const instrument = instrument_of(name);
+      if (instrument == nullptr || keepers_.contains(name)) continue;
+      const Succession order = succession_of(*instrument, name);
+      const std::optional<size_t> rank = order.rank_of(env_.address());
+      if (rank && order.is_heir(*rank)) empty_heir_.add(name, order);
+    }
+  }
+
+  void ask_for_receipts() {
+    empty_heir_.review(env_.now());
+    for (const auto& [stream, archiver] : empty_heir_.untold()) {
+      Holding word = keepers_.contains(stream) ? keepers_.at(stream).holding()
+                                               : word_without_part(*instrument_of(stream), stream);
+      word.wants_receipt = true;
+      port_->send(archiver, Packet::of(word));
     }
   }
 
@@ -372,9 +396,15 @@ class Archiver : public Role {
   }
 
   void hear(Holding holding) {
+    if (holding.is_receipt) return empty_heir_.note_receipt(holding.stream);
     if (holding.calls) open(holding.stream);
     const auto keeper = keepers_.find(holding.stream);
-    if (keeper == keepers_.end()) return answer_without_part(holding);
+    if (keeper == keepers_.end()) {
+      if (const Instrument* const instrument = instrument_of(holding.stream);
+          instrument != nullptr && holding.rank)
+        port_->send(holding.from, Packet::of(word_without_part(*instrument, holding.stream)));
+      return;
+    }
     Stream& stream = keeper->second.stream();
     if (holding.unplanned == stream.feed->is_planned()) {
       // One of the two hosts has yet to hear of the stripe, so only the entries count.
@@ -386,19 +416,20 @@ class Archiver : public Role {
     if (holding.deletions && holding.deletions != stream.deleter.digest()) {
       owed_deletions_.emplace(holding.from, stream.instrument.name);
     }
+    if (holding.wants_receipt && stream.partners.on_duty()) {
+      const Holding receipt{.from = env_.address(), .stream = stream.name, .is_receipt = true};
+      port_->send(holding.from, Packet::of(receipt));
+    }
     stream.partners.hear(std::move(holding), env_.now());
   }
 
-  void answer_without_part(const Holding& heard) {
-    const Instrument* const instrument = instrument_of(heard.stream);
-    if (instrument == nullptr || !heard.rank) return;
-    const Holding answer{.from = env_.address(),
-                         .stream = heard.stream,
-                         .unsound = context_.unsound,
-                         .room = context_.room_for(has_events(*instrument, heard.stream)),
-                         .fill = context_.fill,
-                         .inherits = context_.inherits};
-    port_->send(heard.from, Packet::of(answer));
+  Holding word_without_part(const Instrument& instrument, const std::string& stream) const {
+    return {.from = env_.address(),
+            .stream = stream,
+            .unsound = context_.unsound,
+            .room = context_.room_for(has_events(instrument, stream)),
+            .fill = context_.fill,
+            .inherits = context_.inherits};
   }
 
   void take_turn(size_t turn) {
@@ -436,6 +467,7 @@ class Archiver : public Role {
     move_horizon(env_.now());
     context_.idleness.tick();
     if (!measuring_.waiting()) measure();
+    ask_for_receipts();
     close_streams(&StreamKeeper::is_over);
     // A write may have ended after its stream was closed.
     open_own_streams();
@@ -552,6 +584,7 @@ class Archiver : public Role {
   /// By instrument, and by stream.
   std::map<std::string, Deleter> deleters_;
   Keepers keepers_;
+  EmptyHeir empty_heir_{env_.now()};
   /// By instrument.
   std::map<std::string, Listener> listeners_;
   Repair repair_{env_, keepers_};

@@ -70,9 +70,12 @@ struct Holding {
   /// The others that it knows to hold entries. Nothing unless all such have had the time to tell
   /// it.
   std::optional<std::vector<Address>> holders;
+  /// As in `EmptyHeir`.
+  bool wants_receipt = false;
+  bool is_receipt = false;
   MSGPACK_DEFINE(from, stream, held, rank, working, deletions, released, written_off, checking,
                  knows_log, unsound, room, takers, calls, hides, unplanned, term_entries, heir,
-                 fill, mends, hands, inherits, holders)
+                 fill, mends, hands, inherits, holders, wants_receipt, is_receipt)
 };
 
 /// Answers a `Holding` with another digest.

@@ -5,8 +5,6 @@
 namespace halvard::archive {
 namespace {
 
-/// Longer than a restart, and far shorter than the log takes to fill.
-constexpr Duration kAwayAfter = 10s;
 constexpr Duration kSearchPace = 1s;
 
 }  // namespace

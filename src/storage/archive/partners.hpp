@@ -7,6 +7,9 @@
 
 namespace halvard::archive {
 
+/// Longer than a restart, and far shorter than the log takes to fill.
+inline constexpr Duration kAwayAfter = 10s;
+
 /// What the other archivers have lately said of one stream, and what follows for this one. It does
 /// no I/O. Time decides only when another steps in, and how long a claim is believed.
 ///

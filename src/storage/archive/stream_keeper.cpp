@@ -246,10 +246,11 @@ log::Ranges StreamKeeper::obtainable() const {
 }
 
 std::optional<log::Ranges> StreamKeeper::elsewhere() const {
-  if (!stream_.feed->kept() || !stream_.partners.settled()) return std::nullopt;
+  const bool knows_log = stream_.feed->kept().has_value();
+  if (!stream_.partners.settled()) return std::nullopt;
   // Any that does not speak may have the last copy.
-  if (stream_.partners.all_but(hides_nothing).empty()) return obtainable();
-  if (!stream_.partners.waited() && asks_everyone()) return std::nullopt;
+  if (knows_log && stream_.partners.all_but(hides_nothing).empty()) return obtainable();
+  if (!stream_.partners.waited() && (!knows_log || asks_everyone())) return std::nullopt;
   return log::Ranges{{Offset{}, Offset::max()}};
 }
 
