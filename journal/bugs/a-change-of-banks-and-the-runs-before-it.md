@@ -14,7 +14,7 @@ Timing now keeps where its last run ended. Before it orders the change, the host
 | Accept, and sign the source off once it has caught up. | A readout that restarts with its spool would have to join while retired, and the reload would report a change that is only half made. |
 | Refuse while the source is joined at all. | A dead readout between runs is the usual reason to retire one. |
 | Have timing's writer refuse. | It does not know the other streams' watermarks. |
-| **The host asks first (taken).** | The question and the order are two steps. A whole run would have to begin and end between them to slip through. |
+| **The host asks first (taken).** | The question and the order are two steps. So the order is [refused if a run has ended between them](retirement-races-with-runs.md). |
 
 ## Late events of a source that the run did not have
 

@@ -125,10 +125,12 @@ struct Command {
   bool follows_frames = false;
   /// The writer's own, and never sent: timing has failed to say which pulse is the present one.
   bool lacks_present = false;
+  /// Refuse it unless the last stopped run still ends here, in this pulse's era.
+  std::optional<Pulse> if_ran_until;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
                  if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting,
                  only_recalls, settings, late, generation, fields, gates, queues, stops_all,
-                 follows_frames)
+                 follows_frames, if_ran_until)
 };
 
 struct CommandReply {

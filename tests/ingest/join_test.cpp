@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "ingest/rig.hpp"
+#include "model/instrument/makeup.hpp"
 
 namespace halvard::sim {
 namespace {
@@ -170,6 +171,34 @@ TEST_F(Joins, ClosingTimingCutsItsLastWindow) {
   EXPECT_TRUE(rig.stream("timing").back().record.idle);
   rig.world.run_for(100ms);
   EXPECT_THAT(timing.failure.value_or(""), HasSubstr("grace"));
+}
+
+Command retire_left() {
+  return {.kind = Command::Kind::kSetDescription,
+          .parts = {{kMakeupPart, {"retired_banks = ['left']\n"}}},
+          .from_file = true};
+}
+
+TEST_F(Joins, NoSourceIsRetiredIfARunHasEndedSinceItWasChecked) {
+  const Command question{
+      .kind = Command::Kind::kSetDescription, .wants_ticket = true, .from_file = true};
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kStartRun}).error, "");
+  rig.play(timing, 15, 30);
+  Command order = retire_left();
+  order.if_ran_until = rig.command(question).at;
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kStopRun}).error, "");
+  EXPECT_THAT(rig.command(order).error, HasSubstr("a run has just ended"));
+  order.if_ran_until = rig.command(question).at;
+  rig.play(timing, 30, 45);
+  EXPECT_EQ(rig.command(order).error, "");
+}
+
+TEST_F(Joins, ARetiredSourceIsSignedOffBeforeTheIngestsAreReplaced) {
+  Life& left = rig.connect("left");
+  ASSERT_EQ(rig.command(retire_left()).error, "");
+  rig.world.run_for(16ms);
+  EXPECT_GE(last().signed_off, 1) << "each ingest signs it off";
+  EXPECT_NE(rig.send(left, tagged_batch(16, 1)).fate, Outcome::kSaved);
 }
 
 TEST(JoinsWithoutTiming, NeedNoTimingSource) {

@@ -100,9 +100,10 @@ void EditSender::compare(Sending& sending, const CommandReply& reply) {
                   .from_file = true,
                   .edited = edited};
   refile(command.parts, edited, sending.edit.unlike_first);
-  order_unless_awaited(
-      sending, command, reply,
-      absent_after(learner_.find(sending.edit.instrument), reply.revision->parts, command));
+  std::vector<std::string> retiring =
+      absent_after(learner_.find(sending.edit.instrument), reply.revision->parts, command);
+  if (!retiring.empty()) command.if_ran_until = in_era(reply.era, reply.at);
+  order_unless_awaited(sending, command, reply, std::move(retiring));
 }
 
 void EditSender::order_unless_awaited(Sending& sending, const Command& command,

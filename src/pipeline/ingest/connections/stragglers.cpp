@@ -1,5 +1,7 @@
 #include "pipeline/ingest/connections/stragglers.hpp"
 
+#include "model/instrument/makeup.hpp"
+
 namespace halvard::ingest {
 
 void Stragglers::follow(Era era) {
@@ -13,10 +15,14 @@ void Stragglers::follow(Era era) {
 }
 
 void Stragglers::sign_off_retired(const Record& record) {
-  if (instrument_.makeup == 0 || !record.ordered || record.ordered->makeup != instrument_.makeup)
-    return;
+  if (!record.ordered || record.ordered->makeup == 0) return;
+  // This ingest is replaced only some seconds after a change, and a run may begin meanwhile.
+  if (record.settings && record.ordered->makeup > (remade_ ? *remade_ : instrument_).makeup)
+    remade_ = with_makeups(instrument_, makeups_in(record.settings->revision.parts));
+  const Instrument& present = remade_ ? *remade_ : instrument_;
+  if (record.ordered->makeup != present.makeup) return;
   for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
-    if (!instrument_.sources[source].absent) continue;
+    if (source >= present.sources.size() || !present.sources[source].absent) continue;
     // An ingest that has yet to be replaced may let it join again.
     const bool is_listed = !record.windows.empty() && source < record.windows.back().joins.size();
     const uint64_t joins = is_listed ? record.windows.back().joins[source] : 0;

@@ -32,6 +32,8 @@ class Stragglers {
   log::Client& log_;
   const Instrument& instrument_;
   WriterFinder& writer_finder_;
+  /// Under the log's makeup, if that is a later one.
+  std::optional<Instrument> remade_;
   Era era_ = 0;
   Pending grace_;
   std::map<SourceIndex, std::unique_ptr<log::Reader>> readers_;

@@ -10,6 +10,17 @@
 #include "pipeline/ingest/orders/recent_answers.hpp"
 
 namespace halvard::ingest {
+namespace {
+
+Pulse end_of_stopped_runs(const StreamState& state) {
+  Pulse end = state.timing->ran_until;
+  for (const RunPlan& run : state.timing->runs) {
+    if (run.end && *run.end <= state.closed) end = *run.end;
+  }
+  return end;
+}
+
+}  // namespace
 
 OrderDesk::OrderDesk(const Instrument& instrument, OrderBook& book)
     : instrument_(instrument),
@@ -107,10 +118,7 @@ CommandReply OrderDesk::give_ticket(const Command& command) {
   reply.last_order = state_.timing->last_order;
   if (!command.from_file) return reply;
   reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);
-  reply.at = state_.timing->ran_until;
-  for (const RunPlan& run : state_.timing->runs) {
-    if (run.end && *run.end <= state_.closed) reply.at = *run.end;
-  }
+  reply.at = end_of_stopped_runs(state_);
   return reply;
 }
 
@@ -151,6 +159,12 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
     return {.at = command.at.value_or(state_.closed), .run = command.run};
   }
   if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
+  if (command.if_ran_until &&
+      command.if_ran_until != in_era(state_.era, end_of_stopped_runs(state_))) {
+    return {
+        .error =
+            "a run has just ended, and may wait for a source that would be retired; reload again"};
+  }
   Command saved =
       command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
   return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
