@@ -112,7 +112,9 @@ def test_a_frame_lists_any_number_of_readings(stepped):
 
 
 @pytest.mark.parametrize("ingests_die", [False, True])
-def test_a_run_says_that_its_times_of_flight_contradict_the_description(start_cluster, request, ingests_die):
+def test_a_run_says_that_its_times_of_flight_contradict_the_description(
+    start_cluster, request, ingests_die
+):
     text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nlongest_flight_time_ms = 33")
     stepped = Stepped(start_cluster(text=text))
     request.addfinalizer(stepped.close)

@@ -34,7 +34,11 @@ export function stateIn(frame: Frame, name: string): SensorState {
   const from = frame.in_force_from?.[name];
   const placed = reading ?? from;
   if (typeof value !== "number" && placed?.text === undefined) return { value: null };
-  const doubt = [placed?.alarm && `${placed.alarm} alarm`, placed?.placement && doubtOf(placed), frame.sensor_doubts?.some(atEnd) && "may have been read again"]
+  const doubt = [
+    placed?.alarm && `${placed.alarm} alarm`,
+    placed?.placement && doubtOf(placed),
+    frame.sensor_doubts?.some(atEnd) && "may have been read again",
+  ]
     .filter(Boolean)
     .join(", ");
   // Only a reading whose pulse is exact is sure to have been taken in the window that lists it.
