@@ -11,7 +11,7 @@ The rule was to correct the wrong sentence, but never to weaken one of the brief
 | the disagreement | what the product does | verdict |
 | --- | --- | --- |
 | Every saved event counts in its window and in the run's totals, but late ones were said to be in neither. | They count in the run's [late part](late-part.md), and in no window or total. Events for whose time the Kafka bridge has no pulse are saved and tallied, but are in no bin (`test_events_with_a_time_far_in_the_future_are_saved_with_no_pulse`). | The miss is real. It cannot be mended without changing a complete frame, which the second promise forbids. The list of misses now has the events without a pulse too. The Kafka page said that late events are "in no histogram", which was out of date. |
-| A complete frame has its pulses' readings, but marked ones are listed later, and the silence limit completes frames without them. | Both are so (`OpenBugLeaveEveryReadingInItsOwnWindowThoughTimingsClockIsBehind`, `test_a_run_ends_without_a_silent_source_whose_readings_are_then_late`). | The miss is real, and the list of misses lacked it. It is there now. |
+| A complete frame has its pulses' readings, but marked ones are listed later, and the silence limit completes frames without them. | Both are so ([the first](bugs/earlier-value-within-a-marked-range.md), `test_a_run_ends_without_a_silent_source_whose_readings_are_then_late`). | The miss is real, and the list of misses lacked it. It is there now. |
 | Frames come within 250 ms, but the list of misses left out a p99 of 262 to 301 ms while runs' files were written. | That figure is [an earlier one](automatic-files.md). The latest p99 is at most 129 ms. But reducing a run again on the same disk gives 299 to 407 ms. | The reduction is now in the list of misses. The other misses of the fourth promise stand. Nothing was measured anew. |
 | Every miss is among the known issues, but late events were not. | The README still had no word of that miss. It has the wait for two log nodes among its limits. | Late events belong among the known issues. The sentence now names the limits too. |
 

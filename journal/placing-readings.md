@@ -71,6 +71,9 @@ The simulator ran `ASensorSource.ClosesEachWindowWithOneEntrySoonAfterTiming` on
 The manual lists three assumptions. None can be checked from inside. A virtual machine that is frozen with no trace in
 `CLOCK_BOOTTIME` breaks the first until its next comparison, up to 1 s later.
 
+Take the second. A pulse whose time is 10 ms late, and which is given as it ends, sends the same bytes at the same moment as one that truly began 10 ms later.
+A mark for every reading within a period of a window's edge would cover both, but would fall on a third of all readings with perfect clocks, and still assume that the program is prompt.
+
 If timing leaves a real pulse undeclared right beside a jump of IDs, nothing tells on which side of the jump it was. We first took that for a wrong window.
 But all the IDs between two declared pulses are one window, unless a command or a bare watermark cuts them. Then the reading is counted from both ends, and marked if those windows differ.
 Either way its order among the declared pulses is right, and so is the value in force at each.

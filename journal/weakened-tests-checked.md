@@ -14,8 +14,6 @@ Those that hide a fault of the product come first.
 | --- | --- | --- | --- |
 | `test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps` | That one deletion finishes the run. It cures the cluster up to twice, and may then pass or fail. Its totals are still checked. | Remove `open_bug` and the loop of cures, and require that the deletion succeeds. | Not reliably. About half of the tries under load [needed the cure](bugs/backlog-takes-the-freed-room.md). |
 | `storm_main --racks`, which waits for a content log | That a rack may go just after a host has restarted. The manual says "at any moment". | Skip `await_clean_log` between strikes on odd seeds. | No. [An idle stream waits](one-rule-for-racks.md#the-storms), as after a power cut. |
-| `test_a_run_says_that_its_times_of_flight_contradict_the_description` | That the warning outlasts a change of ingest. It plays again after one, but the manual makes no such exception. | Drop the repeat. Add a case that kills the serving ingest between the 250 pulses and the run. | No. Each ingest's `FlightWatch` starts from nothing. |
-| `test_frames_go_on_without_etcd`, `test_saving_goes_on_without_etcd` | That live writers go on, whenever etcd is paused. `without_etcd` tries up to five times for a moment when no source is moving. No takeover is promised then, but the first ingest is still the writer. | Keep that, and add a simulation: pause the serving ingest, stop etcd just as the source turns to the standby, wake the first, and require receipts within 5 s. `NoSourceLeavesForAStandbyThatCannotTakeOver` stops etcd first. | Probably not. The source was seen [not to go back](bugs/races-in-tests-of-runs-storage-and-the-page.md), and no test or known issue says so. |
 | `chopped` in `test_slices.py` | That a motor's position is recorded once it has been steady for two windows. Twelve readings are left out, so that a root which gets many windows at once still does it. | Send the band's reading with every pulse again, and pause the roots until pulse 642 to make the case certain. | No. `MotorFollower` dates the rest from the last reading that it sees. No count depends on it. |
 | `Flight.ARateIsWithinItsDoubtThoughStampsAreHeld` | That over 3,000 rates reach their doubt. The floor fell to 2,900 because a hold is rounded up, which the manual does not say. It then fell to 2,500 for holds through vetoes. The manual allows for those only if the first stamp has no earlier neutron, and the test tallies none. | Tally that stamp as the workers do, and ask for 3,000 again. | Probably not. It [finds 2,585](bugs/rates-outside-their-doubt.md), and found about 2,900 before. The doubts are too wide, not too narrow. |
 | `check_doubt` in `test_together.py` | Any upper bound where a motor moved, and anywhere in a replay. A doubt of 1 passes, and the rate is then not compared. The manual says that a move widens the doubt, but also by how much. | Have `expected` add up what the manual's table allows for a move, and require that the doubt is no greater. | Not known. Only the floors of `Unrest.*` limit such doubts now. |
@@ -30,6 +28,8 @@ These were weaker too. Each now asks what it had stopped asking, and passes.
 
 | test | what it asks again |
 | --- | --- |
+| `test_a_run_says_that_its_times_of_flight_contradict_the_description` | The warning [outlasts a change of ingest](bugs/flight-warning-ends-with-its-ingest.md). |
+| `Failover.ASourceThatLeavesJustAsEtcdStopsGoesBack`, beside the two tests without etcd | A live writer goes on, [also if its source was just leaving it](bugs/source-stays-with-a-standby-without-etcd.md). |
 | `test_a_detectors_move_that_is_recorded_within_the_run_is_covered_by_the_doubt` | Exact counts and a rate within its doubt, where each reading comes with its pulse. The older test's readings come after all its pulses. |
 | `test_runs_have_rates_within_their_doubts` | With a stride of 3, one case has the band's start change within a run. |
 | "a sensor's slices are added in the dialog" in `maps.test.ts` | The two slices in which the beam begins have no rate, or one within its stated error. One had none, and the other was 6.7% low with an error of 8.6%. |

@@ -19,6 +19,8 @@ Their frames are final, and until then nothing told them from those of a sensor 
 Gates, slices and `wait_for_reading` go by the values in force, and not by the doubts.
 
 **Cost.** If timing's program is late or gives no times, sensors close a window up to one period later. Records, frames and runs have one more field.
+Two tests of that latency gave each pulse as it began, by a wrong clock, and so asked for a window to close during its last pulse. They now give ended pulses by a right clock, under the same limits.
+`Joins.ASensorClosesAWindowOnlyOnceItsLastPulseIsSurelyOver` bounds their former case.
 
 **Test.** `Marks.ReachEveryWindowThatAReadingCanBeOf*`, `AReadingThatWaitsForLateTiming.HoldsNoWindowUp` and `test_a_run_that_ends_within_a_marked_readings_range_says_so`.
 `test_a_finished_run_learns_of_a_reading_that_comes_late` pins what stays.
