@@ -15,8 +15,12 @@ inline constexpr size_t kMaxBodyBytes = 1 << 20;
 /// For those who may steer. As JSON, these hold the most ranges of a mask, and numbers of a change.
 inline constexpr size_t kMaxCommandBodyBytes = 4 << 20;
 inline constexpr size_t kMaxTableBodyBytes = 256 << 20;
-/// Of all bodies over `kMaxBodyBytes` that one gateway holds. Parsing takes four times as much.
-inline constexpr size_t kMaxLargeBodiesBytes = 2 * kMaxTableBodyBytes;
+/// Parsing a request's body takes this many times its size.
+inline constexpr size_t kParsingFactor = 4;
+/// For all requests and answers of one gateway. One token's half holds two of the largest bodies.
+inline constexpr size_t kMaxBodiesBytes = size_t{4} << 30;
+/// The number of connections bounds what takes no more than this.
+inline constexpr size_t kUncountedBytes = 64 << 10;
 inline constexpr size_t kMaxAnonymousBodyBytes = 8 << 10;
 inline constexpr size_t kMaxSocketMessageBytes = 64 << 10;
 inline constexpr Duration kRequestTime = 10s;

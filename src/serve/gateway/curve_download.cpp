@@ -79,8 +79,12 @@ Work download_curve(shell::RealEnv& env, const Instrument& instrument, const Ask
   query.update({{"histogram", request.path.back()}, {"curve", std::move(recipe)}});
   View view = parse_view(instrument, query);
   view.download = true;
+  // Every file of text has the limit of a CSV file.
+  if (format.content_type.starts_with("text/")) view.csv.emplace();
   const auto steps = std::make_shared<std::pair<Work, Pending>>();
-  const auto done = [&env, &writing = steps->second, format,
+  // The HDF5 library takes one thread at a time.
+  const std::string lane = "curve-files/" + (view.csv ? instrument.name : "");
+  const auto done = [&env, &writing = steps->second, format, lane, wanted = std::weak_ptr(steps),
                      respond = std::move(respond)](const Answer& answer) {
     if (!answer.curve) return respond(error_response(answer.status, answer.body.text()));
     if (!format.write) {
@@ -88,9 +92,10 @@ Work download_curve(shell::RealEnv& env, const Instrument& instrument, const Ask
                       .body = {Bytes(std::vector<uint8_t>(sizeof(uint32_t))), answer.body}});
     }
     const auto response = std::make_shared<Response>();
-    writing = env.offload_in(
-        "curve-files", [=, curve = answer.curve] { *response = curve_file(format, *curve); },
-        [=] { respond(std::move(*response)); });
+    const auto write = [=, curve = answer.curve] {
+      if (!wanted.expired()) *response = curve_file(format, *curve);
+    };
+    writing = env.offload_in(lane, write, [=] { respond(std::move(*response)); });
   };
   steps->first = ask({.view = std::move(view), .stale = stale}, done);
   return steps;

@@ -18,6 +18,7 @@ namespace http = boost::beast::http;
 using boost::system::error_code;
 
 constexpr size_t kReadBytes = 16 << 10;
+constexpr Duration kLookForHangUp = 100ms;
 
 std::string token_of(const HttpRequest& message) {
   const std::string authorization(message[http::field::authorization]);
@@ -45,6 +46,8 @@ class HttpSession final : public Session {
   void abandon_work() {
     work_.reset();
     body_room_.reset();
+    answer_room_.reset();
+    looking_.cancel();
     answering_.cancel();
     overdue_.cancel();
   }
@@ -81,22 +84,20 @@ class HttpSession final : public Session {
     if (large && !group().site.is_valid(token_of(parser_->get()))) {
       return send(error_response(Status::kUnauthorised, "a body this large needs a valid token"));
     }
-    if (!make_room_for(bytes)) {
+    try {
+      body_room_ = take_room(bytes * kParsingFactor);
+    } catch (const Refusal& refusal) {
       // Most clients look for an answer only once they have sent everything.
       discarding_ = allowed;
-      return send(error_response(Status::kUnavailable,
-                                 "this gateway is reading as many large requests as it may"));
+      return send(error_response(refusal.status(), refusal.what()));
     }
     http::async_read(stream_, buffer_, *parser_, parsed([this] { serve(); }));
   }
 
-  bool make_room_for(size_t bytes) {
-    if (bytes <= kMaxBodyBytes) return true;
-    const auto held = traffic().large_body_bytes;
-    const bool fits = (*held += bytes) <= kMaxLargeBodiesBytes;
-    body_room_ = {held.get(), [held, bytes](void* /*held*/) { *held -= bytes; }};
-    if (!fits) body_room_.reset();
-    return fits;
+  /// All callers without a valid token have one share.
+  std::shared_ptr<void> take_room(size_t bytes) {
+    const std::string token = token_of(parser_->get());
+    return traffic().room.take(group().site.is_valid(token) ? token : "", bytes);
   }
 
   void refuse(error_code error) {
@@ -167,13 +168,18 @@ class HttpSession final : public Session {
     overdue_ = group().env.after(kAnswerTime, [this] {
       send(error_response(Status::kUnavailable, "the frames for this did not come from the log"));
     });
-    // A caller that hangs up frees what its request holds.
     stream_.next_layer().async_wait(client::Stream::Socket::wait_read,
                                     [this, self = shared_from_this()](error_code error) {
-                                      if (!error && !closed() && answering_.waiting() &&
-                                          hung_up(stream_.next_layer().native_handle()))
-                                        close();
+                                      if (!error && !closed()) close_once_left();
                                     });
+  }
+
+  /// A caller that hangs up frees what its request holds. Unread bytes before that, such as the
+  /// farewell of TLS, keep the socket readable, so no event tells of it.
+  void close_once_left() {
+    if (!answering_.waiting()) return;
+    if (hung_up(stream_.next_layer().native_handle())) return close();
+    looking_ = group().env.after(kLookForHangUp, [this] { close_once_left(); });
   }
 
   std::string head_of(const Response& response, size_t length) const {
@@ -196,10 +202,18 @@ class HttpSession final : public Session {
   void send(Response response) {
     answering_.cancel();
     overdue_.cancel();
+    size_t length = 0;
+    for (const Bytes& piece : response.body) length += piece.size();
+    try {
+      // A command has acted by now, so its answer is never withheld.
+      if (parser_->get().method() != http::verb::post)
+        answer_room_ = take_room(length);
+    } catch (const Refusal& refusal) {
+      response = error_response(refusal.status(), refusal.what());
+      length = response.body.front().size();
+    }
     if (response.status >= Status::kBadRequest) ++traffic().refused;
     response_ = std::move(response);
-    size_t length = 0;
-    for (const Bytes& piece : response_.body) length += piece.size();
     Bytes head = Bytes::copy_of(head_of(response_, length + response_.more_bytes));
     if (parser_->get().method() == http::verb::head) {
       response_.body.clear();
@@ -250,8 +264,9 @@ class HttpSession final : public Session {
   boost::beast::flat_buffer buffer_{kMaxBodyBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   uint64_t body_limit_ = 0;
-  /// Counts a large body among the gateway's, until it is answered and nothing reads it.
+  /// Kept until the request is answered and nothing reads its body.
   std::shared_ptr<void> body_room_;
+  std::shared_ptr<void> answer_room_;
   Duration discarding_ = 1s;
   Allowance requests_{kRequestsPerSecond, kRequestsPerSecond};
   bool keep_alive_ = false;
@@ -260,6 +275,7 @@ class HttpSession final : public Session {
   Work work_;
   Pending answering_;
   Pending overdue_;
+  Pending looking_;
   Response response_;
 };
 

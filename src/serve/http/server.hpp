@@ -8,6 +8,7 @@
 #include "platform/real_env.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/http/http.hpp"
+#include "serve/http/memory_room.hpp"
 #include "serve/http/token_shares.hpp"
 #include "serve/live/live_state.hpp"
 
@@ -21,8 +22,7 @@ struct Traffic {
   std::atomic<uint64_t> refused = 0;
   std::atomic<uint64_t> sent_bytes = 0;
   TokenShares shares;
-  /// Work in the background may hold a body after the server has gone.
-  std::shared_ptr<std::atomic<size_t>> large_body_bytes = std::make_shared<std::atomic<size_t>>();
+  MemoryRoom room;
 };
 
 /// A connection that has asked to become a WebSocket. It may go to another thread.
