@@ -20,4 +20,5 @@ of the revocation. Refusing all tokens of a copy would stop every source after e
 **Cost** One empty file for each revocation. A token that is revoked in a copy of a cluster, run by the same user on the same
 machine, is revoked in the original too once a gateway or ingest of that restarts.
 
-**Test** `test_a_revoked_token_stays_revoked_through_a_restore` in `tests/e2e/test_token_lists.py`.
+**Test** `test_a_revoked_token_stays_revoked_through_a_restore` in `tests/e2e/test_token_lists.py`. Its
+`test_a_revoked_token_stays_revoked_on_machines_that_are_all_new` is expected to fail.

@@ -132,14 +132,29 @@ void Access::take(const MetaValue& stored) {
     spdlog::error("the list of tokens is unreadable, so only the operator's token works");
   }
   if (!theirs || theirs == table_) return;
-  const TokenTable before = table_;
-  table_.merge(*theirs);
-  revoke_again();
-  if (table_ != before) save_copy();
+  merge(*theirs);
   if (table_ == theirs) return;
   // After a stale read this only meets a conflict.
   restoring_ =
       env_.meta().swap(kTokensKey, stored.revision, encode(table_), [](const SwapResult&) {});
+}
+
+Bytes Access::known() const {
+  const std::scoped_lock lock(table_mutex_);
+  return encode(table_);
+}
+
+void Access::learn(const Bytes& known) {
+  const std::optional<TokenTable> theirs = TokenTable::from({kTokensKey, known, 0});
+  const std::scoped_lock lock(table_mutex_);
+  if (theirs) merge(*theirs);
+}
+
+void Access::merge(const TokenTable& theirs) {
+  const TokenTable before = table_;
+  table_.merge(theirs);
+  revoke_again();
+  if (table_ != before) save_copy();
 }
 
 void Access::revoke_again() {

@@ -35,6 +35,10 @@ class Access {
   bool has_asked() const;
   bool is_revoked(std::string_view token) const;
 
+  /// Its list, for another process to `learn` from.
+  Bytes known() const;
+  void learn(const Bytes& known);
+
  private:
   using Clock = std::chrono::steady_clock;
 
@@ -42,6 +46,7 @@ class Access {
   void refresh();
   void end_refresh(Clock::time_point began, bool vouched);
   void take(const MetaValue& stored);
+  void merge(const TokenTable& theirs);
   void revoke_again();
   void save_copy();
 

@@ -1,12 +1,15 @@
 """Gateways whose list of tokens is out of date."""
 
+import contextlib
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import halvard
 import pytest
 from halvard._gateways import Gateways
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 
 
@@ -18,6 +21,16 @@ def ask(cluster, token, path, body=None):
 
 def create(cluster, name):
     return cluster.run("token", "create", name, "--steer", "small").stdout.strip()
+
+
+def status_for(cluster, token):
+    try:
+        ask(cluster, token, "state")
+    except halvard.UnavailableError:
+        return 503
+    except halvard.RefusedError as refusal:
+        return refusal.status
+    return 200
 
 
 def test_a_gateway_that_wakes_takes_no_command_of_a_revoked_token(cluster):
@@ -39,16 +52,7 @@ def test_a_gateway_that_wakes_takes_no_command_of_a_revoked_token(cluster):
 def test_a_gateway_without_etcd_does_not_call_a_token_wrong_that_may_be_new(cluster):
     kept, revoked = create(cluster, "ana"), create(cluster, "bob")
     cluster.run("token", "revoke", "bob")
-
-    def verdict(token):
-        try:
-            ask(cluster, token, "state")
-        except halvard.UnavailableError:
-            return 503
-        except halvard.RefusedError as refusal:
-            return refusal.status
-        return 200
-
+    verdict = partial(status_for, cluster)
     wait_for(lambda: (verdict("unknown"), verdict(revoked)) == (401, 401), "both to be refused")
     with cluster.paused(*cluster.status("etcd")):
         wait_for(lambda: verdict("unknown") == 503, "the gateway to doubt its list")
@@ -67,7 +71,31 @@ def test_commands_are_taken_throughout_an_outage_of_etcd(cluster):
             time.sleep(0.1)
 
 
-def test_a_revoked_token_stays_revoked_through_a_restore(cluster):
+def test_a_gateway_without_etcd_learns_of_tokens_from_the_others(cluster):
+    revoked = create(cluster, "ana")
+    wait_for(lambda: status_for(cluster, revoked) == 200, "the gateway to know the token")
+    members = cluster.status("etcd")
+    other = Gateways(cluster.client["gateways"][1:], revoked, "", PATIENCE)
+
+    def another_knows():
+        try:
+            other.request("/api/cluster")
+        except halvard.RefusedError:
+            return True
+        return False
+
+    with contextlib.ExitStack() as outage:
+        with cluster.paused(cluster.process("gateway", name="gateway-0")):
+            new = create(cluster, "bob")
+            cluster.run("token", "revoke", "ana")
+            wait_for(another_knows, "another gateway to refuse the token")
+            outage.enter_context(cluster.paused(*members))
+        wait_for(lambda: status_for(cluster, revoked) == 401, "the revoked token to be refused")
+        wait_for(lambda: status_for(cluster, new) == 200, "the new token to be taken")
+
+
+def revoke_and_restore(cluster):
+    """Leaves the cluster stopped. Returns the revoked token, and one that was kept."""
     token, kept = create(cluster, "ana"), create(cluster, "bob")
     cluster.stop()
     copy = cluster.directory / "copy"
@@ -76,6 +104,20 @@ def test_a_revoked_token_stays_revoked_through_a_restore(cluster):
     cluster.stop()
     shutil.rmtree(cluster.data)
     copy.rename(cluster.data)
+    return token, kept
+
+
+@open_bug("revoked-tokens-return-with-a-restore")
+def test_a_revoked_token_stays_revoked_on_machines_that_are_all_new(cluster, monkeypatch):
+    token, kept = revoke_and_restore(cluster)
+    monkeypatch.setitem(cluster.env, "XDG_STATE_HOME", str(cluster.directory / "new-machine"))
+    cluster.start()
+    wait_for(lambda: status_for(cluster, kept) == 200, "the gateway to know the tokens")
+    expect(status_for(cluster, token) == 401, "the revoked token works again")
+
+
+def test_a_revoked_token_stays_revoked_through_a_restore(cluster):
+    token, kept = revoke_and_restore(cluster)
     gateways = Gateways(cluster.start().client["gateways"], token, "", PATIENCE)
     with pytest.raises(halvard.RefusedError, match="revoked"):
         gateways.request("/api/instruments/small/ticket")

@@ -15,6 +15,7 @@
 #include "cluster/access/level_record.hpp"
 #include "cluster/access/presence.hpp"
 #include "cluster/access/source_routes.hpp"
+#include "cluster/access/token_peers.hpp"
 #include "cluster/placement/places.hpp"
 #include "cluster/state/own_disk.hpp"
 #include "model/instrument/load.hpp"
@@ -279,6 +280,8 @@ void run_role(const Cluster& cluster, const Process& process, const shell::Descr
   const std::unique_ptr<Role> role = make_role(env, cluster, process);
   if (!worker) env.answer_reports([&role] { return role->report(); });
   if (cluster.facility.first_port != 0 && answers_routes(process)) answer_routes(env, cluster);
+  std::optional<TokenPeers> token_peers;
+  if (answers_routes(process)) token_peers.emplace(env, cluster);
   std::optional<DiskWatch> disk_watch;
   if (has_disk) disk_watch.emplace(env, cluster.data_of(address));
   if (!worker) spdlog::info("started");
