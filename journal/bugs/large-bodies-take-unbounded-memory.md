@@ -14,4 +14,4 @@
 
 **Cost.** One gateway takes only two of the largest tables at once. Clients go on to the next gateway, or try again.
 
-**Left.** Two slow senders that may steer can hold that room for the 266 s that such a body may take. Bodies up to 1 MiB are bounded only by the number of connections.
+**Since then,** bodies share [one limit with all answers](answers-escape-the-limit-on-memory.md), in which a slow sender holds only its own token's share.

@@ -31,6 +31,9 @@ headers before it hears anything, and any user may bind a free port over 1023. T
 | Tokens that end with `halvard up` | Sources and scripts keep theirs through restarts. |
 | A page that asks for proof before it sends its token | A browser does not say which connection a request will use, and after a reload the page is the other user's. |
 
+The page alone could trade its token at once for one that ends with `halvard up`, and keep only that. It would protect an open tab, but
+neither `curl` nor an address with `#token=` that is opened while the cluster is stopped. It needs a new call in the API, and every restart would sign its users out.
+
 These were weighed, and not built. `https://` with the cluster's authority is safe on the same port.
 
 **A lead that did not hold** Neither the commands nor Python use a proxy that the environment names.

@@ -4,10 +4,12 @@ import contextlib
 import http.client
 import re
 import select
+import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
+import pytest
 from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 
@@ -83,6 +85,16 @@ def test_downloads_of_curves_take_turns_and_so_bounded_memory(start_cluster):
     assert (200, size) in answers
     assert {status for status, _ in answers} <= {200, 503}
     assert peak_mib() - before < 150
+
+
+def test_a_curves_text_files_have_the_limit_on_cells(start_cluster):
+    cluster = start_cluster(text=MAP.replace("bins = 500", "bins = 2049"))
+    cluster.check_run(1, cluster.generate(0.3))
+    for form in ("csv", "gsas"):
+        with pytest.raises(urllib.error.HTTPError) as refusal:
+            cluster.fetch("curves/map", sum="run:1", format=form)
+        assert refusal.value.code == 400
+        assert "more than 4194304" in f"{refusal.value} {refusal.value.read()}"
 
 
 def read_answer(link):

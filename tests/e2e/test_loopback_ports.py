@@ -1,9 +1,12 @@
 """Other users of the machine, who can listen on any loopback port that is free."""
 
+import asyncio
 import contextlib
 import http.client
+import json
 import os
 import re
+import resource
 import signal
 import socket
 import subprocess
@@ -12,9 +15,10 @@ import urllib.parse
 
 import halvard
 import pytest
+import websockets
 from halvard._gateways import Gateways
 from harness.open_bugs import expect, open_bug
-from harness.program import PATIENCE
+from harness.program import PATIENCE, wait_for
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
@@ -143,6 +147,51 @@ def test_no_other_user_can_take_the_port_of_a_gateway_that_is_down(cluster):
     cluster.wait_for_health()
     cluster.run("reload")
     assert first_port(cluster) == port
+
+
+def test_another_user_needs_a_token_to_watch(cluster):
+    port = first_port(cluster)
+    token = cluster.run("token", "create", "ana", "--watch", "small").stdout.strip()
+
+    def connect(user):
+        with user():
+            return socket.create_connection(("127.0.0.1", port), PATIENCE)
+
+    def status(user, path, headers=None):
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as link:
+            link.sock = connect(user)
+            link.request("GET", path, headers=headers or {})
+            return link.getresponse().status
+
+    async def first_message(user, **fields):
+        url = f"ws://127.0.0.1:{port}/api/instruments/small/live"
+        async with websockets.connect(url, sock=connect(user), max_queue=None) as link:
+            await link.send(json.dumps({"type": "subscribe"} | fields))
+            return json.loads(await link.recv())
+
+    signed = {"Authorization": f"Bearer {token}"}
+    wait_for(lambda: status(as_another_user, "/api/cluster", signed) == 200, "the token to work")
+    assert status(contextlib.nullcontext, "/api/cluster") == 200
+    for path in ("/api/cluster", "/api/instruments/small/runs", "/metrics"):
+        assert status(as_another_user, path) == 401
+    assert asyncio.run(first_message(as_another_user)).get("status") == 401
+    assert asyncio.run(first_message(as_another_user, token=token)).get("status") != 401
+    assert asyncio.run(first_message(contextlib.nullcontext)).get("status") != 401
+
+
+def test_idle_connections_without_a_token_keep_no_holder_out(cluster):
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    address = ("127.0.0.1", first_port(cluster))
+    with contextlib.ExitStack() as stack:
+        with as_another_user():
+            for _ in range(4200):
+                stack.enter_context(socket.create_connection(address, PATIENCE))
+        link = http.client.HTTPConnection(*address, timeout=PATIENCE)
+        stack.callback(link.close)
+        signed = {"Authorization": f"Bearer {cluster.client['token']}"}
+        link.request("GET", "/api/cluster", headers=signed)
+        assert link.getresponse().status == 200
 
 
 @open_bug("loopback-port-gets-the-token")

@@ -6,7 +6,9 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
 
 #include <future>
 
@@ -44,6 +46,7 @@ class HandFedGateway final : log::Client, Site {
 
   std::string url() const { return fmt::format("https://{}:{}", host_, port_); }
   size_t viewers() const { return traffic.viewers; }
+  size_t connections() const { return traffic.connections; }
   uint16_t port() const { return port_; }
   size_t subscriptions() const { return subscriptions_; }
 
@@ -66,6 +69,8 @@ class HandFedGateway final : log::Client, Site {
   }
 
   bool refusing = false;
+  /// Each request for `/endless` holds it.
+  Work work = std::make_shared<bool>();
 
  private:
   std::shared_ptr<void> paint(const Question& question, std::function<void(Answer)> done) {
@@ -100,7 +105,12 @@ class HandFedGateway final : log::Client, Site {
   }
 
   Work handle(const Request& request, Respond respond) override {
-    require(Right::kWatch, request.token, toy());
+    require(Right::kWatch, request.caller, toy());
+    if (request.path.back() == "endless") return work;
+    if (request.path.back() == "large") {
+      respond({.body = Rope(900, Bytes(std::vector<uint8_t>(1 << 20)))});
+      return nullptr;
+    }
     respond(json_response(request.path));
     return nullptr;
   }
@@ -110,9 +120,8 @@ class HandFedGateway final : log::Client, Site {
     return [this](const std::shared_ptr<Upgrade>& upgrade) { sockets_->admit(*upgrade); };
   }
   bool is_valid(const std::string& token) override { return token == "secret"; }
-  void require(Right /*right*/, const std::string& token,
-               const Instrument& /*instrument*/) override {
-    if (!is_valid(token)) throw Refusal(Status::kUnauthorised, "wrong token");
+  void require(Right /*right*/, const Caller& caller, const Instrument& /*instrument*/) override {
+    if (!is_valid(caller.token)) throw Refusal(Status::kUnauthorised, "wrong token");
   }
 
   shell::RealEnv& env_;
@@ -144,6 +153,32 @@ class ServerTest : public testing::Test {
     return answer.get();
   }
 
+  using TlsStream = boost::asio::ssl::stream<tcp::socket>;
+
+  template <class Call>
+  auto while_serving(Call call) {
+    auto result = std::async(std::launch::async, call);
+    await([&result] { return result.wait_for(0s) == std::future_status::ready; });
+    return result.get();
+  }
+
+  std::unique_ptr<TlsStream> request(std::string_view path) {
+    auto stream = std::make_unique<TlsStream>(callers_, trusting_);
+    stream->next_layer().connect({boost::asio::ip::make_address("127.0.0.1"), first_.port()});
+    while_serving([&stream] { stream->handshake(TlsStream::client); });
+    const std::string head =
+        fmt::format("GET {} HTTP/1.1\r\nHost: 127.0.0.1:{}\r\nAuthorization: Bearer secret\r\n\r\n",
+                    path, first_.port());
+    boost::asio::write(*stream, boost::asio::buffer(head));
+    return stream;
+  }
+
+  std::string status_of(TlsStream& stream) {
+    std::string line = "HTTP/1.1 ...";
+    while_serving([&] { boost::asio::read(stream, boost::asio::buffer(line)); });
+    return line.substr(line.size() - 3);
+  }
+
   std::unique_ptr<client::Viewer> watch(std::vector<std::string> views = {},
                                         std::optional<uint64_t> after = {}) {
     return client::make_viewer(
@@ -156,6 +191,8 @@ class ServerTest : public testing::Test {
                             bool fatal) { fatal_ += fatal ? cause : ""; }});
   }
 
+  boost::asio::io_context callers_;
+  boost::asio::ssl::context trusting_{boost::asio::ssl::context::tls_client};
   shell::Rig rig_{true};
   shell::RealEnv env_{"server", as_host(rig_)};
   HandFedGateway first_{env_};
@@ -192,6 +229,38 @@ TEST_F(ServerTest, AConnectionThatWasGivenUpInTheQueueGetsNoHandshake) {
   // A later connection is accepted later.
   fetch(access_);
   EXPECT_EQ(socket.available(), 0);
+}
+
+TEST_F(ServerTest, UnreadAnswersOfAnyKindAreLimitedAndSmallOnesStillPass) {
+  auto one = request("/large");
+  EXPECT_EQ(status_of(*one), "200");
+  const auto two = request("/large");
+  EXPECT_EQ(status_of(*two), "200");
+  EXPECT_EQ(status_of(*request("/large")), "503");
+  EXPECT_EQ(status_of(*request("/small")), "200");
+  one.reset();
+  await([this] { return first_.connections() == 1; });
+  EXPECT_EQ(status_of(*request("/large")), "200");
+}
+
+TEST_F(ServerTest, WorkEndsThoughItsCallerSentMoreBeforeItLeft) {
+  auto stream = request("/endless");
+  await([this] { return first_.work.use_count() == 2; });
+  boost::asio::write(*stream, boost::asio::buffer("GET"));
+  // By its answer, the server has seen those bytes come.
+  EXPECT_EQ(status_of(*request("/small")), "200");
+  stream.reset();
+  await([this] { return first_.work.use_count() == 1; });
+}
+
+TEST(MemoryRoom, GreedyHoldersLeaveRoomForTheNext) {
+  MemoryRoom room;
+  auto first = room.take("ana", kMaxBodiesBytes / 2);
+  EXPECT_THROW(room.take("ana", kUncountedBytes + 1), Refusal);
+  EXPECT_THROW(room.take("bob", kMaxBodiesBytes / 2), Refusal);
+  EXPECT_TRUE(room.take("bob", kMaxBodiesBytes / 4));
+  first.reset();
+  EXPECT_TRUE(room.take("bob", kMaxBodiesBytes / 2));
 }
 
 TEST_F(ServerTest, AViewerWithAWrongTokenGivesUp) {

@@ -10,6 +10,9 @@
 namespace halvard::gateway {
 
 inline constexpr size_t kMaxConnections = 4096;
+/// Connections whose callers have yet to prove who they are. Each thread may keep a few more.
+inline constexpr size_t kMaxStrangers = kMaxConnections / 2;
+inline constexpr size_t kStrangersOfAnyThread = 32;
 inline constexpr size_t kMaxHeadBytes = 8 << 10;
 inline constexpr size_t kMaxBodyBytes = 1 << 20;
 /// For those who may steer. As JSON, these hold the most ranges of a mask, and numbers of a change.

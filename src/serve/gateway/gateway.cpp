@@ -103,9 +103,10 @@ class Gateway final : public Role, Site {
     return urls;
   }
 
-  /// On loopback, a caller without a token is nobody, who may watch.
-  shell::Principal identify(const std::string& token) const {
-    if (token.empty() && !exposed_) return {.grants = {{Right::kWatch, "*"}}};
+  /// The cluster's own user can read all its files, and so may watch without a token.
+  shell::Principal identify(const Caller& caller) const {
+    const std::string& token = caller.token;
+    if (token.empty() && caller.own_user) return {.grants = {{Right::kWatch, "*"}}};
     if (auto principal = access_.check(token)) return *principal;
     if (!token.empty() && !access_.is_current() && !access_.is_revoked(token)) {
       throw Refusal(Status::kUnavailable,
@@ -128,8 +129,9 @@ class Gateway final : public Role, Site {
     return has_tables ? kMaxTableBodyBytes : kMaxCommandBodyBytes;
   }
 
-  void require(Right right, const std::string& token, const Instrument& instrument) override {
-    const shell::Principal principal = identify(token);
+  void require(Right right, const Caller& caller, const Instrument& instrument) override {
+    const std::string& token = caller.token;
+    const shell::Principal principal = identify(caller);
     if (right != Right::kWatch && !token.empty() && !access_.has_asked()) {
       throw Refusal(Status::kUnavailable, "this gateway has yet to learn which tokens are revoked");
     }
@@ -258,7 +260,7 @@ class Gateway final : public Role, Site {
       return overview(request, respond);
     }
     InstrumentService& service = service_for(request);
-    require(route != nullptr ? route->right : Right::kWatch, request.token, service.instrument());
+    require(route != nullptr ? route->right : Right::kWatch, request.caller, service.instrument());
     if (route == nullptr) throw not_found(request);
     return route->answer(*this, service, request, std::move(respond));
   }
@@ -270,7 +272,7 @@ class Gateway final : public Role, Site {
 
   Work description(InstrumentService& service, const Request& request, const Respond& respond) {
     const Instrument& instrument = service.instrument();
-    const shell::Principal principal = identify(request.token);
+    const shell::Principal principal = identify(request.caller);
     Json json;
     json["gateways"] = as_known_to(request, cluster::gateway_urls_for(*cluster_, instrument));
     Json& rights = json["rights"] = Json::array();
@@ -298,7 +300,7 @@ class Gateway final : public Role, Site {
   }
 
   Work overview(const Request& request, const Respond& respond) {
-    const shell::Principal principal = identify(request.token);
+    const shell::Principal principal = identify(request.caller);
     const auto answer = std::make_shared<Json>(
         Json{{"gateways", as_known_to(request, cluster_->gateway_urls())},
              {"user", principal.name.empty() ? Json() : Json(principal.name)},
@@ -321,7 +323,7 @@ class Gateway final : public Role, Site {
   }
 
   Work command(InstrumentService& service, const Request& request, Respond respond) {
-    return service.requests().command(request, identify(request.token), std::move(respond));
+    return service.requests().command(request, identify(request.caller), std::move(respond));
   }
 
   Work curve(InstrumentService& service, const Request& request, Respond respond) {
@@ -329,11 +331,11 @@ class Gateway final : public Role, Site {
   }
 
   Work reduction(InstrumentService& service, const Request& request, Respond respond) {
-    return service.requests().reduction(request, identify(request.token), std::move(respond));
+    return service.requests().reduction(request, identify(request.caller), std::move(respond));
   }
 
   Work metrics(const Request& request, Respond respond) {
-    const shell::Principal principal = identify(request.token);
+    const shell::Principal principal = identify(request.caller);
     std::vector<std::string> instruments;
     for (const auto& service : services_) {
       const std::string& name = service->instrument().name;

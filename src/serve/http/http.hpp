@@ -12,12 +12,18 @@
 
 namespace halvard::gateway {
 
+struct Caller {
+  std::string token;
+  /// Whether it is on loopback, and the kernel says that it is the gateway's own user, or root.
+  bool own_user = false;
+};
+
 struct Request {
   std::string method;
   /// Decoded, and split at its slashes.
   std::vector<std::string> path;
   std::map<std::string, std::string> query;
-  std::string token;
+  Caller caller;
   /// It may be too large to copy on the serving thread.
   std::shared_ptr<const std::string> body;
   /// How long it lay in its socket after its last byte came, if it has a body.

@@ -7,6 +7,7 @@
 
 #include <sstream>
 
+#include "platform/local_port.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/http/session.hpp"
 
@@ -26,12 +27,20 @@ std::string token_of(const HttpRequest& message) {
   return bearer ? authorization.substr(authorization.find(' ') + 1) : authorization;
 }
 
+bool is_own_users(const client::Stream::Socket& socket) try {
+  return shell::leads_to_own_user(socket.local_endpoint(), socket.remote_endpoint());
+} catch (const boost::system::system_error&) {
+  return false;
+}
+
 class HttpSession final : public Session {
  public:
   HttpSession(SessionGroup& group, const SiteCheck& check, client::Stream stream)
       : Session(group), check_(check), stream_(std::move(stream)) {}
 
   void start(bool plain_too) {
+    own_user_ = plain_too && is_own_users(stream_.next_layer());
+    if (!own_user_) count_as_stranger();
     close_after(kRequestTime);
     stream_.accept(plain_too, then([this] { read(); }));
   }
@@ -70,6 +79,7 @@ class HttpSession final : public Session {
   }
 
   void read_body() {
+    if (is_stranger() && group().site.is_valid(token_of(parser_->get()))) recognise();
     if (parser_->is_done()) return serve();
     body_limit_ =
         group().site.body_limit(std::string(parser_->get().target()), token_of(parser_->get()));
@@ -141,7 +151,7 @@ class HttpSession final : public Session {
     if (!request.body->empty())
       request.unread = since_last_byte(stream_.next_layer().native_handle());
     parse_target(std::string(message.target()), request);
-    request.token = token_of(message);
+    request.caller = {token_of(message), own_user_};
     const std::string host(message[http::field::host]);
     request.host = boost::to_lower_copy(host.substr(0, host.find(':')));
 
@@ -154,7 +164,7 @@ class HttpSession final : public Session {
     if (!boost::beast::websocket::is_upgrade(message)) return await(request);
     const auto door = group().site.admitter_for(request);
     door(std::make_shared<Upgrade>(Upgrade{std::move(stream_).loosen(), std::move(message),
-                                           request.token, count_connection(traffic())}));
+                                           request.caller, count_connection(traffic())}));
     close();
   }
 
@@ -206,8 +216,7 @@ class HttpSession final : public Session {
     for (const Bytes& piece : response.body) length += piece.size();
     try {
       // A command has acted by now, so its answer is never withheld.
-      if (parser_->get().method() != http::verb::post)
-        answer_room_ = take_room(length);
+      if (parser_->get().method() != http::verb::post) answer_room_ = take_room(length);
     } catch (const Refusal& refusal) {
       response = error_response(refusal.status(), refusal.what());
       length = response.body.front().size();
@@ -269,6 +278,7 @@ class HttpSession final : public Session {
   std::shared_ptr<void> answer_room_;
   Duration discarding_ = 1s;
   Allowance requests_{kRequestsPerSecond, kRequestsPerSecond};
+  bool own_user_ = false;
   bool keep_alive_ = false;
   /// The page that asked, if it is one of ours.
   std::string origin_;

@@ -17,14 +17,15 @@ constexpr Duration kCheckInterval = 1s;
 
 class LiveSession final : public Session {
  public:
-  LiveSession(SessionGroup& group, client::Stream stream, std::string token, LiveState& live)
-      : Session(group), socket_(std::move(stream)), token_(std::move(token)), live_(live) {
+  LiveSession(SessionGroup& group, client::Stream stream, Caller caller, LiveState& live)
+      : Session(group), socket_(std::move(stream)), caller_(std::move(caller)), live_(live) {
     socket_.read_message_max(kMaxSocketMessageBytes);
     socket_.auto_fragment(false);
     ++traffic().viewers;
   }
 
   void start(const HttpRequest& request) {
+    if (!caller_.own_user && !group().site.is_valid(caller_.token)) count_as_stranger();
     close_after(kSubscribeTime);
     socket_.async_accept(request, then([this] { read(); }));
   }
@@ -67,9 +68,10 @@ class LiveSession final : public Session {
       throw Refusal(Status::kBadRequest, "the first message must have the type 'subscribe'");
     }
     const Fields fields(message, "subscribe", {"type", "token", "after", "mark", "bytes_per_s"});
-    token_ = fields.get("token", token_);
-    group().site.require(Right::kWatch, token_, live_.instrument());
-    charge_to(token_);
+    caller_.token = fields.get("token", caller_.token);
+    group().site.require(Right::kWatch, caller_, live_.instrument());
+    charge_to(caller_.token);
+    recognise();
     const double bytes_per_s = fields.get("bytes_per_s", kPictureBytesPerSecond);
     if (bytes_per_s <= 0) throw Refusal(Status::kBadRequest, "'bytes_per_s' must be above 0");
     viewer_.emplace(group().env, live_, Resumption::from(fields), bytes_per_s, [this] { pump(); });
@@ -91,7 +93,7 @@ class LiveSession final : public Session {
     if (std::exchange(taken_, taken) != taken) moved_at_ = now;
     if (sending_ && now - moved_at_ > kStuckTime) return close_after(0s);
     try {
-      group().site.require(Right::kWatch, token_, live_.instrument());
+      group().site.require(Right::kWatch, caller_, live_.instrument());
       if (viewer_) viewer_->check();
     } catch (const Refusal& refusal) {
       end(refusal);
@@ -121,7 +123,7 @@ class LiveSession final : public Session {
   }
 
   websocket::stream<client::Stream, false> socket_;
-  std::string token_;
+  Caller caller_;
   LiveState& live_;
   boost::beast::flat_buffer inbox_;
   Allowance messages_{kRequestsPerSecond, kRequestsPerSecond};
@@ -144,7 +146,7 @@ class LiveSockets final : public ViewerSockets {
 
   void admit(Upgrade& upgrade) override {
     const auto session = std::make_shared<LiveSession>(
-        group_, client::Stream(io_, std::move(upgrade.stream)), upgrade.token, live_);
+        group_, client::Stream(io_, std::move(upgrade.stream)), upgrade.caller, live_);
     upgrade.counted.reset();
     group_.sessions.insert(session);
     session->start(upgrade.request);

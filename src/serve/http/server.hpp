@@ -18,6 +18,7 @@ namespace halvard::gateway {
 struct Traffic {
   std::atomic<size_t> connections = 0;
   std::atomic<size_t> viewers = 0;
+  std::atomic<size_t> strangers = 0;
   std::atomic<uint64_t> requests = 0;
   std::atomic<uint64_t> refused = 0;
   std::atomic<uint64_t> sent_bytes = 0;
@@ -42,7 +43,7 @@ class Site {
     return kMaxBodyBytes;
   }
   /// Called on the WebSockets' threads too.
-  virtual void require(Right right, const std::string& token, const Instrument& instrument) = 0;
+  virtual void require(Right right, const Caller& caller, const Instrument& instrument) = 0;
 
   Traffic traffic;
 };

@@ -3,6 +3,7 @@
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/string_body.hpp>
 
+#include <list>
 #include <memory>
 #include <set>
 
@@ -23,6 +24,8 @@ struct SessionGroup {
   Site& site;
   Pacer pacer;
   std::set<std::shared_ptr<Session>> sessions;
+  /// Those whose callers have yet to prove who they are. The oldest comes first.
+  std::list<Session*> strangers;
 };
 
 /// Counts as one of the gateway's connections until it is dropped.
@@ -47,6 +50,7 @@ class Session : public std::enable_shared_from_this<Session> {
     release();
     counted_.reset();
     share_.reset();
+    recognise();
     group_.sessions.erase(self);
   }
 
@@ -63,6 +67,19 @@ class Session : public std::enable_shared_from_this<Session> {
   /// Closes once the peer has taken no bytes for `kStuckTime`.
   void close_if_stuck(int socket) { watch_progress(socket, {}, group_.env.now()); }
   void stay_open() { deadline_.cancel(); }
+  /// The oldest goes, so that idle connections cannot keep out a caller that shows a token at once.
+  void count_as_stranger() {
+    if (++traffic().strangers > kMaxStrangers && group_.strangers.size() >= kStrangersOfAnyThread)
+      group_.strangers.front()->close();
+    stranger_ = group_.strangers.insert(group_.strangers.end(), this);
+  }
+  bool is_stranger() const { return stranger_.has_value(); }
+  void recognise() {
+    if (!stranger_) return;
+    --traffic().strangers;
+    group_.strangers.erase(*stranger_);
+    stranger_.reset();
+  }
   /// From now on it counts as that token's, if there is one. Throws a `Refusal`.
   void charge_to(const std::string& token) {
     if (token.empty() || token == charged_to_) return;
@@ -106,6 +123,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::shared_ptr<void> counted_;
   std::string charged_to_;
   std::shared_ptr<void> share_;
+  std::optional<std::list<Session*>::iterator> stranger_;
   bool closed_ = false;
   Pending deadline_;
   Instant rested_;
@@ -121,8 +139,8 @@ using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>
 struct Upgrade {
   client::Stream::Loose stream;
   HttpRequest request;
-  /// The one in the request's headers.
-  std::string token;
+  /// With the token in the request's headers.
+  Caller caller;
   std::shared_ptr<void> counted;
 };
 
