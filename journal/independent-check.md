@@ -452,7 +452,8 @@ The control is a66b035, and was not judged. Powder ran at `--rate` 40 M. No judg
    The control took 4.7 s, and 5.8 s beside the run that took 8.1.
    About 2,000 connections that newcomers had given up wait ahead, and each probably gets a handshake. The other
    gateway serves meanwhile, and no frame is late. `--seed 1014 --spread --config tests/independent/middling.toml
-   --faults long_pause:gateway` repeats it. This is not fixed in ee4fda0.
+   --faults long_pause:gateway` repeats it. Since fa57f289 such connections get no handshake, as
+   `AConnectionThatWasGivenUpInTheQueueGetsNoHandshake` shows.
 2. **A window waited 6.85 s after the second full stop,** with 4.5 threads wanting each core. The archiver caught
    up, and each log node ended with under 0.2 GB.
 3. **When all disks are slow, a takeover waits far longer than its syncs.** Windows were corrected within a second of the

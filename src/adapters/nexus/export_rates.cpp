@@ -65,7 +65,7 @@ void write_divisor(const Node& data, const Instrument& instrument, const recount
   const char* note = nullptr;
   if (has_pulse_axis(spec)) {
     note = "each slice has its own charge; see slice_exposures";
-  } else if (divisors.unequal) {
+  } else if (divisors.summed.unequal) {
     note = "its banks were live for different charges; see bank_exposures";
   } else if (partly) {
     note =
@@ -78,7 +78,7 @@ void write_divisor(const Node& data, const Instrument& instrument, const recount
   const Live live = monitor ? span.exposure.of(*monitor) : span.exposure.whole();
   write_live(data, {live.pulses, live.good_pulses, note != nullptr ? NAN : divisor.charge_uah});
   if (note != nullptr) data.child("proton_charge").set("note", note);
-  if (divisor.beam_doubt > 0 && !divisors.unequal && !has_pulse_axis(spec))
+  if (divisor.beam_doubt > 0 && !divisors.summed.unequal && !has_pulse_axis(spec))
     data.add_scalar("beam_doubt", divisor.beam_doubt);
 }
 

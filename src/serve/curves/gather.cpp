@@ -225,8 +225,17 @@ class Gatherer {
     return term;
   }
 
-  void find_divisors(const Summed& summed, const Normalisation& per, Counted& counted) const try {
-    const Instrument& counted_with = instrument_.under(summed.spec.makeup);
+  void find_divisors(const Summed& summed, const Normalisation& per, Counted& counted) const {
+    if (!has_many_divisors(instrument_.under(summed.spec.makeup), summed.spec))
+      return fill_in_divisors(instrument_, summed, per, counted);
+    counted.find_divisors = [copy = summed.copy(), per](const Instrument& first, Counted& own) {
+      fill_in_divisors(first, *copy, per, own);
+    };
+  }
+
+  static void fill_in_divisors(const Instrument& instrument, const Summed& summed,
+                               const Normalisation& per, Counted& counted) try {
+    const Instrument& counted_with = instrument.under(summed.spec.makeup);
     const std::vector<double> amounts = divisors_for(per, counted_with, summed);
     const Tile& tile = counted.tile;
     counted.monitor = per.by_monitor;
@@ -360,6 +369,15 @@ std::optional<Ingredients> gather(const Instrument& instrument, const View& view
                                   const FindSum& find_sum, const CountLate& count_late,
                                   PastGeometry& geometry) {
   return Gatherer(instrument, view, find_sum, count_late, geometry).gather();
+}
+
+void finish_gathering(const Instrument& instrument, Ingredients& all) {
+  for (auto* term : {&all.sample, &all.background, &all.reference, &all.reference_background}) {
+    for (Measurement& one : *term) {
+      if (const auto find = std::exchange(one.detectors.find_divisors, {}))
+        find(instrument, one.detectors);
+    }
+  }
 }
 
 }  // namespace halvard::gateway

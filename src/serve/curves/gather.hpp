@@ -16,4 +16,7 @@ std::optional<Ingredients> gather(const Instrument& instrument, const View& view
                                   const FindSum& find_sum, const CountLate& count_late,
                                   PastGeometry& geometry);
 
+/// Does what `gather` leaves for another thread. Throws a `Refusal`.
+void finish_gathering(const Instrument& instrument, Ingredients& all);
+
 }  // namespace halvard::gateway

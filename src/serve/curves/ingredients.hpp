@@ -2,6 +2,7 @@
 
 // All that a curve is made from. It is copied out of the sums, so that another thread can go on.
 
+#include <functional>
 #include <set>
 
 #include "serve/api/curve.hpp"
@@ -29,6 +30,8 @@ struct Counted {
   std::set<std::string> changed;
   /// If its bins of energy transfer are each to be weighed: the counts of `unjoined_tile`.
   std::vector<uint64_t> unjoined;
+  /// Fills in `divisors` and `doubts`, if that is still to be done. It takes the first description.
+  std::function<void(const Instrument&, Counted&)> find_divisors;
 
   bool has_divisor() const {
     return std::ranges::any_of(divisors, [](double divisor) { return divisor > 0; });

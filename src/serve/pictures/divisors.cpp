@@ -90,25 +90,28 @@ std::vector<Divisor*> all_of(Divisors& divisors) {
   return all;
 }
 
-Divisors divisors_of(const Instrument& instrument, const std::vector<SourceIndex>& summed,
-                     const Exposure& exposure) {
+Divisor divisor_of(const Instrument& instrument, const std::vector<SourceIndex>& summed,
+                   const Exposure& exposure) {
   const auto seconds = [&](const Live& live) { return live.seconds(instrument.pulse_hz); };
   const auto beam = [&](const Live& live) { return beam_of(live, exposure); };
-  Divisors divisors{std::vector<Divisor>(instrument.banks.size())};
-  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    const Live live = exposure.of(source);
-    for (const uint32_t bank : instrument.sources[source].banks) {
-      divisors.banks[bank] = divisor_of(instrument, exposure, seconds(live), beam(live));
-      divisors.banks[bank].doubt(exposure, source);
-    }
-  }
-
   const std::optional<double> common = common_amount(summed, exposure, beam);
-  divisors.summed =
+  Divisor divisor =
       divisor_of(instrument, exposure, common_amount(summed, exposure, seconds).value_or(0),
                  common.value_or(0));
-  divisors.unequal = !common;
-  for (const SourceIndex source : summed) divisors.summed.doubt(exposure, source);
+  divisor.unequal = !common;
+  for (const SourceIndex source : summed) divisor.doubt(exposure, source);
+  return divisor;
+}
+
+Divisors divisors_of(const Instrument& instrument, const std::vector<SourceIndex>& summed,
+                     const Exposure& exposure) {
+  Divisors divisors{std::vector<Divisor>(instrument.banks.size()),
+                    divisor_of(instrument, summed, exposure)};
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].banks.empty()) continue;
+    const Divisor own = divisor_of(instrument, {source}, exposure);
+    for (const uint32_t bank : instrument.sources[source].banks) divisors.banks[bank] = own;
+  }
   return divisors;
 }
 
@@ -116,7 +119,7 @@ Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
                      const Exposure& exposure) {
   const std::vector<SourceIndex> summed = sources_of(instrument, spec);
   Divisors divisors = divisors_of(instrument, summed, exposure);
-  if (divisors.unequal && spec.axis && spec.groups_per_bank == 0) {
+  if (divisors.summed.unequal && spec.axis && spec.groups_per_bank == 0) {
     std::vector<std::string> lives;
     for (const SourceIndex source : summed) {
       lives.push_back(fmt::format("{} for {}", instrument.sources[source].name,

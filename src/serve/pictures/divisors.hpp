@@ -21,6 +21,8 @@ struct Divisor {
   std::map<SourceIndex, double> monitor_doubts;
   /// The monitors that saw none of its beam. Their 0 is not a count that others can be added to.
   std::set<SourceIndex> blind;
+  /// Whether it is for a sum of sources that differ in their beam.
+  bool unequal = false;
 
   /// Widens the doubts to those of one of the exposure's sources.
   void doubt(const Exposure& exposure, SourceIndex source);
@@ -37,11 +39,13 @@ struct Divisors {
   Divisor summed;
   /// Why the histogram cannot be normalised at all, if it is such a sum.
   std::string refusal;
-  /// Whether the summed sources differ in their beam.
-  bool unequal = false;
 };
 
 std::vector<Divisor*> all_of(Divisors& divisors);
+
+/// For a sum of these sources' counts.
+Divisor divisor_of(const Instrument& instrument, const std::vector<SourceIndex>& summed,
+                   const Exposure& exposure);
 
 Divisors divisors_of(const Instrument& instrument, const std::vector<SourceIndex>& summed,
                      const Exposure& exposure);

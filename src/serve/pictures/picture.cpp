@@ -216,9 +216,9 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
   for (const BinRun& run : cells.partly_masked.value_or(std::vector<BinRun>()))
     partly_masked.push_back({run.begin, run.end - 1});
   Json header = describe(instrument, summed.spec, summed.extent, seq);
-  header.update({{"divisors", describe_divisors(instrument.under(summed.spec.makeup), summed,
-                                                cells.tiles.front())},
-                 {"rate", describe_rate(instrument.under(summed.spec.makeup), summed, cells)},
+  header["divisors"] =
+      describe_divisors(instrument.under(summed.spec.makeup), summed, cells.tiles.front());
+  header.update({{"rate", describe_rate(instrument.under(summed.spec.makeup), summed, cells)},
                  {"partly_masked_cells", std::move(partly_masked)},
                  {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
                  {"total", figures.total},

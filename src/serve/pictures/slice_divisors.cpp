@@ -11,68 +11,56 @@ namespace halvard::gateway {
 namespace {
 
 constexpr uint32_t kMaxDividedRows = 2048;
+/// They take about a millisecond.
+constexpr size_t kFewDivisors = 1024;
 
-/// By slice, for each bank if the histogram has groups, and otherwise for their sum.
-std::vector<std::vector<Divisor>> slice_divisors(const Instrument& instrument,
-                                                 const HistogramSpec& spec,
-                                                 const std::vector<Exposure>& slices) {
-  const std::vector<SourceIndex> sources = sources_of(instrument, spec);
-  const bool by_bank = spec.groups_per_bank > 0;
-  std::vector<std::vector<Divisor>> all(by_bank ? instrument.banks.size() : 1);
-  for (const Exposure& slice : slices) {
-    Divisors its = divisors_of(instrument, sources, slice);
-    // Unlike 0, this also spoils a sum of slices.
-    if (its.unequal) {
-      its.summed.seconds = its.summed.charge_uah = NAN;
-      for (auto& [source, counts] : its.summed.monitors) counts = NAN;
-    }
-    for (Divisor* divisor : all_of(its)) divisor->withhold(NAN);
-    for (size_t bank = 0; bank < all.size(); ++bank)
-      all[bank].push_back(std::move(by_bank ? its.banks[bank] : its.summed));
-  }
-  return all;
+/// Of a monitor, or else of the charge. NaN if its doubt is too great.
+double stated_amount(const Divisor& slice, std::optional<SourceIndex> monitor) {
+  if (!monitor) return slice.beam_doubt > kMostBeamDoubt ? NAN : slice.charge_uah;
+  const auto doubt = slice.monitor_doubts.find(*monitor);
+  const bool withheld = doubt != slice.monitor_doubts.end() && doubt->second > kMostBeamDoubt;
+  return withheld ? NAN : slice.monitors.at(*monitor);
 }
 
 Json describe_columns(const Instrument& instrument, const std::vector<Divisor>& slices) {
-  Json columns{{"seconds", Json::array()},
-               {"charge_uah", Json::array()},
-               {"beam_doubt", Json::array()},
-               {"monitor_doubt", Json::array()},
-               {"monitors", Json::object()}};
-  for (const Divisor& slice : slices) {
-    columns["seconds"].push_back(slice.seconds);
-    columns["charge_uah"].push_back(slice.charge_uah);
-    columns["beam_doubt"].push_back(slice.beam_doubt);
-    columns["monitor_doubt"].push_back(slice.monitor_doubt());
-    for (const auto& [source, counts] : slice.monitors)
-      columns["monitors"][instrument.sources[source].name].push_back(counts);
-  }
-  return columns;
+  const auto column = [&](auto amount_of) {
+    Json amounts = Json::array();
+    for (const Divisor& slice : slices) amounts.push_back(std::invoke(amount_of, slice));
+    return amounts;
+  };
+  const auto stated = [&](std::optional<SourceIndex> monitor) {
+    return column([monitor](const Divisor& slice) { return stated_amount(slice, monitor); });
+  };
+  Json monitors = Json::object();
+  for (const auto& [source, counts] : slices.front().monitors)
+    monitors[instrument.sources[source].name] = stated(source);
+  return {{"seconds", column(&Divisor::seconds)},
+          {"charge_uah", stated({})},
+          {"beam_doubt", column(&Divisor::beam_doubt)},
+          {"monitor_doubt", column(&Divisor::monitor_doubt)},
+          {"monitors", std::move(monitors)}};
 }
 
-/// Of a monitor, or else of the charge.
-std::vector<double> amounts_of(const std::vector<std::vector<Divisor>>& all,
-                               std::optional<SourceIndex> monitor) {
-  std::vector<double> amounts;
-  for (const std::vector<Divisor>& its : all) {
-    for (const Divisor& slice : its) {
+/// Of a monitor, or else of the charge. With `only`, the other banks have NaN.
+std::vector<double> amounts_of(SliceDivisors& all, std::optional<SourceIndex> monitor,
+                               std::optional<uint32_t> only = {}) {
+  std::vector<double> amounts(all.banks() * all.slices().size(), NAN);
+  for (uint32_t bank = 0; bank < all.banks(); ++bank) {
+    if (only.value_or(bank) != bank) continue;
+    for (size_t at = bank * all.slices().size(); const Divisor& slice : all.of(bank)) {
       // The monitor may be one that the instrument did not have during these pulses.
       const bool lacks =
           monitor && (!slice.monitors.contains(*monitor) || slice.blind.contains(*monitor));
-      if (lacks) {
-        amounts.push_back(NAN);
-      } else {
-        amounts.push_back(monitor ? slice.monitors.at(*monitor) : slice.charge_uah);
-      }
+      amounts[at++] = lacks ? NAN : stated_amount(slice, monitor);
     }
   }
   return amounts;
 }
 
-Json describe_cells(const Instrument& instrument, const HistogramSpec& spec,
-                    const std::vector<std::vector<Divisor>>& all, const Tile& tile) {
+Json describe_cells(const Instrument& instrument, const HistogramSpec& spec, SliceDivisors& all,
+                    const Tile& tile) {
   const auto rows_for = [&](std::optional<SourceIndex> monitor) {
-    const std::vector<double> amounts = amounts_of(all, monitor);
+    const std::vector<double> amounts = amounts_of(all, monitor, tile.bank);
     Json rows = Json::array();
     std::vector<double> before;
     for (uint32_t row = 0; row < tile.rows; ++row) {
@@ -83,7 +71,7 @@ Json describe_cells(const Instrument& instrument, const HistogramSpec& spec,
     return rows;
   };
   Json cells{{"charge", rows_for({})}};
-  for (const auto& [source, counts] : all.front().front().monitors)
+  for (const auto& [source, counts] : all.of(tile.bank.value_or(0)).front().monitors)
     cells["monitor:" + instrument.sources[source].name] = rows_for(source);
   return cells;
 }
@@ -94,6 +82,39 @@ std::vector<Exposure> slices_in(const Instrument& instrument, const Summed& summ
   return slices_of(
       instrument, summed.spec, summed.extent.exposure,
       [&](uint32_t first, std::span<uint64_t> bins) { summed.bins.add_to(first, bins); });
+}
+
+bool has_many_divisors(const Instrument& instrument, const HistogramSpec& spec) {
+  const size_t banks = spec.groups_per_bank > 0 ? instrument.banks.size() : 1;
+  return has_pulse_axis(spec) &&
+         slice_count(spec) * (banks + instrument.counted_sources()) > kFewDivisors;
+}
+
+SliceDivisors::SliceDivisors(const Instrument& instrument, const Summed& summed)
+    : instrument_(instrument),
+      slices_(has_pulse_axis(summed.spec) ? slices_in(instrument, summed)
+                                          : std::vector{summed.extent.exposure}) {
+  if (summed.spec.axis && summed.spec.groups_per_bank == 0) {
+    sources_ = {sources_of(instrument, summed.spec)};
+    return;
+  }
+  sources_.resize(instrument.banks.size());
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    for (const uint32_t bank : instrument.sources[source].banks) sources_[bank] = {source};
+  }
+}
+
+const std::vector<Divisor>& SliceDivisors::of(size_t bank) {
+  std::vector<Divisor>& divisors = known_[sources_[bank]];
+  if (!divisors.empty()) return divisors;
+  divisors.reserve(slices_.size());
+  for (const Exposure& slice : slices_) {
+    Divisor& its = divisors.emplace_back(divisor_of(instrument_, sources_[bank], slice));
+    if (!its.unequal) continue;
+    its.seconds = its.charge_uah = NAN;
+    for (auto& [source, counts] : its.monitors) counts = NAN;
+  }
+  return divisors;
 }
 
 void leave_out_lagging(const Instrument& instrument, Summed& summed) {
@@ -114,13 +135,14 @@ void leave_out_lagging(const Instrument& instrument, Summed& summed) {
 Json describe_divisors(const Instrument& instrument, const Summed& summed, const Tile& tile) {
   Json described = describe_divisors(instrument, summed.spec, summed.extent.exposure);
   if (!has_pulse_axis(summed.spec)) return described;
-  const std::vector<Exposure> slices = slices_in(instrument, summed);
-  const auto all = slice_divisors(instrument, summed.spec, slices);
-  for (const std::vector<Divisor>& its : all)
-    described["slices"].push_back(describe_columns(instrument, its));
+  SliceDivisors all(instrument, summed);
+  for (uint32_t bank = 0; bank < all.banks(); ++bank) {
+    const bool shown = tile.bank.value_or(bank) == bank;
+    described["slices"].push_back(shown ? describe_columns(instrument, all.of(bank)) : Json());
+  }
   if (tile.rows <= kMaxDividedRows)
     described["cells"] = describe_cells(instrument, summed.spec, all, tile);
-  for (const Exposure& slice : slices) described["slice_pulses"].push_back(slice.pulses);
+  for (const Exposure& slice : all.slices()) described["slice_pulses"].push_back(slice.pulses);
   return described;
 }
 
@@ -129,8 +151,8 @@ std::vector<double> divisors_for(const Normalisation& normalisation, const Instr
   const std::optional<SourceIndex> monitor = normalisation.by_monitor;
   if (!has_pulse_axis(summed.spec) || !(normalisation.by_charge || monitor))
     return divisors_for(normalisation, instrument, summed.spec, summed.extent.exposure);
-  std::vector<double> amounts =
-      amounts_of(slice_divisors(instrument, summed.spec, slices_in(instrument, summed)), monitor);
+  SliceDivisors all(instrument, summed);
+  std::vector<double> amounts = amounts_of(all, monitor);
   if (std::ranges::any_of(amounts, [](double amount) { return amount > 0; })) return amounts;
   throw Refusal(Status::kConflict,
                 "no slice of '{}' has {} that all its banks were live for and that made its "
@@ -141,18 +163,25 @@ std::vector<double> divisors_for(const Normalisation& normalisation, const Instr
 std::vector<double> doubts_for(const Normalisation& normalisation, const Instrument& instrument,
                                const Summed& summed, std::vector<double> divisors) {
   const HistogramSpec& spec = summed.spec;
-  std::vector<Divisor> all;
+  size_t index = 0;
+  const auto apply = [&, monitor = normalisation.by_monitor](const std::vector<Divisor>& some) {
+    for (const Divisor& one : some) {
+      if (!monitor) {
+        divisors.at(index++) *= one.beam_doubt;
+      } else {
+        divisors.at(index++) *=
+            one.monitor_doubts.contains(*monitor) ? one.monitor_doubts.at(*monitor) : 0;
+      }
+    }
+  };
+  if (divisors.empty()) return divisors;
   if (has_pulse_axis(spec)) {
-    for (const auto& its : slice_divisors(instrument, spec, slices_in(instrument, summed)))
-      all.insert(all.end(), its.begin(), its.end());
+    SliceDivisors all(instrument, summed);
+    for (size_t bank = 0; bank < all.banks(); ++bank) apply(all.of(bank));
   } else {
     const Divisors whole = divisors_of(instrument, spec, summed.extent.exposure);
-    all = spec.axis && spec.groups_per_bank == 0 ? std::vector{whole.summed} : whole.banks;
+    apply(spec.axis && spec.groups_per_bank == 0 ? std::vector{whole.summed} : whole.banks);
   }
-  for (size_t index = 0; index < divisors.size(); ++index)
-    divisors[index] *= normalisation.by_monitor
-                           ? all[index].monitor_doubts[*normalisation.by_monitor]
-                           : all[index].beam_doubt;
   return divisors;
 }
 

@@ -10,6 +10,30 @@ namespace halvard::gateway {
 /// By slice. None if the histogram takes every pulse alike.
 std::vector<Exposure> slices_in(const Instrument& instrument, const Summed& summed);
 
+/// Whether its divisors take so long to work out that other pictures must not wait for them.
+bool has_many_divisors(const Instrument& instrument, const HistogramSpec& spec);
+
+/// Each slice's divisor. Those of a source are worked out once, when a bank of it is asked for.
+class SliceDivisors {
+ public:
+  /// `instrument` outlives it. Without an axis of the pulse, the whole sum is the one slice.
+  SliceDivisors(const Instrument& instrument, const Summed& summed);
+
+  /// 1 if the histogram adds all banks.
+  size_t banks() const { return sources_.size(); }
+  const std::vector<Exposure>& slices() const { return slices_; }
+  /// By slice. Its amounts are NaN where it adds banks that differ, which also spoils a sum of
+  /// slices. No amount is withheld for its doubt.
+  const std::vector<Divisor>& of(size_t bank);
+
+ private:
+  const Instrument& instrument_;
+  std::vector<Exposure> slices_;
+  /// By bank.
+  std::vector<std::vector<SourceIndex>> sources_;
+  std::map<std::vector<SourceIndex>, std::vector<Divisor>> known_;
+};
+
 /// Makes the sum's sources not live for the pulses in which its geometry lagged a motor.
 void leave_out_lagging(const Instrument& instrument, Summed& summed);
 

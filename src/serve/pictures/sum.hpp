@@ -45,6 +45,12 @@ struct Summed {
   std::map<std::string, ValueRange> extremes;
   /// Of the settings during its extent, those under which a reduction counted. Empty means all.
   std::vector<uint64_t> versions;
+
+  /// For another thread.
+  std::shared_ptr<const Summed> copy() const {
+    bins.settle();
+    return std::make_shared<const Summed>(*this);
+  }
 };
 
 /// Keeps the sum of the windows in a sliding span or a range up to date.

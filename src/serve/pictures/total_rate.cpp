@@ -23,11 +23,11 @@ struct RatePart {
   double doubted_uah = 0;
   bool too_doubtful = false;
 
-  void add(const Divisor& slice, bool unequal) {
-    seconds += unequal ? NAN : slice.seconds;
-    charge_uah += unequal ? NAN : slice.charge_uah;
+  void add(const Divisor& slice) {
+    seconds += slice.seconds;
+    charge_uah += slice.charge_uah;
     for (const auto& [monitor, own] : slice.monitors)
-      monitors[monitor] += unequal || slice.blind.contains(monitor) ? NAN : own;
+      monitors[monitor] += slice.blind.contains(monitor) ? NAN : own;
     doubted_uah += slice.charge_uah * slice.beam_doubt;
     too_doubtful = too_doubtful || slice.beam_doubt > kMostBeamDoubt;
   }
@@ -53,12 +53,8 @@ std::map<size_t, double> counts_by_bank(const Instrument& instrument, const Summ
 std::vector<RatePart> rate_parts(const Instrument& instrument, const Summed& summed,
                                  const Cells& cells) {
   const HistogramSpec& spec = summed.spec;
-  const std::vector<SourceIndex> sources = sources_of(instrument, spec);
   const std::vector<uint32_t> counted = banks_of(instrument, spec);
-  std::vector<Divisors> slices;
-  for (const Exposure& slice :
-       has_pulse_axis(spec) ? slices_in(instrument, summed) : std::vector{summed.extent.exposure})
-    slices.push_back(divisors_of(instrument, sources, slice));
+  SliceDivisors slices(instrument, summed);
   const bool by_bank = !spec.axis || spec.groups_per_bank > 0;
   const bool along_slices = spec.axis && is_of_pulse(*spec.axis);
   std::vector<RatePart> parts;
@@ -68,9 +64,10 @@ std::vector<RatePart> rate_parts(const Instrument& instrument, const Summed& sum
       if (by_bank && !std::ranges::binary_search(counted, bank)) continue;
       RatePart& part = parts.emplace_back(RatePart{.counts = counts[bank]});
       for (const uint32_t first : firsts) {
-        for (const Divisors& slice : std::span(slices).subspan(first + (along_slices ? tile.x : 0),
-                                                               along_slices ? tile.width : 1))
-          part.add(by_bank ? slice.banks[bank] : slice.summed, !by_bank && slice.unequal);
+        for (const Divisor& slice :
+             std::span(slices.of(bank))
+                 .subspan(first + (along_slices ? tile.x : 0), along_slices ? tile.width : 1))
+          part.add(slice);
       }
     }
   }
@@ -137,7 +134,7 @@ Json describe_rates(const Instrument& instrument, const Summed& run, const Maske
     if (spec.kind != SourceKind::kDetector || spec.absent) continue;
     const Live live = exposure.of(source);
     RatePart part{.counts = static_cast<double>(exposure.tallies_of(source).counted())};
-    part.add({.charge_uah = live.charge_uah, .beam_doubt = live.beam_doubt()}, /*unequal=*/false);
+    part.add({.charge_uah = live.charge_uah, .beam_doubt = live.beam_doubt()});
     std::optional<bool> partly;
     if (masked != nullptr)
       partly =
@@ -145,7 +142,7 @@ Json describe_rates(const Instrument& instrument, const Summed& run, const Maske
     sources[spec.name] = describe_parts({part}, partly);
   }
   Json monitors = Json::object();
-  const Divisor whole = divisors_of(instrument, std::vector{kTimingSource}, exposure).summed;
+  const Divisor whole = divisor_of(instrument, {kTimingSource}, exposure);
   for (const auto& [source, counts] : whole.monitors)
     monitors[instrument.sources[source].name] = whole.blind.contains(source) ? NAN : counts;
   return {{"mask", describe_mask(one_mask_of(run, masked))},

@@ -5,12 +5,6 @@
 #include "serve/queries/query_engine.hpp"
 
 namespace halvard::gateway {
-namespace {
-
-/// Each takes many times the memory of its counts. Others wait, with no copy of theirs.
-constexpr int kMaxCurveDownloadsAtOnce = 2;
-
-}  // namespace
 
 RunQuery& QueryEngine::run_of(Open& open, const View& view) {
   OtherRun& run = open.other_runs[view.span.number];
@@ -36,20 +30,22 @@ const Summed* QueryEngine::sum_for(Open& open, const View& view) {
 void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   const View& view = open.question.view.value();
   // Those that need solid angles can take many seconds, so they hold up no other kind.
-  const bool is_slow = !view.curve->incident.empty();
-  const std::shared_ptr<bool>& making = is_slow ? making_slow_curves_ : making_curves_;
-  if (view.download && making.use_count() > kMaxCurveDownloadsAtOnce) return;
+  const char* const quick = view.download ? "curves" : "live-curves";
+  const std::optional<Turn> turn =
+      take_turn(id, view, view.curve->incident.empty() ? quick : "solid-angles");
+  if (!turn) return;
   const auto count_late = [&](const View& of_run) { return run_of(open, of_run).late_events(); };
   std::optional<Ingredients> all =
       gather(instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)),
              count_late, geometry_);
   if (!all || all->version == open.question.known_version) return;
   if (!acceptances_) acceptances_ = std::make_shared<Acceptances>(instrument_);
-  const auto shared = std::make_shared<const Ingredients>(std::move(*all));
+  const auto shared = std::make_shared<Ingredients>(std::move(*all));
   answer_later(
-      id, open, shared->version, is_slow ? "solid-angles" : "",
+      id, open, shared->version, *turn,
       [shared, acceptances = acceptances_, coarse = view.coarse,
-       counted = view.download ? making : nullptr, number = follower_.frame_state().number()] {
+       counted = view.download ? turn->held : nullptr, number = follower_.frame_state().number()] {
+        finish_gathering(acceptances->instrument(), *shared);
         const auto curve = std::make_shared<const Curve>(
             make_curve(acceptances->instrument(), *shared, std::ref(*acceptances)));
         Answer answer{.body = encode_curve(*curve, coarse, number)};
@@ -68,29 +64,34 @@ void QueryEngine::answer_with_places(QuestionId id, Open& open) {
     throw Refusal(Status::kConflict, "the geometry changed during these pulses, or may have");
   const uint64_t version = checksum(encode(without_values(found->parts)).span()) | 1;
   if (version == open.question.known_version) return;
+  const std::optional<Turn> turn = take_turn(id, open.question.view.value(), "places");
+  if (!turn) return;
   answer_later(
-      id, open, version, "",
+      id, open, version, *turn,
       [described = revised(instrument_, found->parts), number = follower_.frame_state().number()] {
         return Answer{.body = encode_places(described, number)};
       });
 }
 
-void QueryEngine::answer_later(QuestionId id, Open& open, uint64_t version, const std::string& lane,
+void QueryEngine::answer_later(QuestionId id, Open& open, uint64_t version, const Turn& turn,
                                std::function<Answer()> make) {
   const auto answer = std::make_shared<Answer>();
-  const auto work = [answer, wanted = std::weak_ptr(open.life), make = std::move(make)] {
+  auto work = [answer, held = turn.held, wanted = std::weak_ptr(open.life),
+               make = std::move(make)] {
     try {
       if (!wanted.expired()) *answer = make();
     } catch (const Error& error) {
       *answer = {Status::kConflict, Bytes::copy_of(std::string_view(error.what()))};
     }
   };
-  open.formatting = env_.offload_in(
-      lane, work, [this, id, answer, version, seq = follower_.frame_state().next.value] {
-        answer->seq = seq;
-        answer->version = version;
-        open_.extract(id).mapped().done(std::move(*answer));
-      });
+  open.formatting =
+      env_.offload_in(turn.lane, std::move(work),
+                      [this, id, answer, version, seq = follower_.frame_state().next.value] {
+                        pass_turns_on();
+                        answer->seq = seq;
+                        answer->version = version;
+                        open_.extract(id).mapped().done(std::move(*answer));
+                      });
 }
 
 }  // namespace halvard::gateway

@@ -20,7 +20,6 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kPaintingTurn = 1ms;
 /// How long a question waits for a root that may be away, if it can be answered without.
 constexpr Duration kRootPatience = 1s;
-constexpr int kMaxCsvAtOnce = 2;
 constexpr size_t kMaxSharedBytes = 64 << 20;
 
 uint64_t version_of(std::initializer_list<uint64_t> parts) {
@@ -110,7 +109,10 @@ std::shared_ptr<void> QueryEngine::ask(Question question, std::function<void(Ans
   make_due(id,
            open_[id] = {
                .question = std::move(question), .done = std::move(done), .asked_at = env_.now()});
-  return {this, [this, id](void* /*self*/) { open_.erase(id); }};
+  return {this, [this, id](void* /*self*/) {
+            open_.erase(id);
+            leave_queues(id);
+          }};
 }
 
 void QueryEngine::make_due(QuestionId id, Open& open) {
@@ -121,6 +123,23 @@ void QueryEngine::make_due(QuestionId id, Open& open) {
 
 void QueryEngine::make_all_due() {
   for (auto& [id, open] : open_) make_due(id, open);
+}
+
+std::optional<QueryEngine::Turn> QueryEngine::take_turn(QuestionId id, const View& view,
+                                                        const std::string& lane) {
+  std::shared_ptr<void> held = turns_[{lane, view.download}].take(id);
+  if (!held) return std::nullopt;
+  return Turn{lane, std::move(held)};
+}
+
+void QueryEngine::leave_queues(QuestionId id) {
+  for (auto& [kind, turns] : turns_) turns.forget(id);
+}
+
+void QueryEngine::pass_turns_on() {
+  for (const auto& [kind, turns] : turns_) {
+    for (const QuestionId id : turns.next()) make_due(id, open_.at(id));
+  }
 }
 
 void QueryEngine::work() {
@@ -136,6 +155,8 @@ void QueryEngine::work() {
     if (found == open_.end()) continue;
     Open& open = found->second;
     open.due = false;
+    // It gets its place back if it still wants a turn.
+    leave_queues(id);
     std::optional<Answer> reply;
     try {
       reply = answer(id, open);
@@ -143,6 +164,7 @@ void QueryEngine::work() {
       const Bytes cause = Bytes::copy_of(std::string_view(refusal.what()));
       reply = {.status = refusal.status(), .body = cause, .version = checksum(cause.span()) | 1};
     }
+    pass_turns_on();
     if (!reply || reply->version == open.question.known_version) continue;
     reply->seq = follower_.frame_state().next.value;
     open_.extract(found).mapped().done(std::move(*reply));
@@ -225,7 +247,6 @@ bool QueryEngine::add_rates(Open& open, Json& described) {
 
 std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed& summed) {
   const View& view = *open.question.view;
-  const uint64_t seq = follower_.frame_state().next.value;
   const Extent& extent = summed.extent;
   if (view.mask) return mask_of(open.question, summed);
   const std::optional<PartlyMasked> partly = find_partly_masked(open, view, summed);
@@ -244,23 +265,39 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
     cells_.partly_masked = cells_counting(counted_with, summed.spec, cells_.tiles,
                                           counted_partly(counted_with, summed, **partly));
   }
-  if (!view.csv) return Answer{.body = picture_of(view, summed, version), .version = version};
-
-  if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
-  const auto divisors = divisors_for(*view.csv, counted_with, summed);
-  reduce(summed, cells_);
-  const auto text = std::make_shared<std::string>();
-  open.formatting = env_.offload(
-      [text, counted = writing_csv_, instrument = counted_with, spec = summed.spec,
-       cells = std::move(cells_), divisors,
-       doubts = doubts_for(*view.csv, counted_with, summed, divisors)] {
-        *text = encode_csv(instrument, spec, cells, divisors, doubts);
-      },
-      [this, id, text, seq, name = extent.name(late_events > 0U)] {
-        const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
-        open_.extract(id).mapped().done({.body = body, .seq = seq, .extent = name});
-      });
+  if (!view.csv && !has_many_divisors(counted_with, summed.spec))
+    return Answer{.body = picture_of(view, summed, version), .version = version};
+  view.csv ? write_csv(id, open, summed, version) : paint_later(id, open, summed, version);
   return std::nullopt;
+}
+
+void QueryEngine::paint_later(QuestionId id, Open& open, const Summed& summed, uint64_t version) {
+  const View& view = open.question.view.value();
+  const std::optional<Turn> turn = take_turn(id, view, view.download ? "slices" : "live-slices");
+  if (!turn) return;
+  reduce(summed, cells_);
+  answer_later(id, open, version, *turn,
+               [instrument = instrument_, copy = summed.copy(), cells = std::exchange(cells_, {}),
+                coarse = view.coarse, number = follower_.frame_state().number()] {
+                 return Answer{.body = encode_picture(instrument, *copy, cells, coarse, number)};
+               });
+}
+
+void QueryEngine::write_csv(QuestionId id, Open& open, const Summed& summed, uint64_t version) {
+  const View& view = open.question.view.value();
+  const std::optional<Turn> turn = take_turn(id, view, "csv");
+  if (!turn) return;
+  reduce(summed, cells_);
+  answer_later(
+      id, open, version, *turn,
+      [instrument = instrument_.under(summed.spec.makeup), copy = summed.copy(),
+       cells = std::exchange(cells_, {}), per = view.csv.value()] {
+        const std::vector<double> divisors = divisors_for(per, instrument, *copy);
+        const auto text = std::make_shared<std::string>(encode_csv(
+            instrument, copy->spec, cells, divisors, doubts_for(per, instrument, *copy, divisors)));
+        const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
+        return Answer{.body = body, .extent = copy->extent.name(cells.late_events > 0U)};
+      });
 }
 
 std::optional<QueryEngine::PartlyMasked> QueryEngine::find_partly_masked(const Open& open,

@@ -11,6 +11,7 @@
 #include "serve/pictures/picture.hpp"
 #include "serve/pictures/sums.hpp"
 #include "serve/queries/run_query.hpp"
+#include "serve/queries/turns.hpp"
 
 namespace halvard::gateway {
 
@@ -38,6 +39,11 @@ class QueryEngine {
     Question question;
     std::optional<RunQuery> query;
   };
+  /// The right to work in the background. Each kind of work has its own lane.
+  struct Turn {
+    std::string lane;
+    std::shared_ptr<void> held;
+  };
   struct Open {
     Question question;
     std::function<void(Answer)> done;
@@ -55,6 +61,10 @@ class QueryEngine {
   void make_due(QuestionId id, Open& open);
   void make_all_due();
   void work();
+  /// Nothing if the question has to wait.
+  std::optional<Turn> take_turn(QuestionId id, const View& view, const std::string& lane);
+  void leave_queues(QuestionId id);
+  void pass_turns_on();
   bool awaits_frames(Open& open);
   bool awaits_ordered_runs(Open& open);
   /// Nothing if the question has to wait. These throw a `Refusal`.
@@ -65,6 +75,9 @@ class QueryEngine {
   std::optional<Answer> mask_of(const Question& question, const Summed& summed);
   /// Returns false if the question has to wait.
   bool add_rates(Open& open, Json& described);
+  /// These two go on from `cells_`' tiles, in the background.
+  void paint_later(QuestionId id, Open& open, const Summed& summed, uint64_t version);
+  void write_csv(QuestionId id, Open& open, const Summed& summed, uint64_t version);
   Bytes picture_of(const View& view, const Summed& summed, uint64_t version);
   const Summed* sum_of_run(const View& view, RunQuery& runs);
   // These five are in curve_answers.cpp.
@@ -73,7 +86,7 @@ class QueryEngine {
   void answer_with_curve(QuestionId id, Open& open);
   void answer_with_places(QuestionId id, Open& open);
   /// `make` runs in the background, and whatever it throws is a refusal.
-  void answer_later(QuestionId id, Open& open, uint64_t version, const std::string& lane,
+  void answer_later(QuestionId id, Open& open, uint64_t version, const Turn& turn,
                     std::function<Answer()> make);
   HistogramSpan span_in(const RunSummary& run, const View& view);
 
@@ -102,11 +115,8 @@ class QueryEngine {
   std::map<std::tuple<uint64_t, Span, bool, std::vector<Tile>>, Bytes> pictures_;
   uint64_t pictures_seq_ = 0;
   size_t picture_bytes_ = 0;
-  /// Each CSV file that is being written in the background holds a copy.
-  std::shared_ptr<bool> writing_csv_ = std::make_shared<bool>();
-  /// So does each curve that is to be downloaded, until its file is written.
-  std::shared_ptr<bool> making_curves_ = std::make_shared<bool>();
-  std::shared_ptr<bool> making_slow_curves_ = std::make_shared<bool>();
+  /// By lane, and by whether they are for downloads.
+  std::map<std::pair<std::string, bool>, Turns> turns_;
   Pending working_;
   Pending ticking_;
 };

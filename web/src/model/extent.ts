@@ -56,7 +56,7 @@ function caveatsOf(picture: Picture, per?: string): string[] {
   const key = monitorOf(per) === undefined ? "beam_doubt" : "monitor_doubt";
   // A bank keeps its rate though another source's doubt is too great for one.
   const own = divisors ? [divisors.summed, ...Object.values(divisors.banks)] : [];
-  const doubts = (divisors?.slices ?? [exposure, ...own]).flatMap((one) => one[key] ?? 0);
+  const doubts = (divisors?.slices ?? [exposure, ...own]).flatMap((one) => one?.[key] ?? 0);
   const doubt = doubts.reduce(
     (most, one) => (one > MOST_BEAM_DOUBT ? most : Math.max(most, one)),
     0,
