@@ -377,7 +377,7 @@ export interface PictureHeader extends Extent {
     banks: Record<string, Divisor>;
     summed: Divisor;
     refusal: string | null;
-    slices?: { beam_doubt: number[]; monitor_doubt: number[] }[];
+    slices?: ({ beam_doubt: number[]; monitor_doubt: number[] } | null)[];
     /** With slices, by what is divided by: each row's divisors, or null for those of the row before. */
     cells?: Record<string, (number[] | null)[]>;
   } | null;
