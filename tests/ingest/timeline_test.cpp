@@ -248,6 +248,14 @@ TEST_F(Timeline, CommandsReachALiveWriterWithoutEtcd) {
   }
 }
 
+TEST_F(Timeline, ACommandIsAnsweredThoughEachAnswerTakesOverTwoSeconds) {
+  rig.play(timing, 6, 12);
+  rig.world.set_latency(600ms, 610ms);
+  const Instant asked = rig.world.now();
+  EXPECT_EQ(rig.command({.kind = Kind::kSetVetoMask}).error, "");
+  EXPECT_GT(rig.world.now() - asked, 4s) << "its ticket and its answer were not slow";
+}
+
 TEST_F(Timeline, ACommandWithNoIngestEndsInDoubt) {
   for (const Address& ingest : rig.ingests) rig.world.kill(ingest);
   const CommandReply reply = rig.command({.kind = Kind::kStartRun});

@@ -60,11 +60,23 @@ class Attempt {
     std::unique_ptr<Link>& link = links_[index];
     // A link that has been silent for a long time may be to a machine that has lost power.
     if (link && wait_ < kLongestWait) return;
+    // It may also just be slow, so it stays open.
+    if (link) outwaited_.emplace_back(std::move(link))->on_close = [](const std::string&) {};
     link = env_.dial(ingests_[index]);
-    link->on_message = [this, index](const Message& message) {
+    link->on_message = [this, index, from = link.get()](const Message& message) {
+      const auto old = std::ranges::find(outwaited_, from, &std::unique_ptr<Link>::get);
+      if (old != outwaited_.end()) {
+        links_[index] = std::move(*old);
+        watch(index);
+      }
       (void)dispatch(message, [&](CommandReply reply) { answered(index, std::move(reply)); });
     };
-    link->on_close = [this, index](const std::string& reason) {
+    watch(index);
+    link->send(command_);
+  }
+
+  void watch(size_t index) {
+    links_[index]->on_close = [this, index](const std::string& reason) {
       last_failure_ = fmt::format("{}: {}", ingests_[index], reason);
       // As for a source: one ingest alone may not have heard of a new token yet.
       refusals_ = reason.starts_with(kRefusedPrefix) ? refusals_ + 1 : 0;
@@ -76,7 +88,6 @@ class Attempt {
       asking_ = env_.after(all_tried ? kRedialPause : Duration{}, [this] { ask_next(); });
       links_[index].reset();
     };
-    link->send(command_);
   }
 
   void answered(size_t index, CommandReply reply) {
@@ -84,6 +95,7 @@ class Attempt {
     needs_ticket_ = command_.wants_ticket = false;
     command_.ticket = reply.ticket;
     // The other links' answers would be tickets too.
+    outwaited_.clear();
     for (size_t other = 0; other < links_.size(); ++other) {
       if (other != index) links_[other].reset();
     }
@@ -103,7 +115,9 @@ class Attempt {
   bool needs_ticket_;
   /// It destroys the attempt.
   std::function<void(size_t, CommandReply)> done_;
+  /// The newest to each ingest.
   std::vector<std::unique_ptr<Link>> links_;
+  std::vector<std::unique_ptr<Link>> outwaited_;
   size_t turn_;
   size_t failures_ = 0;
   size_t refusals_ = 0;
