@@ -22,6 +22,7 @@ TEST(ExportPattern, KeepsUsersTextWithinOneName) {
     return fill_export_pattern("/d/{sample}/{run:03}", {{"sample", sample}, {"run", "17"}});
   };
   EXPECT_EQ(path_of("α-Fe 300 K"), "/d/α-Fe 300 K/017");
+  EXPECT_EQ(path_of("a\xC2\x80z\xC2\x9F°"), "/d/a_z_°/017");
   EXPECT_EQ(path_of(""), "/d/unknown/017");
   EXPECT_EQ(path_of("."), "/d/_/017");
   EXPECT_EQ(path_of("../../x"), "/d/_._.._x/017");

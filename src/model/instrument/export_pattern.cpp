@@ -81,6 +81,11 @@ std::string as_file_name(std::string text, size_t most_bytes) {
            std::string_view("/\\:*?\"<>|\x7f").find(letter) != std::string_view::npos;
   };
   std::ranges::replace_if(text, is_unsafe, '_');
+  // The control characters U+0080 to U+009F take two bytes.
+  for (size_t at = 0; at + 1 < text.size(); ++at) {
+    if (text[at] == '\xC2' && (static_cast<uint8_t>(text[at + 1]) & 0xE0U) == 0x80)
+      text.replace(at, 2, "_");
+  }
   if (text.front() == '-') text.front() = '_';
   for (char* edge : {&text.front(), &text.back()}) {
     if (*edge == '.' || *edge == ' ') *edge = '_';
