@@ -4,6 +4,7 @@ import time
 
 import halvard
 import pytest
+from harness.epics import FACILITY, HOST, NEIGHBOUR, OWN_PORT, beamline
 from harness.program import PATIENCE, wait_for
 
 
@@ -166,3 +167,49 @@ def test_a_points_counts_outlast_anothers_failed_start_and_queued_run(line):
     is_held = time.monotonic() - stopped_at < 10
     assert shown == ("1", instrument.run(1).exposure.counts) or not is_held
     wait_for(lambda: line.get("H:RUN") == "2", "the newest run to be shown again")
+
+
+def test_totals_that_lack_late_events_say_so(start_cluster):
+    with beamline(start_cluster, FACILITY) as line:
+        line.start_bridge()
+        file, program = line.cluster.client_file, line.cluster.program
+        with (
+            halvard.Source("x", "timing", file, program=program) as timing,
+            halvard.Source("x", "a", file, program=program) as bank,
+        ):
+            start = {"command": "start_run", "at": 12, "preset": {"seconds": 0.1}}
+            line.cluster.api("commands", start)
+            for pulse in range(6, 30):
+                timing.send_pulse(pulse, charge_uah=1)
+                bank.send_events(pulse, [1], [5], last=True)
+            wait_for(lambda: line.get("H:COUNTS") == "6", "the run's counts")
+            wait_for(lambda: line.get("H:COUNTS.SEVR") == "NO_ALARM", "a whole total")
+            wait_for(lambda: line.get("H:LATE") == "0", "no late events")
+            bank.send_events(13, [1, 2], [5, 5], late=True)
+            wait_for(lambda: line.get("H:LATE") == "2", "the late events")
+            wait_for(lambda: line.get("H:COUNTS.SEVR") == "MINOR", "a total that lacks them")
+
+
+def test_by_default_sensors_are_read_and_no_pv_is_served(line):
+    line.cluster.spawn("epics", "x", "--prefix", "H:")
+    wait_for(
+        lambda: any(one["in_force"].get("temperature") == 4.2 for one in line.cluster.frames()),
+        "a reading",
+    )
+    assert line.get("H:STATE", seconds=2) is None
+
+
+def test_only_the_hosts_that_are_named_read_or_steer(line):
+    del line.cluster.env["EPICS_CAS_INTF_ADDR_LIST"]
+    line.cluster.env["EPICS_CA_ADDR_LIST"] = f"{HOST}:{OWN_PORT}"
+    line.start_bridge("--allow-commands")
+    with line.network.inside(NEIGHBOUR):
+        shown, _ = line.tool("cainfo", "-w", PATIENCE, "H:START", "H:STATE").communicate()
+    assert shown.count("no read, no write") == 2
+    line.bridge.stop()
+    line.start_bridge("--allow-commands", "--hosts", f"localhost,{NEIGHBOUR}")
+    with line.network.inside(NEIGHBOUR):
+        line.put("H:START", 1)
+        wait_for(lambda: line.get("H:RUN") == "1", "the neighbour's run")
+    refused = line.cluster.run("epics", "x", "--hosts", 'a"}', check=False)
+    assert "is no host's name" in refused.stderr

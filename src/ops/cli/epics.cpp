@@ -10,6 +10,7 @@ struct EpicsArguments {
   std::optional<std::string> prefix;
   bool allow_commands = false;
   std::string access;
+  std::string hosts;
 };
 
 /// Becomes the program of adapters/epics/program.
@@ -22,7 +23,8 @@ struct EpicsArguments {
   }
   become({program, cluster.file, options.instrument,
           options.prefix.value_or(fmt::format("HALVARD:{}:", options.instrument)),
-          options.allow_commands ? "yes" : "no", options.access});
+          options.allow_commands ? "yes" : "no", options.access,
+          options.hosts.empty() && options.allow_commands ? "localhost" : options.hosts});
 }
 
 Action define_epics(CLI::App& command) {
@@ -30,14 +32,18 @@ Action define_epics(CLI::App& command) {
   command.add_option("NAME", options->instrument, "The instrument")->required();
   command.add_option("--prefix", options->prefix,
                      "What its own PVs' names begin with; HALVARD:NAME: by default");
-  CLI::Option* const allow =
-      command.add_flag("--allow-commands", options->allow_commands,
-                       "Let anyone who reaches the PVs start, stop and pause runs");
+  CLI::Option* const hosts = command.add_option(
+      "--hosts", options->hosts,
+      "The hosts whose users may read its own PVs, with commas between; none by default");
+  CLI::Option* const allow = command.add_flag(
+      "--allow-commands", options->allow_commands,
+      "Let the users of those hosts, or else of this one, start, stop and pause runs");
   command
-      .add_option("--access", options->access,
-                  "An EPICS access security file, whose group COMMAND says who may do that")
+      .add_option(
+          "--access", options->access,
+          "An EPICS access security file, whose groups DEFAULT and COMMAND say who may do what")
       ->check(CLI::ExistingFile)
-      ->excludes(allow);
+      ->excludes(allow, hosts);
   return [options, load = cluster_option(command)]() -> int { epics(load(), *options); };
 }
 

@@ -14,6 +14,7 @@ from .program import PATIENCE, Child, wait_for
 
 BASE = Path(os.environ.get("HALVARD_EPICS_BASE") or "/nonexistent")
 TOOLS = BASE / "bin" / f"linux-{platform.machine()}"
+HOST, NEIGHBOUR = "10.0.0.1", "10.0.0.2"
 IOC_PORT, OWN_PORT = 15064, 15066
 VARIABLES = {
     "EPICS_CA_AUTO_ADDR_LIST": "NO",
@@ -59,8 +60,8 @@ record(waveform, "BL7:TRACE") { field(FTVL, "DOUBLE") field(NELM, "8") }
 
 
 class Beamline:
-    def __init__(self, cluster):
-        self.cluster = cluster
+    def __init__(self, cluster, network):
+        self.cluster, self.network = cluster, network
         self.ioc = self.bridge = None
         self.repeater = self._spawn("caRepeater")
 
@@ -75,6 +76,7 @@ class Beamline:
         wait_for(lambda: self.get("BL7:T", seconds=1), "the IOC")
 
     def start_bridge(self, *options):
+        options = options or ("--hosts", "localhost")
         self.bridge = self.cluster.spawn("epics", self.cluster.name, "--prefix", "H:", *options)
 
         def serves():
@@ -117,11 +119,11 @@ def beamline(start_cluster, facility):
         pytest.skip("HALVARD_EPICS_BASE names no EPICS Base")
     with contextlib.closing(Network()) as network:
         try:
-            network.create(["10.0.0.1"])
+            network.create([HOST, NEIGHBOUR])
         except OSError as error:
             pytest.skip(f"no network namespaces here: {error}")
-        with network.inside("10.0.0.1"):
+        with network.inside(HOST):
             cluster = start_cluster(text=facility, env=VARIABLES)
-            with contextlib.closing(Beamline(cluster)) as line:
+            with contextlib.closing(Beamline(cluster, network)) as line:
                 line.start_ioc()
                 yield line

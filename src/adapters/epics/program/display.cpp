@@ -24,6 +24,12 @@ double state_of(const json& run) {
   return static_cast<double>(std::ranges::find(kStates, state) - kStates.begin());
 }
 
+/// Whether a run's late events would add to it.
+bool counts_events(std::string_view name) {
+  return name == "COUNTS" || name.starts_with("MONITOR:") || name.starts_with("REGION:") ||
+         name.starts_with("RATE:");
+}
+
 }  // namespace
 
 Display::Display(Ioc& ioc, const cluster::Cluster& cluster, const std::string& instrument)
@@ -31,7 +37,7 @@ Display::Display(Ioc& ioc, const cluster::Cluster& cluster, const std::string& i
   ioc.add_choice("STATE", kStates);
   ioc.add_choice("LIVE", std::array{"no", "yes"});
   const std::map<std::string, std::string> units{
-      {"RUN", ""}, {"COUNTS", ""}, {"CHARGE", "uAh"}, {"SECONDS", "s"}, {"GAPS", ""}};
+      {"RUN", ""}, {"COUNTS", ""}, {"CHARGE", "uAh"}, {"SECONDS", "s"}, {"GAPS", ""}, {"LATE", ""}};
   for (const auto& [name, unit] : units) ioc.add_number(*number_names_.insert(name).first, unit);
   ioc.add_text("RUN:TITLE");
   ioc.add_text("RUN:FILE");
@@ -45,6 +51,10 @@ Display::Numbers Display::numbers_of(const json& run) {
                   {"CHARGE", exposure.at("charge_uah")},
                   {"SECONDS", exposure.at("seconds")},
                   {"GAPS", run.at("gaps").size() + run.at("lost").size()}};
+  if (!run.at("late").is_null()) {
+    double& late = numbers["LATE"];
+    for (const json& source : run.at("sources")) late += source.value("late", 0.0);
+  }
   for (const auto& [name, counts] : exposure.at("monitors").items())
     numbers["MONITOR:" + name] = counts;
   for (const json& histogram : run.at("histograms")) {
@@ -71,8 +81,10 @@ Display::Numbers Display::numbers_of(const json& run) {
 
 void Display::show(const Numbers& numbers, const json& run) {
   for (const std::string& name : numbers | std::views::keys) number_names_.insert(name);
+  const bool may_have_late = !numbers.contains("LATE") || numbers.at("LATE") > 0;
   const auto show_number = [&](const std::string& name) {
-    ioc_.set_number(name, numbers.contains(name) ? std::optional(numbers.at(name)) : std::nullopt);
+    ioc_.set_number(name, numbers.contains(name) ? std::optional(numbers.at(name)) : std::nullopt,
+                    may_have_late && counts_events(name));
   };
   const auto text = [&](const char* place) -> std::optional<std::string> {
     if (run.is_null()) return std::nullopt;

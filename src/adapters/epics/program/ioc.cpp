@@ -15,6 +15,7 @@
 #include <alarm.h>
 #include <aoRecord.h>
 #include <asDbLib.h>
+#include <asLib.h>
 #include <boRecord.h>
 #include <dbAccess.h>
 #include <dbEvent.h>
@@ -58,9 +59,10 @@ std::string file_of(std::string_view text) {
   return path;
 }
 
-void post(dbCommon* record, bool known) {
+void post(dbCommon* record, bool known, bool is_partial = false) {
   record->udf = 0;
   if (!known) recGblSetSevr(record, COMM_ALARM, INVALID_ALARM);
+  if (is_partial) recGblSetSevr(record, STATE_ALARM, MINOR_ALARM);
   dbProcess(record);
 }
 
@@ -166,6 +168,8 @@ void Ioc::add_command(const std::string& name, Handler handler) {
 }
 
 void Ioc::start(const std::string& access_rules) {
+  // Otherwise a host is whatever name its client claims.
+  asCheckClientIP = 1;
   asSetFilename(file_of(access_rules).c_str());
   if (iocInit() != 0) throw Error("EPICS could not serve {}*; its reason is above", prefix_);
 }
@@ -186,14 +190,14 @@ dbCommon* Ioc::record(const std::string& name) {
   return found->second;
 }
 
-void Ioc::set_number(const std::string& name, std::optional<double> value) {
+void Ioc::set_number(const std::string& name, std::optional<double> value, bool is_partial) {
   dbCommon* const found = record(name);
   DBADDR address;
   if (found == nullptr || dbNameToAddr(found->name, &address) != 0) return;
   const double number = value.value_or(address.field_type == DBF_DOUBLE ? NAN : 0);
   const Locked locked(found);
   dbPut(&address, DBR_DOUBLE, &number, 1);
-  post(found, value.has_value());
+  post(found, value.has_value(), is_partial);
 }
 
 void Ioc::set_text(const std::string& name, const std::optional<std::string>& text) {

@@ -36,8 +36,9 @@ class Ioc {
   /// `access_rules` is the text of an access security file.
   void start(const std::string& access_rules);
 
-  /// Without a value, the PV has an invalid alarm. A number that was not added gets a PV now.
-  void set_number(const std::string& name, std::optional<double> value);
+  /// Without a value, the PV has an invalid alarm, and with a partial one a minor alarm. A number
+  /// that was not added gets a PV now.
+  void set_number(const std::string& name, std::optional<double> value, bool is_partial);
   void set_text(const std::string& name, const std::optional<std::string>& text);
   double number(const std::string& name);
   std::string text(const std::string& name);

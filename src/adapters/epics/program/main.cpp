@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "adapters/epics/program/access.hpp"
 #include "adapters/epics/program/control.hpp"
 #include "adapters/epics/program/forwarder.hpp"
 #include "platform/files.hpp"
@@ -29,12 +30,6 @@ std::atomic<bool> stop{false};  // NOLINT(*-avoid-non-const-global-variables)
     std::_Exit(1);
   }
   std::_Exit(0);
-}
-
-std::string access_rules(bool allow_commands, const std::string& file) {
-  if (!file.empty()) return shell::read_file(file);
-  return fmt::format("ASG(DEFAULT) {{ RULE(1, READ) }}\nASG(COMMAND) {{ RULE(1, READ) {} }}\n",
-                     allow_commands ? "RULE(0, WRITE)" : "");
 }
 
 /// What the cluster says of the sensors.
@@ -97,26 +92,39 @@ void forward(Forwarder& forwarder, client::FiledApi& api, std::future<Survey>& n
   forwarder.sign_off();
 }
 
-/// The words are the cluster's file, the instrument, the prefix, whether commands are allowed, and
-/// a file of access rules or nothing.
-[[noreturn]] void run(const std::vector<std::string>& words) {
-  if (words.size() != 5) throw Error("run this program as 'halvard epics'");
-  const cluster::Cluster cluster = cluster::load_cluster(words[0]);
-  const std::string& instrument = words[1];
-  client::FiledApi api(cluster, instrument);
-  shell::start_logging("epics");
-  Ioc ioc(words[2]);
-  Display display(ioc, cluster, instrument);
-  Control control(ioc, display, cluster, instrument);
-  ioc.start(access_rules(words[3] == "yes", words[4]));
-  for (const int signal : {SIGINT, SIGTERM})
-    std::ignore = std::signal(signal, [](int) { stop = true; });
-  const std::jthread refresher(exit_after, [&] {
-    for (;; std::this_thread::sleep_for(kRefreshInterval)) display.refresh();
-  });
+[[noreturn]] void forward_until_stopped(const cluster::Cluster& cluster,
+                                        const std::string& instrument, client::FiledApi& api) {
   Forwarder forwarder(cluster, instrument);
   std::future<Survey> next = survey_after(0s, api, 0);
   exit_after([&] { forward(forwarder, api, next); });
+}
+
+/// The words are the cluster's file, the instrument, the prefix, whether commands are allowed, a
+/// file of access rules or nothing, and the hosts that are admitted or nothing.
+[[noreturn]] void run(const std::vector<std::string>& words) {
+  if (words.size() != 6) throw Error("run this program as 'halvard epics'");
+  const cluster::Cluster cluster = cluster::load_cluster(words[0]);
+  const std::string& instrument = words[1];
+  const std::string& access_file = words[4];
+  const std::string& hosts = words[5];
+  client::FiledApi api(cluster, instrument);
+  shell::start_logging("epics");
+  for (const int signal : {SIGINT, SIGTERM})
+    std::ignore = std::signal(signal, [](int) { stop = true; });
+  if (access_file.empty() && hosts.empty()) {
+    spdlog::info("No PVs are served, since --hosts names nobody who may read them.");
+    forward_until_stopped(cluster, instrument, api);
+  }
+  const std::string rules = access_file.empty() ? rules_for_hosts(hosts, words[3] == "yes")
+                                                : shell::read_file(access_file);
+  Ioc ioc(words[2]);
+  Display display(ioc, cluster, instrument);
+  Control control(ioc, display, cluster, instrument);
+  ioc.start(rules);
+  const std::jthread refresher(exit_after, [&] {
+    for (;; std::this_thread::sleep_for(kRefreshInterval)) display.refresh();
+  });
+  forward_until_stopped(cluster, instrument, api);
 }
 
 }  // namespace
