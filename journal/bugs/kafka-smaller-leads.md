@@ -7,9 +7,8 @@
 Under `[pixel_offsets]`, an id of 0 from a producer that counts from 1 was counted in the last pixel of the bank before. It is now `unknown`: `Dialects.AnIdOfZeroFromAProducerThatCountsFromOneIsInNoBank`.
 An id beyond a producer's last cannot be told, since one producer may fill several banks.
 
-**Left** Minor and major alarms are not passed on. No value is wrong for it, and the manual does not offer them.
+Sources [stayed live after an unreadable message](kafka-unreadable-message-stays-live.md).
 
-After an unreadable message its sources stay live, with an omission in the record: `Dialects.OpenBugDetectorsAreNotLiveWhereAMessageOfTheirsIsUnreadable`. Such a message has no pulse and no bank that can be trusted.
-So all of the topic's detectors would lose `disorder_ms` of good events on each side, and for good while one producer goes on sending such messages.
+**Left** Minor and major alarms are not passed on. No value is wrong for it, and the manual does not offer them.
 
 A recovery that comes after its abort has taken effect is a second run, and its record says so. Both runs are right, and one could only be made by opening a finished run again.

@@ -240,6 +240,28 @@ TEST(Crashes, APulseOfSeveralBatchesGoesOnAfterThoseThatWereSaved) {
   EXPECT_EQ(batches[1].closed, Pulse{8});
 }
 
+TEST(Resume, ASourceWhoseShareOfAStepHasChangedNeitherRepeatsNorHidesEvents) {
+  const Instrument instrument = test_instrument();
+  const auto yield_of = [](size_t events) {
+    Yield yield{.open = {Pulse{3}, Pulse{3}}};
+    for (const uint64_t id : {1, 2}) {
+      yield.pulses.push_back({.info = {Pulse{id}}});
+      pack_pieces(1, std::vector<uint32_t>(events, 1), std::vector<int32_t>(events, 5),
+                  yield.pulses.back().pieces);
+    }
+    return yield;
+  };
+  const auto first = batches_for(instrument, 1, {}, {}, yield_of(1));
+  const auto after = [&](const Batch& saved) {
+    return batches_for(instrument, 1, {.closed = saved.closed, .cursor = saved.cursor.value()}, {},
+                       yield_of(2));
+  };
+  EXPECT_TRUE(after(first.at(1)).empty());
+  const std::vector<Batch> rest = after(first.at(0));
+  EXPECT_TRUE(std::ranges::none_of(rest, &Batch::has_events));
+  EXPECT_EQ(rest.at(1).lost, (std::vector<PulseRange>{{Pulse{2}, Pulse{3}}}));
+}
+
 TEST(Resume, RefusesWhatCouldLoseOrRepeatEvents) {
   const Instrument instrument = test_instrument();
   Config config = test_config(false);

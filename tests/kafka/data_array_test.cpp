@@ -17,7 +17,9 @@ using testing::ElementsAre;
 /// That variable of each message for a sum in which the banks had 8 and 4 uAh.
 std::vector<std::vector<double>> charges_of(const HistogramSpec& spec,
                                             const std::string& name = "proton_charge") {
-  const Instrument instrument = sim::ingest_instrument();
+  Instrument instrument = sim::ingest_instrument();
+  // The order of the groups is not that of the names.
+  instrument.banks.back().name = "added";
   gateway::Summed summed{spec, gateway::DenseBins(shape_of(instrument, spec).size())};
   summed.extent.begin = {0};
   summed.extent.end = {8};
@@ -29,7 +31,7 @@ std::vector<std::vector<double>> charges_of(const HistogramSpec& spec,
   picture += gateway::encode_picture(instrument, summed, cells, false, 1).text();
 
   std::vector<std::vector<double>> all;
-  for (const Bytes& message : to_data_arrays(instrument, picture, 0)) {
+  for (const Bytes& message : to_data_arrays(instrument.name, picture, 0)) {
     for (const auto* variable :
          *flatbuffers::GetRoot<wire::DataArray>(message.span().data())->variables()) {
       if (variable->name()->str() != name) continue;

@@ -1,7 +1,5 @@
 // Topics as facilities write them, and what the bridge cannot read.
 
-#include <gtest/gtest-spi.h>
-
 #include "compute/events/blocks.hpp"
 #include "kafka/messages_generated.h"
 #include "kafka/rig.hpp"
@@ -125,23 +123,75 @@ TEST(Dialects, AMessageThatIsSentAgainCountsOnceWhileItsPulseIsOpen) {
   }
 }
 
-TEST(Dialects, OpenBugAMessageThatIsSentAgainAfterItsPulseHasClosedIsNotSavedAsLate) {
+TEST(Dialects, AMessageThatIsSentAgainAfterItsPulseHasClosedIsNotSavedAsLate) {
   Rig rig;
   const Bytes message = ev44("efu", {{at(0), {1}, {5}}}, 7);
   rig.put(kEventsA, message);
   EXPECT_THAT(counts(rig.close(at(9))), ElementsAre(1));
   rig.put(kEventsA, message);
-  const size_t saved_again = rig.close(at(9)).additions.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_again, 0), "saved_again");
+  EXPECT_THAT(rig.close(at(9)).additions, IsEmpty());
+  for (int time = 0; time < 2; ++time) rig.put(kEventsA, ev44("efu", {{at(0), {1}, {5}}}, 8));
+  const Yield late = rig.close(at(9));
+  EXPECT_EQ(late.additions.size(), 1);
+  EXPECT_THAT(incidents(late), ElementsAre(Pair("late", 2), Pair("repeated", 3)));
 }
 
-TEST(Dialects, OpenBugDetectorsAreNotLiveWhereAMessageOfTheirsIsUnreadable) {
+TEST(Dialects, ANewProcessJudgesAnUnfinishedStepsOldRepeatsAlikeAndDoubtsLaterOnes) {
   Rig rig;
-  rig.event(kEventsA, at(0));
-  rig.put(kEventsA, as_schema("ev42", ev44("efu", {{at(1), {1}, {5}}})));
-  rig.event(kEventsA, at(2));
-  const bool is_lost = rig.close(at(9)).pulses.at(1).lost.detectors;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_lost), "is_lost");
+  const Bytes message = ev44("efu", {{at(0), {1}, {5}}}, 7);
+  rig.put(kEventsA, message);
+  rig.close(at(9));
+  Assembler next(rig.instrument(), rig.config(), rig.assembler().checkpoint());
+  rig.put(kEventsA, message);
+  Step step{std::vector<int64_t>(test_places().size()), kNowNs, at(9)};
+  step.ends[kEventsA] = 2;
+  rig.assembler().complete(step);
+  next.expect(decode<Step>(encode(step)).value_or(Step()));
+  next.take({{kEventsA, 1}, at(5), message.span()});
+  EXPECT_THAT(incidents(next.close(step)), ElementsAre(Pair("repeated", 1)));
+
+  rig.close(at(9));
+  rig.restart();
+  rig.put(kEventsA, message);
+  const Yield doubted = rig.close(at(9));
+  EXPECT_EQ(doubted.additions.size(), 1);
+  EXPECT_THAT(doubted.omissions.at(0).cause, testing::HasSubstr("may repeat"));
+}
+
+TEST(Dialects, DetectorsAreNotLiveWhereAMessageOfTheirsIsUnreadable) {
+  const Bytes whole = ev44("efu", {{at(11), {1}, {5}}});
+  const std::vector<int> around{8, 9, 10, 11, 12, 13, 14};
+  for (const auto& [message, expected] : {std::pair(as_schema("ev42", whole), around),
+                                          {as_schema("ev45", whole), around},
+                                          {Bytes::copy_of(whole.span().first(20)), around},
+                                          {Bytes::copy_of(whole.span().first(3)), around},
+                                          {as_schema("mo01", whole), {}},
+                                          {Bytes::copy_of("{\"a\": [1, 2]}"), {}}}) {
+    Rig rig;
+    rig.config().disorder = Duration(2 * kPeriodNs);
+    rig.events(0, 11);
+    rig.put(kEventsA, message, at(500));
+    rig.close(at(-1));
+    rig.restart();
+    rig.events(12, 20);
+    std::vector<int> lost;
+    for (const NumberedPulse& pulse : rig.close(at(30)).pulses) {
+      if (pulse.lost.detectors) lost.push_back(static_cast<int>(pulse.info.pulse.value) - 1);
+    }
+    EXPECT_EQ(lost, expected);
+    EXPECT_THAT(rig.assembler().checkpoint().places[kEventsA].unreadable, IsEmpty());
+  }
+}
+
+TEST(Dialects, AnUnreadableMessageAlsoSpoilsPulsesThatAreNumberedButOpen) {
+  Rig rig;
+  rig.config().disorder = Duration(2 * kPeriodNs);
+  rig.events(0, 11);
+  rig.event(kEventsB, at(20));
+  rig.close({.now_ns = kNowNs, .horizon_ns = at(20), .complete_ns = {0, 0}});
+  rig.put(kEventsA, as_schema("ev42", ev44("efu", {{at(11), {1}, {5}}})), at(500));
+  rig.event(kEventsA, at(12));
+  EXPECT_EQ(rig.close(at(30)).lost_open.detectors, (PulseRange{Pulse{9}, Pulse{16}}));
 }
 
 TEST(Dialects, TopicsThatSharePixelIdsAreReported) {

@@ -43,6 +43,7 @@ class Rig {
   Yield close(int64_t horizon_ns) { return close({.now_ns = kNowNs, .horizon_ns = horizon_ns}); }
   Yield close(Step step) {
     step.ends = ends_;
+    assembler_->complete(step);
     return assembler_->close(step);
   }
   /// Goes on with a new assembler, from what a cursor holds.

@@ -6,11 +6,14 @@
 #include <cmath>
 #include <utility>
 
+#include "adapters/kafka/unreadable.hpp"
+
 namespace halvard::kafka {
 namespace {
 
 /// Roughly what a held part, reading or boundary costs apart from its events.
 constexpr size_t kEntryBytes = 256;
+constexpr size_t kMostOldRepeats = 256;
 
 /// Whether what it tells holds until another message says otherwise.
 bool is_state(const Decoded& decoded) {
@@ -21,7 +24,8 @@ bool is_state(const Decoded& decoded) {
 
 }  // namespace
 
-Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint)
+Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint,
+                     std::shared_ptr<OldMessages> old)
     : instrument_(instrument),
       config_(config),
       period_ns_(std::llround(1e9 / instrument.pulse_hz)),
@@ -33,7 +37,17 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
       times_(progress_, period_ns_),
       readings_(instrument, config, state_, held_, times_),
       runs_(instrument, config, state_, held_),
+      repeats_(state_, std::move(old)),
       splitter_(instrument, config) {}
+
+bool Assembler::is_step_full() const {
+  return repeats_.old_repeats().size() >= kMostOldRepeats;
+}
+
+void Assembler::complete(Step& step) const {
+  step.old_repeats = repeats_.old_repeats();
+  step.remembered_from_ns = repeats_.remembered_from_ns();
+}
 
 std::optional<int64_t> Assembler::restore(const Record& record) {
   if (record.origin.offset == state_.places[record.origin.partition].last_passed) return {};
@@ -69,6 +83,7 @@ std::optional<int64_t> Assembler::take(const Record& record) {
     place.lost_until_ns = std::min(place.lost_until_ns, *time_ns + margin_ns);
   }
   place.pulse_ns = *time_ns;
+  note_readable(place, *time_ns, config_.disorder);
   return time_ns;
 }
 
@@ -148,6 +163,8 @@ std::optional<int64_t> Assembler::dispatch(const Record& record) {
     const auto cause = "a message is malformed: " + malformed->cause;
     report(Incident{record.origin, "malformed", cause, 0, 0, source_of(record.origin)});
   }
+  if (!restoring_ && (use.detectors || use.monitors) && may_have_events(record.value))
+    note_unreadable(state_.places[record.origin.partition], record.written_ns, config_.disorder);
   return std::nullopt;
 }
 
@@ -190,7 +207,7 @@ std::optional<int64_t> Assembler::take_events(const Record& record, const EventM
     if (!dated(record, time_ns, tofs_ns.size(), source)) continue;
     latest = std::max(latest.value_or(0), time_ns);
     if (time_ns < progress_.closed_ns && restoring_) continue;
-    Part part{record.written_ns};
+    Part part{.written_ns = record.written_ns, .is_counted = message.is_counted()};
     if (monitor) {
       pack_pieces(*monitor, {}, tofs_ns, part.pieces);
     } else {

@@ -21,7 +21,8 @@ namespace halvard::kafka {
 class Assembler {
  public:
   /// Each place's messages from its `first` up to its `next` must then be given to `restore`.
-  Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint);
+  Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint,
+            std::shared_ptr<OldMessages> old = std::make_shared<OldMessages>());
   Assembler(const Assembler&) = delete;
   Assembler& operator=(const Assembler&) = delete;
   ~Assembler() = default;
@@ -29,6 +30,12 @@ class Assembler {
   /// Both return the latest time that the message tells of, if it has pulses or a reading.
   std::optional<int64_t> restore(const Record& record);
   std::optional<int64_t> take(const Record& record);
+  /// Its messages are about to be taken a second time.
+  void expect(const Step& step) { repeats_.expect(step); }
+  /// Whether a cursor could list no more about the messages that were taken.
+  bool is_step_full() const;
+  /// Adds to a new step what only this process knows of them.
+  void complete(Step& step) const;
   /// Ends a step, all of whose messages have been taken.
   Yield close(const Step& step);
 
@@ -57,6 +64,8 @@ class Assembler {
     std::vector<Piece> pieces;
     /// Some of its pixels, if several topics have detectors.
     std::vector<uint32_t> sample;
+    /// Whether its producer counts its messages, so that a repeat can be told.
+    bool is_counted = false;
   };
   /// A time, a message, and a position in that message.
   using Key = std::tuple<int64_t, Origin, size_t>;
@@ -80,8 +89,10 @@ class Assembler {
   std::vector<HeldTime> data_times() const;
   std::vector<HeldTime> held_times() const;
 
-  void note_losses();
-  void add_to_numbered_pulses();
+  void note_losses(const Step& step);
+  /// For the pulses between these times that are numbered, but still open.
+  void lose_open(const TopicUse& use, int64_t from_ns, int64_t until_ns);
+  void add_to_numbered_pulses(const Step& step);
   std::optional<int64_t> next_pulse_time(const Step& step) const;
   ByKind<Pulse> open_after(const Step& step) const;
   bool has_room(const Step& step, int64_t time_ns) const;
@@ -107,7 +118,7 @@ class Assembler {
   PulseTimes times_;
   Readings readings_;
   Runs runs_;
-  Repeats repeats_{state_};
+  Repeats repeats_;
   Decoder decoder_;
   Splitter splitter_;
   bool restoring_ = false;

@@ -99,6 +99,26 @@ std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse
   return batches;
 }
 
+uint64_t digest_of(const std::vector<Batch>& batches) {
+  std::vector<uint64_t> facts;
+  for (const Batch& batch : batches)
+    facts.insert(facts.end(), {batch.pulse.value, batch.checksum, batch.closed.value});
+  return checksum(encode(facts).span());
+}
+
+/// Nothing tells which of these events an earlier bridge saved, in batches that it cut otherwise.
+void give_up_events(std::vector<Batch>& batches) {
+  for (Batch& batch : batches) {
+    Batch bare{.closed = batch.closed, .jump = batch.jump, .lost = batch.lost};
+    if (batch.late) {
+      bare.omission = "the banks changed while late events were being saved, so some may not be";
+    } else if (!batch.blocks.empty()) {
+      bare.lost.push_back({batch.pulse, batch.pulse + 1});
+    }
+    batch = std::move(bare);
+  }
+}
+
 }  // namespace
 
 std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
@@ -106,20 +126,29 @@ std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
   // In format 1, only its watermark tells what a source has saved.
   const Pulse from = step.id == 0 ? standing.closed : Pulse{};
   std::vector<Batch> batches = all_batches(instrument.sources[source], source, from, yield);
+  const SourceCursor saved = decode<SourceCursor>(standing.cursor).value_or(SourceCursor());
+  const bool is_begun = saved.step == step.id && step.id != 0;
+  std::optional<uint64_t> digest;
+  if (instrument.sources[source].has_events()) digest = digest_of(batches);
+  const bool differs = is_begun && saved.digest && saved.digest != digest;
+  if (differs && saved.is_whole) return {};
+  if (differs) give_up_events(batches);
   for (size_t index = 0; index < batches.size(); ++index) {
     Batch& batch = batches[index];
-    batch.cursor = encode(SourceCursor{step.id, index + 1});
+    batch.cursor = encode(SourceCursor{.step = step.id,
+                                       .batches = index + 1,
+                                       .digest = differs ? 0 : digest,
+                                       .is_whole = index + 1 == batches.size()});
     // An operator may have closed the source while the bridge was away.
     batch.late = batch.late || (!batch.blocks.empty() && batch.pulse < standing.closed);
     for (PulseRange& lost : batch.lost) lost.begin = std::max(lost.begin, standing.closed);
     std::erase_if(batch.lost, [](const PulseRange& lost) { return lost.end <= lost.begin; });
     std::erase_if(batch.readings, [&](const Reading& one) { return one.pulse < standing.closed; });
   }
-  const auto saved = decode<SourceCursor>(standing.cursor);
-  if (saved && saved->step == step.id && step.id != 0) {
+  if (is_begun && !differs) {
     // A bridge that knew other sensors may have cut their batches elsewhere.
     const auto is_new = [&](const Batch& batch) { return batch.closed > standing.closed; };
-    const auto counted = batches.begin() + std::min(saved->batches, batches.size());
+    const auto counted = batches.begin() + std::min(saved.batches, batches.size());
     batches.erase(batches.begin(), std::find_if(batches.begin(), counted, is_new));
   }
   return batches;

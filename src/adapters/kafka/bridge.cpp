@@ -41,6 +41,7 @@ struct Handover {
   /// Whether an earlier bridge of this process has read the topics.
   bool follows = false;
   bool after_outage = false;
+  std::shared_ptr<OldMessages> old_messages = std::make_shared<OldMessages>();
 };
 
 /// The bridge for as long as Kafka answers, and has the same partitions.
@@ -53,10 +54,11 @@ class Bridge {
         stop_(stop),
         skip_lost_(handover.skip_lost),
         saw_outage_(handover.after_outage),
+        old_messages_(handover.old_messages),
         consumer_(config.properties),
         bridge_sources_(bridge_sources),
         resumed_(load_cursor(handover)),
-        assembler_(instrument, config, cursor_.checkpoint),
+        assembler_(instrument, config, cursor_.checkpoint, old_messages_),
         pacer_(config, cursor_.checkpoint.places, now(),
                now() + (saw_outage_ ? kProducerBackoff : Duration{}),
                cursor_.checkpoint.progress.closed_ns, cursor_.pulse_lag_ns) {
@@ -75,6 +77,7 @@ class Bridge {
       places[loss.place].next = loss.replaced() ? cursor_.step->ends[loss.place] : loss.beginning;
     }
     consumer_.start(places);
+    if (cursor_.step) assembler_.expect(*cursor_.step);
     for (size_t partition = 0; partition < partitions_.size(); ++partition) {
       if (!reread(partition, places[partition].first())) return false;
     }
@@ -125,7 +128,7 @@ class Bridge {
       if (!more) std::this_thread::sleep_until(began + kStepPeriod);
     }
     settle();
-    Handover handover{.follows = true, .after_outage = !answered};
+    Handover handover{.follows = true, .after_outage = !answered, .old_messages = old_messages_};
     if (stop_) {
       bridge_sources_.sign_off(cursor_.checkpoint.progress);
     } else {
@@ -251,6 +254,7 @@ class Bridge {
     // pulses were read, so a run's start that was written before them has been seen.
     const int64_t allowed_ns = std::exchange(last_horizon_ns_, step.horizon_ns);
     step.horizon_ns = std::min(step.horizon_ns, allowed_ns);
+    assembler_.complete(step);
     const Yield yield = assembler_.close(step);
     if (step.ends == before && yield.empty()) {
       if (cursor_.step && began - stepped_at_ > kSettleAfter) rest();
@@ -281,6 +285,7 @@ class Bridge {
     const bool crowded = assembler_.held_bytes() > kCrowdedBytes;
     size_t bytes = 0;
     for (size_t count = 0; count < kMaxStepMessages && bytes < kMaxStepBytes; ++count) {
+      if (assembler_.is_step_full()) break;
       const auto partition = pacer_.next_to_read();
       if (!partition || (crowded && !pacer_.holds_back(*partition, now()))) return false;
       auto kept = overshoots_.extract(*partition);
@@ -392,6 +397,7 @@ class Bridge {
   bool saw_outage_;
   /// How long no bridge had heard from the brokers when this one began.
   Duration absence_{};
+  std::shared_ptr<OldMessages> old_messages_;
   Consumer consumer_;
   BridgeSources& bridge_sources_;
   Resumed resumed_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "adapters/kafka/assembler.hpp"
+#include "adapters/kafka/unreadable.hpp"
 #include "formats/batch.hpp"
 #include "pipeline/ingest/checks/admission.hpp"
 
@@ -66,9 +67,9 @@ Yield Assembler::close(const Step& step) {
     const int64_t present_ns = std::max(step.now_ns, progress_.last_pulse_ns);
     if (place.written_ns - kMaxClockLeadNs > present_ns) place.written_ns = present_ns;
   }
-  note_losses();
+  note_losses(step);
   readings_.begin(step, yield_.incidents);
-  add_to_numbered_pulses();
+  add_to_numbered_pulses(step);
   runs_.begin(step);
   numbered_written_ns_ = 0;
   while (true) {
@@ -87,31 +88,42 @@ Yield Assembler::close(const Step& step) {
   if (step.format >= 3) unpin(step);
   yield_.open = open_after(step);
   yield_.was_open = std::exchange(progress_.open, yield_.open);
-  repeats_.forget_old(config_.disorder);
+  repeats_.end_step(config_.disorder);
+  for (Place& place : state_.places) forget_unreadable(place, progress_.closed_ns);
   drop_repeated_reports();
   sum_up_omissions();
   times_.save();
   return std::exchange(yield_, {});
 }
 
-void Assembler::note_losses() {
+void Assembler::note_losses(const Step& step) {
   for (size_t partition = 0; partition < state_.places.size(); ++partition) {
     Place& place = state_.places[partition];
-    if (!std::exchange(place.newly_lost, false)) continue;
     const Origin origin{partition, -1};
+    if (const auto times = settle_unreadable(place, step, config_.disorder))
+      lose_open(use_of(origin), times->from_ns, times->until_ns);
+    if (!std::exchange(place.newly_lost, false)) continue;
     const auto cause = fmt::format("Kafka lost messages of '{}' that may not have been read",
                                    place.partition.topic);
     report(Incident{origin, "lost", cause, 0, 0, source_of(origin)});
     if (place.lost_margin_ns == 0) continue;
     if (use_of(origin).readings) readings_.interrupt();
     // Pulses may have been kept open for the very messages that are lost.
-    const auto last = times_.find_or_earlier(place.lost_until_ns - period_ns_);
-    const auto lose = [&](Pulse open, PulseRange& lost) {
-      lost = {open, std::max(lost.end, last ? *last + 1 : open)};
-    };
-    if (use_of(origin).detectors) lose(progress_.open.detectors, yield_.lost_open.detectors);
-    if (use_of(origin).monitors) lose(progress_.open.monitors, yield_.lost_open.monitors);
+    lose_open(use_of(origin), 0, place.lost_until_ns - period_ns_);
   }
+}
+
+void Assembler::lose_open(const TopicUse& use, int64_t from_ns, int64_t until_ns) {
+  if (from_ns > progress_.closed_ns) return;
+  const auto first = times_.find_or_earlier(from_ns);
+  const auto last = times_.find_or_earlier(until_ns);
+  const auto lose = [&](Pulse open, PulseRange& lost) {
+    const Pulse begin = std::max(open, first.value_or(open));
+    lost = {lost.empty() ? begin : std::min(lost.begin, begin),
+            std::max(lost.end, last ? *last + 1 : open)};
+  };
+  if (use.detectors) lose(progress_.open.detectors, yield_.lost_open.detectors);
+  if (use.monitors) lose(progress_.open.monitors, yield_.lost_open.monitors);
 }
 
 Assembler::Part Assembler::extract_part(std::map<Key, Part>::iterator entry) {
@@ -120,7 +132,7 @@ Assembler::Part Assembler::extract_part(std::map<Key, Part>::iterator entry) {
   return part;
 }
 
-void Assembler::add_to_numbered_pulses() {
+void Assembler::add_to_numbered_pulses(const Step& step) {
   while (first_time(parts_) < progress_.closed_ns) {
     const auto [time_ns, origin, index] = parts_.begin()->first;
     Part part = extract_part(parts_.begin());
@@ -133,6 +145,12 @@ void Assembler::add_to_numbered_pulses() {
       continue;
     }
     const bool late = *pulse < open_for(instrument_.sources[source].kind, progress_.open);
+    if (late && part.is_counted && time_ns < step.remembered_from_ns) {
+      // The events are saved, so none are left out.
+      report(Incident{origin, "maybe_repeated",
+                      "late events are older than the bridge's memory, and may repeat counted ones",
+                      time_ns, 0, source});
+    }
     if (late) report(Incident{origin, "late", "its pulse was already closed", time_ns, events});
     for (Piece& piece : part.pieces) yield_.additions.push_back({*pulse, std::move(piece), late});
   }
@@ -287,9 +305,14 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
 ByKind<bool> Assembler::lost_at(int64_t time_ns, bool has_messages) const {
   ByKind<bool> lost;
   for (const Place& place : state_.places) {
-    if (time_ns + (period_ns_ / 2) >= place.lost_until_ns) continue;
     const bool unread = place.lost_from_ns != 0 && time_ns - (period_ns_ / 2) > place.lost_from_ns;
-    if (has_messages && !place.surely_lost && !unread) continue;
+    const bool is_missing = time_ns + (period_ns_ / 2) < place.lost_until_ns &&
+                            (!has_messages || place.surely_lost || unread);
+    const auto covers = [&](const UnreadableTimes& times) {
+      return times.from_ns < time_ns + (period_ns_ / 2) &&
+             time_ns - (period_ns_ / 2) < times.until_ns;
+    };
+    if (!is_missing && std::ranges::none_of(place.unreadable, covers)) continue;
     const TopicUse& use = config_.topics.at(place.partition.topic);
     lost = {lost.detectors || use.detectors, lost.monitors || use.monitors};
   }

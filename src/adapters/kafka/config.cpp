@@ -42,6 +42,7 @@ void read_names(const StrictTable& file, const Instrument& instrument, const Ins
     for (const Sensor& sensor : source.sensors) known.emplace_back(sensor.name);
   }
   for (const SourceSpec& source : first.sources) {
+    if (source.kind == SourceKind::kMonitor && source.absent) known.emplace_back(source.name);
     for (const Sensor& sensor : source.sensors) {
       if (std::ranges::count(known, sensor.name) == 0) known.emplace_back(sensor.name);
     }

@@ -60,7 +60,7 @@ struct Config {
 };
 
 /// Throws `Error`, naming the line. It may still name a sensor that only the `first` description
-/// has.
+/// has, or a monitor that has been retired.
 Config load_config(const std::filesystem::path& file, const Instrument& instrument,
                    const Instrument& first);
 

@@ -44,6 +44,17 @@ struct LastMessage {
   MSGPACK_DEFINE(offset, checksum)
 };
 
+/// A message that could not be read is of a pulse between these times.
+struct UnreadableTimes {
+  int64_t from_ns = 0;
+  int64_t until_ns = 0;
+  /// No later message of its partition has told of a pulse yet.
+  bool is_last = true;
+  /// Only until the end of the step that read it.
+  std::optional<int64_t> first_written_ns;
+  MSGPACK_DEFINE(from_ns, until_ns, is_last, first_written_ns)
+};
+
 struct Place {
   Partition partition;
   /// The first offset that has not been read.
@@ -76,8 +87,9 @@ struct Place {
   int64_t left_end = 0;
   /// Messages before this offset are older than the place. Only the state that they left is read.
   int64_t looked_back_end = 0;
-  /// `Repeats` remembers its messages of this time and later.
+  /// `Repeats` holds its messages of this time and later.
   int64_t repeats_from_ns = 0;
+  std::vector<UnreadableTimes> unreadable;
 
   /// Holds the offsets from `first` up to `next`, apart from `skipped`.
   void hold(int64_t first, const std::set<int64_t>& skipped);
@@ -86,7 +98,7 @@ struct Place {
   std::set<int64_t> skipped() const;
   MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
                  surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end, last_passed,
-                 left_end, looked_back_end, repeats_from_ns)
+                 left_end, looked_back_end, repeats_from_ns, unreadable)
 };
 
 struct LastReading {
@@ -198,7 +210,9 @@ struct StepResult {
   int64_t last_pulse_ns = 0;
   int64_t closed_ns = 0;
   std::optional<Job> run;
-  MSGPACK_DEFINE(digest, orders, last_pulse_ns, closed_ns, run)
+  /// Of only its pulses and orders, which do not depend on the banks. Format 3 has none.
+  std::optional<uint64_t> numbering;
+  MSGPACK_DEFINE(digest, orders, last_pulse_ns, closed_ns, run, numbering)
 };
 
 struct Step {
@@ -224,8 +238,11 @@ struct Step {
   int64_t pulse_lag_ns = 0;
   /// Its messages were read before this time, both by the bridge's clock and by the pulses'.
   int64_t read_by_ns = kNeverNs;
+  /// Its messages that repeat those of closed pulses. That can be told from this time on.
+  std::vector<uint64_t> old_repeats;
+  int64_t remembered_from_ns = 0;
   MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id, format, result, era,
-                 pulse_lag_ns, read_by_ns)
+                 pulse_lag_ns, read_by_ns, old_repeats, remembered_from_ns)
 };
 
 struct Cursor {
@@ -255,7 +272,11 @@ struct SourceCursor {
   size_t batches = 0;
   /// The watermark at which the bridge left a source of sensors, if that is known.
   std::optional<Pulse> left_at;
-  MSGPACK_DEFINE(step, batches, left_at)
+  /// Of all its batches of events for that step, and whether those are all saved. A bridge that
+  /// knows other banks may come to other batches.
+  std::optional<uint64_t> digest;
+  bool is_whole = false;
+  MSGPACK_DEFINE(step, batches, left_at, digest, is_whole)
 };
 
 }  // namespace halvard::kafka

@@ -91,8 +91,9 @@ void add_spectra(DataArray& array, const json& axes, const std::vector<int64_t>&
 }
 
 /// What the tile's counts are normalised by: one charge for all, or one for each group.
-std::vector<double> charges_of(const Instrument& instrument, const json& header, const json& tile) {
-  const auto charge_of = [](const json& divisor) { return divisor.at("charge_uah").get<double>(); };
+std::vector<double> charges_of(const client::Picture& picture, const json& tile) {
+  const json& header = picture.header;
+  const auto charge_of = [](const auto& divisor) -> double { return divisor.at("charge_uah"); };
   const json divisors = header.value("divisors", json());
   if (divisors.is_null()) return {charge_of(header.at("exposure"))};
   const json& banks = divisors.at("banks");
@@ -101,8 +102,10 @@ std::vector<double> charges_of(const Instrument& instrument, const json& header,
   if (!divisors.at("refusal").is_null()) return {std::numeric_limits<double>::quiet_NaN()};
   if (groups == 0) return {charge_of(divisors.at("summed"))};
   std::vector<double> charges;
-  for (const Bank& bank : instrument.banks) {
-    charges.insert(charges.end(), groups, charge_of(banks.at(bank.name)));
+  // They are that window's own banks, in the order of their groups.
+  const auto ordered = nlohmann::ordered_json::parse(picture.header_text);
+  for (const auto& divisor : ordered.at("divisors").at("banks")) {
+    charges.insert(charges.end(), groups, charge_of(divisor));
   }
   return charges;
 }
@@ -132,11 +135,11 @@ void add_sliced_charges(DataArray& array, const json& histogram, const json& sli
   array.add("proton_charge", "uAh", names, shape, charges);
 }
 
-void add_charges(DataArray& array, const Instrument& instrument, const json& header,
-                 const json& tile) {
+void add_charges(DataArray& array, const client::Picture& picture, const json& tile) {
+  const json& header = picture.header;
   if (const json::json_pointer slices("/divisors/slices"); header.contains(slices))
     return add_sliced_charges(array, header.at("histogram"), header.at(slices));
-  const std::vector<double> charges = charges_of(instrument, header, tile);
+  const std::vector<double> charges = charges_of(picture, tile);
   if (charges.size() == 1 || std::ranges::min(charges) == std::ranges::max(charges)) {
     array.add_scalar("proton_charge", "uAh", charges.front());
   } else {
@@ -146,15 +149,16 @@ void add_charges(DataArray& array, const Instrument& instrument, const json& hea
 
 }  // namespace
 
-std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view picture,
+std::vector<Bytes> to_data_arrays(const std::string& instrument, std::string_view picture,
                                   int64_t time_ns) {
-  const auto [header, cells] = client::parse_picture(picture);
+  const client::Picture parsed = client::parse_picture(picture);
+  const json& header = parsed.header;
   const json& histogram = header.at("histogram");
   std::vector<Bytes> messages;
   if (header.at("first_pulse").is_null()) return messages;
   for (const json& tile : header.at("tiles")) {
-    std::string source = fmt::format("{}/{}", instrument.name, histogram.value("name", ""));
-    const std::vector<int64_t> counts = counts_of(header, tile, cells);
+    std::string source = fmt::format("{}/{}", instrument, histogram.value("name", ""));
+    const std::vector<int64_t> counts = counts_of(header, tile, parsed.cells);
     DataArray array;
     if (histogram.at("axis").is_null()) {
       source += "/" + tile.at("bank").get<std::string>();
@@ -165,7 +169,7 @@ std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view
     array.add_scalar<int64_t>("start_time", "datetime64[ns]", time_ns);
     array.add_scalar<int64_t>("first_pulse", nullptr, header.at("first_pulse"));
     array.add_scalar<int64_t>("last_pulse", nullptr, header.at("last_pulse"));
-    add_charges(array, instrument, header, tile);
+    add_charges(array, parsed, tile);
     if (const double doubt = header.at("exposure").value("beam_doubt", 0.0); doubt > 0)
       array.add_scalar("beam_doubt", "dimensionless", doubt);
     messages.push_back(array.finish(source, time_ns));

@@ -188,6 +188,13 @@ bool has_field_after(const flatbuffers::Table& table, size_t last) {
 
 }  // namespace
 
+/// No flatbuffer begins as JSON does, since its first number is a multiple of four.
+bool may_have_events(std::span<const uint8_t> value) {
+  const std::string_view schema = schema_of(value);
+  if (schema.empty()) return !value.empty() && value[0] != '{' && value[0] != '[';
+  return schema.starts_with("ev") || schema == "an44";
+}
+
 std::string shortened(const std::string& text) {
   size_t length = std::min(text.size(), kMaxTextBytes);
   while (length > 0 && (static_cast<uint8_t>(text[length]) & 0xc0U) == 0x80U) --length;

@@ -23,6 +23,10 @@ struct EventMessage {
   std::vector<Part> parts;
   /// Its producer's count of messages.
   int64_t id = 0;
+
+  /// A producer that does not count its messages gives them all 0 or 1, and two of those may well
+  /// be alike.
+  bool is_counted() const { return id > 1; }
 };
 
 /// An f144 message. It has no value if that is an array.
@@ -101,6 +105,9 @@ struct Malformed {
 using Decoded =
     std::variant<OtherMessage, Malformed, EventMessage, ReadingMessage, ValidityMessage,
                  BinnedMessage, PulseMessage, RunMessage, VetoMaskMessage, UnreadMessage>;
+
+/// For a message that could not be decoded: whether it is not surely something other than events.
+bool may_have_events(std::span<const uint8_t> value);
 
 /// Cuts it to 256 bytes, between two UTF-8 characters.
 std::string shortened(const std::string& text);

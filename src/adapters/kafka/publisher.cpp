@@ -97,7 +97,7 @@ std::vector<Bytes> messages_for(client::FiledApi& api, const Instrument& instrum
                                   frame.at("era").get<Era>(), frame.at("seq").get<uint64_t>()),
                       stop);
     if (!picture) return {};
-    return to_data_arrays(instrument, *picture, frame.at("time_ns"));
+    return to_data_arrays(instrument.name, *picture, frame.at("time_ns"));
   } catch (const Error& error) {
     spdlog::warn("{} is not published for the window at pulse {}: {}", histogram, first,
                  error.what());

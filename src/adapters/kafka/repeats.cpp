@@ -4,18 +4,38 @@
 #include <ranges>
 
 namespace halvard::kafka {
+namespace {
 
-/// A producer that does not count its messages gives them all 0 or 1, and two of those may well be
-/// alike.
-bool Repeats::is_repeat(const Record& record, const EventMessage& message) {
-  if (message.id <= 1 || message.parts.empty()) return false;
-  const auto [partition, offset] = record.origin;
-  const int64_t time_ns = std::ranges::max(message.parts, {}, &EventMessage::Part::time_ns).time_ns;
-  if (!is_date(time_ns) || time_ns < checkpoint_.places[partition].repeats_from_ns) return false;
-  return !seen_[partition].try_emplace({time_ns, checksum(record.value)}, offset).second;
+/// They take 64 MiB.
+constexpr size_t kMostOldMessages = size_t{1} << 20;
+
+}  // namespace
+
+Repeats::Repeats(Checkpoint& checkpoint, std::shared_ptr<OldMessages> old)
+    : checkpoint_(checkpoint), seen_(checkpoint.places.size()), old_(std::move(old)) {
+  if (old_->from_ns == kNeverNs) old_->from_ns = checkpoint.progress.closed_ns;
 }
 
-void Repeats::forget_old(Duration disorder) {
+bool Repeats::is_repeat(const Record& record, const EventMessage& message) {
+  if (!message.is_counted() || message.parts.empty()) return false;
+  const auto [partition, offset] = record.origin;
+  const int64_t time_ns = std::ranges::max(message.parts, {}, &EventMessage::Part::time_ns).time_ns;
+  if (!is_date(time_ns)) return false;
+  const Place& place = checkpoint_.places[partition];
+  const std::pair key(time_ns, checksum(record.value, checksum(encode(place.partition).span())));
+  if (time_ns >= place.repeats_from_ns) return !seen_[partition].try_emplace(key, offset).second;
+  const bool was_seen = old_->seen.try_emplace(key, offset).first->second != offset;
+  // It is being restored, and an earlier step has listed it.
+  if (offset < place.next) return was_seen;
+  const uint64_t name = key.second + offset;
+  if (expected_) return std::ranges::count(*expected_, name) > 0;
+  if (was_seen) old_repeats_.push_back(name);
+  return was_seen;
+}
+
+void Repeats::end_step(Duration disorder) {
+  old_repeats_.clear();
+  expected_.reset();
   const Progress& progress = checkpoint_.progress;
   const bool some_are_open =
       std::min(progress.open.detectors, progress.open.monitors) < progress.next_pulse;
@@ -24,9 +44,12 @@ void Repeats::forget_old(Duration disorder) {
     int64_t from_ns = progress.closed_ns;
     if (some_are_open) from_ns = std::min(from_ns, place.pulse_ns - disorder.count());
     place.repeats_from_ns = std::max(place.repeats_from_ns, from_ns);
-    std::map<Key, int64_t>& seen = seen_[partition];
-    seen.erase(seen.begin(), seen.lower_bound({place.repeats_from_ns, 0}));
+    SeenMessages& seen = seen_[partition];
+    while (!seen.empty() && seen.begin()->first.first < place.repeats_from_ns)
+      old_->seen.insert(seen.extract(seen.begin()));
   }
+  for (SeenMessages& old = old_->seen; old.size() > kMostOldMessages; old.erase(old.begin()))
+    old_->from_ns = std::max(old_->from_ns, old.begin()->first.first + 1);
 }
 
 void Repeats::forget(Origin origin) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "adapters/kafka/decode.hpp"
@@ -8,32 +10,47 @@
 
 namespace halvard::kafka {
 
+/// Messages' offsets, by the time of their last pulse and a checksum of their partition and bytes.
+using SeenMessages = std::map<std::pair<int64_t, uint64_t>, int64_t>;
+
+/// What a process remembers of the messages of closed pulses. It outlasts an outage of the brokers,
+/// which is when producers send again.
+struct OldMessages {
+  SeenMessages seen;
+  /// It has every one of this time or later.
+  int64_t from_ns = kNeverNs;
+};
+
 /// Finds the messages of events that a producer has sent again, for want of an acknowledgement.
-/// Such a message has the same partition and the very same bytes. What is remembered of a message
-/// is also held, so a new bridge judges alike.
+/// Such a message has the same partition and the very same bytes. A new bridge must judge alike. So
+/// recent messages are also held, and a step lists the repeats of old ones.
 class Repeats {
  public:
   /// It keeps its state in `checkpoint.places`.
-  explicit Repeats(Checkpoint& checkpoint)
-      : checkpoint_(checkpoint), seen_(checkpoint.places.size()) {}
+  Repeats(Checkpoint& checkpoint, std::shared_ptr<OldMessages> old);
 
+  /// The messages that come next are those of this step, which has been judged before.
+  void expect(const Step& step) { expected_ = step.old_repeats; }
   /// Remembers the message if it is not one.
   bool is_repeat(const Record& record, const EventMessage& message);
-  /// At the end of a step, forgets the messages whose repeats could no longer be counted, and those
-  /// that are over `disorder` behind their partition.
-  void forget_old(Duration disorder);
+  /// For the present step.
+  const std::vector<uint64_t>& old_repeats() const { return old_repeats_; }
+  int64_t remembered_from_ns() const { return old_->from_ns; }
+  /// Lets go of the messages whose repeats could no longer be counted, and those that are over
+  /// `disorder` behind their partition.
+  void end_step(Duration disorder);
   /// For a message that is given up.
   void forget(Origin origin);
-  /// Adds the first that each partition remembers.
+  /// Adds the first that each partition holds.
   void list(std::vector<HeldTime>& times) const;
 
  private:
-  /// The time of a message's last pulse, and the checksum of its bytes.
-  using Key = std::pair<int64_t, uint64_t>;
-
   Checkpoint& checkpoint_;
-  /// For each place, their offsets.
-  std::vector<std::map<Key, int64_t>> seen_;
+  /// For each place.
+  std::vector<SeenMessages> seen_;
+  std::shared_ptr<OldMessages> old_;
+  std::vector<uint64_t> old_repeats_;
+  std::optional<std::vector<uint64_t>> expected_;
 };
 
 }  // namespace halvard::kafka

@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace halvard::kafka {
+namespace {
+
+uint64_t numbering_of(const Yield& yield) {
+  std::vector<uint64_t> facts{yield.open.detectors.value, yield.open.monitors.value};
+  for (const NumberedPulse& pulse : yield.pulses)
+    facts.insert(facts.end(), {pulse.info.pulse.value, pulse.declared ? 1U : 0U});
+  for (const RunOrder& order : yield.orders) facts.push_back(order.command.id);
+  return checksum(encode(facts).span());
+}
+
+}  // namespace
 
 StepResult result_of(const Instrument& instrument, const Config& config, const Yield& yield,
                      const Progress& after) {
@@ -24,13 +35,15 @@ StepResult result_of(const Instrument& instrument, const Config& config, const Y
     add(omission.source, omission.pulse.value, omission.events);
   }
   const Bytes all = encode(std::pair(facts, config.topics));
-  return {checksum(all.span()), yield.orders.size(), after.last_pulse_ns, after.closed_ns,
-          after.run};
+  return {checksum(all.span()), yield.orders.size(), after.last_pulse_ns,
+          after.closed_ns,      after.run,           numbering_of(yield)};
 }
 
 bool is_repeated(const Config& config, const Resumed& resumed, const StepResult& result) {
   const Step step = resumed.cursor.step.value_or(Step{});
-  if (step.result) return step.result->digest == result.digest;
+  if (step.result && step.result->digest == result.digest) return true;
+  if (step.result && (!step.result->numbering || step.result->numbering != result.numbering))
+    return false;
   return !resumed.other_settings && std::ranges::none_of(resumed.losses, [&](const Loss& loss) {
     const Place& place = resumed.cursor.checkpoint.places[loss.place];
     const TopicUse& use = config.topics.at(place.partition.topic);

@@ -13,7 +13,8 @@ namespace halvard::kafka {
 StepResult result_of(const Instrument& instrument, const Config& config, const Yield& yield,
                      const Progress& after);
 
-/// Whether the cursor's step has come to the same as it first did.
+/// Whether the cursor's step has come to the same as it first did. It may have dealt the same
+/// messages to other sources, as after a bank was added.
 bool is_repeated(const Config& config, const Resumed& resumed, const StepResult& result);
 
 /// Whether timing has been restarted since the cursor's step began, so that no watermark tells of

@@ -12,6 +12,8 @@ namespace halvard::client {
 struct Picture {
   nlohmann::json header;
   std::string_view cells;
+  /// It keeps the order of keys, which `header` does not.
+  std::string_view header_text;
 };
 
 /// The cells refer to `bytes`.
@@ -20,7 +22,7 @@ inline Picture parse_picture(std::string_view bytes) {
   if (bytes.size() < kPrefixBytes) throw Error("a picture is cut short");
   const size_t length = load_bytes<uint32_t>(reinterpret_cast<const uint8_t*>(&bytes[4]));
   return {nlohmann::json::parse(bytes.substr(kPrefixBytes, length)),
-          bytes.substr(kPrefixBytes + length)};
+          bytes.substr(kPrefixBytes + length), bytes.substr(kPrefixBytes, length)};
 }
 
 }  // namespace halvard::client

@@ -1,0 +1,18 @@
+#pragma once
+
+// A message of events that cannot be read has no time. Its neighbours on its partition bound that.
+
+#include "adapters/kafka/yield.hpp"
+
+namespace halvard::kafka {
+
+/// The place's latest message is such a one.
+void note_unreadable(Place& place, int64_t written_ns, Duration disorder);
+/// It tells of a pulse at this time instead.
+void note_readable(Place& place, int64_t time_ns, Duration disorder);
+/// Narrows the step's new stretches by its clocks, and returns all that they span, if anything.
+std::optional<UnreadableTimes> settle_unreadable(Place& place, const Step& step, Duration disorder);
+/// Drops those that end before this time, and keeps the rest few enough for a cursor.
+void forget_unreadable(Place& place, int64_t closed_ns);
+
+}  // namespace halvard::kafka
