@@ -490,3 +490,11 @@ def test_a_gateway_that_has_missed_a_change_vouches_for_nothing(loopback_hosts):
             cluster.api(path, gateway=1, retry_503=False, **query)
         assert "banks or sources of small have changed" in refusal.value.__notes__[0]
     assert cluster.process(name=stale["name"])["pid"] == stale["pid"]
+
+
+def test_an_empty_run_has_the_banks_of_its_time(cluster):
+    assert reload(cluster, cluster.config.read_text() + REAR).returncode == 0
+    for order in ("start_run", "stop_run"):
+        cluster.api("commands", {"command": order})
+    run = cluster.audited_run(1)
+    assert (run["makeup"], "rear" in run["sources"]) == (1, True)

@@ -442,11 +442,27 @@ def chopped(start_shared_cluster):
             # 15.2 angstrom, from two pulses before.
             arrived = {} if 702 <= pulse < 737 else {"a": ([0], [5_000_000])}
             lab.play(pulse, arrived, charge=int(not 700 <= pulse < 735))
-            # A root that gets many windows at once dates a motor's rest from their last reading.
-            band = {} if 630 <= pulse < 642 else {"band": 3 if pulse < 604 else 14}
-            lab.read(pulse, t=int(pulse >= 750), **band)
+            lab.read(pulse, t=int(pulse >= 750), band=3 if pulse < 604 else 14)
     lab.finish(2)
     return lab
+
+
+def test_a_motors_rest_outlasts_a_change_of_the_leading_root(start_cluster):
+    keys = """
+    wavelength_start = 3
+    sensor = [{ name = "band", unit = "angstrom", drives = "wavelength_start", position = 3 }]
+    histogram = [{ name = "image" }]
+    """
+    with open_lab(start_cluster, keys) as lab:
+        for pulse in range(600, 618):
+            if pulse == 612:
+                lab.flush()
+                next(one for one in lab.view.summaries(after=0) if one.complete and one.last_pulse == 611)
+                for root in lab.cluster.status("root"):
+                    lab.cluster.signal(root, signal.SIGKILL)
+            lab.play(pulse, {})
+            lab.read(pulse, band=14)
+        wait_for(lambda: "position/band" in lab.view.changes()["parts"], "the new band")
 
 
 def test_a_reduced_image_has_the_events_that_a_lagging_band_shut_out(chopped):

@@ -1,7 +1,5 @@
 #include "pipeline/root/motor_follower.hpp"
 
-#include "model/instrument/sensor_generations.hpp"
-
 namespace halvard::root {
 namespace {
 
@@ -10,26 +8,19 @@ constexpr uint64_t kWindowsAfterRefusal = 50;
 }  // namespace
 
 std::optional<double> MotorFollower::new_position(const NamedMotor& one) {
-  if (one.source >= frame_state_.readings.size()) return std::nullopt;
-  const auto last = frame_state_.readings[one.source].find(one.name);
-  if (last == frame_state_.readings[one.source].end() || !last->second.valid) return std::nullopt;
-  const double reading = last->second.value;
-  const Pulse now = frame_state_.counted_before(one.source);
-  Rest& rest = rests_[one.name];
-  if (!(std::abs(reading - rest.reading) <= one.motor.tolerance))
-    rest = {reading, last->second.pulse, rest.ordered_at};
-  const bool follows = now >= rest.since + kRestingWindows * instrument_.window_pulses &&
-                       frame_state_.published > rest.ordered_at && !one.motor.stands_at(reading) &&
-                       can_follow(one.motor, reading);
+  const Reading* newest = reading_of(one, frame_state_);
+  if (newest == nullptr) return std::nullopt;
+  const double reading = newest->value;
+  const Pulse rested = rests_.since(one, *newest) + kRestingWindows * instrument_.window_pulses;
+  const bool follows = frame_state_.counted_before(one.source) >= rested &&
+                       frame_state_.published > ordered_at_[one.name] &&
+                       !one.motor.stands_at(reading) && can_follow(one.motor, reading);
   return follows ? std::optional(reading) : std::nullopt;
 }
 
 void MotorFollower::advance() {
-  const Revision& revision = frame_state_.settings.revision;
-  if (std::exchange(described_, revision.version) != revision.version)
-    motors_ = motors_in(with_sensors_of(instrument_, revision));
   std::map<std::string, double> positions;
-  for (const NamedMotor& one : motors_) {
+  for (const NamedMotor& one : rests_.motors()) {
     if (const std::optional<double> position = new_position(one)) positions[one.name] = *position;
   }
   if (positions.empty()) return refusal_.clear();
@@ -40,8 +31,7 @@ void MotorFollower::advance() {
       quiet_until_ = frame_state_.published + kWindowsAfterRefusal * instrument_.window_pulses;
       return;
     }
-    for (const auto& [name, position] : positions)
-      rests_[name].ordered_at = in_era(reply.era, reply.at);
+    for (const auto& [name, position] : positions) ordered_at_[name] = in_era(reply.era, reply.at);
     // Another motor may have come to rest meanwhile.
     ordering_ = env_.after({}, [this] { advance(); });
   };

@@ -3,6 +3,7 @@
 #include "model/instrument/motors.hpp"
 #include "pipeline/frames/frame_state.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
+#include "pipeline/root/motor_rests.hpp"
 #include "runtime/role.hpp"
 
 namespace halvard::root {
@@ -16,32 +17,28 @@ class MotorFollower {
 
   /// The references outlive it.
   MotorFollower(Env& env, const Instrument& instrument, const FrameState& frame_state,
-                CommandClient& commands)
-      : env_(env), instrument_(instrument), frame_state_(frame_state), commands_(commands) {}
+                const MotorRests& rests, CommandClient& commands)
+      : env_(env),
+        instrument_(instrument),
+        frame_state_(frame_state),
+        rests_(rests),
+        commands_(commands) {}
 
   /// Call it whenever the frame state has changed.
   void advance();
   void add_to(Report& report) const;
 
  private:
-  struct Rest {
-    double reading = NAN;
-    Pulse since;
-    /// Where its last change takes effect. Until frames have passed that, they have the one before.
-    Pulse ordered_at;
-  };
-
   /// Nothing while it moves, has no value, or is where the description has it.
   std::optional<double> new_position(const NamedMotor& one);
 
   Env& env_;
   const Instrument& instrument_;
   const FrameState& frame_state_;
+  const MotorRests& rests_;
   CommandClient& commands_;
-  /// Those of this version of the description.
-  std::optional<uint64_t> described_;
-  std::vector<NamedMotor> motors_;
-  std::map<std::string, Rest> rests_;
+  /// Where each one's last change takes effect. Until then, frames have the one before.
+  std::map<std::string, Pulse> ordered_at_;
   Pending ordering_;
   /// After a refusal, it orders nothing until frames have passed this pulse.
   Pulse quiet_until_;

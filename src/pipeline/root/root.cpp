@@ -136,6 +136,7 @@ void Root::on_saved(const Commit* commit) {
   const bool is_recent = term_ || saved.next > first_summarised_.value_or(saved.next);
   if (is_recent && commit != nullptr && commit->frame && commit->frame->complete)
     event_problems_.see(*commit->frame, context_.env.now());
+  motor_rests_.advance();
   if (term_ && term_->controller && commit != nullptr) {
     term_->controller->advance();
     if (commit->retired ||
@@ -251,7 +252,7 @@ void Root::save_if_ready() {
   follower_.set_reading(false);
   term_->saver.start(*frames_.writer,
                      std::bind_front(&Gathering::bins_of, std::cref(prepared_->gathering)));
-  term_->controller.emplace(context_, roster_, term_->appender, follower_);
+  term_->controller.emplace(context_, roster_, term_->appender, follower_, motor_rests_);
   term_->publisher.advance();
 }
 

@@ -95,6 +95,7 @@ class Root : public Role {
   Tracer tracer_;
   /// A standby keeps these too, so that they outlast a change of the leader.
   EventProblems event_problems_{context_.instrument};
+  MotorRests motor_rests_{context_.instrument, follower_.frame_state()};
   std::optional<uint32_t> former_leader_;
   std::unique_ptr<Term> term_;
   /// Only for frames that 8c0f843 left.

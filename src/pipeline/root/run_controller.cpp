@@ -29,7 +29,7 @@ bool is_moot(const FrameState& frame_state, const Backfill& order) {
 }  // namespace
 
 RunController::RunController(Context& context, const log::Roster& roster, Appender& appender,
-                             const Follower& follower)
+                             const Follower& follower, const MotorRests& rests)
     : context_(context),
       roster_(roster),
       appender_(appender),
@@ -45,7 +45,8 @@ RunController::RunController(Context& context, const log::Roster& roster, Append
                           follower.frame_state().late_backlog.backfills)
                         appender.append(std::move(commit));
                       return appender.frame_state().next - 1;
-                    }) {
+                    }),
+      motor_follower_(context.env, context.instrument, follower.frame_state(), rests, *commands_) {
   for (SourceIndex source = 0; source < context.instrument.sources.size(); ++source) {
     if (context.instrument.sources[source].silence_limit > Duration{})
       silences_.emplace_back(context, appender.frame_state(), *commands_, source);
@@ -131,6 +132,7 @@ void RunController::finish() {
     finishing_ = context_.env.offload(
         [counts, totals = follower_.totals().copy_of(id)] { *counts = totals.to_counts(); },
         [this, counts, summary = run]() mutable {
+          summary.makeup = summary.counted_with(context_.instrument).makeup;
           summary.totals_at = appender_.frame_state().next;
           summary.late = appender_.frame_state().runs.at(summary.plan.id).late;
           appender_.append({.finished = summary}, {{std::move(*counts)}});

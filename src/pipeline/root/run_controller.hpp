@@ -25,7 +25,7 @@ namespace halvard::root {
 class RunController {
  public:
   RunController(Context& context, const log::Roster& roster, Appender& appender,
-                const Follower& follower);
+                const Follower& follower, const MotorRests& rests);
 
   /// Call it whenever the follower has applied a commit.
   void advance();
@@ -59,8 +59,7 @@ class RunController {
   Auditor auditor_;
   late::Counter late_counter_;
   reduction::Queue reductions_{context_.env, *context_.log, roster_, context_.instrument, editor_};
-  MotorFollower motor_follower_{context_.env, context_.instrument, follower_.frame_state(),
-                                *commands_};
+  MotorFollower motor_follower_;
 };
 
 }  // namespace halvard::root
