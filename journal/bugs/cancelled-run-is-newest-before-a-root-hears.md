@@ -13,7 +13,9 @@ for begun once timing had passed its start. The test showed the same after a pla
 **Not chosen** Letting a gateway remember the cancellings that it has read, since one that starts later would answer differently. Taking no run
 of an earlier era for begun, since `last_run` would then fall for one that had begun.
 
-**Cost** One appended field in a timing record, and one in its writer's state, of a few bytes for each such run. Once over 32 have been cancelled while
-no root was at work, the oldest of them can still show.
+**Cost** One appended field in a timing record, and one in its writer's state, of a few bytes for each such run.
+
+**A second fix** Once over 32 had been cancelled while no root was at work, the oldest could still show. The orders' `last_run` is now never a cancelled run, so the list matters only
+for runs that a later one has followed: `RunPlanning.NoCancelledRunIsTheNewestHoweverManyTheyAre`.
 
 **Test** `test_nor_does_it_while_no_root_has_heard_of_its_cancelling`. Both cases fail without the fix.

@@ -55,6 +55,34 @@ class RunPlanning : public testing::Test {
   std::vector<std::pair<RunId, PulseInfo>> pulses;
 };
 
+TEST_F(RunPlanning, NoCancelledRunIsTheNewestHoweverManyTheyAre) {
+  play();
+  order({.kind = kStartRun});
+  play();
+  order({.kind = kStopRun});
+  for (size_t count = 0; count < 3 * kMaxPlanned; ++count) {
+    order({.kind = kStopRun, .run = order({.kind = kStartRun, .at = closed + 1}).run});
+    play();
+    ASSERT_EQ(ordered_in(state, closed).last_run, 1);
+  }
+  order({.kind = kStartRun});
+  order({.kind = kStopRun});
+  EXPECT_EQ(ordered_in(state, closed).last_run, state.last_run) << "it is empty, but has begun";
+}
+
+TEST_F(RunPlanning, APauseBeforeAPlannedStartHoldsThatRunFromItsFirstPulse) {
+  order({.kind = kStartRun, .at = Pulse{8}, .preset = {.seconds = 0.05}});
+  ASSERT_EQ(order({.kind = kPauseRun}).run, 1);
+  order({.kind = kResumeRun, .at = Pulse{10}});
+  while (closed < Pulse{18}) play();
+  ASSERT_EQ(pulses.size(), 18);
+  for (const auto& [run, info] : pulses) {
+    const uint64_t id = info.pulse.value;
+    EXPECT_EQ(run == 1, id >= 8 && id < 13) << id;
+    EXPECT_EQ(info.vetoed, id == 8 || id == 9) << id;
+  }
+}
+
 TEST_F(RunPlanning, AStartAtAStatedPulseEndsTheRunThatIsPlannedBeforeIt) {
   for (uint64_t run = 1; run <= kMaxPlanned; ++run)
     ASSERT_EQ(order({.kind = kStartRun, .at = Pulse{5 * run}}).run, run);

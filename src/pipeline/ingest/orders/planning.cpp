@@ -418,7 +418,8 @@ Ordered ordered_in(const TimingState& state, Pulse closed) {
   Ordered ordered{.settings_version = state.settings_version,
                   .settings_at = state.settings_at,
                   .mask_version = state.mask_version,
-                  .last_run = ahead == state.runs.end() ? state.last_run : ahead->id - 1,
+                  .last_run = std::max(state.last_ended.value_or(kNoRun),
+                                       ahead == state.runs.begin() ? kNoRun : std::prev(ahead)->id),
                   .runs_end = state.runs_end,
                   .cancelled = state.cancelled,
                   .makeup = state.makeup};

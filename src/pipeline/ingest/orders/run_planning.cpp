@@ -93,6 +93,7 @@ CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, 
   record.runs.push_back(*run);
   if (run->cancelled) state.cancelled.push_back(run->id);
   if (state.cancelled.size() > kMaxPlanned) state.cancelled.erase(state.cancelled.begin());
+  if (empty && !run->cancelled) state.last_ended = std::max(state.last_ended, {run->id});
   if (empty) state.runs.erase(run);
   return reply;
 }

@@ -110,11 +110,13 @@ struct TimingState {
   Pulse present;
   /// That of each queued run's order, if it was ahead. It is `Pulse::max()` until timing has said.
   std::map<RunId, Pulse> not_before;
+  /// The newest run that has left `runs` without being cancelled. f716f8f8 kept none.
+  std::optional<RunId> last_ended;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
                  revision, last_order, run_lacked, keeps_run_lacked, unused, last_page, cancelled,
-                 generation, pauses, makeup, ran_until, present, not_before)
+                 generation, pauses, makeup, ran_until, present, not_before, last_ended)
 };
 
 /// The source's latest life.

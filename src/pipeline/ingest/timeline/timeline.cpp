@@ -92,6 +92,8 @@ void set_hold(RunPlan& run, uint8_t bit, bool holds, Record& record) {
 
 Timeline::Timeline(const Instrument& instrument, TimingState& state)
     : instrument_(instrument), state_(state) {
+  if (!state_.last_ended)
+    state_.last_ended = state_.runs.empty() ? state_.last_run : state_.runs.front().id - 1;
   if (std::exchange(state_.keeps_run_lacked, true) || state_.revision == 0) return;
   if (state_.runs.empty() || state_.runs.front().begin >= state_.forming.end) return;
   // Nothing tells when the description was edited, so the run may have begun under the first. Nor
@@ -201,6 +203,7 @@ void Timeline::cut(Record& record) {
     record.windows.push_back(std::move(window));
   }
   while (!state_.runs.empty() && state_.runs.front().end.value_or(Pulse::max()) <= end) {
+    state_.last_ended = std::max(state_.last_ended, {state_.runs.front().id});
     state_.ran_until = *state_.runs.front().end;
     state_.runs.erase(state_.runs.begin());
     state_.run_pulses = 0;
