@@ -457,7 +457,11 @@ def test_a_motors_rest_outlasts_a_change_of_the_leading_root(start_cluster):
         for pulse in range(600, 618):
             if pulse == 612:
                 lab.flush()
-                next(one for one in lab.view.summaries(after=0) if one.complete and one.last_pulse == 611)
+                next(
+                    one
+                    for one in lab.view.summaries(after=0)
+                    if one.complete and one.last_pulse == 611
+                )
                 for root in lab.cluster.status("root"):
                     lab.cluster.signal(root, signal.SIGKILL)
             lab.play(pulse, {})

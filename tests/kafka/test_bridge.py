@@ -49,7 +49,7 @@ def test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported(clust
     for reading in [(-(10**6), 280.5), (20, 290), (12, 285.0), (20, 290), (20, 1.0)]:
         kafka.send("motion", f144("SIM:TEMP.RBV", time_of(reading[0]) + 1000, reading[1]))
     kafka.send("events", ev44("efu", [2**62], [0], [1], [1]), 1)
-    kafka.send("events", b"not a FlatBuffer", 1)
+    kafka.send("events", b'["not a FlatBuffer"]', 1)
     kafka.send("runs", pl72("run", time_of(0)))
     kafka.send("runs", run_stop("run", time_of(60)))
     beam.play(40)

@@ -61,7 +61,9 @@ def test_open_pulses_outlast_a_change_of_banks_and_monitors(start_cluster, kafka
     send_b2(range(12))
     play_until_frames_pass(40)
     bridge.stop(signal.SIGKILL)
-    cluster.config.write_text(cluster.config.read_text().split("[[instrument]]")[0] + facility(*after))
+    cluster.config.write_text(
+        cluster.config.read_text().split("[[instrument]]")[0] + facility(*after)
+    )
     cluster.run("reload")
     send_b2(range(12, len(sent) + 30))
     start(cluster, file)
