@@ -7,7 +7,9 @@
 **Cause.** The lost pulses were compared only with each run's own. Late events lie among later ones.
 
 **Fix.** If a run's late events came near a loss, the check looks for them, and names the run if some are missing. The record's ranges alone would also name runs that have lost nothing.
-An export goes on without those that are written off, and says how many, as it does for deleted ones.
+As with any run that has a loss, only its totals can be exported.
+
+**Failed attempt.** At first an export went on without them, as it does for deleted ones. An independent test of that fix, by a model, showed that such a file counted as whole. Once a copy was restored, they could be deleted with no question.
 
 **Cost.** For each loss in a source's own stream, the check looks at every run's record.
 

@@ -9,6 +9,9 @@ If both copies were lost, the mark hid the loss, and an export left the events o
 
 **Fix.** In a stream that may have late events, a deletion marks only the holes that it has made. One that a restart interrupted cannot know those, so it also marks the holes that nobody can fill, but only if every archiver has spoken.
 
+At first it never came back to the holes that it left, so they were called lost if any host was away. An independent test of the fix, by a model, found that. It now walks the stream again once all have spoken,
+unless it restarts once more before then (`AnInterruptedOneMarksItsHolesOnceEveryArchiverHasSpoken`).
+
 **Cost.** Deleting a run no longer ends the complaint about lost entries of a source's own stream within it. A write-off does.
 
 **What stays.** If both copies are lost, and an archiver also restarts in the middle of the deletion, that loss is still taken for deleted.

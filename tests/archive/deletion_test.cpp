@@ -214,6 +214,25 @@ TEST_F(DeletionTest, OneThatMeetsAHoleEndsThoughTheLogIsSilent) {
   EXPECT_TRUE(give(order).done);
 }
 
+TEST_F(DeletionTest, AnInterruptedOneMarksItsHolesOnceEveryArchiverHasSpoken) {
+  ASSERT_TRUE(archive_runs({9, 40, 9}));
+  Deletions begun;
+  begun.add(order_to_delete(2));
+  for (const size_t archiver : {0, 1, 2}) world.kill(kArchivers[archiver]);
+  for (const size_t keeper : {0, 1}) {
+    disks[keeper]->remove(
+        disks[keeper]->locate(".entries", story.streams[kBank][kLateEntry].body.text()).first);
+    save_deletions(*disks[keeper], "archive", "story", begun);
+    world.restart(kArchivers[keeper]);
+  }
+  world.run_for(20s);
+  ASSERT_GT(report(0).metrics["archive_missing_entries"], 0);
+  world.restart(kArchivers[2]);
+  world.run_for(30s);
+  EXPECT_EQ(report(0).metrics["archive_missing_entries"], 0);
+  EXPECT_TRUE(calm());
+}
+
 TEST_F(DeletionTest, LateEventsThatHaveLostBothCopiesAreNotDeletedWithAnotherRun) {
   archive_with_late_events();
   const Deletion order = order_to_delete(2);

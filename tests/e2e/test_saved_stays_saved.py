@@ -13,7 +13,7 @@ import halvard
 import pytest
 from harness import wait_for
 from harness.archived import data_files, largest_of_each, middle_of, stretches_of
-from harness.by_hand import EVENTS_PER_PULSE, ByHand
+from harness.by_hand import ByHand
 from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
@@ -221,9 +221,9 @@ def test_a_loss_of_late_events_names_their_run(start_cluster, tmp_path):
     cluster.run("archive", "write-off", "small", "--yes")
     wait_for(lambda: "written_off" in cluster.api("runs/2"), "the record to say so")
     assert "written_off" not in cluster.api("runs/1")
-    exported = cluster.run("export", "small", "--run", 2, "--output", tmp_path / "2.nxs")
-    assert f"{6 * EVENTS_PER_PULSE} events" in exported.stdout
-    assert "7 late events of bank1 have been deleted or written off" in exported.stderr
+    export = ("export", "small", "--run", 2, "--output", tmp_path / "2.nxs")
+    assert "lost 7 late events of small/bank1" in cluster.run(*export, check=False).stderr
+    cluster.run(*export, "--no-events")
 
 
 @pytest.mark.parametrize("streams", ["bank1", "bank1/stripe-01", "bank1/**"])

@@ -82,8 +82,7 @@ class EventWriter {
       progress_(events_);
     };
     const uint64_t gone = read_late(history_, run_, source, take);
-    if (gone > 0)
-      spdlog::warn("{} late events of {} have been deleted or written off", gone, spec.name);
+    if (gone > 0) spdlog::warn("{} late events of {} have been deleted", gone, spec.name);
     WrittenSource& written = written_[source];
     written.meant = {written.meant.events, known.events - gone, gone, known.reach};
     finish(late, written.late_groups);

@@ -120,7 +120,9 @@ void await_late(History& history, Run& run) {
         // Once the run's events are deleted, too few would pass for deleted ones.
         if (history.end(stream) < run.late.of(source).end && run.summary.lost.empty())
           throw Error("{} ends before the late events of run {}", stream, run.summary.plan.id);
-        if (!run.deleted_by) read_late(history, run, source, [](const auto&... /*batch*/) {});
+        if (run.deleted_by) continue;
+        if (run.written_off.contains(stream) && has_lost_late(history, run, source)) continue;
+        read_late(history, run, source, [](const auto&... /*batch*/) {});
       }
       return;
     } catch (const Error&) {
@@ -141,9 +143,15 @@ uint64_t read_late(History& history, const Run& run, SourceIndex source, const V
     throw Error("the raw events of run {} have been deleted meanwhile", id);
   const uint64_t seen = search.found + search.stripped;
   if (seen < known.events && search.failure) std::rethrow_exception(search.failure);
+  // They must not pass for deleted ones, since a copy may still turn up.
+  if (seen < known.events && search.met_write_off && !run.deleted_by) {
+    throw Error(
+        "run {} is not complete: it has lost {} late events of {}. Only its totals can be exported",
+        id, known.events - seen, stream);
+  }
   // Deletions spare the events that have yet to be counted, and the files may not have those yet.
-  const bool rest_is_gone = (search.met_deletion || search.met_write_off) && known.awaited == 0;
-  if (seen > known.events || (seen < known.events && !rest_is_gone)) {
+  const bool rest_is_deleted = search.met_deletion && known.awaited == 0;
+  if (seen > known.events || (seen < known.events && !rest_is_deleted)) {
     throw Error("{} has {} late events of run {}, but its record has {}", stream, seen, id,
                 known.events);
   }

@@ -23,9 +23,8 @@ inline KnownLate known_late(const Run& run, SourceIndex source) {
 
 using VisitLate = std::function<void(Offset entry, const Record& record, const Bytes& blocks)>;
 
-/// Visits the source's late events that the run knows of, and returns how many were deleted or
-/// written off. Throws `Error` if the stream has any other number of them, or if some cannot be
-/// read.
+/// Visits the source's late events that the run knows of, and returns how many were deleted.
+/// Throws `Error` if the stream has any other number of them, or if some cannot be read.
 uint64_t read_late(History& history, const Run& run, SourceIndex source, const VisitLate& visit);
 
 /// Whether some of them were in the entries of `run.written_off`.

@@ -79,7 +79,7 @@ struct Deleter::Job {
     } else if (walks.empty()) {
       deletions.pending.clear();
       for (auto& [stream, ground] : *grounds) {
-        ground.was_interrupted = false;
+        ground.maybe_removed = ground.left_open;
         while (ground.edges.size() > kEdgesKept) ground.edges.erase(ground.edges.begin());
         deletions.walked[stream] = ground.files->held();
         std::map<Chunk::Key, uint64_t>& sizes = deletions.edges[stream] = {};
@@ -113,8 +113,9 @@ Deleter::Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> director
       digest_(deletions_.digest()) {
   for (const std::string& stream : streams) {
     StreamFiles& files = *directory_->streams.at(stream);
-    DeletionWalk::Ground& ground = (*grounds_)[stream] = {
-        stream, &files, !pieces::is_stripe(stream), !deletions_.pending.empty()};
+    DeletionWalk::Ground& ground =
+        (*grounds_)[stream] = {stream, &files, !pieces::is_stripe(stream)};
+    if (!deletions_.pending.empty()) ground.maybe_removed = {{Offset{}, files.end()}};
     for (const auto& [edge, bytes] : deletions_.edges[stream]) ground.edges.insert(edge);
     if (!deletions_.all.empty() &&
         (has_gained_old_entries(files.held(), deletions_.walked[stream]) ||
@@ -243,7 +244,25 @@ void Deleter::finish(const Job& job) {
   deletions_.edges = job.deletions.edges;
   std::erase_if(deletions_.pending,
                 [&](const Deletion& one) { return job.orders.contains(one.key()); });
-  if (due_) start();
+  due_ ? start() : watch_open_holes();
+}
+
+void Deleter::watch_open_holes() {
+  watching_ = env_.after(kRetryDelay, [this] {
+    if (busy()) return;
+    bool any_open = false;
+    for (auto& [stream, ground] : *grounds_) {
+      if (ground.left_open.empty()) continue;
+      log::Ranges& open = ground.left_open;
+      ground.maybe_removed = open = log::without(open, ground.files->held());
+      any_open = true;
+      if (log::without(open, elsewhere_(stream).value_or(open)).empty()) continue;
+      open.clear();
+      restored_.insert(stream);
+    }
+    if (!restored_.empty()) return start();
+    if (any_open) watch_open_holes();
+  });
 }
 
 }  // namespace halvard::archive

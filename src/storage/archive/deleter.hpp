@@ -49,13 +49,15 @@ class Deleter {
   void start();
   void step(const std::shared_ptr<Job>& job);
   void finish(const Job& job);
+  /// Walks a stream again once it is known that nobody can fill them.
+  void watch_open_holes();
 
   Env& env_;
   log::Client& log_;
   std::shared_ptr<Directory> directory_;
   const Instrument& instrument_;
   Elsewhere elsewhere_;
-  /// By stream. Only background work touches what they hold.
+  /// By stream. While it is busy, only background work touches what they hold.
   std::shared_ptr<Grounds> grounds_ = std::make_shared<Grounds>();
   Deletions deletions_;
   uint64_t digest_ = 0;
@@ -68,6 +70,7 @@ class Deleter {
   uint64_t freed_bytes_ = 0;
   std::string failure_;
   Pending working_;
+  Pending watching_;
   Instant working_since_;
 };
 

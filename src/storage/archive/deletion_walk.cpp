@@ -36,9 +36,11 @@ DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
     // What it has never seen may have late events, and so is left to repair.
     log::Ranges unseen;
     if (ground_->has_late_events) unseen = log::without({offsets}, ground_->removed);
-    if (!unseen.empty() && ground_->was_interrupted) {
+    if (const log::Ranges doubted = log::in_both(unseen, ground_->maybe_removed);
+        !doubted.empty()) {
       if (!elsewhere) return Step::kWaitsForPartners;
-      unseen = log::in_both(unseen, *elsewhere);
+      ground_->left_open = log::in_either(ground_->left_open, log::in_both(doubted, *elsewhere));
+      unseen = log::without(unseen, log::without(doubted, *elsewhere));
     }
     mark(log::without({offsets}, unseen), reach);
   } else if (!hole && inside && can_go(*extent, all)) {

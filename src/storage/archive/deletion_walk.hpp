@@ -29,8 +29,10 @@ class DeletionWalk {
     StreamFiles* files = nullptr;
     /// Whether it is a source's own stream, the only kind that has late events.
     bool has_late_events = false;
-    /// Whether an earlier process may have left holes that it had made.
-    bool was_interrupted = false;
+    /// Where an earlier process may have left holes that it had made.
+    log::Ranges maybe_removed;
+    /// Those of them that walks have left, since others might fill them.
+    log::Ranges left_open;
     /// The holes that walks have made.
     log::Ranges removed;
     /// The chunks that walks have left without those events.
