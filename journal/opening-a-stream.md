@@ -46,7 +46,7 @@ under way waits as long as before, so it is no more likely to join the others on
 
 ## What is left
 
-- A single step that always takes over 2.5 s, such as a swap in etcd, is broken off every time.
+- A single step that always took over 2.5 s, such as a swap in etcd, was broken off every time. That has since ended: `SlowSyncs` opens every stream with syncs of 3 s in etcd.
 - Once its stream is open, a source may wait 30 s at an ingest that saves only for others. That is
   what keeps it in place in an overload.
 - The three adaptive waits stay. Each answers a fault that was measured: a pause, a slow log, and

@@ -9,6 +9,7 @@ import h5py
 import pytest
 from harness import wait_for
 from harness.by_hand import ByHand
+from harness.open_bugs import expect, open_bug
 
 RECOUNT = ("recount", "small", "--run")
 CHECK = ("archive", "check", "small")
@@ -177,6 +178,58 @@ def test_a_deletion_that_outlasts_a_restore_spares_the_new_late_events(cluster, 
             return list(root.get("entry/late_events/bank1/event_id", []))
 
     wait_for(lambda: archived() == [2] * 7, "the archives to hold the new ones")
+
+
+@open_bug("restored-log-brings-deleted-events-back", race=True)
+def test_late_events_that_newer_archives_have_deleted_stay_deleted(cluster, tmp_path):
+    known = set()
+
+    def await_new_chunks():
+        chunks = lambda: set(cluster.data.glob("archiver-?/streams/small/bank1/*.entries"))  # noqa: E731
+        wait_for(lambda: cluster.run(*CHECK, check=False) and len(chunks() - known) > 1, "chunks")
+        known.update(chunks())
+
+    def play_and_restart(first):
+        with ByHand(cluster) as beam:
+            beam.pulse = first
+            beam.play(6)
+            await_new_chunks()
+        cluster.stop()
+        cluster.start()
+
+    def count_another_run(first):
+        with ByHand(cluster) as beam:
+            beam.pulse = first
+            beam.play(6)
+            run = beam.small.start_run(charge_uah=6)
+            beam.play(12)
+            cluster.audited_run(run)
+
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        beam.small.start_run(charge_uah=6)
+        beam.play(6)
+        cluster.audited_run(1)
+    # Each start begins a chunk, so the deletions leave one mark for both sides of the copy.
+    play_and_restart(612)
+    play_and_restart(618)
+    with ByHand(cluster) as beam:
+        beam.pulse = 624
+        beam.play(6)
+        beam.bank.send_events(607, [1] * 5, [5] * 5, late=True)
+        beam.play(6)
+        wait_for(lambda: getattr(beam.small.run(1).late, "events", 0) == 5, "their count")
+    copy = copy_without_archives(cluster)
+    play_and_restart(636)
+    play_and_restart(642)
+    count_another_run(648)
+    for what in (("--run", 1), ("--outside-runs",)):
+        cluster.run("archive", "delete", "small", *what, "--yes")
+    restore_under_the_newer_archives(cluster, copy)
+    count_another_run(636)
+    cluster.run("export", "small", "--run", 1, "--only-late", "--output", tmp_path / "late.nxs")
+    with h5py.File(tmp_path / "late.nxs") as root:
+        expect(len(root.get("entry/late_events/bank1/event_id", [])) == 0, "none to come back")
 
 
 def test_a_run_with_deleted_events_is_not_listed_as_kept_while_it_goes_on(cluster):

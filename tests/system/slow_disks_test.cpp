@@ -50,7 +50,7 @@ TEST_P(SlowSyncs, LetEveryFrameCompleteThoughEveryWriterRestarts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OfEitherStore, SlowSyncs,
-                         testing::Values(Syncs{.etcd_ms = 1500},
+                         testing::Values(Syncs{.etcd_ms = 1500}, Syncs{.etcd_ms = 3000},
                                          Syncs{.log_ms = 4000, .etcd_ms = 1000}));
 
 }  // namespace
