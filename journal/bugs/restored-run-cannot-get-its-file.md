@@ -24,6 +24,9 @@ Serving the old file would give events that the cluster does not have. Keeping e
 
 **Cost.** One `lstat` for each run when an exporter comes on duty, and a short job for each file that someone has changed.
 
+**Still open.** An independent test of this fix, by a model, found that no new file comes if the newer archives are kept. From reading, the one job then finds the undone record in them, and leaves the file.
+It should go by the log's tally, and wait until they have set that record aside. The same test once saw a changed supplement stay listed. No test pins either.
+
 **What stays.** If newer archives have deleted the run's events, no right file can be written. The fetch gets 410, and the old file is at its path.
 
 **Test.** `test_a_file_that_was_written_again_after_the_copy_can_be_fetched`.
