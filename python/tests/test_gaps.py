@@ -197,6 +197,20 @@ def test_a_saved_array_has_its_exposure_and_a_sum_of_them_has_none(cluster):
     assert json.loads(run_with_scipp(cluster, COPIED)) == [[10, ["detector_number", "x", "y"]]] * 5
 
 
+RESTATED = """
+import json, halvard
+one = halvard.connect("gappy").histogram("image", run=1).to_scipp("whole")
+names = list(one.coords)
+one.coords.update(one.coords)
+print(json.dumps([(list(each.coords) == names, each.coords["proton_charge"].value)
+                  for each in (one, one.assign_coords(one.coords))]))
+"""
+
+
+def test_an_array_that_is_given_its_own_coordinates_stays_the_same(cluster):
+    assert json.loads(run_with_scipp(cluster, RESTATED)) == [[True, 10]] * 2
+
+
 GROUPS = """
 import json, halvard, scipp
 one = halvard.connect("gappy").histogram("banks", run=1).to_scipp_group()

@@ -103,6 +103,8 @@ class _Coords(ChainMap[str, Any]):
         return isinstance(name, str) and super().__contains__(self.unsealed(name))
 
     def __setitem__(self, name: str, coord: Any) -> None:
+        if name != self.unsealed(name):
+            name, coord = self.unsealed(name), coord.value.data
         if name in self.maps[0]:
             checked = _exposed(self._array).coords
             checked[name] = coord
@@ -168,6 +170,10 @@ def _override(name: str) -> Callable[..., Any]:
         if name == "drop_coords" and arguments:
             listed = [arguments[0]] if isinstance(arguments[0], str) else arguments[0]
             arguments = ([self.coords.unsealed(one) for one in listed],)
+        if name == "assign_coords":
+            assigned = self.copy(deep=False)
+            assigned.coords.update(*filter(None, arguments), **options)
+            return assigned
         if name.startswith("__i"):
             result = inherited(target, *arguments)
             if adds_arrays:
