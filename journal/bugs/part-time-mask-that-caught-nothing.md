@@ -16,6 +16,9 @@ An export marked no part-time mask or regrouping at all, and a scan put points w
 **Fix.** Only a sum without one hash has its settings read. Exports use the pictures' code for their marks and their charge.
 The gateway gives a run's detectors' rates by the rule of a picture's, so Python and the page only add them up.
 
+**It withheld too much at first.** An independent test of the fix, by a model, changed the mask only during a pause, and got no rate. A window in which no good pulse's neutrons can arrive now adds no hash.
+`test_a_mask_under_which_nothing_could_count_takes_no_rate_away` has that case. Such a run of an earlier release still has no rate.
+
 **Cost.** Nine bytes in each frame and stored sum. Runs of earlier releases have no hash, so their first download reads their settings, and they have no rate if those are lost.
 An exported histogram's `proton_charge` is NaN in more cases.
 

@@ -134,8 +134,8 @@ Exposure& Exposure::operator+=(const Exposure& more) {
     if (more.live.empty()) live[source] += more.whole();
     tallies[source] += more.tallies_of(source);
   }
-  if (more.pulses > 0 || more.mask != 0)
-    mask = (pulses == 0 && mask == 0) || mask == more.mask ? more.mask : kSeveralMasks;
+  if (more.good_pulses > 0 || more.mask != 0)
+    mask = (good_pulses == 0 && mask == 0) || mask == more.mask ? more.mask : kSeveralMasks;
   if (more.pulses > 0) {
     first_revision = std::min(pulses > 0 ? first_revision : UINT64_MAX, more.first_revision);
     last_revision = std::max(pulses > 0 ? last_revision : 0, more.last_revision);
@@ -157,6 +157,7 @@ void add_flights(const Window& window, const Frame& frame, Exposure& exposure) {
       !std::ranges::all_of(frame.motors | std::views::values, std::identity()))
     unrest.unplaced = {{window.begin, window.end}};
   exposure.unrest += unrest;
+  if (unrest.arriving > 0) exposure.mask = frame.mask;
   window.follow_flight([&](Pulse pulse, const Flight& flight) {
     const Surplus surplus = flight.surplus_at(pulse);
     const Passage passage = flight.passage_at(pulse);
@@ -197,7 +198,8 @@ Exposure exposure_of(const Frame& frame) {
   Exposure exposure{whole.pulses,  whole.good_pulses, whole.charge_uah,      frame.tallies,
                     whole.skipped, std::move(live),   frame.window.revision, frame.window.revision,
                     whole.held,    doubtful};
-  exposure.mask = frame.mask;
+  // The mask of a window that can count nothing, as in a pause, bears on no rate.
+  if (whole.good_pulses > 0) exposure.mask = frame.mask;
   add_flights(frame.window, frame, exposure);
   for (const SourceIndex source : frame.lost) {
     if (source >= exposure.live.size()) continue;

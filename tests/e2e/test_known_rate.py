@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import json
 import random
 import urllib.error
 
@@ -85,6 +86,9 @@ class Night:
         if "mask" in upsets:
             view.set_mask([3], at=half + 6)
             view.set_mask([], at=end)
+        if "mask_in_a_pause" in upsets:
+            view.pause(run=run, at=end - 6)
+            view.set_mask([], at=end - 3)
         if "regroup" in upsets:
             view.load_grouping([0, 1], [1, 0], at=half)
             view.load_grouping([0, 1], [1, 2], at=end)
@@ -228,6 +232,20 @@ def test_a_range_of_groups_goes_by_their_numbers(night, low):
     assert np.loadtxt(points.splitlines())[:, 0].tolist() == [1, 2]
     table = night.view.scan([run], histogram="numbered", within=(1, 2))
     assert table["counts_per_uah"] == pytest.approx([4 * RATE])
+
+
+def test_a_mask_under_which_nothing_could_count_takes_no_rate_away(night, tmp_path):
+    night.view.set_mask([3])
+    run = night.run({"mask_in_a_pause"})
+    for histogram in None, "summed":
+        rates = night.view.scan([run], histogram=histogram)["counts_per_uah"]
+        assert rates == pytest.approx([3 * RATE])
+    assert night.view.curve("summed", run=run).values == pytest.approx([3 * RATE])
+    mask = json.loads(night.cluster.fetch("histograms/image", sum=f"run:{run}", mask="true")[4:])
+    assert (mask["masked"], mask["partly_masked"]) == ([[3, 3]], [])
+    night.cluster.run("export", "x", "--run", run, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as file:
+        assert file["entry/image_histogram/proton_charge"][()] == file["entry/proton_charge"][()]
 
 
 def test_a_scan_says_which_points_had_which_mask(night):

@@ -128,8 +128,10 @@ std::optional<PastGeometry::Found> PastGeometry::of(const Summed& summed,
   }
   const std::vector<const Settings*> versions = counted_under(summed);
   if (versions.empty()) return std::nullopt;
-  Found found{.masked = summed.order && summed.order->mask ? Masked{*summed.order->mask}
-                                                           : masked_under(versions)};
+  Found found{.masked =
+                  summed.order && summed.order->mask
+                      ? Masked{*summed.order->mask}
+                      : binnings_.while_counting(masked_under(versions), summed.extent.exposure)};
   std::vector<Parts> descriptions;
   std::optional<uint64_t> version;
   for (const Settings* settings : versions) {

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "model/instrument/pixels.hpp"
 #include "model/instrument/spelling.hpp"
 #include "serve/api/limits.hpp"
 
@@ -154,6 +155,15 @@ const Masked* Binnings::masked_in(Pulse begin, Pulse end) {
   sum->second.asked_for = true;
   sum->second.used_at = env_.now();
   return &sum->second.masked;
+}
+
+Masked Binnings::while_counting(Masked masked, const Exposure& exposure) const {
+  if (masked.partly.empty() || !exposure.one_mask()) return masked;
+  for (const Stretch& stretch : stretches_) {
+    if (hash_of_mask(stretch.settings.mask) == exposure.one_mask())
+      return {normalise(stretch.settings.mask), {}, std::move(masked.regrouped)};
+  }
+  return masked;
 }
 
 // One that a question still waits for stays, or it might never be finished.

@@ -36,6 +36,8 @@ class Binnings {
   std::vector<const Settings*> in_force(Pulse begin, Pulse end);
   /// What those versions mask, however many. Null means not yet. It lasts until the next call.
   const Masked* masked_in(Pulse begin, Pulse end);
+  /// What was just found for a sum's pulses, without the masks under which it counted nothing.
+  Masked while_counting(Masked masked, const Exposure& exposure) const;
   /// For either end of pulses that `masked_in` has just answered for.
   uint64_t version_at(Pulse pulse) { return stretch_at(pulse)->settings.version; }
 

@@ -73,7 +73,7 @@ bool may_count_partly(const Summed& summed) {
 std::vector<PixelRange> counted_partly(const Instrument& instrument, const Summed& summed,
                                        const Masked& masked) {
   std::vector<PixelRange> pixels;
-  if (!has_own_mask(summed)) pixels = masked.partly;
+  if (may_be_remasked(summed)) pixels = masked.partly;
   if (!may_be_regrouped(summed)) return pixels;
   for (const Bank& bank : instrument.banks) {
     const bool has_own = summed.order && summed.order->parts.contains("grouping/" + bank.name);

@@ -335,10 +335,12 @@ std::optional<Answer> QueryEngine::mask_of(const Question& question, const Summe
   }
   const uint64_t version =
       past != nullptr
-          ? version_of({binnings_.version_at(extent.begin), binnings_.version_at(extent.end - 1)})
+          ? version_of({binnings_.version_at(extent.begin), binnings_.version_at(extent.end - 1),
+                        past->partly.empty() ? 0 : extent.exposure.mask})
           : version_of({only->version, only->version});
   if (version == question.known_version) return std::nullopt;
-  const Masked masked = past != nullptr ? *past : masked_under({only});
+  const Masked masked =
+      past != nullptr ? binnings_.while_counting(*past, extent.exposure) : masked_under({only});
   const Json header{{"seq", follower_.frame_state().number()},
                     {"masked", describe(masked.throughout)},
                     {"partly_masked", describe(masked.partly)}};
