@@ -2,7 +2,6 @@
 
 import contextlib
 import csv
-import json
 import random
 import urllib.error
 
@@ -11,6 +10,7 @@ import halvard
 import numpy as np
 import pytest
 from halvard import Axis
+from halvard._records import split_picture
 from harness.program import PATIENCE
 
 FACILITY = """
@@ -241,7 +241,7 @@ def test_a_mask_under_which_nothing_could_count_takes_no_rate_away(night, tmp_pa
         rates = night.view.scan([run], histogram=histogram)["counts_per_uah"]
         assert rates == pytest.approx([3 * RATE])
     assert night.view.curve("summed", run=run).values == pytest.approx([3 * RATE])
-    mask = json.loads(night.cluster.fetch("histograms/image", sum=f"run:{run}", mask="true")[4:])
+    mask = split_picture(night.cluster.fetch("histograms/image", sum=f"run:{run}", mask="true"))[0]
     assert (mask["masked"], mask["partly_masked"]) == ([[3, 3]], [])
     night.cluster.run("export", "x", "--run", run, "--output", tmp_path / "run.nxs")
     with h5py.File(tmp_path / "run.nxs") as file:

@@ -117,11 +117,6 @@ class Scan(dict[str, NDArray[Any]]):
         pairs = zip(runs, signals, strict=True)
         if any(doubts := [max(run.exposure.beam_doubt, signal.doubt) for run, signal in pairs]):
             self._add("beam_doubt", doubts)
-        if any(signal.late_events != 0 for signal in signals):
-            self._add("late_events", [_known(signal.late_events) for signal in signals])
-        masks = list(dict.fromkeys(signal.mask for signal in signals if signal.mask))
-        if len(masks) > 1:
-            self._add("mask", [masks.index(one.mask) if one.mask else None for one in signals])
         self._add("file", [(run.file or {}).get("path") for run in runs])
         for name in dict.fromkeys(name for run in runs for name in run.sensors):
             self._add_sensor(name)
@@ -129,6 +124,12 @@ class Scan(dict[str, NDArray[Any]]):
             self._add(name, [signal.monitors.get(name) for signal in signals])
         for name in dict.fromkeys(name for run in runs for name in run.fields):
             self._add(name, [run.fields.get(name) for run in runs])
+        # These come last, so that a field of the same name keeps it.
+        if any(signal.late_events != 0 for signal in signals):
+            self._add("late_events", [_known(signal.late_events) for signal in signals])
+        masks = list(dict.fromkeys(signal.mask for signal in signals if signal.mask))
+        if len(masks) > 1:
+            self._add("mask", [masks.index(one.mask) if one.mask else None for one in signals])
 
     @classmethod
     def of_detectors(cls, records: Sequence[Json], banks: Sequence[Mapping[str, Json]]) -> Scan:
