@@ -8,7 +8,7 @@
 
 **Fix.** Each sum of a run has `late_events`, which Python gives too. A CSV file's name and `histogram csv` say when it lacks some. A curve has a note for each such run, and a scan a column. A record always confirms the catalogue, and its `late` is null if it cannot.
 
-**What stays.** A running run's sum has the late events that its frames have told of, so that no live picture waits for the catalogue. EPICS does not mention them.
+**What stays.** A running run's sum has the late events that its frames have told of, so that no live picture waits for the catalogue.
 
 **Cost.** One more round trip to the log for a running run's record and for a finished run's sum, and a wait of 1 s while the catalogue is away.
 
