@@ -14,3 +14,6 @@ As with any run that has a loss, only its totals can be exported.
 **Cost.** For each loss in a source's own stream, the check looks at every run's record.
 
 **Test.** `test_a_loss_of_late_events_names_their_run`.
+
+**Still open.** The test of the fix also found that the check stops naming the run once the run around the loss is deleted. The mark before the hole takes its reach from after the hole, so the loss seems to lie later.
+No fix was tried, and no test pins it.
