@@ -14,7 +14,7 @@ Those that hide a fault of the product come first.
 | --- | --- | --- | --- |
 | `test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps` | That one deletion finishes the run. It cures the cluster up to twice, and may then pass or fail. Its totals are still checked. | Remove `open_bug` and the loop of cures, and require that the deletion succeeds. | Not reliably. About half of the tries under load [needed the cure](bugs/backlog-takes-the-freed-room.md). |
 | `storm_main --racks`, which waits for a content log | That a rack may go just after a host has restarted. The manual says "at any moment". | Skip `await_clean_log` between strikes on odd seeds. | No. [An idle stream waits](one-rule-for-racks.md#the-storms), as after a power cut. |
-| `chopped` in `test_slices.py` | That a motor's position is recorded once it has been steady for two windows. Twelve readings are left out, so that a root which gets many windows at once still does it. | Send the band's reading with every pulse again, and pause the roots until pulse 642 to make the case certain. | No. `MotorFollower` dates the rest from the last reading that it sees. No count depends on it. |
+| `chopped` in `test_slices.py` | That a motor's position is recorded once it has been steady for two windows. Twelve readings are left out, so that a root which gets many windows at once still does it. | Send the band's reading with every pulse again, and pause the roots until pulse 642 to make the case certain. | It does since [a rest outlasts a change of the leading root](bugs/motors-rest-begins-again.md). |
 | `Flight.ARateIsWithinItsDoubtThoughStampsAreHeld` | That over 3,000 rates reach their doubt. The floor fell to 2,900 because a hold is rounded up, which the manual does not say. It then fell to 2,500 for holds through vetoes. The manual allows for those only if the first stamp has no earlier neutron, and the test tallies none. | Tally that stamp as the workers do, and ask for 3,000 again. | Probably not. It [finds 2,585](bugs/rates-outside-their-doubt.md), and found about 2,900 before. The doubts are too wide, not too narrow. |
 | `check_doubt` in `test_together.py` | Any upper bound where a motor moved, and anywhere in a replay. A doubt of 1 passes, and the rate is then not compared. The manual says that a move widens the doubt, but also by how much. | Have `expected` add up what the manual's table allows for a move, and require that the doubt is no greater. | Not known. Only the floors of `Unrest.*` limit such doubts now. |
 | `test_frames_keep_coming_during_a_pause` | That frames never freeze. It takes the median of 20 waits, so a freeze of a second passes. `OneFailure` bounds the longest wait, but only in simulation. | Keep the new checks, and again require 17 windows to arrive in the pause's first 2 s. | Yes, unless the machine is starved. |

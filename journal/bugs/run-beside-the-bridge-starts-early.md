@@ -10,6 +10,11 @@ Stops, pauses, resumptions and changes of settings were as early.
 **Fix** The ingest holds such an order and asks the bridge for the present pulse. The bridge gives its producers time, reads all that Kafka has, and works out which ID comes next.
 In a silence it counts the empty pulses too, and its cursor binds it to make them. With no answer in 5 s, a start is queued until one comes, and a resumption is refused.
 
+**What the fix broke** An independent test of it, by a model, found two mistakes, which are mended. While the present stood still, a second stop named the run that the first had ended, and the next run went on.
+And after a clean stop of the bridge, a stop waited for a present pulse that nobody would declare.
+
+It also found a cost. Without a topic of timing, an order in a silence makes the bridge close empty pulses up to that order, as Kafka's own stops do. Events that a producer has held for over 10 s are then late.
+
 **Not chosen**
 
 - The bridge could state its newest pulse with every batch. That is stale by a step, a producer's linger or a backlog.

@@ -66,6 +66,27 @@ TEST_F(LateTiming, SettingsChangeAtThePresentInARunAndAtOnceOutsideOne) {
   EXPECT_EQ(rig.command({.kind = Kind::kSetVetoMask, .veto_mask = 2}).at, Pulse{30});
 }
 
+TEST_F(LateTiming, EachStopEndsItsOwnRunThoughThePresentStandsStill) {
+  present = 20;
+  rig.command({.kind = Kind::kStartRun});
+  present = 22;
+  EXPECT_EQ(rig.command({.kind = Kind::kStopRun}).run, 1);
+  rig.command({.kind = Kind::kStartRun});
+  EXPECT_EQ(rig.command({.kind = Kind::kStopRun}).run, 2);
+  rig.send(*timing, {.sign_off = true});
+  rig.command({.kind = Kind::kStartRun});
+  EXPECT_EQ(rig.command({.kind = Kind::kStopRun}).run, 3);
+}
+
+TEST_F(LateTiming, AStopWaitsForNoPulseOnceTimingHasSignedOff) {
+  rig.command({.kind = Kind::kStartRun, .at = Pulse{10}});
+  rig.play(*timing, 10, 15);
+  present = 20;
+  rig.command({.kind = Kind::kPauseRun});
+  rig.send(*timing, {.sign_off = true});
+  EXPECT_EQ(rig.command({.kind = Kind::kStopRun}).at, Pulse{15});
+}
+
 TEST_F(LateTiming, AQueuedRunDoesNotBeginBeforeItsOrder) {
   present = 20;
   rig.command({.kind = Kind::kStartRun, .preset = {.seconds = 0.05}});

@@ -78,15 +78,19 @@ CommandReply refuse_as_not_begun(const RunPlan& run) {
 }
 
 CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
-  const Pulse at = command.at.value_or(next_possible(closed, state));
-  const auto run = run_meant_by(command, at, state);
+  const Pulse next = next_possible(closed, state);
+  // Timing that has signed off may never declare the pulses that it had heard of.
+  const Pulse at = command.at.value_or(command.lacks_present && state.idle ? closed : next);
+  // One that ends at the present has been stopped, though its pulses may not all be declared.
+  auto run = run_meant_by(command, command.at.value_or(next + 1), state);
+  if (run == state.runs.end()) run = run_meant_by(command, at, state);
   if (run == state.runs.end()) return refuse_as_absent(command, state);
   if (run->end && *run->end < at) return refuse("run {} stops at pulse {}", run->id, *run->end);
   if (command.at && at < run->begin) return refuse_as_not_begun(*run);
   CommandReply reply{.at = at, .run = run->id};
   // The root finishes an empty run at once, so its plan must not change again.
   const bool empty = at <= run->begin;
-  run->cancelled = empty && run->begin > next_possible(closed, state);
+  run->cancelled = empty && run->begin > next;
   run->begin = std::min(run->begin, at);
   run->end = at;
   run->stopped_by = command.by;
