@@ -17,4 +17,7 @@ take 1.8 to 3.3 s, so the rest is the booked ports. The test was not run again w
 after them, at 5.1 to 6.5 s. It was 15 of 24,960, so it is not gone. Those counts cannot tell whether the later fixes made it worse. The first seed heals in time
 if the ports are widened at once; the other four were not looked into. Any change to the messages draws another storm from a seed, so no test pins one.
 
+**Still open: the test's own tail.** One more byte in each record, for sensors' doubts, made its seed 9 take 25 s. Records without doubts no longer carry that byte, and the six seeds pass again.
+That mends nothing: of 60 seeds one still takes 21 s, against a median of 12. The cause of the slow ones was not traced.
+
 **Test** Both tests of `AfterTheNodesPortsWereFull`, and `World.ANewRateHoldsForWhatIsAlreadyOnTheWire`.

@@ -251,11 +251,23 @@ struct Record {
   std::optional<uint64_t> origin_checksum;
   /// Of pulses that were open before it: for its own readings, and for those that still wait.
   SensorDoubts doubts;
-  MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
-                 backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
-                 orders_end, section, given, given_age_ns, interrupted_at, unwatched, unplaced,
-                 origin, planned_sensors, waiting, has_waiting, dates, date_before_era, meetings,
-                 origin_checksum, doubts)
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(
+        it.format, it.closed, it.signed_off, it.pulse, it.events, it.readings, it.barrier,
+        it.windows, it.runs, it.backfills, it.settings, it.idle, it.received_ns, it.gaps,
+        it.gaps_at, it.ordered, it.listing, it.orders_end, it.section, it.given, it.given_age_ns,
+        it.interrupted_at, it.unwatched, it.unplaced, it.origin, it.planned_sensors, it.waiting,
+        it.has_waiting, it.dates, it.date_before_era, it.meetings, it.origin_checksum, more...);
+  }
+  /// Every node reads every record of events, so those do not carry what only sensors have.
+  void msgpack_pack(auto& packer) const {
+    doubts.empty() ? fields(*this).msgpack_pack(packer)
+                   : fields(*this, doubts).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, doubts).msgpack_unpack(packed);
+  }
 };
 
 }  // namespace halvard
