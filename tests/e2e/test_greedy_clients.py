@@ -137,6 +137,9 @@ histogram = [{{ name = "rates", axis = "run_time", range = [0, 900], bins = 900,
     cluster.check_run(1, cluster.generate(0.3))
     size = len(cluster.fetch("histograms/rates", sum="run:1", bank="b1", columns=1))
     assert size < 100_000
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        cluster.fetch("curves/rates", sum="run:1", bank="b1", x=800, width=1)
+    assert "these slices have no beam" in "".join(refusal.value.__notes__)
 
 
 @pytest.mark.parametrize(
@@ -202,3 +205,42 @@ def test_live_curves_take_turns_and_so_bounded_memory(start_cluster):
     asyncio.run(asyncio.wait_for(show_all(), PATIENCE))
     # The finished curves take 120 MiB, and copies of all their counts would take 240 more.
     assert peak_mib(cluster) - before < 200
+
+
+def test_an_unchanged_curve_costs_no_more_for_having_many_slices(start_cluster):
+    def histogram(slices):
+        time = f'{{ quantity = "run_time", range = [0, 1], bins = {slices} }}'
+        tof = f'{{ quantity = "tof", range = [0, 16000], bins = {512_000 // slices} }}'
+        return f'{{ name = "s{slices}", groups_per_bank = 16, axes = [{time}, {tof}] }}'
+
+    cluster = start_cluster(
+        text=f"""[[instrument]]
+name = "x"
+pulse_hz = 60
+processes = {{ workers = 1, nodes = 1 }}
+bank = [{{ name = "a", width = 16, height = 16, first_id = 0 }},
+        {{ name = "b", width = 16, height = 16, first_id = 256 }}]
+monitor = [{{ name = "m" }}]
+histogram = [{histogram(256)}, {histogram(64)}]
+"""
+    )
+    cluster.check_run(1, cluster.generate(1, rate="200k"))
+    gateway = psutil.Process(cluster.process(name="gateway-0")["pid"])
+
+    async def cpu_seconds(name):
+        url = f"ws{cluster.client['gateways'][0][4:]}/api/instruments/x/live"
+        async with websockets.connect(url, max_queue=None, ping_interval=None) as link:
+            await link.send(json.dumps({"type": "subscribe"}))
+            for n in range(60):
+                view = {"histogram": name, "sum": "run:1", "height": 1, "width": 100 + n}
+                await link.send(json.dumps({"type": "view", "id": n, "view": view | {"curve": {}}}))
+                while isinstance(message := await link.recv(), str):
+                    assert "error" not in json.loads(message), message
+                number = int.from_bytes(message[:4], "little")
+                await link.send(json.dumps({"type": "ack", "id": number}))
+            before = sum(gateway.cpu_times()[:2])
+            await asyncio.to_thread(cluster.generate, 3, rate="1k", run=False)
+            return sum(gateway.cpu_times()[:2]) - before
+
+    few, many = (asyncio.run(cpu_seconds(name)) for name in ("s64", "s256"))
+    assert many < few

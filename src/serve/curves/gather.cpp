@@ -69,6 +69,14 @@ class Gatherer {
     return std::move(all_);
   }
 
+  /// A sum with many divisors is copied whole, which is too dear until the curve is known to be
+  /// new.
+  bool lacks_copies() const { return lacks_copies_; }
+  std::optional<Ingredients> gather_with_copies() {
+    copies_sums_ = true;
+    return gather();
+  }
+
  private:
   /// With `kNoRun`, it is of the view's own sum.
   View view_of(const std::string& histogram, RunId run) const {
@@ -225,9 +233,11 @@ class Gatherer {
     return term;
   }
 
-  void find_divisors(const Summed& summed, const Normalisation& per, Counted& counted) const {
+  void find_divisors(const Summed& summed, const Normalisation& per, Counted& counted) {
     if (!has_many_divisors(instrument_.under(summed.spec.makeup), summed.spec))
       return fill_in_divisors(instrument_, summed, per, counted);
+    lacks_copies_ = !copies_sums_;
+    if (lacks_copies_) return;
     counted.find_divisors = [copy = summed.copy(), per](const Instrument& first, Counted& own) {
       fill_in_divisors(first, *copy, per, own);
     };
@@ -255,8 +265,10 @@ class Gatherer {
       counted.doubts = by_cell(doubts, Amounts::kDoubts);
     // Cells that join a spoilt slice have no value, and a note says why.
     if (!counted.has_divisor() &&
-        std::ranges::none_of(amounts, [](double one) { return std::isnan(one); }))
-      throw Refusal(Status::kConflict, "its banks were not live for the same beam; choose a bank");
+        std::ranges::none_of(amounts, [](double one) { return std::isnan(one); })) {
+      throw Refusal(Status::kConflict, "{}its banks were not live for the same beam; choose a bank",
+                    has_pulse_axis(summed.spec) ? "these slices have no beam, or " : "");
+    }
   } catch (const Refusal& refusal) {
     throw Refusal(refusal.status(), "{}: {}", whose(counted), refusal.what());
   }
@@ -361,14 +373,20 @@ class Gatherer {
   std::optional<bool> of_map_;
   size_t cells_ = 0;
   bool waits_ = false;
+  bool copies_sums_ = false;
+  bool lacks_copies_ = false;
 };
 
 }  // namespace
 
 std::optional<Ingredients> gather(const Instrument& instrument, const View& view,
                                   const FindSum& find_sum, const CountLate& count_late,
-                                  PastGeometry& geometry) {
-  return Gatherer(instrument, view, find_sum, count_late, geometry).gather();
+                                  PastGeometry& geometry, uint64_t known_version) {
+  Gatherer first(instrument, view, find_sum, count_late, geometry);
+  std::optional<Ingredients> all = first.gather();
+  if (!all || all->version == known_version) return std::nullopt;
+  if (!first.lacks_copies()) return all;
+  return Gatherer(instrument, view, find_sum, count_late, geometry).gather_with_copies();
 }
 
 void finish_gathering(const Instrument& instrument, Ingredients& all) {

@@ -10,11 +10,11 @@ using FindSum = std::function<const Summed*(const View&)>;
 /// How many late events the run of a sum that was just found has, if that is known.
 using CountLate = std::function<std::optional<uint64_t>(const View&)>;
 
-/// For a view with a curve. Nothing means not yet. Throws a `Refusal` if its runs cannot rightly be
-/// put together.
+/// For a view with a curve. Nothing means not yet, or still `known_version`. Throws a `Refusal` if
+/// its runs cannot rightly be put together.
 std::optional<Ingredients> gather(const Instrument& instrument, const View& view,
                                   const FindSum& find_sum, const CountLate& count_late,
-                                  PastGeometry& geometry);
+                                  PastGeometry& geometry, uint64_t known_version);
 
 /// Does what `gather` leaves for another thread. Throws a `Refusal`.
 void finish_gathering(const Instrument& instrument, Ingredients& all);

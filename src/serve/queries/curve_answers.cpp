@@ -37,8 +37,8 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   const auto count_late = [&](const View& of_run) { return run_of(open, of_run).late_events(); };
   std::optional<Ingredients> all =
       gather(instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)),
-             count_late, geometry_);
-  if (!all || all->version == open.question.known_version) return;
+             count_late, geometry_, open.question.known_version);
+  if (!all) return;
   if (!acceptances_) acceptances_ = std::make_shared<Acceptances>(instrument_);
   const auto shared = std::make_shared<Ingredients>(std::move(*all));
   answer_later(
