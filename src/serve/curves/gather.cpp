@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "model/instrument/slicing.hpp"
 #include "model/instrument/validate.hpp"
 #include "serve/curves/ki_over_kf.hpp"
 #include "serve/curves/notes.hpp"
