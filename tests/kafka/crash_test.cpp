@@ -2,6 +2,7 @@
 // producers sent.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <msgpack.hpp>
 
@@ -260,6 +261,38 @@ TEST(Resume, ASourceWhoseShareOfAStepHasChangedNeitherRepeatsNorHidesEvents) {
   const std::vector<Batch> rest = after(first.at(0));
   EXPECT_TRUE(std::ranges::none_of(rest, &Batch::has_events));
   EXPECT_EQ(rest.at(1).lost, (std::vector<PulseRange>{{Pulse{2}, Pulse{3}}}));
+}
+
+TEST(Resume, OpenBugANewBankGetsNoEventThatWasSavedAsUnknown) {
+  const Config config = test_config(false);
+  const Step step{.ends = {1, 0, 0, 0}, .now_ns = kNowNs, .horizon_ns = kStartNs};
+  const Bytes message = ev44("detector", {{kStartNs, {1, 201}, {5, 6}}});
+  std::map<SourceIndex, Standing> standings;
+  std::vector<uint32_t> saved;
+  const auto take_step = [&](const Instrument& instrument) {
+    Assembler assembler(instrument, config, {test_places(), {.next_pulse = Pulse{1}}});
+    assembler.take({{kEventsA, 0}, kStartNs, message.span()});
+    const Yield yield = assembler.close(step);
+    for (SourceIndex source = 1; source < instrument.sources.size(); ++source) {
+      for (const Batch& batch : batches_for(instrument, source, standings[source], step, yield)) {
+        std::vector<uint32_t> pixels;
+        std::vector<int32_t> tofs_ns;
+        EXPECT_TRUE(events::unpack(batch.blocks.span(), pixels, tofs_ns));
+        saved.insert(saved.end(), pixels.begin(), pixels.end());
+        standings[source] = {.closed = batch.closed, .cursor = batch.cursor.value_or(Bytes())};
+      }
+    }
+  };
+  take_step(parse_instrument(R"(
+    [[instrument]]
+    name = "test"
+    pulse_hz = 10
+    bank = [{name = "left", width = 10, height = 10, first_id = 1}]
+    histogram = [{name = "image"}])"));
+  const std::vector<uint32_t> sent{1, 201};
+  ASSERT_EQ(saved, sent);
+  take_step(test_instrument());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved, sent), "{ 1, 201, 201 }");
 }
 
 TEST(Resume, RefusesWhatCouldLoseOrRepeatEvents) {

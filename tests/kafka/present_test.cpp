@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "adapters/kafka/questions.hpp"
 #include "kafka/rig.hpp"
 
@@ -18,6 +20,20 @@ TEST(ThePresent, InASilenceIsReachedThoughNoPulseEverFollows) {
   EXPECT_EQ(rig.assembler().promise_present(at(20.5), at(21)), Pulse{22});
   rig.restart();
   EXPECT_EQ(rig.close(at(5000)).pulses.back().info.pulse, Pulse{21});
+}
+
+TEST(ThePresent, OpenBugMakesNoEventLateThatAStalledProducerHolds) {
+  const auto late_events = [](bool is_asked) {
+    Rig rig;
+    rig.events(0, 3);
+    if (is_asked) rig.assembler().promise_present(at(50.5), at(51));
+    rig.close(at(150));
+    rig.events(3, 160);
+    return std::ranges::count(rig.close(at(160)).additions, true, &Addition::late);
+  };
+  ASSERT_EQ(late_events(false), 0);
+  const auto late = late_events(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "Which is: 48");
 }
 
 TEST(ThePresent, IsToldOnceALaterPulseHasComeOrProducersHaveHadTheirTime) {
