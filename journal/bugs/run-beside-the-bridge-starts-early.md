@@ -14,6 +14,10 @@ In a silence it counts the empty pulses too, and its cursor binds it to make the
 And after a clean stop of the bridge, a stop waited for a present pulse that nobody would declare.
 
 It also found a cost. Without a topic of timing, an order in a silence makes the bridge close empty pulses up to that order, as Kafka's own stops do. Events that a producer has held for over 10 s are then late.
+That is open, and `ThePresent.OpenBugMakesNoEventLateThatAStalledProducerHolds` shows it. A stop needs those pulses, or its run would never finish with the beam off. A change of settings does not,
+but the ingest's question does not say which kind of order it is for, so the bridge alone cannot mend this.
+
+[A run also waited](run-waits-after-the-bridge-stops.md) if the bridge was stopped just after it.
 
 **Not chosen**
 

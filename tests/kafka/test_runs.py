@@ -1,5 +1,6 @@
 """Kafka's runs among Halvard's own, and what their records show."""
 
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -184,6 +185,35 @@ def test_pauses_and_stops_through_halvard_cut_at_the_pulse_of_their_order(cluste
     beam.play(35)
     counted = beam.pulses[35:70] + beam.pulses[105:140]
     assert cluster.audited_run(1)["exposure"]["counts"] == sum(map(len, counted))
+
+
+def stop_a_run_and_then_the_bridge(cluster, kafka):
+    """The run has the pulses from 35 up to 70, and only later ones can close its last."""
+    file = bridge_file(cluster, kafka, "disorder_ms = 300\nidle_ms = 600000")
+    bridge, beam = start(cluster, file), Beam(kafka)
+    for order in ("start_run", "stop_run"):
+        beam.play(35)
+        assert cluster.api("commands", {"command": order})["at"] == len(beam.pulses) + 1
+    bridge.process.send_signal(signal.SIGINT)
+    wait_for(lambda: "Stopping once" in bridge.errors() or not bridge.running(), "it to take note")
+    return file, bridge, beam
+
+
+def test_a_bridge_that_is_stopped_just_after_a_run_finishes_that_run(cluster, kafka):
+    _, bridge, beam = stop_a_run_and_then_the_bridge(cluster, kafka)
+    beam.play(35)
+    assert bridge.wait(check=False) == 0
+    beam.check(cluster, 1, 35, 70)
+
+
+def test_a_bridge_that_stops_closes_no_pulse_that_producers_may_still_add_to(cluster, kafka):
+    file, bridge, beam = stop_a_run_and_then_the_bridge(cluster, kafka)
+    assert bridge.wait(check=False) == 0
+    kafka.send("events", ev44("efu", [time_of(69)], [0], [5_000_000], [1]))
+    beam.pulses[69] = [*beam.pulses[69], 1]
+    beam.play(35)
+    start(cluster, file)
+    assert beam.check(cluster, 1, 35, 70)["sources"]["bank1"]["late"] == 0
 
 
 def test_a_run_that_is_started_while_the_bridge_is_away_has_none_of_its_backlog(cluster, kafka):

@@ -23,6 +23,8 @@ constexpr Duration kReadWait = 100ms;
 constexpr Duration kSummaryPeriod = 60s;
 /// With no step for this long, the cursor lets go of the last one's messages.
 constexpr Duration kSettleAfter = 1s;
+/// Beyond `disorder_ms`, a stop waits this long for pulses. It outlasts a silence of all producers.
+constexpr Duration kLongestStop = kProducerBackoff + 5s;
 constexpr size_t kMaxStepBytes = size_t{64} << 20;
 constexpr size_t kMaxStepMessages = 20'000;
 /// Beyond the first, only the partition that keeps pulses open is read. The second is an error.
@@ -42,6 +44,8 @@ struct Handover {
   bool follows = false;
   bool after_outage = false;
   std::shared_ptr<OldMessages> old_messages = std::make_shared<OldMessages>();
+  /// The latest that this process has called the present. Orders count on the pulses before it.
+  Pulse present;
 };
 
 /// The bridge for as long as Kafka answers, and has the same partitions.
@@ -55,6 +59,7 @@ class Bridge {
         skip_lost_(handover.skip_lost),
         saw_outage_(handover.after_outage),
         old_messages_(handover.old_messages),
+        present_(handover.present),
         consumer_(config.properties),
         bridge_sources_(bridge_sources),
         resumed_(load_cursor(handover)),
@@ -98,7 +103,7 @@ class Bridge {
     Instant summary_at = now() + kSummaryPeriod;
     bool answered = true;
     bool was_stalled = false;
-    while (!stop_ && !consumer_.disturbed()) {
+    while (!may_stop() && !consumer_.disturbed()) {
       if (now() - asked_at_ > kLongAbsence && !come_back()) break;
       const uint64_t question = bridge_sources_.question();
       const Instant began = asked_at_ = now();
@@ -128,7 +133,10 @@ class Bridge {
       if (!more) std::this_thread::sleep_until(began + kStepPeriod);
     }
     settle();
-    Handover handover{.follows = true, .after_outage = !answered, .old_messages = old_messages_};
+    Handover handover{.follows = true,
+                      .after_outage = !answered,
+                      .old_messages = old_messages_,
+                      .present = present_};
     if (stop_) {
       bridge_sources_.sign_off(cursor_.checkpoint.progress);
     } else {
@@ -278,6 +286,23 @@ class Bridge {
     const Pulse pulse = assembler_.promise_present(pacer_.pulse_clock_ns(began, now_ns), limit_ns);
     settle();
     bridge_sources_.answer({*question, pulse});
+    present_ = std::max(present_, pulse);
+  }
+
+  /// Once told to stop, it goes on for the pulses that orders count on. They close by the usual
+  /// rules or are left to the next bridge, since closing them sooner would make events late.
+  bool may_stop() {
+    if (!stop_) return false;
+    const auto [detectors, monitors] = assembler_.progress().open;
+    if (std::min(detectors, monitors) >= present_) return true;
+    if (!stop_by_) {
+      spdlog::info("Stopping once the pulses before {} are closed, for an order.", present_);
+      stop_by_ = now() + config_.disorder + kLongestStop;
+    }
+    if (now() < *stop_by_) return false;
+    spdlog::warn("The order at pulse {} waits for the next bridge, as events may still come.",
+                 present_);
+    return true;
   }
 
   /// Takes one step's messages, and returns whether it stopped at a step's limit.
@@ -398,6 +423,8 @@ class Bridge {
   /// How long no bridge had heard from the brokers when this one began.
   Duration absence_{};
   std::shared_ptr<OldMessages> old_messages_;
+  Pulse present_;
+  std::optional<Instant> stop_by_;
   Consumer consumer_;
   BridgeSources& bridge_sources_;
   Resumed resumed_;
