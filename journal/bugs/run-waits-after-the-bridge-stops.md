@@ -13,4 +13,6 @@
 **Cost** A stop of the bridge just after an order takes about `disorder_ms`, or up to 15 s more in a silence. If the pulses are still open then, it warns and leaves them to the next bridge.
 It does not wait for a Kafka that is away, or for an answer that an earlier process gave.
 
+**What is open** A second stop ends a run that still waits. But if another run is queued, a stop that names no run ends that one instead.
+
 **Test** `test_a_bridge_that_is_stopped_just_after_a_run_finishes_that_run`. The test after it checks that the wait ends, and closes nothing early.

@@ -1,5 +1,7 @@
 // Topics as facilities write them, and what the bridge cannot read.
 
+#include <gtest/gtest-spi.h>
+
 #include "compute/events/blocks.hpp"
 #include "kafka/messages_generated.h"
 #include "kafka/rig.hpp"
@@ -156,6 +158,31 @@ TEST(Dialects, ANewProcessJudgesAnUnfinishedStepsOldRepeatsAlikeAndDoubtsLaterOn
   const Yield doubted = rig.close(at(9));
   EXPECT_EQ(doubted.additions.size(), 1);
   EXPECT_THAT(doubted.omissions.at(0).cause, testing::HasSubstr("may repeat"));
+}
+
+TEST(Dialects, OpenBugANewProcessCountsARepeatOfAnyOpenPulseOnce) {
+  const auto added = [](bool restarts) {
+    Rig rig;
+    const Bytes message = ev44("efu", {{at(0), {1}, {5}}}, 7);
+    rig.put(kEventsA, message);
+    rig.events(1, 9);
+    rig.close({.now_ns = kNowNs, .horizon_ns = at(9), .complete_ns = {0, 0}});
+    if (restarts) rig.restart();
+    rig.put(kEventsA, message);
+    return std::ranges::count(rig.close(at(9)).additions, false, &Addition::late);
+  };
+  ASSERT_EQ(added(false), 0);
+  const auto repeats = added(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats, 0), "Which is: 1");
+}
+
+TEST(Dialects, JsonIsNotTakenForEventsHoweverItIsSpaced) {
+  for (const char* text :
+       {"{\n\t\"event_rate\": 60}", " {}", "\r\n[1, 2, 3]", "\xef\xbb\xbf{}", "{}", ""}) {
+    EXPECT_FALSE(may_have_events(Bytes::copy_of(text).span())) << text;
+  }
+  EXPECT_TRUE(may_have_events(Bytes::copy_of("  no JSON").span()));
+  EXPECT_TRUE(may_have_events(std::vector<uint8_t>{' ', '{', 0, 0, 'e', 'v', '4', '2'}));
 }
 
 TEST(Dialects, DetectorsAreNotLiveWhereAMessageOfTheirsIsUnreadable) {

@@ -186,13 +186,21 @@ bool has_field_after(const flatbuffers::Table& table, size_t last) {
   return false;
 }
 
+/// A flatbuffer's first number is a multiple of four, so it begins with no bracket. It may begin
+/// with a space, but that number then has a zero byte.
+bool begins_as_json(std::span<const uint8_t> value) {
+  const std::string_view text(reinterpret_cast<const char*>(value.data()), value.size());
+  const size_t first = text.find_first_not_of(" \t\r\n", text.starts_with("\xef\xbb\xbf") ? 3 : 0);
+  if (first == std::string_view::npos || (text[first] != '{' && text[first] != '[')) return false;
+  return first == 0 || text.substr(0, kIdentifierAt).find('\0') == std::string_view::npos;
+}
+
 }  // namespace
 
-/// No flatbuffer begins as JSON does, since its first number is a multiple of four.
 bool may_have_events(std::span<const uint8_t> value) {
+  if (value.empty() || begins_as_json(value)) return false;
   const std::string_view schema = schema_of(value);
-  if (schema.empty()) return !value.empty() && value[0] != '{' && value[0] != '[';
-  return schema.starts_with("ev") || schema == "an44";
+  return schema.empty() || schema.starts_with("ev") || schema == "an44";
 }
 
 std::string shortened(const std::string& text) {
