@@ -15,5 +15,4 @@ As with any run that has a loss, only its totals can be exported.
 
 **Test.** `test_a_loss_of_late_events_names_their_run`.
 
-**Still open.** The test of the fix also found that the check stops naming the run once the run around the loss is deleted. The mark before the hole takes its reach from after the hole, so the loss seems to lie later.
-No fix was tried, and no test pins it.
+The test of the fix also found that [a deletion hid the run again](deletion-hides-whose-late-events-are-lost.md).

@@ -178,45 +178,65 @@ def test_the_loss_of_every_copy_is_named_and_the_instrument_carries_on(start_clu
     cluster.check_run(2, later)
 
 
-def test_a_loss_of_late_events_names_their_run(start_cluster, tmp_path):
-    cluster = quick(start_cluster)
+def gain_late(beam, run, pulse):
+    beam.bank.send_events(pulse, [1] * 7, [5] * 7, late=True)
+    beam.play(12)
+    wait_for(lambda: getattr(beam.small.run(run).late, "events", 0) == 7, "their count")
 
-    def gain_late(beam, run, pulse):
-        beam.bank.send_events(pulse, [1] * 7, [5] * 7, late=True)
-        beam.play(12)
-        wait_for(lambda: getattr(beam.small.run(run).late, "events", 0) == 7, "their count")
 
-    with ByHand(cluster) as beam:
+def count_short_runs(beam, runs):
+    """Each has six pulses, from 606 on."""
+    beam.play(6)
+    for run in range(1, runs + 1):
+        beam.small.start_run(charge_uah=6)
         beam.play(6)
-        for run in (1, 2):
-            beam.small.start_run(charge_uah=6)
-            beam.play(6)
-            cluster.audited_run(run)
-        gain_late(beam, 1, 607)
+        beam.cluster.audited_run(run)
 
-        def play_until_archived():
-            saved = least_in_log(cluster, "bank1", "log_committed_entries") + 12
-            wait_for(lambda: beam.play(12) and entries_trimmed(cluster, "bank1") > saved, "a trim")
 
-        def begin_new_chunks():
-            play_until_archived()
-            archivers = cluster.status("archiver")
-            with cluster.paused({"pid": cluster.up.pid}):
-                for archiver in archivers:
-                    cluster.signal(archiver, signal.SIGKILL)
-                    cluster.wait_for_death(archiver)
-                chunks = set(chunks_of(cluster, "bank1"))
-            play_until_archived()
-            return chunks
+def play_until_archived(beam):
+    saved = least_in_log(beam.cluster, "bank1", "log_committed_entries") + 12
+    wait_for(lambda: beam.play(12) and entries_trimmed(beam.cluster, "bank1") > saved, "a trim")
 
-        earlier = begin_new_chunks()
-        gain_late(beam, 2, 613)
-        harmed = begin_new_chunks() - earlier
+
+def end_chunks(beam):
+    """Returns the bank's chunks so far."""
+    cluster = beam.cluster
+    play_until_archived(beam)
+    archivers = cluster.status("archiver")
+    with cluster.paused({"pid": cluster.up.pid}):
+        for archiver in archivers:
+            cluster.signal(archiver, signal.SIGKILL)
+            cluster.wait_for_death(archiver)
+        return set(chunks_of(cluster, "bank1"))
+
+
+def begin_new_chunks(beam):
+    chunks = end_chunks(beam)
+    play_until_archived(beam)
+    return chunks
+
+
+def said_of_loss(cluster):
+    return wait_for(lambda: "write-off" in (out := check(cluster).stdout) and out, "the loss")
+
+
+def restart_without(cluster, chunks):
     cluster.stop()
-    for chunk in harmed:
+    for chunk in chunks:
         chunk.unlink()
     cluster.start()
-    said = wait_for(lambda: "write-off" in (out := check(cluster).stdout) and out, "the loss")
+
+
+def test_a_loss_of_late_events_names_their_run(start_cluster, tmp_path):
+    cluster = quick(start_cluster)
+    with ByHand(cluster) as beam:
+        count_short_runs(beam, 2)
+        gain_late(beam, 1, 607)
+        earlier = begin_new_chunks(beam)
+        gain_late(beam, 2, 613)
+        harmed = begin_new_chunks(beam) - earlier
+    restart_without(cluster, harmed)
+    said = said_of_loss(cluster)
     assert "small/bank1 is incomplete for run 2.\n" in said
     cluster.run("archive", "write-off", "small", "--yes")
     wait_for(lambda: "written_off" in cluster.api("runs/2"), "the record to say so")
@@ -224,6 +244,35 @@ def test_a_loss_of_late_events_names_their_run(start_cluster, tmp_path):
     export = ("export", "small", "--run", 2, "--output", tmp_path / "2.nxs")
     assert "lost 7 late events of small/bank1" in cluster.run(*export, check=False).stderr
     cluster.run(*export, "--no-events")
+
+
+def test_a_deletion_around_lost_late_events_does_not_hide_their_run(start_cluster):
+    cluster = quick(start_cluster)
+    with ByHand(cluster) as beam:
+        count_short_runs(beam, 3)
+        gain_late(beam, 1, 607)
+        cluster.run("run", "start", "small")
+        # A deletion keeps the run's first two chunks, and leaves a mark for the third.
+        end_chunks(beam)
+        end_chunks(beam)
+        earlier = end_chunks(beam)
+        gain_late(beam, 2, 613)
+        gain_late(beam, 3, 619)
+        harmed = begin_new_chunks(beam) - earlier
+        cluster.spawn("run", "stop", "small")
+        wait_for(lambda: beam.play(12) and cluster.api("runs/4")["state"] == "finished", "its end")
+        cluster.audited_run(4)
+    restart_without(cluster, harmed)
+    assert "small/bank1 is incomplete for run 2, 3, 4.\n" in said_of_loss(cluster)
+    for run in (3, 4):
+        cluster.run("archive", "delete", "small", "--run", run, "--yes")
+    said = said_of_loss(cluster)
+    assert "small/bank1 is incomplete for run 2, 4.\n" in said
+    assert "It is not known whether small/bank1 has lost late events of run 3.\n" in said
+    assert "in no archive: from among deleted pulses up to" in said
+    cluster.run("archive", "write-off", "small", "--yes")
+    wait_for(lambda: "written_off" in cluster.api("runs/2"), "the record to say so")
+    assert "written_off" not in cluster.api("runs/1")
 
 
 @pytest.mark.parametrize("streams", ["bank1", "bank1/stripe-01", "bank1/**"])

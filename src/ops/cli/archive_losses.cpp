@@ -48,6 +48,9 @@ struct Loss {
   bool written_off = false;
   /// Unless the stream has nothing of any run.
   std::optional<recount::LostPulses> pulses;
+  /// In a stream that can have late events. The deletion's mark may have its pulse from after the
+  /// loss, which then begins earlier than `pulses` says.
+  bool follows_deletion = false;
 
   /// The stream that users know it by.
   std::string owner() const {
@@ -99,10 +102,14 @@ class Losses {
     for (const Loss& loss : losses_) {
       fmt::print("Entries {} to {} of {} are in no archive{}", loss.entries.begin,
                  loss.entries.end - 1, loss.stream, loss.written_off ? ", and written off" : "");
-      if (loss.pulses)
+      if (loss.follows_deletion) {
+        fmt::print(": from among deleted pulses up to {}", loss.pulses.value().told.end);
+      } else if (loss.pulses) {
         fmt::print(": pulses {} up to {}", loss.pulses->told.begin, loss.pulses->told.end);
+      }
       fmt::print(".\n");
       print_waiting_sources(loss);
+      print_doubtful_runs(loss);
     }
     print_runs();
     settings().print();
@@ -179,6 +186,9 @@ class Losses {
   }
 
  private:
+  /// What a loss did to those of one run.
+  enum class LateEvents : uint8_t { kSpared, kLost, kUnknown };
+
   std::map<Address, Bytes> ask(const Packet& request) {
     return recount::ask_archivers(env_, cluster_.facility.addresses("archiver"), request);
   }
@@ -246,6 +256,10 @@ class Losses {
       if (loss.stream != instrument_.catalogue_stream() &&
           loss.stream != summary_stream(instrument_))
         loss.pulses = recount::lost_pulses(*history_, loss.stream, loss.entries);
+      if (event_source_of(loss) && loss.entries.begin > Offset{}) {
+        const auto before = history_->find(loss.stream, loss.entries.begin - 1);
+        loss.follows_deletion = before && before->deleted > 0;
+      }
     }
   }
 
@@ -269,26 +283,51 @@ class Losses {
     return settings_.emplace(env_, cluster_, history_.value(), runs().frame_state(), lost_timing());
   }
 
-  /// A run's late events lie among later pulses, in their source's own stream.
-  bool has_late_events_of(RunId id, const Loss& loss) {
+  /// The source of events in whose own stream the loss is, if any.
+  std::optional<SourceIndex> event_source_of(const Loss& loss) const {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
-      if (instrument_.stream_of(source) != loss.stream || !instrument_.sources[source].has_events())
-        continue;
-      const std::optional<catalogue::Record> record = runs().catalogue().find_unless_lost(id);
-      if (!record) return false;
-      const auto& open = runs().frame_state().runs;
-      if (!record->summary && !open.contains(id)) return false;
-      const recount::Run run{.summary = record->summary ? *record->summary : open.at(id),
-                             .late = record->late,
-                             .written_off = {{loss.stream, lost_of(loss.stream)}}};
-      const auto is_near = [told = loss.pulses.value().told](const PulseRange& came_in) {
-        return came_in.begin <= told.end && told.begin <= came_in.end;
-      };
-      return run.summary.plan.end &&
-             std::ranges::any_of(recount::known_late(run, source).came_in, is_near) &&
-             recount::has_lost_late(history_.value(), run, source);
+      if (instrument_.stream_of(source) == loss.stream && instrument_.sources[source].has_events())
+        return source;
     }
-    return false;
+    return std::nullopt;
+  }
+
+  /// A run's late events lie among later pulses, in their source's own stream.
+  LateEvents late_events_of(const RunPlan& plan, const Loss& loss) {
+    const std::optional<SourceIndex> source = event_source_of(loss);
+    if (!source) return LateEvents::kSpared;
+    const PulseRange told = loss.pulses.value().told;
+    const std::optional<catalogue::Record> record = runs().catalogue().find_unless_lost(plan.id);
+    if (!record) return plan.begin < told.end ? LateEvents::kUnknown : LateEvents::kSpared;
+    const auto& open = runs().frame_state().runs;
+    if (!record->summary && !open.contains(plan.id)) return LateEvents::kSpared;
+    const recount::Run run{.summary = record->summary ? *record->summary : open.at(plan.id),
+                           .late = record->late,
+                           .written_off = {{loss.stream, lost_of(loss.stream)}}};
+    const auto any_came_from = [&](Pulse begin) {
+      return std::ranges::any_of(recount::known_late(run, *source).came_in,
+                                 [&](const PulseRange& came_in) {
+                                   return came_in.begin <= told.end && begin <= came_in.end;
+                                 });
+    };
+    if (!run.summary.plan.end || !any_came_from(loss.follows_deletion ? Pulse{} : told.begin) ||
+        !recount::has_lost_late(history_.value(), run, *source)) {
+      return LateEvents::kSpared;
+    }
+    const bool may_be_deleted =
+        record->notes.contains(catalogue::kDeletedNote) && !any_came_from(told.begin);
+    return may_be_deleted ? LateEvents::kUnknown : LateEvents::kLost;
+  }
+
+  void print_doubtful_runs(const Loss& loss) {
+    if (!event_source_of(loss)) return;
+    std::vector<RunId> ids;
+    for (const RunPlan& plan : runs().plans()) {
+      if (late_events_of(plan, loss) == LateEvents::kUnknown) ids.push_back(plan.id);
+    }
+    if (ids.empty()) return;
+    fmt::print("It is not known whether {} has lost late events of run {}.\n", loss.stream,
+               fmt::join(ids, ", "));
   }
 
   /// By the stream that users know, the runs that its losses may have told about, or that were
@@ -302,7 +341,7 @@ class Losses {
       const PulseRange told = loss.pulses->told;
       for (const RunPlan& plan : plans) {
         if ((plan.begin < told.end && plan.end.value_or(Pulse::max()) > told.begin) ||
-            has_late_events_of(plan.id, loss))
+            late_events_of(plan, loss) == LateEvents::kLost)
           ids.insert(plan.id);
       }
       if (loss.stream == instrument_.stream_of(kTimingSource))
