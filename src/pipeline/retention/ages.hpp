@@ -4,7 +4,9 @@
 // steady clock of whichever process keeps this. So an outage, or the loss of all this, can only
 // make things seem younger than they are.
 
+#include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "base/codec_sets.hpp"
@@ -55,8 +57,10 @@ class Ages {
   PulseRanges cleared;
   /// The frames before it have lost their bins.
   Offset bins_expired;
+  /// By archiver, as last heard. The next exporter needs those of the ones that do not answer.
+  std::map<std::string, uint64_t> archive_sizes;
 
-  MSGPACK_DEFINE(now_ns_, marks_, since_, cleared, bins_expired)
+  MSGPACK_DEFINE(now_ns_, marks_, since_, cleared, bins_expired, archive_sizes)
 
  private:
   int64_t now_ns_ = 0;

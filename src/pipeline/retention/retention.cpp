@@ -55,6 +55,11 @@ void Retention::take_round() {
   if (const std::optional<Usage> now = usage_.usage()) last_usage_ = now;
   if (caught_up_) ages_ = saved_ages_.advance(frames_.frame_state().published);
   if (ages_ == nullptr) return;
+  if (rule_.keep_free > 0) {
+    ages_->archive_sizes = usage_.merge_sizes(ages_->archive_sizes);
+  } else {
+    ages_->archive_sizes.clear();
+  }
   std::set<RunId> filed;
   for (const auto& [run, known] : runs_) {
     if (known.standing == Standing::kFiled) filed.insert(filed.end(), run);
@@ -256,6 +261,16 @@ void Retention::add_to(Report& report) const {
         "{} has used {:.0f}% of its `quota_gb`. From 100% on, its sources are held back. Raise it, "
         "or use `halvard archive delete`.",
         instrument_.name, 100 * used));
+  }
+  if (std::optional<Usage> heard = usage_.usage();
+      at_rest_ && heard && !heard->silent_bytes && !lacks_room(rule_, *heard)) {
+    heard->silent_bytes = 0;
+    if (lacks_room(rule_, *heard)) {
+      report.problems.push_back(fmt::format(
+          "The archives that answer have less than `keep_free_percent` free, but no run of {} goes "
+          "early while one is away whose size is not known. Start it, or replace its host.",
+          instrument_.name));
+    }
   }
   if (at_rest_ && lacks_room(rule_, *last_usage_)) {
     report.problems.push_back(fmt::format(

@@ -28,6 +28,15 @@ void UsageWatch::measure_again() {
   take_round();
 }
 
+std::map<Address, uint64_t> UsageWatch::merge_sizes(const std::map<Address, uint64_t>& saved) {
+  sizes_.insert(saved.begin(), saved.end());
+  std::map<Address, uint64_t> known;
+  for (const Address& archiver : roster_.archivers) {
+    if (const auto size = sizes_.find(archiver); size != sizes_.end()) known.insert(*size);
+  }
+  return known;
+}
+
 void UsageWatch::take_round() {
   round_ = env_.after(pace(), [this] { take_round(); });
   std::erase_if(heard_, [this](const auto& one) {

@@ -17,6 +17,8 @@ class UsageWatch {
   std::vector<Address> holders() const;
   /// After a deletion, so that no older figure leads to another.
   void measure_again();
+  /// Takes from `saved` the archives' sizes that it has not heard, and returns all that it knows.
+  std::map<Address, uint64_t> merge_sizes(const std::map<Address, uint64_t>& saved);
 
  private:
   struct Heard {
