@@ -24,8 +24,10 @@ Serving the old file would give events that the cluster does not have. Keeping e
 
 **Cost.** One `lstat` for each run when an exporter comes on duty, and a short job for each file that someone has changed.
 
-**Still open.** An independent test of this fix, by a model, found that no new file comes if the newer archives are kept. From reading, the one job then finds the undone record in them, and leaves the file.
-It should go by the log's tally, and wait until they have set that record aside. The same test once saw a changed supplement stay listed. No test pins either.
+**With newer archives.** An independent test of this fix, by a model, found that no new file came if the newer archives were kept. The job found the undone record in them, preferred its later late part, and left the file.
+The cluster is asked after the archives are read, so its late part now wins.
+
+**Still open.** The same test once saw a changed supplement stay listed, when a new supplement was written first. No fix was tried, and no test pins it.
 
 **What stays.** If newer archives have deleted the run's events, no right file can be written. The fetch gets 410, and the old file is at its path.
 

@@ -349,7 +349,19 @@ def test_late_events_that_a_restore_undid_keep_their_file(start_exporting, tmp_p
     assert events_in(tmp_path / "2.nxs", "late_events/bank1") == later
 
 
-def test_a_file_that_was_written_again_after_the_copy_can_be_fetched(start_exporting, tmp_path):
+def archived_late_events(cluster, folder):
+    """Those of run 1, by the archives alone."""
+    path = folder / "archived.nxs"
+    path.unlink(missing_ok=True)
+    archives = [word for one in cluster.data.glob("archiver-?") for word in ("--archive", one)]
+    cluster.run("export", "small", "--run", 1, "--output", path, *archives, check=False)
+    return path.exists() and events_in(path, "late_events/bank1")
+
+
+@pytest.mark.parametrize("archives", ["restored", "newer"])
+def test_a_file_that_was_written_again_after_the_copy_can_be_fetched(
+    start_exporting, tmp_path, archives
+):
     cluster = start_exporting()
     with ByHand(cluster) as beam:
         beam.play(6)
@@ -363,7 +375,13 @@ def test_a_file_that_was_written_again_after_the_copy_can_be_fetched(start_expor
         wait_for(
             lambda: beam.small.run(1).file["sources"]["bank1"]["late"], "the file to gain them"
         )
+        if archives == "newer":
+            wait_for(lambda: archived_late_events(cluster, tmp_path) == 5, "their archiving")
     cluster.stop()
+    if archives == "newer":
+        for archive in cluster.data.glob("archiver-?"):
+            shutil.rmtree(tmp_path / "copy" / archive.name)
+            archive.rename(tmp_path / "copy" / archive.name)
     shutil.rmtree(cluster.data)
     (tmp_path / "copy").rename(cluster.data)
     with ByHand(cluster.start()) as beam:

@@ -111,6 +111,8 @@ void RunChoice::load_late(const cluster::Cluster& cluster, recount::History& his
         "of the copy that the cluster was restored from",
         run);
   }
+  // The cluster was asked last, so what only the files have was undone by a restore.
+  if (listed.summary && loaded.late.at > listed.late.at) loaded.late = listed.late;
   recount::update_late(listed, loaded);
   recount::await_late(history, loaded);
 }
