@@ -109,9 +109,9 @@ class Losses {
       }
       fmt::print(".\n");
       print_waiting_sources(loss);
-      print_doubtful_runs(loss);
     }
     print_runs();
+    print_doubtful_runs();
     settings().print();
     return sound && !any_open();
   }
@@ -319,15 +319,19 @@ class Losses {
     return may_be_deleted ? LateEvents::kUnknown : LateEvents::kLost;
   }
 
-  void print_doubtful_runs(const Loss& loss) {
-    if (!event_source_of(loss)) return;
-    std::vector<RunId> ids;
-    for (const RunPlan& plan : runs().plans()) {
-      if (late_events_of(plan, loss) == LateEvents::kUnknown) ids.push_back(plan.id);
+  void print_doubtful_runs() {
+    std::map<std::string, std::set<RunId>> doubtful;
+    for (const Loss& loss : losses_) {
+      if (!event_source_of(loss)) continue;
+      for (const RunPlan& plan : runs().plans()) {
+        if (late_events_of(plan, loss) == LateEvents::kUnknown)
+          doubtful[loss.stream].insert(plan.id);
+      }
     }
-    if (ids.empty()) return;
-    fmt::print("It is not known whether {} has lost late events of run {}.\n", loss.stream,
-               fmt::join(ids, ", "));
+    for (const auto& [stream, ids] : doubtful) {
+      fmt::print("It is not known whether {} has lost late events of run {}.\n", stream,
+                 fmt::join(ids, ", "));
+    }
   }
 
   /// By the stream that users know, the runs that its losses may have told about, or that were
