@@ -88,7 +88,8 @@ def test_a_source_outlasts_ingests_that_have_yet_to_learn_the_tokens(cluster):
     wait_for(generator.ledger, "pulses")
     ingests = cluster.status("ingest")
     wait_for((cluster.data / "tokens").exists, "the host's list of tokens")
-    with cluster.paused(*cluster.status("etcd")):
+    # Any of these would tell the ingests the tokens.
+    with cluster.paused(*cluster.status("etcd"), *cluster.roll_call(roles=["gateway", "log"])):
         # As on a new host.
         (cluster.data / "tokens").unlink()
         for ingest in ingests:

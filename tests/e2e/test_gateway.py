@@ -293,6 +293,9 @@ def test_viewers_are_told_why_frames_stall(playing):
     logs = playing.status("log")[:2]
 
     def explains(state):
+        # The last frames before the stall may be partial, which a state rightly says too.
+        if state["live"] and "windows stay partial" in "".join(state["problems"]):
+            return False
         # A survey that the third was too slow for rightly names it too, until the next one.
         return state["problems"] and "log-0, log-1 and log-2" not in state["problems"][0]
 
