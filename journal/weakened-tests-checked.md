@@ -69,3 +69,59 @@ These were weaker too. Each now asks what it had stopped asking, and passes.
 | The tests of waiting readings that first await the outcome | Only a saved reading is promised to outlast its source. |
 | `test_a_recreated_topic_is_read_from_its_beginning_and_reported` | It had always waited for a provisional frame, and now says so. |
 | The storms' judge | A source that a frame does not list now counts as not live. That passes only if it truly was lost or away. |
+
+## A second check, of the changes up to 6bf92923
+
+Another model, which had not made these changes, read each against the manual and ran what it could.
+
+| test | verdict | what was done |
+| --- | --- | --- |
+| `Counts.EachKindOfDamageIsRefused` | Weaker. Stored parts may differ in size, but the refusal went for live ones too. A node's sum then hid a part that was too small from the root. | A node or merger refuses it again: `AnOutbox.SumsOnlyPiecesOfOneSize`. |
+| `test_the_largest_ledgers_are_kept_whole` | The refusal at about 100,000 rightly went, since f716f8f8 took such histograms. But the higher limit had no test. | `Slices.OfTooManySourcesAreRefused`. |
+| `test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported` | Its stray bytes became JSON, as the manual makes other bytes cost pulses. No test of a real bridge sent such bytes any more. | `test_a_run_stops_while_producers_are_idle_though_a_message_was_unreadable` does, and asks for the exact gap and counts. |
+| `check_doubt` | Unchanged since the first check, and **still weaker**. A tenth of its pulses are vetoed, so we expect that the manual's allowance for a move would bound little there. We did not build it. | The test of a detector's move within a run now allows only the beam in flight at its ends: 0.025, and not 0.1. |
+| `Flight.ARateIsWithinItsDoubtThoughStampsAreHeld` | The fall from 2,900 to 2,590 is justified: the test now tallies the first stamp, and the manual allows for holds through vetoes. The fall from 3,000, for rounding, is **still not**. | Nothing. We tried a readout that does hold through vetoes. Every rate was within its doubt, but only 1,743 reached it. |
+| `test_under_a_band_a_rate_comes_with_its_doubt` | Justified. Its run grew from 31 pulses to 181, with the same assertions. With 31, one run in 20 had a doubt of 0.101, and over 0.1 "neither it nor the rate has a value". | |
+| `test_the_step_before_a_restart_of_timing_is_not_counted_again`, `test_a_reading_that_is_given_again_is_exported_after_the_one_that_it_replaces` | As strict. While the bridge is away a start is now queued, so only `at` gives their runs the pulses that they are about. `test_a_run_that_is_started_while_the_bridge_is_away_has_none_of_its_backlog` has the start without it. | |
+| `test_a_sliding_sum_loses_its_counts_as_the_ids_go_on_without_beam` | Justified, since a slow window may be published partial. It still asks for one exact first pulse, and now for the counts too. | |
+| `test_a_source_outlasts_ingests_that_have_yet_to_learn_the_tokens` | As strict. It pauses the peers that now pass tokens on, and still requires over 20 refusals. | |
+| `test_viewers_are_told_why_frames_stall` | Justified. It passes over a state that is still live and says that windows are partial, which promise 4 allows. The first state with another problem must still be the exact one. | |
+
+## A third check, of the changes up to d93f7edd
+
+A model that had made none of these changes read every assertion that was changed or removed since 6bf92923.
+
+| test | verdict | what was done |
+| --- | --- | --- |
+| `test_late_events_that_newer_archives_have_deleted_stay_deleted` | **Weaker, and not justified.** It came to wait until the archives have the entry again, but "what they have deleted then stays deleted" allows no delay. | Without those waits, 2 runs of 4 exported the deleted events. See [that bug](bugs/restored-log-brings-deleted-events-back.md). |
+| `check_doubt` | Unchanged, and still without an upper bound. That hid [a bug of replays](bugs/replay-under-a-bands-motor-has-no-rate.md). | Which of its windows lag depends on the machine, so tests with fixed moves now ask for the bound: `test_a_bands_move_widens_a_doubt_by_no_more_than_the_manual_allows` for a run, its slices and its periods, and that bug's tests for a replay. |
+| `Flight.ARateIsWithinItsDoubtThoughStampsAreHeld` | Unchanged, and still below 3,000: 2,594 rates reach their doubt. Only a narrower doubt could put that back. | 3,946 come within 2% of it, which is how far its pulses differ and so the most that rounding adds. It now asks for 3,900 of those too. |
+| `test_a_long_hold_by_half_of_a_bank_is_not_taken_for_its_habit` | It replaced no test, but a doubt of 1 passed. | It allows at most the hold's 10 pulses. The doubt is 7. |
+| `ThePresent.InASilenceIsReachedThoughNoPulseEverFollows` | Justified. It now has a stop, and the next test has the other orders: "after 10 s of silence for a stop, and after 45 s for any other order". Those words came with the change, as the cost of a fix. | |
+| `Resume.ANewBankGetsNoEventThatWasSavedAsUnknown` | It picks the former banks itself, so it would pass though the bridge did not. With `test_a_bank_that_is_added_under_a_bridge_is_live_only_with_its_events` it is as strict. | We took that choice out of the bridge, and the second test failed in 3 runs of 3. |
+| `test_a_few_late_events_take_less_room_than_all_before_them`, in d93f7edd | As strict. It makes the same comparison, and waits longer for the growth that fails it. | |
+| The time limit of `test_unattended.py`, in a3bc7df7 | As strict. It is the same 600 s unless a longer run is asked for. | |
+| `ASlowSensor.*`, `SilentSensor.*`, `test_forged_receipts_list_nothing` and `test_a_wrapped_time_of_flight_makes_no_false_peak` | As strict. The old cases have the same limits, beside new ones. | |
+| The set-ups of `test_lost_stripe.py` and `new_ingests_and_a_stalled_archive` | As strict. Their pauses only make their premises true. | |
+| `silently_outdated`, and the other tests whose bugs were mended | Stricter. | |
+
+The process tests that had been added were also run with stalled clients, slow sources, and processes paused for up to 3.5 s. All passed. Reading found one race.
+If `reload` took over 10 s, the bridge of `test_a_bank_that_is_added_under_a_bridge_is_live_only_with_its_events` no longer waited for partitions without a pulse, and 4 events were rightly late.
+A delay there repeated that. Each partition now has a pulse before any runs ahead, and it passes with the delay.
+
+## A fourth check, of the changes from d93f7edd to ab82f64b
+
+A model that had made none of these changes read every line of a test that was changed or removed.
+
+| test | verdict |
+| --- | --- |
+| `test_large_frames_are_taken_over_and_outlast_the_logs_files`, in 34d4be48 | As strict about the data: both recounts must be exact, and it waits for 4 MB to be taken over, not 1. **Weaker about the share**, which may now come at any moment, and at two frames a second, not ten. Justified, since [frames are rightly copied while syncs are slow](bugs/archiver-stays-with-another-log-node.md). But it no longer notices if none is taken over at ten a second. A unit test has the reader's bug. |
+| `test_late_events_that_newer_archives_have_deleted_stay_deleted`, in 760f8f39 | Stricter. It also exports just after the restore, before the waits that the third check refused, and from the log alone. |
+| `test_a_restored_record_describes_the_newer_file_of_a_deleted_run`, in 4508664b | Stricter. It also asks for the file's size, no supplement, and a deletion that accepts the file. |
+| `test_a_run_learns_of_a_long_backlog_that_is_refused_after_a_change_of_ingest`, in 454f98a6 | It now waits for the omission. Justified, since a finished run's record learns of it after the frame. No pulse is played meanwhile. |
+| `test_a_start_at_a_gateway_that_has_missed_a_change_names_the_new_source`, in bf7f10ba | As strict. The same condition must now hold. |
+| `test_hosts_are_rebooted_in_turn_and_none_is_taken_for_dead`, in 8deed4bb | **Weaker**, as it waits for the clean status. Justified, since a window may be late at any moment with beam on. No process may be dead or starting when `reboot` returns. |
+| `test_a_later_reduction_heeds_a_late_reading` and `test_an_automatic_file_learns_of_a_late_reading_or_omission` | Stricter. They moved to `test_late_readings.py` and gained cases. The second waits for the new file, where it had taken two more runs. |
+| `ASensor.IsDoubted*` | As strict. They ask another field for the same pulses. |
+| `test_a_range_of_pulses_gets_the_note_of_a_sweeping_arm`, `test_clients_find_the_gateways_after_all_have_moved` and `test_a_long_hold_by_half_of_a_bank_is_not_taken_for_its_habit` | Stricter. |
+| `end_chunks` in `test_saved_stays_saved.py` | The same steps, in two functions. |

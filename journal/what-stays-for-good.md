@@ -120,4 +120,18 @@ The table has means over the ten minutes before each time, and the waits in each
 | Frames' wait, median, ms | 42 | 143 | 29 | 24 | 9 | 11 |
 | The same at p99 | 1,877 | 1,911 | 1,030 | 232 | 48 | 111 |
 
-The longest wait was 3.4 s. The hour with archives of 100 MB has yet to pass.
+The longest wait was 3.4 s.
+
+## The hour on the smallest archives
+
+**It passed** at 41f3fb4b, with the test's own 100 MB, at load averages of 30 to 210. All 642 runs were exact and filed. These are single samples, summed over all hosts:
+
+| run | 20 | 120 | 220 | 320 | 420 | 562 | 642 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Memory, MB | 614 | 805 | 923 | 1,105 | 1,115 | 1,129 | 1,152 |
+| Archives, MB | 152 | 179 | 213 | 231 | 304 | 313 | 308 |
+
+Memory levels off in the second half, but the disks are flat only because they are full. At run 494, frames took 86 MB and timing 50, so archives this small would stop for good in another hour or so.
+
+A first try at 6bf92923 ran its hour and then checked nothing: the suite's limit of ten minutes had failed it long before, while its thread went on taking runs. The test now sets its own limit.
+In that try the exports fell a dozen runs behind, sources were held back for up to 32 s, and memory reached 1.8 GB.

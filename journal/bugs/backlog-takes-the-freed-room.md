@@ -37,3 +37,16 @@ But an ingest does not know the other's watermarks, and the held source's unlist
 **The test is weaker for it.** It keeps its workload and its checks of the totals. If the order gives up on a full archive, and a bank's later events are found there, it follows the runbook
 up to twice, each with a new deadline, and counts as an expected failure. With four rounds allowed and 8 or 12 copies side by side, 17 of 36 needed no cure, 18 finished exactly after it, and one
 had not ended after 330 s, when we cut it off. A model that had not changed it judged that weaker, and asked for the check of the cause.
+
+## The command now keeps the room for the run
+
+**Fix.** While `archive delete --run` frees full disks for a stopped run, it asks the ingests to hold back the events of each source that has closed all of the run's pulses.
+That needs no other source's watermark, and changes nothing unless an operator gives that order. The hold ends when the run has all its events, when the command ends, or 30 s after the command's last word.
+
+**Cost.** One more message, which an older ingest answers by closing the link. If the run waits for a dead source, the others are held until the command gives up.
+
+**What is open.** Later events that filled the disks before the order was given must still be deleted with `--outside-runs`. That order takes only what has been counted when it ends, so the test with a pause is still expected to fail.
+No hold can help there, since the disks fill while no command runs, and the slower source is silent.
+
+**Test.** `test_the_room_that_deleting_a_stopped_run_frees_goes_to_the_rest_of_it`. The test of two steps then needed no cure in 20 of 20 runs, at a load of 100 to 290.
+It keeps its mark, since a bank can still get ahead between its stop and its deletion.

@@ -15,11 +15,12 @@ Only a source that saved a part of a share that has since changed is not live fo
 
 **Cost** Three appended fields in the cursors.
 
-**What is open** If the last bridge did not stop cleanly, its last step's events of a new bank may be saved twice. That bridge gave them to the first detector, as `unknown`.
-The next one repeats the step, and gives them to the new bank's source, which has saved none of that step. They are late there if the bank came into force after their pulses.
-`Resume.OpenBugANewBankGetsNoEventThatWasSavedAsUnknown` shows it.
+**A second fix** If the last bridge had not stopped cleanly, its last step's events of a new bank were saved twice: as `unknown` by that bridge, and in the bank by the next.
+The cursor now states its makeup, and a step is finished with that makeup's banks and monitors, so every source gets the share that it had. This holds for a retired bank too, and one that joins a source.
+It costs one more field. The digests still serve for a step of an earlier release, or of a makeup that the bridge's `client.toml` does not know.
 
-Leaving a new source out of that step would lose the events if the first detector had not saved them, and would not help a bank that joins an existing source.
-The cursor would have to say which banks a step was made with. That has not been tried.
+A test of that fix showed that a new bank was live from where it joined, also for open pulses whose events had gone to `unknown`. It now declares those lost.
 
-**Test** `test_open_pulses_outlast_a_change_of_banks_and_monitors`, `Resume.ASourceWhoseShareOfAStepHasChangedNeitherRepeatsNorHidesEvents` and `DataArrays.*`.
+Leaving a new source out of that step was not chosen. It would lose the events if the first detector had not saved them.
+
+**Test** `test_open_pulses_outlast_a_change_of_banks_and_monitors`, `Resume.ASourceWhoseShareOfAStepHasChangedNeitherRepeatsNorHidesEvents`, the test after it, `Resume.ANewBankGetsNoEventThatWasSavedAsUnknown`, `Twins.*` and `DataArrays.*`.

@@ -18,4 +18,7 @@ of an earlier era for begun, since `last_run` would then fall for one that had b
 **A second fix** Once over 32 had been cancelled while no root was at work, the oldest could still show. The orders' `last_run` is now never a cancelled run, so the list matters only
 for runs that a later one has followed: `RunPlanning.NoCancelledRunIsTheNewestHoweverManyTheyAre`.
 
+**A third fix** That left a cancelled run which a later run and 32 more cancellings had followed. A gateway can tell when the list may lack one: it is full, and its frames have yet to hear of the oldest entry.
+It then takes a run for begun only if the frames or the orders' `last_run` say so. That needs no new field: `test_nor_when_a_later_run_and_many_more_cancellings_follow`.
+
 **Test** `test_nor_does_it_while_no_root_has_heard_of_its_cancelling`. Both cases fail without the fix.

@@ -14,6 +14,19 @@ unless it restarts once more before then (`AnInterruptedOneMarksItsHolesOnceEver
 
 **Cost.** Deleting a run no longer ends the complaint about lost entries of a source's own stream within it. A write-off does.
 
-**What stays.** If both copies are lost, and an archiver also restarts in the middle of the deletion, that loss is still taken for deleted.
-
 **Tests.** `DeletionTest.AHoleIsNotMarkedAsDeletedWhileItsLastCopyIsAway` and `LateEventsThatHaveLostBothCopiesAreNotDeletedWithAnotherRun`.
+
+## A restart in the middle still hid a loss
+
+If both copies were lost, and an archiver also restarted during the deletion, it took that hole for one of its own.
+
+**Fix.** An archiver saves each hole in its list of deletions before it removes the chunk, and after a restart marks only those. If the disk is too full for that, it removes the chunk first.
+A crash just then makes deleted entries seem lost, which a partner or a write-off mends.
+
+Saving what was held when the deletion began would have been cheaper, but would have hidden a loss during the restart.
+
+**Cost.** One more write of the list for each chunk of a source's own stream that goes. The list has one more field.
+
+**What stays.** A deletion that an earlier release left unfinished has no such notes, and is finished by the rule above.
+
+**Test.** `DeletionTest.AnInterruptedOneMarksItsOwnHolesAndNoLoss`.

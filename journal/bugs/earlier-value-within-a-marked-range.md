@@ -14,13 +14,12 @@
 | A gap in place of a doubt. | A sensor that is read once a second beside the bridge would never have a value. |
 | Windows wait until the reading is placed. | Every frame would be partial for as long as timing is late. |
 
-**What stays.** A reading may come after its pulses were closed: from before its source joined, with a time that has passed, or with a range that its source states, as a replay does.
-Their frames are final, and until then nothing told them from those of a sensor that was not read. A finished run could be amended, as for late events, but is not.
-Gates, slices and `wait_for_reading` go by the values in force, and not by the doubts.
+**What it left** is mended too: [what goes by a doubted value](doubted-value-is-used.md), and [readings that come after their pulses were closed](late-reading-leaves-no-doubt.md).
 
 **Cost.** If timing's program is late or gives no times, sensors close a window up to one period later. Records, frames and runs have one more field.
 Two tests of that latency gave each pulse as it began, by a wrong clock, and so asked for a window to close during its last pulse. They now give ended pulses by a right clock, under the same limits.
-`Joins.ASensorClosesAWindowOnlyOnceItsLastPulseIsSurelyOver` bounds their former case.
+A model that had not changed them found the change needed, since a window that closes during its last pulse misses that pulse's readings. But the former input had lost its checks of failover and of every window's latency.
+`SilentSensor.LeavesAPausedIngestThoughPulsesAreGivenAsTheyBegin` and `Joins.ASlowSensorClosesEachWindowOneRoundTripAfterItsLastPulse` have it again, and allow the same 5 ms from the last pulse's end.
+That model also found the first option above impossible. The tests that replaced it now require each reading's value among the rivals of every pulse that it had outdated.
 
 **Test.** `Marks.ReachEveryWindowThatAReadingCanBeOf*`, `AReadingThatWaitsForLateTiming.HoldsNoWindowUp` and `test_a_run_that_ends_within_a_marked_readings_range_says_so`.
-`test_a_finished_run_learns_of_a_reading_that_comes_late` pins what stays.

@@ -14,8 +14,18 @@ A library that cannot decode a message reports it in `trouble()`, and keeps its 
 **Weighed.** Serving 14da856's protocol. Its events would be easy, but its sensors need ticks with a history of pulses, which is the whole mechanism that placing readings replaced.
 That would be code only for old programs. Having `halvard up` refuse while a source is joined would also stop the operator whose source has crashed, and `up` cannot read the log before it starts it.
 
-**What stays.** A source of 14da856 without a spool that was left running cannot deliver what it holds. It now keeps it and is named, instead of failing.
+That reasoning missed a way. A crashed source holds nothing, and a live one knocks at its ingests ten times a second. So the log need not be read at all.
 
-**Cost.** A source of the wrong release fails to start only after its `connect_limit`, with the cause, instead of at once.
+**Second fix.** At the first start on a directory of 14da856 or earlier, `halvard up` listens on its ingests' ports before it writes anything. If a joined source of another protocol knocks, it refuses to start, and names it.
+The earlier release can then still open the directory, and save what the source holds. With 14da856's own program and five sources, the start was refused, and the run got all its 90,000 events.
 
-**Test.** `AcrossReleases.*`. `OpenBugARunningLibraryOf14da856DeliversWhatItHolds` pins what stays.
+An independent test of that, by a model, found that it went by a note which every start rewrites, even one that is then refused. So a first try beside hosts of the old release switched it off.
+It now listens until a start has recorded a format level, which comes after all refusals.
+
+**What stays.** Only a host with an ingest can hear a source, so in a cluster of several hosts those must be started first. A source that is paused or cut off during those seconds is not heard.
+It then keeps what it holds and is named in the status, but cannot deliver it.
+
+**Cost.** A source of the wrong release fails to start only after its `connect_limit`, with the cause, instead of at once. That first start takes 3 s longer.
+An old source with a spool stops it too, since its `Open` does not say that it has one.
+
+**Test.** `AcrossReleases.*`, and `test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it`. `OpenBugARunningLibraryOf14da856DeliversWhatItHolds` pins what stays.

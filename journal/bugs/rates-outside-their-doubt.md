@@ -19,7 +19,7 @@ It is not 0 in a steady beam, and would leave no frame a rate. So a sum has the 
 
 | assumption | how it is kept |
 | --- | --- |
-| No stamp is held past a sum's end. | Observed, except [through good pulses](#what-is-open). Workers tally the times that overrun the next due pulse, and by how many pulses. The tallies travel with the others, so late events and reductions need no code for it. |
+| No stamp is held past a sum's end. | Observed, [through good pulses](#missed-pulses) too. Workers tally the times that overrun the next due pulse, and by how many pulses. The tallies travel with the others, so late events and reductions need no code for it. |
 | No stamp from before a sum is held into it. | No event of the sum can show that, so the IDs before a stretch's first good and charged pulse in use always count as doubt. |
 | No neutron is stamped before the pulse that made it. | Observed. Such an event is too slow for the band, and counts as doubt. |
 | The band and the distances are as described. | Observed. Each frame has how far its motors' readings strayed in the last 64 IDs, which gives the longest lag. A motor without a reading gives 63. |
@@ -129,12 +129,10 @@ A slice's allowance for holds that began in other slices now needs the sum to sh
 
 **Test.** `Unrest.EveryRateIsWithinItsDoubtThoughStampsAreHeldAcrossVetoesAndTrips`.
 
-## What is open
+## Missed pulses
 
-A readout that keeps its stamp through a good pulse, as one that now and then misses its timing signal does, can still put a rate outside its doubt, by one pulse's neutrons at each end of a span.
-So can one that holds through vetoes which the veto mask ignores. `Unrest.OpenBugEveryRateIsWithinItsDoubtThoughAReadoutMissesGoodPulses` misses every 41st.
-
-A span whose first pulse was missed has only the events of a steady span, less one pulse's. No function of the span's own charges can tell, and allowing for it always would leave no frame of a steady beam its rate. Only the silence shows it.
+A readout that keeps its stamp through a good pulse, as one that now and then misses its timing signal does, put a rate outside its doubt by one pulse's neutrons at each end of a span.
+A span whose first pulse was missed has only the events of a steady span, less one pulse's. No function of the span's own charges can tell, and allowing for it always would leave no frame of a steady beam its rate.
 
 ### Not built: go by silence, not by marks
 
@@ -155,10 +153,27 @@ With [this patch](../alternatives/missed-pulses-seen-within-a-sum.patch), a sum 
 It was not kept, because it cannot tell a miss from a habit. The readout of `test_beam_doubt.py` always stamps one wavelength a pulse early. Its run's doubt grew 23 times, and most slices lost rates that were right.
 Tallying how many stamps have overruns, and not only how many events, would tell the two apart.
 
-### Not built: ask the window before
+### Built: follow each source from window to window
 
-A missed pulse's events are overruns at the last stamp of the window before, so the root could carry that evidence into the next frame.
-It would have to do so for each share, through corrections and checkpoints, and there is none after a gap.
+A missed pulse's events are overruns at the stamp before, which may be in the window before. So a window's tallies now have a `Trail`: for each ID, how many events have its stamp, and how many arrived in it with an earlier one.
+Trails add up over shares. When a source's window is whole, the root's `MissFinder` reads the trail, and the frame lists the misses. Windows become whole in order, so one finder for each source is enough, and it is a part of the frame state.
+Events of pulses that the source was not live for leave a trail too, so a miss just after a gap is seen.
+
+An ID was held through if events arrived in it and none has its stamp. The finder also learns whether a readout overruns by habit. If it does not, many overruns alone show that a part of it missed the pulse.
+A reduction that tries a band out on a run without one has no such frames, and allows for a miss wherever its own tallies cannot rule one out.
+An independent test of this fix, by a model, found that a reduction under another band kept the frames' verdict on whether the missed neutrons left the band, and was 7.5% off with no doubt. It now goes by its own tallies for that.
+It also found right rates withheld from a readout that overruns by habit. A dark spell unlearnt the habit, so a shutter that opened passed for misses, and a trial's band took the habit itself for them.
+Now only stamps with many events rule a habit out, overruns that fade into silence are no miss, and a trial looks for a habit too.
+Last, a hold of 10 pulses by half of a bank passed for a habit. Now nothing is learnt in a hold's first 64 IDs, so a habit that begins suddenly widens the doubt for that long.
+
+| wrong rates with a miss at every 41st pulse | before, in 600 nights | now, in 1,500 |
+| --- | --- | --- |
+| Of runs, reductions, slices and frames | 145 | 0 |
+
+**Cost.** Tallies, frames, exposures and checkpoints each have an appended field. A trail takes about 25 bytes under a band. A ledger does not say where a miss lies, so one miss gives every slice of its sum one pulse's doubt.
+A weak source whose times outlast their period can be silent by chance, and then has that doubt too.
+
+**Tests.** `Unrest.EveryRateIsWithinItsDoubtThoughAReadoutMissesGoodPulses`, and the tests of missed pulses in `test_beam_doubt.py`.
 
 ### The floor of the test of held stamps
 

@@ -27,8 +27,17 @@ Serving the old file would give events that the cluster does not have. Keeping e
 **With newer archives.** An independent test of this fix, by a model, found that no new file came if the newer archives were kept. The job found the undone record in them, preferred its later late part, and left the file.
 The cluster is asked after the archives are read, so its late part now wins.
 
-**Still open.** The same test once saw a changed supplement stay listed, when a new supplement was written first. No fix was tried, and no test pins it.
-
 **What stays.** If newer archives have deleted the run's events, no right file can be written. The fetch gets 410, and the old file is at its path.
 
 **Test.** `test_a_file_that_was_written_again_after_the_copy_can_be_fetched`.
+
+## A changed supplement stayed listed
+
+The same independent test saw that once. It could not be fetched, and retention would have kept the run for it.
+
+**Cause.** Only the job that was started for the changed file took its place in the list. If new late events came first, their job added a second supplement, and nobody looked at the first again.
+
+**Fix.** Any supplement takes the place of the one before if it has all of that one's events. That is now judged for each source, by the rule for replacing a file. The sums that were compared before could also drop
+a supplement from the list that had the last copy of deleted events.
+
+**Test.** `test_a_supplement_that_was_written_again_after_the_copy_leaves_the_list`.

@@ -13,9 +13,17 @@ In a silence it counts the empty pulses too, and its cursor binds it to make the
 **What the fix broke** An independent test of it, by a model, found two mistakes, which are mended. While the present stood still, a second stop named the run that the first had ended, and the next run went on.
 And after a clean stop of the bridge, a stop waited for a present pulse that nobody would declare.
 
-It also found a cost. Without a topic of timing, an order in a silence makes the bridge close empty pulses up to that order, as Kafka's own stops do. Events that a producer has held for over 10 s are then late.
-That is open, and `ThePresent.OpenBugMakesNoEventLateThatAStalledProducerHolds` shows it. A stop needs those pulses, or its run would never finish with the beam off. A change of settings does not,
-but the ingest's question does not say which kind of order it is for, so the bridge alone cannot mend this.
+It also found a cost. Without a topic of timing, any order in a silence made the bridge close empty pulses up to that order, as Kafka's own stops do. Events that a producer had held for over 10 s were then late.
+A stop needs those pulses, or its run would never finish with the beam off. So the ingest's question now says whether it is for a stop. For any other order the IDs stay free for the producer's pulses
+as long as the bridge waits for any producer, 45 s, which is also when a reading makes empty pulses. With the beam off, a change of settings can stay planned for that long.
+
+An independent test, by a model, found that cancelling a queued run still counted as a stop. It no longer does.
+Keeping them free for good would leave it planned until the beam returned. Not counting the silence would apply it to held pulses from before its order.
+
+**What is open** A stall that outlasts those 10 or 45 s still makes the held events from before the order late. They are saved in their run's late part, but their pulses are live and empty.
+Until the producers return, the bridge reads exactly what it reads with the beam off. So any rule that lets an order take effect without beam closes these pulses too, and a longer wait only moves the limit.
+Calling them not live would give a gap to every run that ends without beam, and the events would be late all the same. Leaving them open for events would keep such a run from finishing. Neither was built.
+A `timing` topic or a longer `idle_ms` avoids it. `ThePresent.OpenBugMakesNoEventLateThoughProducersStallBeyondTheirTime` is expected to fail.
 
 [A run also waited](run-waits-after-the-bridge-stops.md) if the bridge was stopped just after it.
 
@@ -29,4 +37,4 @@ but the ingest's question does not say which kind of order it is for, so the bri
 **Cost** An order takes until a later pulse has come through Kafka, or else `disorder_ms`, up to 3 s. While the bridge is dead it takes 5 s, and a stop, a pause or a change of settings
 still acts where timing stands, as with any timing source that is away. There is one new message, and appended fields in `Open`, `Batch`, `Command`, the timing stream's state and the bridge's cursor.
 
-**Test** `test_a_run_that_halvard_starts_has_no_pulse_from_before_its_order` and the two after it, `LateTiming.*` and `ThePresent.*`.
+**Test** `test_a_run_that_halvard_starts_has_no_pulse_from_before_its_order` and the two after it, `test_an_order_in_a_stall_of_every_producer_makes_none_of_their_events_late`, `LateTiming.*` and `ThePresent.*`.

@@ -10,10 +10,13 @@
 | A stripe's writer that hangs raises no alarm while another works | True. The alarm now goes by the oldest write. | `StripeFilesTest.AWriterThatHangsIsReportedThoughOthersGoOn` |
 | A deletion can wait for good | True. At a hole it waited for the log's word, and meanwhile reported neither progress nor a failure. It now leaves the hole to repair after 10 s. | `DeletionTest.OneThatMeetsAHoleEndsThoughTheLogIsSilent` |
 
-Not mended:
+Four more were tried later:
 
-- **A term that moves during a deletion.** A holder gives its copy up only after the heir has told all who speak to it. So the deleting archiver would have to lack one holder's word for 10 s, and get the heir's later than the giver's. This was read, and not tried.
-- **`cp` over a file that a log node shares.** `cp` writes in place, so it can shorten the log node's copy of pieces that the log has not given up yet. The log has two more, and a read finds the damage.
-  No program can keep another from writing to its file. The manual now names `rsync`, which replaces files.
-- **An `archive delete` that did not end in 60 s.** It was seen once, at a load of 190, and a direct try did not repeat it. It may have been the wait above.
-- **An archiver that did not answer after a restore.** It was seen once, and its cause is not known.
+- **A term that moves during a deletion** could have made an archiver mark a hole that an heir can fill. That needed it to go by the others' word. It now [marks only the holes that it has saved as its own](deletion-buries-late-events.md#a-restart-in-the-middle-still-hid-a-loss),
+  even if all say that they have nothing, as `DeletionTest.AnInterruptedOneMarksItsOwnHolesAndNoLoss` shows. No test moves a term at that moment.
+- **`cp` over a file that a log node shares** does harm the log node's copy, since `cp -r` writes in place. In four tries on real processes, a shorter copy was put back during a run, and the workers were then killed.
+  Each run was exact, and was recounted from every two of the three archives. `cp -a` and `rsync` replace such a file instead.
+- **An `archive delete` that did not end in 60 s** was seen once, at a load of 190. It may have been the wait above. In eight deletions at a load of about 100, each with an archiver killed in its first 0.4 s, the longest took 1.5 s.
+- **An archiver that did not answer after a restore** was seen once. After each of eight restores under newer archives, every archiver answered and carried a deletion out.
+
+The causes of the last two are still not known.

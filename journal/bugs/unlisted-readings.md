@@ -17,6 +17,7 @@ pages, from their sources' streams. Python and `halvard watch --json` fetch thos
 
 **Weighed, and not built.** Refusing them at ingest would lose readings, since a stretch that timing skips may be of any length. A higher limit only moves it:
 an entry holds 240 MiB, and each reading is in it twice. A gateway that put them all in the frame would hold every later frame behind a read and a message of any size.
+Streaming that message would bound the gateway's memory, but a read that failed half way could only end the connection, and a viewer that resumed would meet the same frame again.
 
 **Still open.** The frame itself, as the API and the WebSocket give it, still lists only some. Their users must ask for the pages when
 `unlisted_readings` is not 0. The page shows each sensor's last, which is listed. `test_a_complete_frame_itself_lists_any_number_of_readings` is expected to fail.

@@ -25,6 +25,8 @@ Saving such events as `late` unasked was weighed. They would be confirmed and ye
 would have them exported twice. So they are refused, which the source is told and the run tallies. A source that sends with `late` keeps them.
 A spool now [sets them aside](../setting-aside.md), so that they can be sent once someone has looked.
 
+The run of those pulses [says so](shut-out-events-leave-their-run-clean.md).
+
 **Test.** `Admission.AShortWrongWatermarkIsRefusedHoweverFarItsSourceLagsTiming` and the two after it, and
 `test_a_short_wrong_watermark_shuts_no_events_out`. The test that asked for an outwaited watermark to shut nothing out asked the impossible.
 `test_a_wrong_watermark_that_is_outwaited_loses_no_spooled_events` and `test_a_source_without_a_spool_is_told_what_its_wrong_watermark_shut_out` replace it.

@@ -24,6 +24,8 @@ def windows(readings, firsts, unlisted):
             in_force={"t": in_force},
             in_force_from={},
             sensor_gaps=[],
+            sensor_doubts=[],
+            rivals={},
         )
         in_force = own[-1].value if own else in_force
 
@@ -145,6 +147,18 @@ def test_the_hold_begins_anew_after_a_gap(silence_is_steady, first_pulse):
     frames[1].sensor_gaps = [{"sensor": "t", "first_pulse": 7, "last_pulse": 9}]
     found = first_steady(iter(frames), "t", (299, 301), 0.2, 60, silence_is_steady)
     assert found.first_pulse == first_pulse
+
+
+@pytest.mark.parametrize("hold", [0, 0.2])
+@pytest.mark.parametrize("rivals", [{"t": [300, 301]}, {"t": [300, 302]}, {"t": None}, {}])
+def test_a_doubt_counts_as_a_gap_unless_its_readings_are_in_the_band(rivals, hold):
+    frames = list(windows({}, range(0, 60, 6), None))
+    for frame in frames[:3]:
+        pulses = {"first_pulse": frame.first_pulse, "last_pulse": frame.last_pulse}
+        frame.sensor_doubts, frame.rivals = [{"sensor": "t"} | pulses], rivals
+    steady_from = 0 if rivals == {"t": [300, 301]} else 18
+    found = first_steady(iter(frames), "t", (299, 301), hold, 60, True)
+    assert found.first_pulse == steady_from + (6 if hold else 0)
 
 
 def test_a_value_in_force_may_have_no_latest_pulse():

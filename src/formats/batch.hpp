@@ -88,9 +88,15 @@ struct Batch {
   bool unsorted = false;
   /// Only from a timing source that declares its pulses late.
   std::optional<Present> present;
+  /// The library's own. Its spool has taken the events out, since `pulse` was closed.
+  bool shut_out = false;
+  /// The Kafka bridge's own, in a batch without events. `left_out` and `omission` are recorded
+  /// under this pulse if it is open.
+  Pulse omitted_at;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
                  left_out, late, without_ids, omission, manifest, continued, cursor_if_refused,
-                 interrupted, kept_if_refused, unplaced, taken, unsorted, present)
+                 interrupted, kept_if_refused, unplaced, taken, unsorted, present, shut_out,
+                 omitted_at)
 
   bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
   /// Whether one of its readings is to be placed by its time.

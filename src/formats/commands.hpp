@@ -162,8 +162,10 @@ struct CommandReply {
   std::string no_start;
   /// The new run waits for the one before it or for timing, so it begins at `at` or later.
   bool queued = false;
+  /// The names of a new run's sources, if the makeup has ever changed. They are not saved.
+  std::vector<std::string> sources;
   MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision,
-                 era_age_ns, holder, settings_at, no_start, queued)
+                 era_age_ns, holder, settings_at, no_start, queued, sources)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.

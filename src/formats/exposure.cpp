@@ -24,6 +24,21 @@ std::ranges::minmax_result<double> made_over_own(const Live& live) {
           1 + (static_cast<double>(most) + above) / own};
 }
 
+/// A missed pulse takes events from a stretch that begins with it, and gives them to one that ends
+/// before it.
+void allow_for_misses(const Live& live, const Tallies& tallies, double arriving, Ends& ends,
+                      Upsets& upsets) {
+  const auto at_each_end = [&](uint64_t pulses) {
+    return static_cast<double>(ends.stretches * pulses) * arriving;
+  };
+  const std::optional<PulseRange> ids = live.spells.only_stretch();
+  const Trail& trail = tallies.trail;
+  if (!ids || live.misses.from <= ids->begin) ends.skipped += at_each_end(live.misses.longest);
+  if (!ids || trail.begin >= ids->end || trail.at(trail.reached, ids->end) > 0)
+    upsets.held = at_each_end(std::max(live.misses.longest, tallies.overruns.at_ends.size()));
+  upsets.misplaced = live.misses.misplaced;
+}
+
 }  // namespace
 
 void Live::add(const PulseInfo& pulse) {
@@ -53,6 +68,7 @@ Live& Live::operator+=(const Live& more) {
   left_out += more.left_out;
   held += more.held;
   lost_beam += more.lost_beam;
+  misses += more.misses;
   return *this;
 }
 
@@ -65,11 +81,13 @@ Live Exposure::of(SourceIndex source) const {
   if (source >= live.size()) return {};
   Live one = live[source];
   if (!one.leeway && unrest.geometry) {
-    const Ends ends = ends_of(source);
+    Ends ends = ends_of(source);
     Upsets upsets{.moved = unrest.moved, .misjudged = ends.stretches > 0 ? unrest.misjudged : 0};
     const Overruns overruns = tallies_of(source).overruns;
     if (overruns.show_hold() && !one.spells.end_holds_up_to(overruns.latest))
       upsets.held = static_cast<double>(ends.stretches * overruns.at_ends.size()) * unrest.arriving;
+    if (one.misses.pulses > 0)
+      allow_for_misses(one, tallies_of(source), unrest.arriving, ends, upsets);
     upsets.premature = premature_beam(source, overruns.premature(), one, ends.stretches);
     one.leeway = tallies_of(source).stamps_ahead() ? Leeway{INFINITY, 0}
                                                    : leeway_of(one.surplus, ends, upsets);
@@ -201,6 +219,9 @@ Exposure exposure_of(const Frame& frame) {
   // The mask of a window that can count nothing, as in a pause, bears on no rate.
   if (whole.good_pulses > 0) exposure.mask = frame.mask;
   add_flights(frame.window, frame, exposure);
+  for (const auto& [source, misses] : frame.misses) {
+    if (source < exposure.live.size()) exposure.live[source].misses = misses;
+  }
   for (const SourceIndex source : frame.lost) {
     if (source >= exposure.live.size()) continue;
     Live& part = exposure.live[source];

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "compute/fold/counts.hpp"
+#include "formats/missed_pulses.hpp"
 #include "formats/source_record.hpp"
 #include "formats/unrest.hpp"
 
@@ -32,6 +33,7 @@ struct Live {
   std::optional<Leeway> leeway;
   /// The most beam, in a `Flight`'s units, whose events were written off for some of its pixels.
   double lost_beam = 0;
+  Misses misses;
 
   void add(const PulseInfo& pulse);
   /// By what fraction its rates by charge may be off, at any wavelength. It stops at 1.
@@ -44,7 +46,7 @@ struct Live {
   }
   bool operator==(const Live&) const = default;
   MSGPACK_DEFINE(pulses, good_pulses, charge_uah, skipped, left_out, held, surplus, spells,
-                 lost_beam)
+                 lost_beam, misses)
 };
 
 /// Exactly the pulses that a sum covers. A source's counts are normalised by `of(source)`.

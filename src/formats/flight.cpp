@@ -6,6 +6,7 @@
 
 #include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
+#include "model/instrument/revision.hpp"
 
 namespace halvard {
 namespace {
@@ -130,6 +131,26 @@ FlightPlan flight_plan(const Instrument& instrument, const Parts& parts) {
   const double part_before = instrument.energy ? 0 : *band.period_distance_m / plan.longest_path_m;
   plan.most_back = std::min(lag_of_flight(std::ceil(periods * (1 - part_before))), plan.most_lag);
   return plan;
+}
+
+bool keeps_flights(const Instrument& first, Parts before, Parts after) {
+  const auto plan_of_common = [](Instrument one, Parts parts, const Instrument& other) {
+    std::erase_if(one.banks, [&](const Bank& bank) {
+      return std::ranges::count(other.banks, bank.name, &Bank::name) == 0;
+    });
+    std::erase_if(parts, [&](const auto& part) {
+      return std::ranges::none_of(
+          one.banks, [&](const Bank& bank) { return part.first == "place/" + bank.name; });
+    });
+    std::erase_if(one.sources, [&](const SourceSpec& source) {
+      const auto its = std::ranges::find(other.sources, source.name, &SourceSpec::name);
+      return source.absent || its == other.sources.end() || its->absent;
+    });
+    return flight_plan(one, parts);
+  };
+  const Instrument old = revised(first, before);
+  const Instrument now = revised(first, after);
+  return plan_of_common(old, std::move(before), now) == plan_of_common(now, std::move(after), old);
 }
 
 void add_stray(Strays& strays, const std::string& name, Stray stray) {
@@ -263,7 +284,9 @@ void Flight::for_origins(Pulse stamp, const std::function<void(uint32_t, int64_t
 }
 
 Passage Flight::passage_at(Pulse stamp) const {
-  Passage passage{.anchors = visited_.renews && offset_of(stamp) == 0, .moved = wake_.ids > 0};
+  Passage passage{.renews = visited_.renews,
+                  .anchors = visited_.renews && offset_of(stamp) == 0,
+                  .moved = wake_.ids > 0};
   bool any_good = false;
   bool any_bad = false;
   for_origins(stamp, [&](uint32_t lag, int64_t beam) {

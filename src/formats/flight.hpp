@@ -71,6 +71,8 @@ struct FlightPlan {
 
 /// `parts` are those that the description has been revised by.
 FlightPlan flight_plan(const Instrument& instrument, const Parts& parts = {});
+/// Whether a change leaves the band as it is, and the flights to every bank and monitor that stays.
+bool keeps_flights(const Instrument& first, Parts before, Parts after);
 
 /// How far a motor of the band or of a `shift` was from where the description has it.
 struct Stray {
@@ -99,7 +101,9 @@ struct Passage {
   int64_t flying_out = 0;
   /// The most that arrives during it at any lag.
   int64_t arriving = 0;
-  /// Whether it is a pulse in use that `renews_stamps`, which ends any readout's hold.
+  /// Whether it `renews_stamps`, and is in use too. That ends the hold of any readout that does not
+  /// miss it.
+  bool renews = false;
   bool anchors = false;
   /// `arriving`, if a pulse is due at this ID and a readout may hold its stamp through it.
   int64_t skipped = 0;
@@ -121,6 +125,8 @@ class Flight {
   }
   /// The description changes, though what is in flight set out under the one before.
   void describe(const FlightPlan& plan);
+  /// The same, for a change that `keeps_flights`.
+  void adopt(const FlightPlan& plan);
   /// Takes from another its plan, and what it knows of timing's habits.
   void describe(const Flight& other);
   /// Takes the beamline to have been described so all along.
@@ -136,6 +142,8 @@ class Flight {
   double charge_uah_at(uint32_t lag) const;
   /// How many IDs apart timing declares its pulses by habit, counting some that follow.
   uint32_t spacing(std::span<const PulseInfo> next = {}) const;
+  /// How many IDs it comes after one in use.
+  uint32_t offset_of(Pulse pulse) const;
   /// Whether every readout that goes by timing stamps with it. A readout may hold its stamp through
   /// any ID that makes no neutrons to be counted: one that is skipped, is vetoed or has no charge.
   bool renews_stamps(const PulseInfo& pulse) const;
@@ -193,8 +201,6 @@ class Flight {
     bool operator==(const Visited&) const = default;
   };
 
-  void adopt(const FlightPlan& plan);
-  uint32_t offset_of(Pulse pulse) const;
   /// Calls `take` with the lag and the beam of each pulse that may have made that stamp's events.
   void for_origins(Pulse stamp, const std::function<void(uint32_t, int64_t)>& take) const;
   /// For how many pulses' charge one in use stands. Timing may declare or charge only some.

@@ -13,6 +13,7 @@
 
 #include "compute/fold/counts.hpp"
 #include "formats/exposure.hpp"
+#include "formats/late_doubts.hpp"
 #include "formats/sensor_sum.hpp"
 #include "formats/source_record.hpp"
 #include "model/instrument/instrument.hpp"
@@ -83,8 +84,16 @@ struct Frame {
   /// The `hash_of_mask` of its settings. It is 0 in what was stored before this was recorded.
   uint64_t mask = 0;
   SensorDoubts sensor_doubts;
+  /// Of the sources that it has whole, those that have any.
+  std::map<SourceIndex, Misses> misses;
+  /// The doubted pulses, with the values that they may have had. 6bf92923 recorded none, and its
+  /// frames go by the values in force.
+  SensorRivals rivals;
 
   bool is_last() const { return complete || given_up; }
+  bool has_whole(SourceIndex source) const {
+    return source < tallies.size() && std::ranges::count(incomplete_sources, source) == 0;
+  }
   uint64_t events() const {
     uint64_t sum = 0;
     for (const Tallies& source : tallies) sum += source.saved;
@@ -92,8 +101,20 @@ struct Frame {
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
                  in_force, run_events, stamps, unheard, gaps, lost, given_up, sensor_gaps, overdue,
-                 motors, waited, doubted_by, strays, mask, sensor_doubts)
+                 motors, waited, doubted_by, strays, mask, sensor_doubts, misses, rivals)
 };
+
+/// A doubt of a sensor's value that lasts to a window's end.
+struct OpenDoubt {
+  /// Frames have stated it of every pulse from this one on.
+  Pulse since;
+  /// Those of the rivals in the last pulse.
+  ValueRange values;
+  MSGPACK_DEFINE(since, values)
+};
+
+/// By sensor.
+using OpenDoubts = std::map<std::string, OpenDoubt>;
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts
 /// as having the one share 0.
@@ -115,8 +136,10 @@ struct Coverage {
   /// What they add to the window's run, if it has one.
   SensorSums sums;
   /// As in a `WindowInput`. They are not stored.
-  SensorDoubts doubts;
-  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated, sums)
+  SensorRivals rivals;
+  /// They replace the frame state's.
+  OpenDoubts open_doubts;
+  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated, sums, open_doubts)
 };
 
 /// An operator's order to go on without whatever has not been counted of a source in the windows of
@@ -195,7 +218,6 @@ struct RunSummary {
   /// In order of source, and then of pulse.
   std::vector<RunGap> gaps;
   std::map<SourceIndex, Omissions> omissions;
-  /// The one part that can still grow once the run is finished, and then only in the catalogue.
   std::map<SourceIndex, LateTally> late;
   /// By source, the windows of which its totals lack saved events or readings.
   std::map<SourceIndex, PulseRanges> lost;
@@ -214,7 +236,19 @@ struct RunSummary {
   std::optional<uint32_t> makeup;
   /// Joined as `sensor_gaps` are.
   SensorDoubts sensor_doubts;
+  /// By source, as in `Gaps`. They are joined as `presumed` is.
+  std::map<SourceIndex, PulseRanges> shut_out;
+  /// Those of `sensor_doubts` that its own frames lack, and so its histograms too.
+  LateDoubts late_doubts;
 
+  /// Takes the parts that can still grow once the run is finished, and then only in the catalogue.
+  void take_late_news(const RunSummary& newer) {
+    late = newer.late;
+    sensors = newer.sensors;
+    sensor_doubts = newer.sensor_doubts;
+    shut_out = newer.shut_out;
+    late_doubts = newer.late_doubts;
+  }
   /// The instrument with the banks and sources that the run has, or will have.
   const Instrument& counted_with(const Instrument& newest) const {
     const bool has_begun = exposure.pulses > 0 || !histograms.empty() || totals_at;
@@ -230,7 +264,8 @@ struct RunSummary {
     return late.contains(source) ? late.at(source).events : 0;
   }
   MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions,
-                 late, lost, sensor_gaps, presumed, sensors, paused, gated, makeup, sensor_doubts)
+                 late, lost, sensor_gaps, presumed, sensors, paused, gated, makeup, sensor_doubts,
+                 shut_out, late_doubts)
 };
 
 /// From `at` on, a source has a sensor of this name, or no longer has it. A sensor that gets

@@ -4,7 +4,9 @@
 // bodies of entries of the catalogue, and the run's record points to them.
 
 #include "formats/exposure.hpp"
+#include "formats/late_doubts.hpp"
 #include "formats/late_part.hpp"
+#include "formats/rivals.hpp"
 #include "formats/run_plan.hpp"
 
 namespace halvard {
@@ -33,7 +35,9 @@ struct ReductionOrder {
   std::optional<uint32_t> veto_mask;
   Parts parts;
   PulseFilter filter;
-  MSGPACK_DEFINE(pulses, histogram, mask, veto_mask, parts, filter)
+  /// The run's when this was ordered, for the sensors of the filter and of the axes.
+  LateDoubts late_doubts;
+  MSGPACK_DEFINE(pulses, histogram, mask, veto_mask, parts, filter, late_doubts)
 };
 
 struct ReductionResult {
@@ -54,11 +58,14 @@ struct ReductionResult {
   PulseRange stamps;
   /// The versions of the settings at such stamps of the good pulses, rising. Empty if not known.
   std::vector<uint64_t> versions;
+  /// The order's late doubts, which 6bf92923 ignores, and the rivals that they stand for.
+  LateDoubts heeded;
+  SensorRivals late_rivals;
 
   /// What its counts cover. A result that has no `stamps` may cover all that was read.
   PulseRange covered() const { return stamps.empty() ? pulses : stamps; }
   MSGPACK_DEFINE(pulses, exposure, counts, late, late_counts, late_tallies, lacks_late, motors,
-                 stamps, versions)
+                 stamps, versions, heeded, late_rivals)
 };
 
 /// What a run's record says of one of its reductions.

@@ -2,6 +2,8 @@
 
 // A run as it is ordered.
 
+#include <algorithm>
+#include <cmath>
 #include <map>
 #include <optional>
 #include <string>
@@ -17,6 +19,14 @@ struct ValueRange {
   double high = 0;
 
   bool contains(double value) const { return low <= value && value <= high; }
+  /// A range without bounds is that of a value which is not known, and so is in none.
+  bool contains(ValueRange values) const {
+    return contains(values.low) && contains(values.high) && std::isfinite(values.low);
+  }
+  /// The least range that holds both.
+  ValueRange with(std::optional<ValueRange> more) const {
+    return more ? ValueRange{std::min(low, more->low), std::max(high, more->high)} : *this;
+  }
   bool operator==(const ValueRange&) const = default;
   MSGPACK_DEFINE(low, high)
 };

@@ -25,10 +25,7 @@ struct SensorSum {
   uint64_t unguarded_pulses = 0;
   double unguarded_charge_uah = 0;
 
-  void widen(ValueRange more) {
-    const ValueRange so_far = extremes.value_or(more);
-    extremes = {std::min(so_far.low, more.low), std::max(so_far.high, more.high)};
-  }
+  void widen(ValueRange more) { extremes = more.with(extremes); }
   /// That of a steady sensor is exactly its value.
   std::optional<double> mean() const {
     if (pulses == 0 || !extremes) return std::nullopt;

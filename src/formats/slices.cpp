@@ -65,6 +65,7 @@ class SliceJudge {
         unrest_(sum.unrest),
         overruns_(sum.tallies_of(source).overruns),
         ends_(sum.ends_of(source)),
+        misses_(sum.of(source).misses),
         stamps_ahead_(sum.tallies_of(source).stamps_ahead()),
         outlasts_moves_(unrest_.moved && (sum.skipped > 0 || !overruns_.at_ends.empty())) {
     for (const Axis& axis : spec.axes()) {
@@ -106,10 +107,20 @@ class SliceJudge {
     // A stamp that outlasts its window has neutrons that met a move in the next one.
     const double overtaken =
         outlasts_moves_ ? static_cast<double>(ends.stretches) * unrest_.arriving : 0;
-    ends.skipped += overtaken;
+    // A ledger does not say which of a slice's ends a missed pulse lies at.
+    const double missed =
+        static_cast<double>(std::min(ends.stretches, misses_.pulses) * misses_.longest) *
+        unrest_.arriving;
+    const uint64_t overran = entry[kLedgerOverrunsAtEnds] + entry[kLedgerOverrunsElsewhere];
+    const double gained =
+        missed > 0 && overran > 0 ? std::max(missed, held_beam(entry[kLedgerOverrunsAtEnds])) : 0;
+    const double misplaced =
+        std::min(misses_.misplaced, missed + static_cast<double>(overran) * unrest_.arriving);
+    ends.skipped += overtaken + missed;
     const double premature = sum_.premature_beam(
         source_, std::min(entry[kLedgerSlowAtEnds], overruns_.premature()), live, ends.stretches);
-    const Upsets upsets{moved, overtaken + (held ? held_beam(at_ends) : 0), misjudged, premature};
+    const Upsets upsets{moved, overtaken + std::max(gained, held ? held_beam(at_ends) : 0),
+                        misjudged, premature, misplaced};
     if (!by_period_) return leeway_of(live.surplus, ends, upsets);
     // All of a wavelength's events may be in no bin.
     if (entry[kLedgerWithoutPeriod] > entry[kLedgerEvents] / kEventsForEachStraggler)
@@ -117,9 +128,10 @@ class SliceJudge {
     // No stamp decides a period, so only the beam at the ends is in question, either way. But a
     // held event has no period if it passed the flipper after its stamp, and a wrong band gives
     // events the wrong side of a flip.
-    double either = misjudged + (moved || held ? ends.flying_in + ends.flying_out : overtaken);
+    double either =
+        misjudged + (moved || held ? ends.flying_in + ends.flying_out : overtaken + gained);
     if (moved) either += 2 * static_cast<double>(unrest_.flips.loose()) * unrest_.flying;
-    return {either + ends.skipped, either + premature};
+    return {either + ends.skipped + misplaced, either + premature};
   }
 
  private:
@@ -134,6 +146,7 @@ class SliceJudge {
   const Unrest& unrest_;
   Overruns overruns_;
   Ends ends_;
+  Misses misses_;
   bool stamps_ahead_;
   bool outlasts_moves_;
   bool by_period_ = false;
@@ -299,6 +312,23 @@ double sensor_value(const Frame& frame, const std::string& name, Pulse pulse) {
   return value;
 }
 
+ValueRange possible_values(const Frame& frame, const std::string& name, Pulse pulse) {
+  const double value = sensor_value(frame, name, pulse);
+  if (std::isnan(value)) return kAnyValue;
+  const ValueRange own{value, value};
+  const auto rivals = frame.rivals.find(name);
+  return rivals == frame.rivals.end() ? own
+                                      : own.with(rivals->second.values_in({pulse, pulse + 1}));
+}
+
+double sliced_value(const Frame& frame, const std::string& name, std::span<const double> edges,
+                    Pulse pulse) {
+  const auto [low, high] = possible_values(frame, name, pulse);
+  return std::ranges::upper_bound(edges, low) == std::ranges::upper_bound(edges, high)
+             ? sensor_value(frame, name, pulse)
+             : NAN;
+}
+
 std::vector<Pulse> sensed_pulses(const Window& window) {
   std::vector<Pulse> pulses;
   for (const PulseInfo& info : window.pulses) pulses.push_back(info.pulse);
@@ -306,29 +336,29 @@ std::vector<Pulse> sensed_pulses(const Window& window) {
   return pulses;
 }
 
-std::optional<std::vector<double>> sensor_values(const Frame& frame, const std::string& name) {
-  if (std::ranges::count(frame.in_force, name, &Reading::name) == 0 &&
-      std::ranges::count(frame.readings, name, &Reading::name) == 0) {
-    return std::nullopt;
-  }
-  std::vector<double> values;
-  for (const Pulse pulse : sensed_pulses(frame.window))
-    values.push_back(sensor_value(frame, name, pulse));
-  return values;
+bool tells_of_sensor(const Frame& frame, const std::string& name) {
+  return std::ranges::count(frame.in_force, name, &Reading::name) > 0 ||
+         std::ranges::count(frame.readings, name, &Reading::name) > 0;
 }
 
 bool enters_bin(const Frame& frame, const std::string& name, std::span<const double> edges,
                 Pulse pulse) {
   const auto bin_at = [&](Pulse one) {
-    return std::ranges::upper_bound(edges, sensor_value(frame, name, one));
+    return std::ranges::upper_bound(edges, sliced_value(frame, name, edges, one));
   };
   // Skipped IDs go by the value at the first of them.
   const uint64_t skipped = std::countr_zero(frame.window.earlier.declared);
   const auto came_in_skip = [&](const Reading& reading) {
     return reading.name == name && reading.pulse + skipped > pulse;
   };
+  // The frame lacks the rivals of the pulse before it. Those that are none in it have just come.
+  const auto was_rival = [&](const Reading& reading) {
+    return reading.name == name && reading.has_range() && reading.pulse == pulse &&
+           std::ranges::upper_bound(edges, values_of(reading).high) != bin_at(pulse);
+  };
   return bin_at(pulse) != bin_at(pulse - 1) ||
-         (pulse == frame.window.begin && std::ranges::any_of(frame.in_force, came_in_skip));
+         (pulse == frame.window.begin && (std::ranges::any_of(frame.in_force, came_in_skip) ||
+                                          std::ranges::any_of(frame.readings, was_rival)));
 }
 
 void note_stray(const NamedMotor& one, Frame& frame) {

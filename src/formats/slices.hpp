@@ -29,11 +29,15 @@ void keep_only_sliced(const Instrument& instrument, std::span<const Exposure> sl
 
 /// NaN if the sensor had none at that pulse of the frame.
 double sensor_value(const Frame& frame, const std::string& name, Pulse pulse);
+/// That value together with its rivals. It is `kAnyValue` if the sensor had none.
+ValueRange possible_values(const Frame& frame, const std::string& name, Pulse pulse);
+/// That value, or NaN if a rival is between other edges.
+double sliced_value(const Frame& frame, const std::string& name, std::span<const double> edges,
+                    Pulse pulse);
 /// Those whose readings the window's events go by. Slow neutrons also arrive during skipped IDs, so
 /// a window without pulses has its first ID.
 std::vector<Pulse> sensed_pulses(const Window& window);
-/// For each of those. Nothing if the frame does not tell of the sensor.
-std::optional<std::vector<double>> sensor_values(const Frame& frame, const std::string& name);
+bool tells_of_sensor(const Frame& frame, const std::string& name);
 /// Whether the sensor's value may have been between other edges just before one of those pulses.
 bool enters_bin(const Frame& frame, const std::string& name, std::span<const double> edges,
                 Pulse pulse);

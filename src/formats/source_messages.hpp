@@ -183,7 +183,9 @@ struct AskPresent {
   static constexpr MessageType kType = 0x0310;
 
   uint64_t question = 0;
-  MSGPACK_DEFINE(question)
+  /// Whether a stop may be among the orders that wait, so that a run needs the pulses until then.
+  bool ends_run = true;
+  MSGPACK_DEFINE(question, ends_run)
 };
 
 /// Is answered at once, on any link. It has the source's steady clock.

@@ -15,6 +15,7 @@
 #include "formats/piece_listing.hpp"
 #include "formats/placing.hpp"
 #include "formats/readings.hpp"
+#include "formats/rivals.hpp"
 #include "formats/run_plan.hpp"
 #include "model/instrument/settings.hpp"
 
@@ -112,6 +113,9 @@ struct Omissions {
   MSGPACK_DEFINE(count, latest)
 };
 
+/// By sensor, the pulses in which a reading may have been taken that is listed only after them.
+using SensorDoubts = std::map<std::string, PulseRanges>;
+
 /// What the data of one source lacks.
 struct Gaps {
   /// Pulses of which it may not have sent every event. Those that it did send are tallied apart.
@@ -128,14 +132,19 @@ struct Gaps {
   uint64_t unlisted = 0;
   /// Pulses that count as live only because a life that did not say whether it resumes is taken to.
   PulseRanges presumed;
+  /// Earlier pulses of which it had events after it had closed them, and those were not saved.
+  PulseRanges shut_out;
+  /// Only a frame has these: rivals in earlier windows that their own frames could not state.
+  SensorRivals late_rivals;
 
   bool has_tallies() const {
-    return late > 0 || left_out > 0 || omissions.count > 0 || unlisted > 0;
+    return late > 0 || left_out > 0 || omissions.count > 0 || unlisted > 0 || !shut_out.empty();
   }
   bool empty() const { return not_live.empty() && presumed.empty() && !has_tallies(); }
   void add(const Gaps& later) {
     for (const PulseRange& range : later.not_live) add_range(not_live, range);
     for (const PulseRange& range : later.presumed) add_range(presumed, range);
+    for (const PulseRange& range : later.shut_out) add_range(shut_out, range);
     late += later.late;
     left_out += later.left_out;
     omissions.add(later.omissions);
@@ -143,11 +152,21 @@ struct Gaps {
     unlisted += later.unlisted;
   }
   bool operator==(const Gaps&) const = default;
-  MSGPACK_DEFINE(not_live, late, left_out, omissions, late_by_pulse, unlisted, presumed)
-};
 
-/// By sensor, the pulses in which a reading may have been taken that is listed only after them.
-using SensorDoubts = std::map<std::string, PulseRanges>;
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(it.not_live, it.late, it.left_out, it.omissions,
+                                            it.late_by_pulse, it.unlisted, it.presumed, more...);
+  }
+  /// Every record and delta has gaps, so they carry the rare parts only if they have any.
+  void msgpack_pack(auto& packer) const {
+    shut_out.empty() && late_rivals.empty()
+        ? fields(*this).msgpack_pack(packer)
+        : fields(*this, shut_out, late_rivals).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, shut_out, late_rivals).msgpack_unpack(packed);
+  }
+};
 
 /// A change of settings that is ordered for a later pulse.
 struct PlannedChange {
@@ -211,7 +230,8 @@ struct Record {
   /// `not_live` is of the pulses that this record closes. Beyond the watermark, a source that has
   /// signed off is not live either. With `late`, the body holds those events, and `events` is 0.
   Gaps gaps;
-  /// The pulse under which the rest of `gaps` is tallied: the watermark before.
+  /// The pulse under which the rest of `gaps` is tallied: the watermark before, or the open pulse
+  /// that an omission names.
   Pulse gaps_at;
   /// In every record of the timing stream.
   std::optional<Ordered> ordered;
@@ -251,6 +271,8 @@ struct Record {
   std::optional<uint64_t> origin_checksum;
   /// Of pulses that were open before it: for its own readings, and for those that still wait.
   SensorDoubts doubts;
+  /// The same pulses, with those readings' values. 6bf92923 wrote none.
+  SensorRivals rivals;
 
   static auto fields(auto& it, auto&... more) {
     return msgpack::type::make_define_array(
@@ -263,10 +285,10 @@ struct Record {
   /// Every node reads every record of events, so those do not carry what only sensors have.
   void msgpack_pack(auto& packer) const {
     doubts.empty() ? fields(*this).msgpack_pack(packer)
-                   : fields(*this, doubts).msgpack_pack(packer);
+                   : fields(*this, doubts, rivals).msgpack_pack(packer);
   }
   void msgpack_unpack(const msgpack::object& packed) {
-    fields(*this, doubts).msgpack_unpack(packed);
+    fields(*this, doubts, rivals).msgpack_unpack(packed);
   }
 };
 

@@ -78,6 +78,11 @@ bool Spells::end_holds_up_to(Pulse stamp) const {
   return older_.stretches == 0 && !latest_.empty() && latest_.front().anchor > stamp;
 }
 
+std::optional<PulseRange> Spells::only_stretch() const {
+  if (older_.stretches > 0 || latest_.size() != 1) return std::nullopt;
+  return latest_.front().ids;
+}
+
 Unrest& Unrest::operator+=(const Unrest& more) {
   if (!more.geometry) return *this;
   moved = moved || more.moved || (geometry && geometry != more.geometry);
@@ -105,7 +110,7 @@ Leeway leeway_of(const Surplus& surplus, const Ends& ends, const Upsets& upsets)
   const double below = std::max(static_cast<double>(least) - (own - ends.flying_out), 0.0);
   const double above = std::max(own + ends.flying_in - static_cast<double>(most), 0.0);
   return {
-      upsets.misjudged + (upsets.moved ? below : std::min(below, ends.skipped)),
+      upsets.misjudged + upsets.misplaced + (upsets.moved ? below : std::min(below, ends.skipped)),
       upsets.misjudged + upsets.premature + (upsets.moved ? above : std::min(above, upsets.held))};
 }
 

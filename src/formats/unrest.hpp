@@ -43,6 +43,8 @@ class Spells {
   Ends ends(std::optional<Pulse> renewed) const;
   /// Whether every hold of a stamp up to this one has ended within the stretch in which it began.
   bool end_holds_up_to(Pulse stamp) const;
+  /// Its IDs, if they are one stretch.
+  std::optional<PulseRange> only_stretch() const;
   bool operator==(const Spells&) const = default;
   MSGPACK_DEFINE(latest_, older_)
 
@@ -105,6 +107,8 @@ struct Upsets {
   double misjudged = 0;
   /// The beam of pulses that do not count, whose events were stamped before them and so do.
   double premature = 0;
+  /// As in `Misses`.
+  double misplaced = 0;
 };
 
 /// A hold that began before a stretch shows in none of its events, so it is always allowed for.

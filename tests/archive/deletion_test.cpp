@@ -3,6 +3,7 @@
 #include "archive/site.hpp"
 #include "base/error.hpp"
 #include "formats/source_record.hpp"
+#include "ops/cli/duties.hpp"
 #include "ops/cli/failure_patience.hpp"
 #include "serve/recount/late.hpp"
 #include "storage/archive/deleter.hpp"
@@ -122,6 +123,41 @@ TEST_F(DeletionTest, LateEventsOfARunThatIsKeptStay) {
   EXPECT_TRUE(calm(0s));
 }
 
+// No entry lies before the mark, so the reader meets it before it has an offset.
+TEST_F(DeletionTest, AReaderThatSeeksAPulseAmongTheFirstEntriesLearnsThatTheyAreDeleted) {
+  ASSERT_TRUE(archive_runs({40, 9}));
+  Deletion order = order_to_delete(1);
+  const Pulse first = std::exchange(order.begin, {});
+  ASSERT_TRUE(give(order, 0).done && give(order, 1).done);
+  const auto client = log::make_client(world.add_client("seeker"), logs.roster());
+  for (const Pulse pulse : {Pulse{}, first, first + 100}) {
+    std::optional<log::Gap> gap;
+    const auto reader = client->read(
+        {.stream = kBank, .from = pulse, .on_gap = [&](const log::Gap& told) { gap = told; }},
+        [](const log::Delivery& entry) { ADD_FAILURE() << "it got " << entry.offset.value; });
+    ASSERT_TRUE(world.run_until([&] { return gap.has_value(); }, 5s));
+    EXPECT_TRUE(gap.value().deleted);
+    EXPECT_GE(replay(gap.value().reach), gap.value().end);
+  }
+}
+
+// A restore leaves such a mark, whose reach is less than the next entry's.
+TEST_F(DeletionTest, AReaderThatSeeksAPulseJustPastAMarkBeginsBehindIt) {
+  ASSERT_TRUE(archive_runs({40}));
+  const std::vector<log::Entry>& bank = story.streams[kBank];
+  size_t kept = chunk_entries;
+  while (bank.at(kept - 1).reach == bank.at(kept).reach) kept += chunk_entries;
+  const log::Entry mark{.reach = bank[kept - 1].reach, .deleted = kept};
+  for (const size_t archiver : {0, 1}) {
+    world.kill(kArchivers[archiver]);
+    StreamFiles files(disks[archiver], stream_directory("archive", kBank), FileSystem::Mode::kWrite,
+                      {});
+    files.replace({&mark, 1});
+  }
+  restart_all();
+  EXPECT_EQ(replay(mark.reach), Offset{kept});
+}
+
 TEST_F(DeletionTest, AChunkThatWasRepairedInTwoPlacesLeavesNeitherAHoleNorEvents) {
   chunk_entries = 1000;
   restart_all();
@@ -187,7 +223,7 @@ TEST_F(DeletionTest, AHoleIsNotMarkedAsDeletedWhileItsLastCopyIsAway) {
   for (const size_t keeper : {0, 1}) world.kill(kArchivers[keeper]);
   disks[0]->remove(
       disks[0]->locate(".entries", story.streams[kBank][kLateEntry].body.text()).first);
-  // It then cannot tell the hole from one of its own.
+  // By an earlier release's list, it cannot tell the hole from one of its own.
   Deletions begun;
   begun.add(order);
   save_deletions(*disks[0], "archive", "story", begun);
@@ -246,6 +282,30 @@ TEST_F(DeletionTest, LateEventsThatHaveLostBothCopiesAreNotDeletedWithAnotherRun
   ASSERT_TRUE(give(order).done);
   world.run_for(15s);
   EXPECT_GT(report(0).metrics["archive_lost_entries"], 0);
+  EXPECT_THROW(gives_late_events(0), Error);
+}
+
+TEST_F(DeletionTest, AnInterruptedOneMarksItsOwnHolesAndNoLoss) {
+  archive_with_late_events();
+  const Deletion order = order_to_delete(2);
+  const size_t earlier = kLateEntry - 2 * chunk_entries;
+  world.kill(kArchivers[1]);
+  const std::unique_ptr<Link> link = world.add_client("operator").dial(kArchivers[0]);
+  link->on_message = [](const Message& /*reply*/) {};
+  link->on_close = [](const std::string& /*reason*/) {};
+  link->send(DeleteRequest{"story", {order}});
+  ASSERT_TRUE(world.run_until([&] { return !has_events(0, earlier, 7); }, 10s));
+  world.kill(kArchivers[0]);
+  ASSERT_FALSE(load_deletions(*disks[0], "archive", "story").pending.empty());
+  for (const size_t keeper : {0, 1}) {
+    disks[keeper]->remove(
+        disks[keeper]->locate(".entries", story.streams[kBank][kLateEntry].body.text()).first);
+    world.restart(kArchivers[keeper]);
+  }
+  world.run_for(30s);
+  ASSERT_TRUE(give(order).done);
+  for (const size_t keeper : {0, 1})
+    EXPECT_EQ(report(keeper).metrics["archive_lost_entries"], static_cast<double>(chunk_entries));
   EXPECT_THROW(gives_late_events(0), Error);
 }
 
@@ -344,6 +404,13 @@ TEST_F(DeletionTest, RunsWithinOneChunkAreDeletedFromADiskThatSomethingElseKeeps
     EXPECT_FALSE(has_events(0, (run - 1) * 7, 7));
   }
   EXPECT_TRUE(recounts(1));
+}
+
+TEST(ALongDeletion, CountsAnArchiverThatWentOffDutyBeforeItWasDone) {
+  cli::Duties duties;
+  duties.add("archiver-0", {.taken = {kBank}});
+  EXPECT_THAT(duties.add("archiver-2", {.done = true}).taken, testing::IsEmpty());
+  EXPECT_THAT(duties.add("archiver-0", {.done = true}).taken, testing::ElementsAre(kBank));
 }
 
 TEST(ALongDeletion, WaitsAnewForEachArchiverThatBeginsToFail) {

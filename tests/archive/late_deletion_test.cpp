@@ -1,7 +1,11 @@
 // Late events go with their own pulse, however much later they came.
 
+#include <gtest/gtest-spi.h>
+
 #include "archive/site.hpp"
+#include "base/error.hpp"
 #include "formats/source_record.hpp"
+#include "serve/recount/late.hpp"
 
 namespace halvard::archive {
 namespace {
@@ -21,7 +25,10 @@ class LateDeletionTest : public testing::Test, public Site {
     ASSERT_TRUE(has_events(0, kOfFirst, 1) && has_events(1, kOfFirst, 1));
   }
 
- private:
+  Record record_at(size_t entry) {
+    return decode<Record>(story.streams[kBank][entry].head).value();
+  }
+
   void make_late(size_t entry, size_t of_entry) {
     std::vector<log::Entry>& bank = story.streams[kBank];
     Record record = decode<Record>(bank[entry].head).value();
@@ -58,6 +65,62 @@ TEST_F(LateDeletionTest, ThoseBeyondItsBoundStayUntilALaterOrder) {
       EXPECT_EQ(has_events(archiver, kOfFirst, 1), end == kOfFirst);
     }
   }
+}
+
+/// Run 1's first late events are deleted, and the entries around them written off. More came later.
+class AWriteOffAmongDeletedLateEvents : public LateDeletionTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(LateDeletionTest::SetUp());
+    later = story.streams[kBank].size() + 2;
+    story.run(9);
+    make_late(later, 0);
+    commit();
+    ASSERT_TRUE(trimmed());
+    gone = record_at(kOfFirst);
+    const Record kept = record_at(later);
+    filed = {{kOfFirst + 1}, gone.gaps_at + 1};
+    Deletion order = order_to_delete(1);
+    order.late = LateBound{order.begin, {{kBank, filed}}};
+    ASSERT_TRUE(give(order).done);
+
+    history = std::make_unique<recount::History>(
+        instrument, recount::Directories{.archives = {{"archive", disks[0]}}});
+    run = load_run(*history, 1, Duration::zero());
+    while (instrument.stream_of(source) != kBank) ++source;
+    // Those that trickle in share one range.
+    run.summary.late[source] = {gone.gaps.late + kept.gaps.late,
+                                {{gone.gaps_at, kept.gaps_at + 1}}};
+    run.written_off[kBank] = {{{kOfFirst - 2}, {kOfFirst + 23}}};
+  }
+
+  uint64_t read() {
+    return read_late(*history, run, source,
+                     [&](Offset at, const Record&, const Bytes&) { found.push_back(at); });
+  }
+
+  size_t later = 0;
+  Record gone;
+  LateReach filed;
+  std::unique_ptr<recount::History> history;
+  recount::Run run;
+  SourceIndex source = 0;
+  std::vector<Offset> found;
+};
+
+TEST_F(AWriteOffAmongDeletedLateEvents, DoesNotKeepLaterOnesFromTheirFile) {
+  const catalogue::Manifest file{.landmark = run.landmark,
+                                 .sources = {{source, {.late = gone.gaps.late, .reach = filed}}}};
+  recount::update_late(catalogue::Record{.exported = file}, run);
+  EXPECT_EQ(read(), gone.gaps.late);
+  EXPECT_THAT(found, testing::ElementsAre(Offset{later}));
+
+  ++run.summary.late[source].events;
+  EXPECT_THAT([&] { read(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("it has lost")));
+}
+
+TEST_F(AWriteOffAmongDeletedLateEvents, OpenBugLetsLaterOnesBeReadThoughNoFileHadTheDeleted) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(read()), "it has lost");
 }
 
 TEST_F(LateDeletionTest, LaterChunksAreSearchedOnlyOnce) {

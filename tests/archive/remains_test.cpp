@@ -108,7 +108,7 @@ TEST_F(RemainsTest, ADeletionThatEndsInAnothersTermLeavesNoHole) {
   DeletionWalk::Ground ground{"stream", &files};
   for (const auto pass : {DeletionWalk::Pass::kRemove, DeletionWalk::Pass::kRewrite}) {
     DeletionWalk walk(ground, order, pass);
-    while (walk.advance(all, log::Ranges()) != DeletionWalk::Step::kOver) {
+    while (walk.advance(all, log::Ranges(), [] { return true; }) != DeletionWalk::Step::kOver) {
     }
   }
   EXPECT_EQ(files.held(), before);

@@ -1,5 +1,7 @@
 // Backups that are copied back, and clusters that are restored under newer archives.
 
+#include <gtest/gtest-spi.h>
+
 #include "archive/site.hpp"
 #include "formats/source_record.hpp"
 
@@ -27,9 +29,24 @@ class RestoreTest : public testing::Test, public Site {
   /// more, and deleted the events from the watermark of entry `first` to the end of run 3.
   void take_undone_archives(size_t first) {
     ASSERT_TRUE(archive_runs({10, 15}));
+    take_archives_of_a_future(first, {});
+  }
+
+  /// Plays two runs that stay in the log.
+  void play_without_archivers() {
+    for (const Address& archiver : archivers) world.kill(archiver);
+    for (const size_t windows : {10, 15}) story.run(windows);
+  }
+
+  /// That future's archivers knew the `early` orders before they had any entries.
+  void take_archives_of_a_future(size_t first, const std::vector<Deletion>& early) {
     Site undone;
+    for (const size_t keeper : {0, 1}) {
+      for (const Deletion& order : early) ASSERT_TRUE(undone.give(order, keeper).done);
+    }
     for (const size_t windows : {10, 15, 40, 5}) undone.story.run(windows);
     for (auto& [stream, entries] : undone.story.streams) {
+      std::ranges::copy(story.streams[stream], entries.begin());
       for (log::Entry& entry : std::span(entries).subspan(story.streams[stream].size())) {
         entry.state = Bytes::copy_of("undone");
       }
@@ -153,6 +170,34 @@ TEST_F(RestoreTest, OlderRunsStayWhenTheEventsAroundTheBackupWereDeleted) {
   take_undone_archives(80);
   ASSERT_TRUE(archive_runs({50}));
   EXPECT_TRUE(recounts(1) && recounts(3));
+}
+
+TEST_F(RestoreTest, LateEventsThatWereDeletedBeforeTheyWereArchivedStayDeleted) {
+  constexpr size_t kLate = 150;
+  play_without_archivers();
+  std::vector<log::Entry>& bank = story.streams[kBank];
+  Record record = decode<Record>(bank[kLate].head).value();
+  record.pulse = decode<Record>(bank[0].head).value().pulse;
+  record.gaps.late = std::exchange(record.events, 0);
+  ASSERT_GT(record.gaps.late, 0U);
+  bank[kLate].head = encode(record);
+  commit();
+  const Offset undone{story.streams[instrument.stream_of(kTimingSource)].size() + 2};
+  take_archives_of_a_future(
+      80, {{.run = 1, .begin = record.pulse, .end = record.pulse + 1, .landmark = {{undone, 77}}}});
+  world.restart(archivers[2]);
+  ASSERT_TRUE(archive_runs({50}));
+  EXPECT_FALSE(has_events(0, kLate, 1) || has_events(1, kLate, 1));
+}
+
+TEST_F(RestoreTest, OpenBugDeletedEventsThatTheRestoredLogHasTakeNoRoomAgain) {
+  play_without_archivers();
+  commit();
+  take_archives_of_a_future(80, {});
+  ASSERT_FALSE(has_events(0, 125, 50));
+  world.restart(archivers[2]);
+  ASSERT_TRUE(archive_runs({50}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_events(0, 125, 50)), "has_events");
 }
 
 TEST_F(RestoreTest, ADeletionOfOtherPulsesIsNotThatOfARunWithItsNumber) {

@@ -16,6 +16,7 @@ class ExportQueueTest : public testing::Test {
   void end_run(RunId run, uint64_t events) {
     RunSummary summary{.plan = {.id = run}, .totals_at = Offset{run}};
     summary.exposure.tallies = {Tallies{.saved = events}};
+    summary.histograms = histograms;
     ended[run] = env.now();
     queue.take(run, {.summary = summary});
   }
@@ -48,6 +49,7 @@ class ExportQueueTest : public testing::Test {
   Queue queue{env, gateway::toy(), editor,
               [this](const Job& job, const auto& /*done*/) { return start(job.run); },
               [](const NewestFile& /*file*/) { return false; }};
+  std::vector<HistogramSpan> histograms;
   std::vector<Pending> jobs;
   std::map<RunId, Instant> ended;
   std::vector<RunId> begun;
@@ -74,6 +76,13 @@ TEST_F(ExportQueueTest, NewRunsPassEarlierOnesWhichGoNewestFirst) {
   world.run_for(100ms);
   scan(8, 9, 1'000'000'000);
   EXPECT_THAT(begun, testing::ElementsAre(7, 6, 5, 4, 8, 9, 3, 2, 1));
+}
+
+TEST_F(ExportQueueTest, RunsWithFewEventsAndVeryManyBinsGoOneAtATime) {
+  histograms.assign(32, {.spec = {.axis = Axis{Quantity::kTimeOfFlight, 0, 1, 1 << 20}}});
+  scan(1, 8, 1000);
+  EXPECT_EQ(begun.size(), 8);
+  EXPECT_EQ(most_at_once, 1);
 }
 
 TEST_F(ExportQueueTest, EvenTheSmallestJobsAreLimited) {

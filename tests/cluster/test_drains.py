@@ -118,3 +118,19 @@ def test_an_order_goes_past_a_host_that_cannot_use_its_directory(loopback_hosts)
 
     wait_for(lambda: not drain.running() or is_drained(), "the order to be taken or refused")
     assert is_drained(), drain.errors()
+
+
+def test_a_gateway_finds_the_sources_of_ingests_that_have_left_its_host(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3])
+    hosts.start_all(1, 2, 3)
+    hosts.says("Nothing is wrong")
+    gateways = [one["pid"] for one in cluster.status("gateway")]
+    text = cluster.config.read_text()
+    cluster.config.write_text(text.replace(*(f"ingest = ['{hosts.stem}{n}']" for n in (9, 1))))
+    cluster.run("reload", "--all")
+    assert {one["host"] for one in cluster.status("ingest")} == {f"{hosts.stem}1"}
+    assert [one["pid"] for one in cluster.status("gateway")] == gateways
+
+    wait_for(cluster.start_generator(600, run=False).ledger, "every source to send")
+    assert cluster.api("commands", {"command": "start_run"})["absent"] == []

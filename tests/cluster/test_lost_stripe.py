@@ -35,11 +35,15 @@ def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts)
         cluster.generate(1, rate="1M")
         return any(cluster.directory.glob("*/archiver-*/**/stripe-03/*"))
 
-    wait_for(fills_the_new_stripe, "the new stripe's archive")
-    new.stop()
-    # The streams leave the new log node, so that none waits for it.
-    cluster.generate(1, rate="1M", seed=2)
-    cluster.up.stop()
+    # These would copy the stripe once it has stood still for 3 s.
+    unaware = [cluster.process(name=f"archiver-{index}", state="running") for index in (0, 1)]
+    assert {one["host"] for one in unaware} == {f"{hosts.stem}1", f"{hosts.stem}2"}
+    with cluster.paused(*unaware):
+        wait_for(fills_the_new_stripe, "the new stripe's archive")
+        new.stop()
+        # The streams leave the new log node, so that none waits for it.
+        cluster.generate(1, rate="1M", seed=2)
+        cluster.up.stop()
 
     describe(1, 2, 5)
     hosts.ups[5] = hosts.start(5)

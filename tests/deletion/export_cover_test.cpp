@@ -93,5 +93,17 @@ TEST_F(ExportCoverTest, LateEventsAreSparedUntilTheyAreCounted) {
   EXPECT_FALSE(reach.covers({9}, {60}));
 }
 
+TEST_F(ExportCoverTest, CountedLateEventsAreSparedUntilABackfilledHistogramHasThem) {
+  come_late(3, {30});
+  LateSource& counted = record.late.sources[kBank] = {.end = {80}, .tallies = {.saved = 3}};
+  counted.by_settings[0].events = 3;
+  run.histograms.push_back({.spec = {.id = 4}, .begin = {10}, .end = {20}, .backfilled = true});
+  LateBacklog uncounted;
+  uncounted.put_back(run);
+  EXPECT_TRUE(late_bound(instrument, run.plan, cover(), uncounted).reach.empty());
+  counted.spanned[4].saved = 3;
+  EXPECT_TRUE(late_bound(instrument, run.plan, cover(), {}).reach.at("x/a").covers({5}, {35}));
+}
+
 }  // namespace
 }  // namespace halvard::deletion

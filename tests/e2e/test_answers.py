@@ -65,6 +65,34 @@ def test_nor_does_it_while_no_root_has_heard_of_its_cancelling(stepped, how):
         assert cluster.api("state", stale="true")["last_run"] == ended
 
 
+def test_nor_when_a_later_run_and_many_more_cancellings_follow(stepped):
+    instrument, cluster = stepped.instrument, stepped.cluster
+
+    def order(command, **keys):
+        return cluster.api("commands", {"command": command, **keys}).get("run")
+
+    planned = instrument.start_run(at=stepped.pulse + 12)
+    stepped.play(6)
+    stepped.shown()
+    assert [run.id for run in instrument.runs()] == [planned]
+    with cluster.paused(*cluster.status("root")):
+        order("stop_run", run=planned)
+        order("start_run")
+        stepped.play(12)
+        order("stop_run")
+        for _ in range(32):
+            order("stop_run", run=order("start_run", at=stepped.pulse + 10_000))
+        order("set_veto_mask", veto_mask=1)
+        cluster.kill_all("gateway")
+
+        def informed():
+            state = cluster.api("state", stale="true")
+            return state["veto_mask"] == 1 and state["next_window"]
+
+        wait_for(informed, "the orders and the frames")
+        assert cluster.api("state", stale="true")["last_run"] != planned
+
+
 def test_a_finished_run_has_every_late_event_that_a_frame_has_shown(stepped):
     run = stepped.count(6)
     stepped.cluster.audited_run(run.id)

@@ -63,9 +63,23 @@ def test_a_run_several_times_the_log_stays_exact_while_the_archiver_is_killed(st
 
 
 def test_large_frames_are_taken_over_and_outlast_the_logs_files(start_cluster):
-    cluster = start_cluster("small", edit={"bins = 2048": "bins = 131072"})
-    ledger = cluster.generate(3, rate="3M")
-    assert cluster.audited_run(1)["audit"] == "equal"
+    # A frame that comes while the last one is being synced stays in the shared journal.
+    edit = {"bins = 2048": "bins = 131072", "window_pulses = 6": "window_pulses = 30"}
+    cluster = start_cluster("small", edit=edit)
+    generator = cluster.start_generator(600, rate="3M")
+
+    def held_in(suffix):
+        return bytes_of(list(cluster.data.glob(f"archiver-?/streams/small/frames/*{suffix}")))
+
+    # Frames are rightly copied while a log node is late, so no fixed length of beam would do.
+    wait_for(lambda: len(generator.ledger()) >= 180, "three seconds of beam")
+    wait_for(lambda: held_in(".pieces") > max(4e6, held_in(".entries") / 2), "frames taken over")
+    cluster.run("run", "stop", "small")
+    run = cluster.audited_run(1)
+    assert run["audit"] == "equal"
+    wait_for(lambda: generator.ledger()[-1]["pulse"] >= run["last_pulse"], "the run's ledger")
+    generator.stop()
+    ledger = [line for line in generator.ledger() if line["pulse"] <= run["last_pulse"]]
     wait_for(
         lambda: cluster.run("archive", "check", "small", check=False).returncode == 0, "copies"
     )
@@ -73,12 +87,7 @@ def test_large_frames_are_taken_over_and_outlast_the_logs_files(start_cluster):
     cluster.stop()
     for log in cluster.data.glob("log-?"):
         shutil.rmtree(log)
-    frames = list(cluster.data.glob("archiver-?/streams/small/frames/*"))
-    taken, written = (
-        sum(file.stat().st_size for file in frames if file.suffix == suffix)
-        for suffix in (".pieces", ".entries")
-    )
-    assert taken > 1e6 and taken > written / 2
+    assert held_in(".pieces") > 1e6
     assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
 
 

@@ -1,11 +1,14 @@
 """Backfills and presets that no steady beam carries through."""
 
+import re
+
 import halvard
 import numpy as np
 import pytest
 from harness import wait_for
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
 from harness.program import PATIENCE
+from test_saved_stays_saved import archivers_down, begin_new_chunks, check, quick, said_of_loss
 
 FINE = halvard.Axis("tof", 0, 10_000, 10)
 
@@ -70,3 +73,59 @@ def test_a_run_that_is_stopped_before_any_pulse_holds_none(cluster):
     small.start_run()
     run = small.stop_run(timeout=PATIENCE)
     assert run.last_pulse < run.first_pulse
+
+
+def test_a_deletion_waits_until_a_backfill_has_its_late_events(start_cluster, tmp_path):
+    cluster = quick(start_cluster)
+    draw = np.random.default_rng(1)
+    bursts, size = 6, 60_000
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        beam.small.start_run()
+        beam.play(12)
+        # Bursts that came far apart are counted in turn, and many bins make each turn slow.
+        for burst in range(bursts):
+            events = draw.integers(1, 8193, size, np.uint32), draw.integers(0, 16e6, size, np.int32)
+            beam.bank.send_events(607 + burst, *events, late=True)
+            beam.play(120)
+        begin_new_chunks(beam)
+        axis = halvard.Axis("tof", 0, 16_000, 1000)
+        beam.small.set_histogram("fine", axis, groups_per_bank=256, backfill=True)
+        cluster.api("commands", {"command": "stop_run", "at": beam.pulse + 6})
+        beam.play(12)
+        cluster.run("archive", "delete", "small", "--run", 1, "--yes")
+    assert cluster.bins("fine", "run:1", part="late")[0].sum() == bursts * size
+    export = ("export", "small", "--run", 1, "--only-late", "--output", tmp_path / "1.nxs")
+    assert f"{bursts * size} late events of bank1 have been deleted" in cluster.run(*export).stderr
+
+
+def test_a_backfill_that_failed_is_in_the_history_and_can_be_ordered_again(start_cluster):
+    cluster = quick(start_cluster)
+
+    def failures():
+        return [one for one in beam.small.orders() if one["command"] == "abandon_backfill"]
+
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        beam.small.start_run()
+        earlier = begin_new_chunks(beam)
+        copies = {chunk: chunk.read_bytes() for chunk in begin_new_chunks(beam) - earlier}
+        with archivers_down(cluster):
+            for chunk in copies:
+                chunk.unlink()
+        said_of_loss(cluster)
+        beam.small.set_histogram("fine", FINE, backfill=True)
+        beam.play(6)
+        (failure,) = wait_for(failures, "the backfill to fail")
+        assert failure["run"] == 1
+        assert re.match("fine: .* deleted or lost", failure["detail"])
+
+        with archivers_down(cluster):
+            for chunk, content in copies.items():
+                chunk.write_bytes(content)
+        wait_for(lambda: check(cluster).returncode == 0, "the copies to be found")
+        beam.small.set_histogram("fine", FINE, backfill=True)
+        beam.play(6)
+        pulses = beam.small.stop_run(timeout=PATIENCE).exposure.pulses
+        fine = beam.small.histogram("fine", run=1)
+    assert (fine.counts.sum(), fine.exposure.pulses) == (pulses * EVENTS_PER_PULSE, pulses)

@@ -7,6 +7,7 @@ import h5py
 import halvard
 import numpy as np
 import pytest
+from harness.open_bugs import expect, open_bug
 from harness.program import wait_for
 from harness.with_scipp import run_with_scipp
 from test_slices import open_lab
@@ -201,6 +202,110 @@ histogram = [{ name = "tof", axis = "tof", range = [30000, 60000], bins = 1 }]""
     expect_within_doubt(lab.view.histogram("tof", run=1))
 
 
+def times_with_misses(pulse, missed, usual_ns, count):
+    """A readout that misses a pulse gives that pulse's arrivals its last stamp."""
+    held = [usual_ns + 16_666_667] * count * (pulse + 1 in missed)
+    return [usual_ns] * count * (pulse not in missed) + held
+
+
+@pytest.mark.parametrize("missing", [80, 40], ids=["all_of_it", "half_of_it"])
+def test_the_doubt_covers_the_good_pulses_that_a_bank_misses(start_cluster, missing):
+    """It misses the pulse between runs 1 and 2, and several within runs 1 and 3."""
+    keys = """wavelength_start = 14
+histogram = [{ name = "tof", axis = "tof", range = [30000, 60000], bins = 1 }]"""
+    missed = {633, 645, 657, 684, 765, 777}
+    with open_lab(start_cluster, keys, sources=()) as lab:
+        for begin in (624, 684, 744):
+            lab.view.start_run(at=begin, seconds=1)
+        for pulse in range(600, 810):
+            if pulse == 684:
+                lab.flush()
+                lab.finish()
+                for victim in lab.cluster.status("root"):
+                    lab.cluster.signal(victim, signal.SIGKILL)
+            times = times_with_misses(pulse, missed, 5_000_000, missing)
+            times += [5_000_000] * (80 - missing)
+            lab.play(pulse, {"a": ([0] * len(times), times)}, charge=80)
+    lab.finish(3)
+    for run, off in (1, missing / 4800), (2, -missing / 4800), (3, 0):
+        for found in lab.view.histogram("tof", run=run), lab.view.reduce("again", run=run):
+            assert found.normalised().sum() == pytest.approx(1 + off)
+            assert found.exposure.beam_doubt == pytest.approx(1 / 60 if off else 0)
+    with pytest.raises(halvard.HalvardError, match="a readout missed a pulse"):
+        lab.view.curve("tof", pulses=(684, 689))
+    assert lab.view.histogram("tof", pulses=(690, 695)).exposure.beam_doubt == 0
+
+
+def test_a_missed_pulses_own_neutrons_leave_the_band_and_count_as_doubt(start_cluster):
+    keys = """wavelength_start = 1
+histogram = [{ name = "tof", axis = "tof", range = [0, 16000], bins = 1 }]"""
+    with open_lab(start_cluster, keys, sources=()) as lab:
+        lab.view.start_run(at=624, seconds=1)
+        for pulse in range(600, 690):
+            times = times_with_misses(pulse, {633, 657}, 5_000_000, 5)
+            lab.play(pulse, {"a": ([0] * len(times), times)}, charge=5)
+    lab.finish()
+    found = lab.view.histogram("tof", run=1)
+    assert found.counts.sum() == 290
+    expect_within_doubt(found)
+
+
+@pytest.mark.parametrize("keys", ["wavelength_start = 14", ""], ids=["another_band", "no_band"])
+def test_a_reduction_allows_for_missed_pulses_by_its_own_band(start_cluster, keys):
+    with open_lab(start_cluster, keys, sources=()) as lab:
+        lab.view.start_run(at=624, seconds=1)
+        for pulse in range(600, 690):
+            times = times_with_misses(pulse, {633, 645, 657}, 5_000_000, 5)
+            lab.play(pulse, {"a": ([0] * len(times), times)}, charge=5)
+    lab.finish()
+    axes, parts = [halvard.Axis("tof", 0, 16000, 1)], {"band": {"wavelength_start": 1}}
+    found = lab.view.reduce("trial", run=1, axes=axes, parts=parts)
+    assert found.counts.sum() == 285
+    expect_within_doubt(found)
+
+
+@pytest.mark.parametrize("keys", ["wavelength_start = 15", ""], ids=["live", "tried_out"])
+def test_a_shutter_is_no_missed_pulse_though_times_outlast_their_period(start_cluster, keys):
+    bright = np.linspace(4.7e6, 21.1e6, 200).astype(int).tolist()
+    with open_lab(start_cluster, keys, sources=()) as lab:
+        lab.view.start_run(at=624, seconds=1)
+        for pulse in range(600, 690):
+            times = bright if 639 <= pulse < 669 else [5_000_000] * (pulse % 4 == 0)
+            lab.play(pulse, {"a": ([0] * len(times), times)}, charge=200)
+    lab.finish()
+    parts = {} if keys else {"band": {"wavelength_start": 15}}
+    found = lab.view.reduce("tenths", run=1, axes=[halvard.Axis("run_time", 0, 1, 10)], parts=parts)
+    assert found.slices.beam_doubt.max() == 0
+    assert found.normalised().ravel()[3:7].tolist() == [1] * 4
+
+
+def test_a_long_hold_by_half_of_a_bank_is_not_taken_for_its_habit(start_cluster):
+    keys = """wavelength_start = 14
+histogram = [{ name = "tof", axis = "tof", range = [30000, 60000], bins = 1 }]"""
+    with open_lab(start_cluster, keys, sources=()) as lab:
+        lab.view.start_run(at=624, seconds=1)
+        for pulse in range(600, 690):
+            periods = range(11) if pulse == 617 else [] if 617 < pulse < 628 else [0]
+            times = [5_000_000 + 16_666_667 * period for period in [0, *periods]] * 40
+            lab.play(pulse, {"a": ([0] * len(times), times)}, charge=80)
+    lab.finish()
+    found = lab.view.histogram("tof", run=1)
+    assert found.counts.sum() == 4800 - 4 * 40
+    # The hold lasts for ten pulses.
+    assert 4 * 40 / 4800 <= found.exposure.beam_doubt <= 10 / 60
+
+
+def test_a_band_that_is_tried_out_allows_for_a_missed_first_pulse(start_cluster):
+    with open_lab(start_cluster, "", sources=()) as lab:
+        lab.view.start_run(at=624, seconds=1)
+        for pulse in range(600, 690):
+            times = times_with_misses(pulse, {624}, 5_000_000, 5)
+            lab.play(pulse, {"a": ([0] * len(times), times)}, charge=5)
+    lab.finish()
+    axes, parts = [halvard.Axis("tof", 30000, 60000, 1)], {"band": {"wavelength_start": 14}}
+    expect_within_doubt(lab.view.reduce("trial", run=1, axes=axes, parts=parts))
+
+
 def test_a_reductions_doubt_covers_the_band_of_a_lagging_motor(start_cluster):
     """The beam comes on with the run, while the choppers drift through a far slower band."""
     keys = """wavelength_start = 1
@@ -281,7 +386,68 @@ histogram = [{ name = "image" }]"""
     lab.finish()
     for found in lab.view.histogram("image", run=1), lab.view.reduce("again", run=1):
         assert found.counts.sum() == 238
-        assert abs(found.normalised().sum() - 1) <= found.exposure.beam_doubt < 0.1
+        # At most three pulses are in flight at either end.
+        assert abs(found.normalised().sum() - 1) <= found.exposure.beam_doubt <= 6 / 240
+
+
+def count_under_a_bands_motor(start_cluster, bands, vetoes=(), standstill_ns=0):
+    """Run 1 has 480 pulses, whose second half has another period. Three are ever in flight."""
+    keys = """wavelength_start = 14
+period_distance = 7
+sensor = [
+  { name = "t", unit = "angstrom", drives = "wavelength_start", position = 14, tolerance = 0.001 },
+]"""
+    with open_lab(start_cluster, keys) as lab:
+        lab.view.start_run(at=624, seconds=8)
+        for pulse in range(480, 1110):
+            vetoed, period = int(pulse in vetoes), int(pulse >= 864)
+            events, delay_ns = {"a": ([0], [5_000_000])}, standstill_ns * (pulse >= 624)
+            lab.play(pulse, events, veto=vetoed, period=period, delay_ns=delay_ns)
+            lab.read(pulse, **({"t": bands[pulse]} if pulse in bands else {}))
+    lab.finish()
+    return lab
+
+
+def test_a_bands_move_widens_a_doubt_by_no_more_than_the_manual_allows(start_cluster):
+    """The band never rests, so the description never follows. One veto comes long before."""
+    bands = {480: 14} | {pulse: 14.1 + (pulse - 900) / 2100 for pulse in range(900, 1110)}
+    lab = count_under_a_bands_motor(start_cluster, bands, vetoes=(660, 960))
+
+    def reduced(*axis):
+        return lab.view.reduce(axis[0], halvard.Axis(*axis), run=1)
+
+    at_ends, at_the_flip, near_the_veto = 2 * 3, 3, 7
+    most = at_ends + near_the_veto
+    assert 0 < reduced("tof", 30000, 60000, 1).exposure.beam_doubt <= most / 478
+    before, during = reduced("run_time", 0, 8, 2).slices.beam_doubt.ravel()
+    assert before == 0 < during <= most / 239
+    for doubt in reduced("period", 0, 2, 2).slices.beam_doubt.ravel():
+        assert 0 < doubt <= (most + at_the_flip) / 239
+
+
+def doubts_live_and_replayed(start_cluster, bands, standstill_ns=0):
+    cluster = count_under_a_bands_motor(start_cluster, bands, standstill_ns=standstill_ns).cluster
+    file = cluster.directory / "1.nxs"
+    cluster.run("export", "x", "--run", 1, "--output", file)
+    again = start_cluster(text=cluster.config.read_text())
+    again.run("replay", file, "--instrument", "x", "--run", "--all-periods", "--fast")
+    return [one.audited_run(1)["exposure"]["beam_doubt"] for one in (cluster, again)]
+
+
+@open_bug("replay-under-a-bands-motor-has-no-rate")
+@pytest.mark.parametrize("last_read", [540, 560, 623])
+def test_a_replay_has_its_rate_though_the_band_has_a_motor(start_cluster, last_read):
+    live, replayed = doubts_live_and_replayed(start_cluster, {480: 14, last_read: 14})
+    assert live == 0
+    expect(replayed == 0, f"its doubt is {replayed}")
+
+
+@pytest.mark.parametrize("standstill_ns", [0, 3 * 10**9])
+def test_a_replay_keeps_the_doubt_of_a_move_just_before_its_run(start_cluster, standstill_ns):
+    """If timing stands still just before the run, the last reading is old but only one ID back."""
+    bands = {480: 14, 622: 20, 623: 14}
+    live, replayed = doubts_live_and_replayed(start_cluster, bands, standstill_ns)
+    assert 0 < live <= replayed
 
 
 def test_periods_have_no_rate_if_events_pass_the_flipper_after_their_stamps(start_cluster):
@@ -325,3 +491,27 @@ def test_the_largest_ledgers_are_kept_whole(start_cluster):
     found = lab.view.histogram("most", run=1)
     assert found.counts[:, 0].tolist() == [23, 37]
     assert found.slices.beam_doubt[:, 0] == pytest.approx([3 / 20, 3 / 40])
+
+
+def test_a_steady_run_has_its_rates_just_after_a_bank_is_retired(start_cluster):
+    with open_lab(start_cluster, KEYS) as lab:
+
+        def play(pulses):
+            for pulse in pulses:
+                lab.sources["timing"].send_pulse(pulse, round(1.7e18) + pulse * 16_666_667, 1)
+                lab.sources["a"].send_events(pulse, [0], [5_000_000], last=True)
+                lab.sources["m"].close_through(pulse)
+                lab.read(pulse, t=1)
+            lab.flush()
+
+        lab.sources.pop("b").close()
+        play(range(600, 630))
+        lines = lab.cluster.config.read_text().splitlines()
+        lab.cluster.config.write_text("\n".join(one for one in lines if 'name = "b"' not in one))
+        lab.cluster.run("reload")
+        lab.view.start_run(at=630, seconds=1)
+        play(range(630, 700))
+    lab.finish()
+    found = lab.view.histogram("time", run=1)
+    assert (found.exposure.beam_doubt, found.normalised()[:2].sum()) == (0, 2)
+    assert lab.view.histogram("heat", run=1).normalised()[1].sum() == 1

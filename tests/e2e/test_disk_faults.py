@@ -1,15 +1,17 @@
 """Disks come back empty, old or damaged, or fail while in use."""
 
 import contextlib
+import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 
 import numpy as np
 import pytest
 from harness import wait_for
-from harness.program import Child
+from harness.program import PATIENCE, Child
 
 SYNCS = "fsync,fdatasync"
 
@@ -184,6 +186,29 @@ def test_the_disks_of_etcd_members_fail(experiment, count, calls, error):
         experiment.wait_for_replacements(members)
     take_over_through_etcd_0(experiment)
     experiment.finish()
+
+
+def test_etcd_elects_a_leader_though_each_sync_outlasts_an_election(start_cluster, tmp_path):
+    # While that file exists, members start on slow disks. `-D` leaves them their process IDs.
+    slow, trace, etcd = tmp_path / "slow", tmp_path / "trace", shutil.which("etcd")
+    delay = f"--seccomp-bpf --trace={SYNCS} --inject={SYNCS}:delay_enter=700ms"
+    (tmp_path / "etcd").write_text(
+        f'#!/bin/sh\n[ -e {slow} ] && exec strace -DfAo {trace} {delay} {etcd} "$@"\n'
+        f'exec {etcd} "$@"\n'
+    )
+    (tmp_path / "etcd").chmod(0o755)
+    if subprocess.run(["strace", "-D", "true"], capture_output=True, check=False).returncode != 0:
+        pytest.skip("it needs the right to trace a process")
+    cluster = start_cluster(env={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+    slow.touch()
+    with cluster.paused({"pid": cluster.up.pid}):
+        cluster.kill_all("etcd")
+
+    def has_leader():
+        return [one["state"] for one in cluster.status("etcd")] == ["running"] * 3
+
+    wait_for(has_leader, "a leader", timeout=2 * PATIENCE, pause=0.5)
+    assert "(DELAYED)" in trace.read_text()
 
 
 def test_an_etcd_members_disk_is_slow(experiment):

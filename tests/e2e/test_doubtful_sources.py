@@ -133,9 +133,18 @@ def test_a_run_says_that_its_times_of_flight_contradict_the_description(
     assert not stepped.count(12).omissions
 
 
-def test_a_wrapped_time_of_flight_makes_no_false_peak(start_cluster, request):
+@pytest.mark.parametrize(
+    "key",
+    [
+        pytest.param("wavelength_start = 2", id="band"),
+        pytest.param(
+            'times_from = "own_pulse"', id="own_pulse", marks=open_bug("wrapped-flight-times")
+        ),
+    ],
+)
+def test_a_wrapped_time_of_flight_makes_no_false_peak(start_cluster, request, key):
     # Over 10 m, the band's neutrons fly from 5 ms to a period more.
-    text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nwavelength_start = 2")
+    text = FACILITY.replace("pulse_hz = 60", f"pulse_hz = 60\n{key}")
     stepped = Stepped(
         start_cluster(text=text.replace("first_id = 1", "first_id = 1, distance = 2"))
     )
@@ -147,4 +156,5 @@ def test_a_wrapped_time_of_flight_makes_no_false_peak(start_cluster, request):
     stepped.play(18)
     stepped.instrument.wait_for_run(run, PATIENCE)
     counts = stepped.instrument.histogram("tof", run=run).counts[0]
+    expect(counts[3] == 0, "there is a false peak at 3.5 ms")
     assert {ms: count for ms, count in enumerate(counts) if count} == {17: 60, 20: 1}

@@ -89,6 +89,8 @@ def test_nothing_is_lost_when_ingests_are_paused_and_killed(cluster):
     carries_on()
     cluster.signal(wait_for(lambda: serving(cluster, "timing"), "timing's ingest"), signal.SIGKILL)
     carries_on()
+    # Once it is interrupted, it gives a backlog only five seconds.
+    wait_for(lambda: generator.ledger()[-1]["time_ns"] > time.time_ns() - 2e9, "it to catch up")
     assert generator.stop() == 0
     assert "Sources changed ingest" in generator.errors()
     assert_run_is(cluster, 1, generator.ledger())

@@ -14,6 +14,7 @@ import psutil
 import pytest
 from halvard.source import Source
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 from harness.released import PIECES, events_in, unpack_release
 
@@ -472,8 +473,8 @@ def test_under_a_band_a_monitor_is_swapped_and_earlier_runs_stay_as_they_were(st
     cluster.run("reduce", "small", "again", "--run", 1, "--axis", "tof:0:16000:4")
 
 
-def test_a_gateway_that_has_missed_a_change_vouches_for_nothing(loopback_hosts):
-    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+def add_a_bank_behind_gateway_1(hosts):
+    cluster = hosts.cluster
     hosts.describe([1, 2, 3], fronts=(9, 4))
     cluster.config.write_text(
         re.sub(r"(?m)^node = .*", f"node = ['{hosts.stem}9']", cluster.config.read_text())
@@ -484,7 +485,17 @@ def test_a_gateway_that_has_missed_a_change_vouches_for_nothing(loopback_hosts):
     hosts.ups[4].stop(signal.SIGKILL)
     reload(cluster, cluster.config.read_text() + REAR)
     wait_for(lambda: "rear" in str(cluster.api("description", gateway=0)), "the change")
+    return stale
 
+
+def test_a_start_at_a_gateway_that_has_missed_a_change_names_the_new_source(loopback_hosts):
+    add_a_bank_behind_gateway_1(loopback_hosts)
+    answer = loopback_hosts.cluster.api("commands", {"command": "start_run"}, gateway=1)
+    assert "rear" in answer["absent"] + answer["perhaps_absent"]
+
+
+def test_a_gateway_that_has_missed_a_change_vouches_for_nothing(loopback_hosts):
+    cluster, stale = loopback_hosts.cluster, add_a_bank_behind_gateway_1(loopback_hosts)
     for path, query in {"state": {"stale": "false"}, "description": {}, "runs": {}}.items():
         with pytest.raises(urllib.error.HTTPError, match="503") as refusal:
             cluster.api(path, gateway=1, retry_503=False, **query)
@@ -498,3 +509,53 @@ def test_an_empty_run_has_the_banks_of_its_time(cluster):
         cluster.api("commands", {"command": order})
     run = cluster.audited_run(1)
     assert (run["makeup"], "rear" in run["sources"]) == (1, True)
+
+
+def test_what_a_retired_bank_had_sent_ahead_is_in_no_count_or_rate_of_the_next_run(cluster):
+    small = halvard.connect("small", cluster.client_file, patience=PATIENCE)
+    with contextlib.ExitStack() as stack:
+        beam = Beam(cluster, stack)
+        beam.join("bank1", "bank2", "monitor")
+        beam.play(6)
+        ahead = beam.sources.pop("bank1")
+        for pulse in range(beam.pulse, beam.pulse + 12):
+            ahead.send_events(pulse, [1], [5_000_000], last=True)
+        ahead.flush(PATIENCE)
+        changed = without(cluster.config.read_text(), '[[instrument.bank]]\nname = "bank1"')
+        assert reload(cluster, changed).returncode == 0
+        run = cluster.audited_run(beam.run(small))
+    assert (run["audit"], run["gaps"], run["sources"]["bank1"]["unknown"]) == ("equal", [], 6)
+    assert run["exposure"]["counts"] == 24 * 9000
+    assert small.histogram("image", run=1).normalised().sum() == pytest.approx(9000 / 0.5)
+
+
+def edit_while_stopped_and_start_the_fronts(hosts):
+    """Only host 4 finds the cluster stopped. The ingests' host is left to be started."""
+    cluster = hosts.cluster
+    hosts.describe([9], fronts=(9, 4, 5))
+    hosts.start_all(4, 5)
+    for up in (*hosts.ups.values(), cluster.up):
+        up.stop()
+    cluster.config.write_text(cluster.config.read_text() + REAR)
+    for number in (4, 5):
+        up = hosts.ups[number] = hosts.start(number)
+        wait_for(lambda up=up: any(line.startswith("ready") for _, line in up.lines), "a host")
+
+
+def test_banks_that_were_edited_at_rest_change_when_the_hosts_start_one_by_one(loopback_hosts):
+    edit_while_stopped_and_start_the_fronts(loopback_hosts)
+    cluster = loopback_hosts.cluster.start("--host", f"{loopback_hosts.stem}9")
+    for data in (cluster.data, loopback_hosts.data(4), loopback_hosts.data(5)):
+        wait_for(lambda data=data: "rear" in (data / "client.toml").read_text(), "the change")
+
+
+@open_bug("start-overtakes-an-edit")
+def test_the_first_run_after_the_hosts_start_has_the_edited_banks(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    edit_while_stopped_and_start_the_fronts(hosts)
+    # With the edit, the last host would order it too if the others were slow to answer.
+    cluster.config.write_text(cluster.config.read_text().removesuffix(REAR))
+    with cluster.paused({"pid": hosts.ups[4].pid}):
+        cluster.start("--host", f"{hosts.stem}9").process("root", state="leader")
+        answer = cluster.api("commands", {"command": "start_run"})
+    expect("rear" in answer["absent"] + answer["perhaps_absent"], "the run lacks the new bank")

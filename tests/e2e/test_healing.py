@@ -67,7 +67,9 @@ def test_clients_find_the_gateways_after_all_have_moved(site):
         site.says("Nothing is wrong")
 
     (moved,) = (one["host"] for one in cluster.status(name="gateway-0"))
-    assert cluster.run("viewer", "--cluster", file).stdout.startswith(f"https://{moved}:")
+    # It begins with processes drawn at random, which may all be on the lost hosts.
+    for _ in range(100):
+        assert cluster.run("viewer", "--cluster", file).stdout.startswith(f"https://{moved}:")
     assert "running" in cluster.run("run", "list", "small", "--cluster", file).stdout
     assert [run.id for run in script.runs()] == [1]
     assert [run.id for run in halvard.connect("small", file).runs()] == [1]

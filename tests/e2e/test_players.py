@@ -1,5 +1,6 @@
 """Tools that play data leave live sources alone."""
 
+import contextlib
 import signal
 
 import halvard
@@ -37,6 +38,9 @@ def test_no_player_displaces_a_source_unless_it_is_told_to(stepped, tmp_path):
     cluster.run(*replay, "--displace")
     with pytest.raises(halvard.SourceError, match="another source has connected"):
         stepped.play(6, bank=False)
+    # The first refusal may be raised while later pulses are still on their way.
+    with contextlib.suppress(halvard.SourceError):
+        stepped.timing.close()
 
 
 def test_a_generator_follows_one_that_was_killed_but_not_one_that_runs(cluster):

@@ -135,6 +135,14 @@ def test_an_export_has_the_runs_reductions_with_their_own_charge(recorded, tmp_p
         assert own["slice_exposures/sliced_histogram/a/proton_charge"][()].tolist() == [63, 27]
 
 
+def test_a_repeated_order_does_not_bring_back_a_removed_reduction(recorded):
+    order = {"id": 4711, "name": "once"}
+    first = recorded.cluster.api("reductions/1", order)
+    recorded.x.remove_reduction("once", run=1)
+    assert recorded.cluster.api("reductions/1", order) == first
+    assert "once" not in [one["name"] for one in recorded.cluster.api("runs/1")["reductions"]]
+
+
 def test_a_misspelt_histogram_of_a_run_is_told_the_right_name(recorded):
     with pytest.raises(halvard.HalvardError, match="no histogram 'imgae'; did you mean 'image'"):
         recorded.x.histogram("imgae", run=1)

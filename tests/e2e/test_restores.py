@@ -180,7 +180,6 @@ def test_a_deletion_that_outlasts_a_restore_spares_the_new_late_events(cluster, 
     wait_for(lambda: archived() == [2] * 7, "the archives to hold the new ones")
 
 
-@open_bug("restored-log-brings-deleted-events-back", race=True)
 def test_late_events_that_newer_archives_have_deleted_stay_deleted(cluster, tmp_path):
     known = set()
 
@@ -226,10 +225,36 @@ def test_late_events_that_newer_archives_have_deleted_stay_deleted(cluster, tmp_
     for what in (("--run", 1), ("--outside-runs",)):
         cluster.run("archive", "delete", "small", *what, "--yes")
     restore_under_the_newer_archives(cluster, copy)
+
+    def exported():
+        cluster.run("export", "small", "--run", 1, "--only-late", "--output", tmp_path / "late.nxs")
+        with h5py.File(tmp_path / "late.nxs") as root:
+            return len(root.get("entry/late_events/bank1/event_id", []))
+
+    assert exported() == 0
     count_another_run(636)
-    cluster.run("export", "small", "--run", 1, "--only-late", "--output", tmp_path / "late.nxs")
-    with h5py.File(tmp_path / "late.nxs") as root:
-        expect(len(root.get("entry/late_events/bank1/event_id", [])) == 0, "none to come back")
+
+    # One that has yet to compare its entries with the log's still says that they are deleted.
+    def have_compared():
+        logs = {cluster.data / f"logs/{chunk.parents[3].name}.log" for chunk in known}
+        return all("of small/bank1 are of another history" in log.read_text() for log in logs)
+
+    wait_for(have_compared, "the bank's archivers to find the restore")
+    # Until the archives have that entry again, an export finds it in the log.
+    assert exported() == 0
+    archives = [word for one in cluster.data.glob("archiver-?") for word in ("--archive", one)]
+    wait_for(lambda: cluster.run(*RECOUNT, 2, *archives, check=False).returncode == 0, "run 2")
+    wait_for(lambda: cluster.run(*CHECK, check=False).returncode == 0, "two copies")
+    assert exported() == 0
+    # That moment is short, so it is made again.
+    folders = {chunk.parent: cluster.directory / chunk.parents[3].name for chunk in known}
+    with cluster.paused(*(cluster.process(name=away.name) for away in folders.values())):
+        for folder, away in folders.items():
+            folder.rename(away)
+        from_the_log = exported()
+        for folder, away in folders.items():
+            away.rename(folder)
+    assert from_the_log == 0
 
 
 def test_a_run_with_deleted_events_is_not_listed_as_kept_while_it_goes_on(cluster):
@@ -245,6 +270,115 @@ def test_a_run_that_newer_archives_have_deleted_is_not_listed_as_kept(cluster):
     cluster.audited_run(1)
     wait_for(lambda: "deleted" in listed(cluster, 1), "the list to show the deletion")
     assert "were deleted by" in cluster.run(*RECOUNT, 1, check=False).stderr
+
+
+@pytest.mark.parametrize("going_on", ["no source", "some sources"])
+def test_a_run_that_was_deleted_after_the_copy_is_listed_so_at_once(cluster, going_on):
+    cluster.generate(0.3)
+    cluster.audited_run(1)
+    copy = copy_without_archives(cluster)
+    cluster.check_run(2, cluster.generate(0.3, seed=2))
+    mounts = [word for one in cluster.data.glob("archiver-?") for word in ("--archive", one)]
+    cluster.run(*RECOUNT, 2, *mounts)
+    for run in (1, 2):
+        cluster.run("archive", "delete", "small", "--run", run, "--yes")
+    restore_under_the_newer_archives(cluster, copy)
+    if going_on == "some sources":
+        cluster.run("generate", "small", "--seconds", 0.3, "--sources", "timing,bank1")
+    wait_for(lambda: "deleted" in listed(cluster, 1), "the list to show the deletion")
+    assert "kept" not in cluster.run("run", "list", "small").stdout
+    cluster.check_run(2, cluster.generate(0.3, seed=3))
+    assert "deleted" not in listed(cluster, 2)
+
+
+def mounts_of(cluster):
+    return [word for one in cluster.data.glob("archiver-?") for word in ("--archive", one)]
+
+
+def undo_run_2(cluster, deleted=False):
+    """Returns run 1's ledger, and the archivers. They keep run 2 until the log has gone on."""
+    first = cluster.generate(0.3)
+    cluster.audited_run(1)
+    copy = copy_without_archives(cluster)
+    cluster.generate(2, seed=2)
+    cluster.audited_run(2)
+    cluster.run(*RECOUNT, 2, *mounts_of(cluster))
+    if deleted:
+        cluster.run("archive", "delete", "small", "--run", 2, "--yes")
+    restore_under_the_newer_archives(cluster, copy)
+    cluster.audited_run(1)
+    return first, [cluster.process(name=one.name) for one in cluster.data.glob("archiver-?")]
+
+
+def check_and_export(cluster, *ledgers):
+    for run, ledger in enumerate(ledgers, 1):
+        cluster.check_run(run, ledger)
+        export = ("export", "small", "--run", run, "--output", cluster.directory / f"{run}.nxs")
+        assert f"{sum(one['events'] for one in ledger)} events" in cluster.run(*export).stdout
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+def test_a_run_is_read_from_the_log_until_its_undone_namesake_is_set_aside(cluster, deleted):
+    first, archivers = undo_run_2(cluster, deleted)
+    with cluster.paused(*archivers):
+        assert any(cluster.data.glob("archiver-?/runs/small/*2.finished"))
+        check_and_export(cluster, first, cluster.generate(0.3, seed=3))
+
+
+@pytest.mark.parametrize("source", ["timing", "bank1"])
+def test_a_run_gets_nothing_from_a_stream_that_is_set_aside_last(cluster, source):
+    first, archivers = undo_run_2(cluster)
+    folders = list(cluster.data.glob(f"archiver-?/streams/small/{source}"))
+    undone, aside = cluster.directory / "undone", f"archiver-?/set-aside/*/streams/small/{source}"
+    with cluster.paused(*archivers):
+        assert not any(cluster.data.glob(aside))
+        shutil.copytree(folders[0], undone)
+    second = cluster.generate(0.3, seed=3)
+    cluster.audited_run(2)
+    wait_for(lambda: len(list(cluster.data.glob(aside))) >= 2, "both copies to be set aside")
+    events = f"recounted {sum(one['events'] for one in second)} "
+    recount = (*RECOUNT, 2, *mounts_of(cluster))
+    wait_for(lambda: events in cluster.run(*recount, check=False).stdout, "the run's archive")
+    wait_for(lambda: cluster.run(*CHECK, check=False).returncode == 0, "two copies")
+    with cluster.paused(*archivers):
+        for index, folder in enumerate(folders):
+            folder.rename(cluster.directory / f"new-{index}")
+            shutil.copytree(undone, folder)
+        check_and_export(cluster, first, second)
+        for index, folder in enumerate(folders):
+            shutil.rmtree(folder)
+            (cluster.directory / f"new-{index}").rename(folder)
+
+
+@open_bug("reader-takes-undone-late-events", race=True)
+def test_a_restored_run_is_read_with_its_new_late_events_at_once(cluster):
+    def gain_late(beam, pixel):
+        beam.pulse = 612
+        beam.play(6)
+        beam.bank.send_events(607, [pixel] * 5, [5] * 5, late=True)
+        beam.play(6)
+        wait_for(lambda: getattr(beam.small.run(1).late, "events", 0) == 5, "their count")
+
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        beam.small.start_run(charge_uah=6)
+        beam.play(6)
+        cluster.audited_run(1)
+    copy = copy_without_archives(cluster)
+    with ByHand(cluster) as beam:
+        gain_late(beam, 1)
+        beam.play(60)
+    archived = (*RECOUNT, 1, *mounts_of(cluster))
+    wait_for(lambda: "and 5 events" in cluster.run(*archived, check=False).stdout, "the archives")
+    restore_under_the_newer_archives(cluster, copy)
+    cluster.audited_run(1)
+    archivers = [cluster.process(name=one.name) for one in cluster.data.glob("archiver-?")]
+    with cluster.paused(*archivers):
+        with ByHand(cluster) as beam:
+            gain_late(beam, 2)
+        said = cluster.run(*RECOUNT, 1, check=False)
+    expect("DIFFERENT" not in said.stdout + said.stderr, said.stdout + said.stderr)
+    assert said.returncode == 0 and "and 5 events of its late part" in said.stdout, said.stderr
 
 
 @pytest.mark.parametrize("waymarks", [True, False])

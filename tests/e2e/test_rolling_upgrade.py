@@ -133,7 +133,10 @@ def test_hosts_are_rebooted_in_turn_and_none_is_taken_for_dead(start_cluster):
             site.says(f"{order[0]} is being rebooted")
             command.wait()
         assert [sorted(order[:2]), sorted(order[2:])] == [HOSTS[2:4], HOSTS[4:]]
-        assert "Nothing is wrong" in cluster.run("status").stdout
+        # All are back when it returns, but with beam on a window may be late at any moment.
+        assert not [one for one in cluster.status() if one["state"] in ("dead", "starting")]
+        assert all(one["pid"] for one in cluster.status("log"))
+        site.says("Nothing is wrong")
         assert not json.loads(cluster.run("hosts", "--json").stdout)["decisions"]
 
         waiting = cluster.spawn("reboot", HOSTS[1])
@@ -165,3 +168,26 @@ def test_a_change_of_places_does_not_put_an_installed_program_to_work(loopback_h
         )
     assert replacements_left() == [0, 0, 0]
     assert programs_at_work(cluster) == {PROGRAM.stat().st_size}
+
+
+def test_no_host_is_restarted_while_a_pixel_table_is_edited_or_gone(start_cluster):
+    cluster = start_cluster(up=False)
+    table = cluster.directory / "difc.csv"
+    named = 'name = "bank1"\ndifc_file = "difc.csv"'
+    cluster.config.write_text(cluster.config.read_text().replace('name = "bank1"', named, 1))
+    table.write_text("id,difc\n" + "".join(f"{pixel},3000.5\n" for pixel in range(1, 20000)))
+    cluster.install(PROGRAM)
+    cluster.start().install(NEXT_PROGRAM)
+
+    edited = table.read_text().replace("3000.5", "3200.5")
+    table.unlink()
+    for cause in (str(table), f"{table} has been edited"):
+        for command in ("upgrade", "reboot"):
+            refusal = cluster.run(command, "--wait", 20, check=False).stderr
+            assert "no host was changed" in refusal
+            assert cause in refusal
+        table.write_text(edited)
+    assert programs_at_work(cluster) == {PROGRAM.stat().st_size}
+    cluster.run("reload")
+    cluster.run("upgrade")
+    assert programs_at_work(cluster) == {NEXT_PROGRAM.stat().st_size}

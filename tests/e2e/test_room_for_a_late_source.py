@@ -1,7 +1,10 @@
 """Sources that are ahead have taken all the room that a late one needs."""
 
 import itertools
+import os
 import signal
+import subprocess
+import sys
 import time
 
 import halvard
@@ -124,6 +127,91 @@ def test_a_backlog_after_a_stopped_run_does_not_take_the_freed_room_again(start_
     assert cluster.bins("image", "run:1")[0].sum() == in_run * 50_000
     assert cluster.bins("monitor", "run:1")[0].sum() == in_run * 4000
     for source in (bank, monitor, timing):
+        source.close()
+
+
+def test_the_room_that_deleting_a_stopped_run_frees_goes_to_the_rest_of_it(start_cluster):
+    cluster = start_cluster("small", edit=SMALL_DISKS)
+    first, in_run, pulses = 6_000_000, 350, 700
+    draw = np.random.default_rng(1)
+    pixels = draw.integers(1, 8193, 50_000, np.uint32)
+    tofs = draw.integers(0, 16_000_000, 50_000, np.int32)
+    timing, bank, monitor = (
+        halvard.Source("small", name, cluster.client_file, program=PROGRAM, timeout=PATIENCE)
+        for name in ("timing", "bank1", "monitor")
+    )
+    for pulse in range(first - 6, first):
+        timing.send_pulse(pulse, charge_uah=1)
+        bank.send_events(pulse, pixels[:1], tofs[:1], last=True)
+        monitor.send_events(pulse, None, tofs[:1], last=True)
+    for source in (timing, bank, monitor):
+        source.flush(PATIENCE)
+    cluster.api("commands", {"command": "start_run", "at": first})
+    cluster.api("commands", {"command": "stop_run", "at": first + in_run})
+    for pulse in range(first, first + pulses):
+        timing.send_pulse(pulse, charge_uah=1)
+        time.sleep(0.005)
+        bank.send_events(pulse, pixels, tofs, last=True)
+    timing.flush(PATIENCE)
+    wait_for(lambda: "archive is full" in cluster.run("status", check=False).stdout, "full disks")
+
+    deletion = cluster.spawn("archive", "delete", "small", "--run", 1, "--yes")
+    wait_for(lambda: "stopped run" in bank.trouble() or not deletion.running(), "the bank to yield")
+    for pulse in range(first, first + in_run):
+        monitor.send_events(pulse, None, tofs[:20_000], last=True)
+    assert deletion.wait() == 0
+    assert cluster.audited_run(1)["audit"] == "equal"
+    assert cluster.bins("image", "run:1")[0].sum() == in_run * 50_000
+    assert cluster.bins("monitor", "run:1")[0].sum() == in_run * 20_000
+
+    def saved_all():
+        cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
+        return bank.saved_events == 6 + pulses * 50_000
+
+    wait_for(saved_all, "the bank's backlog")
+    for source in (bank, monitor, timing):
+        source.close()
+
+
+def test_no_room_is_kept_for_a_source_that_is_away(start_cluster):
+    limit = {"[[instrument]]": "[cluster]\narchive_limit_gb = 0.03\n[[instrument]]"}
+    cluster = start_cluster("small", edit=SMALL_DISKS | limit)
+    first, in_run = 6_000_000, 350
+    draw = np.random.default_rng(1)
+    pixels = draw.integers(1, 8193, 50_000, np.uint32)
+    tofs = draw.integers(0, 16_000_000, 50_000, np.int32)
+    timing, bank = (
+        halvard.Source("small", name, cluster.client_file, program=PROGRAM, timeout=PATIENCE)
+        for name in ("timing", "bank1")
+    )
+
+    def play(begin, end, events):
+        for pulse in range(begin, end):
+            timing.send_pulse(pulse, charge_uah=1)
+            time.sleep(0.005)
+            bank.send_events(pulse, pixels[:events], tofs[:events], last=True)
+        for source in (timing, bank):
+            source.flush(PATIENCE)
+
+    play(first - 12, first - 6, 1)
+    dies = f"""import halvard, os
+monitor = halvard.Source("small", "monitor", "{cluster.client_file}", program="{PROGRAM}")
+monitor.send_events({first - 3}, None, [5], last=True)
+monitor.flush({PATIENCE})
+os._exit(0)"""
+    paths = {"PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run([sys.executable, "-c", dies], check=True, env=os.environ | paths)
+    cluster.api("commands", {"command": "start_run", "at": first})
+    cluster.api("commands", {"command": "stop_run", "at": first + in_run})
+    play(first - 6, first + in_run + 6, 50_000)
+    wait_for(lambda: "archive is full" in cluster.run("status", check=False).stdout, "full disks")
+
+    deletion = cluster.spawn("archive", "delete", "small", "--run", 1, "--yes")
+    wait_for(lambda: any(cluster.data.glob("archiver-?/runs/small/deletions")), "the deletion")
+    play(first + in_run + 6, first + in_run + 66, 1)
+    assert deletion.running(), "the bank was held back until the command gave up"
+    assert cluster.api("runs/1")["state"] == "stopping"
+    for source in (bank, timing):
         source.close()
 
 

@@ -9,6 +9,7 @@ import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
+import h5py
 import halvard
 import pytest
 from harness import wait_for
@@ -198,16 +199,21 @@ def play_until_archived(beam):
     wait_for(lambda: beam.play(12) and entries_trimmed(beam.cluster, "bank1") > saved, "a trim")
 
 
-def end_chunks(beam):
-    """Returns the bank's chunks so far."""
-    cluster = beam.cluster
-    play_until_archived(beam)
+@contextlib.contextmanager
+def archivers_down(cluster):
     archivers = cluster.status("archiver")
     with cluster.paused({"pid": cluster.up.pid}):
         for archiver in archivers:
             cluster.signal(archiver, signal.SIGKILL)
             cluster.wait_for_death(archiver)
-        return set(chunks_of(cluster, "bank1"))
+        yield
+
+
+def end_chunks(beam):
+    """Returns the bank's chunks so far."""
+    play_until_archived(beam)
+    with archivers_down(beam.cluster):
+        return set(chunks_of(beam.cluster, "bank1"))
 
 
 def begin_new_chunks(beam):
@@ -244,6 +250,36 @@ def test_a_loss_of_late_events_names_their_run(start_cluster, tmp_path):
     export = ("export", "small", "--run", 2, "--output", tmp_path / "2.nxs")
     assert "lost 7 late events of small/bank1" in cluster.run(*export, check=False).stderr
     cluster.run(*export, "--no-events")
+
+
+@pytest.mark.parametrize("sequel", ["restored", "deleted"])
+def test_written_off_late_events_of_a_deleted_run_do_not_pass_for_deleted(
+    start_cluster, tmp_path, sequel
+):
+    cluster = quick(start_cluster)
+    delete = ("archive", "delete", "small", "--run", 1, "--yes")
+    export = ("export", "small", "--run", 1, "--only-late", "--output", tmp_path / "1.nxs")
+    with ByHand(cluster) as beam:
+        count_short_runs(beam, 1)
+        cluster.run(*delete)
+        earlier = begin_new_chunks(beam)
+        gain_late(beam, 1, 607)
+        copies = {chunk: chunk.read_bytes() for chunk in begin_new_chunks(beam) - earlier}
+    restart_without(cluster, copies)
+    said_of_loss(cluster)
+    cluster.run("archive", "write-off", "small", "--yes")
+    assert "lost 7 late events of small/bank1" in cluster.run(*export, check=False).stderr
+
+    if sequel == "deleted":
+        cluster.run(*delete)
+        assert "7 late events of bank1 have been deleted" in cluster.run(*export).stderr
+        return
+    cluster.stop()
+    for chunk, content in copies.items():
+        chunk.write_bytes(content)
+    cluster.start().run(*export)
+    with h5py.File(tmp_path / "1.nxs") as root:
+        assert len(root["entry/late_events/bank1/event_id"]) == 7
 
 
 def test_a_deletion_around_lost_late_events_does_not_hide_their_run(start_cluster):
@@ -741,6 +777,9 @@ def new_ingests_and_a_stalled_archive(cluster, copy):
     """The log has trimmed the answers so far. Without `copy`, its nodes have lost theirs too."""
     ingests = cluster.status("ingest")
     with log_turned_over(cluster):
+        # One that took over now would make another copy.
+        for ingest in ingests:
+            cluster.signal(ingest, signal.SIGSTOP)
         if not copy:
             blobs = cluster.data.glob("log-*/**/????????????????.?")
             copies = [blob for blob in blobs if b"small/answers" in blob.read_bytes()]
@@ -765,7 +804,7 @@ def test_a_new_ingest_takes_commands_while_the_archive_is_stalled(start_cluster,
     assert [order["command"] for order in orders] == ["close_source", "set_veto_mask"]
 
 
-@open_bug("id-without-ticket-waits-for-the-archive", race=True)
+@open_bug("id-without-ticket-waits-for-the-archive")
 def test_a_command_without_a_ticket_needs_neither_old_answers_nor_an_archive(start_cluster):
     cluster = quick(start_cluster, log_limit_gb=0.03)
     cluster.api("commands", VETO)

@@ -65,8 +65,8 @@ class Lab:
             for name in ("timing", "a", "b", "m", *sources)
         }
 
-    def play(self, pulse, events, charge=1, veto=0, period=0):
-        time_ns = round(1.7e18) + pulse * 16_666_667
+    def play(self, pulse, events, charge=1, veto=0, period=0, delay_ns=0):
+        time_ns = round(1.7e18) + pulse * 16_666_667 + delay_ns
         self.sources["timing"].send_pulse(pulse, time_ns, charge, veto, period=period)
         for name in "abm":
             ids, tofs_ns = events.get(name, ([], []))
@@ -546,3 +546,20 @@ histogram = [{{ name = "spin", axes = [{{ quantity = "period", bins = 2 }}, {{ q
             spin.normalised()
     else:
         assert spin.normalised()[0, 0] > 0
+
+
+def test_a_rebin_splits_no_period(start_cluster):
+    with open_lab(start_cluster, "", sources=()) as lab:
+        lab.play(600, {})
+        lab.flush()
+        olds = {"more": "period:2", "fewer": "period:5", "joined": "period:8"}
+        for name, axis in (olds | {"other": "tof:1:9:2:log"}).items():
+            lab.cluster.run("histogram", "add", "x", name, "--axis", axis)
+            quantity = ("--quantity", "period") if name == "other" else ()
+            lab.cluster.run("histogram", "rebin", "x", name, "--bins", 4, *quantity)
+        lab.cluster.run("histogram", "add", "x", "wider", "--axis", "period:4")
+        lab.cluster.run("histogram", "rebin", "x", "wider", "--high", 6)
+        axes = {one["name"]: one["axis"] for one in lab.view.state()["histograms"]}
+    assert [axes["wider"][key] for key in ("low", "high", "bins")] == [0, 6, 6]
+    for name, high in ("more", 4), ("fewer", 4), ("joined", 8), ("other", 4):
+        assert [axes[name][key] for key in ("low", "high", "bins")] == [0, high, 4]

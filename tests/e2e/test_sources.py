@@ -9,6 +9,7 @@ import psutil
 import pytest
 from halvard.source import Source, SourceError
 from harness import wait_for
+from harness.by_hand import ByHand
 from harness.history import FRAME_LIMIT_S, Batch
 
 
@@ -86,6 +87,21 @@ def test_the_timing_systems_clock_jumps_a_day_either_way(experiment):
         experiment.play()
     wait_for(lambda: "a clock is wrong" in experiment.cluster.run("status").stdout, "the warning")
     experiment.finish()
+
+
+def test_a_stop_names_the_source_that_it_waits_for_though_the_last_frame_is_complete(cluster):
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        beam.small.start_run(at=606)
+        beam.declare(606, 618)
+        beam.timing.close()
+        beam.frame(last_pulse=617, provisional=False)
+        beam.count(606, 612)
+        beam.frame(last_pulse=611, complete=True)
+        stopping = cluster.spawn("run", "stop", "small")
+        wait_for(lambda: "Source bank1 " in stopping.errors(), "the advice")
+        beam.count(612, 618)
+        stopping.wait()
 
 
 def test_a_silent_source_holds_a_run_open_until_it_is_closed_by_order(experiment):

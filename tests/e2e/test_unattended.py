@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
+import pytest
 from harness import wait_for
 from harness.beam import waits_of
 from harness.program import NEXT_PROGRAM, PROGRAM
@@ -24,6 +25,7 @@ KEYS += "".join(f"racks.{rack} = {hosts}\n" for rack, hosts in RACKS.items())
 USUAL_WARNINGS = ("nearly full", "keep_free_percent")
 
 
+@pytest.mark.timeout(600 + 90 * MINUTES)
 def test_nobody_acts_while_hosts_die_a_disk_fills_a_rack_is_cut_off_and_all_is_upgraded(
     start_cluster, tmp_path
 ):

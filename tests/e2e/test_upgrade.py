@@ -2,10 +2,12 @@
 
 import json
 import shutil
+from contextlib import suppress
 
 import pytest
 from harness import wait_for
 from harness.released import FOLDER, PIECES, events_in, unpack_release
+from harness.wire import OPEN, wire_to
 
 
 @pytest.mark.parametrize("folder", [FOLDER, PIECES], ids=["c06fc0c", "8c0f843"])
@@ -33,3 +35,38 @@ def test_it_opens_whole_and_gains_its_second_copy(start_cluster, folder):
     verdict = json.loads(cluster.run("recount", "small", "--run", 2, "--json").stdout)
     assert verdict["events"] == saved[2]
     assert "were deleted by" in cluster.run("recount", "small", "--run", 1, check=False).stderr
+
+
+def test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it(start_cluster):
+    cluster = start_cluster()
+    client, ingest = cluster.client, "small/ingest-0"
+    cluster.stop()
+    # As 14da856 leaves it. The released directories have no credentials for a source to use.
+    (cluster.data / "run" / "protocol").write_text("1")
+    (cluster.data / "format.level").unlink()
+
+    def stored():
+        files = (file for file in cluster.data.rglob("*") if "run" not in file.parts)
+        return {file: file.stat().st_mtime_ns for file in files if file.is_file()}
+
+    def knock():
+        address = ("127.0.0.1", client["ports"][ingest])
+        with (
+            suppress(OSError),
+            wire_to(ingest, address, client["authority"], client["token"]) as wire,
+        ):
+            wire.send(OPEN, ["bank1", 77, True, None, 0, 0, False, False])
+            wire.replies.read(1)
+        return up.lines or not up.running()
+
+    before, start = stored(), ("up", cluster.config, "--data", cluster.data)
+    # A refusal leaves the check in force.
+    for _ in range(2):
+        up = cluster.spawn(*start)
+        wait_for(knock, "the start to be refused")
+        assert not up.lines, "it has started"
+        assert "bank1 of small. Start that release again" in up.failure()
+        # So does a start that is refused for another cause.
+        assert "does not name the host" in cluster.spawn(*start, "--host", "other").failure()
+    assert stored() == before
+    cluster.start()

@@ -6,7 +6,6 @@ import time
 
 import h5py
 import pytest
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 
 
@@ -102,7 +101,6 @@ def test_a_run_that_ends_within_a_marked_readings_range_says_so(stepped, tmp_pat
         assert root["entry/DASlogs/temperature/doubted_pulses"][:].tolist() == [[612, 624]]
 
 
-@open_bug("earlier-value-within-a-marked-range")
 def test_a_finished_run_learns_of_a_reading_that_comes_late(stepped):
     with stepped.source("sample") as sample:
         sample.send_reading("temperature", 300, pulse=stepped.pulse)
@@ -113,4 +111,11 @@ def test_a_finished_run_learns_of_a_reading_that_comes_late(stepped):
     stepped.play(12)
     stepped.shown()
     assert readings_in(stepped.cluster)[-1]["placement"] == "late"
-    expect(stepped.instrument.wait_for_run(record.id, PATIENCE).sensor_doubts, "no doubt")
+    pulses = {"first_pulse": record.first_pulse, "last_pulse": record.last_pulse}
+    now = stepped.instrument.wait_for_run(record.id, PATIENCE)
+    assert now.sensor_doubts == [{"sensor": "temperature"} | pulses]
+    assert (record.sensors["temperature"].marked, now.sensors["temperature"].marked) == (
+        False,
+        True,
+    )
+    stepped.cluster.run("recount", "x", "--run", record.id)

@@ -213,3 +213,19 @@ def test_only_the_hosts_that_are_named_read_or_steer(line):
         wait_for(lambda: line.get("H:RUN") == "1", "the neighbour's run")
     refused = line.cluster.run("epics", "x", "--hosts", 'a"}', check=False)
     assert "is no host's name" in refused.stderr
+
+
+def test_the_message_tells_of_an_outage_only_while_it_lasts(line):
+    def message():
+        return line.get("H:MESSAGE.VAL$")
+
+    def outlasts_an_outage(text):
+        wait_for(lambda: message() == text, "the message before the outage")
+        with line.cluster.paused(*line.cluster.status("gateway")):
+            wait_for(lambda: message() != text, "the outage's message")
+        wait_for(lambda: message() == text, "the message to be as before")
+
+    line.start_bridge("--allow-commands")
+    outlasts_an_outage("")
+    line.put("H:COUNT", 1)
+    outlasts_an_outage("COUNT needs PRESET:SECONDS, PRESET:CHARGE or PRESET:COUNTS")

@@ -105,6 +105,29 @@ TEST(ANewTimingWriter, BackfillsNoPulsesFromWhileAReleaseHadTakenABanksPlaceAway
   EXPECT_THAT(heir.obey({.command = command}).error, testing::HasSubstr("lack the geometry"));
 }
 
+TEST(ALongInstrument, KeepsItsBandWhileAHistogramConvertsTimes) {
+  const Instrument instrument = parse_instrument(R"([[instrument]]
+    name = "a"
+    pulse_hz = 60
+    moderator_distance = 60
+    wavelength_start = 2.4
+    bank = [{ name = "b", width = 2, height = 1, first_id = 1, distance = 2 }]
+    histogram = [{ name = "image" }])");
+  const Axis axis{.quantity = Quantity::kWavelength, .low = 0, .high = 2, .bins = 10};
+  const Command add{.kind = Kind::kSetHistogram, .id = 1, .histogram = {.name = "w", .axis = axis}};
+  const Command unband{.kind = Kind::kSetDescription, .id = 2, .parts = {{"band", {}}}};
+  const EntryComposer::Outlet outlet{[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }};
+  for (auto [first, second] : {std::pair(add, unband), std::pair(unband, add)}) {
+    Writer writer(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+    first.at = Pulse{99};
+    ASSERT_EQ(writer.obey({.command = first}).error, "");
+    EXPECT_THAT(writer.obey({.command = second}).error, testing::HasSubstr("may be wrapped"));
+  }
+  Writer writer(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  ASSERT_EQ(writer.obey({.command = add}).error, "");
+  EXPECT_THAT(writer.obey({.command = unband}).error, testing::HasSubstr("may be wrapped"));
+}
+
 TEST(LostSettings, GiveWayToThoseOfTheLastFrameUnderNewNumbersUnlessTheyAreTheSame) {
   const Instrument instrument = sim::ingest_instrument();
   std::optional<Settings> stated;
@@ -203,6 +226,25 @@ TEST(RefusedCommands, TakeLittleRoomInEachEntry) {
   EXPECT_LT(saved.size(), 16'000);
   order.command.id = 1;
   EXPECT_EQ(entry_composer.obey(order).error, "it was refused before");
+}
+
+TEST(ANewWriter, TellsABacklogThatWasShutOutFromIdsThatHaveBegunAgain) {
+  const Instrument instrument = sim::ingest_instrument();
+  log::Entry last;
+  const EntryComposer::Outlet outlet{[&](log::Entry entry) { last = std::move(entry); },
+                                     [] { return int64_t{0}; }};
+  Writer old(instrument, 1, std::nullopt, Offset{}, outlet);
+  old.join(Pulse{});
+  old.take({.sequence = 1, .batch = sim::tagged_batch(2000, 1, 1, 2001)}, {});
+  old.take({.sequence = 2, .batch = {.closed = Pulse{5000}}}, {});
+
+  const auto shut_out_by_heir = [&](uint64_t sequence, uint64_t pulse) {
+    Writer heir(instrument, 1, decode<StreamState>(last.state), Offset{sequence}, outlet);
+    heir.take({.sequence = sequence, .batch = sim::tagged_batch(pulse, 1)}, {.refusal = "closed"});
+    return decode<Record>(last.head).value_or(Record()).gaps.shut_out;
+  };
+  EXPECT_EQ(shut_out_by_heir(3, 7), PulseRanges());
+  EXPECT_EQ(shut_out_by_heir(4, 2001), (PulseRanges{{Pulse{2001}, Pulse{2002}}}));
 }
 
 TEST(UnheardRefusals, TakeLittleRoomInEachEntryAndSurviveATakeover) {

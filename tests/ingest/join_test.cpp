@@ -201,6 +201,72 @@ TEST_F(Joins, ARetiredSourceIsSignedOffBeforeTheIngestsAreReplaced) {
   EXPECT_NE(rig.send(left, tagged_batch(16, 1)).fate, Outcome::kSaved);
 }
 
+TEST_F(Joins, AStartNamesItsRunsSourcesBeforeTheIngestsAreReplaced) {
+  ASSERT_EQ(rig.command(retire_left()).error, "");
+  const CommandReply reply = rig.command({.kind = Command::Kind::kStartRun});
+  EXPECT_THAT(reply.sources, testing::Contains("right"));
+  EXPECT_THAT(reply.sources, testing::Not(testing::Contains("left")));
+}
+
+TEST(ASourceThatWasBroughtBack, IsNotRetiredByAnIngestThatHearsLateOfItsRetirement) {
+  for (const bool takes_over : {false, true}) {
+    IngestRig rig(3);
+    const auto [awake, asleep] = std::pair(rig.ingests[0], rig.ingests[1]);
+    Life& timing = rig.connect("timing", {.ingests = {awake}, .follow_timing = false});
+    rig.play(timing, 6, 15);
+    rig.world.set_paused(asleep, true);
+    MakeupTexts texts;
+    for (const char* retired : {"left", "right"}) {
+      Command order = retire_left();
+      order.parts = {
+          {kMakeupPart, {texts.emplace_back(fmt::format("retired_banks = ['{}']\n", retired))}}};
+      ASSERT_EQ(rig.command(order).error, "");
+      rig.play(timing, 15 * texts.size(), 15 * texts.size() + 15);
+    }
+    rig.remade = with_makeups(rig.instrument, texts);
+    rig.world.kill(awake);
+    rig.world.restart(awake);
+    Life& left = rig.connect("left");
+    ASSERT_EQ(rig.send(left, tagged_batch(46, 1)).fate, Outcome::kSaved);
+    const uint64_t signed_off = rig.stream("left").back().record.signed_off;
+    const size_t entries = rig.stream("left").size();
+
+    if (takes_over) rig.world.kill(awake);
+    rig.world.set_paused(asleep, false);
+    rig.world.run_for(10s);
+    ASSERT_GT(rig.stream("left").size(), entries) << "the old order never came";
+    EXPECT_EQ(rig.stream("left").back().record.signed_off, signed_off);
+    EXPECT_EQ(rig.send(left, tagged_batch(47, 1)).fate, Outcome::kSaved);
+  }
+}
+
+TEST(AnAddedSource, IsNotFailedByAnIngestThatIsCutOffFromTheChange) {
+  IngestRig rig(3);
+  const auto [fresh, stale] = std::pair(rig.ingests[0], rig.ingests[1]);
+  Life& timing = rig.connect("timing", {.ingests = {fresh}, .follow_timing = false});
+  rig.play(timing, 6, 15);
+  const log::Roster roster = rig.logs.roster();
+  for (const Address& node : roster.logs) rig.world.cut(node, stale);
+  const std::string text = "bank = [{ name = 'new', width = 4, height = 4, first_id = 9000 }]\n";
+  Command order = retire_left();
+  order.parts = {{kMakeupPart, {text}}};
+  ASSERT_EQ(rig.command(order).error, "");
+  rig.play(timing, 15, 30);
+  rig.remade = with_makeups(rig.instrument, {text});
+
+  const auto leave_it_the_stale_one = [&rig, ingest = fresh] {
+    rig.world.kill(ingest);
+    rig.world.run_for(3s);
+    rig.world.restart(ingest);
+  };
+  Life added(rig.world.add_client("added"), *rig.remade, {.name = "new", .follow_timing = false});
+  for (const uint64_t pulse : {31, 32}) {
+    leave_it_the_stale_one();
+    ASSERT_EQ(added.failure.value_or(""), "");
+    EXPECT_EQ(rig.send(added, tagged_batch(pulse, 9000)).fate, Outcome::kSaved);
+  }
+}
+
 TEST(JoinsWithoutTiming, NeedNoTimingSource) {
   IngestRig rig(4);
   EXPECT_EQ(rig.connect("left").standing->closed, Pulse{0});
@@ -217,15 +283,13 @@ TEST_F(Joins, ASensorClosesAWindowOnlyOnceItsLastPulseIsSurelyOver) {
   EXPECT_EQ(rig.stream("sensors").back().record.closed, Pulse{60});
 }
 
-TEST(ASlowSensor, ClosesEachWindowInOneRoundTripAndItsReadingsAreStamped) {
-  IngestRig rig(3);
-  rig.play_ended_pulses();
-  Life& timing = rig.connect("timing");
-  rig.play(timing, 6, 15);
+/// `left` is how long a pulse still lasts when it is given.
+void expect_a_prompt_sensor(IngestRig& rig, Life& timing, Duration left) {
   Life& sensors = rig.connect("sensors", {});
   rig.play(timing, 15, 63);
   sensors.core->send({.readings = {{.name = "temperature", .value = 4.2}}});
   rig.play(timing, 63, 120);
+  rig.world.run_for(left);
   ASSERT_EQ(sensors.outcomes.size(), 1);
   EXPECT_EQ(sensors.outcomes[0].fate, Outcome::kSaved);
 
@@ -238,8 +302,20 @@ TEST(ASlowSensor, ClosesEachWindowInOneRoundTripAndItsReadingsAreStamped) {
     const auto closing =
         std::ranges::find_if(stream, [&](auto& s) { return s.record.closed >= cut.record.closed; });
     ASSERT_NE(closing, stream.end());
-    EXPECT_LT(closing->at, cut.at + 5ms);
+    EXPECT_LT(closing->at, cut.at + left + 5ms);
   }
+}
+
+TEST(ASlowSensor, ClosesEachWindowInOneRoundTripAndItsReadingsAreStamped) {
+  IngestRig rig(3);
+  rig.play_ended_pulses();
+  Life& timing = rig.connect("timing");
+  rig.play(timing, 6, 15);
+  expect_a_prompt_sensor(rig, timing, {});
+}
+
+TEST_F(Joins, ASlowSensorClosesEachWindowOneRoundTripAfterItsLastPulse) {
+  expect_a_prompt_sensor(rig, timing, 16667us);
 }
 
 }  // namespace

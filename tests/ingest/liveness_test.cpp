@@ -269,6 +269,14 @@ TEST_F(Liveness, OpenBugAPulseThatAWrongWatermarkClosedIsNotLive) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_live), "is_live");
 }
 
+TEST_F(Liveness, RefusedEventsNameTheirClosedPulseUnlessIdsHaveBegunAgain) {
+  Life& life = rig.connect("left");
+  for (const uint64_t pulse : {0, 400, 800}) ASSERT_EQ(rig.send(life, whole(pulse)).reason, "");
+  for (const uint64_t pulse : {1, 799})
+    ASSERT_EQ(rig.send(life, begun(pulse)).fate, Outcome::kRefused);
+  EXPECT_EQ(gaps().shut_out, ranges({{799, 800}}));
+}
+
 TEST_F(Liveness, ADeclaredLossOutlivesItsLife) {
   live({whole(0), {.lost = ranges({{3, 9}})}, {.sign_off = true}});
   live({{.closed = {5}}, {.closed = {20}}});

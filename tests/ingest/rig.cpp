@@ -57,7 +57,7 @@ IngestRig::IngestRig(uint64_t seed, uint32_t ingest_count,
   for (const Address& address : ingests) {
     if (surroundings.ingest_host != nullptr) world.place(address, *surroundings.ingest_host);
     world.add(address, [this](Env& env) -> std::shared_ptr<void> {
-      return std::shared_ptr<Role>(make_ingest(env, instrument, logs.roster()));
+      return std::shared_ptr<Role>(make_ingest(env, remade.value_or(instrument), logs.roster()));
     });
   }
   for (SourceIndex source = 0; source < streams_.size(); ++source) {

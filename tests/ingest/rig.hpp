@@ -72,6 +72,8 @@ class IngestRig {
   World world;
   LogNodes logs;
   const Instrument instrument;
+  /// What ingests start with from now on, in its place.
+  std::optional<Instrument> remade;
   const std::vector<Address> ingests;
 
  private:

@@ -78,6 +78,19 @@ TEST(Slices, NeedTheirSensorAndAreLimited) {
   EXPECT_THAT(refusal("", axes({"period", "run_time"}, 100)), testing::HasSubstr("10000 slices"));
 }
 
+TEST(Slices, OfTooManySourcesAreRefused) {
+  const auto refusal_with = [](int monitors) {
+    std::string keys = "window_pulses = 24\nsensor = [{ name = 't' }]\nmonitor = [";
+    for (int index = 0; index < monitors; ++index)
+      keys += fmt::format("{{ name = 'm{}', flight_path = 9 }},", index);
+    return refusal(keys + "]",
+                   "axes = [{ sensor = 't', range = [0, 1], bins = 1 }, "
+                   "{ quantity = 'run_time', range = [0, 8192], bins = 8192 }]");
+  };
+  EXPECT_EQ(refusal_with(100), "");
+  EXPECT_THAT(refusal_with(250), testing::HasSubstr("slices times the instrument's sources make"));
+}
+
 TEST(TimeOrigin, MustBeStatedWhereAPeriodSpansLittleOrFlightsAreLong) {
   EXPECT_EQ(refusal("", kShort, 30), "");
   EXPECT_THAT(refusal("", kShort, 60), testing::HasSubstr("one period spans only 1.06 angstrom"));

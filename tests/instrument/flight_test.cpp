@@ -193,6 +193,7 @@ void check_rates_within_doubts(Stamping stamping) {
   constexpr double kRounding = 1e-5;
   size_t rates = 0;
   size_t at_the_bound = 0;
+  size_t near_the_bound = 0;
   for (uint32_t seed = 0; seed < 500; ++seed) {
     FlightStory story(seed, false);
     for (uint32_t trial = 0; trial < 8 * (kStorySlices + 1); ++trial) {
@@ -212,6 +213,7 @@ void check_rates_within_doubts(Stamping stamping) {
         ASSERT_LE(std::abs(rate - 1), doubt + kRounding) << "seed " << seed << ", slice " << slice;
         rates += doubt <= kMostBeamDoubt ? 1 : 0;
         at_the_bound += doubt > 0.01 && std::abs(rate - 1) > doubt - kRounding ? 1 : 0;
+        near_the_bound += doubt > 0.01 && std::abs(rate - 1) > 0.98 * doubt - kRounding ? 1 : 0;
       }
     }
   }
@@ -219,6 +221,8 @@ void check_rates_within_doubts(Stamping stamping) {
   // What a hold brings is rounded up to the strongest pulse's beam. The doubt also allows for holds
   // through vetoes, which this readout does not make.
   EXPECT_GT(at_the_bound, stamping == Stamping::kAtEvenSteps ? 3000 : 2590);
+  // Pulses differ by 2%, so that rounding adds no more.
+  EXPECT_GT(near_the_bound, stamping == Stamping::kAtEvenSteps ? 4500 : 3900);
 }
 
 TEST(Flight, EveryWavelengthsRateIsWithinItsDoubt) {

@@ -95,5 +95,18 @@ TEST(Makeup, CountsWhatARetiredDetectorStillSendsAsUnknown) {
   EXPECT_EQ(counts.histograms.at(0).size, 7U);
 }
 
+TEST(Makeup, KeepsTheStripesOfTheFirstSourcesHoweverManyAreAdded) {
+  std::string text;
+  for (int bank = 0; bank < 8; ++bank) {
+    text += fmt::format("[[bank]]\nname = 'n{}'\nwidth = 1\nheight = 1\nfirst_id = {}\n", bank,
+                        201 + bank);
+    const Instrument grown = with_makeups(two_banks(), {text});
+    for (SourceIndex source = 0; source < two_banks().counted_sources(); ++source) {
+      if (!grown.sources[source].has_events()) continue;
+      EXPECT_EQ(pieces::stripe_counts(grown, source), pieces::stripe_counts(two_banks(), source));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace halvard

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -147,6 +148,19 @@ TEST_F(PixelFile, NoPlaceOrLanguageHidesAUnit) {
                             "id,x (m),y (m),z (m),note (mm)\n7,79,0,0,in mm\n8,4,0,0,\n"}) {
     EXPECT_NEAR(difc_from("position_file", table)[1], 7149.653214, 1e-5) << table;
   }
+}
+
+TEST_F(PixelFile, OpenBugANumberThatWasCutShortIsNotTaken) {
+  const auto is_refused_or_whole = [&](std::string_view table) {
+    try {
+      return difc_from("position_file", table) ==
+             difc_from("position_file", "id,x,y,z\n7,4,0,1.75\n8,4,0,1.5\n");
+    } catch (const Error&) {
+      return true;
+    }
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused_or_whole("id,x,y,z\n7,4,0,1.75\n8,4,0,1")),
+                          "is_refused_or_whole");
 }
 
 TEST_F(PixelFile, NoPunctuationHidesAUnit) {

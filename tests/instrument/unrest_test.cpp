@@ -1,7 +1,6 @@
 #include "formats/unrest.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -260,6 +259,7 @@ class Night {
       frame.tallies[source] = counts.emplace_back(folders_[source]->fold(pulses).value()).tallies;
       commit.covers.push_back({.source = source, .shares = {{}}, .tallies = frame.tallies[source]});
     }
+    state_.find_misses(commit.covers, frame);
     // The sensors may come in a correction.
     commit.frame = frame;
     if (below(2) == 0) state_.apply(std::exchange(commit, {}));
@@ -392,13 +392,8 @@ TEST(Unrest, EveryRateIsWithinItsDoubtThoughStampsAreHeldAcrossVetoesAndTrips) {
   }
 }
 
-TEST(Unrest, OpenBugEveryRateIsWithinItsDoubtThoughAReadoutMissesGoodPulses) {
-  testing::TestPartResultArray wrong_rates;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&wrong_rates);
-    score_of_nights(30, /*calm=*/false, Holds::kEvery41st);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_rates.size(), 0), "wrong_rates");
+TEST(Unrest, EveryRateIsWithinItsDoubtThoughAReadoutMissesGoodPulses) {
+  EXPECT_GT(score_of_nights(150, /*calm=*/false, Holds::kEvery41st).rates, 850);
 }
 
 TEST(Unrest, ASteadyBeamHasNoDoubtWithAnyReadout) {

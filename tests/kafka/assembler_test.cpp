@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "adapters/kafka/batches.hpp"
 #include "formats/batch.hpp"
 #include "kafka/rig.hpp"
@@ -224,6 +226,17 @@ TEST(Assembler, ReportsAFirstPulseThatHasDriftedFromTheStatedOne) {
     rig.event(kEventsA, at(0));
     EXPECT_EQ(rig.close(kNowNs).omissions.size(), drift > 0.25 ? 1 : 0);
   }
+}
+
+/// The stated pulse was 1,000 before the first, and the source has lost a whole period since.
+TEST(Assembler, OpenBugFindsOrDoubtsThePhaseAfterADriftOfAWholePeriod) {
+  Rig rig;
+  rig.instrument().band = Band{.stride = 2, .phase = 1};
+  rig.config().used_pulse_ns = at(-1001);
+  rig.event(kEventsA, at(0));
+  const Yield yield = rig.close(kNowNs);
+  ASSERT_THAT(yield.omissions, IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(yield.pulses.back().info.pulse.value % 2, 1), "Which is: 0");
 }
 
 TEST(Assembler, KeepsThePhaseOfASourceThatHasDriftedAcrossALongSilence) {

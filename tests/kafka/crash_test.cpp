@@ -2,7 +2,6 @@
 // producers sent.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <msgpack.hpp>
 
@@ -11,11 +10,13 @@
 
 #include "adapters/kafka/assembler.hpp"
 #include "adapters/kafka/batches.hpp"
+#include "adapters/kafka/played.hpp"
 #include "adapters/kafka/repetition.hpp"
 #include "base/error.hpp"
 #include "compute/events/blocks.hpp"
 #include "kafka/fixture.hpp"
 #include "kafka/messages.hpp"
+#include "model/instrument/makeup.hpp"
 
 namespace halvard::kafka {
 namespace {
@@ -101,7 +102,7 @@ class Trial {
     Assembler assembler(instrument_, config_, cursor.checkpoint);
     for (size_t lane = 0; lane < topics_.size(); ++lane) {
       const Place& place = cursor.checkpoint.places[lane];
-      for (int64_t offset = place.first(); offset < place.next; ++offset) {
+      for (int64_t offset = place.first_to_read(); offset < place.next; ++offset) {
         assembler.restore(record(lane, offset));
       }
     }
@@ -241,6 +242,13 @@ TEST(Crashes, APulseOfSeveralBatchesGoesOnAfterThoseThatWereSaved) {
   EXPECT_EQ(batches[1].closed, Pulse{8});
 }
 
+TEST(Resume, ADoubtOfOpenPulsesIsSentBeforeTheyAreClosed) {
+  const Yield yield{.open = {Pulse{8}, Pulse{8}}, .omissions = {{1, Pulse{7}, 0, "a doubt"}}};
+  const std::vector<Batch> batches = batches_for(test_instrument(), 1, {}, {}, yield);
+  EXPECT_EQ(batches.at(0).omission, "a doubt");
+  EXPECT_EQ(batches.back().closed, Pulse{8});
+}
+
 TEST(Resume, ASourceWhoseShareOfAStepHasChangedNeitherRepeatsNorHidesEvents) {
   const Instrument instrument = test_instrument();
   const auto yield_of = [](size_t events) {
@@ -263,7 +271,7 @@ TEST(Resume, ASourceWhoseShareOfAStepHasChangedNeitherRepeatsNorHidesEvents) {
   EXPECT_EQ(rest.at(1).lost, (std::vector<PulseRange>{{Pulse{2}, Pulse{3}}}));
 }
 
-TEST(Resume, OpenBugANewBankGetsNoEventThatWasSavedAsUnknown) {
+TEST(Resume, ANewBankGetsNoEventThatWasSavedAsUnknown) {
   const Config config = test_config(false);
   const Step step{.ends = {1, 0, 0, 0}, .now_ns = kNowNs, .horizon_ns = kStartNs};
   const Bytes message = ev44("detector", {{kStartNs, {1, 201}, {5, 6}}});
@@ -283,16 +291,19 @@ TEST(Resume, OpenBugANewBankGetsNoEventThatWasSavedAsUnknown) {
       }
     }
   };
-  take_step(parse_instrument(R"(
+  const Instrument first = parse_instrument(R"(
     [[instrument]]
     name = "test"
     pulse_hz = 10
     bank = [{name = "left", width = 10, height = 10, first_id = 1}]
-    histogram = [{name = "image"}])"));
+    histogram = [{name = "image"}])");
+  take_step(first);
   const std::vector<uint32_t> sent{1, 201};
   ASSERT_EQ(saved, sent);
-  take_step(test_instrument());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved, sent), "{ 1, 201, 201 }");
+  const Instrument grown = with_makeups(
+      first, {R"(bank = [{name = "right", width = 10, height = 10, first_id = 201}])"});
+  take_step(Played{grown, grown}.formerly(first.makeup).value_or(grown));
+  EXPECT_EQ(saved, sent);
 }
 
 TEST(Resume, RefusesWhatCouldLoseOrRepeatEvents) {

@@ -160,7 +160,7 @@ TEST(Dialects, ANewProcessJudgesAnUnfinishedStepsOldRepeatsAlikeAndDoubtsLaterOn
   EXPECT_THAT(doubted.omissions.at(0).cause, testing::HasSubstr("may repeat"));
 }
 
-TEST(Dialects, OpenBugANewProcessCountsARepeatOfAnyOpenPulseOnce) {
+TEST(Dialects, ANewProcessCountsARepeatOfAnyOpenPulseOnce) {
   const auto added = [](bool restarts) {
     Rig rig;
     const Bytes message = ev44("efu", {{at(0), {1}, {5}}}, 7);
@@ -172,8 +172,60 @@ TEST(Dialects, OpenBugANewProcessCountsARepeatOfAnyOpenPulseOnce) {
     return std::ranges::count(rig.close(at(9)).additions, false, &Addition::late);
   };
   ASSERT_EQ(added(false), 0);
-  const auto repeats = added(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats, 0), "Which is: 1");
+  EXPECT_EQ(added(true), 0);
+}
+
+/// How often a new process adds the repeat of an open pulse's message, which is at offset 0.
+size_t repeats_added(uint32_t format, int64_t first_kept) {
+  Rig rig;
+  std::vector<Bytes> messages;
+  for (int pulse = 0; pulse < 9; ++pulse)
+    rig.put(kEventsA, messages.emplace_back(ev44("efu", {{at(pulse), {1}, {5}}}, 7 + pulse)));
+  rig.close({.now_ns = kNowNs, .horizon_ns = at(9), .complete_ns = {0, 0}});
+  Cursor cursor{.format = format, .checkpoint = rig.assembler().checkpoint()};
+  if (format < 5) cursor.checkpoint.places[kEventsA].recall_from = kNoOffset;
+  if (format < 4) cursor.checkpoint.places[kEventsA].held.clear();
+  const Cursor saved = read_cursor(rig.instrument(), encode(cursor));
+  cursor = resume(rig.instrument(), rig.config(), {{{"events", 0}, first_kept, 9}}, {saved}).cursor;
+
+  Assembler next(rig.instrument(), rig.config(), cursor.checkpoint);
+  for (int64_t offset = cursor.checkpoint.places[kEventsA].first_to_read(); offset < 9; ++offset)
+    next.restore({{kEventsA, offset}, at(5), messages.at(offset).span()});
+  next.take({{kEventsA, 9}, at(5), messages[0].span()});
+  Step step{{10}, kNowNs, at(9)};
+  next.complete(step);
+  return next.close(step).additions.size();
+}
+
+TEST(Dialects, AnUpgradedBridgeCountsARepeatOfAnOpenPulseOnce) {
+  for (const uint32_t format : {3, 4}) EXPECT_EQ(repeats_added(format, 0), 0) << format;
+}
+
+TEST(Dialects, OpenBugARepeatCountsOnceThoughKafkaHasDeletedTheFirst) {
+  ASSERT_EQ(repeats_added(kCursorFormat, 0), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats_added(kCursorFormat, 1), 0), "Which is: 1");
+}
+
+TEST(Dialects, ANewProcessThatCannotRecallAnOpenPulseGoesOnAndDoubtsItsEvents) {
+  Rig rig;
+  const Bytes message = ev44("efu", {{at(0), {1}, {5}}}, 7);
+  rig.put(kEventsA, message);
+  rig.events(1, 9);
+  rig.close({.now_ns = kNowNs, .horizon_ns = at(9), .complete_ns = {0, 0}});
+  for (const auto& [format, deleted] : {std::pair(kCursorFormat, 1), {4, 0}, {3, 0}}) {
+    Cursor cursor{.format = format, .checkpoint = rig.assembler().checkpoint()};
+    if (format == 3) cursor.checkpoint.places[kEventsA] = {{"events", 0}, 9};
+    for (int life = 0; life < 2; ++life) {
+      const Cursor saved = read_cursor(rig.instrument(), encode(cursor));
+      cursor =
+          resume(rig.instrument(), rig.config(), {{{"events", 0}, deleted, 9}}, {saved}).cursor;
+    }
+    Assembler next(rig.instrument(), rig.config(), cursor.checkpoint);
+    next.take({{kEventsA, 9}, at(5), message.span()});
+    Step step{{10}, kNowNs, at(9)};
+    next.complete(step);
+    EXPECT_THAT(incidents(next.close(step)), ElementsAre(Pair("maybe_repeated", 9)));
+  }
 }
 
 TEST(Dialects, JsonIsNotTakenForEventsHoweverItIsSpaced) {

@@ -135,9 +135,9 @@ def _message(identifier, *slots):
     return bytes(builder.Output())
 
 
-def ev44(source, times_ns, firsts, tofs_ns, pixels):
+def ev44(source, times_ns, firsts, tofs_ns, pixels, number=1):
     columns = (np.array(column, np.int32) for column in (firsts, tofs_ns, pixels))
-    return _message("ev44", source, ("Int64", 1), np.array(times_ns, np.int64), *columns)
+    return _message("ev44", source, ("Int64", number), np.array(times_ns, np.int64), *columns)
 
 
 def f144(source, time_ns, value):

@@ -18,11 +18,25 @@ TEST(ThePresent, InASilenceIsReachedThoughNoPulseEverFollows) {
   Rig rig;
   rig.events(0, 3);
   EXPECT_EQ(rig.assembler().promise_present(at(20.5), at(21)), Pulse{22});
+  rig.assembler().hasten_promises();
   rig.restart();
   EXPECT_EQ(rig.close(at(5000)).pulses.back().info.pulse, Pulse{21});
 }
 
-TEST(ThePresent, OpenBugMakesNoEventLateThatAStalledProducerHolds) {
+TEST(ThePresent, ThatEndsNoRunIsReachedOnceProducersAreIdleOrALeapHasPassedIt) {
+  for (const bool leaps : {false, true}) {
+    Rig rig;
+    rig.events(0, 3);
+    EXPECT_EQ(rig.assembler().promise_present(at(20.5), at(21)), Pulse{22});
+    rig.restart();
+    EXPECT_THAT(counts(rig.close(at(5000))), ElementsAre(1, 1, 1));
+    if (leaps) rig.event(kEventsA, at(5000));
+    const Step step{.now_ns = kNowNs, .horizon_ns = at(5000), .silent_ns = leaps ? 0 : at(5000)};
+    EXPECT_EQ(rig.close(step).pulses.back().info.pulse, leaps ? Pulse{22} : Pulse{21});
+  }
+}
+
+TEST(ThePresent, MakesNoEventLateThatAStalledProducerHolds) {
   const auto late_events = [](bool is_asked) {
     Rig rig;
     rig.events(0, 3);
@@ -32,19 +46,34 @@ TEST(ThePresent, OpenBugMakesNoEventLateThatAStalledProducerHolds) {
     return std::ranges::count(rig.close(at(160)).additions, true, &Addition::late);
   };
   ASSERT_EQ(late_events(false), 0);
-  const auto late = late_events(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "Which is: 48");
+  EXPECT_EQ(late_events(true), 0);
+}
+
+TEST(ThePresent, OpenBugMakesNoEventLateThoughProducersStallBeyondTheirTime) {
+  for (const bool stops : {false, true}) {
+    const auto late_events = [stops](bool is_asked) {
+      Rig rig;
+      rig.events(0, 3);
+      if (is_asked) rig.assembler().promise_present(at(50.5), at(51));
+      if (stops) rig.assembler().hasten_promises();
+      rig.close({.now_ns = kNowNs, .horizon_ns = at(500), .silent_ns = stops ? 0 : at(500)});
+      rig.events(3, 510);
+      return std::ranges::count(rig.close(at(510)).additions, true, &Addition::late);
+    };
+    ASSERT_EQ(late_events(false), 0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_events(true), 0), "Which is: 48");
+  }
 }
 
 TEST(ThePresent, IsToldOnceALaterPulseHasComeOrProducersHaveHadTheirTime) {
   Questions questions(1s);
   const Instant asked;
-  questions.note(7, asked, at(0));
-  questions.note(8, asked + 100ms, at(1));
+  questions.note({7}, asked, at(0));
+  questions.note({8}, asked + 100ms, at(1));
   EXPECT_EQ(questions.take_ripe(asked + 200ms, at(2), at(-1)), std::nullopt);
   EXPECT_EQ(questions.take_ripe(asked + 200ms, at(2), at(3)), std::nullopt) << "a fast clock";
-  EXPECT_EQ(questions.take_ripe(asked + 200ms, at(2), at(0)), 7);
-  EXPECT_EQ(questions.take_ripe(asked + 1100ms, at(11), at(0)), 8);
+  EXPECT_EQ(questions.take_ripe(asked + 200ms, at(2), at(0)).value_or(Asked()).newest, 7);
+  EXPECT_EQ(questions.take_ripe(asked + 1100ms, at(11), at(0)).value_or(Asked()).newest, 8);
   EXPECT_EQ(questions.take_ripe(asked + 9s, at(90), at(89)), std::nullopt);
 }
 

@@ -1,3 +1,8 @@
+#include <gtest/gtest-spi.h>
+
+#include <functional>
+
+#include "adapters/kafka/pacer.hpp"
 #include "formats/batch.hpp"
 #include "kafka/rig.hpp"
 
@@ -284,6 +289,59 @@ TEST(Readings, ByKafkasClockAreMarkedOverTheLag) {
   rig.put(kMotion, f144("temperature", at(390), 1), at(390));
   const Step step{.now_ns = kNowNs, .horizon_ns = at(400), .pulse_lag_ns = 360 * kPeriodNs};
   EXPECT_THAT(only_reading(rig.close(step)), placed(Placing::kEstimated, 30, 391, 391));
+}
+
+/// A reading that Kafka's clock dates at 390, where each pulse is written so many periods late.
+Reading beside_lagging_pulses(const std::function<int(int)>& lag) {
+  Rig rig;
+  Pacer pacer(rig.config(), test_places(), {}, {});
+  for (int pulse = 0; pulse < 400; ++pulse)
+    pacer.note(kEventsA, at(pulse), at(pulse + lag(pulse)), {}, kNowNs);
+  rig.events(0, 400);
+  rig.put(kMotion, f144("temperature", at(390), 1), at(390));
+  return only_reading(rig.close(pacer.step(Instant() + 60s, kNowNs)));
+}
+
+TEST(Readings, AreMarkedOverALagOfSecondsThatStaysButNotOneThatAStallMakes) {
+  EXPECT_THAT(beside_lagging_pulses([](int) { return 50; }),
+              placed(Placing::kEstimated, 340, 391, 391));
+  EXPECT_EQ(
+      beside_lagging_pulses([](int pulse) { return pulse < 380 ? 0 : 450 - pulse; }).placement,
+      Placing::kExact);
+}
+
+/// A producer that takes that long, with a right clock, sends the very same messages.
+TEST(Readings, OpenBugAreAtTheirPulseOrMarkedThoughThePulsesClockIsASecondSlow) {
+  const Reading reading = beside_lagging_pulses([](int) { return 10; });
+  ASSERT_EQ(reading.placement, Placing::kExact);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reading.pulse.value, 381), "Which is: 391");
+}
+
+/// The sensor is described in K, and sends 300 with no unit.
+Yield after_a_bare_value(const std::optional<std::string>& later_unit) {
+  Rig rig;
+  rig.instrument().sources.back().sensors.at(0).unit = "K";
+  rig.restart();
+  rig.events(0, 9);
+  rig.put(kMotion, f144("temperature", at(1), 300));
+  Yield first = rig.close(at(4));
+  if (!later_unit) return first;
+  rig.restart();
+  for (const int pulse : {6, 7}) rig.put(kMotion, un00("temperature", at(pulse), *later_unit));
+  return rig.close(at(9));
+}
+
+TEST(Readings, WithoutAUnitAreDoubtedOnceKafkaStatesAnother) {
+  EXPECT_THAT(after_a_bare_value("K").omissions, IsEmpty());
+  const Yield yield = after_a_bare_value("mK");
+  ASSERT_EQ(yield.omissions.size(), 1);
+  EXPECT_THAT(yield.omissions[0].cause, testing::HasSubstr("had no unit"));
+}
+
+/// A sensor at 300 K sends the very same message as this one at 300 mK.
+TEST(Readings, OpenBugAreRightThoughKafkaNeverStatesThatTheirUnitIsAnother) {
+  const double kelvin = only_reading(after_a_bare_value(std::nullopt)).value;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kelvin, 0.3), "Which is: 300");
 }
 
 TEST(Readings, KeepTheirUnitThroughAStatementOfNone) {

@@ -56,7 +56,7 @@ class Rig {
     }
     assembler_.emplace(instrument_, config_, saved);
     for (size_t lane = 0; lane < ends_.size(); ++lane) {
-      for (int64_t offset = saved.places[lane].first(); offset < ends_[lane]; ++offset) {
+      for (int64_t offset = saved.places[lane].first_to_read(); offset < ends_[lane]; ++offset) {
         assembler_->restore(record(lane, offset));
       }
     }

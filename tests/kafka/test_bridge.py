@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from harness import ROOT, wait_for
 
-from .beam import IDS, Beam, bridge_file, said, start, time_of
+from .beam import IDS, Beam, bridge_file, plan, said, start, time_of
 from .facility import build_setting, ev44, f144, pl72, read_da00, run_stop
 
 DATA = ROOT.parent / "shared" / "data"
@@ -41,6 +41,23 @@ def test_kills_of_the_bridge_neither_lose_nor_repeat(cluster, kafka):
     assert not [line for bridge in bridges for line in said(bridge, "late")]
     cluster.run("recount", "small", "--run", 2)
     assert bridges[-1].stop() == 0
+
+
+def test_a_run_stops_while_producers_are_idle_though_a_message_was_unreadable(cluster, kafka):
+    file = bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200\ndisorder_ms = 100")
+    beam = Beam(kafka)
+    kafka.send("events", b"not a FlatBuffer", 1)
+    plan(kafka, "run", 0, 60)
+    beam.play(40)
+    bridge = start(cluster, file)
+    run = cluster.audited_run(1)
+    assert (run["audit"], run["exposure"]["pulses"]) == ("equal", 60)
+    assert [(i["partition"], i["offset"]) for i in said(bridge, "unknown_schema")] == [(1, 0)]
+    # The banks are not live until `disorder_ms` after the partition's next pulse.
+    spoilt = {"first_pulse": run["first_pulse"], "last_pulse": run["first_pulse"] + 6}
+    assert run["gaps"] == [{"source": bank} | spoilt for bank in ("bank1", "bank2")]
+    live = np.bincount(np.concatenate(beam.pulses[7:]), minlength=IDS[-1] + 1)[IDS]
+    assert np.array_equal(cluster.bins("image", "run:1")[0], live)
 
 
 def test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported(cluster, kafka):

@@ -6,7 +6,7 @@ import pytest
 from harness import wait_for
 
 from .beam import start, time_of
-from .facility import ev44, pu00
+from .facility import ev44, pl72, pu00, run_stop
 
 BRIDGE = """
 brokers = "{}"
@@ -73,3 +73,44 @@ def test_open_pulses_outlast_a_change_of_banks_and_monitors(start_cluster, kafka
 
     wait_for(lambda: sum(frame["pulses"] for frame in complete()) == 35, "complete frames")
     assert cluster.bins("t", "pulses:1-35")[0].ravel().tolist()[-2:] == [35, 35]
+
+
+def test_a_bank_that_is_added_under_a_bridge_is_live_only_with_its_events(start_cluster, kafka):
+    """That bridge dies with open pulses and a step, whose events of b3 it has saved as unknown."""
+    cluster = start_cluster(text=facility(1, 2))
+    file = cluster.directory / "bridge.toml"
+    file.write_text(BRIDGE.format(kafka.brokers).split("timing")[0] + 'runs = ["runs"]')
+    bridge, sent = start(cluster, file), []
+    cluster.config.write_text(
+        cluster.config.read_text().split("[[instrument]]")[0] + facility(1, 2, 3)
+    )
+    cluster.run("reload")
+
+    def send(pulses, *banks):
+        for pulse in pulses:
+            for bank in banks:
+                message = ev44("efu", [time_of(pulse)], [0], [5_000_000], [1000 * bank])
+                kafka.send("events", message, bank - 1)
+        kafka.flush()
+
+    def play():
+        sent.append(len(sent))
+        send(sent[-1:], 1, 3)
+        return any(frame["last_pulse"] > 40 for frame in cluster.frames())
+
+    kafka.send("runs", pl72("run", time_of(0)))
+    # By now the bridge may no longer wait for a partition that has never had a pulse.
+    play()
+    send(range(12), 2)
+    wait_for(play, "partial frames")
+    bridge.stop(signal.SIGKILL)
+    end = len(sent) + 30
+    kafka.send("runs", run_stop("run", time_of(end)))
+    send(range(len(sent), end + 30), 1, 3)
+    send(range(12, end + 30), 2)
+    start(cluster, file)
+    sources = cluster.audited_run(1)["sources"]
+    first, added = sources["b1"], sources["b3"]
+    assert (first["counts"], sources["b2"]["counts"]) == (end, end)
+    assert (first["unknown"] + added["counts"], added["late"]) == (end, 0)
+    assert added["counts"] == added["pulses"] >= 30

@@ -337,3 +337,35 @@ def test_a_start_that_is_interrupted_costs_no_sensor_its_value(cluster, kafka):
     wait_for(lambda: complete()[-1]["first_pulse"] > 120, "later frames")
     assert [gap for one in complete() for gap in one["sensor_gaps"]] == []
     assert complete()[-1]["in_force"]["temperature"] == 77
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL])
+def test_messages_that_are_sent_again_across_a_stall_and_a_restart_count_once(cluster, kafka, how):
+    file = bridge_file(cluster, kafka, "disorder_ms = 100")
+    bridge, sent = start(cluster, file), []
+
+    def send(pulses, partition):
+        for pulse in pulses:
+            message = ev44("efu", [time_of(pulse)], [0], [5_000_000], [1 + partition], pulse + 2)
+            kafka.send("events", message, partition)
+        kafka.flush()
+
+    def play(partitions):
+        sent.append(len(sent))
+        kafka.send("monitors", ev44("cbm1", [time_of(sent[-1])], [0], [2_000_000], []))
+        for partition in partitions:
+            send(sent[-1:], partition)
+
+    plan(kafka, "run", 0, 40)
+    send(range(5), 1)
+    wait_for(
+        lambda: play((0, 2)) or any(frame["last_pulse"] > 60 for frame in cluster.frames()),
+        "partial frames beyond the run",
+    )
+    bridge.stop(how)
+    send(range(10, 40), 0)
+    send(range(5, len(sent)), 1)
+    bridge = start(cluster, file)
+    run = cluster.audited_run(1)
+    assert cluster.bins("image", "run:1")[0][:3].tolist() == [40, 40, 40]
+    assert (len(said(bridge, "repeated")), run["omissions"]) == (30, [])

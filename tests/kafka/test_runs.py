@@ -258,3 +258,56 @@ def test_a_run_has_no_pulse_that_a_lingering_producer_held_at_its_order(cluster,
             time.sleep(0.02)
     assert run.result()["exposure"]["pulses"] == 6
     assert cluster.bins("image", "run:1")[0][:2].tolist() == [0, 18]
+
+
+def test_an_order_in_a_stall_of_every_producer_makes_none_of_their_events_late(cluster, kafka):
+    start(cluster, bridge_file(cluster, kafka, "disorder_ms = 100"))
+    first_ns = time.time_ns() - 500_000_000
+
+    def play(pulses):
+        for pulse in pulses:
+            times = [first_ns + time_of(pulse) - time_of(0)]
+            for part in range(3):
+                kafka.send("events", ev44("efu", times, [0], [5_000_000], [1]), part)
+            kafka.send("monitors", ev44("cbm1", times, [0], [2_000_000], []))
+        kafka.flush()
+
+    cluster.api("commands", {"command": "start_run", "preset": {"seconds": 5}})
+    play(range(30))
+    # The stall outlasts the 10 s after which the bridge goes on without producers.
+    time.sleep(2)
+    assert cluster.api("commands", {"command": "resume_run"})["at"] > 100
+    time.sleep(11)
+    play(range(30, 400))
+    run = cluster.audited_run(1)
+    assert (run["sources"]["bank1"]["late"], run["exposure"]["counts"]) == (0, 900)
+
+
+def test_what_is_left_out_in_a_stall_is_noted_in_its_own_run(cluster, kafka):
+    """One producer is held up in run 1, and with it the watermark of every bank."""
+    bridge = start(cluster, bridge_file(cluster, kafka, "disorder_ms = 100"))
+    sent = []
+
+    def send(pulses, *parts):
+        for pulse in pulses:
+            for part in parts:
+                kafka.send("events", ev44("efu", [time_of(pulse)], [0], [5_000_000], [1]), part)
+        kafka.flush()
+
+    def play():
+        sent.append(len(sent))
+        kafka.send("monitors", ev44("cbm1", [time_of(sent[-1])], [0], [2_000_000], []))
+        send(sent[-1:], 0, 2)
+        return any(frame["last_pulse"] > 70 for frame in cluster.frames())
+
+    plan(kafka, "first", 0, 30)
+    plan(kafka, "second", 30, 60)
+    send(range(12), 1)
+    wait_for(play, "partial frames")
+    kafka.send("events", ev44("nobody", [time_of(45)], [0], [5000] * 30, []), 0)
+    kafka.flush()
+    wait_for(lambda: said(bridge, "unknown_source"), "the report")
+    send(range(12, len(sent)), 1)
+    runs = [cluster.audited_run(number) for number in (1, 2)]
+    assert [run["sources"]["bank1"]["left_out"] for run in runs] == [0, 30]
+    assert [(run["audit"], len(run["omissions"])) for run in runs] == [("equal", 0), ("equal", 1)]

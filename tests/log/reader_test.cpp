@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <array>
 #include <list>
 
 #include "base/error.hpp"
@@ -74,6 +75,20 @@ TEST_F(ReaderTest, GetsTheBlocksOfItsShares) {
   EXPECT_EQ(reader.deliveries.at(0).parts.at(1).text(), "aab");
 }
 
+TEST_F(ReaderTest, IsSentABacklogOnlyAsItTakesIt) {
+  write(open_writer("a"), 1000, 4000);
+  TestReader& reader =
+      start_reader("r", {.stream = kStream, .from = Pulse{3}, .slice = {.whole = true}});
+  reader.reader->set_paused(true);
+  world.run_for(1s);
+  const double sent = sent_by(0) + sent_by(1) + sent_by(2);
+  EXPECT_GT(sent, 0);
+  EXPECT_LT(sent, 100e3);
+  reader.reader->set_paused(false);
+  EXPECT_LT(time_until([&] { return reader.deliveries.size() == 1000; }), 100ms);
+  EXPECT_EQ(reader.heads(), names(0, 1000));
+}
+
 TEST_F(ReaderTest, SeeksByPulseAcrossWriters) {
   write(open_writer("a"), 10);
   write(open_writer("b"), 10);
@@ -145,6 +160,30 @@ TEST_F(ReaderTest, ReadersSpreadOverTheReplicasAndReturnAfterAFault) {
   delay_of_next(writer, readers);
   const double total = sent_by(0) + sent_by(1) + sent_by(2) - before[0] - before[1] - before[2];
   for (size_t node = 0; node < 3; ++node) EXPECT_GT(sent_by(node) - before.at(node), total / 8);
+}
+
+TEST_F(ReaderTest, APacedReaderReturnsToItsOwnNodeThoughEntriesKeepComing) {
+  TestWriter& writer = open_writer("a");
+  const TestReader& reader = start_reader(
+      "r", {.stream = kStream, .slice = {.whole = true}, .background = true, .paced = true});
+  const auto play = [&](Duration span) {
+    const std::array before{sent_by(0), sent_by(1), sent_by(2)};
+    for (const Instant end = world.now() + span; world.now() < end; world.run_for(100ms)) {
+      write(writer, 1, 1000);
+    }
+    return std::array{sent_by(0) > before[0], sent_by(1) > before[1], sent_by(2) > before[2]};
+  };
+  play(5s);
+  const std::array serving = play(2s);
+  ASSERT_EQ(std::ranges::count(serving, true), 1);
+  const Address own = fmt::format("log-{}", std::ranges::find(serving, true) - serving.begin());
+  world.set_paused(own, true);
+  EXPECT_NE(play(2s), serving);
+  world.set_paused(own, false);
+  play(10s);
+  EXPECT_EQ(play(2s), serving);
+  world.run_for(1s);
+  EXPECT_EQ(reader.heads(), names(0, writer.next.value));
 }
 
 TEST_F(ReaderTest, APausedReaderBuffersLittleAndSlowsNoWriter) {

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -13,6 +14,7 @@ import numpy as np
 import psutil
 import pytest
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from harness.shim import Shim
 
@@ -392,3 +394,134 @@ def test_a_file_that_was_written_again_after_the_copy_can_be_fetched(
     assert events_in(fetched) == 6 * EVENTS_PER_PULSE
     assert [events_in(one, "late_events/bank1") for one in (fetched, path)] == [0, 5]
     assert len(list(path.parent.glob("*.nxs"))) == 2
+
+
+def test_a_supplement_that_was_written_again_after_the_copy_leaves_the_list(
+    start_exporting, tmp_path
+):
+    cluster, folder = start_exporting(), tmp_path / "files"
+
+    def await_supplement(beam, events):
+        def listed():
+            files = beam.small.run(1).file.get("supplements", [])
+            return [one["sources"]["bank1"]["late"] for one in files]
+
+        wait_for(lambda: listed()[-1:] == [events], "the supplement")
+        return listed()
+
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        file_of(beam, count(beam))
+        cluster.run("archive", "delete", "small", "--run", 1)
+        send_late_to(beam, 1, 5)
+        await_supplement(beam, 5)
+    cluster.stop()
+    shutil.copytree(cluster.data, tmp_path / "copy", ignore=shutil.ignore_patterns("run"))
+    with ByHand(cluster.start()) as beam:
+        beam.pulse = 618
+        beam.play(6)
+        send_late_to(beam, 2, 9)
+        await_supplement(beam, 14)
+    cluster.stop()
+    shutil.rmtree(cluster.data)
+    (tmp_path / "copy").rename(cluster.data)
+    # So that the new late events come before the exporter has seen the change.
+    folder.rename(tmp_path / "away")
+    folder.touch()
+    with ByHand(cluster.start()) as beam:
+        beam.pulse = 618
+        beam.play(6)
+        send_late_to(beam, 3, 2)
+        wait_for(lambda: "error" in beam.small.run(1).file, "the exporter to fail")
+        (tmp_path / "link").symlink_to("away")
+        (tmp_path / "link").replace(folder)
+        assert await_supplement(beam, 7) == [7]
+    (listed,) = beam.small.run(1).file["supplements"]
+    assert events_in(listed["path"], "late_events/bank1") == 7
+    assert events_in(folder / "small_1.late.nxs", "late_events/bank1") == 14
+
+
+def test_a_job_that_counts_very_many_bins_itself_does_not_copy_them_for_each_core(
+    start_exporting, tmp_path
+):
+    cluster, bins, histograms = start_exporting(), 1 << 20, 8
+    archivers = cluster.status("archiver")
+    axis = {"quantity": "tof", "low": 0, "high": 1e8, "bins": bins}
+    for number in range(histograms):
+        cluster.api("commands", {"command": "set_histogram", "name": f"h{number}", "axis": axis})
+    with cluster.paused(*cluster.status("exporter")):
+        cluster.generate(4, rate="3M")
+        cluster.audited_run(1)
+        with cluster.paused({"pid": cluster.up.pid}):
+            # They would count for it.
+            for archiver in archivers:
+                cluster.signal(archiver, signal.SIGKILL)
+                cluster.wait_for_death(archiver)
+            command = [cluster.program, "export-job", "small", "--run=1", "--exporter=0"]
+            with subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, env=cluster.env
+            ) as job:
+                peak_bytes = 0
+
+                def has_ended():
+                    nonlocal peak_bytes
+                    status = Path(f"/proc/{job.pid}/status").read_text()
+                    if peak := re.search(r"VmHWM:\s*(\d+)", status):
+                        peak_bytes = 1024 * int(peak[1])
+                    return job.poll() is not None
+
+                wait_for(has_ended, "the job")
+        assert all_under(tmp_path / "files") == ["small_1.nxs"]
+    assert 0 < peak_bytes < 640 << 20
+
+
+@pytest.mark.parametrize(
+    "undone", [0, pytest.param(3, marks=open_bug("restored-record-misstates-a-deleted-runs-file"))]
+)
+def test_a_restored_record_describes_the_newer_file_of_a_deleted_run(
+    start_exporting, tmp_path, undone
+):
+    """Five late events come before the backup, and `undone` more after it."""
+    cluster, folder, copy = start_exporting(), tmp_path / "files", tmp_path / "copy"
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        path = file_of(beam, count(beam))
+        folder.rename(tmp_path / "away")
+        folder.touch()
+        send_late_to(beam, 1, 5)
+        wait_for(lambda: "error" in beam.small.run(1).file, "the exporter to fail")
+    cluster.stop()
+    shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run", "archiver-?"))
+    if undone:
+        with ByHand(cluster.start()) as beam:
+            beam.pulse = 618
+            beam.play(6)
+            send_late_to(beam, 2, undone)
+            wait_for(
+                lambda: getattr(beam.small.run(1).late, "events", 0) == 5 + undone, "their count"
+            )
+        cluster.stop()
+    folder.unlink()
+    (tmp_path / "away").rename(folder)
+
+    def listed():
+        return cluster.api("runs/1")["file"]
+
+    def has_late_events():
+        return listed().get("sources", {}).get("bank1", {}).get("late") == 5 + undone
+
+    cluster.start()
+    wait_for(has_late_events, "the file to be written again")
+    cluster.run("archive", "delete", "small", "--run", 1)
+    cluster.stop()
+    for archive in cluster.data.glob("archiver-?"):
+        archive.rename(copy / archive.name)
+    shutil.rmtree(cluster.data)
+    copy.rename(cluster.data)
+    cluster.start()
+    wait_for(lambda: has_late_events() or listed().get("supplements"), "the exporter to act")
+    assert events_in(path, "late_events/bank1") == 5 + undone
+    expect(listed()["bytes"] == path.stat().st_size, "the record has the older file's size")
+    assert has_late_events() and not listed().get("supplements")
+    # It checks the file, and would ask before it deleted a run whose file has changed.
+    cluster.run("archive", "delete", "small", "--run", 1)

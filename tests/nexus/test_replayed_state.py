@@ -31,6 +31,16 @@ def test_paused_and_gated_pulses_are_no_time(start_cluster):
     assert trip.outcome(run)["seconds"] == 2
 
 
+def test_an_outage_of_timing_is_in_the_duration_but_is_no_time(start_cluster):
+    trip = RoundTrip(start_cluster)
+    trip.view.pause(1, at=END - 2)
+    trip.count(skipped=[*range(120, 200), *range(END - 5, END)])
+    with h5py.File(trip.file) as root:
+        times = [root["entry"][name][()] for name in ("duration", "collection_time")]
+    assert times == pytest.approx([115 / 60, 35 / 60])
+    assert trip.assert_replays()["seconds"] == 35 / 60
+
+
 def test_skipped_ids_that_end_a_paused_run_are_no_time(start_cluster):
     trip = RoundTrip(start_cluster)
     trip.view.pause(1, at=END - 2)

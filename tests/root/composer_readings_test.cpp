@@ -69,7 +69,7 @@ class ASensor : public testing::Test {
 
   Frame next(std::vector<Reading> readings = {}, bool lost = false) {
     Window window{state_.published, state_.published + 6};
-    for (Pulse pulse = window.begin; pulse < window.end; ++pulse)
+    for (Pulse pulse = window.begin; has_beam && pulse < window.end; ++pulse)
       window.pulses.push_back({pulse, time_ns += kPeriodNs});
     const SourceIndex source = instrument_.find_source("sample").value();
     Gathered gathered;
@@ -77,13 +77,17 @@ class ASensor : public testing::Test {
                         .shares = {Share{0}},
                         .readings = std::move(readings),
                         .lost = lost,
-                        .sensors = sensors_by_name(instrument_.sources[source])}};
+                        .sensors = sensors_by_name(instrument_.sources[source]),
+                        .rivals = std::exchange(rivals, {})}};
     const Commit commit = compose(instrument_, state_, window, gathered, {});
     state_.apply(decode<Commit>(encode(commit)).value());
     return commit.frame.value();
   }
 
   int64_t time_ns = 1'000'000'000'000;
+  bool has_beam = true;
+  /// For the next window.
+  SensorRivals rivals;
 
  private:
   Instrument instrument_ = parse_instrument(R"(
@@ -103,6 +107,61 @@ TEST_F(ASensor, HasNoValueAfterAnUnplacedReading) {
   EXPECT_TRUE(own.readings.at(0).valid);
   EXPECT_EQ(own.sensor_gaps.at("t"), (PulseRanges{{{8}, {12}}}));
   EXPECT_FALSE(next().in_force.at(0).valid);
+}
+
+TEST_F(ASensor, IsDoubtedAfterwardsOnlyWhereNoFrameDidSo) {
+  next({{{1}, "t", 300}});
+  for (const PulseRange pulses : {PulseRange{{10}, {12}}, PulseRange{{12}, {18}}}) {
+    rivals["t"].add(pulses, {4, 4});
+    EXPECT_TRUE(next().gaps.empty());
+  }
+  Reading marked{.pulse = {20}, .name = "t", .value = 4, .placement = Placing::kEstimated};
+  marked.earliest = {3};
+  marked.latest = {20};
+  const Frame own = next({marked});
+  EXPECT_EQ(own.sensor_doubts.at("t"), (PulseRanges{{{18}, {20}}}));
+  ASSERT_EQ(own.gaps.size(), 1);
+  EXPECT_EQ(own.gaps.begin()->second.late_rivals.at("t").pulses(), (PulseRanges{{{3}, {10}}}));
+}
+
+TEST_F(ASensor, IsDoubtedBackToTheReadingBeforeIfALateOneHasNoEarliestPulse) {
+  next({{{4}, "t", 300}});
+  const Frame own = next({{.pulse = {6}, .name = "t", .placement = Placing::kLate, .latest = {5}}});
+  ASSERT_EQ(own.gaps.size(), 1);
+  EXPECT_EQ(own.gaps.begin()->second.late_rivals.at("t").pulses(), (PulseRanges{{{4}, {6}}}));
+}
+
+TEST_F(ASensor, GetsALateRivalWhereFramesDoubtedItForAnotherValue) {
+  next({{{1}, "t", 300}});
+  rivals["t"].add({{6}, {12}}, {301, 301});
+  next();
+  const Frame own = next({{.pulse = {12},
+                           .name = "t",
+                           .value = 4,
+                           .placement = Placing::kLate,
+                           .earliest = {7},
+                           .latest = {7}}});
+  ASSERT_EQ(own.gaps.size(), 1);
+  EXPECT_EQ(own.gaps.begin()->second.late_rivals.at("t").values_in({{11}, {12}}),
+            (ValueRange{4, 4}));
+}
+
+TEST_F(ASensor, HasNoValueFromAReadingThatComesStaleWithoutBeam) {
+  has_beam = false;
+  while (next().window.end < Pulse{600}) {
+  }
+  for (const bool is_stale : {false, true}) {
+    const Pulse first = next().window.end;
+    const Pulse read = first - (is_stale ? 501 : 499);
+    next({{.pulse = first,
+           .name = "t",
+           .placement = Placing::kLate,
+           .earliest = read,
+           .latest = read}});
+    EXPECT_EQ(next().in_force.at(0).valid, !is_stale);
+    next({{.pulse = first + 12, .name = "t", .age_ns = is_stale ? 11'000'000'000 : 9'000'000'000}});
+    EXPECT_EQ(next().in_force.at(0).valid, !is_stale);
+  }
 }
 
 TEST_F(ASensor, KeepsALateReadingsMarkAndAge) {

@@ -240,18 +240,28 @@ TEST_P(Failover, FullDisksHoldEventsBackButNotTiming) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Failover, testing::Range<uint64_t>(1, 5));
 
-TEST(SilentSensor, LeavesAnIngestThatPausesAtAnyMomentOfAWindow) {
+void pause_a_sensors_ingest_at_each_moment(bool pulses_have_ended) {
   for (Duration phase{}; phase < 100ms; phase += 2ms) {
     IngestRig rig(1);
-    rig.play_ended_pulses();
+    if (pulses_have_ended) rig.play_ended_pulses();
     Life& timing = rig.connect("timing", {.ingests = {rig.ingests[0]}});
     rig.connect("sensors", {.ingests = rig.ingests});
     ASSERT_EQ(rig.serving("sensors"), rig.ingests[1]);
     rig.play(timing, 6, 24);
     rig.world.after(phase, [&] { rig.world.set_paused(rig.ingests[1], true); });
     rig.play(timing, 24, 48);
+    // The last pulse ends only now, and one round trip then closes its window.
+    if (!pulses_have_ended) rig.world.run_for(5ms);
     EXPECT_GE(rig.stream("sensors").back().record.closed, Pulse{48}) << phase.count();
   }
+}
+
+TEST(SilentSensor, LeavesAnIngestThatPausesAtAnyMomentOfAWindow) {
+  pause_a_sensors_ingest_at_each_moment(/*pulses_have_ended=*/true);
+}
+
+TEST(SilentSensor, LeavesAPausedIngestThoughPulsesAreGivenAsTheyBegin) {
+  pause_a_sensors_ingest_at_each_moment(/*pulses_have_ended=*/false);
 }
 
 TEST(Buffer, PushesBackAndReportsWhatIsGivenUp) {

@@ -163,14 +163,25 @@ class Thermometer {
     return all;
   }
 
-  /// How many pulses had an outdated value and no doubt, though the newer was taken in time.
+  /// How many pulses had an outdated value, and the newer as no rival though it was taken in time.
   size_t silently_outdated() const {
     const PulseRanges doubts = doubted();
+    Rivals rivals;
+    Pulse closed;
+    for (const Seen& seen : rig.stream("sensors")) {
+      for (auto [name, more] : seen.record.rivals) {
+        more.take_before(closed);
+        rivals.add(more);
+      }
+      closed = seen.record.closed;
+    }
     size_t count = 0;
     for (const Reading& reading : readings()) {
       if (reading.placement != Placing::kEstimated) continue;
-      for (Pulse pulse{static_cast<uint64_t>(reading.value)}; pulse < reading.pulse; ++pulse)
-        count += contains(doubts, pulse) ? 0 : 1;
+      for (Pulse pulse{static_cast<uint64_t>(reading.value)}; pulse < reading.pulse; ++pulse) {
+        const std::optional<ValueRange> values = rivals.values_in({pulse, pulse + 1});
+        count += contains(doubts, pulse) && values && values->contains(reading.value) ? 0 : 1;
+      }
     }
     return count;
   }
@@ -1156,6 +1167,18 @@ TEST(Marks, AreNotGivenToAValueThatStillStandsThoughTheClockIsShared) {
   beam.give({.name = "temperature", .value = pulse, .time_ns = 1, .age_ns = 60'000'000'000}, 0s);
   EXPECT_EQ(beam.expect_honest(), 0);
   EXPECT_EQ(beam.readings().at(0).age_ns, 60'000'000'000);
+}
+
+TEST(Marks, ASharedClockTellsTheAgeThatARelayCouldOnlyBound) {
+  for (const bool shares_clock : {false, true}) {
+    Thermometer beam(60, 6, 1, shares_clock);
+    beam.start();
+    beam.rig.world.run_for(1s);
+    const int64_t time_ns = beam.wall_ns() - 2'000'000'000;
+    beam.give({.name = "temperature", .time_ns = time_ns, .age_ns = 4'600'000'000}, 0s);
+    beam.rig.world.run_for(4s);
+    EXPECT_EQ(beam.readings().at(0).age_ns, shares_clock ? 2'000'000'000 : 4'600'000'000);
+  }
 }
 
 TEST(Marks, SayLateForAChangeThatIsStampedBeforeItsFormerValuesRenewal) {

@@ -108,6 +108,21 @@ TEST_F(AStandby, LeavesTheLeaderAloneAfterBothWereStopped) {
   EXPECT_EQ(takeovers(), 0);
 }
 
+// Each subscription has a node read the whole backlog again.
+TEST_F(AStandby, DoesNotKeepSubscribingWhileSomeSharesAreBehind) {
+  start(seeds_with(false, 1).front(), 8, 1s);
+  size_t subscriptions = 0;
+  world().tamper(standby, [&](const Message& message) {
+    if (message.type == tree::Subscribe::kType) ++subscriptions;
+  });
+  world().set_paused("sim/worker-002", true);
+  world().run_for(4s);
+  EXPECT_EQ(subscriptions, 0);
+  world().heal();
+  EXPECT_EQ(cost_of(*cluster).missing, std::set<std::string>{"worker-002"});
+  EXPECT_THAT(subscriptions, testing::AllOf(testing::Ge(1), testing::Le(2)));
+}
+
 // No window is complete for either root.
 TEST_F(AStandby, ReplacesALeaderThatLacksTheTreeWhileASourceIsSilent) {
   start(seeds_with(true, 1).front(), 6, 1s);

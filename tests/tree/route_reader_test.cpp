@@ -215,5 +215,23 @@ TEST_F(FiveLanes, WhilePausedNobodyIsLate) {
   expect_nothing_owed();
 }
 
+// A merger's parent has it skip what another merger has given.
+TEST(ARouteThatIsAheadOfShare0, PassesItsIdleWindowsAfterShare0HasSkippedSome) {
+  for (const Pulse skipped : {Pulse{6}, Pulse{12}}) {
+    sim::World world(1);
+    Subscribe all{ShareSet::all(1, 2), {Pulse{0}, Pulse{12}}};
+    all.told_from = Pulse{0};
+    PeerGroup peers{Level::kNodes};
+    RouteReader reader(world.add_client("parent"), {all.set.with({Share{1}}), {"child"}}, all,
+                       peers, true, {});
+    reader.skip_to(skipped);
+    Delta busy{.begin = skipped, .end = Pulse{12}, .shares = {Share{0}}, .width = 2};
+    if (busy.begin < busy.end) reader.tell(busy);
+    Delta idle{.begin = Pulse{12}, .end = Pulse{18}, .shares = {Share{0}}, .width = 1};
+    reader.tell(idle);
+    EXPECT_EQ(idle.shares, all.set.shares);
+  }
+}
+
 }  // namespace
 }  // namespace halvard::tree

@@ -178,6 +178,13 @@ test("a curve is made in a form, kept in the address, and downloaded", async (t)
   assert.match(String(content), /^1.50*e\+03 1.0*e\+00 1.8708/);
 });
 
+test("a run that is laid over a curve does not get the sample's further runs", async (t) => {
+  const page = await view(t, 'sum=run:2&curve=tof&recipe={"also":"1"}&compare=[2]');
+  const curve = panel(page, "Curve");
+  await plotReads(curve, 0.15, "1500: Shown 8 ± 0.676 · Run 2 8 ± 1.26");
+  assert.match(String((await download(curve, "CSV")).content), /\n1000,2000,8,1\.26\d*,Run 2\r/);
+});
+
 test("slices stand side by side, as maps and as spectra", async (t) => {
   const axes = ["sensor=temperature:150:350:2", "run_time:0:3:3", "tof:0:10000:2"].map(
     (one) => `--axis=${one}`,

@@ -34,6 +34,16 @@ test("a scan goes by the banks of its runs, and has no rates if those differ", (
   assert.deepEqual(rates(after, remasked), [10, null]);
 });
 
+test("a scan's error is that of counting, as in Python, and its bar adds the doubt", () => {
+  const description = { banks: [{ source: "a" }], earlier_makeups: [] } as unknown as Description;
+  const run = {
+    sources: { a: { charge_uah: 1 } },
+    exposure: { beam_doubt: 0.04 },
+    rates: { sources: { a: { per_uah: 100, error: 3 } } },
+  } as unknown as ScanPoint;
+  assert.deepEqual(countsPerCharge([run], description)(run), { value: 100, error: 3, bar: 5 });
+});
+
 test("a scan tells its masks apart, and late events from not knowing of any", () => {
   const runs = [
     { rates: { mask: "1" }, late: {}, sources: { a: { late: 0 } } },

@@ -72,10 +72,12 @@ class CurveAxis:
     name: str
     unit: str
     edges: NDArray[np.float64] = field(repr=False)
+    quantity: str
+    """The same as its name, but "sensor" for a sensor's axis."""
 
     @property
     def centres(self) -> NDArray[np.float64]:
-        return centres_of(self.name, self.edges)
+        return centres_of(self.quantity, self.edges)
 
 
 @dataclass(frozen=True, eq=False)
@@ -107,7 +109,7 @@ class Curve:
         own = {
             "name": header["histogram"]["name"],
             "axes": tuple(
-                CurveAxis(axis["name"], axis["unit"], its)
+                CurveAxis(axis["name"], axis["unit"], its, axis.get("quantity", axis["name"]))
                 for axis, its in zip(header["axes"], edges, strict=True)
             ),
             "values": values.reshape(shape),
@@ -128,7 +130,7 @@ class Curve:
     def to_scipp(self) -> Any:
         """A `scipp.DataArray`, with the mask `no_value`."""
         sc = scipp()
-        dims = [SCIPP_NAMES.get(axis.name, axis.name) for axis in self.axes]
+        dims = [SCIPP_NAMES.get(axis.quantity, axis.name) for axis in self.axes]
         return sc.DataArray(
             sc.array(dims=dims, values=self.values, variances=self.errors**2, unit=self.unit),
             coords={

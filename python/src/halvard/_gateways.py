@@ -16,6 +16,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO
 
+import numpy as np
+
 from ._errors import HalvardError, RefusedError, UnavailableError, log
 from ._loopback import GuardedConnection
 from ._moves import Whereabouts
@@ -173,7 +175,8 @@ class Gateways:
         """One try at one gateway, silent for at most `limit` seconds beyond its `wait` and body."""
         given = {key: value for key, value in query.items() if value is not None}
         words = {
-            key: str(one).lower() if isinstance(one, bool) else one for key, one in given.items()
+            key: str(one).lower() if isinstance(one, bool | np.bool_) else one
+            for key, one in given.items()
         }
         escaped = urllib.parse.urlencode(words, quote_via=urllib.parse.quote)
         target = f"{path}?{escaped}" if words else path

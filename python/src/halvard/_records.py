@@ -176,6 +176,8 @@ class Frame:
     """The motors that were not where the description has them."""
     sensor_doubts: Sequence[Json] = ()
     """Like `sensor_gaps`, the pulses that a reading which is listed later may be of."""
+    rivals: Mapping[str, Sequence[float] | None] = field(default_factory=dict, repr=False)
+    """By sensor, the least and the most of those readings, or `None` if one has no value."""
 
     @property
     def start(self) -> tuple[int, int]:

@@ -86,9 +86,11 @@ def bins_within(spec: Json, within: Bounds) -> Json:
         raise HalvardError(f"'{spec['name']}' is a detector image, which has no bin edges")
     axis = Axis.from_json(spec["axis"])
     centres = centres_of(axis.quantity, axis.edges)
+    # Rounding must not put a centre beyond an end that names it. Presets allow the same.
+    slack = 1e-6 * np.diff(axis.edges)
     low, high = within
-    first = 0 if low is None else int(np.searchsorted(centres, low))
-    end = len(centres) if high is None else int(np.searchsorted(centres, high, "right"))
+    first = 0 if low is None else int(np.searchsorted(centres + slack, low))
+    end = len(centres) if high is None else int(np.searchsorted(centres - slack, high, "right"))
     if first >= end:
         raise HalvardError(f"no bin of '{spec['name']}' has its centre within {within}")
     return {"binning": spec["id"], "x": first, "width": end - first}
@@ -127,6 +129,8 @@ class Scan(dict[str, NDArray[Any]]):
         # These come last, so that a field of the same name keeps it.
         if any(signal.late_events != 0 for signal in signals):
             self._add("late_events", [_known(signal.late_events) for signal in signals])
+        if any(omissions := [sum(one["count"] for one in run.omissions) for run in runs]):
+            self._add("omissions", omissions)
         masks = list(dict.fromkeys(signal.mask for signal in signals if signal.mask))
         if len(masks) > 1:
             self._add("mask", [masks.index(one.mask) if one.mask else None for one in signals])

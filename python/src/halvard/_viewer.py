@@ -25,7 +25,7 @@ from ._records import Frame, Json, Part, Reading, Run, split_picture
 from ._run_options import Bounds
 from ._scan import Scan, bins_within
 from ._stream import Deadline, Stream
-from ._windows import Start, final_in_order, first_steady
+from ._windows import Start, final_in_order, first_steady, with_known_age
 
 # Seconds for finding out why the time ran out.
 _EXPLAINING = 1.0
@@ -624,14 +624,17 @@ class Viewer:
         """
         if all(one["name"] != sensor for one in self.description["sensors"]):
             self.changes()
-        sensors = [one["name"] for one in self.description["sensors"]]
+        sensors = {one["name"]: one for one in self.description["sensors"]}
         if sensor not in sensors:
-            raise HalvardError(f"{self.name} has no sensor '{sensor}'; it has {sensors}")
+            raise HalvardError(f"{self.name} has no sensor '{sensor}'; it has {list(sensors)}")
         deadline = Deadline(timeout)
         frames = self._final_from_now(deadline)
         silence_is_steady = on_change or hold == 0
         try:
-            if hold == 0:
+            if hold == 0 and "stale_after_s" in sensors[sensor]:
+                fresh_ids = sensors[sensor]["stale_after_s"] * self.description["pulse_hz"]
+                frames = with_known_age(frames, sensor, fresh_ids)
+            elif hold == 0:
                 frames = itertools.chain(self._standing_window(sensor, deadline), frames)
             return first_steady(
                 frames,

@@ -69,6 +69,21 @@ def _is_final(frame: Frame) -> bool:
     return frame.complete or frame.written_off
 
 
+def with_known_age(windows: Iterator[Frame], sensor: str, fresh_ids: float) -> Iterator[Frame]:
+    """Leaves out those that cannot tell whether the sensor's last value has gone stale.
+
+    One without pulses needs a reading that was taken within `fresh_ids` of its end.
+    """
+    for window in windows:
+        taken = [
+            one.pulse if one.placement == "exact" else one.earliest_pulse or 0
+            for one in window.readings
+            if one.name == sensor
+        ]
+        if window.pulses or (taken and window.last_pulse - taken[-1] <= fresh_ids):
+            yield window
+
+
 class _Sight(NamedTuple):
     """A sensor had this value at some moment between two others."""
 
@@ -89,12 +104,19 @@ class _Sight(NamedTuple):
         return cls(reading.value, -math.inf if first is None else first + shift, latest)
 
 
-def _changes(window: Frame, sensor: str) -> list[tuple[int, Reading | None]]:
-    """The sensor's readings by pulse, with `None` after those at each end of a gap."""
+def _changes(
+    window: Frame, sensor: str, band: tuple[float, float]
+) -> list[tuple[int, Reading | None]]:
+    """The sensor's readings by pulse, with `None` after those at each end of a gap.
+
+    A doubt counts as a gap, unless the readings that cause it are all within `band`.
+    """
     changes: list[tuple[int, Reading | None]] = [
         (one.pulse, one) for one in window.readings if one.name == sensor
     ]
-    for gap in window.sensor_gaps:
+    rivals = window.rivals.get(sensor)
+    harmless = rivals is not None and band[0] <= rivals[0] and rivals[1] <= band[1]
+    for gap in [*window.sensor_gaps, *(() if harmless else window.sensor_doubts)]:
         if gap["sensor"] == sensor:
             changes += [(gap["first_pulse"], None), (gap["last_pulse"], None)]
     return sorted(changes, key=lambda change: change[0])
@@ -119,7 +141,7 @@ def first_steady(
     for window in windows:
         end = passed + round(window.seconds * pulse_hz)
         seen: list[_Sight] = []
-        for pulse, one in _changes(window, sensor):
+        for pulse, one in _changes(window, sensor, band):
             at = max(passed, end - (window.last_pulse + 1 - pulse))
             if one is None:
                 seen.append(_Sight(math.nan))

@@ -37,7 +37,7 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
       times_(progress_, period_ns_),
       readings_(instrument, config, state_, held_, times_),
       runs_(instrument, config, state_, held_),
-      repeats_(state_, std::move(old)),
+      repeats_(state_, times_, std::move(old)),
       splitter_(instrument, config) {}
 
 bool Assembler::is_step_full() const {
@@ -50,7 +50,13 @@ void Assembler::complete(Step& step) const {
 }
 
 std::optional<int64_t> Assembler::restore(const Record& record) {
-  if (record.origin.offset == state_.places[record.origin.partition].last_passed) return {};
+  const Place& place = state_.places[record.origin.partition];
+  if (record.origin.offset == place.last_passed) return {};
+  if (record.origin.offset < place.first()) {
+    const Decoded decoded = decoder_.decode(record.value);
+    if (const auto* events = std::get_if<EventMessage>(&decoded)) repeats_.recall(record, *events);
+    return {};
+  }
   // Of those that are skipped, `Readings` wants to know which are alarms.
   if (held_.is_skipped(record.origin) &&
       !std::holds_alternative<ValidityMessage>(decoder_.decode(record.value))) {

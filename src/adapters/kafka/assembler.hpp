@@ -20,7 +20,7 @@ namespace halvard::kafka {
 /// no I/O. What a step yields does not depend on how its partitions' messages are interleaved.
 class Assembler {
  public:
-  /// Each place's messages from its `first` up to its `next` must then be given to `restore`.
+  /// Each place's messages from `first_to_read` up to `next` must then be given to `restore`.
   Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint,
             std::shared_ptr<OldMessages> old = std::make_shared<OldMessages>());
   Assembler(const Assembler&) = delete;
@@ -47,9 +47,14 @@ class Assembler {
 
   /// Only between steps.
   Checkpoint checkpoint();
-  /// The ID after those of the pulses that messages tell of, up to `limit_ns`, and of the empty
-  /// ones from there to `present_ns`. Those will then be made. Only between steps.
+  /// The last pulse that messages tell of, up to `limit_ns`, with the ID that it has or will get.
+  Anchor last_heard(int64_t limit_ns) const;
+  /// The ID after that pulse's, and those of the periods from there to `present_ns`. These stay
+  /// free for a stalled producer's pulses until `Step::silent_ns` or a later pulse has passed them,
+  /// and then go to empty ones. Only between steps.
   Pulse promise_present(int64_t present_ns, int64_t limit_ns);
+  /// A run ends there, so they wait only for `Step::horizon_ns`, as for a stop through Kafka.
+  void hasten_promises();
   const Progress& progress() const { return progress_; }
   size_t held_bytes() const;
   /// The time up to which a step must go, to be done with this partition's messages so far. Times
@@ -92,7 +97,9 @@ class Assembler {
   void note_losses(const Step& step);
   /// For the pulses between these times that are numbered, but still open.
   void lose_open(const TopicUse& use, int64_t from_ns, int64_t until_ns);
+  bool may_be_repeat(const Step& step, Origin origin, int64_t time_ns, bool late) const;
   void add_to_numbered_pulses(const Step& step);
+  int64_t promise_due_ns(const Step& step) const;
   std::optional<int64_t> next_pulse_time(const Step& step) const;
   ByKind<Pulse> open_after(const Step& step) const;
   bool has_room(const Step& step, int64_t time_ns) const;

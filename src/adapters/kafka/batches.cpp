@@ -57,14 +57,16 @@ void close_before(Pulse pulse, std::vector<Batch>& batches) {
 }
 
 Batch batch_of(const Omission& omission) {
-  return {.left_out = omission.events, .omission = shortened(omission.cause)};
+  return {.left_out = omission.events,
+          .omission = shortened(omission.cause),
+          .omitted_at = omission.noted_at};
 }
 
 /// They follow from the step alone, so that a count of them says how much is saved.
 std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse from,
-                               const Yield& yield) {
+                               const Step& step, const Yield& yield) {
   std::vector<Batch> batches;
-  // An omission is tallied where the source's watermark is, so each goes just before its pulse.
+  // No omission is tallied before the source's watermark, so each goes just before its pulse.
   auto omission = yield.omissions.begin();
   const auto add_omissions = [&](Pulse last) {
     for (; omission != yield.omissions.end() && omission->pulse <= last; ++omission) {
@@ -90,6 +92,7 @@ std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse
     close_before(std::min(pulse.info.pulse + 1, open), batches);
   }
   if (yield.pulses.empty() && open != open_for(spec.kind, yield.was_open)) {
+    if (step.format >= 5) add_omissions(open - 1);
     close_before(open, batches);
   }
   add_omissions(Pulse::max());
@@ -125,7 +128,7 @@ std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
                                const Standing& standing, const Step& step, const Yield& yield) {
   // In format 1, only its watermark tells what a source has saved.
   const Pulse from = step.id == 0 ? standing.closed : Pulse{};
-  std::vector<Batch> batches = all_batches(instrument.sources[source], source, from, yield);
+  std::vector<Batch> batches = all_batches(instrument.sources[source], source, from, step, yield);
   const SourceCursor saved = decode<SourceCursor>(standing.cursor).value_or(SourceCursor());
   const bool is_begun = saved.step == step.id && step.id != 0;
   std::optional<uint64_t> digest;
@@ -157,7 +160,8 @@ std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
 std::optional<Batch> remainder_for(const Instrument& instrument, SourceIndex source,
                                    const Standing& standing, const Step& step, const Yield& yield,
                                    Pulse next) {
-  const std::vector<Batch> batches = all_batches(instrument.sources[source], source, {}, yield);
+  const std::vector<Batch> batches =
+      all_batches(instrument.sources[source], source, {}, step, yield);
   const auto saved = decode<SourceCursor>(standing.cursor);
   const size_t sent = saved && saved->step == step.id ? saved->batches : 0;
   Batch rest{.cursor = encode(SourceCursor{step.id, batches.size()})};

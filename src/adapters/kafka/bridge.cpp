@@ -51,9 +51,9 @@ struct Handover {
 /// The bridge for as long as Kafka answers, and has the same partitions.
 class Bridge {
  public:
-  Bridge(const Instrument& instrument, const Config& config, BridgeSources& bridge_sources,
+  Bridge(const Played& played, const Config& config, BridgeSources& bridge_sources,
          const Handover& handover, const std::atomic<bool>& stop)
-      : instrument_(instrument),
+      : makeup_(played.described.makeup),
         config_(config),
         stop_(stop),
         skip_lost_(handover.skip_lost),
@@ -62,8 +62,10 @@ class Bridge {
         present_(handover.present),
         consumer_(config.properties),
         bridge_sources_(bridge_sources),
-        resumed_(load_cursor(handover)),
-        assembler_(instrument, config, cursor_.checkpoint, old_messages_),
+        resumed_(load_cursor(played.now, handover)),
+        former_(played.formerly(cursor_.makeup)),
+        instrument_(former_ && cursor_.step ? *former_ : played.now),
+        assembler_(instrument_, config, cursor_.checkpoint, old_messages_),
         pacer_(config, cursor_.checkpoint.places, now(),
                now() + (saw_outage_ ? kProducerBackoff : Duration{}),
                cursor_.checkpoint.progress.closed_ns, cursor_.pulse_lag_ns) {
@@ -73,7 +75,8 @@ class Bridge {
   }
 
   /// Finishes what the last bridge began. Returns false if a partition went missing, messages were
-  /// lost, or another source has since used later pulses, so that a new bridge must take over.
+  /// lost, the banks have changed, or another source has since used later pulses, so that a new
+  /// bridge must take over.
   bool recover() {
     std::vector<Place> places = cursor_.checkpoint.places;
     for (const Loss& loss : resumed_.losses) {
@@ -84,15 +87,16 @@ class Bridge {
     consumer_.start(places);
     if (cursor_.step) assembler_.expect(*cursor_.step);
     for (size_t partition = 0; partition < partitions_.size(); ++partition) {
-      if (!reread(partition, places[partition].first())) return false;
+      if (!reread(partition, places[partition].first_to_read())) return false;
     }
     if (!cursor_.step) {
       // Once the sources have moved, nothing else tells that their readings were displaced.
       settle();
-      bridge_sources_.declare_unsent(cursor_.checkpoint.progress);
+      bridge_sources_.declare_unsent(former_ ? *former_ : instrument_, cursor_.checkpoint.progress);
     } else if (!finish_step(*cursor_.step)) {
       return false;
     }
+    cursor_.makeup = makeup_;
     settle();
     return cursor_.checkpoint.progress.next_pulse >= bridge_sources_.first_free();
   }
@@ -105,10 +109,10 @@ class Bridge {
     bool was_stalled = false;
     while (!may_stop() && !consumer_.disturbed()) {
       if (now() - asked_at_ > kLongAbsence && !come_back()) break;
-      const uint64_t question = bridge_sources_.question();
+      const Asked asked = bridge_sources_.asked();
       const Instant began = asked_at_ = now();
       const int64_t now_ns = system_ns();
-      questions_.note(question, began, now_ns);
+      questions_.note(asked, began, now_ns);
       const auto ends = consumer_.ends(partitions_);
       // This comes second, so it has every partition with a message from before those ends.
       const auto layout = ends ? consumer_.layout(config_.topics, false) : std::nullopt;
@@ -150,14 +154,14 @@ class Bridge {
   }
 
  private:
-  Resumed load_cursor(const Handover& handover) {
-    const Cursor saved = read_cursor(instrument_, bridge_sources_.saved_cursor());
+  Resumed load_cursor(const Instrument& instrument, const Handover& handover) {
+    const Cursor saved = read_cursor(instrument, bridge_sources_.saved_cursor());
     const auto extents = ask_kafka(saved.checkpoint.places, !handover.follows);
     if (stop_) throw Interrupted{};
     if (!saved.checkpoint.places.empty()) {
       absence_ = Duration(std::abs(system_ns() - saved.answered_ns));
     }
-    return resume(instrument_, config_, extents,
+    return resume(instrument, config_, extents,
                   {saved, bridge_sources_.first_free(), skip_lost_, system_ns(), handover.follows,
                    bridge_sources_.era(), bridge_sources_.readings_displaced()});
   }
@@ -219,17 +223,17 @@ class Bridge {
                    yield.pulses.size());
       deliver(yield, Delivery::kOrders);
       const Pulse next = std::max(after.progress.next_pulse, bridge_sources_.first_free());
-      bridge_sources_.deliver_remainder(step, yield, repeated, next, refusals());
+      bridge_sources_.deliver_remainder(instrument_, step, yield, repeated, next, refusals());
     } else {
       deliver(yield, repeated ? Delivery::kAllButCursor : Delivery::kAllButCursorAndEvents);
     }
-    if (repeated && !restarted && !displaced && resumed_.losses.empty()) return true;
+    if (repeated && !restarted && !displaced && !former_ && resumed_.losses.empty()) return true;
     for (const Loss& loss : resumed_.losses) note_loss(instrument_, config_, loss, after);
     save(std::move(after));
     return false;
   }
 
-  /// Reads the checkpoint's held messages from `first`, and those of the step after it.
+  /// Reads the checkpoint's messages from `first`, and those of the step after it.
   bool reread(size_t partition, int64_t first) {
     const Place& place = cursor_.checkpoint.places[partition];
     const int64_t end = cursor_.step ? cursor_.step->ends[partition] : place.next;
@@ -279,14 +283,16 @@ class Bridge {
   /// The times are from before the brokers were last asked for their ends.
   void tell_present(Instant began, int64_t now_ns) {
     if (!pacer_.has_read_pulses(began)) return;
-    const auto question = questions_.take_ripe(began, now_ns, pacer_.newest_ns());
-    if (!question) return;
+    const auto asked = questions_.take_ripe(began, now_ns, pacer_.newest_ns());
+    if (!asked) return;
     // One message with a time in the future must not put a stop off.
     const int64_t limit_ns = std::max(system_ns(), pacer_.newest_ns() + config_.disorder.count());
+    const bool ends_run = bridge_sources_.ends_run(*asked);
     const Pulse pulse = assembler_.promise_present(pacer_.pulse_clock_ns(began, now_ns), limit_ns);
+    if (ends_run) assembler_.hasten_promises();
     settle();
-    bridge_sources_.answer({*question, pulse});
-    present_ = std::max(present_, pulse);
+    bridge_sources_.answer(*asked, pulse);
+    present_ = std::max(present_, ends_run ? pulse : assembler_.last_heard(limit_ns).pulse + 1);
   }
 
   /// Once told to stop, it goes on for the pulses that orders count on. They close by the usual
@@ -373,7 +379,7 @@ class Bridge {
   /// Incidents are told before their step is saved, so a crash may repeat one but not hide it.
   void deliver(const Yield& yield, Delivery delivery) {
     reports_.tell(yield.incidents, partitions_);
-    bridge_sources_.deliver(cursor_, yield, delivery, refusals());
+    bridge_sources_.deliver(instrument_, cursor_, yield, delivery, refusals());
   }
 
   BridgeSources::Tell refusals() {
@@ -414,7 +420,7 @@ class Bridge {
     bridge_sources_.save(cursor_);
   }
 
-  const Instrument& instrument_;
+  const uint32_t makeup_;
   const Config& config_;
   const std::atomic<bool>& stop_;
   const bool skip_lost_;
@@ -429,6 +435,9 @@ class Bridge {
   BridgeSources& bridge_sources_;
   Resumed resumed_;
   Cursor& cursor_ = resumed_.cursor;
+  /// A step is finished with the banks that it was made with. Another bridge then takes over.
+  const std::optional<Instrument> former_;
+  const Instrument& instrument_;
   Instant asked_at_ = now();
   Instant stepped_at_;
   Assembler assembler_;
@@ -444,12 +453,12 @@ class Bridge {
 
 }  // namespace
 
-void run_bridge(const cluster::Cluster& cluster, const Instrument& instrument, const Config& config,
+void run_bridge(const cluster::Cluster& cluster, const Played& played, const Config& config,
                 bool skip_lost, const std::atomic<bool>& stop) {
   try {
-    BridgeSources bridge_sources(cluster, instrument, config, stop);
+    BridgeSources bridge_sources(cluster, played.now, config, stop);
     for (Handover handover{skip_lost}; !stop;) {
-      Bridge bridge(instrument, config, bridge_sources, handover, stop);
+      Bridge bridge(played, config, bridge_sources, handover, stop);
       if (bridge.recover()) handover = bridge.follow();
     }
   } catch (const Interrupted&) {

@@ -52,8 +52,8 @@ void run(const std::vector<std::string>& words) {
   if (words.size() < 3) throw Error("run this program as 'halvard bridge'");
   const cluster::Cluster cluster = cluster::load_cluster(words[0]);
   shell::start_logging("bridge");
-  const Instrument instrument = instrument_to_play(cluster, words[1]);
-  const Config config = load_config(words[2], instrument, cluster.facility.instrument(words[1]));
+  const Played played{instrument_to_play(cluster, words[1]), cluster.facility.instrument(words[1])};
+  const Config config = load_config(words[2], played.now, played.described);
   const bool skip_lost = words.size() > 3 && words[3] == "--skip-lost";
   check_scram(config.properties);
   shell::retain_freed_memory(shell::kUsualFreedMemory);
@@ -62,10 +62,10 @@ void run(const std::vector<std::string>& words) {
   }
   std::vector<std::future<void>> jobs;
   if (!config.topics.empty()) {
-    jobs.push_back(start([&] { run_bridge(cluster, instrument, config, skip_lost, stop); }));
+    jobs.push_back(start([&] { run_bridge(cluster, played, config, skip_lost, stop); }));
   }
   if (!config.publish_topic.empty()) {
-    jobs.push_back(start([&] { run_publisher(cluster, instrument, config, stop); }));
+    jobs.push_back(start([&] { run_publisher(cluster, played.now, config, stop); }));
   }
   for (std::future<void>& job : jobs) job.get();
 }

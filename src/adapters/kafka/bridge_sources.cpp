@@ -88,8 +88,12 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
     const SourceSpec& spec = instrument.sources[index];
     if (!plays(config, spec.kind)) continue;
     Source::Options options{.follow_timing = false, .resumes = true};
-    if (index == kTimingSource)
-      options.on_asked_present = [this](uint64_t asked) { question_ = asked; };
+    if (index == kTimingSource) {
+      options.on_asked_present = [this](uint64_t question, bool for_stop) {
+        const std::scoped_lock lock(asked_mutex_);
+        asked_ = {question, asked_.stops + (for_stop ? 1 : 0)};
+      };
+    }
     sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name, options);
     const Standing& standing = standings_[index] = sources_[index]->standing();
     if (spec.kind == SourceKind::kSensors && was_played_by_another(standing)) {
@@ -125,8 +129,8 @@ void BridgeSources::save(const Cursor& cursor) {
   readings_displaced_ = false;
 }
 
-void BridgeSources::deliver(Cursor& cursor, const Yield& yield, Delivery delivery,
-                            const Tell& tell) {
+void BridgeSources::deliver(const Instrument& dealt, Cursor& cursor, const Yield& yield,
+                            Delivery delivery, const Tell& tell) {
   const Pulse first = yield.pulses.empty() ? Pulse{} : yield.pulses.front().info.pulse;
   Pulse sent = delivery == Delivery::kOrders ? Pulse::max() : declared();
   // Format 1 gave all of a step's orders before any of its pulses, and kept no count.
@@ -154,7 +158,9 @@ void BridgeSources::deliver(Cursor& cursor, const Yield& yield, Delivery deliver
     if (events && delivery == Delivery::kAllButCursorAndEvents) continue;
     for (const auto& [index, standing] : standings_) {
       if (index == kTimingSource || instrument_.sources[index].has_events() != events) continue;
-      for (Batch& batch : batches_for(instrument_, index, standing, *cursor.step, yield)) {
+      const auto source = dealt.find_source(instrument_.sources[index].name);
+      if (!source) continue;
+      for (Batch& batch : batches_for(dealt, *source, standing, *cursor.step, yield)) {
         if (batch.readings.empty()) {
           send(index, std::move(batch));
         } else {
@@ -165,13 +171,15 @@ void BridgeSources::deliver(Cursor& cursor, const Yield& yield, Delivery deliver
   }
 }
 
-void BridgeSources::deliver_remainder(const Step& step, const Yield& yield, bool is_repeated,
-                                      Pulse next, const Tell& tell) {
+void BridgeSources::deliver_remainder(const Instrument& dealt, const Step& step, const Yield& yield,
+                                      bool is_repeated, Pulse next, const Tell& tell) {
   bring_timing_to(next);
   for (const auto& [index, standing] : standings_) {
     const bool has_events = instrument_.sources[index].has_events();
     if (index == kTimingSource || (has_events && !is_repeated)) continue;
-    auto rest = remainder_for(instrument_, index, standing, step, yield, next);
+    const auto source = dealt.find_source(instrument_.sources[index].name);
+    if (!source) continue;
+    auto rest = remainder_for(dealt, *source, standing, step, yield, next);
     if (rest) send_readings(index, *std::move(rest), yield, tell);
   }
 }
@@ -257,18 +265,21 @@ void BridgeSources::bring_timing_to(Pulse pulse) {
   if (pulse > std::max(declared(), Pulse{1})) send_timing({{.closed = pulse, .jump = true}});
 }
 
-void BridgeSources::declare_unsent(const Progress& progress) {
+void BridgeSources::declare_unsent(const Instrument& dealt, const Progress& progress) {
   bring_timing_to(progress.next_pulse);
   for (const auto& [index, standing] : standings_) {
     const Pulse closed = standing.closed;
     const Pulse open = open_for(instrument_.sources[index].kind, progress.open);
     if (open == Pulse::max()) continue;
+    const bool is_new =
+        standing.cursor.empty() || !dealt.find_source(instrument_.sources[index].name);
+    const Pulse lost_end = is_new ? progress.next_pulse : open;
     const Bytes cursor = standing.cursor.empty() ? encode(SourceCursor{}) : standing.cursor;
     // A life begins with a bare watermark, so that it is live before its first event.
     if (closed != Pulse{}) send(index, {.closed = closed, .jump = true, .cursor = cursor});
-    if (closed >= open) continue;
-    Batch batch{.closed = open, .jump = true, .cursor = cursor};
-    if (closed != Pulse{}) batch.lost = {{closed, open}};
+    if (closed >= lost_end) continue;
+    Batch batch{.closed = std::max(closed, open), .jump = true, .cursor = cursor};
+    if (closed != Pulse{}) batch.lost = {{closed, lost_end}};
     send(index, std::move(batch));
   }
 }
@@ -320,6 +331,16 @@ void BridgeSources::send(SourceIndex index, Batch batch) {
     first_read_.erase(first_read_.begin(), first_read_.upper_bound(batch.pulses.back().time_ns));
   }
   while (source.try_send(batch, kLongWait, given_at) == 0) keep_waiting(source.trouble());
+}
+
+Asked BridgeSources::asked() const {
+  const std::scoped_lock lock(asked_mutex_);
+  return asked_;
+}
+
+void BridgeSources::answer(Asked asked, Pulse present) {
+  send_timing({{.present = Present{asked.newest, present}}});
+  answered_stops_ = asked.stops;
 }
 
 void BridgeSources::note_read(int64_t time_ns) {

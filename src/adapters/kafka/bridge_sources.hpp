@@ -4,8 +4,10 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 
 #include "adapters/kafka/config.hpp"
+#include "adapters/kafka/questions.hpp"
 #include "adapters/kafka/yield.hpp"
 #include "cluster/access/cluster.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
@@ -40,12 +42,15 @@ class BridgeSources {
   /// Waits until all that was sent is saved, and then until the cursor is.
   void save(const Cursor& cursor);
   /// Saves the cursor of a step, and sends what the step yields. `tell` gets what is refused.
-  void deliver(Cursor& cursor, const Yield& yield, Delivery delivery, const Tell& tell);
+  /// The yield counts sources as `dealt` does, and a source which that lacks gets nothing.
+  void deliver(const Instrument& dealt, Cursor& cursor, const Yield& yield, Delivery delivery,
+               const Tell& tell);
   /// See `remainder_for`. Unless the step `is_repeated`, its events cannot be counted.
-  void deliver_remainder(const Step& step, const Yield& yield, bool is_repeated, Pulse next,
-                         const Tell& tell);
-  /// With no step to finish, a source has lost the closed pulses that it has not sent.
-  void declare_unsent(const Progress& progress);
+  void deliver_remainder(const Instrument& dealt, const Step& step, const Yield& yield,
+                         bool is_repeated, Pulse next, const Tell& tell);
+  /// With no step to finish, a source has lost the closed pulses that it has not sent. One that
+  /// is new to the bridge, or that `dealt` lacks, has lost the open ones too.
+  void declare_unsent(const Instrument& dealt, const Progress& progress);
   /// A source whose pulses are not all closed stays, so that the next bridge can add to them.
   /// So does timing if sensors may follow it: they would take a sign-off for a stop of the beam.
   void sign_off(const Progress& progress);
@@ -56,9 +61,11 @@ class BridgeSources {
   /// The sources whose values Halvard has ended since the last call.
   std::vector<SourceIndex> newly_suspended();
 
-  /// Ingest's newest question for the present pulse, or 0.
-  uint64_t question() const { return question_; }
-  void answer(Present present) { send_timing({{.present = present}}); }
+  /// Ingest's questions for the present pulse.
+  Asked asked() const;
+  /// Whether one of these that has had no answer is for a stop.
+  bool ends_run(Asked asked) const { return asked.stops > answered_stops_; }
+  void answer(Asked asked, Pulse present);
 
   /// A message that tells of this time has just been read.
   void note_read(int64_t time_ns);
@@ -83,7 +90,9 @@ class BridgeSources {
   const Instrument& instrument_;
   const SourceIndex notes_in_;
   const std::atomic<bool>& stop_;
-  std::atomic<uint64_t> question_ = 0;
+  mutable std::mutex asked_mutex_;
+  Asked asked_;
+  uint64_t answered_stops_ = 0;
   std::map<SourceIndex, std::unique_ptr<Source>> sources_;
   /// Where each will stand once all that was sent is saved.
   std::map<SourceIndex, Standing> standings_;

@@ -187,7 +187,7 @@ std::optional<std::vector<int64_t>> Consumer::ends(const std::vector<Partition>&
 void Consumer::start(const std::vector<Place>& places) {
   for (const Place& place : places) {
     const auto& [name, number] = place.partition;
-    if (rd_kafka_consume_start(topic(name), number, place.first()) != 0) {
+    if (rd_kafka_consume_start(topic(name), number, place.first_to_read()) != 0) {
       throw Error("partition {} of '{}' cannot be read: {}", number, name,
                   rd_kafka_err2str(rd_kafka_last_error()));
     }

@@ -132,6 +132,12 @@ Assembler::Part Assembler::extract_part(std::map<Key, Part>::iterator entry) {
   return part;
 }
 
+/// Whether the message is neither held nor surely remembered, if it has come before.
+bool Assembler::may_be_repeat(const Step& step, Origin origin, int64_t time_ns, bool late) const {
+  if (time_ns >= step.remembered_from_ns) return false;
+  return late || (step.format >= 5 && time_ns < state_.places[origin.partition].repeats_from_ns);
+}
+
 void Assembler::add_to_numbered_pulses(const Step& step) {
   while (first_time(parts_) < progress_.closed_ns) {
     const auto [time_ns, origin, index] = parts_.begin()->first;
@@ -145,10 +151,10 @@ void Assembler::add_to_numbered_pulses(const Step& step) {
       continue;
     }
     const bool late = *pulse < open_for(instrument_.sources[source].kind, progress_.open);
-    if (late && part.is_counted && time_ns < step.remembered_from_ns) {
+    if (part.is_counted && may_be_repeat(step, origin, time_ns, late)) {
       // The events are saved, so none are left out.
       report(Incident{origin, "maybe_repeated",
-                      "late events are older than the bridge's memory, and may repeat counted ones",
+                      "events are older than the bridge's memory, and may repeat counted ones",
                       time_ns, 0, source});
     }
     if (late) report(Incident{origin, "late", "its pulse was already closed", time_ns, events});
@@ -170,7 +176,7 @@ std::optional<int64_t> Assembler::next_pulse_time(const Step& step) const {
   if (fills && boundary_ns <= step.horizon_ns && boundary_ns - last_ns <= kMaxEmptyNs) {
     return last_ns + period_ns_;
   }
-  const int64_t promised_ns = progress_.promised_ns;
+  const int64_t promised_ns = promise_due_ns(step);
   if (fills && last_ns + period_ns_ <= promised_ns && promised_ns - last_ns <= kMaxEmptyNs) {
     return last_ns + period_ns_;
   }
@@ -183,7 +189,17 @@ std::optional<int64_t> Assembler::next_pulse_time(const Step& step) const {
   return parts_.empty() ? std::nullopt : std::optional(real_ns);
 }
 
-Pulse Assembler::promise_present(int64_t present_ns, int64_t limit_ns) {
+int64_t Assembler::promise_due_ns(const Step& step) const {
+  const bool is_passed = std::min(first_time(parts_), runs_.next_ns()) <= step.horizon_ns;
+  const int64_t silent_ns = is_passed ? step.horizon_ns : step.silent_ns;
+  return std::max(progress_.hastened_ns, std::min(progress_.promised_ns, silent_ns));
+}
+
+void Assembler::hasten_promises() {
+  progress_.hastened_ns = std::max(progress_.hastened_ns, progress_.promised_ns);
+}
+
+Anchor Assembler::last_heard(int64_t limit_ns) const {
   Pulse next = progress_.next_pulse;
   int64_t last_ns = progress_.last_pulse_ns;
   for (const auto& [key, part] : parts_) {
@@ -196,6 +212,12 @@ Pulse Assembler::promise_present(int64_t present_ns, int64_t limit_ns) {
     next = next + (time_ns - last_ns <= kMaxEmptyNs ? periods : leap);
     last_ns = time_ns;
   }
+  return {next - 1, last_ns};
+}
+
+Pulse Assembler::promise_present(int64_t present_ns, int64_t limit_ns) {
+  const auto [last, last_ns] = last_heard(limit_ns);
+  const Pulse next = last + 1;
   const int64_t silent_ns = present_ns - last_ns;
   if (config_.uses(&TopicUse::timing) || silent_ns < 0 || silent_ns > kMaxEmptyNs) return next;
   progress_.promised_ns = std::max(progress_.promised_ns, present_ns);
@@ -436,7 +458,8 @@ void Assembler::sum_up_omissions() {
     const Pulse pulse = time_ns < progress_.closed_ns
                             ? times_.find_or_earlier(time_ns).value_or(progress_.next_pulse)
                             : progress_.next_pulse;
-    const Omission first{*incident.omitted_from, pulse, 0, incident.cause};
+    const Omission first{*incident.omitted_from, pulse, 0, incident.cause,
+                         std::min(pulse, progress_.next_pulse - 1)};
     sums.try_emplace({first.source, pulse, incident.kind}, first).first->second.events +=
         incident.events;
   }

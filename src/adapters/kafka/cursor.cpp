@@ -20,6 +20,10 @@ int64_t Place::first() const {
   return next - std::accumulate(held.begin(), held.end(), int64_t{0});
 }
 
+int64_t Place::first_to_read() const {
+  return std::min(first(), recall_from);
+}
+
 std::set<int64_t> Place::skipped() const {
   std::set<int64_t> offsets;
   int64_t end = next;

@@ -7,6 +7,7 @@
 // are saved before any of the step's events. What the step yields then follows from the cursor and
 // Kafka's messages alone, and a new bridge can finish it.
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <limits>
@@ -20,7 +21,8 @@
 
 namespace halvard::kafka {
 
-inline constexpr uint32_t kCursorFormat = 4;
+inline constexpr uint32_t kCursorFormat = 5;
+inline constexpr int64_t kNoOffset = std::numeric_limits<int64_t>::max();
 inline constexpr int64_t kNeverNs = std::numeric_limits<int64_t>::max();
 
 struct Partition {
@@ -90,15 +92,20 @@ struct Place {
   /// `Repeats` holds its messages of this time and later.
   int64_t repeats_from_ns = 0;
   std::vector<UnreadableTimes> unreadable;
+  /// The first of its earlier messages whose pulses are still open. A new bridge reads from there
+  /// to tell their repeats, but can go on without them.
+  int64_t recall_from = kNoOffset;
 
   /// Holds the offsets from `first` up to `next`, apart from `skipped`.
   void hold(int64_t first, const std::set<int64_t>& skipped);
   /// The first offset that is still needed.
   int64_t first() const;
+  /// Where a new bridge begins to read.
+  int64_t first_to_read() const;
   std::set<int64_t> skipped() const;
   MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
                  surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end, last_passed,
-                 left_end, looked_back_end, repeats_from_ns, unreadable)
+                 left_end, looked_back_end, repeats_from_ns, unreadable, recall_from)
 };
 
 struct LastReading {
@@ -182,15 +189,21 @@ struct Progress {
   bool run_aborted = false;
   /// The `phasing_of` that the last pulse's ID keeps to, or 0.
   uint64_t phasing = 0;
+  /// A stop waits for the promised pulses up to this time.
+  int64_t hastened_ns = 0;
+  /// A new bridge cannot recall every message from before this time.
+  int64_t forgotten_ns = 0;
   /// An order counts on there being pulses up to this time, if only empty ones.
   int64_t promised_ns = 0;
 
+  /// Whether any numbered pulse still takes events.
+  bool has_open_pulses() const { return std::min(open.detectors, open.monitors) < next_pulse; }
   /// No pulse so far takes more events, and when they were is forgotten.
   void close_all();
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
                  open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced,
                  described, last_header_ns, units, unit_of, run_clock_lead_ns, run_aborted, phasing,
-                 promised_ns)
+                 hastened_ns, forgotten_ns, promised_ns)
 };
 
 /// The state between two steps.
@@ -238,11 +251,13 @@ struct Step {
   int64_t pulse_lag_ns = 0;
   /// Its messages were read before this time, both by the bridge's clock and by the pulses'.
   int64_t read_by_ns = kNeverNs;
-  /// Its messages that repeat those of closed pulses. That can be told from this time on.
+  /// Its messages that repeat ones which are not held. That can be told from this time on.
   std::vector<uint64_t> old_repeats;
   int64_t remembered_from_ns = 0;
+  /// The least `pulse_lag_ns` of late, or 0 if producers' usual delays explain that.
+  int64_t steady_lag_ns = 0;
   MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id, format, result, era,
-                 pulse_lag_ns, read_by_ns, old_repeats, remembered_from_ns)
+                 pulse_lag_ns, read_by_ns, old_repeats, remembered_from_ns, steady_lag_ns)
 };
 
 struct Cursor {
@@ -262,8 +277,11 @@ struct Cursor {
   int64_t grace_until_ns = 0;
   /// That of the last step.
   int64_t pulse_lag_ns = 0;
+  /// That of the banks and monitors which the events of the step, and of the last pulses before it,
+  /// were dealt to. Before format 5 there is none.
+  std::optional<uint32_t> makeup;
   MSGPACK_DEFINE(format, fingerprint, checkpoint, step, orders_given, started, answered_ns,
-                 grace_until_ns, pulse_lag_ns)
+                 grace_until_ns, pulse_lag_ns, makeup)
 };
 
 /// The cursor of each other source: how much of a step it has saved.

@@ -11,6 +11,7 @@ namespace {
 /// A leap is believed once so many messages in a row bear it out, or so many bytes of them.
 constexpr size_t kLeapMessages = 256;
 constexpr size_t kLeapBytes = size_t{8} << 20;
+constexpr int64_t kLagSpanNs = Duration(10s).count();
 
 }  // namespace
 
@@ -22,6 +23,7 @@ Duration grace_after(Duration absence) {
 Pacer::Pacer(const Config& config, const std::vector<Place>& places, Instant now,
              Instant quiet_from, int64_t closed_ns, int64_t pulse_lag_ns)
     : config_(config), graces_{{quiet_from}}, pulse_lag_ns_(pulse_lag_ns) {
+  if (closed_ns != 0) least_lags_ns_.fill(pulse_lag_ns);
   for (const Place& place : places) {
     const int64_t last_ns = std::min(place.pulse_ns, place.written_ns);
     lanes_.push_back({.use = config.topics.at(place.partition.topic),
@@ -102,10 +104,18 @@ void Pacer::note(size_t partition, std::optional<int64_t> time_ns, int64_t writt
   lane.last_ns = told_ns;
   lane.told_at = now;
   note_present(told_ns, now);
-  if (lane.use.has_pulses() && sent_ns >= lag_written_ns_) {
-    lag_written_ns_ = sent_ns;
-    pulse_lag_ns_ = std::max<int64_t>(sent_ns - std::max(told_ns, newest_ns()), 0);
+  if (lane.use.has_pulses() && sent_ns >= lag_written_ns_)
+    note_lag(std::max<int64_t>(sent_ns - std::max(told_ns, newest_ns()), 0), sent_ns);
+}
+
+void Pacer::note_lag(int64_t lag_ns, int64_t sent_ns) {
+  lag_written_ns_ = sent_ns;
+  pulse_lag_ns_ = lag_ns;
+  if (sent_ns - span_from_ns_ > kLagSpanNs) {
+    span_from_ns_ = sent_ns;
+    least_lags_ns_ = {least_lags_ns_[1], lag_ns};
   }
+  least_lags_ns_[1] = std::min(least_lags_ns_[1], lag_ns);
 }
 
 /// Older times neither bear it out nor contradict it, since sensors repeat those for ever.
@@ -221,6 +231,9 @@ Step Pacer::step(Instant now, int64_t now_ns) const {
   Step step{positions(), now_ns, std::min(present_ns, std::ranges::min(numberable(now)))};
   step.silent_ns = std::min(step.horizon_ns, present_less(pulse_lag_ns_));
   step.pulse_lag_ns = pulse_lag_ns_;
+  const int64_t least_ns = std::ranges::min(least_lags_ns_);
+  if (least_ns != kNeverNs && least_ns > kClockSlackNs + config_.disorder.count())
+    step.steady_lag_ns = least_ns;
   step.read_by_ns = now_ns;
   const std::vector<Duration> patience = patiences(now);
   for (size_t partition = 0; partition < lanes_.size(); ++partition) {

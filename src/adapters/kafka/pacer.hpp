@@ -95,6 +95,7 @@ class Pacer {
   };
 
   void note_leap(Lane& lane, int64_t time_ns, size_t bytes) const;
+  void note_lag(int64_t lag_ns, int64_t sent_ns);
   /// Whether it is known to have, or may be hiding, messages that have not been read.
   bool unread(const Lane& lane, Instant now) const;
   /// The time up to which a lane lets pulses be closed, or `kNeverNs` after this much silence.
@@ -115,6 +116,10 @@ class Pacer {
   /// How far pulses' times are behind that, by the message that was written last, and when it was.
   int64_t pulse_lag_ns_;
   int64_t lag_written_ns_ = 0;
+  /// Its least in the last span of Kafka's time and in the present one, and when that began. A
+  /// delay passes, while a clock's error stays.
+  std::array<int64_t, 2> least_lags_ns_{kNeverNs, kNeverNs};
+  int64_t span_from_ns_ = 0;
 };
 
 }  // namespace halvard::kafka

@@ -10,8 +10,6 @@
 namespace halvard::kafka {
 namespace {
 
-/// Clocks that are kept right differ by far less.
-constexpr int64_t kClockSlackNs = Duration(1s).count();
 /// The start of 1991. EPICS counts from 1990, so a record that was never processed is dated before.
 constexpr int64_t kUnsetClockNs = 662'688'000'000'000'000;
 
@@ -178,9 +176,9 @@ void Readings::mark(Reading& reading, Origin origin, const Change& change, bool 
     turn.incidents.push_back({origin, "late", cause, reading.time_ns, 0, source_of(reading.name)});
   } else if (change.value &&
              is_by_another_clock(reading.time_ns, change.value->written_ns, turn.step)) {
-    const auto lag = static_cast<uint64_t>(turn.step.pulse_lag_ns / period_ns) + 1;
+    const auto lag = static_cast<uint64_t>(clock_lag_ns(turn.step) / period_ns) + 1;
     place(Placing::kEstimated, lag < pulse.value ? pulse - lag : Pulse{}, pulse);
-    if (reading.earliest == Pulse{}) reading.age_ns = turn.step.pulse_lag_ns;
+    if (reading.earliest == Pulse{}) reading.age_ns = clock_lag_ns(turn.step);
   }
 }
 

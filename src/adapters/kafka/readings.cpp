@@ -237,6 +237,14 @@ void Readings::apply(int64_t time_ns, const std::string& sensor, const Change& c
     note_applied(origin, time_ns);
     postponed_.erase(origin);
     if (message.cause == ValidityMessage::kUnit) {
+      if (turn.step.format >= 5 && state.last.time_ns != 0 && state.kafka_unit.empty() &&
+          conversion(message.unit, state.unit) != Conversion()) {
+        const auto cause = fmt::format(
+            "Kafka has '{}' in {:?}, but its values so far had no unit and were taken to be in "
+            "{:?}",
+            sensor, message.unit, state.unit);
+        turn.incidents.push_back({origin, "unit", cause, time_ns, 0, state.source});
+      }
       set_unit(state, message.unit, time_ns);
       continue;
     }
@@ -274,7 +282,7 @@ std::optional<Incident> Readings::find_doubt(int64_t time_ns, const std::string&
   if (!is_by_another_clock(time_ns, value.written_ns, step)) return std::nullopt;
   return doubt("clock", fmt::format("pulse times are {:.0f} s behind Kafka's clock, so readings "
                                     "may be placed that much too late",
-                                    to_seconds(Duration(step.pulse_lag_ns))));
+                                    to_seconds(Duration(clock_lag_ns(step)))));
 }
 
 void Readings::release(const Turn& turn) {

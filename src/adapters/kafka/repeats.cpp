@@ -9,22 +9,40 @@ namespace {
 /// They take 64 MiB.
 constexpr size_t kMostOldMessages = size_t{1} << 20;
 
+int64_t last_time_of(const EventMessage& message) {
+  int64_t time_ns = 0;
+  for (const EventMessage::Part& part : message.parts) time_ns = std::max(time_ns, part.time_ns);
+  return time_ns;
+}
+
 }  // namespace
 
-Repeats::Repeats(Checkpoint& checkpoint, std::shared_ptr<OldMessages> old)
-    : checkpoint_(checkpoint), seen_(checkpoint.places.size()), old_(std::move(old)) {
-  if (old_->from_ns == kNeverNs) old_->from_ns = checkpoint.progress.closed_ns;
+Repeats::Repeats(Checkpoint& checkpoint, const PulseTimes& times, std::shared_ptr<OldMessages> old)
+    : checkpoint_(checkpoint),
+      times_(times),
+      seen_(checkpoint.places.size()),
+      first_old_(checkpoint.places.size()),
+      old_(std::move(old)) {
+  if (old_->from_ns == kNeverNs) old_->from_ns = times.open_from_ns();
+  old_->from_ns = std::max(old_->from_ns, checkpoint.progress.forgotten_ns);
+}
+
+void Repeats::note_old(size_t partition, int64_t time_ns, int64_t offset) {
+  int64_t& first =
+      first_old_[partition].try_emplace(time_ns / times_.period_ns(), offset).first->second;
+  first = std::min(first, offset);
 }
 
 bool Repeats::is_repeat(const Record& record, const EventMessage& message) {
-  if (!message.is_counted() || message.parts.empty()) return false;
+  if (!message.is_counted()) return false;
   const auto [partition, offset] = record.origin;
-  const int64_t time_ns = std::ranges::max(message.parts, {}, &EventMessage::Part::time_ns).time_ns;
+  const int64_t time_ns = last_time_of(message);
   if (!is_date(time_ns)) return false;
   const Place& place = checkpoint_.places[partition];
   const std::pair key(time_ns, checksum(record.value, checksum(encode(place.partition).span())));
   if (time_ns >= place.repeats_from_ns) return !seen_[partition].try_emplace(key, offset).second;
   const bool was_seen = old_->seen.try_emplace(key, offset).first->second != offset;
+  note_old(partition, time_ns, offset);
   // It is being restored, and an earlier step has listed it.
   if (offset < place.next) return was_seen;
   const uint64_t name = key.second + offset;
@@ -33,20 +51,33 @@ bool Repeats::is_repeat(const Record& record, const EventMessage& message) {
   return was_seen;
 }
 
+void Repeats::recall(const Record& record, const EventMessage& message) {
+  // Any other was given up, and must not be held again.
+  if (last_time_of(message) < checkpoint_.places[record.origin.partition].repeats_from_ns)
+    is_repeat(record, message);
+}
+
 void Repeats::end_step(Duration disorder) {
   old_repeats_.clear();
   expected_.reset();
   const Progress& progress = checkpoint_.progress;
-  const bool some_are_open =
-      std::min(progress.open.detectors, progress.open.monitors) < progress.next_pulse;
+  const bool some_are_open = progress.has_open_pulses();
   for (size_t partition = 0; partition < seen_.size(); ++partition) {
     Place& place = checkpoint_.places[partition];
     int64_t from_ns = progress.closed_ns;
     if (some_are_open) from_ns = std::min(from_ns, place.pulse_ns - disorder.count());
     place.repeats_from_ns = std::max(place.repeats_from_ns, from_ns);
     SeenMessages& seen = seen_[partition];
-    while (!seen.empty() && seen.begin()->first.first < place.repeats_from_ns)
+    while (!seen.empty() && seen.begin()->first.first < place.repeats_from_ns) {
+      note_old(partition, seen.begin()->first.first, seen.begin()->second);
       old_->seen.insert(seen.extract(seen.begin()));
+    }
+    // It keeps one period more, since the cursor may round pulses' times.
+    std::map<int64_t, int64_t>& firsts = first_old_[partition];
+    const int64_t period =
+        some_are_open ? (times_.open_from_ns() / times_.period_ns()) - 1 : kNeverNs;
+    firsts.erase(firsts.begin(), firsts.lower_bound(period));
+    place.recall_from = firsts.empty() ? kNoOffset : std::ranges::min(firsts | std::views::values);
   }
   for (SeenMessages& old = old_->seen; old.size() > kMostOldMessages; old.erase(old.begin()))
     old_->from_ns = std::max(old_->from_ns, old.begin()->first.first + 1);

@@ -14,6 +14,8 @@ namespace {
 constexpr int64_t kReadingsLookBack = 10'000;
 /// The same for the veto mask. A run's start may take megabytes.
 constexpr int64_t kMasksLookBack = 1000;
+/// The same for the messages of open pulses, if a cursor does not say where those begin.
+constexpr int64_t kRecallLookBack = 10'000;
 
 uint64_t fingerprint(const Instrument& instrument, const Config& config) {
   const Bytes settings =
@@ -76,6 +78,26 @@ std::optional<std::string> find_loss(const Extent& extent, const Cursor& cursor,
       number, name, extent.beginning, extent.end, first, read_end(cursor, index));
 }
 
+/// Before format 5 a cursor had no `recall_from`. The guess may fall short, so the doubt stays.
+void guess_recall(Checkpoint& checkpoint) {
+  Progress& progress = checkpoint.progress;
+  progress.forgotten_ns = progress.closed_ns;
+  if (!progress.has_open_pulses()) return;
+  for (Place& place : checkpoint.places) {
+    if (place.pulse_ns != 0)
+      place.recall_from = std::max<int64_t>(place.first() - kRecallLookBack, 0);
+  }
+}
+
+/// No event is lost with the messages that were only to be recalled.
+void limit_recall(const Extent& extent, Cursor& cursor, size_t index) {
+  auto& [places, progress] = cursor.checkpoint;
+  const int64_t first = extent.replaces(read_end(cursor, index)) ? kNoOffset : extent.beginning;
+  if (places[index].recall_from >= first) return;
+  places[index].recall_from = first;
+  progress.forgotten_ns = progress.closed_ns;
+}
+
 }  // namespace
 
 Cursor read_cursor(const Instrument& instrument, const Bytes& saved) {
@@ -85,6 +107,11 @@ Cursor read_cursor(const Instrument& instrument, const Bytes& saved) {
                 instrument.name);
   }
   if (cursor->step) cursor->step->format = std::min(cursor->step->format, cursor->format);
+  if (cursor->format < 5) guess_recall(cursor->checkpoint);
+  // Before format 4 no message was held for the sake of its repeats.
+  for (Place& place : cursor->checkpoint.places) {
+    if (cursor->format < 4) place.repeats_from_ns = cursor->checkpoint.progress.closed_ns;
+  }
   if (std::exchange(cursor->format, kCursorFormat) == 1) {
     Progress& progress = cursor->checkpoint.progress;
     progress.open = {progress.next_pulse, progress.next_pulse};
@@ -106,6 +133,7 @@ Resumed resume(const Instrument& instrument, const Config& config,
   cursor.fingerprint = present;
   losses = match_places(config, extents, from.now_ns, cursor);
   for (size_t index = 0; index < extents.size(); ++index) {
+    limit_recall(extents[index], cursor, index);
     const auto loss = find_loss(extents[index], cursor, index);
     if (!loss) continue;
     if (!from.skip_lost) throw Error("{}. To go on without what is lost, use --skip-lost", *loss);

@@ -215,7 +215,7 @@ void Runs::start(Origin origin, const Start& start, Yield& yield) {
   if (!start.clock_lead_ns && is_by_another_clock(time_ns, start.job.stop.written_ns, step_)) {
     warn("clock", fmt::format("pulse times are {:.0f} s behind Kafka's clock, so the run may be "
                               "cut that much too late",
-                              to_seconds(Duration(step_.pulse_lag_ns))));
+                              to_seconds(Duration(clock_lag_ns(step_)))));
   }
 }
 

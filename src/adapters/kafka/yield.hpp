@@ -17,6 +17,9 @@ namespace halvard::kafka {
 /// How far a time may be ahead of a clock before that is worth a doubt.
 inline constexpr int64_t kMaxClockLeadNs = Duration(10s).count();
 
+/// Clocks that are kept right differ by far less.
+inline constexpr int64_t kClockSlackNs = Duration(1s).count();
+
 /// A silence up to this long is taken for pulses with no events.
 inline constexpr int64_t kMaxEmptyNs = Duration(60s).count();
 
@@ -25,9 +28,14 @@ constexpr bool is_date(int64_t time_ns) {
   return time_ns >= 315'532'800'000'000'000 && time_ns < 4'102'444'800'000'000'000;
 }
 
-/// Whether a message's time is by Kafka's clock, while the pulses' times are far behind that clock.
+/// How far the pulses' clock may be behind Kafka's, or 0 if there is no sign that it is.
+constexpr int64_t clock_lag_ns(const Step& step) {
+  return step.pulse_lag_ns > kMaxClockLeadNs ? step.pulse_lag_ns : step.steady_lag_ns;
+}
+
+/// Whether a message's time is by Kafka's clock, while the pulses' times are behind that clock.
 constexpr bool is_by_another_clock(int64_t time_ns, int64_t written_ns, const Step& step) {
-  return step.pulse_lag_ns > kMaxClockLeadNs && written_ns <= time_ns + kMaxClockLeadNs &&
+  return clock_lag_ns(step) > 0 && written_ns <= time_ns + kMaxClockLeadNs &&
          written_ns >= time_ns - kMaxClockLeadNs;
 }
 
@@ -77,6 +85,8 @@ struct Omission {
   Pulse pulse;
   uint64_t events = 0;
   std::string cause;
+  /// As `pulse`, but no later than the last that is numbered.
+  Pulse noted_at;
 };
 
 struct NumberedPulse {

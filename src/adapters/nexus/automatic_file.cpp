@@ -16,7 +16,6 @@ namespace halvard::nexus {
 namespace {
 
 namespace fs = std::filesystem;
-using HeldEvents = std::map<SourceIndex, catalogue::ExportedSource>;
 
 constexpr int kMaxNamesakes = 1000;
 constexpr uint64_t kComparedAtOnce = uint64_t{1} << 20;
@@ -36,6 +35,17 @@ fs::path with_ending(const fs::path& path, const std::string& ending) {
   return path.parent_path() / (path.stem().string() + ending + path.extension().string());
 }
 
+fs::path namesake(const fs::path& path, int number) {
+  return with_ending(path, number == 1 ? "" : fmt::format(".{}", number));
+}
+
+/// Nothing unless it is a file of that run.
+std::optional<Label> held_by(const fs::path& path, const std::string& identity) {
+  const auto label =
+      fs::is_regular_file(fs::symlink_status(path)) ? read_label(path) : std::nullopt;
+  return label && label->identity == identity ? label : std::nullopt;
+}
+
 void make_lasting_folder(const fs::path& folder) {
   std::error_code failure;
   if (fs::is_directory(folder, failure)) return;
@@ -43,16 +53,6 @@ void make_lasting_folder(const fs::path& folder) {
   fs::create_directory(folder, failure);
   if (failure) throw Error("cannot make the folder {}: {}", folder.string(), failure.message());
   shell::sync_path(folder.parent_path());
-}
-
-bool holds_all(const HeldEvents& file, const HeldEvents& other) {
-  return std::ranges::all_of(other, [&file](const auto& source) {
-    const catalogue::ExportedSource& less = source.second;
-    const auto more = file.find(source.first);
-    return more != file.end() && more->second.events >= less.events &&
-           (less.late == 0 ||
-            (more->second.late_deleted == less.late_deleted && more->second.late >= less.late));
-  });
 }
 
 bool begins_with(const Node& list, const Node& start) {
@@ -112,7 +112,8 @@ AutomaticFile::AutomaticFile(const Instrument& instrument, const recount::Run& r
                              bool is_supplement, uint32_t writer)
     : identity_(identity_of(instrument, run)),
       writers_(instrument.processes.exporters),
-      wanted_(with_ending(path_by_pattern(instrument, run.summary), is_supplement ? ".late" : "")),
+      first_(path_by_pattern(instrument, run.summary)),
+      wanted_(with_ending(first_, is_supplement ? ".late" : "")),
       partial_(partial_of(writer)) {
   make_lasting_folder(wanted_.parent_path());
   fs::remove(partial_);
@@ -131,7 +132,7 @@ fs::path AutomaticFile::partial_of(uint32_t writer) const {
 fs::path AutomaticFile::publish(const catalogue::Manifest& manifest,
                                 const IsUndone& is_undone) const {
   for (int number = 1; number <= kMaxNamesakes; ++number) {
-    fs::path path = with_ending(wanted_, number == 1 ? "" : fmt::format(".{}", number));
+    fs::path path = namesake(wanted_, number);
     if (!name_if_free(partial_, path) && !takes_over(path, manifest, is_undone)) continue;
     // The others' hosts may be gone for good.
     std::error_code ignored;
@@ -142,23 +143,47 @@ fs::path AutomaticFile::publish(const catalogue::Manifest& manifest,
   throw Error("other files have the name {} and {} like it", wanted_.string(), kMaxNamesakes);
 }
 
+std::optional<catalogue::Manifest> AutomaticFile::find_first_with_all(
+    const recount::Run& run, const catalogue::Manifest& supplement) const {
+  catalogue::Manifest first = supplement;
+  for (auto& [source, held] : first.sources) {
+    if (held.late > 0) return std::nullopt;
+    held.events = run.summary.exposure.tallies_of(source).saved;
+    held.late = std::exchange(held.late_deleted, 0);
+  }
+  const auto numbers = [](const auto& one) {
+    return std::tuple(one.first, one.second.events, one.second.late, one.second.late_deleted);
+  };
+  for (int number = 1; fs::exists(fs::symlink_status(namesake(first_, number))); ++number) {
+    const fs::path path = namesake(first_, number);
+    const std::optional<Label> held = held_by(path, identity_);
+    if (!held || held->doubts < first.doubts ||
+        !std::ranges::equal(held->sources, first.sources, {}, numbers, numbers))
+      continue;
+    first.path = path;
+    first.bytes = fs::file_size(path);
+    first.checksum = checksum_of_file(path);
+    return first;
+  }
+  return std::nullopt;
+}
+
 bool AutomaticFile::takes_over(const fs::path& path, const catalogue::Manifest& manifest,
                                const IsUndone& is_undone) const {
-  const auto held = [&]() -> std::optional<HeldEvents> {
-    const auto label =
-        fs::is_regular_file(fs::symlink_status(path)) ? read_label(path) : std::nullopt;
-    return label && label->identity == identity_ ? std::optional(label->sources) : std::nullopt;
-  };
-  if (!held()) return false;
+  if (!held_by(path, identity_)) return false;
   if (fs::file_size(path) == manifest.bytes && checksum_of_file(path) == manifest.checksum)
     return true;
   const shell::Descriptor lock = lock_replacements_in(path.parent_path());
-  const std::optional<HeldEvents> old = held();
+  const std::optional<Label> old = held_by(path, identity_);
   if (!old) return false;
-  const bool keeps_all = holds_all(manifest.sources, *old) && has_late_events_of(partial_, path);
-  const bool adds_none = holds_all(*old, manifest.sources) && has_late_events_of(path, partial_);
+  const bool keeps_all = manifest.doubts >= old->doubts &&
+                         holds_all(manifest.sources, old->sources) &&
+                         has_late_events_of(partial_, path);
+  const bool adds_none = old->doubts >= manifest.doubts &&
+                         holds_all(old->sources, manifest.sources) &&
+                         has_late_events_of(path, partial_);
   if (adds_none && !keeps_all && !is_undone(path))
-    throw Error("{} has more late events by now", path.string());
+    throw Error("{} has more late events or doubts by now", path.string());
   if (adds_none || !keeps_all) return false;
   fs::rename(partial_, path);
   return true;

@@ -8,7 +8,7 @@ namespace halvard::nexus {
 /// processes may write the same one at once, if each has a number of its own.
 class AutomaticFile {
  public:
-  /// Whether that file of the run has late events that a restore has undone.
+  /// Whether that file of the run has late events or doubts that a restore has undone.
   using IsUndone = std::function<bool(const std::filesystem::path&)>;
 
   /// Makes its folders. `writer` is an exporter's number.
@@ -28,6 +28,11 @@ class AutomaticFile {
   std::filesystem::path publish(const catalogue::Manifest& manifest,
                                 const IsUndone& is_undone) const;
 
+  /// For an empty `supplement`: the run's first file, if that has all the late events which were
+  /// deleted. A restore may have undone the record of its being written again.
+  std::optional<catalogue::Manifest> find_first_with_all(
+      const recount::Run& run, const catalogue::Manifest& supplement) const;
+
  private:
   std::filesystem::path partial_of(uint32_t writer) const;
   /// Whether `path`, which exists, now has this content.
@@ -36,6 +41,7 @@ class AutomaticFile {
 
   std::string identity_;
   uint32_t writers_;
+  std::filesystem::path first_;
   std::filesystem::path wanted_;
   std::filesystem::path partial_;
 };

@@ -67,9 +67,7 @@ using BeamValues = std::map<std::string, std::vector<double>>;
 constexpr std::array kBeamKeys{"wavelength_start", "wavelength_end", "period_distance",
                                "incident_energy",  "final_energy",   "ub",
                                "goniometer"};
-constexpr std::array kGoniometer{std::pair{"omega", Motor::Drives::kOmega},
-                                 std::pair{"chi", Motor::Drives::kChi},
-                                 std::pair{"phi", Motor::Drives::kPhi}};
+constexpr std::array kGoniometer{Motor::Drives::kOmega, Motor::Drives::kChi, Motor::Drives::kPhi};
 
 BeamValues values_in(const Node& stretch) {
   BeamValues values;
@@ -111,9 +109,9 @@ BeamValues fixed_part(BeamValues values, const Instrument& instrument, const Rec
   if (instrument.ub.empty()) {
     values.erase("ub");
   } else if (angles && angles.mapped().size() == kGoniometer.size()) {
-    for (size_t at = 0; const auto& [name, drives] : kGoniometer) {
+    for (size_t at = 0; const Motor::Drives drives : kGoniometer) {
       const double angle = angles.mapped()[at++];
-      if (!is_driven(drives)) values[fmt::format("goniometer's {}", name)] = {angle};
+      if (!is_driven(drives)) values[fmt::format("goniometer's {}", driven_name(drives))] = {angle};
     }
   }
   return values;
@@ -128,7 +126,19 @@ std::optional<std::string> first_unlike(const BeamValues& stated, const BeamValu
   return std::nullopt;
 }
 
+/// Whether a motor took it away from what any of the stretches states.
+bool moves_within(const std::vector<Node>& stretches, Motor::Drives drives) {
+  return std::ranges::any_of(stretches, [drives](const Node& stretch) {
+    const std::optional<Node> log =
+        stretch.find(fmt::format("{}/{}", kMotorLogs, driven_name(drives)));
+    return log && log->attribute_number(kMotorMoves) == 1;
+  });
+}
+
 bool crystal_changes(const std::vector<Node>& stretches) {
+  for (const Motor::Drives drives : kGoniometer) {
+    if (moves_within(stretches, drives)) return true;
+  }
   const auto crystal_in = [](const Node& stretch) {
     BeamValues values = values_in(stretch);
     return BeamValues{{"ub", values["ub"]}, {"goniometer", values["goniometer"]}};
@@ -150,6 +160,13 @@ void check_values(const Instrument& instrument, const Recording& recording,
     for (const auto& key : {first_unlike(stated, later), first_unlike(later, stated)}) {
       if (key) throw Error("the {} changes during the file's run; {}", *key, kAdvice);
     }
+  }
+  std::vector binned_by{Motor::Drives::kBandStart, Motor::Drives::kIncidentEnergy};
+  if (!instrument.ub.empty())
+    binned_by.insert(binned_by.end(), kGoniometer.begin(), kGoniometer.end());
+  for (const Motor::Drives drives : binned_by) {
+    if (moves_within(stretches, drives) && !follows_log(instrument, recording, drives))
+      throw Error("the {} changes during the file's run; {}", driven_name(drives), kAdvice);
   }
   const BeamValues own = fixed_in(instrument);
   if (const std::optional<std::string> key = first_unlike(stated, own)) {

@@ -80,6 +80,8 @@ class Walk {
     const std::string kind = group.attribute("NX_class");
     // A log among transformations is a motor that moves a component, not a sensor.
     if (kind == "NXtransformations") return;
+    // Nor are those in an export's history.
+    if (exported_ && depth == 1 && group.name() == kHistory && kind == "NXcollection") return;
     if (kind.starts_with("NX") && std::ranges::count(kContainers, kind) == 0) component = kind;
     // An export's other groups hold things that users named, maybe as a field of events.
     if (!exported_ || kind == "NXevent_data" || kind == "NXmonitor") add_events(group, component);

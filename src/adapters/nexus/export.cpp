@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <climits>
 #include <numeric>
+#include <ranges>
 
+#include "adapters/nexus/export_motors.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
 #include "adapters/nexus/write_behind.hpp"
@@ -17,6 +19,7 @@
 #include "model/instrument/pixels.hpp"
 #include "pipeline/frames/late_events.hpp"
 #include "platform/files.hpp"
+#include "serve/pictures/unheeded_doubts.hpp"
 #include "serve/recount/entries.hpp"
 #include "serve/recount/every_gap.hpp"
 
@@ -136,6 +139,13 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
   return data.name();
 }
 
+void note_doubts(const Node& data, const recount::Run& run, const gateway::Summed& summed) {
+  const SensorDoubts doubts = gateway::unheeded_doubts(summed, run.summary.late_doubts).value();
+  const auto names = doubts | std::views::keys;
+  if (!doubts.empty())
+    data.set_texts("doubted_sensors", std::vector<std::string>(names.begin(), names.end()));
+}
+
 void write_histograms(const Node& entry, const Instrument& instrument, const recount::Run& run) {
   const Node late = entry.child(kLatePart);
   if (run.late.at) {
@@ -150,6 +160,7 @@ void write_histograms(const Node& entry, const Instrument& instrument, const rec
     const HistogramSpan span =
         write_ledger(entry, instrument, whole, run.totals, group_name(run, whole.spec));
     const std::string name = write_histogram(entry, instrument, run, span, run.totals);
+    note_doubts(entry.child(name), run, {span.spec, gateway::DenseBins(), {span.begin, span.end}});
     if (run.late.at && !awaits_sensors(span.spec) && late_lacking(whole, run.late) == 0)
       write_histogram(late, instrument, run, span, run.late_totals);
     // scippnexus cannot load an NXdata that holds a group.
@@ -177,6 +188,13 @@ void write_reduction(const Node& group, const Instrument& instrument, const reco
                    {order.histogram, result.covered().begin, result.covered().end, result.exposure},
                    result.counts, group_name(run, order.histogram));
   const std::string name = write_histogram(group, instrument, run, span, result.counts, &order);
+  note_doubts(group.child(name), run,
+              {.spec = span.spec,
+               .bins = gateway::DenseBins(),
+               .extent = {span.begin, span.end},
+               .order = std::make_shared<const ReductionOrder>(order),
+               .extremes = result.motors,
+               .heeded = result.heeded});
   if (span.spec.monitor.empty()) {
     write_bank_exposures(group.child(kBankExposures).add_group(name, "NXcollection"), instrument,
                          span.exposure);
@@ -212,6 +230,17 @@ void write_reductions(const Node& entry, const Instrument& instrument, recount::
   }
 }
 
+/// An outage of timing is no part of the exposure. It counts here as far as both the IDs and the
+/// times passed, since either may leap.
+double duration_of(const recount::Run& run, double hz) {
+  const RunSummary& summary = run.summary;
+  const double exposed = static_cast<double>(summary.exposure.periods()) / hz;
+  const std::vector<Pulse> pulses = for_pulses<Pulse>(run, &PulseInfo::pulse);
+  if (pulses.empty()) return exposed;
+  const double by_ids = static_cast<double>(pulses.back() - pulses.front() + 1) / hz;
+  return std::max(exposed, std::min(by_ids, log_time(run, summary.end_ns) + 1 / hz));
+}
+
 Node write_entry(const Node& root, const Instrument& instrument, const recount::Run& run) {
   const RunSummary& summary = run.summary;
   Node entry =
@@ -222,8 +251,10 @@ Node write_entry(const Node& root, const Instrument& instrument, const recount::
   entry.add_text("start_time", format_time(summary.start_ns));
   entry.add_text("end_time", format_time(summary.end_ns));
   const double hz = instrument.pulse_hz;
-  entry.add_scalar("duration", static_cast<double>(summary.exposure.periods()) / hz)
-      .set("units", "s");
+  entry.add_scalar("duration", duration_of(run, hz))
+      .set("units", "s")
+      .set_numbers(kCountedPeriods, {static_cast<double>(summary.exposure.periods())},
+                   Number::kInt64);
   entry.add_scalar("collection_time", summary.exposure.seconds(hz)).set("units", "s");
   write_live(entry, summary.exposure.whole());
   write_tallies(entry.add_group("event_tallies", "NXcollection"), run.totals.tallies);
@@ -237,7 +268,7 @@ WrittenEvents write_file(recount::History& history, const recount::Run& run, con
   const Node entry = write_entry(root, instrument, run);
   const std::vector<Node> detectors =
       write_geometry(entry, instrument, motors, lasting_mask(instrument, run));
-  write_history(entry.add_group(kHistory, "NXcollection"), history.instrument(), run);
+  write_history(entry.add_group(kHistory, "NXcollection"), history.instrument(), run, motors);
   write_logs(entry, instrument, history, run);
   write_run_record(entry, run);
   // These come before the monitors, which may have any name.
@@ -303,7 +334,8 @@ catalogue::Manifest export_partial(recount::History& history, const recount::Run
         behind->keep_up();
         progress(events);
       });
-      write_label(root, identity_of(history.instrument(), run), written);
+      write_label(root, identity_of(history.instrument(), run), written,
+                  amount_of_late_doubt(run.summary));
     });
     behind.value().finish();
     manifest = read_back(partial, history.instrument(), written);
@@ -315,6 +347,7 @@ catalogue::Manifest export_partial(recount::History& history, const recount::Run
   std::array<char, HOST_NAME_MAX + 1> host{};
   ::gethostname(host.data(), host.size() - 1);
   manifest.landmark = run.landmark;
+  manifest.doubts = amount_of_late_doubt(run.summary);
   manifest.host = host.data();
   return manifest;
 }

@@ -33,6 +33,8 @@ std::string identity_of(const Instrument& instrument, const recount::Run& run);
 struct Label {
   std::string identity;
   std::map<SourceIndex, catalogue::ExportedSource> sources;
+  /// As in a `Manifest`.
+  uint64_t doubts = 0;
 };
 /// Nothing if the file is something else, or cannot be read.
 std::optional<Label> read_label(const std::filesystem::path& file);
@@ -54,32 +56,23 @@ using WrittenEvents = std::map<SourceIndex, WrittenSource>;
 catalogue::Manifest read_back(const std::filesystem::path& file, const Instrument& instrument,
                               const WrittenEvents& written);
 
-void write_label(const Node& root, const std::string& identity, const WrittenEvents& written);
+void write_label(const Node& root, const std::string& identity, const WrittenEvents& written,
+                 uint64_t doubts);
 /// Adds the run's fields, its holds and its sensors' means to an entry with its sample and logs.
 void write_run_record(const Node& entry, const recount::Run& run);
 
 /// How pixel ids are stored. scippnexus loads uint32 as int32, and clamps what does not fit.
 Number id_type_of(const Instrument& instrument);
-/// Where a run's motors were by their own readings, which the description may have lagged.
-class MotorLogs {
- public:
-  /// Puts `instrument` where they were at the run's start.
-  MotorLogs(recount::History& history, const recount::Run& run, Instrument& instrument);
 
-  /// Writes how the bank moved from there, and returns what its place depends on.
-  std::string write_moves(const Node& transformations, const Bank& bank) const;
-
- private:
-  struct Log {
-    Motor motor;
-    std::vector<double> times;
-    std::vector<double> values;
-  };
-
-  std::string start_;
-  /// Of those that moved, or may have. A value is NaN while there was no reading.
-  std::vector<Log> logs_;
+/// Pulses of a run with one description and one pair of masks.
+struct Period {
+  Pulse begin;
+  Pulse end;
+  const Settings* settings = nullptr;
 };
+std::vector<Period> periods_of(const recount::Run& run);
+
+class MotorLogs;
 
 /// Writes the instrument and the sample, and returns the NXdetector of each bank.
 std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
@@ -89,8 +82,10 @@ std::optional<std::array<std::vector<double>, 3>> write_pixel_values(const Node&
                                                                      const Instrument& instrument,
                                                                      uint32_t number);
 /// Adds a group for each stretch of the run with one description and one pair of masks.
-void write_history(const Node& history, const Instrument& first, const recount::Run& run);
-/// The description at the run's first pulse, with every sensor that the run had.
+void write_history(const Node& history, const Instrument& first, const recount::Run& run,
+                   const MotorLogs& motors);
+/// The description at the run's first pulse, with every sensor that the run had. Those that came
+/// later drive nothing.
 Instrument described_for(const Instrument& first, const recount::Run& run);
 /// The pixels that were masked for the whole run.
 std::vector<PixelRange> lasting_mask(const Instrument& instrument, const recount::Run& run);

@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "adapters/nexus/export.hpp"
+#include "adapters/nexus/export_motors.hpp"
 #include "adapters/nexus/id_ranges.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "model/instrument/geometry.hpp"

@@ -1,6 +1,9 @@
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "adapters/nexus/export.hpp"
+#include "adapters/nexus/export_motors.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/pixels.hpp"
@@ -8,30 +11,6 @@
 
 namespace halvard::nexus {
 namespace {
-
-/// Pulses of a run with one description and one pair of masks.
-struct Period {
-  Pulse begin;
-  Pulse end;
-  const Settings* settings = nullptr;
-};
-
-std::vector<Period> periods_of(const recount::Run& run) {
-  std::vector<Period> periods;
-  for (const Window& window : run.windows) {
-    const Settings& settings = run.settings.at(window.settings_version);
-    const Settings* last = periods.empty() ? nullptr : periods.back().settings;
-    if (last == nullptr || periods.back().end != window.begin ||
-        (last->version != settings.version &&
-         (last->revision.version != settings.revision.version ||
-          last->veto_mask != settings.veto_mask || last->mask != settings.mask))) {
-      periods.push_back({window.begin});
-    }
-    periods.back().end = window.end;
-    periods.back().settings = &settings;
-  }
-  return periods;
-}
 
 bool changes_bank(const Parts& before, const Parts& now, const std::string& bank) {
   const auto part = [](const Parts& parts, const std::string& name) {
@@ -45,12 +24,25 @@ bool changes_bank(const Parts& before, const Parts& now, const std::string& bank
   });
 }
 
-void write_geometry_changes(const Node& group, const Instrument& instrument, const Parts& before,
-                            const Parts& now) {
+/// Whether the same readings would put the bank elsewhere. Its logs tell of new readings.
+bool changes_motors(const Instrument& before, const Instrument& now, const Bank& bank) {
+  const auto its_motors = [&bank](const Instrument& instrument) {
+    std::vector<std::tuple<std::string, Motor::Drives, double, double>> found;
+    for (const auto& [name, source, motor] : motors_in(instrument)) {
+      if (moves(motor, bank)) found.emplace_back(name, motor.drives, motor.offset, motor.scale);
+    }
+    return found;
+  };
+  return its_motors(before) != its_motors(now);
+}
+
+void write_geometry_changes(const Node& group, const Instrument& earlier,
+                            const Instrument& instrument, const Parts& before, const Parts& now) {
   const Node banks = group.add_group("banks", "NXcollection");
   for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
     const std::string& name = instrument.banks[bank].name;
-    if (changes_bank(before, now, name))
+    if (changes_bank(before, now, name) ||
+        changes_motors(earlier, instrument, instrument.banks[bank]))
       write_pixel_values(add_named_group(banks, name, "NXcollection"), instrument, bank);
   }
   if (instrument.moderator_distance_m > 0)
@@ -104,6 +96,23 @@ void write_earlier_pulses(const Node& group, const Window& first) {
 
 }  // namespace
 
+std::vector<Period> periods_of(const recount::Run& run) {
+  std::vector<Period> periods;
+  for (const Window& window : run.windows) {
+    const Settings& settings = run.settings.at(window.settings_version);
+    const Settings* last = periods.empty() ? nullptr : periods.back().settings;
+    if (last == nullptr || periods.back().end != window.begin ||
+        (last->version != settings.version &&
+         (last->revision.version != settings.revision.version ||
+          last->veto_mask != settings.veto_mask || last->mask != settings.mask))) {
+      periods.push_back({window.begin});
+    }
+    periods.back().end = window.end;
+    periods.back().settings = &settings;
+  }
+  return periods;
+}
+
 Instrument described_for(const Instrument& first, const recount::Run& run) {
   if (run.settings.empty()) return first;
   Instrument instrument = revised(first, run.settings.begin()->second.revision.parts);
@@ -115,14 +124,15 @@ Instrument described_for(const Instrument& first, const recount::Run& run) {
           return std::ranges::count(one.sensors, sensor.name, &Sensor::name) > 0;
         };
         if (std::ranges::none_of(instrument.sources, has_it))
-          instrument.sources[source].sensors.push_back(sensor);
+          instrument.sources[source].sensors.emplace_back(sensor).motor.reset();
       }
     }
   }
   return instrument;
 }
 
-void write_history(const Node& history, const Instrument& first, const recount::Run& run) {
+void write_history(const Node& history, const Instrument& first, const recount::Run& run,
+                   const MotorLogs& motors) {
   const std::vector<Period> periods = periods_of(run);
   const uint64_t described =
       run.settings.empty() ? 0 : run.settings.begin()->second.revision.version;
@@ -132,6 +142,7 @@ void write_history(const Node& history, const Instrument& first, const recount::
                                          "is lost. This file has the geometry of version {}.",
                                          run.summary.exposure.first_revision, described));
   }
+  Instrument earlier;
   Instrument instrument;
   for (size_t index = 0; index < periods.size(); ++index) {
     const auto& [begin, end, settings] = periods[index];
@@ -146,10 +157,14 @@ void write_history(const Node& history, const Instrument& first, const recount::
     group.add("mask", mask, {mask.size() / 2, 2});
     const Revision& before = periods[index == 0 ? 0 : index - 1].settings->revision;
     const bool changed = before.version != settings->revision.version;
-    if (index == 0 || changed) instrument = revised(first, settings->revision.parts);
-    write_beam(group, instrument);
+    if (index == 0 || changed)
+      earlier = std::exchange(instrument, revised(first, settings->revision.parts));
+    const Instrument at_start = motors.at_start_of(index, instrument);
+    write_beam(group, at_start);
+    motors.write_beam_moves(group, index, at_start);
     if (index == 0 && instrument.band) write_earlier_pulses(group, run.windows.front());
-    if (changed) write_geometry_changes(group, instrument, before.parts, settings->revision.parts);
+    if (changed)
+      write_geometry_changes(group, earlier, at_start, before.parts, settings->revision.parts);
   }
 }
 

@@ -14,6 +14,7 @@ namespace {
 constexpr const char* kIdentityLabel = "halvard_run";
 /// For each source: its number, its events, its late events, and those that had been deleted.
 constexpr const char* kHeldLabel = "halvard_events";
+constexpr const char* kDoubtsLabel = "halvard_doubts";
 constexpr off_t kChecksumStepBytes = off_t{1} << 20;
 /// A log's writes on the same disk wait for as much.
 constexpr off_t kReadAheadBytes = off_t{2} << 20;
@@ -61,8 +62,10 @@ std::string identity_of(const Instrument& instrument, const recount::Run& run) {
   return fmt::format("{:016x}", checksum(encode(std::pair(instrument.name, run.landmark)).span()));
 }
 
-void write_label(const Node& root, const std::string& identity, const WrittenEvents& written) {
+void write_label(const Node& root, const std::string& identity, const WrittenEvents& written,
+                 uint64_t doubts) {
   root.set(kIdentityLabel, identity);
+  if (doubts > 0) root.set(kDoubtsLabel, std::to_string(doubts));
   std::vector<double> rows;
   for (const auto& [source, its] : written) {
     const catalogue::ExportedSource& held = its.meant;
@@ -75,6 +78,7 @@ void write_label(const Node& root, const std::string& identity, const WrittenEve
 std::optional<Label> read_label(const std::filesystem::path& file) try {
   const Node root = Node::open(file);
   Label label{root.attribute(kIdentityLabel)};
+  label.doubts = std::strtoull(root.attribute(kDoubtsLabel).c_str(), nullptr, 10);
   std::vector<uint64_t> rows;
   for (const double number : root.attribute_numbers(kHeldLabel)) {
     if (!(number >= 0) || number > 0x1p53) return std::nullopt;

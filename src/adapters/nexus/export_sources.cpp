@@ -2,6 +2,7 @@
 
 #include "adapters/nexus/export.hpp"
 #include "adapters/nexus/layout.hpp"
+#include "pipeline/frames/late_events.hpp"
 #include "serve/recount/late.hpp"
 
 namespace halvard::nexus {
@@ -56,11 +57,12 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
                    const recount::Run& run, const std::vector<RunGap>& gaps) {
   const Exposure& exposure = run.summary.exposure;
   const Node sources = entry.child(kSources);
+  const std::map<SourceIndex, Omissions> omissions = omissions_of(run.summary);
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (!run.summary.has_source(instrument, source)) continue;
     const SourceSpec& spec = instrument.sources[source];
     const Node group = sources.add_group(spec.name, "NXcollection");
-    if (const auto said = run.summary.omissions.find(source); said != run.summary.omissions.end()) {
+    if (const auto said = omissions.find(source); said != omissions.end()) {
       group.add_scalar("omissions", said->second.count);
       group.add_text("last_omission", said->second.latest);
     }

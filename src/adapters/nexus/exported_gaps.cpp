@@ -77,7 +77,8 @@ bool lacks_last_ids(const Recording& recording, const std::vector<uint64_t>& dec
     const uint64_t skipped = id - std::exchange(next, id + 1);
     periods += 1 + (static_cast<double>(skipped) + 1e-6 < hz ? skipped : 0);
   }
-  return std::round(duration->read<double>()[0] * hz) <= static_cast<double>(periods);
+  const double all = std::round(duration->read<double>()[0] * hz);
+  return duration->attribute_number(kCountedPeriods).value_or(all) <= static_cast<double>(periods);
 }
 
 void read_losses(Recording& recording, const Renumbering& numbers) {

@@ -11,6 +11,8 @@ namespace halvard::nexus {
 /// The attribute of a bank whose description has no places: its distance in metres, or 0. Any
 /// offsets that it has follow from its DIFC.
 inline constexpr const char* kOnlyDistance = "only_distance";
+/// The attribute of `duration`: how many pulse periods of it count as time. Without it, all do.
+inline constexpr const char* kCountedPeriods = "counted_periods";
 
 /// Holds a group for each source that had events in vetoed pulses, in pulses that it was not live
 /// for, or with unknown pixels.
@@ -51,6 +53,10 @@ inline constexpr const char* kEarlierPulses = "earlier_pulses";
 inline constexpr const char* kEarlierCharges = "earlier_charges";
 /// In each, under a band: a field for each monitor whose times are not unwrapped.
 inline constexpr const char* kWholeTimeMonitors = "monitor_times_from";
+/// In each: a log for each motor of the band, energy or goniometer that may have been elsewhere
+/// than the group's keys say. Its attribute `kMotorMoves` is 0 if it only lacked readings.
+inline constexpr const char* kMotorLogs = "motor_logs";
+inline constexpr const char* kMotorMoves = "moves";
 /// It counts from 1, as NeXus does.
 inline constexpr const char* kPeriodLog = "period_log";
 /// 0 in vetoed pulses, so that its sum normalises the banks' events.

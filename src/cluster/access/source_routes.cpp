@@ -1,13 +1,15 @@
 #include "cluster/access/source_routes.hpp"
 
+#include <algorithm>
+
 #include "cluster/access/cluster_file.hpp"
 #include "cluster/access/host_record.hpp"
 
 namespace halvard::cluster {
 namespace {
 
-/// Each asks processes drawn at random, which may all be on lost hosts.
-constexpr int kRouteTries = 3;
+/// For a caller that asks only once.
+constexpr Duration kOnlyRouteAnswerLimit = 3 * kHostAnswerLimit;
 
 bool is_for_clients(const Address& address) {
   return address.starts_with("gateway-") || address.starts_with("log-") ||
@@ -21,8 +23,9 @@ std::optional<shell::Route> route_by(const Routes& routes, const Cluster& cluste
   return shell::Route{.host = found->second.first, .port = found->second.second};
 }
 
-/// Asks one process of each role, since a firewall may let only one role through.
-std::optional<Routes> ask_for_routes(const Cluster& cluster, const Routes& known) {
+/// Asks one process of each role, since a firewall may let only one role through. Those may all be
+/// on lost hosts, so half of `limit` is kept for asking all the others.
+std::optional<Routes> ask_for_routes(const Cluster& cluster, const Routes& known, Duration limit) {
   shell::RealEnv env("routes",
                      {.route = [&](const Address& to) { return route_by(known, cluster, to); },
                       .credentials = cluster.credentials});
@@ -33,15 +36,24 @@ std::optional<Routes> ask_for_routes(const Cluster& cluster, const Routes& known
   std::optional<Routes> answer;
   std::vector<std::unique_ptr<Link>> links;
   size_t closed = 0;
-  for (const auto& [role, addresses] : by_role) {
-    Link& link = *links.emplace_back(env.dial(addresses[env.random() % addresses.size()]));
+  const auto ask = [&](const Address& address) {
+    Link& link = *links.emplace_back(env.dial(address));
     link.on_message = [&answer](const Message& message) {
       (void)dispatch(message, [&answer](Routes routes) { answer = std::move(routes); });
     };
     link.on_close = [&closed](const std::string& /*reason*/) { ++closed; };
     link.send(RoutesRequest{});
+  };
+  const auto settled = [&] { return answer || closed == links.size(); };
+  std::vector<Address> others;
+  for (auto& [role, addresses] : by_role) {
+    std::swap(addresses.front(), addresses[env.random() % addresses.size()]);
+    ask(addresses.front());
+    others.insert(others.end(), addresses.begin() + 1, addresses.end());
   }
-  env.run_until([&] { return answer || closed == links.size(); }, kHostAnswerLimit);
+  env.run_until(settled, limit / 2);
+  if (!answer) std::ranges::for_each(others, ask);
+  env.run_until(settled, limit / 2);
   return answer;
 }
 
@@ -72,8 +84,7 @@ void answer_routes(shell::RealEnv& env, const Cluster& cluster) {
 
 std::optional<shell::Route> ask_for_route(const Cluster& cluster, const Address& address) {
   std::optional<Routes> routes;
-  for (int tries = 0; tries < kRouteTries && !routes && cluster.facility.first_port != 0; ++tries)
-    routes = ask_for_routes(cluster, {});
+  if (cluster.facility.first_port != 0) routes = ask_for_routes(cluster, {}, kOnlyRouteAnswerLimit);
   return route_by(routes.value_or(Routes()), cluster, address);
 }
 
@@ -87,7 +98,7 @@ std::optional<shell::Route> SourceRoutes::route(const Cluster& cluster, const Ad
   const auto now = std::chrono::steady_clock::now();
   if (doubtful && !asking_.valid() && now >= asked_ + kHostAnswerLimit) {
     asked_ = now;
-    asking_ = std::async(std::launch::async, ask_for_routes, cluster, heard_);
+    asking_ = std::async(std::launch::async, ask_for_routes, cluster, heard_, kHostAnswerLimit);
   }
   return route;
 }

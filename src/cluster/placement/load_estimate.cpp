@@ -43,8 +43,9 @@ class Estimator {
     const auto mergers = facility_.addresses("merger", instrument.name);
     const auto roots = facility_.addresses("root", instrument.name);
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-      if (instrument.sources[source].kind != SourceKind::kDetector) continue;
-      for (Share share; share.value < instrument.sources[source].shares; ++share) {
+      const SourceSpec& spec = instrument.sources[source];
+      if (spec.kind != SourceKind::kDetector || spec.absent) continue;
+      for (Share share; share.value < spec.shares; ++share) {
         const uint32_t node = pieces::home_node(instrument, source, share);
         const double bytes = events_per_second * kEventBytes / shares;
         send(add_events(instrument, source, share, nodes[node], bytes), nodes[node], bytes);

@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "base/codec.hpp"
 #include "compute/fold/overruns.hpp"
+#include "compute/fold/trail.hpp"
 
 namespace halvard {
 
@@ -27,6 +29,7 @@ struct Tallies {
   /// Likewise, but not counted. Only windows without `counts_out_of_band` have any.
   uint64_t shut_out = 0;
   Overruns overruns;
+  Trail trail;
 
   /// Those that reach the histograms.
   uint64_t counted() const {
@@ -45,11 +48,19 @@ struct Tallies {
     out_of_band += more.out_of_band;
     shut_out += more.shut_out;
     overruns += more.overruns;
+    trail += more.trail;
     return *this;
   }
-  bool operator==(const Tallies&) const = default;
+  /// Without the trail, which the same events lack where an earlier release folded them.
+  bool operator==(const Tallies& other) const {
+    const auto sums = [](const Tallies& one) {
+      return std::tie(one.saved, one.vetoed, one.unknown, one.masked, one.undeclared, one.not_live,
+                      one.out_of_band, one.shut_out, one.overruns);
+    };
+    return sums(*this) == sums(other);
+  }
   MSGPACK_DEFINE(saved, vetoed, unknown, masked, undeclared, not_live, shut_out, overruns,
-                 out_of_band)
+                 out_of_band, trail)
 };
 
 struct HistogramCounts {

@@ -107,11 +107,20 @@ struct Folder::State {
     }
   }
 
+  /// Events that do not count still show whether their stamp was kept into a pulse that does.
+  void trail_block(const PulseBlocks& pulse, Trail& trail) {
+    if (!unwrapper) return;
+    Tallies uncounted;
+    const Hits hits = locator.locate(block, uncounted);
+    if (!hits.slots.empty()) unwrapper->note_overruns(hits, pulse, uncounted);
+    trail += uncounted.trail;
+  }
+
   void fold_block(const PulseBlocks& pulse, Tallies& tallies) {
     Hits hits = locator.locate(block, tallies);
     LongTimes long_times;
     if (unwrapper && !hits.slots.empty()) {
-      long_times = unwrapper->note_overruns(hits, pulse, tallies.overruns);
+      long_times = unwrapper->note_overruns(hits, pulse, tallies);
       for (Target& target : targets) {
         if (target.slicer)
           target.slicer->count_overruns(long_times.overruns, long_times.slow, pulse.at_end);
@@ -176,6 +185,7 @@ std::optional<Counts> Folder::fold(std::span<const PulseBlocks> pulses) {
         tallies.undeclared += state_->block.events;
       } else if (pulse.not_live) {
         tallies.not_live += state_->block.events;
+        state_->trail_block(pulse, tallies.trail);
       } else {
         state_->fold_block(pulse, tallies);
       }

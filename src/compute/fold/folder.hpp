@@ -34,10 +34,11 @@ struct PulseBlocks {
   bool at_end = false;
   /// As in its `Window`.
   bool counts_out_of_band = true;
+  Pulse window_begin;
 
   bool is_binned() const { return !vetoed && !undeclared && !not_live; }
   MSGPACK_DEFINE(blocks, vetoed, undeclared, not_live, pulse, recent, into_run, exposure, sensor,
-                 spacing, at_end, counts_out_of_band)
+                 spacing, at_end, counts_out_of_band, window_begin)
 };
 
 /// Turns one source's events into counts under one version of the settings.

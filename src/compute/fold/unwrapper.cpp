@@ -89,8 +89,13 @@ uint64_t Unwrapper::count_slow(const Hits& hits, const UnwrapRule& rule) {
   return slow;
 }
 
-LongTimes Unwrapper::note_overruns(const Hits& hits, const PulseBlocks& pulse, Overruns& overruns) {
+LongTimes Unwrapper::note_overruns(const Hits& hits, const PulseBlocks& pulse, Tallies& tallies) {
   if (pulse.spacing == 0) return {};
+  Overruns& overruns = tallies.overruns;
+  Trail& trail = tallies.trail += {pulse.window_begin};
+  const bool is_trailed =
+      trail.begin == pulse.window_begin && pulse.pulse - trail.begin < Trail::kMostStamps;
+  if (is_trailed) trail.add(trail.stamped, pulse.pulse, hits.slots.size());
   const UnwrapRule rule(band_, layout_.instrument.pulse_hz, pulse.pulse);
   const auto later_than = [&](double periods) -> uint64_t {
     const double limit_ns = std::fmin((periods + kPulseJitter) * rule.period_ns, INT32_MAX);
@@ -105,6 +110,8 @@ LongTimes Unwrapper::note_overruns(const Hits& hits, const PulseBlocks& pulse, O
   for (uint32_t due = 0; left > 0; ++due) {
     const uint64_t later = due < RecentPulses::kLags ? later_than((due + 2.0) * pulse.spacing) : 0;
     overruns.add(pulse.at_end, due, left - later);
+    for (uint32_t step = 1; is_trailed && step <= pulse.spacing; ++step)
+      trail.add(trail.reached, pulse.pulse + (due * pulse.spacing + step), left);
     left = later;
   }
   overruns.not_latest_used =

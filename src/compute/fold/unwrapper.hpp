@@ -37,7 +37,7 @@ class Unwrapper {
   /// Those that are out of band stay, with a flight of NaN. The result lasts until the next call.
   Hits unwrap(Hits hits, const PulseBlocks& pulse, Tallies& tallies);
   /// Of hits that are not unwrapped yet.
-  LongTimes note_overruns(const Hits& hits, const PulseBlocks& pulse, Overruns& overruns);
+  LongTimes note_overruns(const Hits& hits, const PulseBlocks& pulse, Tallies& tallies);
 
  private:
   /// As `sift`, and leaves out those that are out of band too.

@@ -19,8 +19,10 @@ inline std::pair<uint32_t, uint32_t> bins_centred_in(const Axis& axis, double lo
   std::pair<uint32_t, uint32_t> bins;
   for (uint32_t bin = 0; bin < axis.bins; ++bin) {
     const double centre = bin_centre(axis.quantity, edges[bin], edges[bin + 1]);
-    bins.first += centre < low ? 1 : 0;
-    bins.second += centre <= high ? 1 : 0;
+    // Rounding must not put a centre beyond an end that names it.
+    const double slack = 1e-6 * (edges[bin + 1] - edges[bin]);
+    bins.first += centre + slack < low ? 1 : 0;
+    bins.second += centre - slack <= high ? 1 : 0;
   }
   return bins;
 }

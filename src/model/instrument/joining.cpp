@@ -13,13 +13,19 @@ std::vector<Address> ingest_addresses(const Instrument& instrument) {
   return addresses;
 }
 
+std::vector<std::string> source_names(const Instrument& instrument) {
+  std::vector<std::string> names;
+  for (const SourceSpec& source : instrument.sources) {
+    if (!source.absent) names.push_back(source.name);
+  }
+  return names;
+}
+
 std::optional<std::string> check_source_name(const Instrument& instrument, std::string_view name) {
   if (instrument.find_source(name)) return std::nullopt;
   if (auto cause = check_name(name)) return "that is not a source's name: " + *cause;
-  std::vector<std::string_view> names;
-  for (const SourceSpec& source : instrument.sources) {
-    if (!source.absent) names.emplace_back(source.name);
-  }
+  const std::vector<std::string> present = source_names(instrument);
+  const std::vector<std::string_view> names(present.begin(), present.end());
   return fmt::format("{} has no source '{}'; {}", instrument.name, name, suggest(name, names));
 }
 

@@ -14,6 +14,9 @@ namespace halvard {
 /// The addresses of an instrument's ingests.
 std::vector<Address> ingest_addresses(const Instrument& instrument);
 
+/// Of those that may join.
+std::vector<std::string> source_names(const Instrument& instrument);
+
 /// Why `name` is not one of the instrument's sources, if it is not.
 [[nodiscard]] std::optional<std::string> check_source_name(const Instrument& instrument,
                                                            std::string_view name);

@@ -115,6 +115,16 @@ TableRules rules_of(const fs::path& table) {
   return TableRules::kCurrent;
 }
 
+std::vector<std::string> pixel_tables_of(const Instrument& instrument) {
+  std::vector<std::string> paths;
+  for (const auto& bank : instrument.banks) {
+    paths.insert(paths.end(),
+                 {bank.placement.positions.path, bank.calibration.table.path, bank.groups.path});
+  }
+  std::erase(paths, "");
+  return paths;
+}
+
 std::vector<std::string> keep_pixel_tables(
     toml::table& description, const fs::path& folder,
     const std::function<bool(const toml::table&)>& has_data) {

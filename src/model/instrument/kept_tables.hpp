@@ -13,11 +13,15 @@
 #include <string>
 #include <vector>
 
+#include "model/instrument/instrument.hpp"
 #include "model/instrument/number_table.hpp"
 
 namespace halvard {
 
 TableRules rules_of(const std::filesystem::path& table);
+
+/// The paths of the tables that its banks name.
+std::vector<std::string> pixel_tables_of(const Instrument& instrument);
 
 /// Checks the pixel tables of one parsed `[[instrument]]`, copies the tables into
 /// `folder`, and points `description` at the copies. Throws `Error` if something is wrong, unless

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/instrument/needs.hpp"
+#include "model/instrument/reach.hpp"
 #include "model/instrument/slicing.hpp"
 #include "model/instrument/validate.hpp"
 
@@ -11,10 +12,13 @@ namespace halvard {
 void MissingGeometry::add(const Instrument& version) {
   by_bank.resize(version.banks.size());
   by_source.resize(version.sources.size());
+  const auto lacked = [&version](const auto& one) {
+    return lacks_of(version, one) | (plainly_wraps(version, one) ? kNeedTimeOrigin : 0U);
+  };
   for (uint32_t bank = 0; bank < version.banks.size(); ++bank)
-    by_bank[bank] |= lacks_of(version, version.banks[bank]);
+    by_bank[bank] |= lacked(version.banks[bank]);
   for (SourceIndex source = 0; source < version.sources.size(); ++source)
-    by_source[source] |= lacks_of(version, version.sources[source]);
+    by_source[source] |= lacked(version.sources[source]);
 }
 
 void MissingGeometry::add_all(const Instrument& instrument) {
@@ -24,7 +28,8 @@ void MissingGeometry::add_all(const Instrument& instrument) {
 
 bool MissingGeometry::hinders(const Instrument& instrument, const HistogramSpec& spec) const {
   if (awaits_sensors(spec)) return true;
-  uint32_t needs = 0;
+  // One that is taken although it wraps now is exempt, by `check_time_origin`.
+  uint32_t needs = converts_times(spec) && !plainly_wraps(instrument, spec) ? kNeedTimeOrigin : 0U;
   for (const Axis& axis : spec.axes()) needs |= needs_of(axis);
   const auto lacks = [needs](const std::vector<uint32_t>& lacked, uint32_t index) {
     return index < lacked.size() && (lacked[index] & needs) != 0;

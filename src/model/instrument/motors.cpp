@@ -150,6 +150,14 @@ std::optional<Motor> load_motor(const StrictTable& keys) {
   return motor;
 }
 
+std::string_view driven_name(Drives drives) {
+  return kDriven.at(static_cast<size_t>(drives)).name;
+}
+
+std::string_view driven_unit(Drives drives) {
+  return kDriven.at(static_cast<size_t>(drives)).unit;
+}
+
 bool moves(const Motor& motor, const Bank& bank) {
   return motor.drives >= Drives::kShift &&
          (motor.banks.empty() || std::ranges::count(motor.banks, bank.name) > 0);
@@ -208,22 +216,26 @@ std::optional<std::string> check_motors(const Instrument& instrument) {
 }
 
 std::optional<std::string> check_undriven(const Instrument& first, const Parts& before,
-                                          const Parts& after) {
-  if (before == after) return std::nullopt;
+                                          const Parts& after, const Parts& given) {
+  if (before == after && !given.contains("energy")) return std::nullopt;
   const std::vector<double> old = stated_values(first, before);
   const std::vector<double> wanted = stated_values(first, after);
   const std::vector<NamedMotor> earlier = motors_in(revised(first, before));
   for (const auto& [name, source, motor] : motors_in(revised(first, after))) {
     const auto index = static_cast<size_t>(motor.drives);
-    if (index >= wanted.size() || wanted[index] == old[index] ||
+    // A band or a goniometer must repeat the stated value to change its others. An energy has none.
+    const bool is_set = motor.drives == Drives::kIncidentEnergy && given.contains("energy") &&
+                        !given.contains("sensor/" + name);
+    if (index >= wanted.size() || (wanted[index] == old[index] && !is_set) ||
         std::ranges::count(earlier, name, &NamedMotor::name) == 0 ||
         motor.stands_at(wanted[index] / motor.scale - motor.offset)) {
       continue;
     }
     return fmt::format(
-        "the sensor '{0}' drives {1}, so a value of {2} would have no effect; leave {1} at {3}, "
+        "the sensor '{0}' drives {1}, so a value of {2} would have no effect; leave {1} {3}, "
         "and move the motor or change that sensor's 'offset' or 'drives'",
-        name, driven_by(motor).name, wanted[index], old[index]);
+        name, driven_by(motor).name, wanted[index],
+        is_set ? "out" : fmt::format("at {}", old[index]));
   }
   return std::nullopt;
 }

@@ -18,8 +18,10 @@ void apply_motors(Instrument& instrument);
 /// What the description lacks for its motors to drive, if anything.
 [[nodiscard]] std::optional<std::string> check_motors(const Instrument& instrument);
 /// Why a change would have no effect, if it sets what a motor drives to where that does not stand.
+/// `given` has the parts that it names.
 [[nodiscard]] std::optional<std::string> check_undriven(const Instrument& first,
-                                                        const Parts& before, const Parts& after);
+                                                        const Parts& before, const Parts& after,
+                                                        const Parts& given);
 
 struct NamedMotor {
   std::string name;
@@ -34,6 +36,10 @@ std::vector<std::string> motors_of(const Instrument& instrument, const Histogram
 /// The same for a reduction. It has no need to spare an image the wait for the motors that decide
 /// which pulse made an event.
 std::vector<std::string> motors_of_reduction(const Instrument& instrument, HistogramSpec spec);
+/// As `drives` spells it.
+std::string_view driven_name(Motor::Drives drives);
+/// The description's, whatever a sensor's is.
+std::string_view driven_unit(Motor::Drives drives);
 bool moves(const Motor& motor, const Bank& bank);
 /// Whether any geometry goes with this reading.
 bool can_follow(const Motor& motor, double reading);

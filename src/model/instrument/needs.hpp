@@ -21,6 +21,8 @@ enum Need : uint32_t {
   kNeedUb = 1U << 7,
   /// Only if times are unwrapped.
   kNeedPeriodDistance = 1U << 8,
+  /// See `plainly_wraps`. Neither `needs_of` nor `lacks_of` gives it.
+  kNeedTimeOrigin = 1U << 9,
 };
 
 uint32_t needs_of(const Axis& axis);

@@ -81,6 +81,17 @@ std::optional<std::string> check_transfer_reach(const Instrument& instrument,
       longest_flight_ns(instrument) / 1e6, kTimeAdvice);
 }
 
+/// In angstrom.
+double span_of_period(const Instrument& instrument, double path_m) {
+  return value_of(Quantity::kWavelength, 1e9 / instrument.pulse_hz, path_m, NAN);
+}
+
+bool wraps_at(const Instrument& instrument, double path_m) {
+  return !instrument.band && !instrument.whole_times &&
+         (instrument.close_delay > Duration() ||
+          (path_m > 0 && span_of_period(instrument, path_m) < kLeastPlainBand));
+}
+
 using ReachCheck = std::optional<std::string> (*)(const Instrument&, const HistogramSpec&);
 
 std::optional<std::string> check_each(const Instrument& instrument, ReachCheck check) {
@@ -110,12 +121,8 @@ std::optional<std::string> check_reach(const Instrument& instrument, const Histo
 std::optional<std::string> check_time_origin(const Instrument& instrument,
                                              const HistogramSpec& spec) {
   const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
-  const auto converts_time = [](const Axis& axis) {
-    return (needs_of(axis) & (kNeedPath | kNeedDifc)) != 0;
-  };
   if (instrument.band || instrument.whole_times ||
-      (monitor && instrument.sources[*monitor].whole_times) ||
-      std::ranges::none_of(spec.axes(), converts_time)) {
+      (monitor && instrument.sources[*monitor].whole_times) || !converts_times(spec)) {
     return std::nullopt;
   }
   double span = 0;
@@ -124,7 +131,7 @@ std::optional<std::string> check_time_origin(const Instrument& instrument,
     const double path_m = std::isnan(pixel.flight_path_m)
                               ? std::fmax(pixel.difc / kDifcFactor, instrument.moderator_distance_m)
                               : pixel.flight_path_m;
-    span = value_of(Quantity::kWavelength, 1e9 / instrument.pulse_hz, path_m, NAN);
+    span = span_of_period(instrument, path_m);
     return span < kLeastPlainBand;
   };
   const bool said_long = instrument.close_delay > Duration();
@@ -138,6 +145,37 @@ std::optional<std::string> check_time_origin(const Instrument& instrument,
 
 std::optional<std::string> check_time_origin(const Instrument& instrument) {
   return check_each(instrument, check_time_origin);
+}
+
+std::optional<std::string> check_time_origin(const Instrument& first, const Instrument& described,
+                                             const HistogramSpec& spec) {
+  const auto cause = check_time_origin(described, spec);
+  return cause && !check_time_origin(first.under(0)) ? cause : std::nullopt;
+}
+
+bool converts_times(const HistogramSpec& spec) {
+  return std::ranges::any_of(spec.axes(), [](const Axis& axis) {
+    return (needs_of(axis) & (kNeedPath | kNeedDifc)) != 0;
+  });
+}
+
+bool plainly_wraps(const Instrument& instrument, const Bank& bank) {
+  return wraps_at(instrument, instrument.moderator_distance_m + bank.placement.distance_m);
+}
+
+bool plainly_wraps(const Instrument& instrument, const SourceSpec& monitor) {
+  return !monitor.whole_times && wraps_at(instrument, monitor.flight_path_m);
+}
+
+bool plainly_wraps(const Instrument& instrument, const HistogramSpec& spec) {
+  if (!converts_times(spec)) return false;
+  if (const auto monitor = instrument.find_source(spec.monitor))
+    return plainly_wraps(instrument, instrument.sources[*monitor]);
+  const auto wraps = [&](const Bank& bank) { return plainly_wraps(instrument, bank); };
+  // It takes long to find the banks of a large region.
+  return std::ranges::any_of(instrument.banks, wraps) &&
+         std::ranges::any_of(banks_of(instrument, spec),
+                             [&](uint32_t bank) { return wraps(instrument.banks[bank]); });
 }
 
 std::optional<std::string> check_lags(const Instrument& instrument) {

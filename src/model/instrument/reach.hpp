@@ -24,6 +24,18 @@ inline constexpr double kLeastPlainBand = 2;
                                                            const HistogramSpec& spec);
 /// The same for the histograms that the instrument starts with.
 [[nodiscard]] std::optional<std::string> check_time_origin(const Instrument& instrument);
+/// The same for a histogram that is ordered. If a release took a `first` description that does not
+/// say, its users carry on as before.
+[[nodiscard]] std::optional<std::string> check_time_origin(const Instrument& first,
+                                                           const Instrument& described,
+                                                           const HistogramSpec& spec);
+
+bool converts_times(const HistogramSpec& spec);
+/// Whether `check_time_origin` fails by the stated distances alone. These look at no pixel, table
+/// or motor, so ingest can ask them.
+bool plainly_wraps(const Instrument& instrument, const Bank& bank);
+bool plainly_wraps(const Instrument& instrument, const SourceSpec& monitor);
+bool plainly_wraps(const Instrument& instrument, const HistogramSpec& spec);
 
 /// The pulses that make the band's neutrons must be among those that a window remembers,
 /// and that its `FlightPlan` follows.

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "cluster/state/survey.hpp"
 #include "ops/cli/confirm.hpp"
+#include "ops/cli/duties.hpp"
 #include "ops/cli/failure_patience.hpp"
 #include "ops/cli/known_runs.hpp"
 #include "ops/cli/note_order.hpp"
@@ -16,6 +17,7 @@
 #include "ops/roles/file_checks.hpp"
 #include "pipeline/deletion/export_cover.hpp"
 #include "pipeline/deletion/rules.hpp"
+#include "pipeline/ingest/connections/yield.hpp"
 #include "serve/recount/ask_archivers.hpp"
 #include "serve/recount/run_records.hpp"
 #include "storage/archive/messages.hpp"
@@ -36,6 +38,18 @@ constexpr Duration kClearingPause = 2s;
 constexpr Duration kClearingPatience = 10s;
 constexpr Duration kFailurePatience = 20s;
 constexpr Duration kProgressPoll = 200ms;
+constexpr Duration kSurveyLimit = 1s;
+
+/// An ingest that lives and does not answer may have it.
+bool is_away(const cluster::Survey& ingests, const std::string& source) {
+  const auto has_it = [&](const Report& part) {
+    return part.name == source && part.state != "absent";
+  };
+  return std::ranges::all_of(ingests.processes, [&](const cluster::Finding& ingest) {
+    return ingest.answered ? std::ranges::none_of(ingest.report.parts, has_it)
+                           : ingest.report.state == "dead";
+  });
+}
 
 class DeleteCommand {
  public:
@@ -50,6 +64,8 @@ class DeleteCommand {
   void delete_run() {
     const RunId run = options_.run;
     const FrameState& state = runs_.frame_state();
+    if (options_.yes && deletion::awaited_end(state, run) && an_archive_is_full())
+      keep_room_for(run);
     // Late events that have yet to be counted would be spared.
     const auto is_recent = [now = state.published](const auto& late) {
       return late.second.front().begin >= now;
@@ -64,19 +80,25 @@ class DeleteCommand {
     const bool has_ended = deletion::has_ended(state, plan);
     if (!has_ended && !(an_archive_is_full() && log_is_too_full_for_orders()))
       throw Error("{} has no finished run {}. Stop it first", instrument_.name, run);
-    const std::optional<deletion::ExportCover> cover = export_cover(run);
-    if (cover) late_bound_ = deletion::late_bound(instrument_, plan, *cover, state.late_backlog);
+    cover_ = export_cover(run, /*checks_files=*/!options_.yes);
+    uncounted_ = state.late_backlog;
     if (!has_ended) return make_room_to_stop(plan);
-    has_record_ = cover.has_value();
-    if (!options_.yes && (!cover || !cover->whole() || ::isatty(STDIN_FILENO) != 0)) {
+    has_record_ = cover_.has_value();
+    if (!options_.yes && (!cover_ || !cover_->whole() || ::isatty(STDIN_FILENO) != 0)) {
       confirm(fmt::format("Delete the raw events of run {} of {}, which {}?", run, instrument_.name,
-                          describe(cover)),
+                          describe(cover_)),
               "deleted");
     }
     const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
     see_through(plan, begin);
+    await_late_backfills(run);
     await_reductions(run);
     carry_out(orders_for(plan, {{"", {begin, plan.end.value()}}}));
+    if (cover_ && !cover_->unbinned.empty()) {
+      fmt::print(stderr,
+                 "kept the late events that a backfill still needs. Give the order again later, "
+                 "or with --abandon-backfills\n");
+    }
     fmt::print("deleted the raw events of run {} of {}, which freed {:.1f} MB; its totals remain\n",
                run, instrument_.name, freed_mb_);
   }
@@ -101,7 +123,7 @@ class DeleteCommand {
 
  private:
   /// Nothing if the run's record is lost.
-  std::optional<deletion::ExportCover> export_cover(RunId run) {
+  std::optional<deletion::ExportCover> export_cover(RunId run, bool checks_files) {
     // The frame state drops these once the catalogue has them, so they are copied first.
     const FrameState& state = runs_.frame_state();
     const std::vector<LateEvents> uncatalogued = state.late;
@@ -111,7 +133,7 @@ class DeleteCommand {
     if (record->summary) summary = *record->summary;
     for (const LateEvents& late : uncatalogued) late.add_to(summary);
     was_exported_ = record->notes.contains(catalogue::kExportNote);
-    if (options_.yes) return deletion::cover_of(instrument_, summary, *record);
+    if (!checks_files) return deletion::cover_of(instrument_, summary, *record);
     const auto is_intact = [](const catalogue::Manifest& file) {
       fmt::print(stderr, "checking {}, which was written on {}\n", file.path, file.host);
       const std::string difference = cluster::difference_from(file);
@@ -131,8 +153,19 @@ class DeleteCommand {
                          : "has never been exported";
   }
 
+  /// As in `ExportCover`, but as of now, since a backfill may end while the command waits.
+  std::map<SourceIndex, uint64_t> unbinned(RunId run) {
+    return export_cover(run, /*checks_files=*/false).value_or(deletion::ExportCover()).unbinned;
+  }
+
   std::vector<Deletion> orders_for(const RunPlan& plan, const Stretches& stretches) {
-    std::vector<Deletion> orders = deletion::orders_for_run(plan, stretches, late_bound_);
+    std::optional<archive::LateBound> late;
+    if (cover_) {
+      cover_->unbinned.clear();
+      if (!options_.abandon_backfills) cover_->unbinned = unbinned(plan.id);
+      late = deletion::late_bound(instrument_, plan, cover_.value(), uncounted_);
+    }
+    std::vector<Deletion> orders = deletion::orders_for_run(plan, stretches, late);
     const Pulse now = runs_.frame_state().published;
     for (Deletion& one : orders) {
       one.by = user_name();
@@ -177,6 +210,39 @@ class DeleteCommand {
     }
   }
 
+  /// Holds back the sources that are past a stopped run, until the others have sent the rest of it
+  /// or the command ends. Their later events would take the room, and this order may not delete
+  /// those. While none of the others is connected, nobody would get the room, and the hold would
+  /// only stall the next run.
+  void keep_room_for(RunId run) {
+    const std::optional<Pulse> end = deletion::awaited_end(runs_.frame_state(), run);
+    if (!end) return yielding_.clear();
+    const auto decide = [this, run, end = *end](const cluster::Survey& ingests) {
+      const auto awaited = deletion::sources_short_of(instrument_, runs_.frame_state(), end);
+      const bool is_in_vain =
+          !awaited.empty() &&
+          std::ranges::all_of(awaited, std::bind_front(is_away, std::cref(ingests)));
+      is_in_vain ? yielding_.clear() : hold_back_from(end);
+      keeping_room_ = env_.after(kProgressPoll, [this, run] { keep_room_for(run); });
+    };
+    keeping_room_ = {};
+    asking_ingests_ = cluster::start_survey(env_, cluster_,
+                                            cluster_.facility.processes("ingest", instrument_.name),
+                                            kSurveyLimit, decide);
+  }
+
+  void hold_back_from(Pulse end) {
+    for (const Address& address : cluster_.facility.addresses("ingest", instrument_.name)) {
+      std::unique_ptr<Link>& link = yielding_[address];
+      if (!link) {
+        link = env_.dial(address);
+        link->on_message = [](const Message& /*unexpected*/) {};
+        link->on_close = [&link](const std::string& /*reason*/) { link.reset(); };
+      }
+      link->send(ingest::Yield{end});
+    }
+  }
+
   /// Returns once the run is audited, since its backfills and its audit read its events. Only a run
   /// that has filled the disks has its first events deleted before that, as it cannot finish else.
   void see_through(const RunPlan& plan, Pulse begin) {
@@ -196,6 +262,7 @@ class DeleteCommand {
       const Stretches spare =
           spare_within({begin, *plan.end}, archive::replayed_pulses(instrument_));
       if (may_go && spare != gone && an_archive_is_full()) {
+        keep_room_for(plan.id);
         carry_out(orders_for(plan, gone = spare));
         moved = env_.now();
       } else if (stuck && !audited()) {
@@ -203,6 +270,18 @@ class DeleteCommand {
                     gone.empty() ? "nothing was deleted" : "only its first events are deleted",
                     advice(due));
       }
+    }
+  }
+
+  /// A backfill's late events are counted after it, even after the audit. Full disks may hold that
+  /// up until the other events are deleted, so this waits only while it moves.
+  void await_late_backfills(RunId run) {
+    auto left = unbinned(run);
+    if (!left.empty()) fmt::print(stderr, "waiting for a backfill to count the late events\n");
+    for (Instant moved = env_.now(); !left.empty() && env_.now() - moved < kBacklogPatience;) {
+      env_.run_for(kProgressPoll);
+      const auto before = std::exchange(left, unbinned(run));
+      if (before != left) moved = env_.now();
     }
   }
 
@@ -340,7 +419,11 @@ class DeleteCommand {
   void carry_out(std::vector<Deletion> deletions) {
     std::map<Address, archive::DeleteReply> before = ask(roster_.archivers, {});
     std::vector<Address> working;
-    for (const auto& [archiver, reply] : before) working.push_back(archiver);
+    Duties duties;
+    for (const auto& [archiver, reply] : before) {
+      working.push_back(archiver);
+      duties.add(archiver, reply);
+    }
     require_a_taker_of_each(before, "answers", "nothing more was deleted");
     if (!std::exchange(in_history_, true)) {
       const char* const with_run = options_.lead_in ? "with its lead-in" : "";
@@ -357,7 +440,8 @@ class DeleteCommand {
     std::map<Address, archive::DeleteReply> done;
     for (FailurePatience patience(kFailurePatience); !working.empty();
          env_.run_for(kProgressPoll)) {
-      for (const auto& [archiver, reply] : ask(std::exchange(working, {}), deletions)) {
+      for (const auto& [archiver, newest] : ask(std::exchange(working, {}), deletions)) {
+        const archive::DeleteReply reply = duties.add(archiver, newest);
         const uint64_t earlier = std::exchange(before[archiver], reply).freed_bytes;
         freed_mb_ +=
             static_cast<double>(reply.freed_bytes - std::min(reply.freed_bytes, earlier)) / 1e6;
@@ -398,12 +482,17 @@ class DeleteCommand {
   log::Roster roster_;
   shell::RealEnv env_;
   KnownRuns runs_;
+  std::map<Address, std::unique_ptr<Link>> yielding_;
+  Pending keeping_room_;
+  std::shared_ptr<void> asking_ingests_;
   /// Whether the history of orders has been told.
   bool in_history_ = false;
   /// Whether it is of a run that the catalogue can take a note on.
   bool has_record_ = false;
   bool was_exported_ = false;
-  std::optional<archive::LateBound> late_bound_;
+  /// Both as of when the run was checked, since the late events that come after that are kept.
+  std::optional<deletion::ExportCover> cover_;
+  LateBacklog uncounted_;
   double freed_mb_ = 0;
 };
 

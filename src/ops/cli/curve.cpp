@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "model/instrument/spelling.hpp"
+#include "ops/cli/file_notes.hpp"
 #include "ops/cli/verbs.hpp"
 
 namespace halvard::cli {
@@ -83,8 +84,7 @@ std::string path_of(CurveOptions options) {
 void save_curve(const cluster::Cluster& cluster, const CurveOptions& options) {
   client::Api api(client::access_to(cluster, options.instrument), options.instrument, 60s);
   const client::Api::File file = api.download(path_of(options));
-  for (const nlohmann::json& note : nlohmann::json::parse(file.notes.empty() ? "[]" : file.notes))
-    fmt::print(stderr, "halvard: {}\n", note.get<std::string>());
+  print_notes(file);
   std::ofstream named;
   if (!options.output.empty()) named.open(options.output, std::ios::binary);
   if (!((options.output.empty() ? std::cout : named) << file.body).flush())

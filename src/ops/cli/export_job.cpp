@@ -22,6 +22,8 @@ namespace {
 
 /// A larger file is not written again for its late events.
 constexpr uint64_t kMaxRewrittenEvents = 100'000'000;
+/// Several jobs run at once, beside the cluster's own processes.
+constexpr uint64_t kMaxJobSumsBytes = uint64_t{128} << 20;
 constexpr int kJobNiceness = 5;
 constexpr unsigned kTidyingSeconds = 10;
 
@@ -75,20 +77,20 @@ std::string why_without_events(const Instrument& instrument, const recount::Run&
 
 /// A file is not written again for events that it lists already, so its late part must have them.
 void require_late_counted(const recount::Run& run) {
-  for (const auto& [source, tally] : run.summary.late) {
-    if (const uint64_t awaited = recount::known_late(run, source).awaited; awaited > 0)
-      throw Error("{} of its late events have yet to be counted", awaited);
-  }
+  if (const uint64_t left = recount::uncounted_late(run.summary, run.late); left > 0)
+    throw Error("{} of its late events have yet to be counted", left);
 }
 
-/// The run is read after the file. Its late events only grow, unless a restore takes them back.
-bool has_undone_events(const std::filesystem::path& file, const cluster::Cluster& cluster,
-                       const JobOptions& options, recount::History& history) {
+/// The run is read after the file. What comes late only grows, unless a restore takes it back.
+bool has_undone_news(const std::filesystem::path& file, const cluster::Cluster& cluster,
+                     const JobOptions& options, recount::History& history) {
   const std::optional<nexus::Label> label = nexus::read_label(file);
   const auto has_late = [](const auto& source) { return source.second.late > 0; };
-  if (!label || std::ranges::none_of(label->sources, has_late)) return false;
+  if (!label || (label->doubts == 0 && std::ranges::none_of(label->sources, has_late)))
+    return false;
   const recount::Run run = options.load(cluster, history);
-  return label->identity == nexus::identity_of(history.instrument(), run) &&
+  if (label->identity != nexus::identity_of(history.instrument(), run)) return false;
+  return label->doubts > amount_of_late_doubt(run.summary) ||
          std::ranges::any_of(label->sources, [&run](const auto& source) {
            return source.second.late + source.second.late_deleted >
                   recount::known_late(run, source.first).events;
@@ -97,7 +99,8 @@ bool has_undone_events(const std::filesystem::path& file, const cluster::Cluster
 
 nlohmann::json recount_for_file(recount::History& history, const recount::Run& run) {
   const Instant start = std::chrono::steady_clock::now();
-  const recount::Sums sums = recount::count_run(history, run, [](uint64_t /*events*/) {});
+  const recount::Sums sums = recount::count_run(
+      history, run, run.summary.histograms, [](uint64_t /*events*/) {}, kMaxJobSumsBytes);
   const recount::Verdict verdict =
       recount::compare(history.instrument(), run, sums, recount::count_late(history, run));
   return verdict_note(run.summary.plan.id, verdict,
@@ -108,7 +111,7 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
                                 RunChoice::Saved saved) {
   recount::History& history = saved.history;
   const auto is_undone = [&](const std::filesystem::path& file) {
-    return has_undone_events(file, cluster, options, history);
+    return has_undone_news(file, cluster, options, history);
   };
   const bool renews = !options.instead_of.empty();
   if (renews && !is_undone(options.instead_of)) return {.is_left = true};
@@ -147,6 +150,10 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
     outcome.recount = catalogue::text_of_note(verdict);
   }
   outcome.manifest.automatic = true;
+  if (options.amends && outcome.is_supplement) {
+    if (auto first = file.find_first_with_all(run, outcome.manifest))
+      return {.manifest = std::move(*first)};
+  }
   outcome.manifest.path = file.publish(outcome.manifest, is_undone);
   return outcome;
 }

@@ -4,6 +4,7 @@
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
 #include "model/instrument/spelling.hpp"
+#include "ops/cli/file_notes.hpp"
 #include "ops/cli/pending_changes.hpp"
 #include "ops/cli/shared_options.hpp"
 
@@ -72,6 +73,26 @@ json axis_from(const std::string& text) {
   return axis;
 }
 
+/// Periods and groups are whole numbers, so their range and bins follow each other.
+void change_axis(json& axis, const json& given) {
+  const json old_quantity = axis.is_object() ? axis.value("quantity", json()) : json();
+  axis.update(given);
+  if (axis["quantity"] != "period" && axis["quantity"] != "group") return;
+  for (const char* key : {"low", "high", "logarithmic"}) {
+    if (axis["quantity"] != old_quantity && !given.contains(key)) axis.erase(key);
+  }
+  if (!axis.contains("high") || (given.contains("high") && given.contains("bins"))) return;
+  const double low = axis.value("low", 0.0);
+  const double bins = axis.value("bins", 0.0);
+  const double range = axis.value("high", 0.0) - low;
+  if (range >= bins && (axis["quantity"] != "period" || std::fmod(range, bins) == 0)) return;
+  if (given.contains("bins")) {
+    axis["high"] = low + bins;
+  } else if (axis.contains("bins") && range >= 1 && range <= UINT32_MAX) {
+    axis["bins"] = static_cast<uint32_t>(range);
+  }
+}
+
 /// `body`, with the options that were given on top.
 json with_binning(const HistogramOptions& options, json body) {
   json given = json::object();
@@ -85,7 +106,7 @@ json with_binning(const HistogramOptions& options, json body) {
   if (!given.empty()) {
     if (!options.axes.empty() || axes.size() > 1)
       throw Error("give each of the axes of '{}' whole, with --axis", options.name);
-    (axes.empty() ? body["axis"] : axes[0]).update(given);
+    change_axis(axes.empty() ? body["axis"] : axes[0], given);
   } else if (!options.axes.empty()) {
     axes = json::array();
     for (const std::string& text : options.axes) axes.push_back(axis_from(text));
@@ -178,6 +199,7 @@ void csv(Call& call, const HistogramOptions& options) {
       options.rows ? fmt::format("&rows={}", *options.rows) : "", by_monitor ? "monitor:" : "",
       options.normalise, options.stale, options.part, options.map,
       options.layer ? fmt::format("&layer={}&layers=1", *options.layer) : ""));
+  print_notes(file);
   if (file.disposition.ends_with(R"(-partial.csv")")) {
     fmt::print(stderr,
                "halvard: these counts are partial: some events of their pulses are still to come, "

@@ -14,6 +14,7 @@
 #include "ops/cli/user_name.hpp"
 #include "pipeline/catalogue/export_note.hpp"
 #include "sdk/client/api.hpp"
+#include "serve/recount/late.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -78,6 +79,8 @@ int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
   for (const auto& [source, held] : manifest.sources) late += held.late;
   print_rate("wrote " + options.output, total + late, start);
   if (late > 0) fmt::print("{} of them came late, and are apart from the banks' events\n", late);
+  if (const uint64_t lacking = recount::uncounted_late(run.summary, run.late); lacking > 0)
+    note(fmt::format("its late part lacks {} events that have yet to be counted", lacking));
   if (!options.no_events) note_export(cluster, options, history.instrument(), run, manifest);
   return 0;
 }

@@ -10,6 +10,7 @@
 #include "ops/cli/progress_bar.hpp"
 #include "ops/cli/run_choice.hpp"
 #include "ops/cli/verdict_note.hpp"
+#include "serve/recount/late.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -61,10 +62,10 @@ int recount_run(const cluster::Cluster& cluster, const RecountArguments& options
   const Instant start = std::chrono::steady_clock::now();
   RunChoice::Saved saved = options.open(cluster);
   recount::History& history = saved.history;
-  const recount::Run run = recount::load_run(history, options.run);
+  const recount::Run run = options.find(cluster, history);
   recount::Run with_late = run;
   auto counting_late = std::async(std::launch::async, [&] {
-    options.load_late(cluster, history, with_late);
+    recount::await_late(history, with_late);
     return recount::count_late(history, with_late);
   });
   const recount::Sums sums = count(history, run);

@@ -111,16 +111,25 @@ std::vector<std::string> log_nodes_down(const json& processes) {
   return names;
 }
 
-/// What the newest frames lack. A timing source that fell silent after the run does not hold it up.
+/// What the newest partial window lacks. A timing source that fell silent after the run does not
+/// hold it up.
 std::set<std::string> missing_for(Call& call, const json& run) {
   const json frames =
       call.api->get(fmt::format("/frames?last={}&stale=true", kFramesToExplain))["frames"];
-  const auto is_real = [](const json& frame) { return frame.at("provisional") == false; };
-  const auto real = std::find_if(frames.rbegin(), frames.rend(), is_real);
   const json& last = run.at("last_pulse");
-  if (real != frames.rend() && !last.is_null() && real->at("last_pulse") >= last)
-    return real->at("missing");
-  return frames.empty() ? json::array() : frames.back().at("missing");
+  const auto ends_run = [&](const json& frame) {
+    return frame.at("provisional") == false && frame.at("era") == run.at("era") &&
+           !last.is_null() && frame.at("last_pulse") >= last;
+  };
+  const bool is_declared = std::ranges::any_of(frames, ends_run);
+  std::set<std::pair<json, json>> complete;
+  for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
+    if (frame->at("provisional") == true && (is_declared || frame != frames.rbegin())) continue;
+    const std::pair window(frame->at("era"), frame->at("first_pulse"));
+    if (frame->at("complete") == true) complete.insert(window);
+    if (!complete.contains(window)) return frame->at("missing");
+  }
+  return {};
 }
 
 /// What holds back a run's windows, in words.

@@ -16,21 +16,21 @@
 namespace halvard::cli {
 namespace {
 
-/// For late events that are tallied to reach their run's late part.
+/// For the next of the late events that are tallied to reach their run's late part.
 constexpr Duration kLatePatience = 10s;
 
 /// The run's record, once its late part has the events that were tallied at the first look. Later
 /// tallies are left out, since late events may keep coming.
 catalogue::Record with_late_counted(catalogue::Operator& runs, const RunSummary& finished) {
-  const Instant start = std::chrono::steady_clock::now();
+  Instant progressed_at = std::chrono::steady_clock::now();
   catalogue::Record record = runs.find(finished.plan.id);
   const RunSummary& summary = record.summary ? *record.summary : finished;
-  const auto is_awaited = [&](const auto& tally) {
-    const KnownLate known(summary, record.late, tally.first);
-    return known.awaited + known.unbinned > 0;
-  };
-  while (std::ranges::any_of(summary.late, is_awaited) &&
-         std::chrono::steady_clock::now() - start < kLatePatience) {
+  uint64_t fewest = UINT64_MAX;
+  while (const uint64_t left = recount::uncounted_late(summary, record.late)) {
+    const Instant now = std::chrono::steady_clock::now();
+    if (left < fewest) progressed_at = now;
+    fewest = std::min(fewest, left);
+    if (now - progressed_at >= kLatePatience) break;
     std::this_thread::sleep_for(50ms);
     record.late = runs.find(finished.plan.id).late;
   }
@@ -86,35 +86,38 @@ RunChoice::Saved RunChoice::open(const cluster::Cluster& cluster,
 }
 
 recount::Run RunChoice::load(const cluster::Cluster& cluster, recount::History& history) const {
-  recount::Run loaded = recount::load_run(history, run);
-  load_late(cluster, history, loaded);
+  recount::Run loaded = find(cluster, history);
+  recount::await_late(history, loaded);
   return loaded;
 }
 
-void RunChoice::load_late(const cluster::Cluster& cluster, recount::History& history,
-                          recount::Run& loaded) const {
-  recount::update_late(history, loaded);
-  // The catalogue's files trail the cluster.
+// The files trail the cluster, and after a restore they may still have an undone run of that
+// number. So the cluster is asked before they are read, and again afterwards.
+recount::Run RunChoice::find(const cluster::Cluster& cluster, recount::History& history) const {
   catalogue::Record listed;
-  if (archives.empty()) {
+  bool answers = archives.empty();
+  const auto ask = [&](const std::function<catalogue::Record(catalogue::Operator&)>& question) {
+    if (!std::exchange(answers, false)) return;
+    listed = {};
     use_catalogue(cluster, instrument, "late events of the last seconds may be missing",
                   [&](catalogue::Operator& runs, Env& /*env*/) {
-                    listed = with_late_counted(runs, loaded.summary);
+                    listed = question(runs);
+                    answers = true;
                   });
-  }
-  const auto identity = [](const RunSummary& one) {
-    return std::tuple(one.totals_at, one.start_ns, one.end_ns);
   };
-  if (listed.summary && identity(*listed.summary) != identity(loaded.summary)) {
-    throw Error(
-        "the archives' run {} is not the cluster's, but of another history. Restore the archives "
-        "of the copy that the cluster was restored from",
-        run);
+  ask([this](catalogue::Operator& runs) { return runs.find(run); });
+  // Only the log can tell then.
+  if (answers && !listed.summary) history.refresh();
+  while (true) {
+    recount::Run loaded = recount::load_run(history, run, recount::kRunPatience, listed.summary);
+    recount::update_late(history, loaded);
+    ask([&](catalogue::Operator& runs) { return with_late_counted(runs, loaded.summary); });
+    if (listed.summary && !loaded.is(*listed.summary)) continue;
+    // The cluster was asked last, so what only the files have was undone by a restore.
+    if (listed.summary && loaded.late.at > listed.late.at) loaded.late = listed.late;
+    recount::update_late(listed, loaded);
+    return loaded;
   }
-  // The cluster was asked last, so what only the files have was undone by a restore.
-  if (listed.summary && loaded.late.at > listed.late.at) loaded.late = listed.late;
-  recount::update_late(listed, loaded);
-  recount::await_late(history, loaded);
 }
 
 void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann::json text,

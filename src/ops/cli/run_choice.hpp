@@ -45,9 +45,8 @@ struct RunChoice {
   /// The run, with its late part and all the late events that are known by now.
   recount::Run load(const cluster::Cluster& cluster, recount::History& history) const;
 
-  /// The second half of `load`: it brings the late events up to date, and checks them.
-  void load_late(const cluster::Cluster& cluster, recount::History& history,
-                 recount::Run& loaded) const;
+  /// The first half of `load`. `recount::await_late` is the second.
+  recount::Run find(const cluster::Cluster& cluster, recount::History& history) const;
 
   /// Saves a note on the run for the gateways to show, with the time. Without a running cluster
   /// there is nobody to tell. With `read`, it is saved only if the cluster's run is that one.

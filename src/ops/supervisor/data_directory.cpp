@@ -67,17 +67,6 @@ std::string choose_host(const Facility& facility, const std::string& asked,
               hosts.size());
 }
 
-/// Keeps other clusters from picking a port for as long as this process lives, also while nothing
-/// listens on it. Abstract socket names are shared by the same processes as ports are.
-bool reserve(uint16_t port) {
-  static std::map<uint16_t, shell::Descriptor> reserved;
-  if (reserved.contains(port)) return true;
-  shell::Descriptor claim = shell::claim_name(fmt::format("halvard-port-{}", port));
-  if (!claim) return false;
-  reserved[port] = std::move(claim);
-  return true;
-}
-
 bool is_free(uint16_t port, const Process& process) {
   try {
     if (process.role == "gateway") {
@@ -102,12 +91,12 @@ void pick_ports(Cluster& cluster, const std::map<Address, uint16_t>& earlier) {
     if (process.role != "gateway" && process.role != "ingest" && process.role != "log") continue;
     const Address address = process.address();
     uint16_t port = earlier.contains(address) ? earlier.at(address) : 0;
-    const bool available = port != 0 && reserve(port) && is_free(port, process);
+    const bool available = port != 0 && reserve_port(port) && is_free(port, process);
     if (!available && !cluster.pid_of(address)) port = 0;
     for (int tries = 0; port == 0; ++tries) {
       if (tries == 1000) throw Error("there is no free port on {}", kLocalHost);
       port = any_port(random);
-      if (!taken.insert(port).second || !reserve(port) || !is_free(port, process)) port = 0;
+      if (!taken.insert(port).second || !reserve_port(port) || !is_free(port, process)) port = 0;
     }
     cluster.ports[address] = port;
   }
@@ -269,6 +258,15 @@ HostRecord basis_for_file(const Facility& facility, HostRecord record) {
 }
 
 }  // namespace
+
+bool reserve_port(uint16_t port) {
+  static std::map<uint16_t, shell::Descriptor> reserved;
+  if (reserved.contains(port)) return true;
+  shell::Descriptor claim = shell::claim_name(fmt::format("halvard-port-{}", port));
+  if (!claim) return false;
+  reserved[port] = std::move(claim);
+  return true;
+}
 
 PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs::path& data,
                                          const std::string& host,

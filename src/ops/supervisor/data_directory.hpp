@@ -18,6 +18,10 @@ struct PreparedDirectory {
   std::vector<Edit> edits;
 };
 
+/// Keeps other clusters from picking a port for as long as this process lives, also while nothing
+/// listens on it. Abstract socket names are shared by the same processes as ports are.
+bool reserve_port(uint16_t port);
+
 /// Checks a facility file against what the directory already holds, picks ports, and writes
 /// `client.toml`, from which every process of this host then starts. With an empty `host` it looks
 /// for this machine among the file's. It asks the other hosts if it must, unless `records` are

@@ -16,6 +16,7 @@
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/own_disk.hpp"
 #include "cluster/state/survey.hpp"
+#include "ops/supervisor/election_watch.hpp"
 #include "ops/supervisor/etcd_starts.hpp"
 #include "ops/supervisor/guessing.hpp"
 #include "platform/etcd_client.hpp"
@@ -347,7 +348,9 @@ class Member {
                     fmt::join(joined_peers_.empty() ? peers : joined_peers_, ",")),
         "--initial-cluster-state=" + state,
         fmt::format("--initial-cluster-token={:016x}", cluster_.identity),
-        "--heartbeat-interval=50", "--election-timeout=250", "--pre-vote=true",
+        "--heartbeat-interval=50",
+        fmt::format("--election-timeout={}", election_timeout(cluster_, own_) / 1ms),
+        "--pre-vote=true",
         // The check would refuse to add a member for five seconds after each election or restart.
         "--strict-reconfig-check=false", "--auto-compaction-mode=periodic",
         "--auto-compaction-retention=5m", "--snapshot-count=2000", "--max-wals=2", "--logger=zap",

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "cluster/access/presence.hpp"
 #include "cluster/state/survey.hpp"
+#include "model/instrument/kept_tables.hpp"
 #include "ops/supervisor/installed_program.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "platform/files.hpp"
@@ -19,6 +20,10 @@ namespace {
 constexpr Duration kClaimLife = 10s;
 /// The answer to the order goes out first.
 constexpr Duration kAnswerHeadStart = 50ms;
+
+uint64_t sum_of_file(const std::filesystem::path& file) {
+  return checksum(Bytes::copy_of(shell::read_file(file)).span());
+}
 
 }  // namespace
 
@@ -36,7 +41,18 @@ TurnKeeper::TurnKeeper(shell::RealEnv& env, const UpOptions& options, const Clus
 }
 
 void TurnKeeper::note_facility_file() {
-  facility_text_ = shell::read_file(options_.facility_file);
+  files_in_force_ = {{options_.facility_file, 0}};
+  try {
+    for (const Instrument& instrument : load_facility(options_.facility_file).instruments) {
+      for (const std::string& table : pixel_tables_of(instrument)) {
+        if (!files_in_force_.contains(table)) files_in_force_[table] = sum_of_file(table);
+      }
+    }
+    files_in_force_[options_.facility_file] = sum_of_file(options_.facility_file);
+  } catch (const Error& error) {
+    // They were sound a moment ago, so they count as edited.
+    spdlog::warn("{}", error.what());
+  }
 }
 
 ProgramReport TurnKeeper::describe_program(bool trying) const {
@@ -65,9 +81,10 @@ bool TurnKeeper::is_outdated() const {
 
 // A new `halvard up` would apply an edit on this host alone, or end because of it.
 void TurnKeeper::require_fit_to_restart() const {
-  if (shell::read_file(options_.facility_file) != facility_text_) {
+  for (const auto& [file, sum] : files_in_force_) {
+    if (sum_of_file(file) == sum) continue;
     throw Error("{} has been edited. Put it in force first, with `halvard reload --all`",
-                options_.facility_file.string());
+                file.string());
   }
   require_fit_program(options_.facility_file, cluster_.data);
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "cluster/healing/healer.hpp"
@@ -41,7 +43,8 @@ class TurnKeeper {
   Healer& healer_;
   std::function<void()> apply_;
   uint64_t start_ = env_.random();
-  std::string facility_text_;
+  /// The checksums of the facility file and of its pixel tables.
+  std::map<std::filesystem::path, uint64_t> files_in_force_;
   /// The command that is taking the hosts in turn, while `claim_` waits.
   uint64_t command_ = 0;
   Pending claim_;

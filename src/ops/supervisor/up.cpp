@@ -22,6 +22,7 @@
 #include "ops/supervisor/certificate_watch.hpp"
 #include "ops/supervisor/data_directory.hpp"
 #include "ops/supervisor/edit_sender.hpp"
+#include "ops/supervisor/election_watch.hpp"
 #include "ops/supervisor/etcd_member.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
 #include "ops/supervisor/guessing.hpp"
@@ -34,6 +35,7 @@
 #include "ops/supervisor/supervisor.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
 #include "ops/supervisor/turn_keeper.hpp"
+#include "ops/supervisor/waiting_sources.hpp"
 #include "pipeline/retention/rule_watch.hpp"
 #include "platform/etcd_upkeep.hpp"
 #include "platform/process_setup.hpp"
@@ -504,6 +506,8 @@ class Up {
   EditSender edits_{env_, makeups_};
   std::vector<Process> own_;
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
+  ElectionWatch elections_{env_, cluster_, own_,
+                           [this](const Address& member) { supervisor_.replace(member); }};
   /// Whether nothing was running before.
   bool fresh_ = true;
   /// Whether the data directory is new.
@@ -538,6 +542,7 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
     return address != kUpPresence && find_presence(run, address);
   });
   if (fresh) {
+    refuse_to_strand_sources(options.data);
     fs::remove_all(workers_programs(run));
     note_fresh_start(options.data);
   }

@@ -44,6 +44,8 @@ struct Record {
   /// As `exported` and `supplement`, for `halvard export`.
   std::optional<Manifest> exported_by_hand;
   std::optional<Manifest> supplement_by_hand;
+  /// The command and the id of the reductions that were last removed or replaced, oldest first.
+  std::vector<std::pair<uint64_t, HistogramId>> past_reductions;
 
   /// Those four, the exporters' first.
   static constexpr std::array kManifests{&Record::exported, &Record::supplement,
@@ -52,7 +54,7 @@ struct Record {
   /// If so, deleting its events would make that reduction fail.
   bool is_being_reduced() const { return std::ranges::any_of(reductions, &Reduction::is_pending); }
   MSGPACK_DEFINE(summary, notes, late, exported, supplement, reductions, exported_by_hand,
-                 supplement_by_hand)
+                 supplement_by_hand, past_reductions)
 };
 
 /// Where another run's id first differs from an entry's own, reading hexadecimal digits from the

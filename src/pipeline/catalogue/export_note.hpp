@@ -17,6 +17,7 @@ inline nlohmann::json note_of(const Instrument& instrument, const Manifest& mani
     note["sources"][instrument.sources[source].name] = {{"events", held.events},
                                                         {"late", held.late}};
   }
+  if (manifest.doubts > 0) note["doubts"] = manifest.doubts;
   return note;
 }
 

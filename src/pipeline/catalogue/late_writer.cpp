@@ -7,7 +7,7 @@ LateWriter::LateWriter(Editor& editor, std::vector<LateEvents> late, std::functi
       late_(std::make_shared<const std::vector<LateEvents>>(std::move(late))),
       done_(std::move(done)),
       step_(editor.find_newest([this](RunId newest) { write_from(newest); })) {
-  for (const LateEvents& one : *late_) earliest_ = std::min(earliest_, one.by_pulse.begin()->first);
+  for (const LateEvents& one : *late_) earliest_ = std::min(earliest_, one.earliest());
 }
 
 void LateWriter::write_from(RunId run) {

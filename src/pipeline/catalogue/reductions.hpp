@@ -8,6 +8,10 @@
 namespace halvard::catalogue {
 
 inline constexpr size_t kMaxReductions = 64;
+inline constexpr size_t kMaxPastReductions = 1024;
+
+/// The id of the reduction that this command has made, even if that is gone.
+std::optional<HistogramId> made_by(const Record& record, uint64_t command);
 
 /// `at` is the entry whose body is its order. `replaces` is the id of the reduction that has its
 /// name, or 0 if none may. Throws `Error` with why it is refused.

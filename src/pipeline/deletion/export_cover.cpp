@@ -49,6 +49,7 @@ ExportCover cover_of(const Instrument& instrument, const RunSummary& run,
     const KnownLate known(run, record.late, source);
     const uint64_t lacking = known.events - std::min(known.events, filed);
     cover.late_lacking += lacking;
+    if (known.unbinned > 0) cover.unbinned[source] = known.unbinned;
     cover.reach[source] = filed > 0 && lacking == 0 ? (*best)->of(source).reach : known.reach;
   }
   return cover;
@@ -75,6 +76,7 @@ archive::LateBound late_bound(const Instrument& instrument, const RunPlan& plan,
                               const ExportCover& cover, const LateBacklog& uncounted) {
   archive::LateBound bound{.from = plan.begin};
   for (auto [source, reach] : cover.reach) {
+    if (cover.unbinned.contains(source)) continue;
     reach.came_before = std::min(reach.came_before, uncounted.first_of(source));
     if (reach != LateReach()) bound.reach[instrument.stream_of(source)] = reach;
   }

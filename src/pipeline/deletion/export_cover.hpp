@@ -18,6 +18,8 @@ struct ExportCover {
   uint64_t late_lacking = 0;
   /// By source, the late events that files hold, or all that are known if some are lacking.
   std::map<SourceIndex, LateReach> reach;
+  /// By source, how many late events a backfilled histogram still lacks, if any.
+  std::map<SourceIndex, uint64_t> unbinned;
   /// The files on which all this rests.
   std::vector<catalogue::Manifest> files;
 
@@ -34,8 +36,8 @@ ExportCover checked_cover_of(const Instrument& instrument, const RunSummary& run
                              catalogue::Record record,
                              const std::function<bool(const catalogue::Manifest&)>& is_intact);
 
-/// It spares the late events that came after the cover was judged, and those that have yet to be
-/// counted.
+/// It spares the late events that came after the cover was judged, those that have yet to be
+/// counted, and all of a source whose late events a backfill still needs.
 archive::LateBound late_bound(const Instrument& instrument, const RunPlan& plan,
                               const ExportCover& cover, const LateBacklog& uncounted);
 

@@ -72,6 +72,25 @@ bool has_ended(const FrameState& state, const RunPlan& plan) {
   return plan.end && (is_audited(state, plan.id) || *plan.end <= state.published);
 }
 
+std::optional<Pulse> awaited_end(const FrameState& state, RunId run) {
+  if (is_audited(state, run)) return std::nullopt;
+  const RunPlan& plan = state.runs.at(run).plan;
+  return has_ended(state, plan) && plan.end > state.complete_before() ? plan.end : std::nullopt;
+}
+
+std::vector<std::string> sources_short_of(const Instrument& instrument, const FrameState& state,
+                                          Pulse end) {
+  std::vector<std::string> names;
+  const size_t sources = std::min(state.frontier.size(), instrument.sources.size());
+  for (SourceIndex source = 0; source < sources; ++source) {
+    if (instrument.sources[source].has_events() &&
+        std::ranges::any_of(state.frontier[source], [end](Pulse next) { return next < end; })) {
+      names.push_back(instrument.sources[source].name);
+    }
+  }
+  return names;
+}
+
 bool a_run_lacks_events_of(const FrameState& state, PulseRange past) {
   return std::ranges::any_of(state.runs | std::views::values, [&](const RunSummary& run) {
     const Pulse end = run.plan.end.value_or(Pulse::max());

@@ -33,6 +33,11 @@ inline bool is_audited(const FrameState& state, RunId run) {
 }
 /// Whether timing has passed the run's end.
 bool has_ended(const FrameState& state, const RunPlan& plan);
+/// The end of a run that timing has passed, while some source has not.
+std::optional<Pulse> awaited_end(const FrameState& state, RunId run);
+/// The names of the detectors and monitors that have not been counted up to `end`.
+std::vector<std::string> sources_short_of(const Instrument& instrument, const FrameState& state,
+                                          Pulse end);
 /// Whether a run that ended within `past` still waits for a source.
 bool a_run_lacks_events_of(const FrameState& state, PulseRange past);
 /// The next that needs the run's events.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
 #include "runtime/back_off.hpp"
 #include "runtime/wall_clock_uses.hpp"
@@ -20,46 +21,52 @@ constexpr Duration kLongestCommonRest = 4s;
 /// A job is reported if it takes this much longer than its events explain.
 constexpr double kJobPatienceS = 30;
 constexpr double kLeastEventsPerSecond = 5e6;
-/// Of all jobs under way, in events. A pixel takes as much memory as several.
+/// Of all jobs under way, in events. A pixel or a bin takes as much memory as several.
 constexpr uint64_t kMaxWeight = 256'000'000;
 constexpr uint64_t kPixelWeight = 8;
 
-uint64_t saved_events_of(const catalogue::Record& record) {
-  uint64_t events = 0;
-  for (const Tallies& source : record.summary.value().exposure.tallies) events += source.saved;
-  return events;
-}
-
 }  // namespace
+
+Queue::Size Queue::size_of(const catalogue::Record& record) const {
+  const RunSummary& run = record.summary.value();
+  Size size;
+  for (const Tallies& source : run.exposure.tallies) size.events += source.saved;
+  for (const HistogramSpan& span : run.histograms) {
+    // Otherwise this process is about to be replaced by one that knows the new banks.
+    if (span.spec.makeup <= instrument_.makeup)
+      size.bins += shape_of(instrument_, span.spec).size();
+  }
+  return size;
+}
 
 void Queue::take(RunId run, const catalogue::Record& record) {
   looks_.erase(run);
   if (const std::optional<Job> job = job_for(instrument_, record))
-    return want(*job, saved_events_of(record));
+    return want(*job, size_of(record));
   const std::optional<NewestFile> file = newest_file_of(record);
   if (file && wanted_.contains(run) && wanted_.at(run).job.instead_of == file->path) return;
   if (wanted_.erase(run) > 0) advance_soon();
-  if (file) look_at(run, *file, saved_events_of(record));
+  if (file) look_at(run, *file, size_of(record));
 }
 
 // A restore takes a record back, but not its file.
-void Queue::look_at(RunId run, const NewestFile& file, uint64_t events) {
+void Queue::look_at(RunId run, const NewestFile& file, Size size) {
   const auto changed = std::make_shared<bool>();
   const Job job{.run = run, .instead_of = file.path, .is_supplement = file.is_supplement};
   looks_[run] = env_.offload_in(
       "looks", [changed, file, has_changed = has_changed_] { *changed = has_changed(file); },
-      [this, changed, job, events] {
-        if (*changed) want(job, events);
+      [this, changed, job, size] {
+        if (*changed) want(job, size);
         looks_.erase(RunId{job.run});
       });
 }
 
-void Queue::want(const Job& job, uint64_t events) {
+void Queue::want(const Job& job, Size size) {
   const auto [place, is_new] = wanted_.try_emplace(job.run);
   Wanted& wanted = place->second;
   wanted.job = job;
   if (!is_new) return;
-  wanted.events = events;
+  wanted.size = size;
   wanted.is_fresh = job.run > newest_ && !job.amends && job.instead_of.empty();
   newest_ = std::max(newest_, job.run);
   wanted.at = env_.now() + (job.amends ? kLateGathering : Duration{});
@@ -67,9 +74,11 @@ void Queue::want(const Job& job, uint64_t events) {
 }
 
 uint64_t Queue::weight_of(const Wanted& wanted) const {
-  if (!wanted.is_fresh) return kMaxWeight / kMaxJobs;
-  return std::clamp(wanted.events + kPixelWeight * pixel_count(instrument_),
-                    kMaxWeight / kMaxLightJobs, kMaxWeight / kMaxJobs);
+  // Events pass through, so only so many count. But all the bins are held at once.
+  const uint64_t flowing =
+      std::clamp(wanted.size.events + kPixelWeight * pixel_count(instrument_),
+                 kMaxWeight / (wanted.is_fresh ? kMaxLightJobs : kMaxJobs), kMaxWeight / kMaxJobs);
+  return std::clamp(kPixelWeight * wanted.size.bins, flowing, kMaxWeight);
 }
 
 void Queue::advance_soon() {
@@ -147,7 +156,7 @@ void Queue::add_to(Report& report) const {
   for (const auto& [run, wanted] : wanted_) {
     const double seconds = wanted.writing ? to_seconds(env_.now() - wanted.at) : 0;
     const bool is_slow =
-        seconds > kJobPatienceS + static_cast<double>(wanted.events) / kLeastEventsPerSecond;
+        seconds > kJobPatienceS + static_cast<double>(wanted.size.events) / kLeastEventsPerSecond;
     if ((wanted.error.empty() && !is_slow) || ++troubled > 1) continue;
     report.problems.push_back(
         is_slow ? fmt::format("The file of run {} has been under way for {:.0f} s.", run, seconds)

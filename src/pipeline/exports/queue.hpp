@@ -39,9 +39,15 @@ class Queue {
   void add_to(Report& report) const;
 
  private:
+  /// Of a run.
+  struct Size {
+    uint64_t events = 0;
+    uint64_t bins = 0;
+  };
+
   struct Wanted {
     Job job;
-    uint64_t events = 0;
+    Size size;
     uint64_t tries = 0;
     /// It came after all earlier runs, and no try has ended.
     bool is_fresh = false;
@@ -52,8 +58,9 @@ class Queue {
     Pending noting;
   };
 
-  void want(const Job& job, uint64_t events);
-  void look_at(RunId run, const NewestFile& file, uint64_t events);
+  Size size_of(const catalogue::Record& record) const;
+  void want(const Job& job, Size size);
+  void look_at(RunId run, const NewestFile& file, Size size);
   uint64_t weight_of(const Wanted& wanted) const;
   void advance_soon();
   void advance();

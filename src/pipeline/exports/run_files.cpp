@@ -15,16 +15,23 @@ uint64_t late_accounted_by(const Manifest& manifest) {
   return events;
 }
 
-uint64_t late_held_by(const Manifest& manifest) {
-  uint64_t events = 0;
-  for (const auto& [source, held] : manifest.sources) events += held.late;
-  return events;
-}
-
 json file_note_in(const catalogue::Record& record) {
   const auto text = record.notes.find(catalogue::kFileNote);
   json note = text == record.notes.end() ? json() : json::parse(text->second, nullptr, false);
   return note.is_object() ? note : json::object();
+}
+
+/// Whether the run has doubts that none of the exporters' files states.
+bool lacks_doubts(const catalogue::Record& record) {
+  const uint64_t doubts = amount_of_late_doubt(record.summary.value());
+  // A file without events has only its note.
+  return doubts > with_own_files(record).supplement.value_or(Manifest()).doubts &&
+         doubts > file_note_in(record).value("doubts", uint64_t{0});
+}
+
+bool knows_more(const Manifest& file, const Manifest& other) {
+  return std::pair(late_accounted_by(file), file.doubts) >
+         std::pair(late_accounted_by(other), other.doubts);
 }
 
 }  // namespace
@@ -58,11 +65,13 @@ std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record
   const RunSummary& run = *record.summary;
   const catalogue::Record own = with_own_files(record);
   if (!own.exported) {
-    const bool is_settled = record.notes.contains(catalogue::kDeletedNote) ||
-                            file_note_in(record).contains("without_events");
+    const bool is_settled = file_note_in(record).contains("without_events")
+                                ? !lacks_doubts(record)
+                                : record.notes.contains(catalogue::kDeletedNote);
     return is_settled ? std::nullopt : std::optional(Job{run.plan.id});
   }
-  if (deletion::cover_of(instrument, run, own).late_lacking == 0) return std::nullopt;
+  if (deletion::cover_of(instrument, run, own).late_lacking == 0 && !lacks_doubts(record))
+    return std::nullopt;
   return Job{.run = run.plan.id, .amends = true};
 }
 
@@ -75,7 +84,7 @@ std::optional<NewestFile> newest_file_of(const catalogue::Record& record) {
 }
 
 bool is_filed_whole(const Instrument& instrument, const catalogue::Record& record) {
-  return record.summary &&
+  return record.summary && !lacks_doubts(record) &&
          deletion::cover_of(instrument, *record.summary, with_own_files(record)).whole();
 }
 
@@ -99,15 +108,15 @@ bool record_outcome(const Instrument& instrument, const Job& job, const Outcome&
       outcome.is_supplement ? &catalogue::Record::supplement : &catalogue::Record::exported;
   const std::optional<Manifest> earlier = with_own_files(record).*slot;
   if (manifest.landmark.offset != record.summary.value().totals_at ||
-      (earlier && late_accounted_by(*earlier) + (renews ? 0 : 1) > late_accounted_by(manifest))) {
+      (earlier && (renews ? knows_more(*earlier, manifest) : !knows_more(manifest, *earlier)))) {
     return false;
   }
   json note = catalogue::note_of(instrument, manifest);
   file.erase("error");
   if (outcome.is_supplement) {
     json& supplements = file["supplements"];
-    // The changed one stays listed if it has the last copy of some.
-    const bool stands_in = renews && earlier && late_held_by(*earlier) <= late_held_by(manifest);
+    // The earlier one stays listed if it has the last copy of some.
+    const bool stands_in = earlier && holds_all(manifest.sources, earlier->sources);
     const bool replaces =
         !supplements.empty() && (stands_in || supplements.back()["path"] == note["path"]);
     (replaces ? supplements.back() : supplements.emplace_back()) = note;

@@ -26,7 +26,7 @@ struct NewestFile {
 };
 std::optional<NewestFile> newest_file_of(const catalogue::Record& record);
 
-/// Whether the exporters' files hold all the run's events.
+/// Whether the exporters' files hold all the run's events, and state all its doubts.
 bool is_filed_whole(const Instrument& instrument, const catalogue::Record& record);
 
 /// Returns false, and changes nothing, if the record has something better or is of another run.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "model/instrument/instrument.hpp"
 #include "model/instrument/makeup.hpp"
@@ -28,6 +29,16 @@ std::vector<SourceIndex> newly_heard(const Frame& frame, const Frame* before) {
   return heard;
 }
 
+/// The sources that `covers` make whole, if the frame is under a band.
+std::set<SourceIndex> newly_whole(const std::vector<Coverage>& covers, const Frame& frame) {
+  std::set<SourceIndex> whole;
+  for (const Coverage& cover : covers) {
+    if (frame.window.flight.plan().geometry != 0 && frame.has_whole(cover.source))
+      whole.insert(cover.source);
+  }
+  return whole;
+}
+
 /// A window's pulses count with its first frame, a source's with its first share, and its events
 /// as they are covered.
 Exposure added_by(const Commit& commit, const Frame& frame, bool first,
@@ -35,6 +46,8 @@ Exposure added_by(const Commit& commit, const Frame& frame, bool first,
   const Exposure so_far = exposure_of(frame);
   Exposure added = first ? so_far : Exposure{.live = std::vector<Live>(so_far.live.size())};
   for (const SourceIndex source : heard) added.live[source] = so_far.live[source];
+  for (const SourceIndex source : newly_whole(commit.covers, frame))
+    added.live[source].misses = so_far.live[source].misses;
   added.unrest = so_far.unrest;
   if (!first) added.unrest.flips = {.moving = so_far.unrest.flips.moving};
   if (!first && added.unrest.moved) {
@@ -91,8 +104,11 @@ void advance(FrameState& frame_state, const Coverage& cover, const Frame& frame)
     frontier.assign(cover.share_count, frontier.empty() ? window.begin : Pulse(frontier.front()));
   }
   for (const Share share : cover.shares) grown_to(frontier, share.value) = window.end;
-  if (!window.pulses.empty())
+  if (!window.pulses.empty()) {
     grown_to(frame_state.last_pulses, cover.source) = window.pulses.back();
+    grown_to(frame_state.last_pulses_gathered_ns, cover.source) = frame.stamps.gathered_ns;
+  }
+  grown_to(frame_state.open_doubts, cover.source) = cover.open_doubts;
   for (const Reading& reading : cover.readings) {
     grown_to(frame_state.readings, cover.source)[reading.name] = reading;
   }
@@ -104,24 +120,17 @@ void advance(FrameState& frame_state, const Coverage& cover, const Frame& frame)
 void tally_late(FrameState& frame_state, const Frame& frame, SourceIndex source, bool due) {
   const auto gaps = frame.gaps.find(source);
   if (gaps == frame.gaps.end()) return;
-  LateEvents late{frame_state.next - 1,
-                  source,
-                  {frame.window.begin, frame.window.end},
-                  gaps->second.late_by_pulse,
-                  due};
+  LateEvents late{frame_state.next - 1,       source, {frame.window.begin, frame.window.end},
+                  gaps->second.late_by_pulse, due,    gaps->second.shut_out};
+  for (const auto& [name, rivals] : gaps->second.late_rivals) late.doubts[name] = rivals.pulses();
   if (due && !late.by_pulse.empty())
     note_arrival(frame_state.late_backlog.came_in[source], late.window);
   for (RunSummary& run : frame_state.runs | std::views::values) {
-    if (run.totals_at || !late.add_to(run)) continue;
-    late.by_pulse.erase(late.by_pulse.lower_bound(run.plan.begin),
-                        late.by_pulse.lower_bound(run.plan.end.value_or(Pulse::max())));
+    if (run.totals_at) continue;
+    late.add_to(run);
+    late.drop_within(run.plan);
   }
-  if (!late.by_pulse.empty()) frame_state.late.push_back(std::move(late));
-}
-
-PulseRange part_in(const RunPlan& plan, PulseRange pulses) {
-  return {std::max(pulses.begin, plan.begin),
-          std::min(pulses.end, plan.end.value_or(Pulse::max()))};
+  if (late.earliest() != Pulse::max()) frame_state.late.push_back(std::move(late));
 }
 
 /// The pulses may have been of any runs.
@@ -155,6 +164,8 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   if (first && std::ranges::count(frame.lost, kTimingSource) > 0)
     note_lost(frame_state, kTimingSource, {window.begin, window.end});
   for (const Coverage& cover : commit.covers) advance(frame_state, cover, frame);
+  for (const SourceIndex source : newly_whole(commit.covers, frame))
+    frame_state.miss_finders[source].take(window, frame.tallies[source]);
   const std::vector<SourceIndex> heard = newly_heard(frame, frame_state.open.outline(window.begin));
   frame_state.open.update(frame);
   for (const SourceIndex source : heard) tally_late(frame_state, frame, source, commit.late_due);
@@ -217,9 +228,22 @@ void FrameState::apply(const Commit& commit) {
   std::erase_if(write_offs, [this](const WriteOff& order) { return has_passed(order); });
 }
 
+void FrameState::find_misses(const std::vector<Coverage>& covers, Frame& frame) const {
+  for (const SourceIndex source : newly_whole(covers, frame)) {
+    MissFinder finder = miss_finders.contains(source) ? miss_finders.at(source) : MissFinder();
+    const Misses misses = finder.take(frame.window, frame.tallies[source]);
+    if (misses.pulses > 0) frame.misses[source] = misses;
+  }
+}
+
 bool FrameState::has_passed(const WriteOff& order) const {
   if (order.source == kTimingSource) return window_at >= order.resume_at;
   return counted_before(order.source) >= order.pulses.end;
+}
+
+const OpenDoubt* FrameState::open_doubt(SourceIndex source, const std::string& sensor) const {
+  const bool has_one = source < open_doubts.size() && open_doubts[source].contains(sensor);
+  return has_one ? &open_doubts[source].at(sensor) : nullptr;
 }
 
 Pulse FrameState::counted_before(SourceIndex source) const {

@@ -51,12 +51,22 @@ struct FrameState {
   /// The frames before this pulse are 14da856's, which summed no sensors. A run that began among
   /// them has no sums, since those would be of its last part alone.
   Pulse summed_from;
+  /// As of each source's last whole window under a band.
+  std::map<SourceIndex, MissFinder> miss_finders;
+  /// By source, as its last covered window left them.
+  std::vector<OpenDoubts> open_doubts;
+  /// When a root had each of `last_pulses`, by its wall clock.
+  std::vector<int64_t> last_pulses_gathered_ns;
 
   /// What viewers know the last commit by.
   uint64_t number() const { return next.value + leap; }
   void apply(const Commit& commit);
+  /// Gives the next commit's frame the misses of the sources that its covers make whole.
+  void find_misses(const std::vector<Coverage>& covers, Frame& frame) const;
   /// The first pulse that some share of the source has not counted.
   Pulse counted_before(SourceIndex source) const;
+  /// Null if there is none.
+  const OpenDoubt* open_doubt(SourceIndex source, const std::string& sensor) const;
   /// Whether every share of the source has passed these pulses.
   bool has_passed(const WriteOff& order) const;
   /// Every window before this pulse has had its last frame.
@@ -64,7 +74,8 @@ struct FrameState {
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
                  timing_next, window_at, late, write_offs, sensors, leap, sensors_known,
-                 open.shelf(), late_backlog, last_pulses, strays, summed_from)
+                 open.shelf(), late_backlog, last_pulses, strays, summed_from, miss_finders,
+                 open_doubts, last_pulses_gathered_ns)
 };
 
 }  // namespace halvard

@@ -10,7 +10,7 @@ namespace halvard {
 /// Adds pulses that are not before any in `ranges`. Past 16 ranges, the last grows to cover them.
 void note_arrival(PulseRanges& ranges, PulseRange pulses);
 
-/// The late events that one source saved during one window.
+/// The late events that one source saved during one window, and what else it told of earlier ones.
 struct LateEvents {
   /// The commit that told of them.
   Offset at;
@@ -19,12 +19,26 @@ struct LateEvents {
   std::map<Pulse, uint64_t> by_pulse;
   /// As `Commit::late_due`.
   bool due = false;
+  /// Both as in `Gaps`.
+  PulseRanges shut_out;
+  SensorDoubts doubts;
 
   /// Tallies those of the run's pulses, and returns whether that changed it. A source's windows
   /// must come in order, and one that comes again is not tallied again.
   bool add_to(RunSummary& run) const;
-  MSGPACK_DEFINE(at, source, window, by_pulse, due)
+  /// Forgets what is of no other run.
+  void drop_within(const RunPlan& plan);
+  /// The first pulse that it tells of, or else `Pulse::max()`.
+  Pulse earliest() const;
+  MSGPACK_DEFINE(at, source, window, by_pulse, due, shut_out, doubts)
 };
+
+/// Those that its sources told of, and one for each source whose events were shut out.
+std::map<SourceIndex, Omissions> omissions_of(const RunSummary& run);
+
+/// It rises from 0 whenever a late reading, or events that were shut out, change what a file of the
+/// finished run would say.
+uint64_t amount_of_late_doubt(const RunSummary& run);
 
 /// The late events that frames have told of, and that their runs' late parts may still lack.
 struct LateBacklog {

@@ -29,12 +29,17 @@ void join_nearest(PulseRanges& gaps) {
   add_range(gaps, least);
 }
 
-void list_range(PulseRanges& ranges, PulseRange more, ptrdiff_t most = kMaxListedGaps) {
+}  // namespace
+
+PulseRange part_in(const RunPlan& plan, PulseRange pulses) {
+  return {std::max(pulses.begin, plan.begin),
+          std::min(pulses.end, plan.end.value_or(Pulse::max()))};
+}
+
+void list_range(PulseRanges& ranges, PulseRange more, ptrdiff_t most) {
   add_range(ranges, more);
   if (std::ssize(ranges) > most) join_nearest(ranges);
 }
-
-}  // namespace
 
 void list_holds(RunSummary& run, const Window& window) {
   for (const PulseInfo& info : window.pulses) {

@@ -4,6 +4,12 @@
 
 namespace halvard {
 
+/// Those of the pulses that are the run's.
+PulseRange part_in(const RunPlan& plan, PulseRange pulses);
+
+/// Past `most` ranges, the two that are nearest each other become one.
+void list_range(PulseRanges& ranges, PulseRange more, ptrdiff_t most = kMaxListedGaps);
+
 /// Brings a run's gaps and omissions up to date with one source's part in a frame. Each source's
 /// windows come once and in order. Of more than `most`, the shortest go.
 void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source,

@@ -30,7 +30,7 @@ Fate fate_of(const HistogramSpec& spec, const Frame& frame, bool has_values, uin
 class PulseMover {
  public:
   PulseMover(const Instrument& instrument, const HistogramSpec& spec, const Axis& axis,
-             const Frame& frame, std::span<const double> values)
+             const Frame& frame)
       : sensor_bins_(axis.bins),
         folded_ledger_(ledger_begin(instrument, as_folded(instrument, spec))),
         ledger_(ledger_begin(instrument, spec)),
@@ -45,15 +45,17 @@ class PulseMover {
       ledger_stride_ *= is_of_pulse(*inner) ? inner->bins : 1;
     }
     const std::vector<double> edges = bin_edges(axis);
+    const std::vector<Pulse> sensed = sensed_pulses(window);
     const uint64_t pulses = std::min<uint64_t>(window.end - window.begin, targets_.size());
     for (uint64_t index = 0; index < pulses; ++index) {
-      const double value = values[std::min(index, values.size() - 1)];
+      const double value =
+          sliced_value(frame, axis.sensor, edges, sensed[std::min(index, sensed.size() - 1)]);
       if (!(value >= axis.low && value < axis.high)) continue;
       const auto bin = std::ranges::upper_bound(edges, value) - edges.begin() - 1;
       Target& target = targets_[id_of(window.begin + index) % targets_.size()].emplace();
       target.bin = static_cast<uint32_t>(bin);
       target.enters =
-          index < values.size() && enters_bin(frame, axis.sensor, edges, window.begin + index);
+          index < sensed.size() && enters_bin(frame, axis.sensor, edges, window.begin + index);
     }
   }
 
@@ -153,25 +155,25 @@ std::optional<Counts> WindowSorter::take(const Instrument& instrument, const His
     }
   }
   const Axis* axis = sensor_axis(spec);
-  const auto values = axis != nullptr ? sensor_values(frame, axis->sensor) : std::nullopt;
-  const Fate fate = fate_of(spec, frame, values.has_value(), patience);
+  const bool has_values = axis != nullptr && tells_of_sensor(frame, axis->sensor);
+  const Fate fate = fate_of(spec, frame, has_values, patience);
   if (fate == Fate::kLeftOut || folded.histograms.empty()) return sorted;
   if (fate == Fate::kPlaced && has_strayed(spec, frame) &&
       !mark_strayed(instrument, as_folded(instrument, spec), folded)) {
     return std::nullopt;
   }
-  if (fate == Fate::kPlaced && !values) {
+  if (fate == Fate::kPlaced && !has_values) {
     for (const HistogramCounts& part : folded.histograms)
       sorted.histograms.emplace_back(part).outside = -part.binned;
     return sorted;
   }
   std::optional<Counts> whole = merge(std::span(&folded, 1));
   if (!whole) return std::nullopt;
-  if (fate == Fate::kWaits || !values) {
+  if (fate == Fate::kWaits || !has_values) {
     waiting_[end] = std::move(*whole);
     return sorted;
   }
-  PulseMover mover(instrument, spec, *axis, frame, *values);
+  PulseMover mover(instrument, spec, *axis, frame);
   return mover.move(whole->histograms.front(), size, sorted) ? std::optional(std::move(sorted))
                                                              : std::nullopt;
 }

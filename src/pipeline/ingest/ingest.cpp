@@ -9,8 +9,10 @@
 #include "pipeline/ingest/connections/connection.hpp"
 #include "pipeline/ingest/connections/etcd_echo.hpp"
 #include "pipeline/ingest/connections/log_echo.hpp"
+#include "pipeline/ingest/connections/makeup_check.hpp"
 #include "pipeline/ingest/connections/orphaned_readings.hpp"
 #include "pipeline/ingest/connections/stragglers.hpp"
+#include "pipeline/ingest/connections/yield.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/stream/command_errand.hpp"
 #include "pipeline/ingest/stream/suspension_notes.hpp"
@@ -42,8 +44,14 @@ class Ingest final : public Role {
         roster_(std::move(roster)),
         log_(log::make_client(env, roster_)),
         writer_finder_(env, other_ingests(instrument_, env.address()), streams_),
-        context_{env,      instrument_,         roster_, writer_finder_, timing_,
-                 sensors_, std::move(objection)} {
+        context_{env,
+                 instrument_,
+                 roster_,
+                 writer_finder_,
+                 timing_,
+                 sensors_,
+                 std::move(objection),
+                 std::bind_front(&Ingest::must_yield, this)} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(
           std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_, dates_,
@@ -73,12 +81,24 @@ class Ingest final : public Role {
   struct Peer {
     std::unique_ptr<Link> link;
     std::unique_ptr<Connection> connection;
+    /// While it has named a source that may not join, as far as this ingest knows.
+    std::unique_ptr<MakeupCheck> doubt;
     std::map<uint64_t, std::unique_ptr<CommandErrand>> commands;
     std::map<uint64_t, Pending> forwards;
     /// The source that it has named, and why that cannot be understood, if it cannot.
     std::optional<SourceIndex> source;
     std::string misfit;
+    /// Its last `Yield`.
+    Pulse yield_from;
+    Instant yield_until = Instant::min();
   };
+
+  bool must_yield(Pulse closed) const {
+    const Instant now = env_.now();
+    return now < yields_end_ && std::ranges::any_of(peers_, [&](const auto& peer) {
+             return now < peer.second.yield_until && closed >= peer.second.yield_from;
+           });
+  }
 
   void follow_roster() {
     echo_.follow(roster_);
@@ -112,11 +132,16 @@ class Ingest final : public Role {
         },
         [&](const source::Open& open) {
           can_judge = !is_outgrown_ || !check_may_join(instrument_, open.source);
-          if (can_judge) open_source(peer, open);
+          if (can_judge) open_source(id, open);
         },
         [&](Command command) {
           can_judge = !is_outgrown_ || !check_command(instrument_, command);
           if (can_judge) take_command(peer, std::move(command));
+        },
+        [&](const Yield& order) {
+          if (!peer.link->peer_may(Right::kAdminister, instrument_.name)) return;
+          peer.yield_from = order.end;
+          peer.yield_until = yields_end_ = env_.now() + kYieldLasts;
         },
         [&](Forward forward) { take_forward(peer, std::move(forward)); });
     if (!understood && peer.source && peer.misfit.empty()) {
@@ -159,12 +184,25 @@ class Ingest final : public Role {
     return fmt::format("{} may not {} {}", link.peer_name(), deed, instrument_.name);
   }
 
-  void open_source(Peer& peer, const source::Open& open) {
+  /// A rejection is final, so the log must first confirm the makeup that it goes by.
+  void reject_name(uint64_t id, const std::string& cause) {
+    std::unique_ptr<MakeupCheck>& doubt = peers_.at(id).doubt;
+    if (doubt) return;
+    doubt = std::make_unique<MakeupCheck>(env_, *log_, instrument_, [=, this](uint32_t makeup) {
+      if (makeup > instrument_.makeup) return (void)peers_.extract(id);
+      peers_.at(id).link->send(source::Rejected{cause});
+      peers_.at(id).doubt.reset();
+    });
+  }
+
+  void open_source(uint64_t id, const source::Open& open) {
+    Peer& peer = peers_.at(id);
     auto cause = check_right(*peer.link, Right::kSend, "send data to");
     // One that was connected is told which of its batches were saved.
     if (!cause) {
       cause = open.established ? check_source_name(instrument_, open.source)
                                : check_may_join(instrument_, open.source);
+      if (cause) return reject_name(id, *cause);
     }
     if (!cause && open.session == 0) cause = "a source needs a session";
     if (cause) return peer.link->send(source::Rejected{*cause});
@@ -294,6 +332,7 @@ class Ingest final : public Role {
   Context context_;
   std::optional<TimingFeed> timing_feed_;
   std::map<uint64_t, Peer> peers_;
+  Instant yields_end_ = Instant::min();
   uint64_t last_peer_ = 0;
   uint64_t commands_ = 0;
 };

@@ -24,6 +24,13 @@ void check_intent(const Instrument& described, const ReductionOrder& order) {
                 suggest(range.sensor, sensors));
   }
   if (const auto cause = check_reach(described, order.histogram)) throw Error("{}", *cause);
+}
+
+/// Refuses an order that would get wrong times under one description. It may read pixel files.
+void check_times(const Instrument& first, const Instrument& described,
+                 const ReductionOrder& order) {
+  if (const auto cause = check_time_origin(first, described, order.histogram))
+    throw Error("{}. For past pulses, give a reduction the part 'band'", *cause);
   if (const auto cause = order.parts.empty() ? std::nullopt : check_lags(described))
     throw Error("{}", *cause);
 }
@@ -54,6 +61,14 @@ void Coordinator::read_order() {
 
 void Coordinator::begin(ReductionOrder order) {
   order_ = std::move(order);
+  if (order_.late_doubts.empty()) return make_planner({});
+  rival_reader_.emplace(
+      *host_.log, instrument_.frame_stream(), order_, [this] { ++progress_.steps; },
+      std::bind_front(&Coordinator::make_planner, this));
+  reader_.reset();
+}
+
+void Coordinator::make_planner(SensorRivals late_rivals) {
   const auto& layouts = host_.pieces.roster().layouts;
   std::vector<uint32_t> stripes(instrument_.sources.size(), 1);
   for (SourceIndex source = 0; source < stripes.size(); ++source) {
@@ -61,7 +76,8 @@ void Coordinator::begin(ReductionOrder order) {
     if (layout != layouts.end() && !layout->second.stripes.empty())
       stripes[source] = static_cast<uint32_t>(layout->second.stripes.size());
   }
-  planner_ = std::make_unique<Planner>(instrument_, order_, request_.late, std::move(stripes));
+  planner_ = std::make_unique<Planner>(instrument_, order_, request_.late, std::move(stripes),
+                                       std::move(late_rivals));
   read_late_from(0);
 }
 
@@ -125,7 +141,7 @@ void Coordinator::plan() try {
     Commit& commit = unplanned_.front();
     if (commit.frame && !describe_flight(*commit.frame)) break;
     for (auto& [jobs, windows] : planner_->add(commit)) {
-      if (std::exchange(needs_check_, false)) unchecked_ = windows.front();
+      for (const Window& window : windows) note_version(window);
       dealer_->add(std::move(jobs), std::move(windows));
     }
   }
@@ -135,11 +151,22 @@ void Coordinator::plan() try {
   fail(error.what());
 }
 
+void Coordinator::note_version(const Window& window) {
+  if (std::exchange(newest_version_, window.settings_version) == window.settings_version) return;
+  const bool matters = !request_.order || converts_times(order_.histogram);
+  if (matters && window.begin < order_.filter.pulses.end) unchecked_.push_back(window);
+}
+
 void Coordinator::check_order() try {
-  const std::shared_ptr<const Settings> settings = unchecked_ ? settings_.of(*unchecked_) : nullptr;
-  if (!settings) return;
-  unchecked_.reset();
-  offload(std::bind_front(check_intent, revised(instrument_, settings->revision.parts), order_));
+  for (; !unchecked_.empty(); unchecked_.pop_front()) {
+    const std::shared_ptr<const Settings> settings = settings_.of(unchecked_.front());
+    if (!settings) return;
+    ++progress_.steps;
+    const Instrument described = revised(instrument_, settings->revision.parts);
+    if (std::exchange(needs_check_, false))
+      offload(std::bind_front(check_intent, described, order_));
+    offload(std::bind_front(check_times, instrument_, described, order_));
+  }
 } catch (const Error& error) {
   fail(error.what());
 }
@@ -176,7 +203,7 @@ void Coordinator::advance() try {
     return reader_->set_paused(!unplanned_.empty() || dealer_->is_full() ||
                                offloaded_.size() > kMostUnadded);
   reader_.reset();
-  if (unchecked_ || !dealer_->is_idle() || !offloaded_.empty()) return;
+  if (!unchecked_.empty() || !dealer_->is_idle() || !offloaded_.empty()) return;
   if (std::exchange(is_summed_, true)) return end({{}, progress_.events, sums_->result});
   offload([sums = sums_, result = planner_->result()]() mutable {
     result.counts = sums->on_time.to_counts();

@@ -7,10 +7,11 @@
 #include "pipeline/reduction/dealer.hpp"
 #include "pipeline/reduction/past_settings.hpp"
 #include "pipeline/reduction/planner.hpp"
+#include "pipeline/reduction/rival_reader.hpp"
 
 namespace halvard::reduction {
 
-/// Sees one reduction through. It reads the order, the late records and then the frames, has the
+/// Sees one reduction through. It reads the order, what came late and then the frames, has the
 /// jobs done, and adds them up. It saves nothing, so any process can begin the same again.
 class Coordinator {
  public:
@@ -30,12 +31,14 @@ class Coordinator {
 
   void read_order();
   void begin(ReductionOrder order);
+  void make_planner(SensorRivals late_rivals);
   void read_late_from(SourceIndex first);
   void read_frames();
   void take(const log::Delivery& entry);
   /// By the description that the order tries out. False means not yet.
   bool describe_flight(Frame& frame);
   void plan();
+  void note_version(const Window& window);
   void check_order();
   void add(const Job& job, JobReply reply);
   /// Whatever `work` throws ends the reduction.
@@ -53,10 +56,12 @@ class Coordinator {
   /// By version of the settings.
   std::map<uint64_t, std::pair<FlightPlan, std::vector<NamedMotor>>> flight_plans_;
   std::deque<Commit> unplanned_;
-  /// The first window, until the order has been checked against its description.
-  std::optional<Window> unchecked_;
-  /// A backfill's was checked when it was given.
+  /// The first window of each version of the settings, until the order has been checked against it.
+  std::deque<Window> unchecked_;
+  std::optional<uint64_t> newest_version_;
+  /// Of its intent. A backfill's was checked when it was given.
   bool needs_check_ = !request_.order;
+  std::optional<RivalReader> rival_reader_;
   std::unique_ptr<Planner> planner_;
   std::unique_ptr<Dealer> dealer_;
   std::unique_ptr<log::Reader> reader_;

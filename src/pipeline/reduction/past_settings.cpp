@@ -13,6 +13,22 @@ namespace {
 
 constexpr size_t kKeptVersions = 16;
 
+std::map<std::string, std::string> units_for(const ReductionOrder& order,
+                                             const Instrument& described) {
+  std::map<std::string, std::string> units;
+  const std::vector<Axis> axes = order.histogram.axes();
+  for (const SourceSpec& source : described.sources) {
+    for (const Sensor& sensor : source.sensors) {
+      if (std::ranges::count(order.filter.sensors, sensor.name, &SensorRange::sensor) > 0 ||
+          std::ranges::count(axes, sensor.name, &Axis::sensor) > 0 ||
+          order.parts.contains("sensor/" + sensor.name)) {
+        units[sensor.name] = sensor.unit;
+      }
+    }
+  }
+  return units;
+}
+
 }  // namespace
 
 Settings changed_by(const ReductionOrder& order, Settings settings) {
@@ -26,6 +42,7 @@ std::shared_ptr<const Settings> PastSettings::of(const Window& window) {
   const auto [found, is_new] = versions_.try_emplace(window.settings_version);
   Version& version = found->second;
   if (!version.failure.empty()) throw Error("{}", version.failure);
+  if (window.begin < order_.filter.pulses.end) require_same_units(version);
   if (!is_new) return version.settings;
   version.reading = read_records(
       log_,
@@ -64,6 +81,7 @@ void PastSettings::take(Version& version, Settings settings) {
   }
   try {
     check(version.own_parts, settings);
+    version.units = units_for(order_, revised(instrument_, version.own_parts));
     version.settings = std::make_shared<const Settings>(std::move(settings));
   } catch (const Error& error) {
     version.failure = error.what();
@@ -84,7 +102,8 @@ void PastSettings::check(const Parts& own_parts, const Settings& settings) const
         "'pulse_phase' = {} to keep that, or 'pulse_stride' = 1",
         own->stride, own->phase);
   }
-  if (const auto cause = check_undriven(instrument_, own_parts, settings.revision.parts))
+  if (const auto cause =
+          check_undriven(instrument_, own_parts, settings.revision.parts, order_.parts))
     throw Error("{}", *cause);
   if (const auto cause = check_motors(described)) throw Error("{}", *cause);
   for (const NamedMotor& one : motors_in(described)) {
@@ -100,6 +119,17 @@ void PastSettings::check(const Parts& own_parts, const Settings& settings) const
   }
   if (!axes.empty()) spec.set_axes(std::move(axes));
   if (const auto cause = check_histogram(described, spec)) throw Error("{}", *cause);
+}
+
+void PastSettings::require_same_units(const Version& version) {
+  for (const auto& [sensor, unit] : version.units) {
+    const std::string& other = units_.try_emplace(sensor, unit).first->second;
+    if (other == unit) continue;
+    throw Error(
+        "sensor '{}' is in {:?} at some of these pulses, and in {:?} at others; give the "
+        "'seconds' of one unit",
+        sensor, other, unit);
+  }
 }
 
 // Versions are forgotten only once all who waited for them have had their turn.

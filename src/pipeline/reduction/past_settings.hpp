@@ -29,6 +29,8 @@ class PastSettings {
   struct Version {
     /// Before the order changed them.
     Parts own_parts;
+    /// Those in which the sensors that the order goes by were read.
+    std::map<std::string, std::string> units;
     std::shared_ptr<void> reading;
     std::shared_ptr<const Settings> settings;
     std::string failure;
@@ -37,6 +39,7 @@ class PastSettings {
   std::function<void(const std::string&)> failing(Version& version);
   void take(Version& version, Settings settings);
   void check(const Parts& own_parts, const Settings& settings) const;
+  void require_same_units(const Version& version);
   void conclude(Version& version);
 
   Env& env_;
@@ -45,6 +48,8 @@ class PastSettings {
   const ReductionOrder& order_;
   std::function<void()> on_news_;
   std::map<uint64_t, Version> versions_;
+  /// Of all versions so far.
+  std::map<std::string, std::string> units_;
   Pending telling_;
 };
 

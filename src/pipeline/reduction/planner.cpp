@@ -1,5 +1,7 @@
 #include "pipeline/reduction/planner.hpp"
 
+#include <cmath>
+#include <numeric>
 #include <ranges>
 
 #include "base/error.hpp"
@@ -25,10 +27,66 @@ void widen_extremes(const Frame& frame, const std::string& name,
   }
 }
 
+/// A readout is taken to miss no more than one pulse in so many, and no more in a row.
+constexpr uint64_t kEventsForEachMissed = 8;
+constexpr uint64_t kLongestMiss = 2;
+/// With fewer for each pulse, a source is often silent by chance.
+constexpr uint64_t kLeastSteadyEvents = 4;
+/// By what factor one window may understate a habit.
+constexpr double kMostOverHabit = 4;
+
+bool overruns_by_habit(const Tallies& tallies, uint64_t overran) {
+  const Trail& trail = tallies.trail;
+  double stamped = 0;
+  double overlapping = 0;
+  for (Pulse id = trail.begin; id < trail.begin + trail.stamped.size(); ++id) {
+    if (trail.at(trail.stamped, id) == 0) continue;
+    stamped += static_cast<double>(trail.at(trail.stamped, id));
+    overlapping += static_cast<double>(trail.at(trail.reached, id));
+  }
+  if (overran > tallies.saved / kEventsForEachMissed) return true;
+  // The trail is that of the last window, whose habit must be enough to explain all of them.
+  return overlapping > 0 && static_cast<double>(overran) / static_cast<double>(tallies.saved) <=
+                                kMostOverHabit * overlapping / stamped;
+}
+
+/// The frames were judged under the run's band, while it had one. Only the reduction's `own`
+/// tallies tell whether a miss takes neutrons out of the band that it goes by.
+Misses misses_under_own_band(const Exposure& frames, SourceIndex source, const Tallies& own,
+                             Pulse begin, uint32_t stride, bool all_judged) {
+  const Overruns& seen = own.overruns;
+  const uint64_t slow = seen.slow_at_ends + seen.slow_elsewhere;
+  const auto beam_of = [&](uint64_t pulses) {
+    return static_cast<double>(std::min(pulses, slow)) * frames.unrest.arriving;
+  };
+  Misses misses = frames.live[source].misses;
+  misses.misplaced = std::max(misses.misplaced, beam_of(misses.pulses));
+  if (all_judged) return misses;
+  const uint64_t overran = std::reduce(seen.at_ends.begin(), seen.at_ends.end()) +
+                           std::reduce(seen.elsewhere.begin(), seen.elsewhere.end());
+  const bool has_habit = overruns_by_habit(own, overran);
+  // Silence at the start is no miss if no beam was due, or if it lasts as behind a shutter.
+  const bool may_lack_first = frames.ends_of(source).flying_in > 0 &&
+                              own.saved >= kLeastSteadyEvents * frames.periods() / stride &&
+                              seen.first_renewed < begin + (kLongestMiss + 1) * stride;
+  Tallies unexplained = own;
+  if (has_habit) unexplained.overruns.elsewhere.clear();
+  if (!may_lack_first) unexplained.overruns.first_renewed = begin;
+  misses += possible_misses(unexplained, begin, stride);
+  if (slow == 0 || has_habit) return misses;
+  // Not all misses were counted. Each moved at least one period's share of the events.
+  auto pulses = static_cast<uint64_t>(
+      std::ceil(static_cast<double>(frames.periods()) * static_cast<double>(overran) /
+                static_cast<double>(own.saved)));
+  pulses -= std::min(pulses, frames.live[source].misses.pulses);
+  return misses +=
+         {pulses, std::max(seen.at_ends.size(), seen.elsewhere.size()), begin, beam_of(pulses)};
+}
+
 }  // namespace
 
 Planner::Planner(const Instrument& instrument, const ReductionOrder& order, LatePart late,
-                 std::vector<uint32_t> stripes)
+                 std::vector<uint32_t> stripes, SensorRivals late_rivals)
     : instrument_(instrument),
       stripes_(std::move(stripes)),
       wanted_(pulses_to_read(order)),
@@ -38,10 +96,12 @@ Planner::Planner(const Instrument& instrument, const ReductionOrder& order, Late
       has_ledger_(slice_count(order.histogram) > 0),
       is_filtered_(wanted_.begin > order.pulses.begin ||
                    order.filter.pulses.end < order.pulses.end || !order.filter.sensors.empty()),
-      sieve_(order),
+      sieve_(order, late_rivals),
       result_{.pulses = {wanted_.begin, wanted_.begin},
               .late = std::move(late),
-              .late_tallies = std::vector<Tallies>(stripes_.size())},
+              .late_tallies = std::vector<Tallies>(stripes_.size()),
+              .heeded = order.late_doubts,
+              .late_rivals = std::move(late_rivals)},
       tallies_(stripes_.size()) {}
 
 void Planner::add_late(SourceIndex source, Offset entry, const Record& record) {
@@ -74,6 +134,7 @@ void Planner::take(Frame frame) {
     throw Error("what {} saved in the window of pulse {} is lost", instrument_.sources[source].name,
                 id_of(frame.window.begin));
   }
+  sieve_.add_late_rivals(frame);
   sieve_.note(frame, notes_);
   const Window& window = open_.windows.emplace_back(sieve_.sift(frame));
   result_.pulses = {std::min(result_.pulses.begin, window.begin), window.end};
@@ -87,6 +148,7 @@ void Planner::take(Frame frame) {
     widen_extremes(frame, name, result_.motors);
   for (const std::string& name : sieve_.described_sensors())
     widen_extremes(frame, name, result_.motors);
+  stride_ = std::max(stride_, window.flight.plan().stride);
   note_stamps(frame.window, window.flight.plan().most_lag);
   open_.jobs.resize(stripes_.size());
   for (SourceIndex source = 0; source < stripes_.size(); ++source) {
@@ -95,7 +157,9 @@ void Planner::take(Frame frame) {
     // One that was added after the run may still send late events of it.
     if (source >= counted_sources_) add_range(job.not_live, {window.begin, window.end});
     if (source >= frame.tallies.size()) continue;
-    job.events += frame.tallies[source].saved;
+    const Tallies& tallies = frame.tallies[source];
+    job.events += tallies.saved;
+    if (tallies.saved > 0 && tallies.trail.stamped.empty()) unjudged_.insert(source);
     for (const PulseRange& range : frame.gaps[source].not_live) add_range(job.not_live, range);
   }
 }
@@ -168,6 +232,12 @@ ReductionResult Planner::result() const {
   }
   ReductionResult result = result_;
   result.exposure.tallies = tallies_;
+  for (SourceIndex source = 0; source < std::min(tallies_.size(), result.exposure.live.size());
+       ++source) {
+    result.exposure.live[source].misses =
+        misses_under_own_band(result_.exposure, source, tallies_[source], result.pulses.begin,
+                              stride_, !unjudged_.contains(source));
+  }
   if (!is_filtered_) result.stamps = result.pulses;
   result.lacks_late = late_found_ != late_saved || late_folded != late_planned_;
   return result;

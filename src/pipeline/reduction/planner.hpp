@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "model/instrument/instrument.hpp"
 #include "pipeline/reduction/messages.hpp"
 #include "pipeline/reduction/sieve.hpp"
@@ -17,7 +19,7 @@ class Planner {
 
   /// `stripes` has each source's number of them. The references outlive it.
   Planner(const Instrument& instrument, const ReductionOrder& order, LatePart late,
-          std::vector<uint32_t> stripes);
+          std::vector<uint32_t> stripes, SensorRivals late_rivals = {});
 
   /// Give it every late record of the run before any frame.
   void add_late(SourceIndex source, Offset entry, const Record& record);
@@ -54,6 +56,10 @@ class Planner {
   /// Just after the last pulse so far that has passed the filter, and the last good one of those.
   std::optional<Pulse> passed_end_;
   std::optional<Pulse> good_end_;
+  /// The greatest of any window.
+  uint32_t stride_ = 1;
+  /// The sources with events in a window that was not searched for missed pulses.
+  std::set<SourceIndex> unjudged_;
   std::multimap<Pulse, LateRecord> late_;
   uint64_t late_found_ = 0;
   uint64_t late_planned_ = 0;

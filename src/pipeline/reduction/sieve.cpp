@@ -15,8 +15,8 @@ namespace {
 bool passes(const PulseFilter& filter, const Frame& frame, Pulse pulse) {
   return filter.pulses.contains(pulse) &&
          std::ranges::all_of(filter.sensors, [&](const SensorRange& range) {
-           const double value = sensor_value(frame, range.sensor, pulse);
-           return value >= range.low && value < range.high;
+           const auto [low, high] = possible_values(frame, range.sensor, pulse);
+           return low >= range.low && high < range.high;
          });
 }
 
@@ -29,11 +29,22 @@ PulseRange pulses_to_read(const ReductionOrder& order) {
           std::min(end, std::min(end, wanted.end) + RecentPulses::kLags)};
 }
 
-Sieve::Sieve(const ReductionOrder& order) : order_(order) {
+Sieve::Sieve(const ReductionOrder& order, SensorRivals late_rivals)
+    : order_(order), late_rivals_(std::move(late_rivals)) {
   if (const Axis* axis = sensor_axis(order.histogram)) sensor_edges_ = bin_edges(*axis);
   for (const std::string& whole_name : order.parts | std::views::keys) {
     const PartName part(whole_name);
     if (part.kind->name == "sensor") described_sensors_.emplace_back(part.name);
+  }
+}
+
+void Sieve::add_late_rivals(Frame& frame) {
+  const PulseRange last{frame.window.end - 1, frame.window.end};
+  for (auto& [name, later] : late_rivals_) {
+    const Rivals own = later.take_before(last.end);
+    if (!own.empty()) frame.rivals[name].add(own);
+    // They tell whether the next pulse enters its bin.
+    if (const std::optional<ValueRange> values = own.values_in(last)) later.add(last, *values);
   }
 }
 
@@ -42,7 +53,7 @@ void Sieve::note(const Frame& frame, PulseNotes& notes) const {
   for (const Pulse pulse : sensed_pulses(frame.window)) {
     PulseNote note{.fails = !passes(order_.filter, frame, pulse)};
     if (axis != nullptr) {
-      note.sensor = sensor_value(frame, axis->sensor, pulse);
+      note.sensor = sliced_value(frame, axis->sensor, sensor_edges_, pulse);
       note.enters = enters_bin(frame, axis->sensor, sensor_edges_, pulse);
     }
     for (const auto& [name, in_step] : frame.motors) {

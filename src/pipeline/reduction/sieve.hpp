@@ -13,10 +13,12 @@ PulseRange pulses_to_read(const ReductionOrder& order);
 class Sieve {
  public:
   /// `order` outlives it.
-  explicit Sieve(const ReductionOrder& order);
+  Sieve(const ReductionOrder& order, SensorRivals late_rivals);
 
   /// Those that the order describes anew, and so may make motors.
   const std::vector<std::string>& described_sensors() const { return described_sensors_; }
+  /// Gives the frame those of its pulses. This comes first.
+  void add_late_rivals(Frame& frame);
   /// Adds the frame's, before it is sifted.
   void note(const Frame& frame, PulseNotes& notes) const;
   /// Returns the window to fold by, in which a pulse that fails the filter is vetoed. The frame is
@@ -25,6 +27,8 @@ class Sieve {
 
  private:
   const ReductionOrder& order_;
+  /// From the last frame's last pulse on.
+  SensorRivals late_rivals_;
   std::vector<double> sensor_edges_;
   std::vector<std::string> described_sensors_;
   /// As in the next window's `earlier`.

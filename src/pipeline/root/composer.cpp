@@ -90,10 +90,12 @@ Commit compose(const Instrument& instrument, const FrameState& frame_state, cons
   }
   std::ranges::stable_sort(frame.readings, {}, &Reading::pulse);
   name_missing(instrument, progress, frame);
+  frame_state.find_misses(covers, frame);
   // All of a window's frames are shown, or none, so only one that is its first and last is hidden.
   // But the IDs before timing's first pulse are no news while they are blank, whoever is late.
-  const bool hidden = is_blank(frame) && frame.lost.empty() &&
-                      (id_of(window.begin) == 0 || (!frame.correction && frame.complete));
+  const bool hidden =
+      is_blank(frame) && frame.lost.empty() &&
+      (id_of(window.begin) == 0 || (!frame.correction && frame.complete && frame.rivals.empty()));
   return {.frame = std::move(frame), .covers = std::move(covers), .hidden = hidden};
 }
 

@@ -74,11 +74,10 @@ class SensorWalk {
       if (held.outdated) cover_.outdated.push_back(name);
     }
     if (!cover_.sensors) return;
-    cover_.sums = sums_.finish(*cover_.sensors);
-    for (auto& [name, pulses] : std::exchange(cover_.doubts, {})) {
-      if (cover_.sensors->contains(name)) frame_.sensor_doubts[name] = std::move(pulses);
-      if (cover_.sums.contains(name)) cover_.sums.at(name).marked = true;
+    for (auto& [name, rivals] : std::exchange(cover_.rivals, {})) {
+      if (cover_.sensors->contains(name)) state_doubt(name, std::move(rivals));
     }
+    cover_.sums = sums_.finish(*cover_.sensors);
   }
 
  private:
@@ -106,11 +105,45 @@ class SensorWalk {
                                           frame_state_.settings.revision);
   }
 
+  /// The earlier frames have doubted the sensor's value from this pulse to their end.
+  Pulse doubted_since(const std::string& name) const {
+    const OpenDoubt* doubt = frame_state_.open_doubt(cover_.source, name);
+    return doubt != nullptr ? doubt->since : window_.begin;
+  }
+
+  void state_doubt(const std::string& name, Rivals rivals) {
+    const PulseRanges& pulses = frame_.sensor_doubts[name] = rivals.pulses();
+    if (const auto values = rivals.values_in({window_.end - 1, window_.end})) {
+      const Pulse since = pulses.back().begin;
+      cover_.open_doubts[name] = {since == window_.begin ? doubted_since(name) : since, *values};
+    }
+    sums_.add_rivals(name, rivals);
+    frame_.rivals[name] = std::move(rivals);
+  }
+
+  /// For the pulses of a marked reading that its source had closed before it came.
+  void doubt_closed_pulses(const Reading& reading, const Reading& before) {
+    add_rival(cover_.rivals, reading, {window_.begin, window_.end});
+    // Even with no earliest pulse, it was taken after the one before.
+    const Pulse first =
+        reading.earliest_id() ? reading.earliest : std::max(reading.earliest, before.pulse);
+    // The doubt that frames have stated may be for other readings.
+    const ValueRange values = values_of(reading);
+    const OpenDoubt* doubt = frame_state_.open_doubt(cover_.source, reading.name);
+    const bool was_stated = doubt != nullptr && reading.placement != Placing::kLate &&
+                            doubt->values.with(values) == doubt->values;
+    const PulseRange unstated{first, was_stated ? doubt->since : window_.begin};
+    if (!unstated.empty())
+      frame_.gaps[cover_.source].late_rivals[reading.name].add(unstated, values);
+  }
+
   void take(Reading& reading) {
     const int64_t given_ns = std::exchange(reading.read_ns, 0);
     Held& held = held_[reading.name];
     leave(held, reading.pulse);
     const bool outdated = was_ended_by_release(reading, given_ns);
+    if (reading.has_range() && held.sensor != nullptr && held.sensor == sensor_of(reading))
+      doubt_closed_pulses(reading, held.reading);
     held = {reading, outdated ? nullptr : sensor_of(reading), reading.pulse, true, outdated};
     held.reading.unit.reset();
     held.reading.read_ns = date(reading, given_ns);
@@ -122,9 +155,15 @@ class SensorWalk {
       held.reading.read_ns = std::min(held.reading.read_ns, measured_ns);
     }
     held.reading.valid = reading.valid && reading.placement != Placing::kUnplaced &&
-                         !contains(not_live_, reading.pulse);
+                         !contains(not_live_, reading.pulse) && !comes_stale(held);
     reading.of_other_sensor = held.sensor == nullptr;
     if (!reading.of_other_sensor) reading.unit.reset();
+  }
+
+  /// How long before its pulse it may have been read.
+  double earliness_ns(const Reading& reading) const {
+    const uint64_t periods = reading.pulse - std::min(reading.earliest, reading.pulse);
+    return reading.has_range() ? static_cast<double>(periods) * period_ns_ : 0;
   }
 
   /// When it was read at the earliest, by timing's clock. Another clock counts only within a
@@ -143,11 +182,18 @@ class SensorWalk {
       time_ns = stood ? std::min(time_ns, next->time_ns) : next->time_ns;
     }
     if (!reading.has_range()) return time_ns;
-    const uint64_t periods = reading.pulse - std::min(reading.earliest, reading.pulse);
-    const double early_ns = static_cast<double>(periods) * period_ns_;
+    const double early_ns = earliness_ns(reading);
     time_ns = early_ns < static_cast<double>(time_ns) ? time_ns - std::llround(early_ns) : 0;
     // With no earliest pulse, it may be from before the era's first.
     return reading.earliest_id() ? time_ns : std::min(time_ns, own_ns);
+  }
+
+  /// Whether it is too old for its own pulse, which timing need not have declared.
+  bool comes_stale(const Held& held) const {
+    if (held.sensor == nullptr || held.sensor->stale_after_s == 0) return false;
+    const Reading& reading = held.reading;
+    return std::max(earliness_ns(reading), static_cast<double>(reading.age_ns)) >
+           held.sensor->stale_after_s * 1e9;
   }
 
   /// Makes the reading invalid if it is too old for a pulse before `end`.
@@ -211,6 +257,13 @@ bool origin_matters(const Window& window) {
   return (good != 0 || own_good > 0) && (~good != 0 || own_good < window.end - window.begin);
 }
 
+bool is_in_step(const Frame& frame, const std::string& name, const Motor& motor) {
+  return std::ranges::all_of(sensed_pulses(frame.window), [&](Pulse pulse) {
+    const auto [low, high] = possible_values(frame, name, pulse);
+    return motor.stands_at(low) && motor.stands_at(high);
+  });
+}
+
 /// Notes what histograms that await the source's sensors go by.
 void judge_sensors(const Instrument& instrument, const FrameState& frame_state,
                    const Coverage& cover, Frame& frame) {
@@ -226,10 +279,7 @@ void judge_sensors(const Instrument& instrument, const FrameState& frame_state,
   for (const auto& [name, sensor] : *cover.sensors) {
     if (waited > kLeastWaitingWindows * instrument.window_pulses) frame.waited[name] = waited;
     if (!sensor.motor) continue;
-    const std::vector<double> values = sensor_values(frame, name).value_or(std::vector<double>());
-    frame.motors[name] =
-        !values.empty() &&
-        std::ranges::all_of(values, std::bind_front(&Motor::stands_at, *sensor.motor));
+    frame.motors[name] = is_in_step(frame, name, *sensor.motor);
     note_stray({name, cover.source, *sensor.motor}, frame);
     if (!frame.doubted_by && sensor.motor->unwraps && !frame.motors[name] &&
         origin_matters(frame.window))

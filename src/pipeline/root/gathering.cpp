@@ -139,16 +139,22 @@ void Gathering::follow(const Coverage& cover, Pulse end) {
   Source& source = sources_[cover.source];
   std::vector<Pulse>& frontier = progress_[cover.source].frontier;
   const bool gathered = !source.received.empty();
-  const Pulse behind = gathered ? std::min(end, std::ranges::min(source.received)) : end;
   const auto in_flight = static_cast<uint64_t>(instrument.close_delay / instrument.window_period());
-  const bool backlog = std::max(known_, frame_state_.published) >
-                       behind + (kBacklogWindows + in_flight) * instrument.window_pulses;
-  if (backlog || cover.lost || (gathered && frontier.size() != cover.share_count)) {
+  const auto is_old = [&](Pulse pulse) {
+    return std::max(known_, frame_state_.published) >
+           pulse + (kBacklogWindows + in_flight) * instrument.window_pulses;
+  };
+  const auto lags = [&](Share share) { return is_old(source.received.at(share.value)); };
+  // A live window of some shares neither begins nor ends a backlog of the others.
+  if (is_old(end) || cover.lost ||
+      (gathered &&
+       (frontier.size() != cover.share_count || std::ranges::any_of(cover.shares, lags)))) {
     if (gathered) held_.drop(cover.source);
     source = {.backlog = true};
     // If the leader gets no further, this root may.
     resume_after(cover.source, kLongestWait);
-  } else if (std::exchange(source.backlog, false)) {
+  } else if (source.backlog && !is_old(frame_state_.counted_before(cover.source))) {
+    source.backlog = false;
     resume_after(cover.source, instrument.window_period() / 2);
   } else if (gathered) {
     for (const Share share : cover.shares) {
@@ -264,7 +270,7 @@ void Gathering::take_readings() {
               std::move(input->gaps)},
              {.readings = std::move(input->readings),
               .sensors = std::move(input->sensors),
-              .doubts = std::move(input->doubts)});
+              .rivals = std::move(input->rivals)});
     }
   }
 }

@@ -5,6 +5,7 @@
 #include "base/planted.hpp"
 #include "model/instrument/joining.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
+#include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/root/count_presets.hpp"
 #include "pipeline/root/counts_check.hpp"
 
@@ -57,7 +58,7 @@ RunController::RunController(Context& context, const log::Roster& roster, Append
 void RunController::advance() {
   enforce_presets();
   gates_.advance();
-  if (!backfilling_) backfill();
+  if (!backfilling_ && !abandoning_.waiting()) backfill();
   if (!finishing_.waiting()) finish();
   auditor_.advance();
   late_counter_.advance();
@@ -106,14 +107,35 @@ void RunController::commit_backfill(const Backfill& order, const reduction::Outc
   if (is_moot(appender_.frame_state(), order)) {
     appender_.append({.backfilled = order});
   } else if (!outcome.failure.empty()) {
-    spdlog::error("run {}: '{}' cannot be backfilled: {}", order.run, order.histogram.name,
-                  outcome.failure);
-    appender_.append({.abandoned = order});
+    abandon_backfill(order, outcome.failure);
   } else if (result && std::ranges::all_of(result->counts.histograms, is_ordered)) {
     // The run's tallies have these events already.
     result->counts.tallies = {};
     appender_.append({.backfilled = order, .opens_span = true}, {{std::move(result->counts)}});
   }
+}
+
+// The note lets it be ordered again, so it stays due until that is saved. But a run that has ended
+// must finish without an ingest, and on full disks.
+void RunController::abandon_backfill(const Backfill& order, const std::string& cause) {
+  spdlog::error("run {}: '{}' cannot be backfilled: {}", order.run, order.histogram.name, cause);
+  const std::string detail = fmt::format("{}: {}", order.histogram.name, cause);
+  abandoning_ = commands_->send(
+      {.kind = Command::Kind::kNote,
+       .by = "backfill",
+       .name = detail.size() <= ingest::kMaxTitleBytes ? detail : order.histogram.name,
+       .run = order.run,
+       .histogram = {.id = order.histogram.id},
+       .backfill = true,
+       .noted = "abandon_backfill"},
+      [this, order](const CommandReply& reply) {
+        const FrameState& state = appender_.frame_state();
+        const bool goes_on =
+            state.runs.contains(order.run) &&
+            state.runs.at(order.run).plan.end.value_or(Pulse::max()) > state.published;
+        if (reply.error.empty() || !goes_on) return appender_.append({.abandoned = order});
+        abandoning_ = context_.env.after(kRetryDelay, [this] { advance(); });
+      });
 }
 
 // The totals hold only what is in the frame stream, so a run ends by that stream's frame state.
@@ -134,7 +156,7 @@ void RunController::finish() {
         [this, counts, summary = run]() mutable {
           summary.makeup = summary.counted_with(context_.instrument).makeup;
           summary.totals_at = appender_.frame_state().next;
-          summary.late = appender_.frame_state().runs.at(summary.plan.id).late;
+          summary.take_late_news(appender_.frame_state().runs.at(summary.plan.id));
           appender_.append({.finished = summary}, {{std::move(*counts)}});
           advance();
         });

@@ -42,6 +42,7 @@ class RunController {
   void enforce_presets();
   void backfill();
   void commit_backfill(const Backfill& order, const reduction::Outcome& outcome);
+  void abandon_backfill(const Backfill& order, const std::string& cause);
   void finish();
 
   Context& context_;
@@ -54,6 +55,7 @@ class RunController {
   /// By run, the stop at its preset, or the rest before that is tried again.
   std::map<RunId, Pending> stopping_;
   std::unique_ptr<reduction::Call> backfilling_;
+  Pending abandoning_;
   Pending finishing_;
   catalogue::Editor editor_;
   Auditor auditor_;

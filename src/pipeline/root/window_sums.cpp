@@ -25,6 +25,17 @@ void WindowSums::add(const Sensor& sensor, const Reading& reading, PulseRange pu
   sum.sum += reading.value * static_cast<double>(good);
 }
 
+void WindowSums::add_rivals(const std::string& sensor, const Rivals& rivals) {
+  if (sums_.contains(sensor)) sums_.at(sensor).marked = true;
+  if (!gates_.contains(sensor)) return;
+  for (const PulseInfo& info : window_.pulses) {
+    const PulseRange pulse{info.pulse, info.pulse + 1};
+    const std::optional<ValueRange> values = rivals.values_in(pulse);
+    if (values && !gates_.at(sensor).range.contains(*values))
+      add_range(out_of_range_[sensor], pulse);
+  }
+}
+
 SensorSums WindowSums::finish(const std::map<std::string, Sensor>& sensors) {
   for (const auto& [name, gate] : gates_) {
     if (!sensors.contains(name)) continue;

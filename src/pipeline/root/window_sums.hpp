@@ -12,6 +12,7 @@ class WindowSums {
 
   /// The reading was in force for these pulses. With none, it was replaced within the first.
   void add(const Sensor& sensor, const Reading& reading, PulseRange pulses);
+  void add_rivals(const std::string& sensor, const Rivals& rivals);
   SensorSums finish(const std::map<std::string, Sensor>& sensors);
 
  private:

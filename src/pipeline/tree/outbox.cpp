@@ -5,6 +5,19 @@
 #include "runtime/durations.hpp"
 
 namespace halvard::tree {
+namespace {
+
+/// Only stored parts may be smaller than their sum, which would hide this one from the root.
+bool have_sizes_of(const Counts& sum, std::span<const Counts> parts) {
+  return std::ranges::all_of(parts, [&](const Counts& part) {
+    return std::ranges::all_of(part.histograms, [&](const HistogramCounts& one) {
+      return one.size ==
+             std::ranges::lower_bound(sum.histograms, one.id, {}, &HistogramCounts::id)->size;
+    });
+  });
+}
+
+}  // namespace
 
 Outbox::Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration hold,
                std::function<void()> on_broken, std::shared_ptr<LastSum> last_sum)
@@ -97,7 +110,7 @@ void Outbox::send(std::span<Delta> pieces) {
                                             last_sum_->begin != sum.begin ||
                                             last_sum_->folded_ns != sum.stamps.folded_ns) {
     std::optional<Counts> counts = merge(parts);
-    if (!counts) {
+    if (!counts || !have_sizes_of(*counts, parts)) {
       spdlog::error("a malformed delta for pulse {} ends its subscription", sum.begin);
       breaking_ = env_.after({}, on_broken_);
       return;

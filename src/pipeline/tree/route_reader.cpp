@@ -44,9 +44,10 @@ void RouteReader::set_paused(bool paused) {
 }
 
 void RouteReader::skip_to(Pulse pulse) {
+  // Share 0 skips them too, so nobody will tell of them, even if this route is already past them.
+  told_end_ = std::max(told_end_, pulse);
   if (pulse <= frontier_.lowest()) return;
   frontier_.skip_to(pulse);
-  told_end_ = std::max(told_end_, pulse);
   on_progress();
 }
 

@@ -131,8 +131,12 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
     add_range(presumed_, {std::max(range.begin, from_), range.end});
   }
   for (const auto& [name, ranges] : record.doubts) {
-    for (const PulseRange& range : ranges)
-      add_range(doubts_[name], {std::max(range.begin, from_), range.end});
+    if (record.rivals.contains(name)) continue;
+    for (const PulseRange& range : ranges) record.rivals[name].add(range, kAnyValue);
+  }
+  for (auto& [name, rivals] : record.rivals) {
+    rivals.take_before(from_);
+    rivals_[name].add(rivals);
   }
   if (record.gaps.has_tallies() && wanted(record.gaps_at)) {
     if (record.gaps.late > 0) record.gaps.late_by_pulse = {{record.pulse, record.gaps.late}};
@@ -252,11 +256,11 @@ void Assembler::finish(WindowInput& input) {
                       std::back_inserter(input.blocks[first - shares_.shares.begin()]));
   }
   input.gaps.presumed = take_before(presumed_, input.window.end);
-  for (auto& [name, ranges] : doubts_) {
-    if (PulseRanges own = take_before(ranges, input.window.end); !own.empty())
-      input.doubts[name] = std::move(own);
+  for (auto& [name, rivals] : rivals_) {
+    if (Rivals own = rivals.take_before(input.window.end); !own.empty())
+      input.rivals[name] = std::move(own);
   }
-  std::erase_if(doubts_, [](const auto& one) { return one.second.empty(); });
+  std::erase_if(rivals_, [](const auto& one) { return one.second.empty(); });
   if (const auto barrier = barriers_.find(from_); barrier != barriers_.end()) {
     input.barrier = ResumePoint{from_, barrier->second, window_at};
   }

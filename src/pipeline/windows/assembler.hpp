@@ -43,7 +43,7 @@ struct WindowInput {
   /// them a block of the window. Share 0 never is. Every reader finds the same width.
   uint32_t width = 0;
   /// In the last part.
-  SensorDoubts doubts;
+  SensorRivals rivals;
 };
 
 struct AssemblerOptions {
@@ -137,7 +137,7 @@ class Assembler {
   std::map<Pulse, Offset> barriers_;
   PulseRanges not_live_;
   PulseRanges presumed_;
-  SensorDoubts doubts_;
+  SensorRivals rivals_;
   /// The marks of the last record read, and the highest of any. They differ after reading again.
   Pulse closed_;
   uint64_t signed_off_ = 0;

@@ -26,7 +26,8 @@ inline PulseBlocks facts_of(const Window& window, Pulse pulse, bool not_live) {
           .into_run = window.run == kNoRun ? std::nullopt : std::optional(pulse - window.run_begin),
           .spacing = window.counts_out_of_band ? window.flight.spacing(window.pulses) : 0,
           .at_end = declared && may_be_held(window, pulse),
-          .counts_out_of_band = window.counts_out_of_band};
+          .counts_out_of_band = window.counts_out_of_band,
+          .window_begin = window.begin};
 }
 
 /// One for each of the window's pulses that a source was live for, without events. Folding them

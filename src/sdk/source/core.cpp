@@ -240,7 +240,7 @@ class Core final : public SourceCore {
           if (watermarks_) watermarks_->on_tick(tick);
         },
         [&](const AskPresent& asked) {
-          if (options_.on_asked_present) options_.on_asked_present(asked.question);
+          if (options_.on_asked_present) options_.on_asked_present(asked.question, asked.ends_run);
         },
         [&](const ToldTime& answer) {
           if (clocks_) clocks_->take(answer);

@@ -36,7 +36,7 @@ struct SourceOptions {
   /// Takes the place of `Env::offload` for sorting events, and need not keep the order of calls.
   std::function<Pending(std::function<void()> work, std::function<void()> done)> sort_aside;
   /// As in `Source::Options`.
-  std::function<void(uint64_t question)> on_asked_present;
+  std::function<void(uint64_t question, bool ends_run)> on_asked_present;
 };
 
 /// Any of these may be empty. They may send, but must not destroy the source.

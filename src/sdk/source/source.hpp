@@ -73,7 +73,7 @@ class Source {
     std::optional<uint64_t> only_replaces;
     /// For Halvard's own bridge, whose timing declares pulses late. Orders then wait for a batch
     /// with the `present`. It is called on the source's thread.
-    std::function<void(uint64_t question)> on_asked_present;
+    std::function<void(uint64_t question, bool ends_run)> on_asked_present;
   };
 
   /// Joins as the source `name` of `instrument`. `cluster_file` is a `client.toml`.

@@ -397,6 +397,7 @@ class Spooled final : public SpooledCore {
       refused->of_events = std::move(outcome);
       return;
     }
+    record.batch.shut_out = record.batch.has_events();
     record.batch.blocks = {};
     remainders_.push_back({std::move(record), std::move(outcome)});
   }

@@ -5,6 +5,7 @@
 
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/revision.hpp"
+#include "pipeline/frames/late_events.hpp"
 #include "serve/api/json_object.hpp"
 #include "serve/api/run_plans.hpp"
 
@@ -73,16 +74,14 @@ Json lagging_in(const Frame& frame) {
   return names;
 }
 
-Json describe_sensor_gaps(const std::map<std::string, PulseRanges>& by_sensor) {
-  Json gaps = Json::array();
-  for (const auto& [name, ranges] : by_sensor) {
-    for (const PulseRange& pulses : ranges) {
-      gaps.push_back(json_object({{"sensor", name},
-                                  {"first_pulse", id_of(pulses.begin)},
-                                  {"last_pulse", id_of(pulses.end - 1)}}));
-    }
+Json rivals_in(const Frame& frame) {
+  Json all = Json::object();
+  for (const auto& [name, rivals] : frame.rivals) {
+    const ValueRange values =
+        rivals.values_in({frame.window.begin, frame.window.end}).value_or(kAnyValue);
+    all[name] = values == kAnyValue ? Json() : Json::array({values.low, values.high});
   }
-  return gaps;
+  return all;
 }
 
 /// The sources that are known not to be live for one of the frame's pulses.
@@ -145,7 +144,7 @@ Json describe_gaps(const Instrument& instrument, const std::vector<RunGap>& stre
 
 Json describe_omissions(const Instrument& instrument, const RunSummary& run) {
   Json omissions = Json::array();
-  for (const auto& [source, its] : run.omissions) {
+  for (const auto& [source, its] : omissions_of(run)) {
     if (source >= instrument.sources.size()) continue;
     omissions.push_back({{"source", instrument.sources[source].name},
                          {"count", its.count},
@@ -219,6 +218,18 @@ Json describe_band(const Band& band) {
 }
 
 }  // namespace
+
+Json describe_sensor_gaps(const std::map<std::string, PulseRanges>& by_sensor) {
+  Json gaps = Json::array();
+  for (const auto& [name, ranges] : by_sensor) {
+    for (const PulseRange& pulses : ranges) {
+      gaps.push_back(json_object({{"sensor", name},
+                                  {"first_pulse", id_of(pulses.begin)},
+                                  {"last_pulse", id_of(pulses.end - 1)}}));
+    }
+  }
+  return gaps;
+}
 
 Json run_or_null(RunId run) {
   return run == kNoRun ? Json() : Json(run);
@@ -333,6 +344,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"in_force_from", origins_in(frame)},
           {"sensor_gaps", describe_sensor_gaps(frame.sensor_gaps)},
           {"sensor_doubts", describe_sensor_gaps(frame.sensor_doubts)},
+          {"rivals", rivals_in(frame)},
           {"lagging", lagging_in(frame)},
           {"stamps",
            {{"ingested_ns", frame.stamps.ingested_ns},

@@ -20,6 +20,7 @@ Json describe(const Instrument& instrument, const Exposure& exposure);
 Json describe(const Instrument& newest, const RunSummary& run, Pulse published);
 Json describe(const std::vector<PixelRange>& ranges);
 Json describe(const Report& report);
+Json describe_sensor_gaps(const std::map<std::string, PulseRanges>& by_sensor);
 
 /// A run's id, or null for `kNoRun`.
 Json run_or_null(RunId run);

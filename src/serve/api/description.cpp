@@ -65,7 +65,7 @@ Parts parse_parts(const Instrument& first, const Settings& settings, const Json&
   before.settings.histograms = after.settings.histograms = settings.histograms;
   if (const auto cause = check_band(after)) throw Error("{}", *cause);
   if (const auto cause = check_motors(after)) throw Error("{}", *cause);
-  if (const auto cause = check_undriven(first, settings.revision.parts, next.parts))
+  if (const auto cause = check_undriven(first, settings.revision.parts, next.parts, parts))
     throw Error("{}", *cause);
   for (const HistogramSpec& spec : settings.histograms) {
     if (const auto cause = check_histogram(after, spec)) throw Error("{}", *cause);

@@ -144,10 +144,7 @@ HistogramSpec parse_histogram(const Instrument& first, const Parts& parts, const
   std::optional<std::string> cause = check_histogram(instrument, spec);
   try {
     if (!cause) cause = check_reach(instrument, spec);
-    // A release may have taken a description that does not say, and its users carry on as before.
-    if (const auto doubt = cause ? std::nullopt : check_time_origin(instrument, spec);
-        doubt && !check_time_origin(first))
-      cause = doubt;
+    if (!cause) cause = check_time_origin(first, instrument, spec);
   } catch (const Error& unreadable) {
     throw Refusal(Status::kUnavailable, "{:.500}", unreadable.what());
   }

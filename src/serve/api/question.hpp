@@ -74,6 +74,10 @@ struct Answer {
   std::string extent;
   /// For the download of a curve.
   std::shared_ptr<const Curve> curve;
+  /// For the record of one run.
+  LateDoubts late_doubts;
+  /// For a CSV file.
+  std::vector<std::string> notes;
 };
 
 /// Calls back once with the answer, unless the handle is dropped first.

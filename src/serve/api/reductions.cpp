@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "model/instrument/slicing.hpp"
 #include "model/instrument/spelling.hpp"
 #include "model/instrument/validate.hpp"
 #include "serve/api/describe.hpp"
@@ -66,8 +67,8 @@ Json options_of(const ReductionOrder& order, const Fields& fields) {
 
 }  // namespace
 
-ReductionCommand parse_reduction(const Instrument& instrument, PulseRange pulses,
-                                 const Json& json) try {
+ReductionCommand parse_reduction(const Instrument& instrument, PulseRange pulses, const Json& json,
+                                 const LateDoubts& doubts) try {
   if (json.is_object() && json.contains("remove"))
     return {Fields(json, "a removal", {"id", "remove"}).get<HistogramId>("remove")};
   const Fields fields(
@@ -86,6 +87,11 @@ ReductionCommand parse_reduction(const Instrument& instrument, PulseRange pulses
   if (const Json* seconds = fields.find("seconds"))
     order.filter.pulses = parse_seconds(*seconds, pulses, instrument.pulse_hz);
   if (const Json* sensors = fields.find("sensors")) order.filter.sensors = parse_sensors(*sensors);
+  const Axis* const axis = sensor_axis(order.histogram);
+  for (const auto& [name, doubt] : doubts) {
+    const bool filters = std::ranges::count(order.filter.sensors, name, &SensorRange::sensor) > 0;
+    if (filters || (axis != nullptr && axis->sensor == name)) order.late_doubts[name] = doubt;
+  }
   return {fields.get<HistogramId>("replaces", 0),
           Reduction{.spec = order.histogram,
                     .command = fields.get<uint64_t>("id", 0),

@@ -18,8 +18,9 @@ struct ReductionCommand {
   Bytes order;
 };
 
-/// `pulses` are the run's. Throws a `Refusal`.
-ReductionCommand parse_reduction(const Instrument& instrument, PulseRange pulses, const Json& json);
+/// `pulses` and `doubts` are the run's. Throws a `Refusal`.
+ReductionCommand parse_reduction(const Instrument& instrument, PulseRange pulses, const Json& json,
+                                 const LateDoubts& doubts = {});
 
 Json describe(const Instrument& instrument, const RunSummary& run, const Reduction& reduction);
 

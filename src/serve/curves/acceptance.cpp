@@ -13,6 +13,9 @@ constexpr uint64_t kMaxPixelWavelengths = 1'000'000'000;
 /// Over a step of this part of the wavelength, a neutron's path across the cells is taken as even.
 constexpr double kWavelengthStep = 0.02;
 constexpr double kMostStepsInABin = 32;
+/// Less than these comes only from rounding.
+constexpr double kLeastPartOfBin = 1e-9;
+constexpr double kLeastSolidAngle = 1e-15;
 
 bool holds_id(const std::vector<PixelRange>& sorted, uint32_t id) {
   const auto range = std::ranges::lower_bound(sorted, id, {}, &PixelRange::last);
@@ -46,8 +49,19 @@ double solid_angle_of(const Bank& bank, const BankGeometry& geometry, uint32_t p
 }
 
 Acceptance::Acceptance(const Instrument& described, const HistogramSpec& spec, const Tile& tile,
-                       const Axis& wavelengths)
-    : described_(&described), edges_(bin_edges(wavelengths)) {
+                       const Axis& wavelengths, std::optional<double> monitor_path_m)
+    : described_(&described),
+      band_(described.band),
+      pulse_hz_(described.pulse_hz),
+      monitor_path_m_(monitor_path_m),
+      edges_(bin_edges(wavelengths)) {
+  for (size_t bin = 0; bin < bins(); ++bin) {
+    double& width = widths_.emplace_back(edges_[bin + 1] - edges_[bin]);
+    if (!monitor_path_m) continue;
+    const auto [least, most] = told_after(*monitor_path_m);
+    const double told = std::min(edges_[bin + 1], most) - std::max(edges_[bin], least);
+    if (told > kLeastPartOfBin * width) width = told;
+  }
   LastingTables tables(described);
   std::vector<Axis> axes = spec.axes();
   size_t size = bins();
@@ -100,6 +114,12 @@ void Acceptance::add_pixels(const HistogramSpec& spec, const Tile& tile,
       const uint32_t line = tile.is_map ? 0 : group_of(*described_, spec, number, at) - first_group;
       if (line >= tile.height) continue;
       block.push_back({geometry.at(at), solid_angle_of(bank, geometry, at), line / tile.step_y});
+      if (!(block.back().solid_angle > kLeastSolidAngle)) {
+        throw Error(
+            "the size of pixel {} is not known, since it and its neighbours span no solid angle; "
+            "give bank '{}' a 'pixel_height' or places in three dimensions, or mask such pixels",
+            ids[at], bank.name);
+      }
       if (block.size() == events::kBlockEvents) add(std::exchange(block, {}));
     }
   }
@@ -114,6 +134,7 @@ void Acceptance::add(std::span<const Pixel> pixels) {
     std::tie(columns.x[at], columns.y[at], columns.z[at]) = std::tuple_cat(pixel.position);
     columns.l2_m[at] = pixel.l2_m;
     columns.path_m[at] = pixel.flight_path_m;
+    shortest_path_m_ = std::min(shortest_path_m_, pixel.flight_path_m);
     columns.difc[at] = pixel.difc;
     columns.difa[at] = pixel.difa;
     columns.tzero[at] = pixel.tzero;
@@ -130,24 +151,42 @@ void Acceptance::add(std::span<const Pixel> pixels) {
       for (size_t at = 0; at < pixels.size(); ++at) {
         if (steps_[at] > 0) {
           spread(at, pixels[at].row * row_stride_ + bin,
-                 pixels[at].solid_angle * steps_[at] / width);
+                 pixels[at].solid_angle * steps_[at] / widths_[bin]);
         }
       }
     }
   }
 }
 
+std::ranges::minmax_result<double> Acceptance::told_after(double path_m) const {
+  if (!band_) return {-HUGE_VAL, HUGE_VAL};
+  const double frame = band_->stride * 1e9 / pulse_hz_ / slowness_of(path_m);
+  const double end = band_->end.value_or(band_->start + frame);
+  return {std::max(band_->start, end - frame), std::min(end, band_->start + frame)};
+}
+
+double Acceptance::counted_part_of_overlap(double path_m) const {
+  if (!band_ || !band_->end) return 0;
+  const double whole = *band_->end - band_->start;
+  const auto overlap_after = [&](double metres) {
+    const auto [least, most] = told_after(metres);
+    return whole - std::max(most - least, 0.0);
+  };
+  const double own = overlap_after(path_m);
+  return own > 0 ? std::max(1 - overlap_after(shortest_path_m_) / own, 0.0) : 0;
+}
+
+std::optional<double> Acceptance::monitor_wraps_from() const {
+  if (!band_ || band_->end || !monitor_path_m_ || *monitor_path_m_ <= shortest_path_m_)
+    return std::nullopt;
+  return told_after(*monitor_path_m_).max;
+}
+
 void Acceptance::move_to(double wavelength, std::span<const Pixel> pixels) {
   EventColumns& columns = *columns_;
-  const std::optional<Band>& band = described_->band;
   for (size_t at = 0; at < pixels.size(); ++at) {
-    double within = wavelength;
-    if (band) {
-      const double frame =
-          band->stride * 1e9 / described_->pulse_hz / slowness_of(columns.path_m[at]);
-      const double end = band->end.value_or(band->start + frame);
-      within = std::min({std::max({within, band->start, end - frame}), end, band->start + frame});
-    }
+    const auto [least, most] = told_after(columns.path_m[at]);
+    const double within = std::min(std::max(wavelength, least), most);
     steps_[at] = within - std::exchange(reached_[at], within);
     columns.flight_ns[at] = slowness_of(within) * columns.path_m[at];
   }

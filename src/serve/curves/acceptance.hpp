@@ -22,19 +22,26 @@ class Acceptance {
   };
 
   /// `tile` is a map, or of a histogram with one axis. `described` outlives the calls of `add`.
+  /// The incident monitor has `wavelengths` as its axis, and a path only if the band unwraps it.
   /// Throws a `Refusal` if it would be too large.
   Acceptance(const Instrument& described, const HistogramSpec& spec, const Tile& tile,
-             const Axis& wavelengths);
+             const Axis& wavelengths, std::optional<double> monitor_path_m = {});
 
   /// At most a block of them.
   void add(std::span<const Pixel> pixels);
   /// Adds all that the tile counts, but for the masked. Throws `Error`.
   void add_pixels(const HistogramSpec& spec, const Tile& tile, const std::vector<PixelRange>& mask);
 
-  /// In steradians, by bin of wavelength. A bin's neutrons are spread evenly over its width.
+  /// In steradians, by bin of wavelength. A bin's neutrons are spread evenly over the part of it
+  /// that the monitor counts.
   std::span<const double> of(uint32_t row, uint32_t column) const {
     return std::span(weights_).subspan(row * row_stride_ + column * column_stride_, bins());
   }
+  /// Of the wavelengths at which frames overlap after that path, the part that a pixel counts.
+  double counted_part_of_overlap(double path_m) const;
+  /// Under a band with no end, the wavelength from which the incident monitor takes neutrons for
+  /// the next pulse's, if a pixel still tells them.
+  std::optional<double> monitor_wraps_from() const;
   size_t bytes() const { return weights_.size() * sizeof(double); }
 
  private:
@@ -49,13 +56,21 @@ class Acceptance {
     std::vector<double> to;
   };
 
+  /// The wavelengths that the band can tell after that path.
+  std::ranges::minmax_result<double> told_after(double path_m) const;
   size_t bins() const { return edges_.size() - 1; }
   void move_to(double wavelength, std::span<const Pixel> pixels);
   /// `first` is the index of the weight that it would add to in the first cell of each side.
   void spread(size_t pixel, size_t first, double weight);
 
   const Instrument* described_;
+  std::optional<Band> band_;
+  double pulse_hz_;
+  std::optional<double> monitor_path_m_;
+  double shortest_path_m_ = HUGE_VAL;
   std::vector<double> edges_;
+  /// By bin, of its part that the monitor counts.
+  std::vector<double> widths_;
   std::vector<Side> sides_;
   /// They are 0 for an axis of the pulse.
   size_t row_stride_ = 0;

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "model/instrument/histogram.hpp"
 #include "serve/pictures/csv.hpp"
 #include "serve/pictures/picture.hpp"
 
@@ -60,6 +61,7 @@ Bytes encode_curve(const Curve& curve, bool coarse, uint64_t seq) {
   std::vector<Bytes> parts{{}, pack(curve.values), pack(curve.errors)};
   for (const CurveAxis& axis : curve.axes) {
     header["axes"].push_back({{"name", axis.name},
+                              {"quantity", quantity_name(axis.quantity)},
                               {"unit", axis.unit},
                               {"logarithmic", axis.logarithmic},
                               {"cells", axis.cells()}});

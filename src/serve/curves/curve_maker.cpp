@@ -28,6 +28,7 @@ class CurveMaker {
   CurveMaker(const Instrument& first, const Ingredients& all, const FindAcceptance& find)
       : first_(first),
         all_(all),
+        find_acceptance_(find),
         recipe_(all.recipe),
         own_(all.sample.front().detectors),
         sample_(first, all.sample, all.empty_beam, inputs_, find),
@@ -57,6 +58,12 @@ class CurveMaker {
     return !recipe_.reference.empty() || !recipe_.incident.empty() || !recipe_.asymmetry.empty();
   }
 
+  /// Of the first cell, if all groups were joined as its are.
+  static uint32_t number_among_its_like(const CurveAxis& groups) {
+    return static_cast<uint32_t>(
+        std::max(std::floor((groups.edges[0] - 1) / groups.width(0)) + 1, 0.0));
+  }
+
   void lay_out() {
     const std::vector<Axis> axes = own_.spec.axes();
     const Tile& tile = own_.tile;
@@ -67,8 +74,17 @@ class CurveMaker {
     if (tile.is_map || tile.rows > 1) curve_.axes.push_back(rows);
     curve_.axes.push_back(curve_axis(axes.back(), tile.x, tile.width, tile.step_x));
     // A table's groups count from 1, and those of `groups_per_bank` from 0.
-    if (up.quantity == Quantity::kGroup && tile.step_y == 1)
-      curve_.first_group = static_cast<uint32_t>(rows.edges.front()) + (tile.is_map ? 0 : 1);
+    if (tile.is_map && up.quantity == Quantity::kGroup) {
+      curve_.first_group = number_among_its_like(rows);
+    } else if (tile.is_map && axes.size() == 3 && axes[0].quantity == Quantity::kGroup &&
+               tile.rows == 1) {
+      const uint32_t layer = tile.origin % tile.group_bins / (tile.grid.width * tile.grid.height);
+      curve_.first_group =
+          number_among_its_like(curve_axis(axes[0], layer, tile.layers, tile.layers));
+    }
+    if (const uint32_t before = tile.origin / tile.grid.width + tile.y;
+        !tile.is_map && before % tile.step_y == 0)
+      curve_.first_group = before / tile.step_y + 1;
   }
 
   /// A slice has been divided by its own exposure.
@@ -181,12 +197,13 @@ class CurveMaker {
         extent.name(std::ranges::any_of(all_.late_left_out,
                                         [](const auto& run) { return run.second.has_value(); })));
     curve_.origin = describe(first_, own_.spec, extent, 0);
-    curve_.origin.update(
-        {{"recipe", Json::parse(recipe_.text)}, {"notes", notes_on(first_, all_)}});
+    curve_.origin.update({{"recipe", Json::parse(recipe_.text)},
+                          {"notes", notes_on(first_, all_, find_acceptance_)}});
   }
 
   const Instrument& first_;
   const Ingredients& all_;
+  const FindAcceptance& find_acceptance_;
   const Recipe& recipe_;
   const Counted& own_;
   Inputs inputs_;
@@ -217,7 +234,8 @@ std::shared_ptr<const Acceptance> Acceptances::operator()(const Measurement& mea
                           tile.height,
                           tile.step_x,
                           tile.step_y,
-                          tile.layers};
+                          tile.layers,
+                          measurement.incident.value()};
   uint64_t key = 0;
   for (const Bytes& part : {encode(own.spec), encode(frame), encode(wavelengths), encode(own.mask),
                             encode(without_values(own.parts))}) {
@@ -230,7 +248,10 @@ std::shared_ptr<const Acceptance> Acceptances::operator()(const Measurement& mea
   }
   const Instrument described = revised(first_, own.parts);
   if (described.energy) throw Error("'incident' is for elastic scattering, with no fixed energy");
-  const auto made = std::make_shared<Acceptance>(described, own.spec, tile, wavelengths);
+  const SourceSpec& monitor = described.sources.at(measurement.incident.value());
+  const auto made = std::make_shared<Acceptance>(
+      described, own.spec, tile, wavelengths,
+      monitor.whole_times ? std::nullopt : std::optional(monitor.flight_path_m));
   made->add_pixels(own.spec, tile, own.mask);
   kept_.emplace_front(key, made);
   size_t bytes = 0;

@@ -5,17 +5,16 @@
 #include "model/instrument/slicing.hpp"
 #include "model/instrument/validate.hpp"
 #include "serve/curves/ki_over_kf.hpp"
-#include "serve/curves/notes.hpp"
 #include "serve/pictures/partly_masked.hpp"
+#include "serve/pictures/run_notes.hpp"
 #include "serve/pictures/slice_divisors.hpp"
+#include "serve/pictures/unheeded_doubts.hpp"
 
 namespace halvard::gateway {
 namespace {
 
 /// Over all the runs of one curve.
 constexpr size_t kMaxGatheredCells = size_t{1} << 23;
-/// Of a monitor's neutrons. Less than this gets a note.
-constexpr double kMostOffAxis = 0.1;
 
 std::string whose(const Counted& counted) {
   const RunId run = counted.extent.run;
@@ -54,6 +53,13 @@ class Gatherer {
         measure(other, recipe_.reference_background, kNoRun, /*weighed=*/false);
     if (!recipe_.transmitted.empty()) all_.empty_beam = monitors(recipe_.empty_beam);
     if (waits_) return std::nullopt;
+    for (auto* term :
+         {&all_.sample, &all_.background, &all_.reference, &all_.reference_background}) {
+      for (Measurement& one : *term) {
+        if (one.flux)
+          one.incident = (all_.empty_beam ? all_.empty_beam->before : *one.flux).monitor;
+      }
+    }
     const Counted& first = all_.sample.front().detectors;
     for (const Measurement& one : all_.sample | std::views::drop(1)) {
       const Extent& extent = one.detectors.extent;
@@ -67,6 +73,8 @@ class Gatherer {
     }
     if (!all_.reference.empty()) check_reference(first, all_.reference.front().detectors);
     all_.version = checksum(encode(all_.late_left_out).span(), all_.version) | 1;
+    for (const std::string& note : all_.run_notes)
+      all_.version = checksum(encode(note).span(), all_.version) | 1;
     return std::move(all_);
   }
 
@@ -89,14 +97,18 @@ class Gatherer {
     return view;
   }
 
-  const Summed* find(const View& view) {
+  /// `monitor` is the one that it is divided by.
+  const Summed* find(const View& view, std::optional<SourceIndex> monitor = {}) {
     const Summed* const summed = find_sum_(view);
     waits_ = waits_ || summed == nullptr;
-    if (summed != nullptr && view.span.kind == Span::Kind::kRun &&
-        view.span.part == RunPart::kOnTime) {
-      if (const std::optional<uint64_t> late = count_late_(view); late != 0U)
-        all_.late_left_out[summed->extent.run] = late;
-    }
+    if (summed == nullptr || view.span.kind != Span::Kind::kRun) return summed;
+    const RunId run = summed->extent.run;
+    const LateNews late = count_late_(view);
+    if (view.span.part == RunPart::kOnTime && late.events != 0U)
+      all_.late_left_out[run] = late.events;
+    const SensorDoubts doubts = unheeded_doubts(*summed, late.doubts).value_or(SensorDoubts());
+    for (std::string& note : notes_from_run(instrument_, *summed, monitor, doubts, late.omitting))
+      all_.run_notes.insert(std::move(note));
     return summed;
   }
 
@@ -190,19 +202,6 @@ class Gatherer {
                   whose(monitor), whose(counted));
   }
 
-  static void check_covered(const Counted& detectors, const Counted& flux) {
-    const double off = off_its_axis(flux);
-    // Along such an axis, the cells that the monitor lacks have no value.
-    if (off <= kMostOffAxis ||
-        std::ranges::count(detectors.spec.axes(), Quantity::kWavelength, &Axis::quantity) > 0) {
-      return;
-    }
-    throw Refusal(Status::kConflict,
-                  "{} lacks the wavelengths of {:.0f}% of its monitor's neutrons; reduce the run "
-                  "again with a wider axis for that monitor",
-                  whose(flux), 100 * off);
-  }
-
   Ingredients::Term measure(const std::string& histogram, const std::vector<RunId>& runs,
                             RunId transmission_run, bool weighed) {
     const bool transmits = !recipe_.transmitted.empty() && transmission_run == kNoRun;
@@ -227,9 +226,9 @@ class Gatherer {
                              : parse_normalisation(instrument_, recipe_.per),
                     counted);
       find_geometry(*summed, counted);
+      if (!one.flux) find(view, parse_normalisation(instrument_, recipe_.per).by_monitor);
       if (!one.flux || waits_) continue;
       check_bands(view, counted, flux, *one.flux);
-      if (!waits_) check_covered(counted, *one.flux);
     }
     return term;
   }
@@ -303,6 +302,7 @@ class Gatherer {
     }
     counted.mask = std::move(found->masked.throughout);
     counted.changed = std::move(found->changed);
+    counted.changed.merge(found->changed_besides);
     counted.parts = std::move(found->parts);
   }
 

@@ -7,8 +7,15 @@ namespace halvard::gateway {
 
 /// Null means not yet. The result lasts until the next call.
 using FindSum = std::function<const Summed*(const View&)>;
-/// How many late events the run of a sum that was just found has, if that is known.
-using CountLate = std::function<std::optional<uint64_t>(const View&)>;
+/// What has come late for a run, as far as that is known.
+struct LateNews {
+  std::optional<uint64_t> events;
+  std::optional<LateDoubts> doubts;
+  /// The sources that have omissions.
+  std::vector<SourceIndex> omitting;
+};
+/// For the run of a sum that was just found.
+using CountLate = std::function<LateNews(const View&)>;
 
 /// For a view with a curve. Nothing means not yet, or still `known_version`. Throws a `Refusal` if
 /// its runs cannot rightly be put together.

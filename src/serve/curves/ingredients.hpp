@@ -56,6 +56,8 @@ struct Measurement {
   std::optional<Counted> flux;
   /// If another run gives it.
   std::optional<MonitorPair> transmission;
+  /// The monitor before the sample, if there is a `flux`.
+  std::optional<SourceIndex> incident;
 };
 
 struct Ingredients {
@@ -72,6 +74,8 @@ struct Ingredients {
   bool complete = true;
   /// By run, the late events that its counts lack. Nothing if it is not known whether it has any.
   std::map<RunId, std::optional<uint64_t>> late_left_out;
+  /// The `notes_from_run` of all their sums.
+  std::set<std::string> run_notes;
 };
 
 }  // namespace halvard::gateway

@@ -15,6 +15,7 @@ namespace {
 
 /// Of a monitor's neutrons.
 constexpr double kNegligiblePart = 0.001;
+constexpr double kMostLacking = 0.1;
 constexpr ptrdiff_t kMaxListedParts = 8;
 
 std::string listed(const std::set<std::string>& parts) {
@@ -33,6 +34,11 @@ double total_of(const Counted& counted) {
   return static_cast<double>(std::reduce(counted.counts.begin(), counted.counts.end()));
 }
 
+double out_of_band(const Counted& monitor) {
+  return static_cast<double>(
+      monitor.extent.exposure.tallies_of(monitor.monitor.value()).out_of_band);
+}
+
 bool keeps_to_wavelengths_of(const Counted& detectors, const Axis& covered) {
   return std::ranges::any_of(detectors.spec.axes(), [&](const Axis& axis) {
     return axis.quantity == Quantity::kWavelength && axis.low >= covered.low &&
@@ -42,8 +48,11 @@ bool keeps_to_wavelengths_of(const Counted& detectors, const Axis& covered) {
 
 class Noter {
  public:
-  Noter(const Instrument& first, const Ingredients& all)
-      : first_(first), all_(all), own_(all.sample.front().detectors) {}
+  Noter(const Instrument& first, const Ingredients& all, const FindAcceptance& find_acceptance)
+      : first_(first),
+        all_(all),
+        find_acceptance_(find_acceptance),
+        own_(all.sample.front().detectors) {}
 
   std::vector<std::string> notes() {
     for (const auto& [run, late] : all_.late_left_out) {
@@ -54,6 +63,7 @@ class Noter {
         add("Run {} may have late events, which this would leave out.", run);
       }
     }
+    for (const std::string& note : all_.run_notes) add("{}", note);
     for (const auto* term :
          {&all_.sample, &all_.background, &all_.reference, &all_.reference_background}) {
       for (const Measurement& one : *term) {
@@ -102,17 +112,54 @@ class Noter {
     seen_.emplace_back(&counted, events);
   }
 
+  /// The monitor's neutrons whose wavelengths it cannot tell, though a pixel can.
+  double overlapped(const Measurement& one, const Counted& flux) const {
+    if (out_of_band(flux) == 0) return 0;
+    const double path_m =
+        revised(first_, one.detectors.parts).sources.at(flux.monitor.value()).flight_path_m;
+    return out_of_band(flux) * find_acceptance_(one)->counted_part_of_overlap(path_m);
+  }
+
+  /// Only a band's end tells how many wrap. A spectrum that fades before the frame's end has none.
+  void note_wrapping(const Measurement& one, const Counted& incident) {
+    const std::optional<double> from = find_acceptance_(one)->monitor_wraps_from();
+    if (!from) return;
+    const std::vector<double> edges = bin_edges(incident.spec.axis.value());
+    const auto told = std::ranges::lower_bound(edges, *from) - edges.begin();
+    // At least two, since only a sliver of the very last may be told.
+    const ptrdiff_t bins = std::max<ptrdiff_t>(2, told / 16);
+    auto last =
+        incident.counts | std::views::take(told) | std::views::reverse | std::views::take(bins);
+    if (std::ranges::all_of(last, [](uint64_t count) { return count == 0; })) return;
+    add("In {}, '{}' cannot tell wavelengths above {:.2f} angstrom from the next pulse's first. If "
+        "the beam has such, cells are off. Give the band its 'wavelength_end'.",
+        when(incident), incident.spec.name, *from);
+  }
+
   void note_monitors(const Measurement& one, const Counted& flux) {
     const Counted& detectors = one.detectors;
-    if (const double off = off_its_axis(flux);
-        off > kNegligiblePart && !keeps_to_wavelengths_of(detectors, flux.spec.axis.value())) {
+    const double untold = overlapped(one, flux);
+    const double wanted = flux.monitor_total() - out_of_band(flux) + untold;
+    const double off = wanted > total_of(flux) ? 1 - total_of(flux) / wanted : 0;
+    // Along such an axis, the cells that the monitor lacks have no value.
+    if (off > kMostLacking && !has_axis(detectors.spec, Quantity::kWavelength)) {
+      throw Refusal(Status::kConflict,
+                    "'{}' of {} lacks the wavelengths of {:.0f}% of its monitor's neutrons; reduce "
+                    "the run again with a wider axis for that monitor, or take a nearer one if "
+                    "frames overlap there",
+                    flux.spec.name, when(flux), 100 * off);
+    }
+    if (untold > kNegligiblePart * wanted ||
+        (off > kNegligiblePart && !keeps_to_wavelengths_of(detectors, flux.spec.axis.value()))) {
       add("In {}, '{}' lacks the wavelengths of {:.1f}% of its monitor's neutrons, so cells that "
           "count those are off.",
           when(flux), flux.spec.name, 100 * off);
     }
+    note_wrapping(one, all_.empty_beam ? all_.empty_beam->before : flux);
     if (!all_.empty_beam) return;
     note_unmeasured(flux, all_.empty_beam->after);
     if (one.transmission) return note_unmeasured(flux, one.transmission->before);
+    note_unmeasured(all_.empty_beam->before, all_.empty_beam->after);
     if (has_pulse_axis(detectors.spec) || detectors.monitor_total() != flux.monitor_total()) {
       add("In {}, each cell has the transmission of its own pulses, but how that depends on the "
           "wavelength is taken from all pulses of '{}'.",
@@ -134,6 +181,7 @@ class Noter {
 
   const Instrument& first_;
   const Ingredients& all_;
+  const FindAcceptance& find_acceptance_;
   const Counted& own_;
   std::vector<std::pair<const Counted*, std::string>> seen_;
   std::vector<std::string> notes_;
@@ -141,14 +189,9 @@ class Noter {
 
 }  // namespace
 
-std::vector<std::string> notes_on(const Instrument& first, const Ingredients& all) {
-  return Noter(first, all).notes();
-}
-
-double off_its_axis(const Counted& monitor) {
-  const Tallies tallies = monitor.extent.exposure.tallies_of(monitor.monitor.value());
-  const double in_band = monitor.monitor_total() - static_cast<double>(tallies.out_of_band);
-  return in_band > total_of(monitor) ? 1 - total_of(monitor) / in_band : 0;
+std::vector<std::string> notes_on(const Instrument& first, const Ingredients& all,
+                                  const FindAcceptance& find_acceptance) {
+  return Noter(first, all, find_acceptance).notes();
 }
 
 }  // namespace halvard::gateway

@@ -12,13 +12,20 @@
 namespace halvard::gateway {
 namespace {
 
+enum class Bearing : uint8_t { kOnBins, kOnCounts };
+
 /// By name, those that bear on the histogram.
 std::map<std::string, Motor> bearing_motors(const Instrument& first, const HistogramSpec& spec,
-                                            const Parts& parts) {
+                                            const Parts& parts, Bearing bearing) {
   std::map<std::string, Motor> motors;
   if (motors_in(with_sensors_of(first, {.parts = parts})).empty()) return motors;
   const Instrument described = revised(first, parts);
-  const std::vector<std::string> names = motors_of(described, spec);
+  std::vector<std::string> names = motors_of(described, spec);
+  if (bearing == Bearing::kOnCounts && spec.monitor.empty()) {
+    HistogramSpec by_angle = spec;
+    by_angle.set_axes({{Quantity::kTwoTheta}});
+    std::ranges::copy(motors_of(described, by_angle), std::back_inserter(names));
+  }
   for (const NamedMotor& one : motors_in(described)) {
     if (std::ranges::count(names, one.name) > 0) motors[one.name] = one.motor;
   }
@@ -48,7 +55,8 @@ Parts without_positions(Parts parts) {
 
 /// A position is recorded only after its motor has come to rest, so the readings go first.
 void place_motor(const Summed& summed, const std::vector<Parts>& descriptions,
-                 const std::string& name, const Motor& motor, PastGeometry::Found& found) {
+                 const std::string& name, const Motor& motor, Bearing bearing,
+                 PastGeometry::Found& found) {
   if (const auto read = summed.extremes.find(name); read != summed.extremes.end()) {
     const auto [low, high] = read->second;
     if (motor.stands_at(low) && motor.stands_at(high)) return;
@@ -66,6 +74,13 @@ void place_motor(const Summed& summed, const std::vector<Parts>& descriptions,
   const auto has_moved = [&](const Parts& then) {
     return recorded(then) != recorded(descriptions.back());
   };
+  if (bearing == Bearing::kOnCounts) {
+    if (summed.extremes.contains(name) || summed.extent.moving.contains(name) ||
+        std::ranges::any_of(descriptions, has_moved)) {
+      found.changed_besides.insert(part);
+    }
+    return;
+  }
   // Only a live histogram that depends on a motor leaves out the windows that lagged it.
   if (std::ranges::count(summed.spec.motors, name) == 0 ||
       std::ranges::any_of(descriptions, has_moved)) {
@@ -73,20 +88,8 @@ void place_motor(const Summed& summed, const std::vector<Parts>& descriptions,
   }
 }
 
-}  // namespace
-
-bool PastBand::ends_like(const PastBand& other) const {
-  if (!band || !other.band) return band == other.band;
-  const auto is_near = [&](double one, double another) {
-    return std::abs(one - another) <= tolerance + other.tolerance + 1e-9;
-  };
-  return is_near(band->start, other.band->start) &&
-         is_near(band->end.value_or(0), other.band->end.value_or(0)) &&
-         band->stride == other.band->stride;
-}
-
-std::set<std::string> unlike_parts(const Instrument& first, const HistogramSpec& spec,
-                                   const Parts& one, const Parts& other) {
+std::set<std::string> unlike_in(const Instrument& first, const HistogramSpec& spec,
+                                const Parts& one, const Parts& other, Bearing bearing) {
   Parts all = one;
   all.insert(other.begin(), other.end());
   std::set<std::string> names;
@@ -104,11 +107,28 @@ std::set<std::string> unlike_parts(const Instrument& first, const HistogramSpec&
     }
   }
   if (!sensors_differ) return names;
-  const std::map<std::string, Motor> ones = bearing_motors(first, spec, one);
-  const std::map<std::string, Motor> others = bearing_motors(first, spec, other);
+  const std::map<std::string, Motor> ones = bearing_motors(first, spec, one, bearing);
+  const std::map<std::string, Motor> others = bearing_motors(first, spec, other, bearing);
   add_unlike_motors(ones, others, names);
   add_unlike_motors(others, ones, names);
   return names;
+}
+
+}  // namespace
+
+bool PastBand::ends_like(const PastBand& other) const {
+  if (!band || !other.band) return band == other.band;
+  const auto is_near = [&](double one, double another) {
+    return std::abs(one - another) <= tolerance + other.tolerance + 1e-9;
+  };
+  return is_near(band->start, other.band->start) &&
+         is_near(band->end.value_or(0), other.band->end.value_or(0)) &&
+         band->stride == other.band->stride;
+}
+
+std::set<std::string> unlike_parts(const Instrument& first, const HistogramSpec& spec,
+                                   const Parts& one, const Parts& other) {
+  return unlike_in(first, spec, one, other, Bearing::kOnCounts);
 }
 
 std::vector<const Settings*> PastGeometry::counted_under(const Summed& summed) {
@@ -140,14 +160,20 @@ std::optional<PastGeometry::Found> PastGeometry::of(const Summed& summed,
     Revision revision{.parts = settings->revision.parts};
     if (summed.order) revise(revision, summed.order->parts, /*from_file=*/false);
     if (!descriptions.empty()) {
-      found.changed.merge(unlike_parts(instrument_, spec, without_positions(descriptions.back()),
-                                       without_positions(revision.parts)));
+      const Parts before = without_positions(descriptions.back());
+      const Parts after = without_positions(revision.parts);
+      found.changed.merge(unlike_in(instrument_, spec, before, after, Bearing::kOnBins));
+      found.changed_besides.merge(unlike_parts(instrument_, spec, before, after));
     }
     descriptions.push_back(std::move(revision.parts));
   }
   found.parts = descriptions.back();
-  for (const auto& [name, motor] : bearing_motors(instrument_, spec, found.parts))
-    place_motor(summed, descriptions, name, motor, found);
+  const auto of_bins = bearing_motors(instrument_, spec, found.parts, Bearing::kOnBins);
+  for (const auto& [name, motor] :
+       bearing_motors(instrument_, spec, found.parts, Bearing::kOnCounts)) {
+    place_motor(summed, descriptions, name, motor,
+                of_bins.contains(name) ? Bearing::kOnBins : Bearing::kOnCounts, found);
+  }
   return found;
 }
 

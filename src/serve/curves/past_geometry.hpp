@@ -29,6 +29,8 @@ class PastGeometry {
     /// The names of those that bear on the histogram and changed during the sum, or may have.
     std::set<std::string> changed;
     Masked masked;
+    /// The same for the motors that decide none of its bins, but what its pixels see.
+    std::set<std::string> changed_besides;
   };
 
   /// `on_ready` is called when a table has come. The references outlive it.
@@ -59,7 +61,8 @@ class PastGeometry {
 };
 
 /// The names of the parts that differ in what they do to the histogram's geometry. A sensor counts
-/// only as a motor that it depends on, and a position only beyond that motor's tolerance.
+/// only as a motor that decides its bins or what its pixels see, and a position only beyond that
+/// motor's tolerance.
 std::set<std::string> unlike_parts(const Instrument& first, const HistogramSpec& spec,
                                    const Parts& one, const Parts& other);
 

@@ -17,16 +17,38 @@ double monitor_beam(const Counted& counted) {
   return live.charge_uah > 0 ? live.charge_uah : static_cast<double>(live.good_pulses);
 }
 
-/// Multiplies each bin of the flux by one monitor's rate over the other's. Where the other has no
-/// count, the ratio over all wavelengths stands in.
-void apply_ratio(const Counted& above, const Counted& below, Inputs& inputs,
-                 std::vector<Uncertain>& flux) {
-  const auto sum_of = [](const Counted& one) {
-    const auto sum = static_cast<double>(std::reduce(one.counts.begin(), one.counts.end()));
-    if (sum == 0) throw Error("'{}' has no counts in {}", one.spec.name, one.extent.name());
-    return sum;
-  };
-  const double overall = sum_of(above) / sum_of(below);
+Uncertain total_of(const Counted& one, Inputs& inputs) {
+  return Uncertain::counted(static_cast<double>(std::reduce(one.counts.begin(), one.counts.end())),
+                            inputs.of_total(one));
+}
+
+Uncertain needed_total_of(const Counted& one, Inputs& inputs) {
+  Uncertain sum = total_of(one, inputs);
+  if (sum.value == 0) throw Error("'{}' has no counts in {}", one.spec.name, one.extent.name());
+  return sum;
+}
+
+/// `flux` is that of `after`, a monitor behind the sample. Where that monitor had nothing of the
+/// empty beam, as when frames overlap there, the incident spectrum stands in for its own.
+void fill_in_untold(const Counted& after, const MonitorPair& empty_beam, Inputs& inputs,
+                    std::vector<Uncertain>& flux) {
+  const Counted& before = empty_beam.before;
+  Uncertain share = total_of(after, inputs);
+  share.divide(needed_total_of(before, inputs));
+  const size_t first = inputs.of_counts(before);
+  for (size_t bin = 0; bin < flux.size(); ++bin) {
+    if (empty_beam.after.counts[bin] > 0 || before.counts[bin] == 0) continue;
+    flux[bin] = Uncertain::counted(static_cast<double>(before.counts[bin]), first + bin);
+    flux[bin].multiply(share);
+  }
+}
+
+/// Multiplies each bin of the flux by one monitor's rate over the other's. The ratio over all
+/// wavelengths stands in where the other has no count, or `also_below`, which the result goes over.
+void apply_ratio(const Counted& above, const Counted& below, const Counted& also_below,
+                 Inputs& inputs, std::vector<Uncertain>& flux) {
+  Uncertain overall = needed_total_of(above, inputs);
+  overall.divide(needed_total_of(below, inputs));
   const size_t first_above = inputs.of_counts(above);
   const size_t first_below = inputs.of_counts(below);
   const double doubt = monitor_live(above).doubt_by(monitor_live(below));
@@ -39,8 +61,8 @@ void apply_ratio(const Counted& above, const Counted& below, Inputs& inputs,
   beams.scale(monitor_beam(below) / monitor_beam(above));
   for (size_t bin = 0; bin < flux.size(); ++bin) {
     flux[bin].multiply(beams);
-    if (below.counts[bin] == 0) {
-      flux[bin].scale(overall);
+    if (below.counts[bin] == 0 || also_below.counts[bin] == 0) {
+      flux[bin].multiply(overall);
       continue;
     }
     flux[bin].multiply(
@@ -71,6 +93,10 @@ size_t Inputs::of_counts(const Counted& counted) {
   return take("counts " + events_of(counted), counted);
 }
 
+size_t Inputs::of_total(const Counted& counted) {
+  return take("total " + events_of(counted), counted);
+}
+
 size_t Inputs::of_doubts(const Counted& counted) {
   return take("doubt " + events_of(counted), counted);
 }
@@ -86,6 +112,8 @@ Rates::Rates(const Instrument& first, const Ingredients::Term& term,
   for (const Measurement& one : term) {
     Run& run = runs_.emplace_back(Run{&one.detectors, inputs.of_counts(one.detectors)});
     if (one.detectors.monitor) run.divisors_input = inputs.of_divisors(one.detectors);
+    run.is_in_divisor = one.detectors.monitor &&
+                        one.detectors.monitor == first.find_source(one.detectors.spec.monitor);
     if (!one.detectors.doubts.empty() || one.flux)
       run.doubts_input = inputs.of_doubts(one.detectors);
     if (!one.detectors.unjoined.empty())
@@ -97,15 +125,27 @@ Rates::Rates(const Instrument& first, const Ingredients::Term& term,
     size_t input = inputs.of_counts(*one.flux);
     for (const uint64_t counts : one.flux->counts)
       run.flux.push_back(Uncertain::counted(static_cast<double>(counts), input++));
-    if (one.transmission)
-      apply_ratio(one.transmission->after, one.transmission->before, inputs, run.flux);
-    if (empty_beam) apply_ratio(empty_beam->before, empty_beam->after, inputs, run.flux);
+    if (!empty_beam) continue;
+    const Counted& empty = empty_beam->after;
+    if (one.transmission) {
+      apply_ratio(one.transmission->after, one.transmission->before, empty, inputs, run.flux);
+    } else {
+      fill_in_untold(*one.flux, *empty_beam, inputs, run.flux);
+    }
+    apply_ratio(empty_beam->before, empty, empty, inputs, run.flux);
   }
 }
 
 Uncertain Rates::Run::counts_in(size_t cell) const {
-  if (weighed.empty())
-    return Uncertain::counted(static_cast<double>(detectors->counts[cell]), counts_input + cell);
+  const auto counts = static_cast<double>(detectors->counts[cell]);
+  if (is_in_divisor && counts > 0) {
+    // They rise with the whole, and their part of it is binomial.
+    const double whole = std::fmax(detectors->divisors[cell], counts);
+    return {counts,
+            {{divisors_input + cell, counts / std::sqrt(whole)},
+             {counts_input + cell, std::sqrt(counts * (1 - counts / whole))}}};
+  }
+  if (weighed.empty()) return Uncertain::counted(counts, counts_input + cell);
   return {weighed[cell].sum, {{counts_input + cell, std::sqrt(weighed[cell].variance)}}};
 }
 

@@ -14,6 +14,7 @@ class Inputs {
  public:
   /// Each gives the first of a number for each cell.
   size_t of_counts(const Counted& counted);
+  size_t of_total(const Counted& counted);
   size_t of_divisors(const Counted& counted);
   size_t of_doubts(const Counted& counted);
   size_t size() const { return size_; }
@@ -42,6 +43,8 @@ class Rates {
     size_t counts_input = 0;
     size_t divisors_input = 0;
     size_t doubts_input = 0;
+    /// Whether its counts are some of those that it is divided by.
+    bool is_in_divisor = false;
     std::shared_ptr<const Acceptance> acceptance;
     /// By cell, if the counts are weighed.
     std::vector<Weighed> weighed;

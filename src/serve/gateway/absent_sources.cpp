@@ -1,5 +1,7 @@
 #include "serve/gateway/absent_sources.hpp"
 
+#include "model/instrument/joining.hpp"
+
 namespace halvard::gateway {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr Duration kIngestAnswerLimit = 1s;
 
 std::shared_ptr<void> find_absent_sources(shell::RealEnv& env, const cluster::Cluster& cluster,
                                           const Instrument& instrument,
+                                          const std::vector<std::string>& sources,
                                           std::function<void(AbsentSources)> done) {
   struct Search {
     AbsentSources absent;
@@ -18,9 +21,7 @@ std::shared_ptr<void> find_absent_sources(shell::RealEnv& env, const cluster::Cl
     std::vector<std::shared_ptr<void>> surveys;
   };
   const auto search = std::make_shared<Search>(Search{.done = std::move(done)});
-  for (const SourceSpec& source : instrument.sources) {
-    if (!source.absent) search->absent.names.push_back(source.name);
-  }
+  search->absent.names = sources.empty() ? source_names(instrument) : sources;
   // Once every source has been found, a slow ingest is not waited for.
   const auto take = [&state = *search](const cluster::Survey& survey) {
     const cluster::Finding& ingest = survey.processes.front();

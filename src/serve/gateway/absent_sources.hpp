@@ -16,11 +16,12 @@ struct AbsentSources {
   bool certain = true;
 };
 
-/// Asks the instrument's ingests.
-/// Dropping the result cancels it. All three references outlive it.
+/// Asks the instrument's ingests about `sources`, or about its own if there are none.
+/// Dropping the result cancels it. The first three references outlive it.
 [[nodiscard]] std::shared_ptr<void> find_absent_sources(shell::RealEnv& env,
                                                         const cluster::Cluster& cluster,
                                                         const Instrument& instrument,
+                                                        const std::vector<std::string>& sources,
                                                         std::function<void(AbsentSources)> done);
 
 }  // namespace halvard::gateway

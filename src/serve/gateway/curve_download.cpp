@@ -35,19 +35,6 @@ CurveFormat curve_format(const Json& query, const WriteCanSas& write_cansas) {
   throw Refusal(Status::kBadRequest, "'format' must be binary, csv, xye, gsas, nxcansas or orso");
 }
 
-/// A JSON list in ASCII, short enough for any client to take as a header.
-std::string notes_header(std::vector<std::string> notes) {
-  constexpr size_t kMaxBytes = 3000;
-  const auto text = [](const Json& list) {
-    return list.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
-  };
-  const size_t count = notes.size();
-  while (text(notes).size() > kMaxBytes) notes.pop_back();
-  if (notes.size() < count)
-    notes.push_back(fmt::format("The curve has {} more notes.", count - notes.size()));
-  return text(notes);
-}
-
 Response curve_file(const CurveFormat& format, const Curve& curve) try {
   Response response{.content_type = format.content_type,
                     .body = {Bytes::copy_of(std::string_view(format.write(curve)))}};
@@ -61,6 +48,18 @@ Response curve_file(const CurveFormat& format, const Curve& curve) try {
 }
 
 }  // namespace
+
+std::string notes_header(std::vector<std::string> notes) {
+  constexpr size_t kMaxBytes = 3000;
+  const auto text = [](const Json& list) {
+    return list.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+  };
+  const size_t count = notes.size();
+  while (text(notes).size() > kMaxBytes) notes.pop_back();
+  if (notes.size() < count)
+    notes.push_back(fmt::format("The curve has {} more notes.", count - notes.size()));
+  return text(notes);
+}
 
 Work download_curve(shell::RealEnv& env, const Instrument& instrument, const Ask& ask,
                     const WriteCanSas& write_cansas, const Request& request, Respond respond) {

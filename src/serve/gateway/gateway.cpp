@@ -265,8 +265,12 @@ class Gateway final : public Role, Site {
     return route->answer(*this, service, request, std::move(respond));
   }
 
-  Work health(InstrumentService& service, const Request& /*request*/, const Respond& respond) {
-    return health_.describe(service.instrument().name,
+  MayWatch watching_of(const Request& request) const {
+    return std::bind_front(&shell::Principal::may, identify(request.caller), Right::kWatch);
+  }
+
+  Work health(InstrumentService& service, const Request& request, const Respond& respond) {
+    return health_.describe(service.instrument().name, watching_of(request),
                             [respond](const Bytes& json) { respond({.body = {json}}); });
   }
 
@@ -335,17 +339,13 @@ class Gateway final : public Role, Site {
   }
 
   Work metrics(const Request& request, Respond respond) {
-    const shell::Principal principal = identify(request.caller);
-    std::vector<std::string> instruments;
-    for (const auto& service : services_) {
-      const std::string& name = service->instrument().name;
-      if (principal.may(Right::kWatch, name)) instruments.push_back(name);
-    }
-    if (instruments.empty()) throw Refusal(Status::kForbidden, "metrics need the right to watch");
-    return health_.metrics(
-        std::move(instruments), [respond = std::move(respond)](const Bytes& text) {
-          respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = {text}});
-        });
+    const MayWatch may_watch = watching_of(request);
+    const auto is_watched = [&](const auto& one) { return may_watch(one->instrument().name); };
+    if (std::ranges::none_of(services_, is_watched))
+      throw Refusal(Status::kForbidden, "metrics need the right to watch");
+    return health_.metrics(may_watch, [respond = std::move(respond)](const Bytes& text) {
+      respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = {text}});
+    });
   }
 
   Env& env_;

@@ -43,6 +43,12 @@ Json describe_health(const cluster::Facility& facility, const Survey& survey) {
   return {{"processes", std::move(list)}};
 }
 
+std::vector<std::string> instrument_names(const cluster::Facility& facility) {
+  std::vector<std::string> names;
+  std::ranges::transform(facility.instruments, std::back_inserter(names), &Instrument::name);
+  return names;
+}
+
 }  // namespace
 
 Health::Health(shell::RealEnv& home, const cluster::Cluster& cluster)
@@ -79,24 +85,29 @@ Health::Handle Health::survey(const std::string& subject,
   return waiting;
 }
 
-Health::Handle Health::describe(const std::string& instrument, std::function<void(Bytes)> done) {
+Health::Handle Health::describe(const std::string& instrument, MayWatch may_watch,
+                                std::function<void(Bytes)> done) {
   const auto chosen = [instrument](const Process& process) {
     return process.instrument.empty() || process.instrument == instrument;
   };
-  const auto start = [this, instrument, chosen](const std::function<void(Bytes)>& finish) {
-    return survey("health " + instrument, chosen, [this, finish](const Survey& found) {
-      finish(Bytes::copy_of(to_text(describe_health(file_.current()->facility, found))));
+  const auto start = [this, instrument, chosen,
+                      may_watch = std::move(may_watch)](const std::function<void(Bytes)>& finish) {
+    return survey("health " + instrument, chosen, [this, may_watch, finish](const Survey& found) {
+      const auto cluster = file_.current();
+      const Survey seen = watched_part(found, instrument_names(cluster->facility), may_watch);
+      finish(Bytes::copy_of(to_text(describe_health(cluster->facility, seen))));
     });
   };
   return thread_.call<Bytes>(start, std::move(done));
 }
 
-Health::Handle Health::metrics(std::vector<std::string> instruments,
-                               std::function<void(Bytes)> done) {
-  const auto start = [this, instruments = std::move(instruments)](const auto& finish) {
+Health::Handle Health::metrics(MayWatch may_watch, std::function<void(Bytes)> done) {
+  const auto start = [this, may_watch = std::move(may_watch)](const auto& finish) {
     const auto all = [](const Process& /*process*/) { return true; };
-    return survey("metrics", all, [instruments, finish](const Survey& found) {
-      finish(Bytes::copy_of(format_metrics(found, instruments)));
+    return survey("metrics", all, [this, may_watch, finish](const Survey& found) {
+      const Survey seen =
+          watched_part(found, instrument_names(file_.current()->facility), may_watch);
+      finish(Bytes::copy_of(format_metrics(seen)));
     });
   };
   return thread_.call<Bytes>(start, std::move(done));

@@ -9,6 +9,7 @@
 #include "cluster/access/cluster_file.hpp"
 #include "cluster/state/survey.hpp"
 #include "serve/gateway/side_thread.hpp"
+#include "serve/gateway/watched_part.hpp"
 
 namespace halvard::gateway {
 
@@ -21,9 +22,10 @@ class Health {
   Health(shell::RealEnv& home, const cluster::Cluster& cluster);
 
   /// The JSON of an instrument's health view.
-  Handle describe(const std::string& instrument, std::function<void(Bytes)> done);
-  /// Prometheus's text, for these instruments and the shared processes.
-  Handle metrics(std::vector<std::string> instruments, std::function<void(Bytes)> done);
+  Handle describe(const std::string& instrument, MayWatch may_watch,
+                  std::function<void(Bytes)> done);
+  /// Prometheus's text, for the instruments that may be watched and the shared processes.
+  Handle metrics(MayWatch may_watch, std::function<void(Bytes)> done);
 
  private:
   using Surveyed = std::function<void(const cluster::Survey&)>;

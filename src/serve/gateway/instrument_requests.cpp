@@ -162,6 +162,7 @@ Response InstrumentRequests::download(const View& view, const Answer& answer) {
   response.headers["Content-Disposition"] =
       fmt::format(R"(attachment; filename="{}-{}{}-{}.csv")", instrument_->name, view.histogram,
                   bank, answer.extent);
+  if (!answer.notes.empty()) response.headers["Halvard-Notes"] = notes_header(answer.notes);
   response.content_type = "text/csv; charset=utf-8";
   response.body = {answer.body};
   return response;
@@ -302,7 +303,8 @@ Work InstrumentRequests::command(const Request& request, const shell::Principal&
       return respond(response_to(reply));
     }
     finding = find_absent_sources(
-        env_, cluster_, *instrument_, [respond, reply](const AbsentSources& absent) {
+        env_, *file_.current(), *instrument_, reply.sources,
+        [respond, reply](const AbsentSources& absent) {
           const std::vector<std::string> none;
           respond(response_to(reply, {{"absent", absent.certain ? absent.names : none},
                                       {"perhaps_absent", absent.certain ? none : absent.names}}));

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "cluster/access/cluster.hpp"
+#include "cluster/access/cluster_file.hpp"
 #include "formats/commands.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
 #include "platform/access.hpp"
@@ -63,6 +63,7 @@ class InstrumentRequests {
 
   shell::RealEnv& env_;
   const cluster::Cluster& cluster_;
+  cluster::ClusterFile file_{cluster_};
   Ask ask_;
   FetchSettings fetch_settings_;
   /// For work in the background, which may outlive this object.

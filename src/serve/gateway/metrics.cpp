@@ -57,13 +57,9 @@ void add_finding(Families& families, const cluster::Finding& finding) {
 
 }  // namespace
 
-std::string format_metrics(const cluster::Survey& survey,
-                           const std::vector<std::string>& instruments) {
+std::string format_metrics(const cluster::Survey& survey) {
   Families families;
-  for (const cluster::Finding& finding : survey.processes) {
-    const std::string& of = finding.process.instrument;
-    if (of.empty() || std::ranges::count(instruments, of) != 0) add_finding(families, finding);
-  }
+  for (const cluster::Finding& finding : survey.processes) add_finding(families, finding);
   for (const cluster::Finding& finding : survey.supervisors) add_finding(families, finding);
   std::string text;
   for (const auto& [name, samples] : families) {

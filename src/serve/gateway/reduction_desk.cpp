@@ -44,7 +44,7 @@ void ReductionDesk::parse(Errand& errand, const Answer& run) {
         throw Refusal(Status::kConflict, "run {} has no pulses", id);
       *command = parse_reduction(instrument->under(record["makeup"].get<uint32_t>()),
                                  {pulse("first_pulse"), pulse("last_pulse") + 1},
-                                 parse_json(*body, kMaxCommandKeys));
+                                 parse_json(*body, kMaxCommandKeys), run.late_doubts);
       for (const Json& own : record["histograms"]) {
         if (!command->reduction || own["name"] != command->reduction->spec.name) continue;
         throw Refusal(Status::kConflict,
@@ -91,9 +91,8 @@ void ReductionDesk::save(Errand& errand, ReductionCommand command) {
       return errand.respond(error_response(
           Status::kConflict, fmt::format("run {} cannot be reduced: {}", errand.run, *cause)));
     }
-    const auto saved = std::ranges::find(record.reductions, id, &Reduction::command);
-    errand.respond(json_response(
-        {{"histogram", saved == record.reductions.end() ? Json() : Json(saved->spec.id)}}));
+    const std::optional<HistogramId> made = catalogue::made_by(record, id);
+    errand.respond(json_response({{"histogram", made ? Json(*made) : Json()}}));
   };
   errand.step = editor_->attach(errand.run, change, std::move(command.order), answer);
 }

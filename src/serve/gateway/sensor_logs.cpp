@@ -33,21 +33,39 @@ class LogPage {
   }
 
   void read_opening() {
-    const auto on_entry = [this](const log::Delivery& entry) {
-      const std::optional<Commit> commit = decode<Commit>(entry.head);
-      if (!commit || !commit->frame || !commit->frame->is_last()) return;
-      const Window& window = commit->frame->window;
-      if (!PulseRange{window.begin, window.end}.contains(pulses_.begin)) return;
-      for (const Reading& reading : commit->frame->in_force) list(reading);
-      if (!window.pulses.empty()) {
-        const PulseInfo& first = window.pulses.front();
-        page_["start"] = {{"pulse", id_of(first.pulse)}, {"time_ns", first.time_ns}};
-      }
-      read_source();
-    };
+    end_ = Offset::max();
+    survey_ = log_.survey(instrument_.frame_stream(), [this](Offset end) {
+      if (next_ >= (end_ = end)) refuse_for_now();
+    });
     reader_ = log_.read(
         {.stream = instrument_.frame_stream(), .from = pulses_.begin, .on_gone = on_gone()},
-        on_entry);
+        std::bind_front(&LogPage::take_frame, this));
+  }
+
+  void take_frame(const log::Delivery& entry) {
+    next_ = entry.offset + 1;
+    const std::optional<Commit> commit = decode<Commit>(entry.head);
+    if (commit && commit->frame && commit->frame->is_last()) {
+      const Window& window = commit->frame->window;
+      if (PulseRange{window.begin, window.end}.contains(pulses_.begin))
+        return open_with(*commit->frame);
+    }
+    if (next_ >= end_) refuse_for_now();
+  }
+
+  void open_with(const Frame& frame) {
+    for (const Reading& reading : frame.in_force) list(reading);
+    if (!frame.window.pulses.empty()) {
+      const PulseInfo& first = frame.window.pulses.front();
+      page_["start"] = {{"pulse", id_of(first.pulse)}, {"time_ns", first.time_ns}};
+    }
+    next_ = {};
+    read_source();
+  }
+
+  void refuse_for_now() {
+    answer(error_response(Status::kUnavailable,
+                          "the first of these pulses has no complete frame yet"));
   }
 
   void read_source() {

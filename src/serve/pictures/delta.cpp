@@ -1,9 +1,11 @@
 #include "serve/pictures/delta.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "compute/fold/bins.hpp"
+#include "formats/slices.hpp"
 #include "model/instrument/slicing.hpp"
 #include "serve/api/describe.hpp"
 
@@ -28,6 +30,18 @@ std::vector<bins::Page> pages_of(const Delta& delta, HistogramId id) {
     if (!bins::list_pages(part, pages)) pages.resize(before);
   }
   return pages;
+}
+
+std::set<std::string> moving_motors(const Frame& frame) {
+  std::set<std::string> names;
+  for (const auto& motor : frame.motors) {
+    const auto was_read = [&](const PulseInfo& info) {
+      return !std::isnan(sensor_value(frame, motor.first, info.pulse));
+    };
+    if (!motor.second && std::ranges::any_of(frame.window.pulses, was_read))
+      names.insert(motor.first);
+  }
+  return names;
 }
 
 }  // namespace
@@ -60,7 +74,8 @@ std::shared_ptr<const Delta> delta_of(const Commit& commit, const CommitBody& bo
               .settings_version = frame.window.settings_version,
               .complete = frame.complete,
               .exposure = exposure_of(frame),
-              .counts = body.counts};
+              .counts = body.counts,
+              .moving = moving_motors(frame)};
   const Settings& known = commit.settings ? *commit.settings : settings;
   if (known.version != delta.settings_version ||
       std::ranges::any_of(known.histograms, awaits_sensors))

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -26,6 +27,8 @@ struct Delta {
   std::vector<Counts> counts;
   /// Unless it is known that none of the histograms awaits sensors.
   std::shared_ptr<const Frame> frame;
+  /// The motors that were read, and were not always where the description has them.
+  std::set<std::string> moving;
 
   size_t bytes() const;
   bool has(HistogramId id) const;

@@ -43,6 +43,11 @@ Json describe_divisor(const Instrument& instrument, const Divisor& divisor) {
           {"monitors", std::move(monitors)}};
 }
 
+/// By its charge or by a monitor like it.
+bool has_any_rate(const Live& live) {
+  return std::min(live.beam_doubt(), live.doubt_by(live)) <= kMostBeamDoubt;
+}
+
 std::string cause_of_doubt(const Exposure& exposure, SourceIndex source) {
   if (exposure.tallies_of(source).stamps_ahead())
     return "many of its times are negative, so it is not known which pulses' charge made its "
@@ -53,6 +58,8 @@ std::string cause_of_doubt(const Exposure& exposure, SourceIndex source) {
   const char* cause = "the beam differed between the start and the end of these pulses";
   if (exposure.unrest.moved) {
     cause = "the band or a detector's distance changed, or was not known, around these pulses";
+  } else if (with_fixed_lags.misses.pulses > 0 && with_fixed_lags.beam_doubt() <= kMostBeamDoubt) {
+    cause = "its times show that a readout missed a pulse and kept its last stamp";
   } else if (with_fixed_lags.beam_doubt() <= kMostBeamDoubt) {
     cause =
         "a readout may have held its stamp through skipped, vetoed or empty pulses at an end of "
@@ -131,10 +138,7 @@ Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
         spec.name, fmt::join(lives, ", "));
   }
   for (Divisor* divisor : all_of(divisors)) divisor->withhold(0);
-  const auto has_rate = [&](SourceIndex source) {
-    const Live live = exposure.of(source);
-    return std::min(live.beam_doubt(), live.doubt_by(live)) <= kMostBeamDoubt;
-  };
+  const auto has_rate = [&](SourceIndex source) { return has_any_rate(exposure.of(source)); };
   if (!summed.empty() && std::ranges::none_of(summed, has_rate)) {
     divisors.refusal = fmt::format("'{}' cannot be normalised, because {}", spec.name,
                                    cause_of_doubt(exposure, summed.front()));
@@ -183,6 +187,12 @@ std::vector<double> divisors_for(const Normalisation& normalisation, const Instr
   }
   if (std::ranges::any_of(amounts, [](double amount) { return amount > 0; })) return amounts;
   if (normalisation.by_charge && divisors.summed.beam_doubt > kMostBeamDoubt) {
+    for (const SourceIndex source : sources_of(instrument, spec)) {
+      if (!has_any_rate(exposure.of(source))) {
+        throw Refusal(Status::kConflict, "{} has no rate, because {}",
+                      instrument.sources[source].name, cause_of_doubt(exposure, source));
+      }
+    }
     throw Refusal(Status::kConflict,
                   "the pulses in use had too uneven a part of these pulses' charge to normalise by "
                   "it; take more pulses, or a monitor");

@@ -218,13 +218,15 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
   Json header = describe(instrument, summed.spec, summed.extent, seq);
   header["divisors"] =
       describe_divisors(instrument.under(summed.spec.makeup), summed, cells.tiles.front());
-  header.update({{"rate", describe_rate(instrument.under(summed.spec.makeup), summed, cells)},
-                 {"partly_masked_cells", std::move(partly_masked)},
-                 {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
-                 {"total", figures.total},
-                 {"low", figures.low},
-                 {"high", figures.high},
-                 {"late_events", cells.late_events ? Json(*cells.late_events) : Json()}});
+  header.update(
+      {{"rate", describe_rate(instrument.under(summed.spec.makeup), summed, cells)},
+       {"partly_masked_cells", std::move(partly_masked)},
+       {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
+       {"total", figures.total},
+       {"low", figures.low},
+       {"high", figures.high},
+       {"sensor_doubts", cells.sensor_doubts ? describe_sensor_gaps(*cells.sensor_doubts) : Json()},
+       {"late_events", cells.late_events ? Json(*cells.late_events) : Json()}});
   std::string text = to_text(header);
   text.pop_back();
   text += fmt::format(R"(,"tiles":[{}]}})",

@@ -46,6 +46,8 @@ struct Cells {
   std::optional<uint64_t> mask;
   /// For a run's sum, how many late events the run has, if that is known.
   std::optional<uint64_t> late_events;
+  /// As `unheeded_doubts` gives them.
+  std::optional<SensorDoubts> sensor_doubts;
 };
 
 /// Throws a `Refusal` if the view is empty or too large.

@@ -97,6 +97,7 @@ void Sum::include(Extent& extent, const Delta& delta) const {
   extent.begin = std::min(extent.begin, delta.begin);
   extent.end = std::max(extent.end, delta.end);
   extent.exposure += delta.exposure;
+  extent.moving.insert(delta.moving.begin(), delta.moving.end());
 }
 
 Summed& Sum::summed() {

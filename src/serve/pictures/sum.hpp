@@ -23,6 +23,8 @@ struct Extent {
   RunId first_run = run;
   RunId last_run = run;
   RunPart part = RunPart::kOnTime;
+  /// As in a `Delta`, of any of its windows. A run or a reduction has `extremes` instead.
+  std::set<std::string> moving;
 
   bool empty() const { return begin >= end; }
   bool overlaps(const Extent& other) const {
@@ -45,6 +47,8 @@ struct Summed {
   std::map<std::string, ValueRange> extremes;
   /// Of the settings during its extent, those under which a reduction counted. Empty means all.
   std::vector<uint64_t> versions;
+  /// As in a reduction's result.
+  LateDoubts heeded;
 
   /// For another thread.
   std::shared_ptr<const Summed> copy() const {

@@ -39,6 +39,7 @@ bool fill_from(const ReductionResult& result, const Instrument& instrument, RunI
   summed.changed = 1;
   summed.extremes = result.motors;
   summed.versions = result.versions;
+  summed.heeded = result.heeded;
   Extent& extent =
       summed.extent = {result.covered().begin, result.covered().end, run,
                        part == RunPart::kOnTime || !result.lacks_late, result.exposure};

@@ -34,7 +34,10 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   const std::optional<Turn> turn =
       take_turn(id, view, view.curve->incident.empty() ? quick : "solid-angles");
   if (!turn) return;
-  const auto count_late = [&](const View& of_run) { return run_of(open, of_run).late_events(); };
+  const auto count_late = [&](const View& of_run) {
+    const RunQuery& run = run_of(open, of_run);
+    return LateNews{run.late_events(), run.late_doubts(), run.omitting()};
+  };
   std::optional<Ingredients> all =
       gather(instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)),
              count_late, geometry_, open.question.known_version);

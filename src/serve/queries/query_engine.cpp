@@ -9,8 +9,10 @@
 #include "serve/api/masks.hpp"
 #include "serve/pictures/csv.hpp"
 #include "serve/pictures/partly_masked.hpp"
+#include "serve/pictures/run_notes.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 #include "serve/pictures/total_rate.hpp"
+#include "serve/pictures/unheeded_doubts.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -205,7 +207,8 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
       return std::nullopt;
     std::optional<Json> json = open.runs->describe();
     if (!json || (question.with_rates && !add_rates(open, *json))) return std::nullopt;
-    return Answer{.body = Bytes::copy_of(to_text(*json))};
+    return Answer{.body = Bytes::copy_of(to_text(*json)),
+                  .late_doubts = open.runs->late_doubts().value_or(LateDoubts())};
   }
   const View& view = *question.view;
   if (view.curve || view.places) {
@@ -252,11 +255,14 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   const std::optional<PartlyMasked> partly = find_partly_masked(open, view, summed);
   if (!partly) return std::nullopt;
   const std::optional<uint64_t> late_events = open.runs->late_events();
+  std::optional<SensorDoubts> doubts = unheeded_doubts(summed, open.runs->late_doubts());
   const uint64_t version =
       version_of({summed.spec.id, extent.run, summed.changed, extent.complete ? 1U : 0U,
-                  *partly != nullptr ? 1U : 0U, late_events.value_or(UINT64_MAX)});
+                  *partly != nullptr ? 1U : 0U, late_events.value_or(UINT64_MAX),
+                  checksum(encode(doubts).span())});
   if (version == open.question.known_version) return std::nullopt;
   cells_.late_events = late_events;
+  cells_.sensor_doubts = std::move(doubts);
   cells_.mask = one_mask_of(summed, *partly);
   const Instrument& counted_with = instrument_.under(summed.spec.makeup);
   cells_.tiles = plan_tiles(counted_with, view, summed.spec);
@@ -291,12 +297,16 @@ void QueryEngine::write_csv(QuestionId id, Open& open, const Summed& summed, uin
   answer_later(
       id, open, version, *turn,
       [instrument = instrument_.under(summed.spec.makeup), copy = summed.copy(),
-       cells = std::exchange(cells_, {}), per = view.csv.value()] {
+       cells = std::exchange(cells_, {}), per = view.csv.value(),
+       omitting = open.runs->omitting()] {
         const std::vector<double> divisors = divisors_for(per, instrument, *copy);
         const auto text = std::make_shared<std::string>(encode_csv(
             instrument, copy->spec, cells, divisors, doubts_for(per, instrument, *copy, divisors)));
         const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
-        return Answer{.body = body, .extent = copy->extent.name(cells.late_events > 0U)};
+        const SensorDoubts doubts = cells.sensor_doubts.value_or(SensorDoubts());
+        return Answer{.body = body,
+                      .extent = copy->extent.name(cells.late_events > 0U),
+                      .notes = notes_from_run(instrument, *copy, per.by_monitor, doubts, omitting)};
       });
 }
 

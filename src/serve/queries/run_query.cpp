@@ -131,6 +131,9 @@ bool RunQuery::count_late_events() {
   const RunSummary* found_run = summary();
   if (found_run == nullptr) return false;
   const auto count = [this](const RunSummary& run, const LatePart& part) {
+    late_doubts_ = run.late_doubts;
+    omitting_.clear();
+    for (const auto& [source, omissions] : omissions_of(run)) omitting_.push_back(source);
     late_events_ = 0;
     for (SourceIndex source = 0; source < runs_.instrument_.sources.size(); ++source)
       *late_events_ += KnownLate(run, part, source).events;
@@ -141,13 +144,15 @@ bool RunQuery::count_late_events() {
   const catalogue::Record* record = record_if_prompt(run.plan.id, 0);
   if (record == nullptr) return false;
   late_events_.reset();
+  late_doubts_.reset();
   if (record == &kNoRecord || !(caught_up_ || question_.stale)) return true;
   return count(with_late_tallies(std::move(run), *record), record->late);
 }
 
 // Late events that came after the run finished are in the catalogue, or on their way there.
 RunSummary RunQuery::with_late_tallies(RunSummary run, const catalogue::Record& record) const {
-  if (record.summary && record.summary->totals_at == run.totals_at) run.late = record.summary->late;
+  if (record.summary && record.summary->totals_at == run.totals_at)
+    run.take_late_news(*record.summary);
   if (run.totals_at) {
     for (const LateEvents& late : uncatalogued_) late.add_to(run);
   }
@@ -181,7 +186,9 @@ std::optional<Json> RunQuery::describe() {
   const catalogue::Search::Found* found = await_freshness() ? search(*question_.run, 0) : nullptr;
   if (found == nullptr) return std::nullopt;
   run = summary();
-  return run != nullptr ? std::optional(describe(*run, found->record)) : std::nullopt;
+  if (run == nullptr) return std::nullopt;
+  late_doubts_ = with_late_tallies(*run, found->record).late_doubts;
+  return describe(*run, found->record);
 }
 
 bool RunQuery::is_page_full() const {

@@ -31,6 +31,10 @@ class RunQuery {
   bool count_late_events();
   /// How many that run has. Nothing if it has not been counted, or the catalogue does not say.
   std::optional<uint64_t> late_events() const { return late_events_; }
+  /// Likewise. After `describe` of one run, they are those that it shows.
+  const std::optional<LateDoubts>& late_doubts() const { return late_doubts_; }
+  /// The sources for which that run is known to have omissions.
+  const std::vector<SourceIndex>& omitting() const { return omitting_; }
   /// The run, or the page of runs, that the question asks for.
   std::optional<Json> describe();
 
@@ -62,6 +66,8 @@ class RunQuery {
   /// When it first had to wait for a record that it can do without.
   std::optional<Instant> lacks_record_since_;
   std::optional<uint64_t> late_events_;
+  std::optional<LateDoubts> late_doubts_;
+  std::vector<SourceIndex> omitting_;
 
   /// The page so far, and the next run for it.
   Json listed_ = Json::array();

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "pipeline/ingest/orders/run_planning.hpp"
+
 namespace halvard::gateway {
 namespace {
 
@@ -55,7 +57,16 @@ bool Runs::has_begun(const RunSummary& run) const {
   if (run.totals_at || plan.begin < frame_state_.published) return true;
   // The orders' last run may be one whose cancelling has yet to reach the frame state.
   const bool plan_is_current = frame_state_.timing_next >= orders_.ordered.runs_end;
-  return plan.id <= orders_.ordered.last_run && (plan_is_current || plan.begin <= orders_.at);
+  if (plan.id > orders_.ordered.last_run) return false;
+  return plan_is_current || (plan.begin <= orders_.at &&
+                             (plan.id == orders_.ordered.last_run || knows_all_cancelled()));
+}
+
+bool Runs::knows_all_cancelled() const {
+  const std::vector<RunId>& listed = orders_.ordered.cancelled;
+  if (listed.size() < ingest::kMaxPlanned) return true;
+  const RunSummary* const oldest = at_hand(listed.front());
+  return oldest != nullptr ? oldest->plan.cancelled : listed.front() <= highest();
 }
 
 RunId Runs::newest() const {

@@ -32,6 +32,9 @@ class Runs {
   /// A summary that needs no reading of the catalogue, or null.
   const RunSummary* at_hand(RunId run) const;
   bool has_begun(const RunSummary& run) const;
+  /// The orders list only the latest cancelled runs. This is whether the frames have all the
+  /// others.
+  bool knows_all_cancelled() const;
   /// The highest id of any run, planned ones included.
   RunId highest() const;
 

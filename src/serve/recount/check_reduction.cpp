@@ -5,6 +5,7 @@
 #include "serve/recount/entries.hpp"
 #include "serve/recount/recount.hpp"
 #include "serve/recount/run_readings.hpp"
+#include "serve/recount/run_rivals.hpp"
 
 namespace halvard::recount {
 namespace {
@@ -12,13 +13,16 @@ namespace {
 class Filter {
  public:
   Filter(History& history, const Run& run, const PulseFilter& filter) : filter_(filter) {
-    if (!filter.sensors.empty()) points_ = sensor_points(history, run);
+    if (filter.sensors.empty()) return;
+    points_ = sensor_points(history, run);
+    rivals_ = {history, run};
   }
 
   bool passes(Pulse pulse) {
     const auto holds = [&](const SensorRange& range) {
       const double value = value_in(points_[range.sensor], pulse);
-      return value >= range.low && value < range.high;
+      const auto [low, high] = rivals_.around(value, range.sensor, pulse);
+      return low >= range.low && high < range.high;
     };
     return filter_.pulses.contains(pulse) && std::ranges::all_of(filter_.sensors, holds);
   }
@@ -26,6 +30,7 @@ class Filter {
  private:
   const PulseFilter& filter_;
   std::map<std::string, std::vector<SensorPoint>> points_;
+  RunRivals rivals_;
 };
 
 void veto_anew(Run& run, const ReductionOrder& order, Filter& filter) {
@@ -92,6 +97,7 @@ Verdict check_reduction(History& history, Run run, const Reduction& reduction,
                         const Progress& progress) {
   const auto order = catalogued_body<ReductionOrder>(history, reduction.order_at);
   const auto result = catalogued_body<ReductionResult>(history, reduction.result_at.value());
+  run.late_rivals = result.late_rivals;
   Filter filter(history, run, order.filter);
   apply_to_settings(order, run);
   place_lagging(history, order.histogram, run);

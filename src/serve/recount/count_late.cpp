@@ -1,3 +1,4 @@
+#include "base/error.hpp"
 #include "serve/recount/late.hpp"
 #include "serve/recount/pulse_slices.hpp"
 #include "serve/recount/recount.hpp"
@@ -32,7 +33,10 @@ std::optional<LateSums> count_late(History& history, const Run& run, const LateP
       if (record.unplaced) facts = {facts.pulse, facts.settings_version, false, true};
       counter.count(source, facts, blocks, late.sums);
     };
-    read_late(history, run, source, count);
+    if (read_late(history, run, source, count) > 0) {
+      throw Error("the raw events of run {} were deleted {}", run.summary.plan.id,
+                  run.deleted_by ? "by " + *run.deleted_by : "meanwhile");
+    }
     late.awaited += KnownLate(run.summary, part, source).unbinned;
   }
   return late;

@@ -11,7 +11,6 @@
 namespace halvard::recount {
 namespace {
 
-constexpr uint64_t kMaxSumsBytes = uint64_t{2} << 30;
 /// A long run is counted in sections of about this many records, whose pieces are listed in memory.
 constexpr uint64_t kSectionRecords = 100'000;
 /// Over a network, records come without their events, and so many at a time.
@@ -41,14 +40,14 @@ std::vector<RunningArchiver> counting_archivers(const RemoteArchives& remote,
 class RunCount {
  public:
   RunCount(History& history, const Run& run, const PulseSlices& slices, Rules rules,
-           const Progress& progress)
+           const Progress& progress, uint64_t max_sums_bytes)
       : history_(history),
         instrument_(history.instrument()),
         run_(run),
         slices_(slices),
         progress_(progress),
         counter_(instrument_, std::move(rules)),
-        here_(counter_, kMaxSumsBytes, [this] { attend(); }),
+        here_(counter_, max_sums_bytes, [this] { attend(); }),
         total_(counter_.zero()),
         announced_(instrument_.sources.size()) {
     const std::shared_ptr<RemoteArchives>& archives = history.directories().remote;
@@ -219,12 +218,12 @@ PulseFacts facts_of(const Run& run, SourceIndex source, Pulse pulse) {
 }
 
 Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
-               const Progress& progress) {
+               const Progress& progress, uint64_t max_sums_bytes) {
   refuse_if_lost(history.instrument(), run);
   const PulseSlices slices(history, run, std::move(histograms));
   Rules rules{slices.with_monitors()};
   for (const auto& [version, settings] : run.settings) rules.add(settings);
-  Sums sums = RunCount(history, run, slices, std::move(rules), progress).count();
+  Sums sums = RunCount(history, run, slices, std::move(rules), progress, max_sums_bytes).count();
   slices.finish(sums);
   return sums;
 }

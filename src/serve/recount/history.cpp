@@ -2,13 +2,15 @@
 
 #include <algorithm>
 #include <future>
+#include <set>
 #include <system_error>
 #include <thread>
 
 #include "base/error.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "serve/recount/remote_archives.hpp"
-#include "storage/archive/stream_files.hpp"
+#include "serve/recount/undone.hpp"
+#include "storage/archive/directory.hpp"
 #include "storage/log/chain.hpp"
 #include "storage/store/catalog.hpp"
 
@@ -61,6 +63,12 @@ std::shared_ptr<archive::StreamFiles> list_stream(const Directory& place,
   }
 }
 
+bool has_set_aside(const Directory& archive) try {
+  return !archive.files->list(archive.path / archive::kSetAsideFolder).empty();
+} catch (const std::system_error&) {
+  return false;
+}
+
 }  // namespace
 
 void refuse_piece(const std::string& stripe, Offset number) {
@@ -80,6 +88,8 @@ struct History::Listing {
   using Opening = std::shared_future<std::shared_ptr<archive::StreamFiles>>;
   mutable std::map<std::string, std::vector<Opening>> archives;
   mutable std::mutex opening;
+  /// The streams of which an archive parts from the log's history before what the log has here.
+  std::set<std::string> unsettled;
 
   Listing(const Instrument& instrument, const Directories& directories, std::optional<Wait> survey)
       : places(directories.archives), remote(directories.remote) {
@@ -95,7 +105,13 @@ struct History::Listing {
     // The archives come last, so that they hold whatever the log nodes had trimmed.
     for (const std::string& stream : archive::streams_of(instrument)) open(stream);
     if (remote && survey) remote->survey(*survey);
-    for (const std::string& stream : archive::streams_of(instrument)) archives_of(stream);
+    for (const std::string& stream : archive::streams_of(instrument)) {
+      const auto in_log = [&](Offset offset) { return read_logs(stream, offset, offset + 1); };
+      for (archive::StreamFiles* files : archives_of(stream)) {
+        if (views.contains(stream) && !ignore_undone(*files, views.at(stream).committed, in_log))
+          unsettled.insert(stream);
+      }
+    }
   }
 
   const std::vector<Opening>& open(const std::string& stream) const {
@@ -165,6 +181,7 @@ struct History::Listing {
 
   /// Whether two copies differ in the last entry that both hold.
   bool is_disputed(const std::string& stream) const {
+    if (unsettled.contains(stream)) return true;
     struct Copy {
       log::Ranges held;
       std::function<std::vector<log::Entry>(Offset)> digest_at;
@@ -221,7 +238,9 @@ struct History::Listing {
 
 History::History(const Instrument& instrument, Directories directories)
     : instrument_(instrument), directories_(std::move(directories)) {
-  list({.archives = directories_.archives, .remote = directories_.remote}, std::nullopt);
+  Directories first = directories_;
+  if (std::ranges::none_of(first.archives, has_set_aside)) first.logs.clear();
+  list(first, std::nullopt);
 }
 
 void History::refresh(Wait wait) {
@@ -277,7 +296,9 @@ Offset History::seek(const std::string& stream, Pulse pulse) const {
   const std::shared_ptr<Listing> seen = listing();
   Offset latest = seen->seek_logs(stream, pulse);
   for (archive::StreamFiles* archive : seen->archives_of(stream)) {
-    latest = std::max(latest, archive->last_within(pulse).value_or(Offset{}));
+    // The end of a chunk may be undone.
+    const Offset last = std::max(archive->end(), Offset{1}) - 1;
+    latest = std::max(latest, std::min(last, archive->last_within(pulse).value_or(Offset{})));
   }
   if (!seen->remote) return latest;
   return std::max(latest, seen->remote->last_within(stream, pulse).value_or(Offset{}));

@@ -58,10 +58,12 @@ std::optional<Directories> archivers_of(const cluster::Cluster& cluster,
 
 /// An instrument's committed entries, read straight from the files of log nodes and archivers,
 /// which may be running or not, and from other hosts' archivers. It changes nothing. Any number of
-/// threads may use it at once.
+/// threads may use it at once. Where the log contradicts an archive, as after a restore, it goes by
+/// the log.
 class History {
  public:
-  /// `instrument` outlives it. It leaves the log nodes' busy disks alone until the first `refresh`.
+  /// `instrument` outlives it. It leaves the log nodes' busy disks alone until the first `refresh`,
+  /// unless an archive shows that there has been a restore.
   History(const Instrument& instrument, Directories directories);
 
   /// Once a run is loaded, with that run's banks and sources.
@@ -74,7 +76,7 @@ class History {
   /// How far the stream is known to be committed, and how far it is archived.
   Offset end(const std::string& stream) const;
   Offset archived(const std::string& stream) const;
-  /// A stream of which two archives hold different histories, if there is one.
+  /// A stream of which two directories hold different histories, and the log cannot settle it.
   std::optional<std::string> disputed_stream() const;
   /// An entry at or before the first whose reach passes `pulse`, or the stream's end.
   Offset seek(const std::string& stream, Pulse pulse) const;

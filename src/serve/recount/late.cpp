@@ -20,6 +20,21 @@ Counts late_totals_of(History& history, const Run& run) {
               *run.late.at, stream);
 }
 
+bool lies_within(const LateReach& inner, const LateReach& outer) {
+  return inner.end <= outer.end && inner.came_before <= outer.came_before;
+}
+
+/// How many of a source's late events its files show to be deleted, at least.
+uint64_t surely_deleted(const Run& run, SourceIndex source, const LateReach& deleted) {
+  uint64_t most = 0;
+  for (const catalogue::HeldEvents& file : run.filed) {
+    if (!file.contains(source)) continue;
+    const catalogue::ExportedSource& held = file.at(source);
+    most = std::max(most, held.late_deleted + (lies_within(held.reach, deleted) ? held.late : 0));
+  }
+  return most;
+}
+
 /// Looks for a run's late events in one stream. An entry that cannot be read is not a deleted one.
 struct LateSearch {
   History& history;
@@ -27,12 +42,18 @@ struct LateSearch {
   const std::string& stream;
   LateReach reach;
   const VisitLate& visit;
+  LateReach deleted;
+  /// A restored log may still have their events.
+  archive::Deletions batches{.late_batches = run.deleted_batches};
 
   uint64_t found = 0;
+  /// Those of them that the run's deletions spare.
+  uint64_t spared = 0;
   /// Those whose entries are left without their events.
   uint64_t stripped = 0;
-  /// Whether it passed entries that were deleted whole, and may have had some.
+  /// Whether it passed entries that may have had some, and that a deletion has marked or named.
   bool met_deletion = false;
+  /// The same, for entries that are only written off.
   bool met_write_off = false;
   /// Why an entry could not be read. That matters only if any events are missing.
   std::exception_ptr failure;
@@ -67,15 +88,20 @@ struct LateSearch {
       const std::optional<log::Entry> mark = history.find(stream, rest.begin);
       if (!mark || mark->deleted == 0) return false;
       next = mark->end();
+      met_deletion = met_deletion || run.deleted_by ||
+                     std::ranges::any_of(run.deleted, [&](const PulseRange& range) {
+                       return range.begin < came_in.end && came_in.begin < range.end;
+                     });
     } else {
-      met_write_off = true;
+      (are_deleted_before(next, came_in.end) ? met_deletion : met_write_off) = true;
     }
     rest.begin = next;
-    met_deletion = met_deletion || run.deleted_by ||
-                   std::ranges::any_of(run.deleted, [&](const PulseRange& range) {
-                     return range.begin < came_in.end && came_in.begin < range.end;
-                   });
     return true;
+  }
+
+  /// Whether the archivers would delete them if a copy turned up.
+  bool are_deleted_before(Offset end, Pulse came_before) const {
+    return deleted.covers(end - 1, came_before - 1) || lies_within(reach, deleted);
   }
 
   void take(const log::Entry& entry, const Record& record) {
@@ -83,8 +109,11 @@ struct LateSearch {
         !reach.covers(entry.offset, record.gaps_at)) {
       return;
     }
-    (entry.body.empty() ? stripped : found) += record.gaps.late;
-    if (!entry.body.empty()) visit(entry.offset, record, entry.body);
+    const bool is_gone = entry.body.empty() || batches.covers(stream, entry);
+    (is_gone ? stripped : found) += record.gaps.late;
+    if (is_gone) return;
+    if (!deleted.covers(entry.offset, record.gaps_at)) spared += record.gaps.late;
+    visit(entry.offset, record, entry.body);
   }
 };
 
@@ -92,9 +121,13 @@ struct LateSearch {
 
 void update_late(const catalogue::Record& record, Run& run) {
   if (record.summary && record.summary->totals_at == run.summary.totals_at) {
-    run.summary.late = record.summary->late;
+    run.summary.take_late_news(*record.summary);
   } else if (record.summary) {
     return;
+  }
+  for (const auto slot : catalogue::Record::kManifests) {
+    const std::optional<catalogue::Manifest>& file = record.*slot;
+    if (file && file->landmark == run.landmark) run.filed.push_back(file->sources);
   }
   if (record.late.at > run.late.at) run.late = record.late;
   if (record.summary || !record.reductions.empty()) run.reductions = record.reductions;
@@ -138,19 +171,25 @@ uint64_t read_late(History& history, const Run& run, SourceIndex source, const V
   const std::string stream = history.instrument().stream_of(source);
   const RunId id = run.summary.plan.id;
   LateSearch search{history, run, stream, known.reach, visit};
+  if (run.late_deleted.contains(source)) search.deleted = run.late_deleted.at(source);
   for (const PulseRange& came_in : known.came_in) search.walk(came_in);
   if (search.stripped > 0 && !run.deleted_by)
     throw Error("the raw events of run {} have been deleted meanwhile", id);
   const uint64_t seen = search.found + search.stripped;
   if (seen < known.events && search.failure) std::rethrow_exception(search.failure);
-  // They must not pass for deleted ones, since a copy may still turn up.
-  if (seen < known.events && search.met_write_off && !run.deleted_by) {
+  if (search.met_write_off && seen < known.events &&
+      search.spared + surely_deleted(run, source, search.deleted) == known.events) {
+    return known.events - search.found;
+  }
+  // Others must not pass for deleted ones, since a copy may still turn up.
+  if (seen < known.events && search.met_write_off) {
     throw Error(
         "run {} is not complete: it has lost {} late events of {}. Only its totals can be exported",
         id, known.events - seen, stream);
   }
   // Deletions spare the events that have yet to be counted, and the files may not have those yet.
-  const bool rest_is_deleted = search.met_deletion && known.awaited == 0;
+  const bool rest_is_deleted =
+      search.met_deletion && known.awaited == 0 && known.reach.end <= history.end(stream);
   if (seen > known.events || (seen < known.events && !rest_is_deleted)) {
     throw Error("{} has {} late events of run {}, but its record has {}", stream, seen, id,
                 known.events);

@@ -21,6 +21,16 @@ inline KnownLate known_late(const Run& run, SourceIndex source) {
   return {run.summary, run.late, source};
 }
 
+/// How many late events have yet to reach the late part, or one of its backfilled histograms.
+inline uint64_t uncounted_late(const RunSummary& run, const LatePart& part) {
+  uint64_t events = 0;
+  for (const auto& [source, tally] : run.late) {
+    const KnownLate known(run, part, source);
+    events += known.awaited + known.unbinned;
+  }
+  return events;
+}
+
 using VisitLate = std::function<void(Offset entry, const Record& record, const Bytes& blocks)>;
 
 /// Visits the source's late events that the run knows of, and returns how many were deleted.

@@ -2,15 +2,14 @@
 
 #include <algorithm>
 #include <future>
-#include <system_error>
 #include <thread>
 
 #include "base/error.hpp"
 #include "serve/recount/entries.hpp"
 #include "serve/recount/lost_pulses.hpp"
-#include "serve/recount/remote_archives.hpp"
 #include "serve/recount/run_records.hpp"
 #include "serve/recount/run_timing.hpp"
+#include "serve/recount/undone.hpp"
 #include "storage/archive/deletion_summary.hpp"
 
 namespace halvard::recount {
@@ -28,6 +27,11 @@ struct NotYet : Error {
 
 /// It has no totals yet, either.
 struct Unfinished : NotYet {
+  using NotYet::NotYet;
+};
+
+/// The files have another run of its number, until their archivers have set that aside.
+struct Namesake : NotYet {
   using NotYet::NotYet;
 };
 
@@ -49,25 +53,22 @@ std::optional<Offset> catalogued_totals(History& history, RunId id) {
   }
 }
 
-void load_totals(History& history, RunId id, Run& run) {
+void add_deletion(const Instrument& instrument, const archive::Deletion& order, Run& run) {
+  if (!run.deleted_by) run.deleted_by = order.by;
+  if (order.end < run.end()) return;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    const std::string stream = instrument.stream_of(source);
+    if (!order.applies_to(stream) || (order.late && !order.late->reach.contains(stream))) continue;
+    const LateReach taken = order.late ? order.late->reach.at(stream) : LateReach{Offset::max()};
+    LateReach& all = run.late_deleted[source];
+    all = {std::max(all.end, taken.end), std::max(all.came_before, taken.came_before)};
+  }
+}
+
+void load_totals(History& history, RunId id, const std::optional<RunSummary>& listed, Run& run) {
   const std::string& instrument = history.instrument().name;
   const std::string stream = history.instrument().frame_stream();
   const std::optional<Offset> marked = marked_totals(history.directories(), instrument, id);
-  std::vector<archive::Deletion> deletions;
-  for (const auto& [directory, files] : history.directories().archives) {
-    try {
-      std::ranges::move(archive::load_deletions(*files, directory, instrument).all,
-                        std::back_inserter(deletions));
-    } catch (const std::system_error&) {
-      // The list is in another archive too.
-      continue;
-    }
-  }
-  if (const std::shared_ptr<RemoteArchives>& remote = history.directories().remote) {
-    for (const auto& [archiver, survey] : remote->surveys()) {
-      std::ranges::copy(survey->deletions, std::back_inserter(deletions));
-    }
-  }
   const auto take = [&](Commit& commit, const log::Entry& entry) {
     if (!commit.finished || commit.finished->plan.id != id) return false;
     const std::optional<CommitBody> body = decode<CommitBody>(Bytes::copy_of(entry.body.span()));
@@ -91,10 +92,19 @@ void load_totals(History& history, RunId id, Run& run) {
   if (!found)
     throw Unfinished("{} has no finished run {}{}", instrument, id,
                      history.directories().silence());
-  for (const archive::Deletion& one : deletions) {
+  if (listed && !run.is(*listed)) {
+    throw Namesake(
+        "the archives' run {} is not the cluster's, but of another history. Start their "
+        "archivers, or restore the archives of the copy that the cluster was restored from",
+        id);
+  }
+  history.use_makeup(run.summary.makeup.value_or(0));
+  const archive::Deletions deletions = deletions_for(history, id, {run.begin(), run.end()});
+  run.deleted_batches = deletions.late_batches;
+  for (const archive::Deletion& one : deletions.all) {
     for (const archive::Deletion& part : archive::unfolded(one))
       add_range(run.deleted, {part.begin, part.end});
-    if (!run.deleted_by && one.is_of(id, {run.begin(), run.end()})) run.deleted_by = one.by;
+    if (one.is_of(id, {run.begin(), run.end()})) add_deletion(history.instrument(), one, run);
     if (one.stream.empty() || run.readable(one.stream, one.entries).empty()) continue;
     if (history.find(one.stream, one.entries.begin)) continue;
     run.written_off[one.stream] = log::in_either(run.written_off[one.stream], {one.entries});
@@ -150,7 +160,7 @@ void find_not_live(History& history, Run& run, SourceIndex source) {
       Detail::kDigest);
 }
 
-Run try_load(History& history, RunId id) {
+Run try_load(History& history, RunId id, const std::optional<RunSummary>& listed) {
   if (const std::optional<std::string> stream = history.disputed_stream()) {
     throw NotYet(
         "two archives hold different histories of {}, as after a restore. Start their "
@@ -158,8 +168,7 @@ Run try_load(History& history, RunId id) {
         *stream);
   }
   Run run;
-  load_totals(history, id, run);
-  history.use_makeup(run.summary.makeup.value_or(0));
+  load_totals(history, id, listed, run);
   if (!load_timing(history, run))
     throw cut_short(history, history.instrument().stream_of(kTimingSource));
   const std::vector<SourceSpec>& sources = history.instrument().sources;
@@ -193,6 +202,11 @@ bool stopped_lately(History& history, RunId id) {
 }
 
 }  // namespace
+
+bool Run::is(const RunSummary& other) const {
+  return std::tie(summary.totals_at, summary.start_ns, summary.end_ns) ==
+         std::tie(other.totals_at, other.start_ns, other.end_ns);
+}
 
 log::Ranges Run::readable(const std::string& stream, store::OffsetRange range) const {
   const auto holes = written_off.find(stream);
@@ -247,19 +261,22 @@ void refuse_if_lost(const Instrument& instrument, const Run& run) {
               run.summary.plan.id, fmt::join(losses, ", "));
 }
 
-Run load_run(History& history, RunId id, Duration patience) {
+Run load_run(History& history, RunId id, Duration patience,
+             const std::optional<RunSummary>& listed) {
   const auto start = std::chrono::steady_clock::now();
   const auto waited = [start] { return std::chrono::steady_clock::now() - start; };
   std::map<std::string, Offset> ends;
   Duration moved_after{};
   try {
-    return try_load(history, id);
+    return try_load(history, id, listed);
   } catch (const NotYet&) {
     history.refresh();
   }
   for (bool stopped = false;; history.refresh()) {
     try {
-      return try_load(history, id);
+      return try_load(history, id, listed);
+    } catch (const Namesake&) {
+      if (waited() >= patience) throw;
     } catch (const Unfinished& reason) {
       if (waited() >= std::min(patience, kFilesTrailBy)) {
         stopped = stopped || stopped_lately(history, id);

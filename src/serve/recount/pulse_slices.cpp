@@ -19,6 +19,12 @@ std::vector<Axis> pulse_axes(const HistogramSpec& spec) {
   return axes;
 }
 
+/// NaN if they are not all in one bin.
+double one_of(ValueRange values, const Axis& axis) {
+  const auto parts = [&](double edge) { return values.low < edge && edge <= values.high; };
+  return values.low < values.high && std::ranges::any_of(bin_edges(axis), parts) ? NAN : values.low;
+}
+
 }  // namespace
 
 PulseSlices::PulseSlices(History& history, const Run& run, std::vector<HistogramSpan> histograms)
@@ -31,6 +37,7 @@ PulseSlices::PulseSlices(History& history, const Run& run, std::vector<Histogram
   }
   if (patience_.empty()) return;
   points_ = sensor_points(history, run);
+  rivals_ = {history, run};
   visit_last_frames(history, run, [this](const Frame& frame) {
     if (!frame.waited.empty()) waited_[frame.window.begin] = frame.waited;
   });
@@ -53,12 +60,14 @@ std::vector<HistogramSpan> PulseSlices::with_monitors() const {
   return all;
 }
 
-double PulseSlices::reading_at(const std::string& sensor, Pulse pulse, uint64_t patience) const {
+ValueRange PulseSlices::reading_at(const std::string& sensor, Pulse pulse,
+                                   uint64_t patience) const {
   const auto waited = waited_.find(run_.window_of(pulse).begin);
   const bool too_late = waited != waited_.end() && waited->second.contains(sensor) &&
                         waited->second.at(sensor) > patience;
   const auto points = points_.find(sensor);
-  return too_late || points == points_.end() ? NAN : value_in(points->second, pulse);
+  if (too_late || points == points_.end()) return kAnyValue;
+  return rivals_.around(value_in(points->second, pulse), sensor, pulse);
 }
 
 std::map<HistogramId, double> PulseSlices::sorted(Pulse pulse) const {
@@ -73,14 +82,16 @@ std::map<HistogramId, double> PulseSlices::sorted(Pulse pulse) const {
       const Motor& motor = motors_.at(window.revision).at(name);
 
       for (const PulseInfo& one : skipped ? std::vector{PulseInfo{window.begin}} : window.pulses) {
-        const double reading = reading_at(name, one.pulse, patience);
-        lagged = lagged || !(std::abs(reading - motor.position) <= motor.tolerance);
+        const auto [low, high] = reading_at(name, one.pulse, patience);
+        for (const double reading : {low, high})
+          lagged = lagged || !(std::abs(reading - motor.position) <= motor.tolerance);
       }
     }
     const Axis* axis = sensor_axis(span.spec);
-    if (!lagged)
-      values[span.spec.id] =
-          axis != nullptr ? reading_at(axis->sensor, skipped ? window.begin : pulse, patience) : 0;
+    if (lagged) continue;
+    const Pulse sensed = skipped ? window.begin : pulse;
+    values[span.spec.id] =
+        axis != nullptr ? one_of(reading_at(axis->sensor, sensed, patience), *axis) : 0;
   }
   return values;
 }

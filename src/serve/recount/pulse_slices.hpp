@@ -5,6 +5,7 @@
 
 #include "serve/recount/counter.hpp"
 #include "serve/recount/run_readings.hpp"
+#include "serve/recount/run_rivals.hpp"
 
 namespace halvard::recount {
 
@@ -21,8 +22,8 @@ class PulseSlices {
   void finish(Sums& sums) const;
 
  private:
-  /// NaN if it has none that the histogram can go by.
-  double reading_at(const std::string& sensor, Pulse pulse, uint64_t patience) const;
+  /// All that it may have been, which is `kAnyValue` if it has none that the histogram can go by.
+  ValueRange reading_at(const std::string& sensor, Pulse pulse, uint64_t patience) const;
   std::vector<Exposure> exposures_of(const HistogramSpan& span, const Sums& sums) const;
 
   const Instrument& instrument_;
@@ -31,6 +32,7 @@ class PulseSlices {
   /// By place among those, the `waiting_pulses` of each that awaits sensors.
   std::map<size_t, uint64_t> patience_;
   std::map<std::string, std::vector<SensorPoint>> points_;
+  RunRivals rivals_;
   /// By the first pulse of the window, as in its last frame.
   std::map<Pulse, std::map<std::string, uint64_t>> waited_;
   /// By version of the description, and by name.

@@ -24,7 +24,9 @@ struct ArchiveSummary {
   /// Of the instrument's streams that it has files for, or is to have.
   std::map<std::string, log::Ranges> held;
   std::vector<archive::Deletion> deletions;
-  MSGPACK_DEFINE(held, deletions)
+  /// As in `archive::Deletions`.
+  std::vector<uint64_t> late_batches;
+  MSGPACK_DEFINE(held, deletions, late_batches)
 };
 
 /// With `kDigest`, entries come as `digest` leaves them.

@@ -19,7 +19,9 @@ struct ReadService::View {
       if (pieces::is_stripe(stream) && files->bytes() == 0) continue;
       found.held[stream] = (streams[stream] = files->reader())->held();
     }
-    found.deletions = archive::load_deletions(*directory->files, directory->path, instrument).all;
+    auto known = archive::load_deletions(*directory->files, directory->path, instrument);
+    found.deletions = std::move(known.all);
+    found.late_batches = std::move(known.late_batches);
     return found;
   }
 

@@ -11,11 +11,14 @@ namespace halvard::recount {
 /// It is told the events so far about ten times a second, on the caller's thread.
 using Progress = std::function<void(uint64_t)>;
 
+/// What the threads' own sums may take together, beyond those of one.
+inline constexpr uint64_t kMaxSumsBytes = uint64_t{2} << 30;
+
 /// Counts the run's raw events into any histograms. If archivers run on other hosts, those that
 /// hold the pieces count them, and this machine's cores count what none has. Throws `Error` if any
 /// events cannot be read.
 Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
-               const Progress& progress);
+               const Progress& progress, uint64_t max_sums_bytes = kMaxSumsBytes);
 /// Into those that it was recorded with.
 inline Sums count_run(History& history, const Run& run, const Progress& progress) {
   return count_run(history, run, run.summary.histograms, progress);

@@ -13,6 +13,7 @@
 #include "formats/frame_commit.hpp"
 #include "formats/late_part.hpp"
 #include "formats/reduction.hpp"
+#include "pipeline/catalogue/manifest.hpp"
 #include "serve/recount/history.hpp"
 #include "storage/log/landmark.hpp"
 #include "storage/store/store.hpp"
@@ -47,15 +48,25 @@ struct Run {
   std::optional<std::string> deleted_by;
   /// All of the instrument's pulses whose raw events were deleted.
   PulseRanges deleted;
+  /// By source, how far its own deletions reach among its late events.
+  std::map<SourceIndex, LateReach> late_deleted;
+  /// As `archive::Deletions::late_batches`.
+  std::vector<uint64_t> deleted_batches;
+  /// What each of its files holds.
+  std::vector<catalogue::HeldEvents> filed;
   /// By stream, the entries that are written off, and that no copy has brought back.
   std::map<std::string, log::Ranges> written_off;
 
   /// Only to check a reduction: other versions of `settings` for the pulses whose geometry lagged.
   /// A window without pulses goes by its first ID.
   std::map<Pulse, uint64_t> placed;
+  /// Likewise, those that it went by besides its frames' own.
+  SensorRivals late_rivals;
 
   Pulse begin() const { return summary.plan.begin; }
   Pulse end() const { return *summary.plan.end; }
+  /// False for another run that has its number, before or after a restore.
+  bool is(const RunSummary& other) const;
   /// The parts of `range` that are not written off.
   log::Ranges readable(const std::string& stream, store::OffsetRange range) const;
   /// Null if they are lost.
@@ -72,8 +83,12 @@ struct Run {
   PulseRange recorded_part(PulseRange pulses) const;
 };
 
-/// Waits up to `patience` for a run that has been stopped to finish and reach the disks.
-Run load_run(History& history, RunId id, Duration patience = 30s);
+inline constexpr Duration kRunPatience = 30s;
+
+/// Waits up to `patience` for a run that has been stopped to finish and reach the disks. With
+/// the summary that the cluster has `listed`, it takes no other run of that number.
+Run load_run(History& history, RunId id, Duration patience = kRunPatience,
+             const std::optional<RunSummary>& listed = std::nullopt);
 
 /// Throws if some of the run is written off, and names the pulses.
 void refuse_if_lost(const Instrument& instrument, const Run& run);

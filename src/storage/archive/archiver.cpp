@@ -178,8 +178,8 @@ class Archiver : public Role {
  private:
   struct Listener {
     DeletionsListener tell;
-    /// The digest of what it was last told.
-    std::optional<uint64_t> told;
+    /// The list's digest when it was last told, whether that was checked, and of how many orders.
+    std::optional<std::tuple<uint64_t, bool, size_t>> told;
   };
 
   const Instrument* instrument_of(const std::string& stream) const {
@@ -476,11 +476,17 @@ class Archiver : public Role {
       port_->send(archiver,
                   Packet::of(KnownDeletions{instrument, deleters_.at(instrument).deletions().all}));
     }
-    for (auto& [instrument, listener] : listeners_) {
-      const std::optional<uint64_t> digest = deletions_to_share(instrument);
-      if (!digest || std::exchange(listener.told, digest) == digest) continue;
-      listener.tell(deleters_.at(instrument).deletions().all);
-    }
+    for (auto& [instrument, listener] : listeners_) tell(instrument, listener);
+  }
+
+  /// After a restore, a stream is not checked until its source goes on, which may be never.
+  void tell(const std::string& instrument, Listener& listener) const {
+    const Deleter& deleter = deleters_.at(instrument);
+    const auto give = [&](const std::vector<Deletion>& orders) {
+      const std::tuple now(deleter.digest(), deleter.checked(), orders.size());
+      if (std::exchange(listener.told, now) != now) listener.tell(orders);
+    };
+    deletions_to_share(instrument) ? give(deleter.deletions().all) : give(deleter.proven());
   }
 
   /// The log is left its share of recent entries.

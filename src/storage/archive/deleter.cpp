@@ -64,6 +64,19 @@ struct Deleter::Job {
 
   void save() const { save_deletions(*directory->files, directory->path, instrument, deletions); }
 
+  /// So that the next process can tell them from entries that are lost.
+  bool save_with_holes() try {
+    for (const auto& [stream, ground] : *grounds) {
+      if (deletions.removed && ground.has_late_events)
+        (*deletions.removed)[stream] = ground.removed;
+    }
+    save();
+    return true;
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}; deleting goes on, to make room", error.what());
+    return false;
+  }
+
   void advance(const std::optional<log::Ranges>& elsewhere) {
     if (!std::exchange(begun, true)) {
       for (auto& [stream, ground] : *grounds) ground.stripped.clear();
@@ -71,15 +84,13 @@ struct Deleter::Job {
       std::erase_if(walks,
                     [](auto& walk) { return walk.second.ground().files->written().empty(); });
       directory->ballast.release();
-      try {
-        save();
-      } catch (const std::system_error& error) {
-        spdlog::warn("{}; deleting goes on, to make room", error.what());
-      }
+      save_with_holes();
     } else if (walks.empty()) {
       deletions.pending.clear();
+      deletions.removed.emplace();
       for (auto& [stream, ground] : *grounds) {
         ground.maybe_removed = ground.left_open;
+        ground.removed = log::without(ground.removed, ground.files->held());
         while (ground.edges.size() > kEdgesKept) ground.edges.erase(ground.edges.begin());
         deletions.walked[stream] = ground.files->held();
         std::map<Chunk::Key, uint64_t>& sizes = deletions.edges[stream] = {};
@@ -93,7 +104,8 @@ struct Deleter::Job {
       DeletionWalk& walk = walks.front().second;
       const StreamFiles& files = *walk.ground().files;
       const uint64_t before = files.bytes();
-      const DeletionWalk::Step step = walk.advance(deletions, elsewhere);
+      const DeletionWalk::Step step =
+          walk.advance(deletions, elsewhere, [this] { return save_with_holes(); });
       waits = step == DeletionWalk::Step::kWaitsForPartners;
       if (step == DeletionWalk::Step::kOver) walks.pop_front();
       freed_bytes += before - std::min(before, files.bytes());
@@ -111,14 +123,20 @@ Deleter::Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> director
       elsewhere_(std::move(elsewhere)),
       deletions_(load_deletions(*directory_->files, directory_->path, instrument.name)),
       digest_(deletions_.digest()) {
+  if (deletions_.pending.empty() && !deletions_.removed) deletions_.removed.emplace();
   for (const std::string& stream : streams) {
     StreamFiles& files = *directory_->streams.at(stream);
     DeletionWalk::Ground& ground =
         (*grounds_)[stream] = {stream, &files, !pieces::is_stripe(stream)};
-    if (!deletions_.pending.empty()) ground.maybe_removed = {{Offset{}, files.end()}};
+    if (deletions_.removed) {
+      ground.removed = (*deletions_.removed)[stream];
+    } else {
+      ground.maybe_removed = {{Offset{}, files.end()}};
+    }
     for (const auto& [edge, bytes] : deletions_.edges[stream]) ground.edges.insert(edge);
     if (!deletions_.all.empty() &&
-        (has_gained_old_entries(files.held(), deletions_.walked[stream]) ||
+        (!ground.removed.empty() ||
+         has_gained_old_entries(files.held(), deletions_.walked[stream]) ||
          has_other_versions(files, deletions_.edges[stream]))) {
       restored_.insert(stream);
     }
@@ -134,11 +152,12 @@ Deleter::Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> director
 void Deleter::check_next() {
   using Finding = log::LandmarkCheck::Finding;
   check_.reset();
+  earlier_check_.reset();
   if (checked()) return due_ ? start() : void();
   const log::Landmark latest = *unchecked_.rbegin();
   check_.emplace(log_, instrument_.stream_of(kTimingSource), latest,
                  [this, latest](Finding finding) {
-                   if (finding == Finding::kBeyondEnd) return;
+                   if (finding == Finding::kBeyondEnd) return check_before(latest);
                    if (finding == Finding::kAbsent) {
                      forget([&latest](const Deletion& one) { return one.landmark == latest; });
                    }
@@ -146,6 +165,29 @@ void Deleter::check_next() {
                    if (finding == Finding::kPresent) unchecked_.clear();
                    check_next();
                  });
+}
+
+void Deleter::check_before(log::Landmark later) {
+  const auto after = unchecked_.lower_bound(later);
+  if (after == unchecked_.begin()) return;
+  const log::Landmark next = *std::prev(after);
+  earlier_check_.emplace(log_, instrument_.stream_of(kTimingSource), next,
+                         [this, next](log::LandmarkCheck::Finding finding) {
+                           if (finding != log::LandmarkCheck::Finding::kPresent)
+                             return check_before(next);
+                           present_ = next;
+                         });
+}
+
+std::vector<Deletion> Deleter::proven() const {
+  std::vector<Deletion> orders;
+  for (const Deletion& one : deletions_.all) {
+    if (!one.landmark || (!checked() && one.landmark > present_)) continue;
+    orders.push_back(one);
+    // Listing it would make the timing stream go on, in a log that may be the wrong one.
+    if (!checked()) orders.back().listing.reset();
+  }
+  return orders;
 }
 
 DeleteReply Deleter::progress() const {
@@ -226,6 +268,7 @@ void Deleter::step(const std::shared_ptr<Job>& job) {
       env_, [job, elsewhere] { job->advance(elsewhere); },
       [this, job](const std::string& failure) {
         freed_bytes_ += std::exchange(job->freed_bytes, 0);
+        deletions_.late_batches = job->deletions.late_batches;
         if (!failure.empty()) {
           if (std::exchange(failure_, failure) != failure) spdlog::error("deleting: {}", failure);
           working_ = env_.after(kRetryDelay, [this] { start(); });
@@ -242,6 +285,7 @@ void Deleter::finish(const Job& job) {
   restored_.clear();
   deletions_.walked = job.deletions.walked;
   deletions_.edges = job.deletions.edges;
+  deletions_.removed.emplace();
   std::erase_if(deletions_.pending,
                 [&](const Deletion& one) { return job.orders.contains(one.key()); });
   due_ ? start() : watch_open_holes();

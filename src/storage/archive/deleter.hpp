@@ -33,6 +33,8 @@ class Deleter {
   /// Until then, nothing may be done because of `deletions`.
   bool checked() const { return unchecked_.empty(); }
   const Deletions& deletions() const { return deletions_; }
+  /// Those that their landmarks show to be of the log's history, even before all are checked.
+  std::vector<Deletion> proven() const;
   uint64_t digest() const { return digest_; }
   /// While it is, holes in the streams may be its own.
   bool busy() const { return working_.waiting(); }
@@ -44,6 +46,8 @@ class Deleter {
   using Grounds = std::map<std::string, DeletionWalk::Ground>;
 
   void check_next();
+  /// While the timing stream stands still short of `later`, finds the latest that it has.
+  void check_before(log::Landmark later);
   void forget(const std::function<bool(const Deletion&)>& undone);
   void on_change();
   void start();
@@ -67,6 +71,8 @@ class Deleter {
   std::set<std::string> restored_;
   std::set<log::Landmark> unchecked_;
   std::optional<log::LandmarkCheck> check_;
+  std::optional<log::LandmarkCheck> earlier_check_;
+  std::optional<log::Landmark> present_;
   uint64_t freed_bytes_ = 0;
   std::string failure_;
   Pending working_;

@@ -7,8 +7,9 @@
 
 namespace halvard::archive {
 
-DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
-                                         const std::optional<log::Ranges>& elsewhere) {
+DeletionWalk::Step DeletionWalk::advance(Deletions& all,
+                                         const std::optional<log::Ranges>& elsewhere,
+                                         const std::function<bool()>& save_holes) {
   if (pass_ == Pass::kBins) return expire_bins(all);
   if (pass_ == Pass::kSummaries) return expire_summaries();
   StreamFiles& files = *ground_->files;
@@ -45,7 +46,10 @@ DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
     mark(log::without({offsets}, unseen), reach);
   } else if (!hole && inside && can_go(*extent, all)) {
     ground_->removed = log::in_either(ground_->removed, {offsets});
+    const bool is_saved = !ground_->has_late_events || save_holes();
     files.remove(*extent);
+    // A full disk may have room now.
+    if (!is_saved) save_holes();
     ground_->searched.erase(offsets.begin);
     if (writes()) mark({offsets}, reach);
   } else if (!hole) {
@@ -102,20 +106,19 @@ bool DeletionWalk::is_mark(const Extent& extent) {
   return !first.empty() && first.front().deleted > 0 && first.front().end() >= extent.offsets.end;
 }
 
-bool DeletionWalk::can_go(const Extent& extent, const Deletions& all) {
+bool DeletionWalk::can_go(const Extent& extent, Deletions& all) {
   // The mark of an earlier deletion stays, since a crash could leave a hole in its place.
   if (is_mark(extent)) return false;
   // A hole within another chunk could not be told to be inside, and would keep that chunk's file.
   if (ground_->files->is_overlapped(extent.chunk)) return false;
   if (!ground_->has_late_events) return true;
-  return std::ranges::all_of(ground_->files->read_all(extent.offsets),
-                             [&](const log::Entry& entry) {
-                               return entry.body.empty() || all.covers(ground_->stream, entry);
-                             });
+  return std::ranges::all_of(
+      ground_->files->read_all(extent.offsets),
+      [&](const log::Entry& entry) { return all.claim(ground_->stream, entry); });
 }
 
 // It takes out the events of all orders at once, since a chunk may be the edge of hundreds.
-void DeletionWalk::visit_edge(const Extent& extent, const Deletions& all) {
+void DeletionWalk::visit_edge(const Extent& extent, Deletions& all) {
   StreamFiles& files = *ground_->files;
   for (const log::Entry& first : files.read(extent.offsets.begin, 1)) {
     closed_ = std::max(closed_, decode<Record>(first.head).value_or(Record()).closed);
@@ -129,7 +132,12 @@ void DeletionWalk::visit_edge(const Extent& extent, const Deletions& all) {
   };
   // A chunk may also have those events where a later one hides them.
   const bool due = extent.offsets != extent.chunk.offsets || has_deleted_events();
-  if (due) files.rewrite(extent, [&](log::Entry& entry) { all.strip(ground_->stream, entry); });
+  if (due) {
+    files.rewrite(extent, [&](log::Entry& entry) {
+      if (!entry.body.empty() && all.claim(ground_->stream, entry))
+        all.strip(ground_->stream, entry);
+    });
+  }
   ground_->stripped = log::in_either(ground_->stripped, {extent.offsets});
   // The last may still grow.
   if (due || extent.offsets.end < files.end()) ground_->edges.insert(extent.chunk.key());
@@ -146,7 +154,7 @@ bool DeletionWalk::may_have_late_events(const Extent& extent, const Deletions& a
          });
 }
 
-void DeletionWalk::search(const Extent& extent, const Deletions& all) {
+void DeletionWalk::search(const Extent& extent, Deletions& all) {
   Searched found{extent.chunk.number, extent.offsets};
   bool due = extent.offsets != extent.chunk.offsets;
   for (const log::Entry& entry : ground_->files->read_all(extent.offsets)) {

@@ -29,11 +29,11 @@ class DeletionWalk {
     StreamFiles* files = nullptr;
     /// Whether it is a source's own stream, the only kind that has late events.
     bool has_late_events = false;
-    /// Where an earlier process may have left holes that it had made.
+    /// Where an earlier release may have left holes that it had made.
     log::Ranges maybe_removed;
     /// Those of them that walks have left, since others might fill them.
     log::Ranges left_open;
-    /// The holes that walks have made.
+    /// The holes that walks have made, or are about to.
     log::Ranges removed;
     /// The chunks that walks have left without those events.
     std::set<Chunk::Key> edges;
@@ -63,7 +63,9 @@ class DeletionWalk {
 
   const Ground& ground() const { return *ground_; }
   /// Deals with one chunk or hole. `elsewhere` is what others can give of the stream, if known.
-  Step advance(const Deletions& all, const std::optional<log::Ranges>& elsewhere);
+  /// `save_holes` makes the ground's `removed` durable, and returns whether it could.
+  Step advance(Deletions& all, const std::optional<log::Ranges>& elsewhere,
+               const std::function<bool()>& save_holes);
 
  private:
   bool writes() const { return pass_ != Pass::kRemove; }
@@ -71,10 +73,10 @@ class DeletionWalk {
   Step expire_summaries();
   void mark(const log::Ranges& holes, Pulse reach);
   bool is_mark(const Extent& extent);
-  bool can_go(const Extent& extent, const Deletions& all);
-  void visit_edge(const Extent& extent, const Deletions& all);
+  bool can_go(const Extent& extent, Deletions& all);
+  void visit_edge(const Extent& extent, Deletions& all);
   bool may_have_late_events(const Extent& extent, const Deletions& all) const;
-  void search(const Extent& extent, const Deletions& all);
+  void search(const Extent& extent, Deletions& all);
 
   Ground* ground_;
   Deletion order_;

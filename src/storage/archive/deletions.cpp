@@ -18,11 +18,20 @@ constexpr const char* kDeletionsFile = "deletions";
 /// not grow with the archive's age.
 constexpr uint64_t kJoinedPulses = uint64_t{1} << 20;
 
+/// At least half as many are kept.
+constexpr size_t kMaxLateBatches = 4096;
+
 /// The first release's, without the fields that followed these.
 struct ReleasedDeletion {
   Deletion order;
   MSGPACK_DEFINE(order.run, order.begin, order.end, order.by)
 };
+
+/// No other history has the same, since a head says when the entry was taken.
+uint64_t fingerprint(std::string_view stream, const log::Entry& entry) {
+  const uint64_t place = checksum(Bytes::copy_of(stream).span(), entry.offset.value);
+  return checksum(entry.head.span(), place);
+}
 
 bool spares(const Deletion& order, std::string_view stream, Offset entry, const Record& record) {
   if (!order.late || record.gaps.late == 0 || record.pulse < order.late->from) return false;
@@ -120,9 +129,11 @@ PulseRange Deletions::stretch_around(const Deletion& order, std::string_view str
 }
 
 bool Deletions::covers(std::string_view stream, const log::Entry& entry) const {
-  if (all.empty() || entry.body.empty()) return false;
+  if (entry.body.empty() || (all.empty() && late_batches.empty())) return false;
   const std::optional<Record> record = decode<Record>(entry.head);
   if (!record) return false;
+  if (record->gaps.late > 0 && std::ranges::count(late_batches, fingerprint(stream, entry)) > 0)
+    return true;
   const auto takes_it = [&](const Deletion& one) {
     return one.covers(record->pulse) && one.applies_to(stream) &&
            !spares(one, stream, entry.offset, *record);
@@ -131,6 +142,18 @@ bool Deletions::covers(std::string_view stream, const log::Entry& entry) const {
   return std::any_of(std::ranges::upper_bound(all, record->pulse, {}, &Deletion::end), all.end(),
                      takes_it) ||
          (record->gaps.late > 0 && std::ranges::any_of(pending, takes_it));
+}
+
+bool Deletions::claim(std::string_view stream, const log::Entry& entry) {
+  // One that came without its events is known by its head alone, which may be about to go.
+  if (!entry.body.empty() && !covers(stream, entry)) return false;
+  if (decode<Record>(entry.head).value_or(Record()).gaps.late == 0) return true;
+  const uint64_t batch = fingerprint(stream, entry);
+  if (std::ranges::count(late_batches, batch) > 0) return true;
+  if (late_batches.size() >= kMaxLateBatches)
+    late_batches.erase(late_batches.begin(), late_batches.end() - kMaxLateBatches / 2);
+  late_batches.push_back(batch);
+  return true;
 }
 
 bool Deletions::strip(std::string_view stream, log::Entry& entry) const {

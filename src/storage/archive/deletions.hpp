@@ -102,7 +102,13 @@ struct Deletions {
   /// By stream, the sizes of the last chunks at their edges. A backup may have put older versions
   /// back.
   std::map<std::string, std::map<Chunk::Key, uint64_t>> edges;
-  MSGPACK_DEFINE(all, pending, walked, edges)
+  /// By a stream that may have late events, the holes that carrying out `pending` has made. Earlier
+  /// releases did not say.
+  std::optional<std::map<std::string, log::Ranges>> removed;
+  /// The `fingerprint` of each of the last batches of late events that this archive has deleted. A
+  /// restore undoes their order, and the restored log may still have them.
+  std::vector<uint64_t> late_batches;
+  MSGPACK_DEFINE(all, pending, walked, edges, removed, late_batches)
 
   /// Returns whether that changes the list. What it deletes beyond the others is then pending.
   bool add(const Deletion& deletion);
@@ -113,6 +119,8 @@ struct Deletions {
   PulseRange stretch_around(const Deletion& order, std::string_view stream) const;
   /// Whether an entry of a source has events that are deleted.
   bool covers(std::string_view stream, const log::Entry& entry) const;
+  /// Whether an entry that is about to go, or to lose its events, has none that are to stay.
+  bool claim(std::string_view stream, const log::Entry& entry);
   /// Takes the events out of an entry of a source, if they are deleted. Returns whether it did.
   bool strip(std::string_view stream, log::Entry& entry) const;
   /// The same for the bins of an entry of the frame stream. A run's totals stay.

@@ -10,6 +10,8 @@
 
 namespace halvard::archive {
 
+inline constexpr const char* kSetAsideFolder = "set-aside";
+
 /// An archive's directory, as its one archiver has it open. Background work shares it.
 struct Directory {
   /// It goes last, when the lock has been given up. Nothing else owns it.
@@ -24,7 +26,7 @@ struct Directory {
 
   uint64_t bytes() const;
   /// Where entries of another history are moved.
-  Path set_aside() const { return path / "set-aside"; }
+  Path set_aside() const { return path / kSetAsideFolder; }
 };
 
 /// Blocks, and throws `Error` if the directory cannot be used. A stream takes no file until it has

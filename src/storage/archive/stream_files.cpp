@@ -538,4 +538,12 @@ void StreamFiles::set_aside(Offset from, Pulse reach, const Path& directory) {
   }
 }
 
+void StreamFiles::ignore_from(Offset from) {
+  const std::lock_guard lock(mutex_);
+  index_.drop({from, Offset::max()});
+  for (const auto& [key, chunk] : std::map(index_.chunks())) {
+    if (chunk.offsets.end > from) index_.forget_if_unused(chunk);
+  }
+}
+
 }  // namespace halvard::archive

@@ -113,6 +113,8 @@ class StreamFiles {
   /// Moves the chunks that go past `from` to another directory, and keeps what is before it.
   /// Nothing before `from` has a higher reach than `reach`.
   void set_aside(Offset from, Pulse reach, const Path& directory);
+  /// A reader goes on as if they had been moved.
+  void ignore_from(Offset from);
 
  private:
   using SharedTable = std::shared_ptr<const Table>;

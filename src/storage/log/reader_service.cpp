@@ -18,6 +18,9 @@ constexpr size_t kSlicedReadBytes = size_t{4} << 20;
 /// A reader is asked for credit after so many bytes, and may owe so many credits.
 constexpr size_t kCreditBytes = size_t{1} << 20;
 constexpr uint32_t kMaxCreditsAwaited = 3;
+/// A reader of a backlog is at first sent only a little, and more as it takes that. Many are
+/// dropped soon, as stand-ins are, and what each was sent would keep a narrow port from the others.
+constexpr uint32_t kFirstHalvings = 6;
 /// Past this, bodies wait for the link. What is queued there cannot be taken back, and holds up all
 /// the process's readers even if its own has gone.
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
@@ -81,6 +84,7 @@ bool ReaderService::handle(const Message& message) {
         Subscription* const subscription = serving(credit.id, credit.turn);
         if (subscription == nullptr || subscription->credits_awaited == 0) return;
         --subscription->credits_awaited;
+        if (subscription->halvings > 0) --subscription->halvings;
         pump(*subscription);
       },
       [&](Stop stop) {
@@ -221,6 +225,8 @@ bool ReaderService::serve_next(Subscription& subscription) {
     request.from = *start;
     request.seek.reset();
     subscription.due = std::max(subscription.due, replica.view.committed);
+    if (request.from + kRecentEntries < replica.view.committed)
+      subscription.halvings = kFirstHalvings;
   }
   const Chain& chain = replica.view.chain;
   const Segment* segment = chain.segment_at(request.from);
@@ -229,7 +235,7 @@ bool ReaderService::serve_next(Subscription& subscription) {
   store::OffsetRange range{request.from, std::min(chain.end_of(*segment), subscription.due)};
 
   const bool whole = request.verbatim || request.slice.whole;
-  const size_t max_bytes = whole ? kWholeReadBytes : kSlicedReadBytes;
+  const size_t max_bytes = (whole ? kWholeReadBytes : kSlicedReadBytes) >> subscription.halvings;
   if (replica.recent.contains({epoch, range.begin})) {
     std::vector<Entry> entries;
     replica.add_recent(range, epoch, max_bytes, entries);
@@ -272,7 +278,7 @@ void ReaderService::send_batch(Subscription& subscription, std::vector<Entry> en
   }
   served_streams_.bytes_served += bytes;
   subscription.bytes_since_credit += bytes;
-  if (subscription.bytes_since_credit >= kCreditBytes) {
+  if (subscription.bytes_since_credit >= kCreditBytes >> subscription.halvings) {
     subscription.bytes_since_credit = 0;
     ++subscription.credits_awaited;
     batch.wants_credit = true;

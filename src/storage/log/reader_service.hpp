@@ -67,6 +67,8 @@ class ReaderService {
     Offset noticed_due;
     Offset noticed_end;
     std::optional<uint64_t> noticed_moves;
+    /// Its reads and its credit are halved so many times. Each credit that it gives undoes one.
+    uint32_t halvings = 0;
     size_t bytes_since_credit = 0;
     uint32_t credits_awaited = 0;
     /// Batches of copies that may go before the next one asks for credit.

@@ -47,6 +47,7 @@ void Subscriptions::on_tick() {
   if (serving_ == nullptr) sources_.forgive();
   sources_.review(serving_, behind() && !buffering_());
   ranked_ = assigned_ = false;
+  next_two_ticks_ago_ = std::exchange(next_at_tick_, next());
   if (serving_ != nullptr && !peers_.is_near(*serving_->peer) && !serving_->peer->archiver() &&
       beside_full_port() != nullptr && !std::exchange(turn_.stopping, true)) {
     serving_->peer->send(Stop{id_, turn_.number});
@@ -56,13 +57,18 @@ void Subscriptions::on_tick() {
 
 bool Subscriptions::on_missing(Source& source, const Missing& missing) {
   if (&source != serving_ || missing.turn != turn_.number) return false;
+  // A seek may end early, among deleted entries of which none passes the pulse.
+  const bool fell_short = seeking() && missing.lack == Lack::kDeleted &&
+                          missing.reach <= std::get<Pulse>(options_.from);
+  const Offset floor = fell_short ? missing.until : missing.seek_floor;
   // A node that could not find the pulse may do so now.
-  if (seeking() && missing.seek_floor > seek_floor_) {
-    seek_floor_ = missing.seek_floor;
+  if (seeking() && floor > seek_floor_) {
+    seek_floor_ = floor;
     sources_.forgive();
   }
   // Another node's batch may have moved this reader on since it asked.
-  if (!turn_.stopping) sources_.note_missing(source, missing.offset == next_ ? missing : Missing());
+  const bool is_of_next = seeking() ? !fell_short : missing.offset == next_;
+  if (!turn_.stopping) sources_.note_missing(source, is_of_next ? missing : Missing());
   serving_ = nullptr;
   find_server();
   // The next node gets a whole wait.
@@ -130,7 +136,9 @@ void Subscriptions::on_caught_up() {
   if (serving_ == nullptr || turn_.stopping || ranked_) return;
   Source* const best = sources_.best([](const Source& /*source*/) { return true; });
   ranked_ = best == serving_;
-  if (!ranked_ && best->has() >= next() && !waits_for_port()) serve_from(*best);
+  // A paced reader hears from the other nodes only of what it had some beats ago.
+  const Offset expected = options_.paced ? next_two_ticks_ago_ : next();
+  if (!ranked_ && best->has() >= expected && !waits_for_port()) serve_from(*best);
 }
 
 void Subscriptions::supervise() {

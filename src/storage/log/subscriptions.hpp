@@ -82,6 +82,8 @@ class Subscriptions {
   bool ranked_ = false;
   bool assigned_ = false;
   std::optional<Offset> next_;
+  Offset next_at_tick_;
+  Offset next_two_ticks_ago_;
   /// While seeking: the nodes have shown that no entry before this passes the pulse.
   Offset seek_floor_;
   Offset committed_;

@@ -123,7 +123,7 @@ std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster,
 uint32_t detector_shares(const Instrument& instrument) {
   uint32_t shares = 0;
   for (const SourceSpec& source : instrument.sources) {
-    if (source.kind == SourceKind::kDetector) shares += source.shares;
+    if (source.kind == SourceKind::kDetector && !source.absent) shares += source.shares;
   }
   return shares;
 }

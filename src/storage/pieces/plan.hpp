@@ -38,6 +38,7 @@ bool is_wide(const log::Roster& roster);
 std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn,
                                          std::optional<size_t> second = {});
 
+/// Without the sources that it has retired, or has yet to add.
 uint32_t detector_shares(const Instrument& instrument);
 
 /// The node that is home to a share.

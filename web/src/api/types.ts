@@ -393,7 +393,8 @@ export interface PictureHeader extends Extent {
 export interface CurveHeader extends Extent {
   seq: number;
   histogram: Histogram;
-  axes: { name: string; unit: string; logarithmic: boolean; cells: number }[];
+  /** During an upgrade, a gateway may not give the quantity. */
+  axes: { name: string; quantity?: Quantity; unit: string; logarithmic: boolean; cells: number }[];
   unit: string;
   notes: string[];
 }

@@ -2,17 +2,17 @@
 
 import { useMemo } from "preact/hooks";
 import type { Reduced } from "../api/decode";
-import type { Axis, Point, Quantity, Rectangle, View } from "../api/types";
+import type { Point, Rectangle, View } from "../api/types";
 import { ofRun, saveCurve } from "../model/downloads";
 import { describeExtent } from "../model/extent";
 import { measured, withError, withUnit } from "../model/format";
 import { useCurves, type Loading } from "../model/hooks";
 import {
+  axesIn,
   binsBelow,
   cellName,
   centreOf,
   isOfPulse,
-  QUANTITIES,
   quantityOf,
   type Curve,
 } from "../model/physics";
@@ -59,18 +59,6 @@ export function useCurve(
   const shown = runs.filter((_, at) => hasBinsOf(own, curves[at + 1]?.value ?? null));
   const saveCsv = () => saveCurve(name, view, { format: "csv" }, { word, runs: shown });
   return { curves, downloads: { name: [name, view.histogram, word], extent: () => own, saveCsv } };
-}
-
-function axesIn({ axes, edges }: Reduced): Axis[] {
-  return axes.map(({ name, unit, logarithmic, cells }, index) => ({
-    ...(name in QUANTITIES
-      ? { quantity: name as Quantity }
-      : { quantity: "sensor", sensor: name, unit }),
-    low: edges[index]?.[0] ?? 0,
-    high: edges[index]?.at(-1) ?? 1,
-    bins: cells,
-    logarithmic,
-  }));
 }
 
 const unitOf = ({ unit }: Reduced) =>
@@ -159,7 +147,7 @@ function CurveMap({ own, log, onArea }: Props & { own: Reduced }) {
     return painter.paint({ tiles, counts }, () => 1, { log, trim: true });
   }, [own, log]);
   if (!up || !across) return null;
-  const scene = { painting, up, across, unit: unitOf(own), seq: own.seq };
+  const scene = { painting, up, across, edges: own.edges, unit: unitOf(own), seq: own.seq };
   const readOut = ([column, row]: Point) => {
     const [rows = [], columns = []] = own.edges;
     const place = [

@@ -1,6 +1,7 @@
 import { useMemo, useState } from "preact/hooks";
-import type { Rectangle, View } from "../api/types";
+import type { Recipe, Rectangle, View } from "../api/types";
 import { saveCurve } from "../model/downloads";
+import { list } from "../model/format";
 import { axesOf } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
@@ -53,6 +54,16 @@ function Files({ name, view, axes }: { name: string; view: View; axes: string[] 
   );
 }
 
+/** Tells what is assumed of the runs that are laid over a curve, which may be other samples'. */
+function OtherRuns({ recipe }: { recipe: Recipe }) {
+  const assumed = Object.entries({
+    transmission_run: "the transmission that it measured itself",
+    thickness: "the same thickness",
+    angle: "the same angle",
+  }).flatMap(([key, words]) => (key in recipe ? words : []));
+  return assumed.length > 0 ? <p class="warn">Each other run is given {list(assumed)}.</p> : null;
+}
+
 export function Curves({ session, histogram }: { session: Session; histogram: string }) {
   const { recipe = {}, curve_area: area, compare, counts = "linear" } = route.value;
   const [changing, setChanging] = useState(false);
@@ -81,7 +92,7 @@ export function Curves({ session, histogram }: { session: Session; histogram: st
       curve_area: part && [x + first * wide, y + bottom * high, taken * wide, rows * high],
     });
   };
-  const axes = curves[0]?.value?.axes.map(({ name }) => name);
+  const axes = curves[0]?.value?.axes.map(({ quantity, name }) => quantity ?? name);
   const controls = (
     <>
       <button onClick={() => setChanging(true)}>Change</button>
@@ -98,6 +109,7 @@ export function Curves({ session, histogram }: { session: Session; histogram: st
   return (
     <Panel title="Curve" class="curves" controls={controls} downloads={downloads}>
       <CurvePlot curves={curves} log={counts === "log"} onArea={onArea} />
+      {curves.length > 1 && <OtherRuns recipe={recipe} />}
       {changing && <CurveDialog session={session} onClose={() => setChanging(false)} />}
     </Panel>
   );

@@ -25,9 +25,14 @@ interface Saving {
   runs?: number[];
 }
 
-/** The same view of another run, in the binning that that run has. */
+/** The keys of a recipe that name runs of the shown sample. */
+const SAMPLE_RUNS = ["also", "transmission_run"];
+
+/** The same view of another run by itself, in the binning that that run has. */
 export function ofRun(view: View, run: number): View {
-  return { ...view, sum: `run:${run}`, era: undefined, binning: undefined };
+  const shared = Object.entries(view.curve ?? {}).filter(([key]) => !SAMPLE_RUNS.includes(key));
+  const curve = view.curve && Object.fromEntries(shared);
+  return { ...view, curve, sum: `run:${run}`, era: undefined, binning: undefined };
 }
 
 /** Saves a view at full resolution, as the gateway writes it and names it by its pulses. */

@@ -1,4 +1,4 @@
-import type { Picture } from "../api/decode";
+import type { Picture, Reduced } from "../api/decode";
 import type { Axis, Bank, Divisor, Histogram, Quantity } from "../api/types";
 import { measured } from "./format";
 
@@ -37,6 +37,18 @@ export function isOfPulse({ quantity }: Axis): boolean {
 
 export function axesOf({ axis, axes }: Partial<Histogram>): Axis[] {
   return axes ?? (axis ? [axis] : []);
+}
+
+/** Those of a curve. Its cells need not be even, so only its own edges say where they lie. */
+export function axesIn({ axes, edges }: Reduced): Axis[] {
+  return axes.map(({ name, quantity = "sensor", unit, logarithmic, cells }, index) => ({
+    quantity,
+    ...(quantity === "sensor" && { sensor: name, unit }),
+    low: edges[index]?.[0] ?? 0,
+    high: edges[index]?.at(-1) ?? 1,
+    bins: cells,
+    logarithmic,
+  }));
 }
 
 export function edge({ low, high, bins, logarithmic }: Axis, index: number): number {

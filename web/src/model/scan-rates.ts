@@ -5,12 +5,16 @@ import type { ScanPoint } from "./scan";
 
 export interface Signal {
   value: number | null;
+  /** That of counting. */
   error: number;
+  /** The error bar, which also has the doubt of the beam. */
+  bar: number;
 }
 
 export const countsOf = ({ exposure }: Run): Signal => ({
   value: exposure.counts,
   error: Math.sqrt(exposure.counts),
+  bar: Math.sqrt(exposure.counts),
 });
 
 function banksOf({ makeup }: Run, description: Description): Bank[] {
@@ -45,13 +49,14 @@ export function countsPerCharge(runs: Run[], description: Description): (run: Sc
     let [value, variance] = [0, 0];
     for (const name of used) {
       const { per_uah = null, error = null } = run.rates.sources[name] ?? {};
-      if (per_uah === null || error === null) return { value: null, error: 0 };
+      if (per_uah === null || error === null) return { value: null, error: 0, bar: 0 };
       value += per_uah;
       variance += error ** 2;
     }
     return {
       value: used.length > 0 ? value : null,
-      error: Math.hypot(Math.sqrt(variance), value * (run.exposure.beam_doubt ?? 0)),
+      error: Math.sqrt(variance),
+      bar: Math.hypot(Math.sqrt(variance), value * (run.exposure.beam_doubt ?? 0)),
     };
   };
 }

@@ -16,6 +16,8 @@ function saveScan(description: Description, scan: string, runs: ScanPoint[]): vo
   const rateOf = countsPerCharge(runs, description);
   const masks = masksOf(runs);
   const marks: Record<string, (run: ScanPoint) => number | null> = {};
+  const doubtOf = ({ exposure }: ScanPoint) => exposure.beam_doubt ?? 0;
+  if (runs.some(doubtOf)) marks.beam_doubt = doubtOf;
   if (runs.some((run) => lateEventsOf(run) !== 0)) marks.late_events = lateEventsOf;
   if (masks.length > 1) marks.mask = ({ rates: { mask } }) => (mask ? masks.indexOf(mask) : null);
   const rows = runs.map((run) => {
@@ -97,7 +99,7 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
   const curve = {
     x: points.map(({ x }) => x),
     y: points.map(({ value }) => value),
-    errors: points.map((point) => point.error),
+    errors: points.map((point) => point.bar),
   };
   const controls = (
     <>

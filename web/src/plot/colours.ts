@@ -73,7 +73,8 @@ function extremesOf(tiles: Float32Array[], trim: boolean): [number, number] {
 function scaleOf(tiles: Float32Array[], { log, trim }: Colouring): ColourScale {
   const [low, high] = extremesOf(tiles, trim);
   if (high === 0 && !(low < 0)) return log ? { low: 1, high: 10, log } : { low: 0, high: 1, log };
-  return log ? { low: Math.min(low, high / 2), high, log } : { low: Math.min(low, 0), high, log };
+  if (log) return { low: Math.min(low, high / 2), high, log };
+  return { low: Math.min(low, 0), high: Math.max(high, 0), log };
 }
 
 export interface Colouring {
@@ -97,7 +98,7 @@ export class Painter {
     const tiles = picture.tiles.filter((tile) => tile.columns * tile.rows * divisorOf(tile) > 0);
     const allMeans = tiles.map((tile) => meansOf(picture, tile, divisorOf(tile)));
     const scale = scaleOf(allMeans, colouring);
-    const start = log ? Math.log(scale.low) : 0;
+    const start = log ? Math.log(scale.low) : scale.low;
     const gain = (LEVELS - 1) / ((log ? Math.log(scale.high) : scale.high) - start);
     const painted = tiles.map((tile, index) => {
       const { canvas, image } = this.sheet(index, tile);
@@ -107,7 +108,7 @@ export class Painter {
         const mean = means[i] ?? 0;
         const level = (((log ? Math.log(mean) : mean) - start) * gain + 0.5) | 0;
         const colour = PALETTE[Math.min(Math.max(level, 0), LEVELS - 1)] ?? EMPTY;
-        words[i] = Number.isNaN(mean) ? NO_VALUE : mean === 0 ? EMPTY : colour;
+        words[i] = Number.isNaN(mean) ? NO_VALUE : mean === 0 && scale.low >= 0 ? EMPTY : colour;
       }
       canvas.getContext("2d")?.putImageData(image, 0, 0);
       return { tile, canvas };

@@ -6,12 +6,13 @@ import type { Size } from "../model/hooks";
 import { edge, quantityOf } from "../model/physics";
 import { positionOn, type Painting } from "./colours";
 import { COLOUR_BAR_WIDTH } from "./layout";
+import { evenRuler, rulerOf, type Ruler } from "./ruler";
 import { drawColourBar } from "./scene";
 import { THEME } from "./theme";
 import { linearTicks, logTicks } from "./ticks";
 
 type Context = CanvasRenderingContext2D;
-type Axes = Pick<MapScene, "across" | "up">;
+type Axes = Pick<MapScene, "across" | "up" | "edges">;
 
 /** Where the cells lie on the canvas. In a plane of Q, a ring stays round. */
 function frameIn(size: Size, tile: Tile, { across, up }: Axes): Rectangle {
@@ -24,20 +25,23 @@ function frameIn(size: Size, tile: Tile, { across, up }: Axes): Rectangle {
   return [68 + (width - scale * wide) / 2, 12, scale * wide, scale * high];
 }
 
-/** The bin under a point of the canvas, or the nearest. */
-export function binAt(size: Size, tile: Tile, axes: Axes, [x, y]: Point): Point {
-  const [left, top, width, height] = frameIn(size, tile, axes);
-  const along = (part: number, bins: number) =>
-    Math.min(Math.max(Math.floor(part * bins), 0), bins - 1);
+function rulersOf(tile: Tile, { across, up, edges: [rows, columns] = [] }: Axes): [Ruler, Ruler] {
+  if (rows && columns) return [rulerOf(columns, across.logarithmic), rulerOf(rows, up.logarithmic)];
   return [
-    tile.x + along((x - left) / width, tile.width),
-    tile.y + along(1 - (y - top) / height, tile.height),
+    evenRuler(across, tile.x, tile.width, tile.step_x),
+    evenRuler(up, tile.y, tile.height, tile.step_y),
   ];
 }
 
+/** The bin under a point of the canvas, or the nearest. */
+export function binAt(size: Size, tile: Tile, axes: Axes, [x, y]: Point): Point {
+  const [left, top, width, height] = frameIn(size, tile, axes);
+  const [columns, rows] = rulersOf(tile, axes);
+  return [columns.binAt((x - left) / width), rows.binAt(1 - (y - top) / height)];
+}
+
 /** Each tick's text, and its place from 0 to 1. */
-function ticksOf(axis: Axis, first: number, bins: number, most: number): [string, number][] {
-  const scale = { low: edge(axis, first), high: edge(axis, first + bins), log: axis.logarithmic };
+function ticksOf({ scale }: Ruler, most: number): [string, number][] {
   const ticks = (scale.log ? logTicks : linearTicks)(scale.low, scale.high, most);
   return ticks.map((tick) => [short(tick, 6), positionOn(scale, tick)]);
 }
@@ -50,6 +54,8 @@ export interface MapScene {
   painting: Painting;
   across: Axis;
   up: Axis;
+  /** Those of the rows and of the columns, if the cells are not the axes' own even bins. */
+  edges?: ArrayLike<number>[];
   unit: string;
   /** The bins that are being dragged over. */
   draft: Rectangle | null;
@@ -58,34 +64,40 @@ export interface MapScene {
 export function drawMap(
   context: Context,
   size: Size,
-  { painting, across, up, unit, draft }: MapScene,
+  { painting, across, up, edges, unit, draft }: MapScene,
 ): void {
   const [painted] = painting.tiles;
   if (!painted) return;
   const { tile, canvas } = painted;
   const [left, top, width, height] = frameIn(size, tile, { across, up });
   const bottom = top + height;
-  // The last cells may hold fewer bins than the others.
-  const [columns, rows] = [tile.width / tile.step_x, tile.height / tile.step_y];
+  const [columns, rows] = rulersOf(tile, { across, up, edges });
+  // Stretches that met within a pixel would leave a seam.
+  const whole = (length: number) => Math.round(length * devicePixelRatio) / devicePixelRatio;
+  const areaOf = (from: number, to: number, low: number, high: number): Rectangle => {
+    const [x, y] = [whole(left + from * width), whole(bottom - high * height)];
+    return [x, y, whole(left + to * width) - x, whole(bottom - low * height) - y];
+  };
   context.imageSmoothingEnabled = false;
-  context.drawImage(canvas, 0, tile.rows - rows, columns, rows, left, top, width, height);
+  for (const row of rows.stretches) {
+    for (const { first, cells, from, to } of columns.stretches) {
+      const part: Rectangle = [first, tile.rows - row.first - row.cells, cells, row.cells];
+      context.drawImage(canvas, ...part, ...areaOf(from, to, row.from, row.to));
+    }
+  }
   if (draft) {
-    const [wide, high] = [width / tile.width, height / tile.height];
+    const [x, y, wide, high] = draft;
+    const [from, to] = [columns.placeOf(x), columns.placeOf(x + wide)];
     context.strokeStyle = THEME.text;
-    context.strokeRect(
-      left + (draft[0] - tile.x) * wide,
-      bottom - (draft[1] - tile.y) * high,
-      draft[2] * wide,
-      -draft[3] * high,
-    );
+    context.strokeRect(...areaOf(from, to, rows.placeOf(y), rows.placeOf(y + high)));
   }
   context.fillStyle = THEME.muted;
   context.textBaseline = "middle";
   context.textAlign = "right";
-  for (const [text, place] of ticksOf(up, tile.y, tile.height, height / 40))
+  for (const [text, place] of ticksOf(rows, height / 40))
     context.fillText(text, left - 6, bottom - place * height);
   context.textAlign = "center";
-  for (const [text, place] of ticksOf(across, tile.x, tile.width, width / 80))
+  for (const [text, place] of ticksOf(columns, width / 80))
     context.fillText(text, left + place * width, bottom + 13);
   context.fillText(titleOf(across), left + width / 2, bottom + 33);
   context.save();

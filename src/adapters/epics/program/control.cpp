@@ -82,7 +82,7 @@ json Control::start_command(const Settings& settings, bool needs_preset) {
 
 void Control::report(const std::string& message) {
   if (!message.empty()) spdlog::error("{}", message);
-  ioc_.set_text("MESSAGE", message);
+  display_.note_command(message);
 }
 
 std::optional<json> Control::give(const std::function<json()>& make) {
@@ -115,10 +115,13 @@ bool Control::await(RunId run) {
         continue;
       if (display_.hold(run)) return true;
     } catch (const client::Refused& refusal) {
-      report(refusal.what());
-      if (refusal.is_final()) break;
+      if (refusal.is_final()) {
+        report(refusal.what());
+        break;
+      }
+      spdlog::error("{}", refusal.what());
     } catch (const Error& error) {
-      report(error.what());
+      spdlog::error("{}", error.what());
     }
     std::this_thread::sleep_for(kWaitAfterError);
   }

@@ -113,13 +113,25 @@ bool Display::show_run(std::optional<RunId> run) {
     Numbers numbers = shown ? numbers_of(record) : Numbers();
     numbers["STATE"] = state_of(record);
     numbers["LIVE"] = state.at("live") ? 1 : 0;
+    note_request("");
     show(numbers, shown ? record : json());
     return true;
   } catch (const Error& error) {
     show({}, json());
-    ioc_.set_text("MESSAGE", error.what());
+    note_request(error.what());
     return false;
   }
+}
+
+void Display::note_command(const std::string& failure) {
+  const std::scoped_lock lock(message_mutex_);
+  command_failure_ = failure;
+  ioc_.set_text("MESSAGE", failure);
+}
+
+void Display::note_request(const std::string& failure) {
+  const std::scoped_lock lock(message_mutex_);
+  ioc_.set_text("MESSAGE", failure.empty() ? command_failure_ : failure);
 }
 
 bool Display::refresh() {

@@ -24,10 +24,14 @@ class Display {
   bool hold(RunId run);
   /// After a start that failed, a scan must not take an earlier run's counts for its point's.
   void hide_newest_run();
+  /// Why the last command failed, or nothing. A failure of the display's own requests takes its
+  /// place while that lasts.
+  void note_command(const std::string& failure);
 
  private:
   using Numbers = std::map<std::string, double>;
 
+  void note_request(const std::string& failure);
   bool show_run(std::optional<RunId> run);
   Numbers numbers_of(const nlohmann::json& run);
   void show(const Numbers& numbers, const nlohmann::json& run);
@@ -43,6 +47,9 @@ class Display {
   /// The last that a write has started, and until when that is held.
   RunId started_ = kNoRun;
   Instant held_until_;
+  /// Not `mutex_`, which is held while a gateway is waited for.
+  std::mutex message_mutex_;
+  std::string command_failure_;
 };
 
 }  // namespace halvard::epics

@@ -15,6 +15,8 @@ struct Context {
   KnownSensors& sensors;
   /// As for `make_ingest`. It may be empty.
   std::function<std::string()> objection;
+  /// Whether a `Yield` holds back the events of a source with that watermark.
+  std::function<bool(Pulse closed)> must_yield;
 };
 
 }  // namespace halvard::ingest

@@ -114,6 +114,10 @@ bool Intake::hold(Arrival& arrival) {
     holding_ = stream_.trouble();
   }
   if (holding_.empty() && batch.has_events() && context_.objection) holding_ = context_.objection();
+  if (holding_.empty() && batch.has_events() &&
+      context_.must_yield(stream_.entry_composer()->state().closed)) {
+    holding_ = "The disks are full, and what is being freed goes to a stopped run first.";
+  }
   return !holding_.empty();
 }
 

@@ -30,7 +30,7 @@ void Stragglers::sign_off_retired(const Record& record) {
     if (!is_new && joins <= seen->second) continue;
     seen->second = joins;
     retiring_[source] = std::make_unique<WriterFinder::Errand>(
-        writer_finder_, WriterTask{.stream = source, .retires = true},
+        writer_finder_, WriterTask{.stream = source, .retires = true, .makeup = present.makeup},
         [this, source](const CommandReply& /*reply*/) { retiring_.erase(source); });
   }
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/instrument/joining.hpp"
+#include "model/instrument/makeup.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/ingest/orders/given_order.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
@@ -64,7 +66,7 @@ CommandReply OrderDesk::obey(const WriterTask& order) {
   }
 
   if (order.retires) {
-    book_.dismiss("the source has been retired");
+    if (order.makeup >= state_.makeup) book_.dismiss("the source has been retired");
     book_.write_order({}, {});
     return {};
   }
@@ -100,7 +102,20 @@ CommandReply OrderDesk::answer(const Command& command) {
   reply.id = command.id;
   book_.write_order(std::move(record), std::move(given));
   if (timeline_ != nullptr) reply.settings_at = state_.timing->settings_at;
+  if (command.kind == Command::Kind::kStartRun && reply.run != kNoRun)
+    reply.sources = ordered_sources();
   return reply;
+}
+
+/// Neither this ingest nor the giver of an order need have been replaced since they changed.
+std::vector<std::string> OrderDesk::ordered_sources() const {
+  const std::optional<Settings>& settings = timeline_->settings();
+  const Parts parts = settings ? ordered_revision(*settings, *state_.timing).parts : Parts();
+  const uint32_t makeup = settings ? makeup_of(parts) : state_.timing->makeup;
+  if (makeup == 0) return {};
+  if (makeup <= instrument_.makeup) return source_names(instrument_.under(makeup));
+  if (!settings) return {};
+  return source_names(with_makeups(instrument_, makeups_in(parts)));
 }
 
 CommandReply OrderDesk::give_ticket(const Command& command) {
@@ -156,6 +171,9 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
   if (command.kind == Command::Kind::kSuspendSource) return suspend(command);
   if (command.kind == Command::Kind::kNote) {
     if (command.settings) restate_settings(command);
+    // That backfill has failed, so the same order must have an effect again.
+    if (command.backfill && state_.timing)
+      state_.timing->run_partial_histograms.push_back(command.histogram.id);
     return {.at = command.at.value_or(state_.closed), .run = command.run};
   }
   if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);

@@ -33,6 +33,7 @@ class OrderDesk {
 
  private:
   CommandReply answer(const Command& command);
+  std::vector<std::string> ordered_sources() const;
   CommandReply give_ticket(const Command& command);
   std::optional<CommandReply> earlier_answer(const Command& command) const;
   CommandReply carry_out(const Command& command, Record& record);

@@ -10,6 +10,7 @@
 #include "model/instrument/joining.hpp"
 #include "model/instrument/makeup.hpp"
 #include "model/instrument/motors.hpp"
+#include "model/instrument/reach.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/slicing.hpp"
 #include "model/instrument/spelling.hpp"
@@ -143,6 +144,21 @@ std::optional<std::string> try_step(const Instrument& first, const Command& step
   if (described.makeup != makeup) return check_histograms_fit(described, settings);
   for (const HistogramSpec& spec : settings.histograms) {
     if (auto cause = check_histogram_geometry(described, spec)) return cause;
+  }
+  return std::nullopt;
+}
+
+/// Whoever sent a change has checked it against only some histograms: a file against its own, and a
+/// gateway against no later ones.
+std::optional<std::string> check_none_comes_to_wrap(const Instrument& present,
+                                                    const Instrument& later,
+                                                    const Settings& settings) {
+  for (const HistogramSpec& spec : settings.histograms) {
+    if (!plainly_wraps(later, spec) || plainly_wraps(present, spec)) continue;
+    return fmt::format(
+        "histogram '{}': its times may be wrapped, so the description must state "
+        "'wavelength_start' or 'times_from'",
+        spec.name);
   }
   return std::nullopt;
 }
@@ -287,10 +303,13 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   // that are still ahead, so each of them adds its bins, whatever it replaces.
   const bool in_mid_run = !state.runs.empty() && state.runs.front().begin < closed &&
                           closed < state.runs.front().end.value_or(Pulse::max());
-  Instrument described = revised(instrument, settings.revision.parts);
+  const Instrument present = revised(instrument, settings.revision.parts);
+  Instrument described = present;
   uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(described, settings);
   for (const Command& step : planned) {
     auto cause = try_step(instrument, step, settings, described);
+    if (!cause && (sets_histogram || describes))
+      cause = check_none_comes_to_wrap(present, described, settings);
     if (!cause && step.id == id) cause = check_runs(described, settings, at, state);
     if (cause && step.id == id) return refuse("{}", *cause);
     if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
@@ -393,7 +412,7 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
 }
 
 void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record) {
-  stop_all_runs(closed, by, state, record);
+  stop_all_runs(closed, {.by = by}, state, record);
   for (Command& change : state.planned) change.at = std::min(*change.at, closed);
 }
 

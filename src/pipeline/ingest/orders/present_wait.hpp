@@ -42,6 +42,7 @@ class PresentWait {
     uint64_t question = 0;
     Instant until;
     Pending timer;
+    bool ends_run = false;
   };
 
   uint64_t ask();

@@ -77,17 +77,51 @@ CommandReply refuse_as_not_begun(const RunPlan& run) {
   return refuse("run {} does not begin until pulse {}", run.id, run.begin);
 }
 
+/// Timing that has signed off may never declare the pulses that it had heard of.
+Pulse pulse_of_stop(Pulse closed, const Command& command, const TimingState& state) {
+  if (command.at) return *command.at;
+  return command.lacks_present && state.idle ? closed : next_possible(closed, state);
+}
+
+/// Whether it has pulses, and timing has yet to declare its last.
+bool is_under_way(const RunPlan& run, Pulse closed) {
+  return run.begin < closed && run.end.value_or(kPulseLimit) > closed;
+}
+
+/// One that ends at the present has been stopped, though its pulses may not all be declared. But
+/// while timing is away it still keeps the runs that have not begun from their turn. If none of its
+/// pulses is declared, that holds only for the runs that were ordered before it was stopped.
+auto run_to_stop(Pulse closed, const Command& command, TimingState& state) {
+  const Pulse next = next_possible(closed, state);
+  const auto run = run_meant_by(command, command.at.value_or(next + 1), state);
+  if (run == state.runs.end())
+    return run_meant_by(command, pulse_of_stop(closed, command, state), state);
+  if (command.run != kNoRun || !command.lacks_present || run->begin <= next) return run;
+  return std::find_if(state.runs.begin(), run, [&](const RunPlan& plan) {
+    return is_under_way(plan, closed) || (plan.end > closed && run->id <= state.last_run_at_stop);
+  });
+}
+
 CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
   const Pulse next = next_possible(closed, state);
-  // Timing that has signed off may never declare the pulses that it had heard of.
-  const Pulse at = command.at.value_or(command.lacks_present && state.idle ? closed : next);
-  // One that ends at the present has been stopped, though its pulses may not all be declared.
-  auto run = run_meant_by(command, command.at.value_or(next + 1), state);
-  if (run == state.runs.end()) run = run_meant_by(command, at, state);
+  const Pulse at = pulse_of_stop(closed, command, state);
+  const auto run = run_to_stop(closed, command, state);
   if (run == state.runs.end()) return refuse_as_absent(command, state);
   if (run->end && *run->end < at) return refuse("run {} stops at pulse {}", run->id, *run->end);
-  if (command.at && at < run->begin) return refuse_as_not_begun(*run);
+  const Pulse begun_by = latest_begin(*run, closed, state);
+  const bool has_had_pulses = begun_by < std::min(at, next);
+  if (command.at && at < run->begin && !has_had_pulses) return refuse_as_not_begun(*run);
   CommandReply reply{.at = at, .run = run->id};
+  if (command.lacks_present && (!run->queued || begun_by <= next)) {
+    keep_queue_behind(run->id, run->end.value_or(Pulse::max()), state);
+  } else if (run->queued && next > closed) {
+    keep_queue_behind(run->id, std::min(at, next), state);
+  }
+  if (command.follows_frames) pass_pauses_on(*run, state);
+  if (has_had_pulses) {
+    run->begin = begun_by;
+    run->queued = false;
+  }
   // The root finishes an empty run at once, so its plan must not change again.
   const bool empty = at <= run->begin;
   run->cancelled = empty && run->begin > next;
@@ -99,6 +133,7 @@ CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, 
   if (state.cancelled.size() > kMaxPlanned) state.cancelled.erase(state.cancelled.begin());
   if (empty && !run->cancelled) state.last_ended = std::max(state.last_ended, {run->id});
   if (empty) state.runs.erase(run);
+  state.last_run_at_stop = state.last_run;
   return reply;
 }
 
@@ -124,11 +159,20 @@ CommandReply hold_run(Pulse closed, const Command& command, TimingState& state, 
   if (at > closed && state.pauses.size() >= kMaxPlanned)
     return refuse("at most {} pauses and resumptions can be planned ahead", kMaxPlanned);
   state.pauses.insert(std::ranges::upper_bound(state.pauses, at, {}, &PlannedPause::at),
-                      {run->id, at, command.kind == kPauseRun});
+                      {run->id, at, command.kind == kPauseRun, !command.at});
   return {.at = at, .run = run->id};
 }
 
 }  // namespace
+
+Pulse latest_begin(const RunPlan& run, Pulse closed, const TimingState& state) {
+  if (!run.queued) return run.begin;
+  Pulse begin = state.not_before.contains(run.id) ? state.not_before.at(run.id) : closed;
+  for (const RunPlan& earlier : state.runs) {
+    if (earlier.id < run.id) begin = std::max(begin, earlier.end.value_or(Pulse::max()));
+  }
+  return std::max(begin, closed);
+}
 
 std::optional<std::string> check_start(std::optional<Pulse> at, const TimingState& state) {
   if (state.runs.empty()) return std::nullopt;
@@ -139,11 +183,14 @@ std::optional<std::string> check_start(std::optional<Pulse> at, const TimingStat
   return check_room(state);
 }
 
-RunId stop_all_runs(Pulse closed, const std::string& by, TimingState& state, Record& record) {
+RunId stop_all_runs(Pulse closed, Command stop, TimingState& state, Record& record) {
   RunId first = kNoRun;
   for (const RunPlan& run : std::vector(state.runs)) {
-    if (run.end && *run.end <= next_possible(closed, state)) continue;
-    stop_run(closed, {.by = by, .run = run.id}, state, record);
+    const Pulse end = is_under_way(run, closed) ? pulse_of_stop(closed, stop, state)
+                                                : next_possible(closed, state);
+    if (run.end && *run.end <= end) continue;
+    stop.run = run.id;
+    stop_run(closed, stop, state, record);
     if (first == kNoRun) first = run.id;
   }
   return first;
@@ -155,9 +202,9 @@ CommandReply plan_run(const Instrument& instrument, Pulse closed, const Command&
     return start_run(instrument, closed, command, state, record);
   if (command.kind != Command::Kind::kStopRun) return hold_run(closed, command, state, record);
   if (!command.stops_all) return stop_run(closed, command, state, record);
-  const RunId first = stop_all_runs(closed, command.by, state, record);
+  const RunId first = stop_all_runs(closed, command, state, record);
   return first == kNoRun ? refuse_as_absent(command, state)
-                         : CommandReply{.at = next_possible(closed, state), .run = first};
+                         : CommandReply{.at = pulse_of_stop(closed, command, state), .run = first};
 }
 
 }  // namespace halvard::ingest

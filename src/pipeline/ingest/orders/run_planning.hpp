@@ -26,11 +26,15 @@ inline Pulse next_possible(Pulse closed, const TimingState& state) {
 [[nodiscard]] std::optional<std::string> check_start(std::optional<Pulse> at,
                                                      const TimingState& state);
 
-/// Stops or cancels each run at the next possible pulse. Returns the first, if there is any.
-RunId stop_all_runs(Pulse closed, const std::string& by, TimingState& state, Record& record);
+/// Stops or cancels each run as `stop` would one. Returns the first, if there is any.
+RunId stop_all_runs(Pulse closed, Command stop, TimingState& state, Record& record);
 
 /// As `plan`, for a command that is about runs.
 CommandReply plan_run(const Instrument& instrument, Pulse closed, const Command& command,
                       TimingState& state, Record& record);
+
+/// A run leaves the queue only when timing has declared the pulses before it, so its turn may have
+/// come already. This is `Pulse::max()` if nothing says yet by when it does.
+Pulse latest_begin(const RunPlan& run, Pulse closed, const TimingState& state);
 
 }  // namespace halvard::ingest

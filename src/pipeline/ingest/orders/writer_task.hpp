@@ -31,7 +31,9 @@ struct WriterTask {
   std::optional<Offset> described;
   /// The source has been retired, and so is signed off.
   bool retires = false;
-  MSGPACK_DEFINE(stream, command, join, restart, described, retires)
+  /// The one that lacks the retired source. A later one may have brought it back.
+  uint32_t makeup = 0;
+  MSGPACK_DEFINE(stream, command, join, restart, described, retires, makeup)
 };
 
 /// Asks another ingest to carry an order out, if it has the stream.

@@ -175,6 +175,10 @@ Placer::Wait Placer::place_reading(const WaitingBatch& batch, Reading& reading) 
   // It cannot have been taken after it was given, so one of its two times is wrong.
   const auto ahead_ns = static_cast<double>(time_between(batch.taken->wall_ns, reading.time_ns));
   if (shares_clock_ && ahead_ns > 1e9 / instrument_.pulse_hz) latest.is_sure = false;
+  // A relay can only bound a value's age, while a shared clock tells it.
+  const int64_t stood_ns = time_between(reading.time_ns, batch.taken->wall_ns);
+  if (shares_clock_ && reading.time_ns != 0 && stood_ns > 0 && reading.age_ns != kUnknownAge)
+    reading.age_ns = std::min(reading.age_ns, stood_ns);
   mark(reading, *earliest, latest, shares_clock_ || time.has_met_cluster());
   // It may be placed long after it was saved, and pulses cannot date it within a standstill.
   reading.read_ns = earliest->time_ns;
@@ -281,10 +285,9 @@ Pulse Placer::first_unheard() {
   return {};
 }
 
-SensorDoubts Placer::doubts_in(PulseRange closing) {
-  SensorDoubts doubts;
-  if (closing.empty() || recent_.era() != state_.era) return doubts;
-  const PulseRanges whole{closing};
+SensorRivals Placer::rivals_in(PulseRange closing) {
+  SensorRivals rivals;
+  if (closing.empty() || recent_.era() != state_.era) return rivals;
   size_t skipped = progress_.readings;
   size_t later_batches = 0;
   for (const auto& [batch, entry] : queue_.held()) {
@@ -294,20 +297,19 @@ SensorDoubts Placer::doubts_in(PulseRange closing) {
       const bool is_placed = skipped > 0;
       if (is_placed) --skipped;
       if (is_placed || !batch.lacks_pulse(reading)) {
-        add_doubt(doubts, reading, closing);
+        add_rival(rivals, reading, closing);
         continue;
       }
-      if (doubts.contains(reading.name) && doubts.at(reading.name) == whole) continue;
       const Moment moment = moment_of(batch, reading);
       if (std::exchange(sought_ns, moment.steady_ns) != moment.steady_ns)
         earliest = recent_.find(time_of(moment), Bound::kEarliest);
       if (earliest.pulse >= closing.end) continue;
       const Pulse floor = has_floor(earliest) ? earliest.pulse : Pulse{};
-      add_range(doubts[reading.name], {std::max(floor, closing.begin), closing.end});
+      rivals[reading.name].add({std::max(floor, closing.begin), closing.end}, values_of(reading));
     }
     if (earliest.pulse >= closing.end && ++later_batches == kDisorderedBatches) break;
   }
-  return doubts;
+  return rivals;
 }
 
 Placed Placer::step() {
@@ -342,7 +344,7 @@ Placed Placer::step() {
   if (closable_ > state_.closed) {
     placed.closed = std::max(placed.closed, std::min(closable_, first_awaited()));
   }
-  placed.doubts = doubts_in({state_.closed, placed.closed});
+  placed.rivals = rivals_in({state_.closed, placed.closed});
   placed.waiting = queue_.entries();
   placed.has_loss = queue_.take_loss();
   if (!is_prompted_ && closable_ < horizon && !queue_.has_unread() &&

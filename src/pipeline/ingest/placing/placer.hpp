@@ -74,7 +74,7 @@ class Placer {
   /// While batches wait: the first window that one which is not held yet can have a reading for.
   Pulse first_unheard();
   /// What the readings that wait leave of these pulses.
-  SensorDoubts doubts_in(PulseRange closing);
+  SensorRivals rivals_in(PulseRange closing);
   /// As much as fits one entry.
   Placed step();
   void proceed();

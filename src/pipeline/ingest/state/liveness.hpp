@@ -26,6 +26,10 @@ class Liveness {
   PulseRanges take_closed(Pulse closed) { return take_before(lost_, closed); }
   /// Whether it is not yet known from which pulse the life is live.
   bool is_starting() const { return starting_; }
+  /// Whether the saved cursor is not the last life's.
+  bool is_cursor_stale() const {
+    return cursor_is_stale_ || (presumed_ && !presumed_->gave_cursor);
+  }
   std::optional<Pulse> first_told() const { return first_; }
   /// It is live for every open pulse that is not lost already.
   void start_at_once() { starting_ = false; }

@@ -25,7 +25,7 @@ struct Placed {
   /// Entries that held waiting readings were deleted or written off.
   bool has_loss = false;
   /// What the readings that still wait leave of the pulses that it closes.
-  SensorDoubts doubts;
+  SensorRivals rivals;
 };
 
 }  // namespace halvard::ingest

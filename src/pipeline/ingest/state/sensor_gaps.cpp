@@ -27,11 +27,6 @@ void keep_as_late(StreamState& state, Batch& batch) {
   if (*own > state.closed) own.reset();
 }
 
-void add_doubt(SensorDoubts& doubts, const Reading& reading, PulseRange open) {
-  const PulseRange doubt{std::max(reading.earliest, open.begin), std::min(reading.pulse, open.end)};
-  if (reading.has_range() && !doubt.empty()) add_range(doubts[reading.name], doubt);
-}
-
 void sign_sensors_off(StreamState& state, Batch& batch) {
   if (state.liveness.is_starting() || batch.interrupted) {
     std::optional<Pulse> first = batch.interrupted ? std::nullopt : state.liveness.first_told();

@@ -18,7 +18,4 @@ void sign_sensors_off(StreamState& state, Batch& batch);
 /// losses of the pulses that a suspension has closed.
 void keep_as_late(StreamState& state, Batch& batch);
 
-/// Adds those of the `open` pulses that a marked reading may be of, though it is listed later.
-void add_doubt(SensorDoubts& doubts, const Reading& reading, PulseRange open);
-
 }  // namespace halvard::ingest

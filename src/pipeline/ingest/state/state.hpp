@@ -47,7 +47,9 @@ struct PlannedPause {
   RunId run = kNoRun;
   Pulse at;
   bool paused = false;
-  MSGPACK_DEFINE(run, at, paused)
+  /// It was ordered for the present, by which its run may prove to have reached its preset.
+  bool is_for_present = false;
+  MSGPACK_DEFINE(run, at, paused, is_for_present)
 };
 
 struct TimingState {
@@ -112,11 +114,14 @@ struct TimingState {
   std::map<RunId, Pulse> not_before;
   /// The newest run that has left `runs` without being cancelled. f716f8f8 kept none.
   std::optional<RunId> last_ended;
+  /// What `last_run` was at the latest stop.
+  RunId last_run_at_stop = kNoRun;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
                  revision, last_order, run_lacked, keeps_run_lacked, unused, last_page, cancelled,
-                 generation, pauses, makeup, ran_until, present, not_before, last_ended)
+                 generation, pauses, makeup, ran_until, present, not_before, last_ended,
+                 last_run_at_stop)
 };
 
 /// The source's latest life.
@@ -203,6 +208,10 @@ struct StreamState {
   Moment last_reading;
   ClosedSplits closed_splits;
   std::optional<FlightWatch> flights;
+  /// The latest that any of its writers has started with.
+  uint32_t makeup = 0;
+  /// How many pulses have been closed beyond that of the last saved events, or else of the join.
+  uint64_t quiet_pulses = 0;
 
   /// Whether the pulse has been closed by a suspension, and not yet by the source itself.
   bool was_closed_for_it(Pulse pulse) const {
@@ -213,10 +222,23 @@ struct StreamState {
   Pulse told_end() const {
     return open.empty() ? closed : std::min(open.back().saved.pulse + 1, kPulseLimit - 1);
   }
-  MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
-                 recorded, blocks, answers, timing, liveness, era, answers_from, life,
-                 pieces_listed, last_reading_ns, unused, era_age_ns, sensors, meetings, dating,
-                 waiting, is_leaving, is_dismissed, written, last_reading, closed_splits, flights)
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(
+        it.format, it.session, it.cursor, it.closed, it.open, it.signed_off, it.joined,
+        it.closed_by, it.reach, it.recorded, it.blocks, it.answers, it.timing, it.liveness, it.era,
+        it.answers_from, it.life, it.pieces_listed, it.last_reading_ns, it.unused, it.era_age_ns,
+        it.sensors, it.meetings, it.dating, it.waiting, it.is_leaving, it.is_dismissed, it.written,
+        it.last_reading, it.closed_splits, it.flights, more...);
+  }
+  /// It is in every entry, most instruments keep their first makeup, and most pulses have events.
+  void msgpack_pack(auto& packer) const {
+    if (quiet_pulses != 0) return fields(*this, makeup, quiet_pulses).msgpack_pack(packer);
+    makeup == 0 ? fields(*this).msgpack_pack(packer) : fields(*this, makeup).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, makeup, quiet_pulses).msgpack_unpack(packed);
+  }
 };
 
 }  // namespace halvard::ingest

@@ -30,6 +30,11 @@ bool spoils_its_pulse(const StreamState& state, const Batch& batch) {
          state.liveness.open_losses() < kMaxOpenLosses;
 }
 
+bool omits_from_later_pulse(const StreamState& state, const Batch& batch) {
+  return !batch.has_events() && state.closed < batch.omitted_at &&
+         batch.omitted_at < std::min(state.closed + kMaxOpenPulses, kPulseLimit - 1);
+}
+
 }  // namespace
 
 EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
@@ -42,6 +47,7 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
       next_(next),
       outlet_(std::move(outlet)) {
   unpack_refusals(state_.session);
+  state_.makeup = std::max(state_.makeup, instrument.makeup);
   if (const auto written_ns =
           ReadingTime(state_.written, false, state_.meetings).latest_on(outlet_.clock())) {
     date_era(state_.era, Instant(Duration(time_after(*written_ns, -state_.era_age_ns))));
@@ -129,7 +135,7 @@ void EntryComposer::begin_next_era() {
   ++state_.era;
   era_began_by_ = outlet_.now();
   state_.liveness = {};
-  state_.closed = state_.reach = state_.recorded = {};
+  state_.closed = state_.reach = state_.recorded = quiet_from_ = {};
   state_.open.clear();
   state_.closed_splits = {};
   state_.sensors.own_watermark.reset();
@@ -146,7 +152,7 @@ void EntryComposer::join(Pulse from, Era era, std::optional<int64_t> era_age_ns)
   if (era_age_ns) date_era(era, outlet_.now() - Duration(*era_age_ns));
   state_.joined = true;
   has_sensors_ ? join_sensors(state_, from) : state_.liveness.join({state_.closed, from});
-  state_.closed = std::max(state_.closed, from);
+  state_.closed = quiet_from_ = std::max(state_.closed, from);
   write({}, {.wakes = true});
 }
 
@@ -173,6 +179,9 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
   const std::optional<Bytes>& cursor =
       verdict.refusal.empty() ? batch.cursor : batch.cursor_if_refused;
   if (cursor && cursor->size() <= kMaxCursorBytes) state_.cursor = Bytes::copy_of(cursor->span());
+  const bool lacks_events = batch.shut_out || (!verdict.refusal.empty() && batch.has_events());
+  if (lacks_events && belies_watermark(batch))
+    record.gaps.shut_out = {{batch.pulse, batch.pulse + 1}};
   if (!verdict.refusal.empty()) {
     settled.refusals.push_back({parcel.sequence, std::move(verdict.refusal)});
     // No window waits for a source that has left.
@@ -185,6 +194,8 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
 
   record.gaps.left_out = batch.left_out;
   if (!batch.omission.empty()) record.gaps.omissions = {1, std::move(batch.omission)};
+  if (has_events_ && omits_from_later_pulse(state_, batch))
+    record.gaps_at = open_entry(batch.omitted_at).saved.pulse;
   const bool comes_late = is_late(state_, batch);
   if (!batch.has_events() || !note_events(batch, verdict.index.events, comes_late)) {
     verdict.index = {};
@@ -195,6 +206,7 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
     late_end_ = late_parcels_end_ = next_ + 1;
   } else {
     record.pulse = batch.pulse;
+    quiet_from_ = batch.pulse + 1;
     record.events = verdict.index.events;
     record.listing = std::move(verdict.listing);
     const uint16_t width = widths_.choose(batch.pulse, open_entry(batch.pulse).saved.events);
@@ -240,13 +252,20 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
   if (batch.sign_off && !batch.manifest.pieces.empty()) write({}, {});
 }
 
+/// IDs that fall far back have begun again, and say nothing of the pulses that had them before.
+bool EntryComposer::belies_watermark(const Batch& batch) const {
+  return state_.joined && has_events_ && !batch.unplaced && batch.pulse < state_.closed &&
+         batch.pulse + allowed_lead(instrument_) >= quiet_from_;
+}
+
 void EntryComposer::advance(Batch& batch, Record& record) {
   for (const Reading& reading : batch.readings)
     open_entry(std::max(reading.pulse, state_.closed)).saved.items +=
         reading.pulse < state_.closed ? 0 : 1;
   keep_as_late(state_, batch);
   for (const Reading& reading : batch.readings)
-    add_doubt(record.doubts, reading, {state_.closed, kPulseLimit});
+    add_rival(record.rivals, reading, {state_.closed, kPulseLimit});
+  for (const auto& [name, rivals] : record.rivals) record.doubts[name] = rivals.pulses();
   for (const OpenEntry& entry : state_.open) {
     if (entry.saved.pulse >= batch.closed) break;
     if (entry.split.events() > 0) state_.liveness.lose({entry.saved.pulse, entry.saved.pulse + 1});
@@ -270,7 +289,7 @@ void EntryComposer::add_placed(Placed placed, Batch& batch, Record& record) {
   batch.readings = std::move(placed.readings);
   batch.closed = placed.closed;
   record.waiting = std::move(placed.saved);
-  record.doubts = std::move(placed.doubts);
+  record.rivals = std::move(placed.rivals);
   state_.waiting = placed.waiting;
   if (placed.unwatched) {
     state_.liveness.lose(*placed.unwatched);
@@ -470,6 +489,7 @@ void EntryComposer::append(Record record, log::Entry entry) {
   place_in_era(record, state_.era);
   if (state_.recorded == kPulseLimit) begin_next_era();
   if (has_events_) complete_listing(record.listing, entry.reach);
+  if (has_events_) state_.quiet_pulses = state_.closed - std::min(quiet_from_, state_.closed);
   state_.format = kStateFormat;
   const Instant now = outlet_.now();
   state_.era_age_ns = (now - era_began_by_).count();

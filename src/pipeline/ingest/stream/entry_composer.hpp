@@ -69,6 +69,7 @@ class EntryComposer : public OrderBook {
   void restore_settings(Settings settings);
 
  private:
+  bool belies_watermark(const Batch& batch) const;
   StreamState& draft() override { return state_; }
   Timeline* timeline() override { return timeline_ ? &*timeline_ : nullptr; }
   int64_t label_ns() const override { return outlet_.label_ns(); }
@@ -99,6 +100,9 @@ class EntryComposer : public OrderBook {
   bool has_sensors_;
   WidthChooser widths_;
   StreamState state_;
+  /// One past the pulse of the last saved events, or else where the source joined. A new writer
+  /// goes by the watermark if that is earlier, which can only give a run more omissions.
+  Pulse quiet_from_ = state_.closed - state_.quiet_pulses;
   Offset next_;
   Offset late_parcels_end_ = next_;
   Offset late_end_ = next_;

@@ -25,7 +25,9 @@ void place_in_era(Record& record, Era era) {
   };
   place_all(record.gaps.not_live);
   place_all(record.gaps.presumed);
+  place_all(record.gaps.shut_out);
   for (auto& [name, ranges] : record.doubts) place_all(ranges);
+  for (auto& [name, rivals] : record.rivals) rivals.place_in_era(era);
   for (Window& window : record.windows) {
     place(window.begin);
     place(window.end);

@@ -90,6 +90,14 @@ void set_hold(RunPlan& run, uint8_t bit, bool holds, Record& record) {
   record.runs.push_back(run);
 }
 
+void keep_queue_behind(RunId run, Pulse end, TimingState& state) {
+  for (const RunPlan& later : state.runs) {
+    if (!later.queued || later.id <= run) continue;
+    Pulse& first = state.not_before[later.id];
+    first = std::max(first, end);
+  }
+}
+
 Timeline::Timeline(const Instrument& instrument, TimingState& state)
     : instrument_(instrument), state_(state) {
   if (!state_.last_ended)
@@ -274,8 +282,11 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
     state_.planned.erase(state_.planned.begin());
     if (binning_kept_by(command, *settings_, state_)) continue;
     std::optional<Instrument> replaced;
-    if (command.kind == Command::Kind::kSetDescription)
-      replaced = revised(instrument_, settings_->revision.parts);
+    Parts old_parts;
+    if (command.kind == Command::Kind::kSetDescription) {
+      old_parts = settings_->revision.parts;
+      replaced = revised(instrument_, old_parts);
+    }
     // The whole plan was tried out when the command was accepted.
     HALVARD_CHECK(!change_settings(*settings_, command));
     if (replaced) {
@@ -285,7 +296,13 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
       note_sensor_changes(instrument_, *replaced, {generation, in_era(era, at)},
                           settings_->revision);
       const Parts& parts = settings_->revision.parts;
-      state_.forming.flight.describe(flight_plan(revised(instrument_, parts), parts));
+      const FlightPlan flights = flight_plan(revised(instrument_, parts), parts);
+      Flight& flight = state_.forming.flight;
+      if (flights != flight.plan() && !keeps_flights(instrument_, std::move(old_parts), parts)) {
+        flight.describe(flights);
+      } else {
+        flight.adopt(flights);
+      }
     }
     if (replaced && in_mid_run) state_.run_lacked.add(*replaced);
     if (changes_masks(command)) ++state_.mask_version;
@@ -327,6 +344,20 @@ void Timeline::rebin(const Instrument& described, bool in_mid_run, Record& recor
   }
 }
 
+void pass_pauses_on(const RunPlan& run, TimingState& state) {
+  const auto next = std::ranges::upper_bound(state.runs, run.id, {}, &RunPlan::id);
+  for (PlannedPause pause : std::vector(state.pauses)) {
+    if (pause.run != run.id || !pause.is_for_present) continue;
+    if (run.end && *run.end <= state.present) {
+      keep_queue_behind(run.id, *run.end, state);
+    } else if (next != state.runs.end() && next->queued) {
+      pause.run = next->id;
+      state.pauses.insert(std::ranges::upper_bound(state.pauses, pause.at, {}, &PlannedPause::at),
+                          pause);
+    }
+  }
+}
+
 void Timeline::take_pulse(PulseInfo info, Record& record) {
   const uint64_t skipped = state_.last_pulse ? info.pulse - *state_.last_pulse - 1 : 0;
   const RunPlan* within = run_at(info.pulse);
@@ -347,6 +378,7 @@ void Timeline::take_pulse(PulseInfo info, Record& record) {
   const double seconds = static_cast<double>(state_.run_pulses) / instrument_.pulse_hz;
   if (run.end != state_.forming.end && (reached(seconds, run.preset.seconds) ||
                                         reached(state_.run_charge_uah, run.preset.charge_uah))) {
+    pass_pauses_on(run, state_);
     run.end = state_.forming.end;
     run.stopped_by = "preset";
     record.runs.push_back(run);

@@ -23,6 +23,13 @@ std::optional<HistogramId> binning_kept_by(const Command& command, const Setting
 /// Sets or clears one of a run's `held` bits from its next pulse on, and records any change.
 void set_hold(RunPlan& run, uint8_t bit, bool holds, Record& record);
 
+/// The pulses before `end` were taken under this run's conditions, so no queued run may have them.
+void keep_queue_behind(RunId run, Pulse end, TimingState& state);
+
+/// For a run that reaches its preset. Whoever paused it was told that nothing counts until it is
+/// resumed or stopped.
+void pass_pauses_on(const RunPlan& run, TimingState& state);
+
 /// Turns the timing system's closed pulses and the planned commands into windows.
 class Timeline {
  public:

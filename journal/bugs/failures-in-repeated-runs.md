@@ -1,0 +1,39 @@
+# Tests that failed in repeated runs of 6bf92923
+
+**Found by.** A model that ran the process tests and the page's tests again and again, on 32 cores at a load of 100 to 230.
+
+| test | cause | fix |
+| --- | --- | --- |
+| `test_the_run_that_fills_every_disk_is_stopped_and_deleted_and_loses_no_event` | [`run stop` named no source](stop-names-no-source.md). | See there. |
+| `test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported` | Its set-up was slow, so the other archivers rightly copied the stripe before its last host went. A delay of 8 s there repeats that. | They are paused meanwhile. It then passes with the delay too. |
+| `test_no_player_displaces_a_source_unless_it_is_told_to` | The displaced source raised its first refusal while later batches were on their way. Closing it then rightly raised theirs, in the teardown. | The test closes it. |
+| Three of `test_rolling_upgrade.py`, `test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends` and `test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go` | Each ran out of time while an archiver was still catching up or deleting, and four did so in the same five minutes. The archive's threads have a low priority, so we take it that compilers starved them. That was not proven. The test of the hosts needs two cores, and its profile has no peak. Held to one busy core for 50 s, it showed a silent log node and a stalled archiver, and it passed 30 s after it was let go. From reading, the archive's threads hold no stream's lock across a read or write. | None. |
+| `test_hosts_are_rebooted_in_turn_and_none_is_taken_for_dead` | It wanted a clean status at one moment, with the beam on. At a load of 300, five windows were late just then. | It requires every process to be back at that moment, and waits for the clean status. Three at a time on a busy machine, 6 runs of 20 still ran out of time before that point: saving lagged, and `reboot` waits for a clean status. |
+| `test_nothing_is_lost_when_ingests_are_paused_and_killed` | It failed once under ASan. We guess that the generator's backlog outlasted the 5 s that it gets after an interrupt. Nine runs, three at a time on one core, did not repeat it. | It waits for the generator to catch up first. |
+| `test_large_frames_are_taken_over_and_outlast_the_logs_files` | [Archivers stayed with other log nodes, or syncs were slow](archiver-stays-with-another-log-node.md). | See there. |
+| `test_six_log_nodes_have_time_for_twelve_small_instruments_at_once` | Once, at a load of about 200, etcd had not settled after 90 s. Its logs were empty, and the cause is not known. [Lost elections](slow-disks-elect-no-etcd-leader.md) would look like that. | None. |
+
+## Tests of open bugs that could pass or fail
+
+| test | why it could pass | now |
+| --- | --- | --- |
+| `test_late_events_that_newer_archives_have_deleted_stay_deleted` | In 1 run of 20, it exported just as the archivers found the restore. | It waits for them, and must fail. |
+| `test_a_command_without_a_ticket_needs_neither_old_answers_nor_an_archive` | We never saw it pass. From reading, an ingest that took over could copy the answers again after the test had blanked them. | The ingests are paused first, and it must fail. |
+| `test_frames_stay_on_time_while_the_largest_calibration_is_loaded`, `test_a_third_of_three_minutes_backlog_takes_a_third_of_five_seconds` | They compare real time with a limit, so the machine decides. | Unchanged. |
+
+## Later, at a load of 170 to 300
+
+`test_dead_hosts_are_replaced_in_turn_and_taken_back` and `test_a_sick_host_is_named` each ran out of time once, while saving lagged by seconds. So did the test of the hosts and one rolling upgrade again.
+The kernel shared the processors equally among groups of processes, and eight clusters were in one group. That probably starved them, but it was not proven.
+
+Three `Storm` simulations passed their limit of 600 s under that load. They passed on a quieter machine.
+
+`test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog` failed once, saying that neither archiver had done a deletion. One cause that reading found is fixed, but it was not shown to be the one.
+
+## Four tests under TSan, beside a second run of CI (open)
+
+`test_each_order_takes_effect_at_its_pulse_through_faults` failed once, since no frames could be committed. Three tests that share one cluster ran out of time:
+`test_a_region_counts_its_pixels_in_each_window`, `test_a_sliding_sum_is_the_sum_of_the_windows_that_it_names` and `test_bad_requests_are_refused_with_their_cause[11]`.
+
+The load was about 185. Frames took up to 56 s, and the shared cluster's two roots kept taking over from each other at the same frame. No report of TSan's was seen, and all four passed once on a quieter machine.
+Starvation is likely. Whether the roots' rivalry prolongs such a stall is not known, and no fix was tried.

@@ -1,0 +1,15 @@
+# A replay has no rate if the band has a motor (open)
+
+**Found by.** A model that checked loosened tests, and asked for the upper bound that `check_doubt` lacks.
+
+**How it showed.** A steady run of 480 pulses had no doubt, and its band's motor never moved. The replay of its export had a doubt of 0.13 to 1, and so no rate.
+
+**Cause.** A replay declares up to 64 pulses before its run, but gives the sensors a value only at the last of them. For the others the motor has no reading, so flights of any length are allowed for.
+
+**A fix that was undone.** 6ea5b671 also gave a motor's opening reading at the first of those pulses, if its age showed that it stood by then. An independent test of that fix, by a model, got a wrong answer.
+The band moved two pulses before a run, and timing then stood still for 3 s. The reading was old in time but only one ID back, so the replay stated no doubt where the run had 0.0083. The old bug only withholds a rate, so the fix was undone.
+
+**What a fix needs.** An export has only the last reading before its run, and states neither that reading's pulse nor the earlier pulses' times. So no reading can be dated back exactly.
+The export would have to hold the readings of those pulses, with their IDs. That was not tried.
+
+**Test.** `test_a_replay_has_its_rate_though_the_band_has_a_motor` is expected to fail. `test_a_replay_keeps_the_doubt_of_a_move_just_before_its_run` has the standstill, and fails with 6ea5b671.

@@ -1,0 +1,100 @@
+#include "serve/recount/undone.hpp"
+
+#include <set>
+#include <system_error>
+
+#include "serve/recount/remote_archives.hpp"
+
+namespace halvard::recount {
+namespace {
+
+using archive::Deletion;
+using InLog = std::function<std::vector<log::Entry>(Offset)>;
+
+/// An entry of the log by which the files have left its history.
+std::optional<Offset> find_contradiction(archive::StreamFiles& files, Offset committed,
+                                         const InLog& in_log) {
+  for (log::Ranges open = log::in_both(files.held(), log::gaps({}, {Offset{}, committed}));
+       !open.empty();) {
+    const Offset last = open.back().end - 1;
+    const std::vector<log::Entry> logged = in_log(last);
+    if (logged.empty()) break;
+    const std::vector<log::Entry> own = files.read(last, 1);
+    if (!own.empty() && own.front().deleted == 0)
+      return archive::differ(own.front(), logged.front()) ? std::optional(last) : std::nullopt;
+    open = log::without(open, {files.extent_from(last).value().offsets});
+  }
+  return std::nullopt;
+}
+
+std::vector<archive::Deletions> lists_in(const Directories& directories,
+                                         const std::string& instrument) {
+  std::vector<archive::Deletions> lists;
+  for (const auto& [directory, files] : directories.archives) {
+    try {
+      lists.push_back(archive::load_deletions(*files, directory, instrument));
+    } catch (const std::system_error&) {
+      // The list is in another archive too.
+      continue;
+    }
+  }
+  if (!directories.remote) return lists;
+  for (const auto& [archiver, survey] : directories.remote->surveys())
+    lists.push_back({.all = survey->deletions, .late_batches = survey->late_batches});
+  return lists;
+}
+
+}  // namespace
+
+bool ignore_undone(archive::StreamFiles& files, Offset committed, const InLog& in_log) {
+  const std::optional<Offset> contradicted = find_contradiction(files, committed, in_log);
+  if (!contradicted) return true;
+  // The log has the entries from `from` on, so those that cannot be compared may go too.
+  Offset from = *contradicted;
+  bool first_differs = true;
+  bool last_agrees = false;
+  for (Offset kept; kept < from;) {
+    const Offset middle = kept + (from - kept) / 2;
+    const std::vector<log::Entry> logged = in_log(middle);
+    const std::vector<log::Entry> own = logged.empty() ? logged : files.read(middle, 1);
+    const bool compares = !own.empty() && own.front().deleted == 0;
+    const bool agrees = compares && !archive::differ(own.front(), logged.front());
+    if (agrees || logged.empty()) {
+      kept = middle + 1;
+      last_agrees = agrees;
+    } else {
+      from = middle;
+      first_differs = compares;
+    }
+  }
+  files.ignore_from(from);
+  return last_agrees || !first_differs || from == Offset{};
+}
+
+archive::Deletions deletions_for(const History& history, RunId run, PulseRange pulses) {
+  const Instrument& instrument = history.instrument();
+  std::map<log::Landmark, bool> findings;
+  const auto is_undone = [&](const log::Landmark& landmark) {
+    if (findings.contains(landmark)) return findings.at(landmark);
+    const auto entry = history.find(instrument.stream_of(kTimingSource), landmark.offset);
+    return findings[landmark] = entry && entry->deleted == 0 &&
+                                log::Landmark::of(landmark.offset, entry->head) != landmark;
+  };
+  std::vector<Deletion> all;
+  std::set<uint64_t> batches;
+  for (const archive::Deletions& list : lists_in(history.directories(), instrument.name)) {
+    // A list is of one history, so the first landmark that is absent answers for all after it.
+    Offset undone = Offset::max();
+    for (const Deletion& one : list.all) {
+      if (one.landmark && (one.run == run || one.is_of(run, pulses)) && is_undone(*one.landmark))
+        undone = std::min(undone, one.landmark->offset);
+    }
+    batches.insert(list.late_batches.begin(), list.late_batches.end());
+    std::ranges::copy_if(list.all, std::back_inserter(all), [undone](const Deletion& one) {
+      return !one.landmark || one.landmark->offset < undone;
+    });
+  }
+  return {.all = std::move(all), .late_batches = {batches.begin(), batches.end()}};
+}
+
+}  // namespace halvard::recount
