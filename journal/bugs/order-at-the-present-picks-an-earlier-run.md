@@ -16,7 +16,7 @@ A timing source that has left with a bridge's cursor counts as a bridge that is 
 
 **Not chosen** Working a preset's end out in advance fails for charge, which only the pulses tell. Refusing the pause in a stall would refuse it whenever the beam is off.
 
-**What stays** In such a stall, a stop ends only the run that its answer names. A bridge of f716f8f8 that has not signed off cannot be told from one that still runs and will never answer, so a start beside it begins where timing stands.
+**What stayed** In such a stall, a stop [ended only the run that its answer named](stop-in-a-stall-misses-the-next-run.md). A bridge of f716f8f8 that has not signed off cannot be told from one that still runs and will never answer, so a start beside it begins where timing stands.
 
 **Cost** Those orders take `disorder_ms` longer, or 5 s in a silence. A planned pause has one more field.
 
@@ -26,5 +26,5 @@ A timing source that has left with a bridge's cursor counts as a bridge that is 
 
 - **A preset of counts still dropped a confirmed pause,** and the queued run counted 244 pulses after it. That stop comes from the root as an order, and only the timeline's own presets passed pauses on. Both now share that code.
   A pause is copied and no longer moved, since it may lie before such a stop. `APausePassesOnThoughOnlyFramesShowThatItsRunHasEnoughCounts` fails without the fix.
-- **Open: in a stall of all producers, `run stop --run 2` empties run 2** if run 1 has reached its preset meanwhile. Run 1 has no end until its pulses are declared, so run 2 is cancelled as not begun, and its pulses are in no run.
-  A queued run would need an end before it has a beginning. That was not tried. `OpenBugARunThatIsStoppedByNameInAStallKeepsItsPulses` shows it.
+- **In a stall of all producers, `run stop --run 2` emptied run 2** if run 1 had reached its preset meanwhile. Run 1 has no end until its pulses are declared, so run 2 was cancelled as not begun, and its pulses were in no run.
+  Such a run now has an end before it has a beginning, and is cancelled only if its turn has not come by then. `ARunThatIsStoppedByNameInAStallKeepsItsPulses` fails without the fix.

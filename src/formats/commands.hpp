@@ -164,8 +164,11 @@ struct CommandReply {
   bool queued = false;
   /// The names of a new run's sources, if the makeup has ever changed. They are not saved.
   std::vector<std::string> sources;
+  /// Timing has yet to declare the pulses up to this stop. Should they show that `run` had ended
+  /// already, it ends the queued run that had taken over.
+  bool may_stop_later_run = false;
   MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision,
-                 era_age_ns, holder, settings_at, no_start, queued, sources)
+                 era_age_ns, holder, settings_at, no_start, queued, sources, may_stop_later_run)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.

@@ -264,7 +264,7 @@ TEST_F(LateTimingPastAPreset, APauseInAStallPassesToTheNextRun) {
 TEST_F(LateTimingPastAPreset, APauseInAStallEndsWithTheStopOfItsRun) {
   rig.command({.kind = Kind::kPauseRun});
   present = 30;
-  EXPECT_EQ(rig.command({.kind = Kind::kStopRun}).run, 1);
+  EXPECT_EQ(rig.command({.kind = Kind::kStopRun, .run = 1}).run, 1);
   rig.play(*timing, 10, 50);
   EXPECT_THAT(counted_in(2), testing::ElementsAre(30, 31, 32, 33, 34, 35));
 }
@@ -275,11 +275,49 @@ TEST_F(LateTimingPastAPreset, NoRunGetsThePulsesOfOneThatIsCancelledInAStall) {
   EXPECT_THAT(counted_in(3), testing::ElementsAre(25, 26, 27));
 }
 
-TEST_F(LateTimingPastAPreset, OpenBugARunThatIsStoppedByNameInAStallKeepsItsPulses) {
+TEST_F(LateTimingPastAPreset, ARunThatIsStoppedByNameInAStallKeepsItsPulses) {
   rig.command({.kind = Kind::kStopRun, .run = 2});
   rig.play(*timing, 10, 50);
-  const size_t pulses = counted_in(2).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pulses, 2), "pulses");
+  EXPECT_THAT(counted_in(2), testing::ElementsAre(23, 24));
+}
+
+TEST_F(LateTimingPastAPreset, AStopInAStallEndsTheRunThatHasThePresent) {
+  EXPECT_TRUE(rig.command({.kind = Kind::kStopRun}).may_stop_later_run);
+  rig.play(*timing, 10, 50);
+  EXPECT_THAT(counted_in(1), testing::ElementsAre(20, 21, 22));
+  EXPECT_THAT(counted_in(2), testing::ElementsAre(23, 24));
+  EXPECT_THAT(counted_in(3), testing::ElementsAre(25, 26, 27));
+}
+
+TEST_F(LateTimingPastAPreset, AStopInAStallOutlastsTheBridgeAndARepeatWhileThatIsAway) {
+  rig.command({.kind = Kind::kStopRun});
+  present.reset();
+  EXPECT_EQ(rig.command({.kind = Kind::kStopRun}).run, 1);
+  present = 40;
+  connect();
+  rig.world.run_for(1s);
+  rig.play(*timing, 10, 50);
+  EXPECT_THAT(counted_in(2), testing::ElementsAre(23, 24));
+}
+
+TEST_F(LateTimingPastAPreset, AStartInAStallFollowsOnlyOnceEveryRunIsStopped) {
+  rig.command({.kind = Kind::kStopRun, .run = 3});
+  rig.command({.kind = Kind::kStopRun, .run = 2});
+  EXPECT_EQ(rig.command({.kind = Kind::kStartRun}).error, "run 1 has not been stopped");
+  rig.command({.kind = Kind::kStopRun, .stops_all = true});
+  EXPECT_EQ(rig.command({.kind = Kind::kStartRun, .preset = {.seconds = 0.05}}).run, 4);
+  rig.play(*timing, 10, 50);
+  EXPECT_THAT(counted_in(2), testing::ElementsAre(23, 24));
+  EXPECT_THAT(counted_in(4), testing::ElementsAre(25, 26, 27));
+}
+
+TEST_F(LateTimingPastAPreset, APauseAndAStopInAStallAreForTheSameRun) {
+  rig.command({.kind = Kind::kPauseRun});
+  present = 30;
+  rig.command({.kind = Kind::kStopRun});
+  rig.play(*timing, 10, 50);
+  EXPECT_THAT(counted_in(2), testing::ElementsAre(23, 24));
+  EXPECT_THAT(counted_in(3), testing::ElementsAre(30, 31, 32));
 }
 
 TEST_F(LateTiming, APausePassesOnThoughOnlyFramesShowThatItsRunHasEnoughCounts) {
@@ -328,14 +366,6 @@ TEST_F(LateTiming, ARunThatWaitsBeginsWithAPromptSuccessor) {
   EXPECT_TRUE(rig.command({.kind = Kind::kStartRun, .preset = {.seconds = 0.05}}).queued);
   rig.play(rig.connect("timing"), 10, 30);
   EXPECT_THAT(counted_in(1), testing::ElementsAre(10, 11, 12));
-}
-
-TEST_F(LateTimingPastAPreset, OpenBugAStopInAStallEndsTheRunThatHasThePresent) {
-  ASSERT_EQ(rig.command({.kind = Kind::kStopRun}).error, "");
-  rig.play(*timing, 10, 50);
-  ASSERT_THAT(counted_in(1), testing::ElementsAre(20, 21, 22));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(counted_in(2), testing::ElementsAre(23, 24)),
-                          "{ 23, 24, 25, 26, 27, 28 }");
 }
 
 TEST_F(LateTiming, OpenBugAStartWaitsForTheSuccessorOfAnEarlierBridgeThatNeverSignedOff) {

@@ -13,8 +13,7 @@ namespace {
 
 using enum Command::Kind;
 
-class RunPlanning : public testing::Test {
- protected:
+struct PlannedRuns {
   CommandReply order(Command command) {
     Record record;
     CommandReply reply =
@@ -54,6 +53,8 @@ class RunPlanning : public testing::Test {
   std::map<RunId, RunPlan> plans;
   std::vector<std::pair<RunId, PulseInfo>> pulses;
 };
+
+class RunPlanning : public testing::Test, protected PlannedRuns {};
 
 TEST_F(RunPlanning, NoCancelledRunIsTheNewestHoweverManyTheyAre) {
   play();
@@ -132,6 +133,58 @@ TEST_F(RunPlanning, QueuesAndPausesGiveEachPulseToTheRunThatANaiveQueueWould) {
   ASSERT_GT(pulses.size(), 25'000);
   for (const auto& [run, info] : pulses)
     ASSERT_EQ(std::pair(run, info.vetoed), wanted[info.pulse]) << "pulse " << info.pulse.value;
+}
+
+TEST_F(RunPlanning, AQueuedRunIsCancelledOnceItsTurnCannotHaveCome) {
+  order({.kind = kStartRun, .preset = {.charge_uah = 100}});
+  order({.kind = kStartRun, .preset = {.seconds = 1}, .queues = true});
+  order({.kind = kStartRun, .queues = true});
+  state.present = Pulse{5};
+  order({.kind = kPauseRun, .run = 2});
+  state.present = Pulse{10};
+  for (const RunId run : {3, 2}) ASSERT_EQ(order({.kind = kStopRun, .run = run}).error, "");
+  EXPECT_TRUE(plans[3].cancelled);
+  for (; closed < state.present; play()) ASSERT_FALSE(plans[2].end) << "the root would finish it";
+  EXPECT_TRUE(plans[2].cancelled);
+  EXPECT_EQ(ordered_in(state, closed).last_run, 1);
+}
+
+/// It is for the present pulse, and for one of so many runs or for whichever is going on.
+Command random_order(RunId runs, std::mt19937_64& random) {
+  const uint64_t choice = random() % 16;
+  if (choice < 6) return {.kind = choice < 3 ? kPauseRun : kResumeRun};
+  if (choice < 11) return {.kind = kStopRun, .stops_all = choice == 6};
+  return {.kind = kStopRun, .run = static_cast<RunId>(1 + (random() % runs))};
+}
+
+TEST(OrdersInAStall, GiveEachPulseToTheRunThatPromptTimingWould) {
+  constexpr RunId kRuns = 6;
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937_64 random(seed);
+    PlannedRuns prompt;
+    for (RunId run = 0; run < kRuns; ++run) {
+      const auto size = static_cast<double>(random() % 7);
+      const Preset preset =
+          random() % 2 == 0 ? Preset{.seconds = size / 60} : Preset{.charge_uah = size};
+      prompt.order({.kind = kStartRun, .preset = preset, .queues = true});
+    }
+    PlannedRuns late = prompt;
+    while (prompt.closed < Pulse{30}) {
+      const size_t runs = prompt.state.runs.size();
+      prompt.play();
+      if (random() % 4 == 0) late.play();
+      // At the very end of a preset, an order may be for either run.
+      if (prompt.state.runs.size() != runs || random() % 3 != 0) continue;
+      const Command command = random_order(kRuns, random);
+      if (!prompt.order(command).error.empty()) continue;
+      late.state.present = prompt.closed;
+      ASSERT_EQ(late.order(command).error, "") << "seed " << seed;
+    }
+    while (late.closed < prompt.closed) late.play();
+    ASSERT_EQ(late.pulses, prompt.pulses) << "seed " << seed;
+    for (const auto& [id, run] : prompt.plans)
+      ASSERT_EQ(late.plans[id].cancelled, run.cancelled) << "seed " << seed << ", run " << id;
+  }
 }
 
 }  // namespace

@@ -103,8 +103,10 @@ class Instrument(Viewer):
     ) -> Run:
         """Stops the current run, or only `run`, and waits for its final totals."""
         deadline = Deadline(timeout)
-        stopped = self._command("stop_run", deadline, run=run, at=at)["run"]
-        return self._finished(stopped, deadline)
+        reply = self._command("stop_run", deadline, run=run, at=at)
+        if reply.get("may_stop_later_run"):
+            log.warning("if run %d has just ended, this stops the run that took over", reply["run"])
+        return self._finished(reply["run"], deadline)
 
     def stop_all_runs(self, *, timeout: float | None = None) -> Run:
         """As `stop_run`, and cancels every run that is queued or planned in the same step."""

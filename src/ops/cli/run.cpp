@@ -274,6 +274,12 @@ void stop(Call& call, const RunOptions& options) {
   const json reply = call.order({{"command", "stop_run"},
                                  {"run", options.run ? json(*options.run) : json()},
                                  {"all", options.all}});
+  if (reply.contains("may_stop_later_run")) {
+    fmt::print(stderr,
+               "The latest pulses have not come yet. If run {} has ended in them, this stops the "
+               "queued run that has taken over.\n",
+               reply["run"].dump());
+  }
   if (!options.no_wait) return await_finish(call, reply["run"], options.timeout_seconds);
   call.print(reply,
              fmt::format("run {} stops before pulse {}", reply["run"].dump(), reply["at"].dump()));

@@ -85,6 +85,7 @@ Response response_to(const CommandReply& reply, Json answer = Json::object()) {
                  {"run", run_or_null(reply.run)},
                  {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}});
   if (reply.queued) answer["at"] = nullptr;
+  if (reply.may_stop_later_run) answer["may_stop_later_run"] = true;
   return json_response(answer);
 }
 

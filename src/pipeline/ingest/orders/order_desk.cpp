@@ -213,7 +213,7 @@ CommandReply OrderDesk::restart_timing(const std::string& by, Record& record) {
     return {.error = fmt::format("an instrument's timing can be restarted {} times", kLastEra)};
   }
   book_.dismiss(fmt::format("{} restarted timing", by));
-  end_plans(state_.closed, by, *state_.timing, record);
+  end_plans(instrument_.pulse_hz, state_.closed, by, *state_.timing, record);
   return {.at = std::exchange(state_.closed, kPulseLimit)};
 }
 

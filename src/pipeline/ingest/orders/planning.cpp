@@ -411,8 +411,9 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
   return "this kind of command is not known";
 }
 
-void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record) {
-  stop_all_runs(closed, {.by = by}, state, record);
+void end_plans(double pulse_hz, Pulse closed, const std::string& by, TimingState& state,
+               Record& record) {
+  stop_all_runs(pulse_hz, closed, {.by = by}, state, record);
   for (Command& change : state.planned) change.at = std::min(*change.at, closed);
 }
 
@@ -432,13 +433,14 @@ void go_back_to(Settings& earlier, TimingState& state) {
 }
 
 Ordered ordered_in(const TimingState& state, Pulse closed) {
-  const auto ahead =
-      std::ranges::upper_bound(state.runs, next_possible(closed, state), {}, &RunPlan::begin);
+  RunId newest = state.last_ended.value_or(kNoRun);
+  for (const RunPlan& run : state.runs) {
+    if (run.begin <= next_possible(closed, state)) newest = std::max(newest, run.id);
+  }
   Ordered ordered{.settings_version = state.settings_version,
                   .settings_at = state.settings_at,
                   .mask_version = state.mask_version,
-                  .last_run = std::max(state.last_ended.value_or(kNoRun),
-                                       ahead == state.runs.begin() ? kNoRun : std::prev(ahead)->id),
+                  .last_run = newest,
                   .runs_end = state.runs_end,
                   .cancelled = state.cancelled,
                   .makeup = state.makeup};

@@ -23,7 +23,8 @@ bool needs_settings(const Command& command);
 
 /// Leaves nothing planned beyond `closed`: runs stop or are cancelled there, and changes of
 /// settings take effect there.
-void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record);
+void end_plans(double pulse_hz, Pulse closed, const std::string& by, TimingState& state,
+               Record& record);
 
 Ordered ordered_in(const TimingState& state, Pulse closed);
 

@@ -11,10 +11,10 @@ namespace halvard::ingest {
 namespace {
 
 /// A stop that only cancels a run, or names none that is there, needs no pulses.
-bool ends_run(const Command& command, const StreamState& state) {
+bool ends_run(double pulse_hz, const Command& command, const StreamState& state) {
   const auto needs_pulses = [&](const RunPlan& run) {
     return (command.run == kNoRun || command.run == run.id) &&
-           latest_begin(run, state.closed, *state.timing) <=
+           earliest_begin(pulse_hz, run, state.closed, *state.timing) <=
                next_possible(state.closed, *state.timing);
   };
   return command.kind == Command::Kind::kStopRun &&
@@ -56,7 +56,7 @@ PresentWait::Verdict PresentWait::judge(const Command& command, const StreamStat
   if (is_new) {
     order = {.until = env_.now() + kLongest,
              .timer = env_.after(kLongest, outlet_.on_overdue),
-             .ends_run = ends_run(command, state)};
+             .ends_run = ends_run(pulse_hz_, command, state)};
     order.question = ask();
   }
   const bool is_known = answered_ >= order.question;

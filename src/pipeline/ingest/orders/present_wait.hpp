@@ -25,7 +25,8 @@ class PresentWait {
     std::function<void()> on_overdue;
   };
 
-  PresentWait(Env& env, Outlet outlet) : env_(env), outlet_(std::move(outlet)) {}
+  PresentWait(Env& env, double pulse_hz, Outlet outlet)
+      : env_(env), pulse_hz_(pulse_hz), outlet_(std::move(outlet)) {}
 
   /// For a command that `goes_by_present`. The first call for an id asks the source.
   Verdict judge(const Command& command, const StreamState& state);
@@ -48,6 +49,7 @@ class PresentWait {
   uint64_t ask();
 
   Env& env_;
+  double pulse_hz_;
   Outlet outlet_;
   /// They count from a random number, so that an answer to another writer's is not believed.
   uint64_t asked_ = 0;

@@ -1,8 +1,7 @@
 #include "pipeline/ingest/orders/run_planning.hpp"
 
 #include <algorithm>
-
-#include "pipeline/ingest/timeline/timeline.hpp"
+#include <ranges>
 
 namespace halvard::ingest {
 namespace {
@@ -26,6 +25,41 @@ bool gives_way_at(Pulse at, const Instrument& instrument, Pulse closed, const Ti
          static_cast<double>(pulses) / instrument.pulse_hz >= last.preset.seconds;
 }
 
+/// Where the run begins if those before it have ended at `free`.
+Pulse begin_after(Pulse free, const RunPlan& run, const TimingState& state) {
+  if (!run.queued) return run.begin;
+  return state.not_before.contains(run.id) ? std::max(free, state.not_before.at(run.id)) : free;
+}
+
+/// Of the runs before this one. It is `Pulse::max()` if one has no end yet.
+Pulse latest_end_before(RunId run, Pulse closed, const TimingState& state) {
+  Pulse end = closed;
+  for (const RunPlan& earlier : state.runs) {
+    if (earlier.id < run) end = std::max(end, earlier.end.value_or(Pulse::max()));
+  }
+  return end;
+}
+
+/// Whatever pulses timing declares, a run that begins no earlier than `begin` goes on until then.
+Pulse earliest_end(double pulse_hz, const RunPlan& run, Pulse begin, Pulse closed,
+                   const TimingState& state) {
+  Pulse end = run.end.value_or(Pulse::max());
+  if (begin >= kPulseLimit) return end;
+  for (const PlannedStop& stop : state.stops) {
+    if (stop.at > begin && run.id <= stop.last_run) end = std::min(end, stop.at);
+  }
+  const Pulse after_one = std::max(begin, closed) + 1;
+  if (run.preset.charge_uah > 0) return std::min(end, after_one);
+  if (run.preset.seconds <= 0) return end;
+  // IDs that timing has skipped since its last pulse may yet count as time.
+  const Pulse from = std::max(begin, state.last_pulse ? *state.last_pulse + 1 : closed);
+  const uint64_t counted = run.id == state.runs.front().id ? state.run_pulses : 0;
+  const double left = (run.preset.seconds * pulse_hz) - static_cast<double>(counted);
+  const auto pulses =
+      static_cast<uint64_t>(std::clamp(left, 0.0, static_cast<double>(kPulseLimit.value)));
+  return std::min(end, std::max(after_one, from + pulses));
+}
+
 CommandReply start_run(const Instrument& instrument, Pulse closed, const Command& command,
                        TimingState& state, Record& record) {
   if (auto cause = check_room(state)) return {.error = std::move(*cause)};
@@ -40,7 +74,7 @@ CommandReply start_run(const Instrument& instrument, Pulse closed, const Command
   Pulse begin = queued ? kPulseLimit - 1 : command.at.value_or(next);
   if (follows && !command.queues) {
     if (auto cause = check_start(command.at, state)) return {.error = std::move(*cause)};
-    begin = std::max(begin, *state.runs.back().end);
+    begin = std::max(begin, latest_end_before(state.last_run + 1, closed, state));
   }
   state.runs.push_back({.id = ++state.last_run,
                         .title = command.name,
@@ -102,38 +136,64 @@ auto run_to_stop(Pulse closed, const Command& command, TimingState& state) {
   });
 }
 
-CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+void end_run(std::vector<RunPlan>::iterator run, Pulse at, Pulse next, TimingState& state,
+             Record& record) {
+  // The root finishes an empty run at once, so its plan must not change again.
+  const bool empty = at <= run->begin;
+  if (empty && run->begin > next) return cancel_run(run->id, at, state, record);
+  run->begin = std::min(run->begin, at);
+  run->end = at;
+  record.runs.push_back(*run);
+  if (!empty) return;
+  state.last_ended = std::max(state.last_ended, {run->id});
+  state.runs.erase(run);
+}
+
+/// What depends on pulses that timing has yet to declare is left to the timeline.
+CommandReply stop_run(double pulse_hz, Pulse closed, const Command& command, TimingState& state,
+                      Record& record) {
   const Pulse next = next_possible(closed, state);
   const Pulse at = pulse_of_stop(closed, command, state);
   const auto run = run_to_stop(closed, command, state);
   if (run == state.runs.end()) return refuse_as_absent(command, state);
   if (run->end && *run->end < at) return refuse("run {} stops at pulse {}", run->id, *run->end);
-  const Pulse begun_by = latest_begin(*run, closed, state);
-  const bool has_had_pulses = begun_by < std::min(at, next);
-  if (command.at && at < run->begin && !has_had_pulses) return refuse_as_not_begun(*run);
+  const Pulse begun_from = earliest_begin(pulse_hz, *run, closed, state);
+  const Pulse begun_by = begin_after(latest_end_before(run->id, closed, state), *run, state);
+  const Pulse passed = std::min(at, next);
+  if (command.at && at < run->begin && begun_by >= passed) return refuse_as_not_begun(*run);
+
   CommandReply reply{.at = at, .run = run->id};
-  if (command.lacks_present && (!run->queued || begun_by <= next)) {
+  const bool is_planned = std::ranges::count(state.stops, at, &PlannedStop::at) > 0;
+  const bool knows_present = !command.lacks_present || (is_planned && run->end == at);
+  reply.may_stop_later_run = command.run == kNoRun && !command.at && knows_present &&
+                             run->id != state.runs.back().id &&
+                             earliest_end(pulse_hz, *run, begun_from, closed, state) < at;
+  if (reply.may_stop_later_run && !is_planned) {
+    state.stops.insert(std::ranges::upper_bound(state.stops, at, {}, &PlannedStop::at),
+                       {at, command.by, state.last_run});
+    std::erase_if(state.pauses, [&](const PlannedPause& pause) {
+      return pause.run == run->id && pause.at == at;
+    });
+  }
+
+  const bool may_have_pulses = run->queued && begun_from < passed;
+  if (!knows_present && (!run->queued || begun_from <= next)) {
     keep_queue_behind(run->id, run->end.value_or(Pulse::max()), state);
-  } else if (run->queued && next > closed) {
-    keep_queue_behind(run->id, std::min(at, next), state);
+  } else if (run->queued && !may_have_pulses && next > closed) {
+    keep_queue_behind(run->id, passed, state);
   }
   if (command.follows_frames) pass_pauses_on(*run, state);
-  if (has_had_pulses) {
+  run->stopped_by = command.by;
+  state.last_run_at_stop = state.last_run;
+  if (may_have_pulses && begun_from != begun_by) {
+    run->end = at;
+    return reply;
+  }
+  if (may_have_pulses) {
     run->begin = begun_by;
     run->queued = false;
   }
-  // The root finishes an empty run at once, so its plan must not change again.
-  const bool empty = at <= run->begin;
-  run->cancelled = empty && run->begin > next;
-  run->begin = std::min(run->begin, at);
-  run->end = at;
-  run->stopped_by = command.by;
-  record.runs.push_back(*run);
-  if (run->cancelled) state.cancelled.push_back(run->id);
-  if (state.cancelled.size() > kMaxPlanned) state.cancelled.erase(state.cancelled.begin());
-  if (empty && !run->cancelled) state.last_ended = std::max(state.last_ended, {run->id});
-  if (empty) state.runs.erase(run);
-  state.last_run_at_stop = state.last_run;
+  end_run(run, at, next, state, record);
   return reply;
 }
 
@@ -165,32 +225,33 @@ CommandReply hold_run(Pulse closed, const Command& command, TimingState& state, 
 
 }  // namespace
 
-Pulse latest_begin(const RunPlan& run, Pulse closed, const TimingState& state) {
-  if (!run.queued) return run.begin;
-  Pulse begin = state.not_before.contains(run.id) ? state.not_before.at(run.id) : closed;
+Pulse earliest_begin(double pulse_hz, const RunPlan& run, Pulse closed, const TimingState& state) {
+  Pulse free = closed;
   for (const RunPlan& earlier : state.runs) {
-    if (earlier.id < run.id) begin = std::max(begin, earlier.end.value_or(Pulse::max()));
+    if (earlier.id >= run.id) break;
+    free = std::max(
+        free, earliest_end(pulse_hz, earlier, begin_after(free, earlier, state), closed, state));
   }
-  return std::max(begin, closed);
+  return begin_after(free, run, state);
 }
 
 std::optional<std::string> check_start(std::optional<Pulse> at, const TimingState& state) {
-  if (state.runs.empty()) return std::nullopt;
-  const RunPlan& last = state.runs.back();
-  if (!last.end) return fmt::format("run {} has not been stopped", last.id);
-  if (at && *at < *last.end)
-    return fmt::format("run {} goes on until pulse {}", last.id, *last.end);
+  for (const RunPlan& run : state.runs | std::views::reverse) {
+    if (!run.end) return fmt::format("run {} has not been stopped", run.id);
+    if (at && *at < *run.end) return fmt::format("run {} goes on until pulse {}", run.id, *run.end);
+  }
   return check_room(state);
 }
 
-RunId stop_all_runs(Pulse closed, Command stop, TimingState& state, Record& record) {
+RunId stop_all_runs(double pulse_hz, Pulse closed, Command stop, TimingState& state,
+                    Record& record) {
   RunId first = kNoRun;
   for (const RunPlan& run : std::vector(state.runs)) {
     const Pulse end = is_under_way(run, closed) ? pulse_of_stop(closed, stop, state)
                                                 : next_possible(closed, state);
     if (run.end && *run.end <= end) continue;
     stop.run = run.id;
-    stop_run(closed, stop, state, record);
+    stop_run(pulse_hz, closed, stop, state, record);
     if (first == kNoRun) first = run.id;
   }
   return first;
@@ -201,8 +262,8 @@ CommandReply plan_run(const Instrument& instrument, Pulse closed, const Command&
   if (command.kind == Command::Kind::kStartRun)
     return start_run(instrument, closed, command, state, record);
   if (command.kind != Command::Kind::kStopRun) return hold_run(closed, command, state, record);
-  if (!command.stops_all) return stop_run(closed, command, state, record);
-  const RunId first = stop_all_runs(closed, command, state, record);
+  if (!command.stops_all) return stop_run(instrument.pulse_hz, closed, command, state, record);
+  const RunId first = stop_all_runs(instrument.pulse_hz, closed, command, state, record);
   return first == kNoRun ? refuse_as_absent(command, state)
                          : CommandReply{.at = pulse_of_stop(closed, command, state), .run = first};
 }

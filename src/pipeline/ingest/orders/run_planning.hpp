@@ -3,12 +3,10 @@
 // The orders that start, hold and stop runs.
 
 #include "model/instrument/instrument.hpp"
-#include "pipeline/ingest/state/state.hpp"
+#include "pipeline/ingest/timeline/timeline.hpp"
 
 namespace halvard::ingest {
 
-/// How many runs, how many pauses, and how many changes of settings may be planned ahead.
-inline constexpr size_t kMaxPlanned = 32;
 /// The plans of runs that have not ended travel in every entry.
 inline constexpr size_t kMaxPlannedRunBytes = size_t{96} << 10;
 
@@ -27,14 +25,15 @@ inline Pulse next_possible(Pulse closed, const TimingState& state) {
                                                      const TimingState& state);
 
 /// Stops or cancels each run as `stop` would one. Returns the first, if there is any.
-RunId stop_all_runs(Pulse closed, Command stop, TimingState& state, Record& record);
+RunId stop_all_runs(double pulse_hz, Pulse closed, Command stop, TimingState& state,
+                    Record& record);
 
 /// As `plan`, for a command that is about runs.
 CommandReply plan_run(const Instrument& instrument, Pulse closed, const Command& command,
                       TimingState& state, Record& record);
 
 /// A run leaves the queue only when timing has declared the pulses before it, so its turn may have
-/// come already. This is `Pulse::max()` if nothing says yet by when it does.
-Pulse latest_begin(const RunPlan& run, Pulse closed, const TimingState& state);
+/// come already. It cannot have come before this, whatever those pulses are.
+Pulse earliest_begin(double pulse_hz, const RunPlan& run, Pulse closed, const TimingState& state);
 
 }  // namespace halvard::ingest

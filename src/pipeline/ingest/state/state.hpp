@@ -52,6 +52,15 @@ struct PlannedPause {
   MSGPACK_DEFINE(run, at, paused, is_for_present)
 };
 
+/// A stop for whichever run proves to be going on at `at`, once timing has declared that far.
+struct PlannedStop {
+  Pulse at;
+  std::string by;
+  /// Later runs were ordered after it.
+  RunId last_run = kNoRun;
+  MSGPACK_DEFINE(at, by, last_run)
+};
+
 struct TimingState {
   /// The closed pulses that are in no window yet. It has only `begin`, `end`, `pulses` and
   /// `earlier`.
@@ -70,7 +79,8 @@ struct TimingState {
   /// Changes of settings that are still to come, in order of `at`.
   std::vector<Command> planned;
 
-  /// The runs that have not ended by `forming.begin`, in order.
+  /// The runs that have not ended by `forming.begin`, in order. A queued one has an `end` if it was
+  /// stopped when its turn may have come. No record has that until it begins or is cancelled.
   std::vector<RunPlan> runs;
   RunId last_run = kNoRun;
   /// Towards the first one's preset. The pulses include the skipped ones that count as time, and
@@ -116,12 +126,14 @@ struct TimingState {
   std::optional<RunId> last_ended;
   /// What `last_run` was at the latest stop.
   RunId last_run_at_stop = kNoRun;
+  /// In order of `at`.
+  std::vector<PlannedStop> stops;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
                  revision, last_order, run_lacked, keeps_run_lacked, unused, last_page, cancelled,
                  generation, pauses, makeup, ran_until, present, not_before, last_ended,
-                 last_run_at_stop)
+                 last_run_at_stop, stops)
 };
 
 /// The source's latest life.

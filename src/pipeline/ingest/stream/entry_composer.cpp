@@ -96,6 +96,7 @@ void EntryComposer::begin_session(const source::Open& open) {
   if (state_.timing && !open.declares_late) {
     state_.timing->present = {};
     state_.timing->not_before.clear();
+    state_.timing->stops.clear();
   }
   state_.flights.reset();
   state_.sensors.suspended = false;

@@ -127,8 +127,8 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
     const auto ask = [this](source::AskPresent question) {
       if (guest_ != nullptr) guest_->ask(question);
     };
-    present_ =
-        std::make_unique<PresentWait>(env_, PresentWait::Outlet{ask, [this] { obey_queued(); }});
+    present_ = std::make_unique<PresentWait>(env_, instrument_.pulse_hz,
+                                             PresentWait::Outlet{ask, [this] { obey_queued(); }});
   }
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
   late_gate_ = std::make_unique<LateGate>(log_, instrument_, source_, *entry_composer_);

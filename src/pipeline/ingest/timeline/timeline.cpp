@@ -24,6 +24,12 @@ bool reached(double amount, double preset) {
   return preset > 0 && amount >= preset * kPresetSlack;
 }
 
+/// Whether a stop ends this queued run by `end`, if its turn comes now.
+bool ends_by(Pulse end, const RunPlan& run, const TimingState& state) {
+  if (state.not_before.contains(run.id) && state.not_before.at(run.id) >= end) return false;
+  return (run.end && *run.end <= end) || std::ranges::count(state.stops, end, &PlannedStop::at) > 0;
+}
+
 }  // namespace
 
 TimingState first_timing_state(const Instrument& instrument) {
@@ -87,7 +93,17 @@ std::optional<HistogramId> binning_kept_by(const Command& command, const Setting
 void set_hold(RunPlan& run, uint8_t bit, bool holds, Record& record) {
   if (((run.held & bit) != 0) == holds) return;
   run.held ^= bit;
-  record.runs.push_back(run);
+  if (!run.queued || !run.end) record.runs.push_back(run);
+}
+
+void cancel_run(RunId id, Pulse at, TimingState& state, Record& record) {
+  const auto run = std::ranges::find(state.runs, id, &RunPlan::id);
+  run->cancelled = true;
+  run->end = run->begin = at;
+  record.runs.push_back(std::move(*run));
+  state.runs.erase(run);
+  state.cancelled.push_back(id);
+  if (state.cancelled.size() > kMaxPlanned) state.cancelled.erase(state.cancelled.begin());
 }
 
 void keep_queue_behind(RunId run, Pulse end, TimingState& state) {
@@ -175,6 +191,7 @@ Pulse Timeline::next_command(Pulse from) const {
     if (at && *at >= from) next = std::min(next, *at);
   };
   for (const Command& command : state_.planned) consider(command.at);
+  for (const PlannedStop& stop : state_.stops) consider(stop.at);
   for (const RunPlan& run : state_.runs) {
     consider(run.begin);
     consider(run.end);
@@ -191,7 +208,28 @@ const RunPlan* Timeline::run_at(Pulse pulse) const {
                                                                     : nullptr;
 }
 
+void Timeline::settle_stops(Record& record) {
+  const Pulse now = state_.forming.end;
+  for (const PlannedStop& stop : state_.stops) {
+    if (stop.at > now || state_.runs.empty()) break;
+    RunPlan& run = state_.runs.front();
+    if (run.id > stop.last_run || run.begin >= now || (run.end && *run.end <= now)) continue;
+    pass_pauses_on(run, state_);
+    run.end = now;
+    run.stopped_by = stop.by;
+    record.runs.push_back(run);
+  }
+  std::erase_if(state_.stops, [&](const PlannedStop& stop) {
+    return stop.at <= now || state_.runs.empty() || state_.runs.front().id > stop.last_run;
+  });
+  for (size_t index = state_.runs.size(); index-- > 0;) {
+    const RunPlan& run = state_.runs[index];
+    if (run.queued && run.end && *run.end <= now) cancel_run(run.id, now, state_, record);
+  }
+}
+
 void Timeline::cut(Record& record) {
+  settle_stops(record);
   const Pulse end = state_.forming.end;
   if (state_.forming.begin < end) {
     Window window = std::exchange(state_.forming, {.begin = end, .end = end});
@@ -232,7 +270,7 @@ void Timeline::steer_runs(Record& record) {
     return std::max(state_.forming.end, found == state_.not_before.end() ? Pulse{} : found->second);
   };
   if (!state_.runs.empty() && state_.runs.front().queued &&
-      first_for(state_.runs.front()) != Pulse::max()) {
+      first_for(state_.runs.front()) < state_.runs.front().end.value_or(Pulse::max())) {
     cut(record);
     RunPlan& run = state_.runs.front();
     run.begin = first_for(run);
@@ -345,12 +383,15 @@ void Timeline::rebin(const Instrument& described, bool in_mid_run, Record& recor
 }
 
 void pass_pauses_on(const RunPlan& run, TimingState& state) {
-  const auto next = std::ranges::upper_bound(state.runs, run.id, {}, &RunPlan::id);
   for (PlannedPause pause : std::vector(state.pauses)) {
     if (pause.run != run.id || !pause.is_for_present) continue;
-    if (run.end && *run.end <= state.present) {
+    const auto next = std::ranges::find_if(state.runs, [&](const RunPlan& later) {
+      return later.id > run.id && later.end.value_or(Pulse::max()) > pause.at;
+    });
+    const bool passes = next != state.runs.end() && next->queued;
+    if (run.end && *run.end <= state.present && !(passes && ends_by(*run.end, *next, state))) {
       keep_queue_behind(run.id, *run.end, state);
-    } else if (next != state.runs.end() && next->queued) {
+    } else if (passes) {
       pause.run = next->id;
       state.pauses.insert(std::ranges::upper_bound(state.pauses, pause.at, {}, &PlannedPause::at),
                           pause);

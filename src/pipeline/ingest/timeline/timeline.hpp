@@ -7,6 +7,9 @@
 
 namespace halvard::ingest {
 
+/// How many runs, how many pauses, and how many changes of settings may be planned ahead.
+inline constexpr size_t kMaxPlanned = 32;
+
 /// The timing stream's state before its first entry.
 TimingState first_timing_state(const Instrument& instrument);
 
@@ -25,6 +28,9 @@ void set_hold(RunPlan& run, uint8_t bit, bool holds, Record& record);
 
 /// The pulses before `end` were taken under this run's conditions, so no queued run may have them.
 void keep_queue_behind(RunId run, Pulse end, TimingState& state);
+
+/// Takes a run that has not begun out of the plans.
+void cancel_run(RunId id, Pulse at, TimingState& state, Record& record);
 
 /// For a run that reaches its preset. Whoever paused it was told that nothing counts until it is
 /// resumed or stopped.
@@ -53,6 +59,9 @@ class Timeline {
   bool settings_due() const;
   const RunPlan* run_at(Pulse pulse) const;
   void cut(Record& record);
+  /// Gives each stop that is due to the run that is going on, and cancels the runs that were
+  /// stopped before their turn.
+  void settle_stops(Record& record);
   /// Begins a queued run whose turn has come, and makes the pauses that are due.
   void steer_runs(Record& record);
   /// Makes one window of the undeclared IDs up to `end`.
