@@ -16,7 +16,7 @@ A timing source that has left with a bridge's cursor counts as a bridge that is 
 
 **Not chosen** Working a preset's end out in advance fails for charge, which only the pulses tell. Refusing the pause in a stall would refuse it whenever the beam is off.
 
-**What stayed** In such a stall, a stop [ended only the run that its answer named](stop-in-a-stall-misses-the-next-run.md). A bridge of f716f8f8 that has not signed off cannot be told from one that still runs and will never answer, so a start beside it begins where timing stands.
+**What stayed** In such a stall, a stop [ended only the run that its answer named](stop-in-a-stall-misses-the-next-run.md). A start beside a bridge of f716f8f8 that had not signed off [began where timing stood](start-beside-an-earlier-bridge.md). Both are mended.
 
 **Cost** Those orders take `disorder_ms` longer, or 5 s in a silence. A planned pause has one more field.
 

@@ -1,7 +1,6 @@
 // Orders beside a timing source that declares its pulses late.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <msgpack/adaptor/cpp11/tuple.hpp>
@@ -368,15 +367,34 @@ TEST_F(LateTiming, ARunThatWaitsBeginsWithAPromptSuccessor) {
   EXPECT_THAT(counted_in(1), testing::ElementsAre(10, 11, 12));
 }
 
-TEST_F(LateTiming, OpenBugAStartWaitsForTheSuccessorOfAnEarlierBridgeThatNeverSignedOff) {
+TEST_F(LateTiming, AStartWaitsForTheSuccessorOfAnEarlierBridgeThatNeverSignedOff) {
   rig.send(rig.connect("timing"), {.cursor = cursor_of_an_earlier_releases_bridge()});
   ASSERT_EQ(rig.command({.kind = Kind::kStartRun, .preset = {.seconds = 0.05}}).error, "");
   present = 40;
   connect();
   rig.world.run_for(1s);
   rig.play(*timing, 10, 60);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(counted_in(1), testing::ElementsAre(40, 41, 42)),
-                          "{ 10, 11, 12 }");
+  EXPECT_THAT(counted_in(1), testing::ElementsAre(40, 41, 42));
+}
+
+TEST_F(LateTiming, AStartWaitsOnlyForTheNextPulseOfAnEarlierBridgeThatStillRuns) {
+  Life& earlier = rig.connect("timing");
+  rig.send(earlier, {.cursor = cursor_of_an_earlier_releases_bridge()});
+  EXPECT_TRUE(rig.command({.kind = Kind::kStartRun, .preset = {.seconds = 0.05}}).queued);
+  const auto declare = [&](Pulse first, Pulse end) {
+    Batch batch{.closed = end, .cursor = cursor_of_an_earlier_releases_bridge()};
+    for (Pulse pulse = first; pulse < end; ++pulse) batch.pulses.push_back({pulse});
+    earlier.core->send(batch);
+  };
+  declare(Pulse{10}, Pulse{30});
+  rig.world.run_for(1s);
+  EXPECT_THAT(counted_in(1), testing::ElementsAre(10, 11, 12));
+
+  const Pending declaring = env.after(500ms, [&] { declare(Pulse{30}, Pulse{31}); });
+  const CommandReply reply = rig.command({.kind = Kind::kStartRun});
+  EXPECT_FALSE(reply.queued);
+  EXPECT_EQ(reply.at, Pulse{31});
+  EXPECT_EQ(rig.command({.kind = Kind::kResumeRun}).error, "");
 }
 
 }  // namespace

@@ -30,9 +30,9 @@ bool depends_on_preset(const Command& command, const TimingState& state) {
 }
 
 /// The Kafka bridges up to release f716f8f8 did not say that they declare late, but a cursor that
-/// begins with a format, a fingerprint and partitions is theirs. One that runs answers no question.
-bool awaits_bridge(const StreamState& state) {
-  if (state.session.ended.empty() || state.cursor.empty()) return false;
+/// begins with a format, a fingerprint and partitions is theirs.
+bool is_earlier_bridge(const StreamState& state) {
+  if (state.cursor.empty()) return false;
   using Places = std::vector<std::tuple<std::pair<std::string, int32_t>>>;
   const auto cursor = decode<std::tuple<uint32_t, uint64_t, std::tuple<Places>>>(state.cursor);
   return cursor && !std::get<Places>(std::get<2>(*cursor)).empty() &&
@@ -44,8 +44,10 @@ bool awaits_bridge(const StreamState& state) {
 bool goes_by_present(const Command& command, const StreamState& state) {
   using enum Command::Kind;
   if (!state.timing || command.at || command.follows_frames) return false;
-  if (!state.session.declares_late && !awaits_bridge(state)) return false;
+  if (!state.session.declares_late && !is_earlier_bridge(state)) return false;
   if (command.kind == kStartRun) return true;
+  // Without beam an earlier bridge gives no sign of life, and no run could be resumed.
+  if (!state.session.declares_late && state.session.ended.empty()) return false;
   return !state.timing->runs.empty() && (changes_settings(command) || command.kind == kStopRun ||
                                          command.kind == kPauseRun || command.kind == kResumeRun);
 }
@@ -77,6 +79,11 @@ uint64_t PresentWait::ask() {
   if (asked_ == 0) asked_ = answered_ = env_.random() / 2;
   outlet_.ask({++asked_, std::ranges::any_of(waiting_ | std::views::values, &Waiting::ends_run)});
   return asked_;
+}
+
+std::optional<Present> PresentWait::answer_in(const Batch& batch, const StreamState& state) const {
+  if (state.session.declares_late || batch.closed <= state.closed) return batch.present;
+  return Present{.question = asked_};
 }
 
 bool PresentWait::hear(const Present& answer) {

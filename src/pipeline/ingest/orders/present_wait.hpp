@@ -37,6 +37,8 @@ class PresentWait {
   void ask_again(const TimingState& state);
   /// Returns whether it is later than every order that has gone ahead without an answer.
   bool hear(const Present& answer);
+  /// What a batch says of the present. A source that is asked nothing says it by closing pulses.
+  std::optional<Present> answer_in(const Batch& batch, const StreamState& state) const;
 
  private:
   struct Waiting {

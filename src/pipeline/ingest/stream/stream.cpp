@@ -155,7 +155,9 @@ void Stream::take(source::Parcel parcel, Admission verdict) {
     parcel.batch.readings = std::exchange(verdict.readings, {});
     placed = placer_->take(parcel.batch, entry_composer_->next());
   }
-  const auto present = verdict.refusal.empty() ? parcel.batch.present : std::nullopt;
+  const auto present = present_ && verdict.refusal.empty()
+                           ? present_->answer_in(parcel.batch, entry_composer_->state())
+                           : std::nullopt;
   if (present) entry_composer_->note_present(present->pulse, present_->hear(*present));
   entry_composer_->take(std::move(parcel), std::move(verdict), std::move(placed));
 }
