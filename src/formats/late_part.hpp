@@ -33,11 +33,14 @@ struct LateSource {
   std::map<HistogramId, Offset> backfilled;
   /// By version. They say how many events a histogram must have. Earlier releases kept none.
   std::map<uint64_t, LateUnderSettings> by_settings;
+  /// That of the entry before `end`. Unlike offsets, it does not recur after a restore. Earlier
+  /// releases kept none.
+  int64_t received_ns = 0;
 
   Tallies spanned_by(HistogramId id) const {
     return spanned.contains(id) ? spanned.at(id) : Tallies();
   }
-  MSGPACK_DEFINE(begin, end, came_in, tallies, spanned, backfilled, by_settings)
+  MSGPACK_DEFINE(begin, end, came_in, tallies, spanned, backfilled, by_settings, received_ns)
 };
 
 struct LatePart {

@@ -91,6 +91,12 @@ class DeletionTest : public testing::Test, public Site {
     ASSERT_TRUE(trimmed());
   }
 
+  Deletion order_after_late_events() {
+    Deletion order = order_to_delete(1);
+    order.given_at = late_.came_in.back().end;
+    return order;
+  }
+
   /// Whether an export of run 1 from that archive gets them.
   bool gives_late_events(size_t archiver) {
     recount::History history(instrument, {.archives = {{"archive", disks.at(archiver)}}});
@@ -320,7 +326,7 @@ TEST_F(DeletionTest, LateEventsThatCannotBeReadAreNotTakenForDeleted) {
 
 TEST_F(DeletionTest, LateEventsThatWentWithTheirRunAreTakenForDeleted) {
   archive_with_late_events();
-  ASSERT_TRUE(give(order_to_delete(1)).done);
+  ASSERT_TRUE(give(order_after_late_events()).done);
   EXPECT_FALSE(gives_late_events(0)) << "their entry is left without them";
   ASSERT_TRUE(give(order_to_delete(2)).done);
   EXPECT_FALSE(gives_late_events(0)) << "their chunk is gone";
@@ -328,7 +334,7 @@ TEST_F(DeletionTest, LateEventsThatWentWithTheirRunAreTakenForDeleted) {
 
 TEST_F(DeletionTest, AReadThatADeletionOvertakesSaysSo) {
   archive_with_late_events();
-  meanwhile = [this] { ASSERT_TRUE(give(order_to_delete(1)).done); };
+  meanwhile = [this] { ASSERT_TRUE(give(order_after_late_events()).done); };
   EXPECT_THAT([&] { gives_late_events(0); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("deleted meanwhile")));
 }

@@ -29,6 +29,12 @@ class LateDeletionTest : public testing::Test, public Site {
     return decode<Record>(story.streams[kBank][entry].head).value();
   }
 
+  Deletion order_given_last(RunId run) {
+    Deletion order = order_to_delete(run);
+    order.given_at = record_at(story.streams[kBank].size() - 1).closed;
+    return order;
+  }
+
   void make_late(size_t entry, size_t of_entry) {
     std::vector<log::Entry>& bank = story.streams[kBank];
     Record record = decode<Record>(bank[entry].head).value();
@@ -41,17 +47,31 @@ class LateDeletionTest : public testing::Test, public Site {
 };
 
 TEST_F(LateDeletionTest, TheyGoWithTheirRunAndNoOthersDo) {
-  ASSERT_TRUE(give(order_to_delete(1)).done);
+  ASSERT_TRUE(give(order_given_last(1)).done);
   world.run_for(5s);
   for (const size_t archiver : {0, 1}) {
     EXPECT_FALSE(has_events(archiver, kOfFirst, 1));
     EXPECT_TRUE(has_events(archiver, kOfFirst + 1, 1) && has_events(archiver, kOfSecond, 1));
   }
-  ASSERT_TRUE(give(order_to_delete(2)).done);
+  ASSERT_TRUE(give(order_given_last(2)).done);
   world.run_for(5s);
   EXPECT_FALSE(has_events(0, kOfSecond, 1) || has_events(1, kOfSecond, 1));
   EXPECT_TRUE(calm());
   EXPECT_TRUE(recounts(3));
+}
+
+// As 14da856 and the releases before it gave them.
+TEST_F(LateDeletionTest, AnOrderWithNeitherBoundNorTimeSparesThem) {
+  ASSERT_TRUE(give(order_to_delete(1)).done);
+  const size_t later = story.streams[kBank].size() + 2;
+  story.run(9);
+  make_late(later, 0);
+  commit();
+  ASSERT_TRUE(trimmed());
+  for (const size_t archiver : {0, 1}) {
+    EXPECT_FALSE(has_events(archiver, 0, 1));
+    EXPECT_TRUE(has_events(archiver, later, 1));
+  }
 }
 
 TEST_F(LateDeletionTest, ThoseBeyondItsBoundStayUntilALaterOrder) {
@@ -125,7 +145,7 @@ TEST_F(AWriteOffAmongDeletedLateEvents, OpenBugLetsLaterOnesBeReadThoughNoFileHa
 
 TEST_F(LateDeletionTest, LaterChunksAreSearchedOnlyOnce) {
   const auto bytes_read_to_delete = [this](RunId run) {
-    const Deletion order = order_to_delete(run);
+    const Deletion order = order_given_last(run);
     const uint64_t before = disks[0]->bytes_read();
     EXPECT_TRUE(give(order).done);
     return disks[0]->bytes_read() - before;

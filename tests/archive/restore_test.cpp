@@ -183,8 +183,11 @@ TEST_F(RestoreTest, LateEventsThatWereDeletedBeforeTheyWereArchivedStayDeleted) 
   bank[kLate].head = encode(record);
   commit();
   const Offset undone{story.streams[instrument.stream_of(kTimingSource)].size() + 2};
-  take_archives_of_a_future(
-      80, {{.run = 1, .begin = record.pulse, .end = record.pulse + 1, .landmark = {{undone, 77}}}});
+  take_archives_of_a_future(80, {{.run = 1,
+                                  .begin = record.pulse,
+                                  .end = record.pulse + 1,
+                                  .landmark = {{undone, 77}},
+                                  .given_at = record.closed}});
   world.restart(archivers[2]);
   ASSERT_TRUE(archive_runs({50}));
   EXPECT_FALSE(has_events(0, kLate, 1) || has_events(1, kLate, 1));

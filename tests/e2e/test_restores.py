@@ -9,7 +9,6 @@ import h5py
 import pytest
 from harness import wait_for
 from harness.by_hand import ByHand
-from harness.open_bugs import expect, open_bug
 
 RECOUNT = ("recount", "small", "--run")
 CHECK = ("archive", "check", "small")
@@ -350,8 +349,7 @@ def test_a_run_gets_nothing_from_a_stream_that_is_set_aside_last(cluster, source
             (cluster.directory / f"new-{index}").rename(folder)
 
 
-@open_bug("reader-takes-undone-late-events", race=True)
-def test_a_restored_run_is_read_with_its_new_late_events_at_once(cluster):
+def test_a_restored_run_is_read_with_its_new_late_events_at_once(cluster, tmp_path):
     def gain_late(beam, pixel):
         beam.pulse = 612
         beam.play(6)
@@ -377,8 +375,11 @@ def test_a_restored_run_is_read_with_its_new_late_events_at_once(cluster):
         with ByHand(cluster) as beam:
             gain_late(beam, 2)
         said = cluster.run(*RECOUNT, 1, check=False)
-    expect("DIFFERENT" not in said.stdout + said.stderr, said.stdout + said.stderr)
+        cluster.run("export", "small", "--run", 1, "--output", tmp_path / "1.nxs")
+    assert "DIFFERENT" not in said.stdout + said.stderr
     assert said.returncode == 0 and "and 5 events of its late part" in said.stdout, said.stderr
+    with h5py.File(tmp_path / "1.nxs") as root:
+        assert list(root["entry/late_events/bank1/event_id"]) == [2] * 5
 
 
 @pytest.mark.parametrize("waymarks", [True, False])

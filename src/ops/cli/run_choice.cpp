@@ -110,11 +110,10 @@ recount::Run RunChoice::find(const cluster::Cluster& cluster, recount::History& 
   if (answers && !listed.summary) history.refresh();
   while (true) {
     recount::Run loaded = recount::load_run(history, run, recount::kRunPatience, listed.summary);
-    recount::update_late(history, loaded);
     ask([&](catalogue::Operator& runs) { return with_late_counted(runs, loaded.summary); });
     if (listed.summary && !loaded.is(*listed.summary)) continue;
     // The cluster was asked last, so what only the files have was undone by a restore.
-    if (listed.summary && loaded.late.at > listed.late.at) loaded.late = listed.late;
+    if (!listed.summary && !listed.late.at) recount::update_late(history, loaded);
     recount::update_late(listed, loaded);
     return loaded;
   }

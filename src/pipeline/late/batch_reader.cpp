@@ -46,6 +46,7 @@ void BatchReader::absorb(Offset entry, const Record& record, const std::vector<B
       // A copy, because a slice would keep the whole message alive.
       held_.push_back({source_, entry, record.pulse, record.gaps_at, record.unplaced,
                        Bytes::copy_of(body.front().span())});
+      held_.back().received_ns = record.received_ns;
       bytes_ += held_bytes(held_.back());
       room_.taken += held_bytes(held_.back());
       on_change_();

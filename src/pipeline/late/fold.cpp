@@ -59,6 +59,7 @@ std::map<PileKey, Pile> pile_up(const RunSummary& run, std::span<const SavedBatc
     if (batch.entry >= counted.end) {
       add(nullptr);
       counted.end = batch.entry + 1;
+      counted.received_ns = batch.received_ns;
       note_arrival(counted.came_in, {batch.came_at, batch.came_at + 1});
     }
     for (const HistogramSpec* spec : backfills_lacking(counted, run, batch)) {

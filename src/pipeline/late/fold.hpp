@@ -23,6 +23,9 @@ struct SavedBatch {
   std::shared_ptr<const Window> window;
   std::shared_ptr<const Settings> settings;
   bool not_live = false;
+
+  /// As in the `Record`.
+  int64_t received_ns = 0;
 };
 
 /// Whether the part lacks any of the batch, which is of that run.

@@ -280,6 +280,12 @@ Offset History::archived(const std::string& stream) const {
   return end;
 }
 
+bool History::log_trails(const std::string& stream, Offset end) const {
+  const std::shared_ptr<Listing> seen = listing();
+  const auto view = seen->views.find(stream);
+  return view != seen->views.end() && view->second.committed < end;
+}
+
 std::optional<std::string> History::disputed_stream() const {
   const std::shared_ptr<Listing> seen = listing();
   std::map<std::string, std::future<bool>> checks;

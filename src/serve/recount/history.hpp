@@ -76,6 +76,8 @@ class History {
   /// How far the stream is known to be committed, and how far it is archived.
   Offset end(const std::string& stream) const;
   Offset archived(const std::string& stream) const;
+  /// Whether log nodes' files have the stream, but do not yet show it committed up to `end`.
+  bool log_trails(const std::string& stream, Offset end) const;
   /// A stream of which two directories hold different histories, and the log cannot settle it.
   std::optional<std::string> disputed_stream() const;
   /// An entry at or before the first whose reach passes `pulse`, or the stream's end.

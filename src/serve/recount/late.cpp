@@ -7,6 +7,7 @@
 
 #include "serve/recount/entries.hpp"
 #include "serve/recount/run_records.hpp"
+#include "serve/recount/undone.hpp"
 
 namespace halvard::recount {
 namespace {
@@ -117,6 +118,32 @@ struct LateSearch {
   }
 };
 
+/// After a restore the archives may have other entries where the record names some. Those are
+/// ignored once the log's files contradict them, or their archivers have set them aside.
+void await_same_history(History& history, const Run& run) {
+  const auto log_trails = [&](const auto& source) {
+    return source.first < history.instrument().sources.size() &&
+           history.log_trails(history.instrument().stream_of(source.first), source.second.end);
+  };
+  const Duration patience = history.directories().logs.empty() ? kFilesTrailBy : kRunPatience;
+  const auto start = std::chrono::steady_clock::now();
+  if (agreement_with(history, run) == Agreement::kSame) return;
+  for (;; std::this_thread::sleep_for(kRetryDelay)) {
+    const Duration waited = std::chrono::steady_clock::now() - start;
+    history.refresh();
+    const Agreement found = agreement_with(history, run);
+    const bool log_may_tell =
+        waited < kFilesTrailBy && std::ranges::any_of(run.late.sources, log_trails);
+    if (found == Agreement::kSame || (found == Agreement::kUnproven && !log_may_tell)) return;
+    if (waited >= patience) {
+      throw Error(
+          "the archives' late events or reductions of run {} are of another history, as after a "
+          "restore. Start their archivers, and try again",
+          run.summary.plan.id);
+    }
+  }
+}
+
 }  // namespace
 
 void update_late(const catalogue::Record& record, Run& run) {
@@ -144,6 +171,7 @@ void update_late(History& history, Run& run) {
 }
 
 void await_late(History& history, Run& run) {
+  await_same_history(history, run);
   const auto until = std::chrono::steady_clock::now() + kFilesTrailBy;
   while (true) {
     try {

@@ -14,7 +14,7 @@ void update_late(const catalogue::Record& record, Run& run);
 void update_late(History& history, Run& run);
 
 /// Waits a few seconds for the files to have those, and reads `run.late_totals`. Throws as
-/// `read_late`.
+/// `read_late`, or if they keep to a history that a restore has undone.
 void await_late(History& history, Run& run);
 
 inline KnownLate known_late(const Run& run, SourceIndex source) {

@@ -3,6 +3,8 @@
 #include <set>
 #include <system_error>
 
+#include "serve/recount/entries.hpp"
+#include "serve/recount/late.hpp"
 #include "serve/recount/remote_archives.hpp"
 
 namespace halvard::recount {
@@ -42,6 +44,14 @@ std::vector<archive::Deletions> lists_in(const Directories& directories,
   for (const auto& [archiver, survey] : directories.remote->surveys())
     lists.push_back({.all = survey->deletions, .late_batches = survey->late_batches});
   return lists;
+}
+
+template <class Head>
+Agreement agreement_at(const History& history, const std::string& stream, Offset offset,
+                       const std::function<bool(const Head&)>& is_meant) {
+  const std::optional<log::Entry> entry = history.find(stream, offset);
+  if (!entry || entry->deleted > 0) return Agreement::kUnproven;
+  return is_meant(head_of<Head>(*entry, stream)) ? Agreement::kSame : Agreement::kUndone;
 }
 
 }  // namespace
@@ -95,6 +105,41 @@ archive::Deletions deletions_for(const History& history, RunId run, PulseRange p
     });
   }
   return {.all = std::move(all), .late_batches = {batches.begin(), batches.end()}};
+}
+
+// Two histories that share an entry share all before it, so a source's last one answers for all.
+Agreement agreement_with(const History& history, const Run& run) {
+  const Instrument& instrument = history.instrument();
+  Agreement all =
+      uncounted_late(run.summary, run.late) > 0 ? Agreement::kUnproven : Agreement::kSame;
+  const auto check_record = [&](Offset at, const auto& is_meant) {
+    const auto is_its = [&](const catalogue::Entry& entry) { return is_meant(entry.record); };
+    all = std::max(
+        all, agreement_at<catalogue::Entry>(history, instrument.catalogue_stream(), at, is_its));
+  };
+  if (run.late.at) {
+    check_record(*run.late.at, [&run](const catalogue::Record& record) {
+      return encode(record.late) == encode(run.late);
+    });
+  }
+  for (const Reduction& own : run.reductions) {
+    for (const std::optional<Offset> result : std::set{std::optional<Offset>(), own.result_at}) {
+      check_record(result.value_or(own.order_at), [&](const catalogue::Record& record) {
+        return std::ranges::any_of(record.reductions, [&](const Reduction& one) {
+          return one.ordered_ns == own.ordered_ns && one.result_at == result;
+        });
+      });
+    }
+  }
+  for (const auto& [source, counted] : run.late.sources) {
+    if (counted.received_ns == 0 || source >= instrument.sources.size()) continue;
+    const auto is_last = [received_ns = counted.received_ns](const Record& record) {
+      return record.received_ns == received_ns;
+    };
+    all = std::max(
+        all, agreement_at<Record>(history, instrument.stream_of(source), counted.end - 1, is_last));
+  }
+  return all;
 }
 
 }  // namespace halvard::recount

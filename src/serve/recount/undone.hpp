@@ -3,7 +3,7 @@
 // What a restore has undone stays in an archive's files until its archiver has found that out, one
 // stream at a time. A reader of those files must not count on it.
 
-#include "serve/recount/history.hpp"
+#include "serve/recount/run.hpp"
 #include "storage/archive/deletions.hpp"
 #include "storage/archive/stream_files.hpp"
 
@@ -18,5 +18,10 @@ namespace halvard::recount {
 /// The deletions that the archives know, without those that an undone deletion of `run` shows to
 /// be of another history. It has only `late_batches`, and `all` in no order.
 archive::Deletions deletions_for(const History& history, RunId run, PulseRange pulses);
+
+/// What the files have in the entries that a run's record names for its late part and reductions.
+/// The later of two outweighs the other.
+enum class Agreement : uint8_t { kSame, kUnproven, kUndone };
+Agreement agreement_with(const History& history, const Run& run);
 
 }  // namespace halvard::recount

@@ -34,7 +34,9 @@ uint64_t fingerprint(std::string_view stream, const log::Entry& entry) {
 }
 
 bool spares(const Deletion& order, std::string_view stream, Offset entry, const Record& record) {
-  if (!order.late || record.gaps.late == 0 || record.pulse < order.late->from) return false;
+  if (record.gaps.late == 0) return false;
+  if (!order.late) return order.run != kNoRun && record.gaps_at >= order.given_at;
+  if (record.pulse < order.late->from) return false;
   const auto reach = order.late->reach.find(stream);
   return reach == order.late->reach.end() || !reach->second.covers(entry, record.gaps_at);
 }

@@ -62,7 +62,7 @@ struct Deletion {
   /// If it names a source's stream, the other sources keep their events. If it names the frame
   /// stream, it covers no pulses, and the frames among `entries` lose their bins.
   std::string only;
-  /// Without it, late events go whenever they come.
+  /// Without it, a run's late events go if they came before `given_at`. Those of no run all go.
   std::optional<LateBound> late;
   /// How far frames had got when it was given.
   Pulse given_at;
