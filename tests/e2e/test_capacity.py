@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pytest
 from harness import ROOT, wait_for
 from harness.open_bugs import expect, open_bug
 
@@ -14,6 +15,7 @@ def main_thread_seconds(process):
     return int(Path(f"/proc/{process['pid']}/schedstat").read_text().split()[0]) / 1e9
 
 
+@pytest.mark.alone
 def test_six_log_nodes_have_time_for_twelve_instruments(start_cluster):
     head, first, *others = (ROOT / "examples/facility.toml").read_text().split("[[instrument]]")
     cluster = start_cluster(text=f"{head}[[instrument]]{first}")
@@ -23,9 +25,11 @@ def test_six_log_nodes_have_time_for_twelve_instruments(start_cluster):
     before = sum(map(main_thread_seconds, logs))
     generator.wait()
     busy = (sum(map(main_thread_seconds, logs)) - before) / 4 / len(logs) * (1 + len(others))
+    print(f"{busy:.2f} s in a second")
     assert busy < 0.8, f"each would need {busy:.1f} s of its thread in a second"
 
 
+@pytest.mark.alone
 def test_six_log_nodes_have_time_for_twelve_small_instruments_at_once(start_cluster):
     text = (ROOT / "examples/facility.toml").read_text()
     # One node of a machine follows the log for all the others, so they add nothing to its work.
