@@ -127,10 +127,13 @@ struct Command {
   bool lacks_present = false;
   /// Refuse it unless the last stopped run still ends here, in this pulse's era.
   std::optional<Pulse> if_ran_until;
+  /// The `banks_that_come_to_wrap` by a change of the description. Its sender finds them, since
+  /// ingest may read no table.
+  std::vector<std::string> far_banks;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
                  if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting,
                  only_recalls, settings, late, generation, fields, gates, queues, stops_all,
-                 follows_frames, if_ran_until)
+                 follows_frames, if_ran_until, far_banks)
 };
 
 struct CommandReply {

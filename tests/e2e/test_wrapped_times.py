@@ -3,7 +3,6 @@
 import halvard
 import pytest
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
 FACILITY = """
@@ -90,7 +89,29 @@ def test_a_reload_takes_the_band_from_no_histogram_that_a_command_added(start_cl
     assert "may be wrapped" in reload.stderr
 
 
-@open_bug("wrapped-times-in-reductions-and-backfills")
 def test_a_reload_leaves_the_band_that_only_a_table_shows_to_be_needed(start_cluster, tmp_path):
     reload = reload_without_band(start_cluster(text=far_by_its_table(tmp_path, BAND)))
-    expect(reload.returncode != 0, "the reload was taken")
+    assert reload.returncode != 0
+    assert "may be wrapped" in reload.stderr
+
+
+def test_a_reload_takes_the_band_that_a_table_shows_to_be_needless(start_cluster, tmp_path):
+    near = far_by_its_table(tmp_path, BAND).replace("distance = 30", "distance = 28")
+    assert reload_without_band(start_cluster(text=near)).returncode == 0
+
+
+@pytest.mark.parametrize("histogram_first", [False, True])
+def test_a_planned_change_leaves_the_band_that_only_a_table_shows_to_be_needed(
+    start_cluster, tmp_path, histogram_first
+):
+    cluster = start_cluster(text=far_by_its_table(tmp_path, BAND))
+    small = halvard.connect("small", cluster.client_file)
+    orders = [
+        lambda: small.set_description({"band": {}}, at=900),
+        lambda: small.set_histogram("added", WHOLE_AXIS, at=600),
+    ]
+    first, second = reversed(orders) if histogram_first else orders
+    first()
+    with pytest.raises(halvard.RefusedError, match="may be wrapped"):
+        second()
+    small.set_histogram("times", halvard.Axis("tof", 0, 16000, 2))

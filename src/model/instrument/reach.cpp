@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/error.hpp"
 #include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/needs.hpp"
+#include "model/instrument/revision.hpp"
 #include "model/instrument/validate.hpp"
 
 namespace halvard {
@@ -74,7 +76,7 @@ std::optional<std::string> check_transfer_reach(const Instrument& instrument,
   const auto is_in_time = [&](const PixelGeometry& pixel) {
     return pace_ns * pixel.flight_path_m <= longest_flight_ns(instrument);
   };
-  if (instrument.band || instrument.whole_times || any_pixel(instrument, spec, is_in_time))
+  if (states_time_origin(instrument) || any_pixel(instrument, spec, is_in_time))
     return std::nullopt;
   return fmt::format(
       "its elastic line is out of reach: it comes after the longest time of flight, {:.4g} ms. {}",
@@ -87,9 +89,35 @@ double span_of_period(const Instrument& instrument, double path_m) {
 }
 
 bool wraps_at(const Instrument& instrument, double path_m) {
-  return !instrument.band && !instrument.whole_times &&
+  return !states_time_origin(instrument) &&
          (instrument.close_delay > Duration() ||
           (path_m > 0 && span_of_period(instrument, path_m) < kLeastPlainBand));
+}
+
+/// A DIFC alone gives the least that the path can be.
+double least_path_m(const Instrument& instrument, const PixelGeometry& pixel) {
+  return std::isnan(pixel.flight_path_m)
+             ? std::fmax(pixel.difc / kDifcFactor, instrument.moderator_distance_m)
+             : pixel.flight_path_m;
+}
+
+/// Without the tables that bear on no pixel's path, so that they are not read.
+Instrument for_paths_alone(Instrument instrument) {
+  for (Bank& bank : instrument.banks) {
+    bank.groups = {};
+    if (has_flight_paths(instrument, bank)) bank.calibration = {};
+  }
+  return instrument;
+}
+
+/// Nothing if its table cannot be had.
+std::optional<bool> has_wrapping_pixel(const Instrument& instrument, const std::string& bank) try {
+  if (states_time_origin(instrument)) return false;
+  return any_pixel(instrument, {.banks = {bank}}, [&](const PixelGeometry& pixel) {
+    return wraps_at(instrument, least_path_m(instrument, pixel));
+  });
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 using ReachCheck = std::optional<std::string> (*)(const Instrument&, const HistogramSpec&);
@@ -121,17 +149,13 @@ std::optional<std::string> check_reach(const Instrument& instrument, const Histo
 std::optional<std::string> check_time_origin(const Instrument& instrument,
                                              const HistogramSpec& spec) {
   const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
-  if (instrument.band || instrument.whole_times ||
-      (monitor && instrument.sources[*monitor].whole_times) || !converts_times(spec)) {
+  if (states_time_origin(instrument) || (monitor && instrument.sources[*monitor].whole_times) ||
+      !converts_times(spec)) {
     return std::nullopt;
   }
   double span = 0;
   const auto is_far = [&](const PixelGeometry& pixel) {
-    // A DIFC alone gives the least that the path can be.
-    const double path_m = std::isnan(pixel.flight_path_m)
-                              ? std::fmax(pixel.difc / kDifcFactor, instrument.moderator_distance_m)
-                              : pixel.flight_path_m;
-    span = span_of_period(instrument, path_m);
+    span = span_of_period(instrument, least_path_m(instrument, pixel));
     return span < kLeastPlainBand;
   };
   const bool said_long = instrument.close_delay > Duration();
@@ -151,6 +175,10 @@ std::optional<std::string> check_time_origin(const Instrument& first, const Inst
                                              const HistogramSpec& spec) {
   const auto cause = check_time_origin(described, spec);
   return cause && !check_time_origin(first.under(0)) ? cause : std::nullopt;
+}
+
+bool states_time_origin(const Instrument& instrument) {
+  return instrument.band || instrument.whole_times;
 }
 
 bool converts_times(const HistogramSpec& spec) {
@@ -176,6 +204,31 @@ bool plainly_wraps(const Instrument& instrument, const HistogramSpec& spec) {
   return std::ranges::any_of(instrument.banks, wraps) &&
          std::ranges::any_of(banks_of(instrument, spec),
                              [&](uint32_t bank) { return wraps(instrument.banks[bank]); });
+}
+
+std::vector<std::string> banks_that_come_to_wrap(const Instrument& first, const Parts& before,
+                                                 const Parts& after) {
+  const Instrument old = for_paths_alone(revised(first, before));
+  const Instrument next = for_paths_alone(revised(first, after));
+  const auto stays = [&](const std::string& part) {
+    return before.contains(part) == after.contains(part) &&
+           (!after.contains(part) || before.at(part) == after.at(part));
+  };
+  std::vector<std::string> names;
+  for (const Bank& bank : next.banks) {
+    const auto was = std::ranges::find(old.banks, bank.name, &Bank::name);
+    const bool is_new = was == old.banks.end();
+    if (!is_new && !states_time_origin(old) && was->arm == bank.arm && stays("instrument") &&
+        stays("place/" + bank.name) &&
+        (has_flight_paths(next, bank) || stays("calibration/" + bank.name))) {
+      continue;
+    }
+    if (has_wrapping_pixel(next, bank.name).value_or(states_time_origin(old)) &&
+        (is_new || !has_wrapping_pixel(old, bank.name).value_or(false))) {
+      names.push_back(bank.name);
+    }
+  }
+  return names;
 }
 
 std::optional<std::string> check_lags(const Instrument& instrument) {

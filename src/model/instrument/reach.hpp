@@ -30,12 +30,18 @@ inline constexpr double kLeastPlainBand = 2;
                                                            const Instrument& described,
                                                            const HistogramSpec& spec);
 
+bool states_time_origin(const Instrument& instrument);
 bool converts_times(const HistogramSpec& spec);
 /// Whether `check_time_origin` fails by the stated distances alone. These look at no pixel, table
 /// or motor, so ingest can ask them.
 bool plainly_wraps(const Instrument& instrument, const Bank& bank);
 bool plainly_wraps(const Instrument& instrument, const SourceSpec& monitor);
 bool plainly_wraps(const Instrument& instrument, const HistogramSpec& spec);
+/// The names of those on which `check_time_origin` fails after a change, and did not before. A
+/// table that cannot be had is taken to be far if the description stops saying what times count
+/// from.
+std::vector<std::string> banks_that_come_to_wrap(const Instrument& first, const Parts& before,
+                                                 const Parts& after);
 
 /// The pulses that make the band's neutrons must be among those that a window remembers,
 /// and that its `FlightPlan` follows.

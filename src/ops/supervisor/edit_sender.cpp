@@ -4,8 +4,10 @@
 
 #include "base/error.hpp"
 #include "cluster/access/host_record.hpp"
+#include "model/instrument/reach.hpp"
 #include "model/instrument/revision.hpp"
 #include "ops/supervisor/guessing.hpp"
+#include "pipeline/ingest/timeline/timeline.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -35,6 +37,21 @@ std::vector<std::string> absent_after(const Instrument* own, Parts parts, const 
     return {};
   }
   return names;
+}
+
+std::vector<std::string> far_banks_after(const Instrument* own, Revision before, const Edit& edit,
+                                         const Command& command) try {
+  if (own == nullptr) return {};
+  TableValues filed;
+  collect_values(edit.unlike_first, filed);
+  fill_tables(before.parts, filed);
+  Settings after{.revision = before};
+  if (ingest::change_settings(after, command)) return {};
+  fill_tables(after.revision.parts, filed);
+  return banks_that_come_to_wrap(*own, before.parts, after.revision.parts);
+} catch (const Error&) {
+  // Ingest refuses it for the same cause.
+  return {};
 }
 
 }  // namespace
@@ -100,8 +117,9 @@ void EditSender::compare(Sending& sending, const CommandReply& reply) {
                   .from_file = true,
                   .edited = edited};
   refile(command.parts, edited, sending.edit.unlike_first);
-  std::vector<std::string> retiring =
-      absent_after(learner_.find(sending.edit.instrument), reply.revision->parts, command);
+  const Instrument* const own = learner_.find(sending.edit.instrument);
+  command.far_banks = far_banks_after(own, *reply.revision, sending.edit, command);
+  std::vector<std::string> retiring = absent_after(own, reply.revision->parts, command);
   if (!retiring.empty()) command.if_ran_until = in_era(reply.era, reply.at);
   order_unless_awaited(sending, command, reply, std::move(retiring));
 }

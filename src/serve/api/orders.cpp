@@ -222,9 +222,13 @@ Command parse_command(const Instrument& instrument, const Json& json, const Sett
     case Kind::kCloseSource:
       command.name = fields.get<std::string>("name");
       break;
-    case Kind::kSetDescription:
+    case Kind::kSetDescription: {
       command.parts = parse_parts(instrument, settings, fields.require("parts"));
+      Revision next = settings.revision;
+      revise(next, command.parts, /*from_file=*/false);
+      command.far_banks = banks_that_come_to_wrap(instrument, settings.revision.parts, next.parts);
       break;
+    }
     case Kind::kRestartTiming:
     case Kind::kNote:
     case Kind::kAskForHolder:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 #include <tuple>
 
 #include "base/error.hpp"
@@ -149,12 +150,17 @@ std::optional<std::string> try_step(const Instrument& first, const Command& step
 }
 
 /// Whoever sent a change has checked it against only some histograms: a file against its own, and a
-/// gateway against no later ones.
+/// gateway against no later ones. `far_banks` are those of the steps so far.
 std::optional<std::string> check_none_comes_to_wrap(const Instrument& present,
                                                     const Instrument& later,
-                                                    const Settings& settings) {
+                                                    const Settings& settings,
+                                                    const std::set<std::string>& far_banks) {
+  const auto is_far = [&](uint32_t bank) { return far_banks.contains(later.banks[bank].name); };
   for (const HistogramSpec& spec : settings.histograms) {
-    if (!plainly_wraps(later, spec) || plainly_wraps(present, spec)) continue;
+    const bool counts_far_bank = !far_banks.empty() && spec.monitor.empty() &&
+                                 converts_times(spec) &&
+                                 std::ranges::any_of(banks_of(later, spec), is_far);
+    if (!(counts_far_bank || plainly_wraps(later, spec)) || plainly_wraps(present, spec)) continue;
     return fmt::format(
         "histogram '{}': its times may be wrapped, so the description must state "
         "'wavelength_start' or 'times_from'",
@@ -306,10 +312,13 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   const Instrument present = revised(instrument, settings.revision.parts);
   Instrument described = present;
   uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(described, settings);
+  std::set<std::string> far_banks;
   for (const Command& step : planned) {
     auto cause = try_step(instrument, step, settings, described);
+    far_banks.insert(step.far_banks.begin(), step.far_banks.end());
+    if (states_time_origin(described)) far_banks.clear();
     if (!cause && (sets_histogram || describes))
-      cause = check_none_comes_to_wrap(present, described, settings);
+      cause = check_none_comes_to_wrap(present, described, settings, far_banks);
     if (!cause && step.id == id) cause = check_runs(described, settings, at, state);
     if (cause && step.id == id) return refuse("{}", *cause);
     if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
