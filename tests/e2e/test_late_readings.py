@@ -4,7 +4,6 @@ import h5py
 import halvard
 import pytest
 from halvard._stream import Deadline
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from test_doubted_values import FACILITY, Bench
 
@@ -183,12 +182,34 @@ def test_a_deleted_run_gets_a_supplement_for_each_late_reading(bench, tmp_path):
     assert (tmp_path / "files/1.nxs").read_bytes() == whole
 
 
-@open_bug("late-doubts-miss-gates-and-ranges")
-@pytest.mark.parametrize(("name", "span"), [("q", {"run": 1}), ("heat", {"pulses": (612, 617)})])
-def test_a_gated_run_and_a_range_of_pulses_tell_of_a_late_reading(bench, name, span):
+def test_a_gated_run_and_a_range_of_pulses_tell_of_a_late_reading(bench, tmp_path):
     run = bench.start(at=612, seconds=0.1, gates={"t": (3, 5)})
     bench.play(18)
     bench.view.wait_for_run(run, PATIENCE)
     send_late(bench, 15, 612)
-    wait_for(lambda: bench.view.curve("heat", run=run).notes, "the run's doubt")
-    expect(bench.view.curve(name, **span).notes, "it has no note")
+    for name in "q", "heat":
+        for span in {"run": run}, {"pulses": (612, 617)}:
+            await_doubt(bench.view, name, span, doubt(612, 617))
+    bench.cluster.run("export", "x", "--run", run, "--output", tmp_path / "own.nxs")
+    with h5py.File(tmp_path / "own.nxs") as root:
+        assert "doubted_sensors" in root["entry/q_histogram"].attrs
+
+
+def await_doubt(view, name, span, wanted):
+    wait_for(lambda: view.histogram(name, **span).sensor_doubts == wanted, "its doubt")
+    if wanted:
+        wait_for(lambda: "'t' came late" in str(view.curve(name, **span).notes), "its note")
+
+
+def test_a_range_of_pulses_has_the_doubts_of_each_run_and_says_where_it_has_none(bench):
+    bench.start(at=612, seconds=0.1, gates={"t": (3, 5)})
+    last = bench.view.start_run(at=618, seconds=0.1)
+    bench.play(24)
+    bench.view.wait_for_run(last, PATIENCE)
+    send_late(bench, 15, 614)
+    await_doubt(bench.view, "heat", {"pulses": (612, 623)}, doubt(614, 623))
+    await_doubt(bench.view, "q", {"pulses": (612, 629)}, doubt(614, 617))
+    await_doubt(bench.view, "q", {"pulses": (618, 629)}, [])
+    assert bench.view.histogram("heat", pulses=(624, 629)).sensor_doubts is None
+    assert "not known whether" in str(bench.view.curve("heat", pulses=(624, 629)).notes)
+    assert bench.view.curve("q", pulses=(624, 629)).notes == []

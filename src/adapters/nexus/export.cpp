@@ -140,7 +140,9 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
 }
 
 void note_doubts(const Node& data, const recount::Run& run, const gateway::Summed& summed) {
-  const SensorDoubts doubts = gateway::unheeded_doubts(summed, run.summary.late_doubts).value();
+  gateway::KnownDoubts known;
+  known.add(run.summary);
+  const SensorDoubts doubts = known.unheeded_by(summed);
   const auto names = doubts | std::views::keys;
   if (!doubts.empty())
     data.set_texts("doubted_sensors", std::vector<std::string>(names.begin(), names.end()));

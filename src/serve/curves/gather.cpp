@@ -8,7 +8,6 @@
 #include "serve/pictures/partly_masked.hpp"
 #include "serve/pictures/run_notes.hpp"
 #include "serve/pictures/slice_divisors.hpp"
-#include "serve/pictures/unheeded_doubts.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -101,13 +100,14 @@ class Gatherer {
   const Summed* find(const View& view, std::optional<SourceIndex> monitor = {}) {
     const Summed* const summed = find_sum_(view);
     waits_ = waits_ || summed == nullptr;
-    if (summed == nullptr || view.span.kind != Span::Kind::kRun) return summed;
+    if (summed == nullptr) return nullptr;
     const RunId run = summed->extent.run;
     const LateNews late = count_late_(view);
-    if (view.span.part == RunPart::kOnTime && late.events != 0U)
+    if (view.span.kind == Span::Kind::kRun && view.span.part == RunPart::kOnTime &&
+        late.events != 0U)
       all_.late_left_out[run] = late.events;
-    const SensorDoubts doubts = unheeded_doubts(*summed, late.doubts).value_or(SensorDoubts());
-    for (std::string& note : notes_from_run(instrument_, *summed, monitor, doubts, late.omitting))
+    for (std::string& note :
+         notes_from_run(instrument_, *summed, view.span, monitor, late.doubts, late.omitting))
       all_.run_notes.insert(std::move(note));
     return summed;
   }

@@ -2,6 +2,7 @@
 
 #include "serve/curves/ingredients.hpp"
 #include "serve/curves/past_geometry.hpp"
+#include "serve/pictures/unheeded_doubts.hpp"
 
 namespace halvard::gateway {
 
@@ -10,11 +11,11 @@ using FindSum = std::function<const Summed*(const View&)>;
 /// What has come late for a run, as far as that is known.
 struct LateNews {
   std::optional<uint64_t> events;
-  std::optional<LateDoubts> doubts;
+  KnownDoubts doubts;
   /// The sources that have omissions.
   std::vector<SourceIndex> omitting;
 };
-/// For the run of a sum that was just found.
+/// For a sum that was just found. One of windows has only `doubts`.
 using CountLate = std::function<LateNews(const View&)>;
 
 /// For a view with a curve. Nothing means not yet, or still `known_version`. Throws a `Refusal` if

@@ -46,7 +46,7 @@ struct Cells {
   std::optional<uint64_t> mask;
   /// For a run's sum, how many late events the run has, if that is known.
   std::optional<uint64_t> late_events;
-  /// As `unheeded_doubts` gives them.
+  /// Those that the sum does not heed, if all are known.
   std::optional<SensorDoubts> sensor_doubts;
 };
 

@@ -20,7 +20,9 @@ const Summed* QueryEngine::sum_for(Open& open, const View& view) {
   curved_at_ = env_.now();
   if (view.span.kind != Span::Kind::kRun) {
     const HistogramSpec* const spec = binnings_.find(view);
-    return spec != nullptr ? sums_.of_windows(*spec, view.span) : nullptr;
+    const Summed* const summed = spec != nullptr ? sums_.of_windows(*spec, view.span) : nullptr;
+    if (summed == nullptr || !open.question.view.value().curve) return summed;
+    return open.runs->find_doubts(*summed) ? summed : nullptr;
   }
   RunQuery& run = run_of(open, view);
   if (open.question.view.value().curve && !run.count_late_events()) return nullptr;
@@ -35,8 +37,9 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
       take_turn(id, view, view.curve->incident.empty() ? quick : "solid-angles");
   if (!turn) return;
   const auto count_late = [&](const View& of_run) {
+    if (of_run.span.kind != Span::Kind::kRun) return LateNews{.doubts = open.runs->doubts()};
     const RunQuery& run = run_of(open, of_run);
-    return LateNews{run.late_events(), run.late_doubts(), run.omitting()};
+    return LateNews{run.late_events(), run.doubts(), run.omitting()};
   };
   std::optional<Ingredients> all =
       gather(instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)),

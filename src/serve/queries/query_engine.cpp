@@ -207,8 +207,7 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
       return std::nullopt;
     std::optional<Json> json = open.runs->describe();
     if (!json || (question.with_rates && !add_rates(open, *json))) return std::nullopt;
-    return Answer{.body = Bytes::copy_of(to_text(*json)),
-                  .late_doubts = open.runs->late_doubts().value_or(LateDoubts())};
+    return Answer{.body = Bytes::copy_of(to_text(*json)), .late_doubts = open.runs->late_doubts()};
   }
   const View& view = *question.view;
   if (view.curve || view.places) {
@@ -231,7 +230,8 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
                   .version = version};
   }
   const Summed* summed = sums_.of_windows(*spec, view.span);
-  return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
+  if (summed == nullptr || (!view.mask && !open.runs->find_doubts(*summed))) return std::nullopt;
+  return paint(id, open, *summed);
 }
 
 bool QueryEngine::add_rates(Open& open, Json& described) {
@@ -255,7 +255,9 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   const std::optional<PartlyMasked> partly = find_partly_masked(open, view, summed);
   if (!partly) return std::nullopt;
   const std::optional<uint64_t> late_events = open.runs->late_events();
-  std::optional<SensorDoubts> doubts = unheeded_doubts(summed, open.runs->late_doubts());
+  std::optional<SensorDoubts> doubts;
+  if (const KnownDoubts& known = open.runs->doubts(); known.are_all_for(summed))
+    doubts = known.unheeded_by(summed);
   const uint64_t version =
       version_of({summed.spec.id, extent.run, summed.changed, extent.complete ? 1U : 0U,
                   *partly != nullptr ? 1U : 0U, late_events.value_or(UINT64_MAX),
@@ -297,16 +299,16 @@ void QueryEngine::write_csv(QuestionId id, Open& open, const Summed& summed, uin
   answer_later(
       id, open, version, *turn,
       [instrument = instrument_.under(summed.spec.makeup), copy = summed.copy(),
-       cells = std::exchange(cells_, {}), per = view.csv.value(),
-       omitting = open.runs->omitting()] {
+       cells = std::exchange(cells_, {}), per = view.csv.value(), span = view.span,
+       doubts = open.runs->doubts(), omitting = open.runs->omitting()] {
         const std::vector<double> divisors = divisors_for(per, instrument, *copy);
         const auto text = std::make_shared<std::string>(encode_csv(
             instrument, copy->spec, cells, divisors, doubts_for(per, instrument, *copy, divisors)));
         const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
-        const SensorDoubts doubts = cells.sensor_doubts.value_or(SensorDoubts());
-        return Answer{.body = body,
-                      .extent = copy->extent.name(cells.late_events > 0U),
-                      .notes = notes_from_run(instrument, *copy, per.by_monitor, doubts, omitting)};
+        return Answer{
+            .body = body,
+            .extent = copy->extent.name(cells.late_events > 0U),
+            .notes = notes_from_run(instrument, *copy, span, per.by_monitor, doubts, omitting)};
       });
 }
 

@@ -130,8 +130,9 @@ std::optional<RunQuery::BothParts> RunQuery::both_parts() {
 bool RunQuery::count_late_events() {
   const RunSummary* found_run = summary();
   if (found_run == nullptr) return false;
+  doubts_ = {};
   const auto count = [this](const RunSummary& run, const LatePart& part) {
-    late_doubts_ = run.late_doubts;
+    doubts_.add(run);
     omitting_.clear();
     for (const auto& [source, omissions] : omissions_of(run)) omitting_.push_back(source);
     late_events_ = 0;
@@ -144,9 +145,38 @@ bool RunQuery::count_late_events() {
   const catalogue::Record* record = record_if_prompt(run.plan.id, 0);
   if (record == nullptr) return false;
   late_events_.reset();
-  late_doubts_.reset();
-  if (record == &kNoRecord || !(caught_up_ || question_.stale)) return true;
+  if (record == &kNoRecord || !(caught_up_ || question_.stale)) {
+    doubts_.add_unknown(&run);
+    return true;
+  }
   return count(with_late_tallies(std::move(run), *record), record->late);
+}
+
+bool RunQuery::find_doubts(const Summed& summed) {
+  const View& view = question_.view.value();
+  const RunId first = summed.extent.first_run;
+  doubts_ = {};
+  for (RunId id = summed.extent.last_run; id != kNoRun && id >= first; --id) {
+    const RunSummary* run = runs_.at_hand(id);
+    if (run != nullptr && !run->totals_at) {
+      doubts_.add(*run);
+      continue;
+    }
+    if (run != nullptr && run->plan.gates.empty() && !goes_by_a_sensor(summed)) continue;
+    if (!catalogued_doubts_.contains(id)) {
+      const catalogue::Record* record =
+          view.download || view.span.bounded() ? record_if_prompt(id, id - first) : &kNoRecord;
+      if (record == nullptr) return false;
+      if (run == nullptr && record->summary) run = &*record->summary;
+      if (run == nullptr || record == &kNoRecord || !(caught_up_ || question_.stale)) {
+        doubts_.add_unknown(id == first ? run : nullptr);
+        break;
+      }
+      catalogued_doubts_[id].add(with_late_tallies(*run, *record));
+    }
+    doubts_.add(catalogued_doubts_.at(id));
+  }
+  return true;
 }
 
 // Late events that came after the run finished are in the catalogue, or on their way there.

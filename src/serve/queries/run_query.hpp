@@ -5,6 +5,7 @@
 
 #include "serve/api/fields.hpp"
 #include "serve/api/question.hpp"
+#include "serve/pictures/unheeded_doubts.hpp"
 #include "serve/queries/runs.hpp"
 
 namespace halvard::gateway {
@@ -31,8 +32,13 @@ class RunQuery {
   bool count_late_events();
   /// How many that run has. Nothing if it has not been counted, or the catalogue does not say.
   std::optional<uint64_t> late_events() const { return late_events_; }
-  /// Likewise. After `describe` of one run, they are those that it shows.
-  const std::optional<LateDoubts>& late_doubts() const { return late_doubts_; }
+  /// The same wait for the `doubts` of a sum of windows, which may be of many runs. Only a download
+  /// or a range with an end asks the catalogue.
+  bool find_doubts(const Summed& summed);
+  /// As either of those has found them.
+  const KnownDoubts& doubts() const { return doubts_; }
+  /// Those that `describe` of one run has shown.
+  const LateDoubts& late_doubts() const { return late_doubts_; }
   /// The sources for which that run is known to have omissions.
   const std::vector<SourceIndex>& omitting() const { return omitting_; }
   /// The run, or the page of runs, that the question asks for.
@@ -66,7 +72,10 @@ class RunQuery {
   /// When it first had to wait for a record that it can do without.
   std::optional<Instant> lacks_record_since_;
   std::optional<uint64_t> late_events_;
-  std::optional<LateDoubts> late_doubts_;
+  LateDoubts late_doubts_;
+  KnownDoubts doubts_;
+  /// `search_` holds only one run at a time.
+  std::map<RunId, KnownDoubts> catalogued_doubts_;
   std::vector<SourceIndex> omitting_;
 
   /// The page so far, and the next run for it.
