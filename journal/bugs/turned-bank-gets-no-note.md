@@ -15,5 +15,6 @@ We first thought that each window in a gateway would have to carry its readings.
 Giving such sums extremes was rejected: a motor with no reading for a part of the sum would then have passed for one that stood still. It costs an empty set for each window.
 `test_a_range_of_pulses_gets_the_note_of_a_sweeping_arm` fails without the fix.
 
-**Open: a false note.** An independent test of that fix, by a model, found that an arm with no stated `position` gets the note for the pulses before its first position is recorded, though it never moved. Telling those apart needs the readings after all, which was not tried.
-`test_an_arm_that_has_only_been_read_for_the_first_time_gets_no_note` is expected to fail.
+**A false note.** An independent test of that fix, by a model, found that an arm with no stated `position` got the note for the pulses before its first position is recorded, though it never moved. Telling those apart needs the readings after all.
+So a window now keeps the range of the values of each motor that is out of step, and that range has no bounds if a pulse had no reading. If the motor has had only one position, a complete sum so knows all its readings, and is judged as a run is.
+`test_an_arm_that_has_only_been_read_for_the_first_time_gets_no_note` fails without the fix.

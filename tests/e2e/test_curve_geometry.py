@@ -6,7 +6,6 @@ import re
 import halvard
 import numpy as np
 import pytest
-from harness.open_bugs import expect, open_bug
 from pytest import approx
 from test_slices import Lab, open_lab
 
@@ -174,6 +173,7 @@ def test_a_monitor_that_may_wrap_gets_its_note_though_most_of_its_bins_are_empty
     assert "above 5.65 angstrom" in " ".join(view.curve("q", run=1, incident="m").notes)
 
 
-@open_bug("turned-bank-gets-no-note")
 def test_an_arm_that_has_only_been_read_for_the_first_time_gets_no_note(lab):
-    expect(lab.view.curve("tof", pulses=(600, 611)).notes == [], "it is said to have moved")
+    assert lab.view.curve("tof", pulses=(600, 611)).notes == []
+    (note,) = lab.view.curve("tof", pulses=(600, 623)).notes
+    assert "a change of position/arm" in note

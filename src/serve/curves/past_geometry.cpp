@@ -53,29 +53,53 @@ Parts without_positions(Parts parts) {
   return parts;
 }
 
+std::string recorded_position(const Parts& parts, const std::string& motor) {
+  const auto part = parts.find("position/" + motor);
+  return part != parts.end() ? part->second.keys : "";
+}
+
+/// All that the motor may have read during the sum, if that is known. In a sum of windows it is, if
+/// the motor has had no position but its last: every window was then at that, or out of step.
+std::optional<ValueRange> readings_during(const Instrument& first, const Summed& summed,
+                                          const std::vector<Parts>& descriptions,
+                                          const std::string& name, const Motor& motor) {
+  if (summed.extremes.contains(name)) return summed.extremes.at(name);
+  const auto stated = first.motor_positions.find(name);
+  const bool began_with_none = stated == first.motor_positions.end() || std::isnan(stated->second);
+  const auto has_no_other = [&](const Parts& then) {
+    const std::string position = recorded_position(then, name);
+    return position.empty() || position == recorded_position(descriptions.back(), name);
+  };
+  const Extent& extent = summed.extent;
+  if (!began_with_none || !extent.complete || !extent.out_of_step.contains(name) ||
+      !std::ranges::all_of(descriptions, has_no_other)) {
+    return std::nullopt;
+  }
+  const ValueRange values = extent.out_of_step.at(name).values;
+  return std::isnan(motor.position) ? values
+                                    : values.with(ValueRange{motor.position, motor.position});
+}
+
 /// A position is recorded only after its motor has come to rest, so the readings go first.
-void place_motor(const Summed& summed, const std::vector<Parts>& descriptions,
-                 const std::string& name, const Motor& motor, Bearing bearing,
-                 PastGeometry::Found& found) {
-  if (const auto read = summed.extremes.find(name); read != summed.extremes.end()) {
-    const auto [low, high] = read->second;
+void place_motor(const Instrument& first, const Summed& summed,
+                 const std::vector<Parts>& descriptions, const std::string& name,
+                 const Motor& motor, Bearing bearing, PastGeometry::Found& found) {
+  if (const auto read = readings_during(first, summed, descriptions, name, motor)) {
+    const auto [low, high] = *read;
     if (motor.stands_at(low) && motor.stands_at(high)) return;
     if (high - low <= 2 * motor.tolerance && can_follow(motor, (low + high) / 2)) {
       found.parts = with_motors_at(std::move(found.parts), {{name, (low + high) / 2}});
       return;
     }
-  } else if (summed.extent.exposure.good_pulses == 0) {
-    return;
   }
+  if (!summed.extremes.contains(name) && summed.extent.exposure.good_pulses == 0) return;
   const std::string part = "position/" + name;
-  const auto recorded = [&](const Parts& parts) {
-    return parts.contains(part) ? parts.at(part).keys : "";
-  };
   const auto has_moved = [&](const Parts& then) {
-    return recorded(then) != recorded(descriptions.back());
+    return recorded_position(then, name) != recorded_position(descriptions.back(), name);
   };
   if (bearing == Bearing::kOnCounts) {
-    if (summed.extremes.contains(name) || summed.extent.moving.contains(name) ||
+    const std::map<std::string, OutOfStep>& astray = summed.extent.out_of_step;
+    if (summed.extremes.contains(name) || (astray.contains(name) && astray.at(name).was_read) ||
         std::ranges::any_of(descriptions, has_moved)) {
       found.changed_besides.insert(part);
     }
@@ -171,7 +195,7 @@ std::optional<PastGeometry::Found> PastGeometry::of(const Summed& summed,
   const auto of_bins = bearing_motors(instrument_, spec, found.parts, Bearing::kOnBins);
   for (const auto& [name, motor] :
        bearing_motors(instrument_, spec, found.parts, Bearing::kOnCounts)) {
-    place_motor(summed, descriptions, name, motor,
+    place_motor(instrument_, summed, descriptions, name, motor,
                 of_bins.contains(name) ? Bearing::kOnBins : Bearing::kOnCounts, found);
   }
   return found;

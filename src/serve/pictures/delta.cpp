@@ -32,16 +32,17 @@ std::vector<bins::Page> pages_of(const Delta& delta, HistogramId id) {
   return pages;
 }
 
-std::set<std::string> moving_motors(const Frame& frame) {
-  std::set<std::string> names;
-  for (const auto& motor : frame.motors) {
-    const auto was_read = [&](const PulseInfo& info) {
-      return !std::isnan(sensor_value(frame, motor.first, info.pulse));
-    };
-    if (!motor.second && std::ranges::any_of(frame.window.pulses, was_read))
-      names.insert(motor.first);
+std::map<std::string, OutOfStep> motors_out_of_step(const Frame& frame) {
+  std::map<std::string, OutOfStep> motors;
+  for (const auto& [name, in_step] : frame.motors) {
+    if (in_step) continue;
+    for (const PulseInfo& info : frame.window.pulses) {
+      const OutOfStep one{possible_values(frame, name, info.pulse),
+                          !std::isnan(sensor_value(frame, name, info.pulse))};
+      motors.try_emplace(name, one).first->second.add(one);
+    }
   }
-  return names;
+  return motors;
 }
 
 }  // namespace
@@ -75,7 +76,7 @@ std::shared_ptr<const Delta> delta_of(const Commit& commit, const CommitBody& bo
               .complete = frame.complete,
               .exposure = exposure_of(frame),
               .counts = body.counts,
-              .moving = moving_motors(frame)};
+              .out_of_step = motors_out_of_step(frame)};
   const Settings& known = commit.settings ? *commit.settings : settings;
   if (known.version != delta.settings_version ||
       std::ranges::any_of(known.histograms, awaits_sensors))

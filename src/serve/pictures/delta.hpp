@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -11,6 +12,15 @@
 #include "serve/pictures/dense_bins.hpp"
 
 namespace halvard::gateway {
+
+/// A motor during the windows in which it was not always where the description has it.
+struct OutOfStep {
+  /// `kAnyValue` if it had none at some pulse.
+  ValueRange values;
+  bool was_read = false;
+
+  void add(const OutOfStep& more) { *this = {values.with(more.values), was_read || more.was_read}; }
+};
 
 /// What one frame adds to its window, with the bins still compact.
 struct Delta {
@@ -27,8 +37,8 @@ struct Delta {
   std::vector<Counts> counts;
   /// Unless it is known that none of the histograms awaits sensors.
   std::shared_ptr<const Frame> frame;
-  /// The motors that were read, and were not always where the description has them.
-  std::set<std::string> moving;
+  /// By motor.
+  std::map<std::string, OutOfStep> out_of_step;
 
   size_t bytes() const;
   bool has(HistogramId id) const;

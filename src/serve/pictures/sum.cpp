@@ -97,7 +97,8 @@ void Sum::include(Extent& extent, const Delta& delta) const {
   extent.begin = std::min(extent.begin, delta.begin);
   extent.end = std::max(extent.end, delta.end);
   extent.exposure += delta.exposure;
-  extent.moving.insert(delta.moving.begin(), delta.moving.end());
+  for (const auto& [name, motor] : delta.out_of_step)
+    extent.out_of_step.try_emplace(name, motor).first->second.add(motor);
 }
 
 Summed& Sum::summed() {

@@ -24,7 +24,7 @@ struct Extent {
   RunId last_run = run;
   RunPart part = RunPart::kOnTime;
   /// As in a `Delta`, of any of its windows. A run or a reduction has `extremes` instead.
-  std::set<std::string> moving;
+  std::map<std::string, OutOfStep> out_of_step;
 
   bool empty() const { return begin >= end; }
   bool overlaps(const Extent& other) const {
