@@ -4,6 +4,7 @@ import h5py
 import halvard
 import pytest
 from halvard._stream import Deadline
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from test_doubted_values import FACILITY, Bench
 
@@ -208,8 +209,15 @@ def test_a_range_of_pulses_has_the_doubts_of_each_run_and_says_where_it_has_none
     bench.view.wait_for_run(last, PATIENCE)
     send_late(bench, 15, 614)
     await_doubt(bench.view, "heat", {"pulses": (612, 623)}, doubt(614, 623))
-    await_doubt(bench.view, "q", {"pulses": (612, 629)}, doubt(614, 617))
-    await_doubt(bench.view, "q", {"pulses": (618, 629)}, [])
+    await_doubt(bench.view, "q", {"pulses": (612, 623)}, doubt(614, 617))
+    await_doubt(bench.view, "q", {"pulses": (618, 623)}, [])
     assert bench.view.histogram("heat", pulses=(624, 629)).sensor_doubts is None
     assert "not known whether" in str(bench.view.curve("heat", pulses=(624, 629)).notes)
-    assert bench.view.curve("q", pulses=(624, 629)).notes == []
+
+
+@open_bug("omission-misses-ranges-and-scans")
+def test_a_curve_of_some_pulses_tells_of_their_runs_omission(bench):
+    view, run = bench.view, take_a_run(bench)
+    send_refused(bench)
+    wait_for(lambda: "omission" in str(view.curve("q", run=run).notes), "the run's note")
+    expect("omission" in str(view.curve("q", pulses=(612, 617)).notes), "it has no note")
