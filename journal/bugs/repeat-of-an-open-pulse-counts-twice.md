@@ -14,9 +14,12 @@ A trial with a bridge of f716f8f8 showed no such note. Its cursor passed for hol
 **After an upgrade** An earlier release's cursor does not say where the open pulses begin, so their repeats still counted twice. If it has open pulses, the new bridge now recalls each partition's last 10,000 messages.
 That covers a stall of 45 s at up to 220 messages a second, and the note stays for the rest. Asking Kafka for an offset by time would trust the producers' clocks.
 
-**What is open** If Kafka has deleted the first message, only the cursor could tell its repeat. It would need a checksum of every message of a stall, and is saved 50 times a second.
+**If Kafka has deleted the first** Only the cursor can then tell its repeat. So a bridge that is stopped, or loses its brokers, puts the checksums of its open pulses' messages into its last cursor, oldest first.
+That costs one appended field, and up to 48 KiB in that one cursor. `Dialects.ARepeatCountsOnceThoughKafkaHasDeletedTheFirst` fails without it.
+
+**What is open** A bridge that crashes saves no last cursor, and a cursor has room for about 5,000 checksums. Every cursor could have them, but one is saved 50 times a second, so a stall of 45 s would write up to 100 MB to timing's stream.
 A producer's highest `message_id` would fit, but a message that is delivered out of order is below that too, and would be dropped. Neither was built.
-`Dialects.OpenBugARepeatCountsOnceThoughKafkaHasDeletedTheFirst` is expected to fail.
+`Dialects.OpenBugARepeatCountsOnceAfterACrashThoughKafkaHasDeletedTheFirst` is expected to fail.
 
 **Not chosen** Holding those messages as it holds unsaved ones. A bridge would then refuse to start for want of messages whose events are all saved.
 

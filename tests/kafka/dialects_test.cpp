@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "compute/events/blocks.hpp"
+#include "formats/batch.hpp"
 #include "kafka/messages_generated.h"
 #include "kafka/rig.hpp"
 
@@ -176,13 +177,17 @@ TEST(Dialects, ANewProcessCountsARepeatOfAnyOpenPulseOnce) {
 }
 
 /// How often a new process adds the repeat of an open pulse's message, which is at offset 0.
-size_t repeats_added(uint32_t format, int64_t first_kept) {
+size_t repeats_added(uint32_t format, int64_t first_kept, int clean_stops = 0) {
   Rig rig;
   std::vector<Bytes> messages;
   for (int pulse = 0; pulse < 9; ++pulse)
     rig.put(kEventsA, messages.emplace_back(ev44("efu", {{at(pulse), {1}, {5}}}, 7 + pulse)));
   rig.close({.now_ns = kNowNs, .horizon_ns = at(9), .complete_ns = {0, 0}});
   Cursor cursor{.format = format, .checkpoint = rig.assembler().checkpoint()};
+  if (clean_stops > 0) cursor.checkpoint = rig.assembler().last_checkpoint();
+  for (int stop = 1; stop < clean_stops; ++stop)
+    cursor.checkpoint =
+        Assembler(rig.instrument(), rig.config(), cursor.checkpoint).last_checkpoint();
   if (format < 5) cursor.checkpoint.places[kEventsA].recall_from = kNoOffset;
   if (format < 4) cursor.checkpoint.places[kEventsA].held.clear();
   const Cursor saved = read_cursor(rig.instrument(), encode(cursor));
@@ -201,7 +206,30 @@ TEST(Dialects, AnUpgradedBridgeCountsARepeatOfAnOpenPulseOnce) {
   for (const uint32_t format : {3, 4}) EXPECT_EQ(repeats_added(format, 0), 0) << format;
 }
 
-TEST(Dialects, OpenBugARepeatCountsOnceThoughKafkaHasDeletedTheFirst) {
+TEST(Dialects, ARepeatCountsOnceThoughKafkaHasDeletedTheFirst) {
+  for (const int stops : {1, 3}) EXPECT_EQ(repeats_added(kCursorFormat, 1, stops), 0) << stops;
+}
+
+TEST(Dialects, TheLastCursorHasTheOldestChecksumsThatFitAndDropsNoOtherMessage) {
+  const auto message = [](int id) { return ev44("efu", {{at(id % 9), {1}, {5}}}, id); };
+  Rig rig;
+  for (int id = 9; id < 18'000; ++id) rig.put(kEventsA, message(id));
+  rig.events(9, 30);
+  rig.close({.now_ns = kNowNs, .horizon_ns = at(30), .complete_ns = {0, 0}});
+  const Checkpoint last = rig.assembler().last_checkpoint();
+  EXPECT_LT(encode(last).size(), kMaxCursorBytes * 7 / 8);
+
+  Assembler next(rig.instrument(), rig.config(), last);
+  const int64_t offset = last.places[kEventsA].next;
+  next.take({{kEventsA, offset}, at(5), message(9).span()});
+  next.take({{kEventsA, offset + 1}, at(5), message(18'000).span()});
+  const Yield yield = next.close({std::vector(last.places.size(), offset + 2), kNowNs, at(30)});
+  EXPECT_THAT(incidents(yield), ElementsAre(Pair("repeated", offset)));
+  EXPECT_EQ(yield.additions.size(), 1);
+  EXPECT_THAT(next.checkpoint().progress.handed_on, IsEmpty());
+}
+
+TEST(Dialects, OpenBugARepeatCountsOnceAfterACrashThoughKafkaHasDeletedTheFirst) {
   ASSERT_EQ(repeats_added(kCursorFormat, 0), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats_added(kCursorFormat, 1), 0), "Which is: 1");
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "adapters/kafka/unreadable.hpp"
+#include "formats/batch.hpp"
 
 namespace halvard::kafka {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 /// Roughly what a held part, reading or boundary costs apart from its events.
 constexpr size_t kEntryBytes = 256;
 constexpr size_t kMostOldRepeats = 256;
+/// This leaves room for a step.
+constexpr size_t kMostCheckpointBytes = kMaxCursorBytes * 3 / 4;
+constexpr size_t kEncodedChecksumBytes = 9;
 
 /// Whether what it tells holds until another message says otherwise.
 bool is_state(const Decoded& decoded) {
@@ -334,6 +338,13 @@ Checkpoint Assembler::checkpoint() {
   held_.update(held_times(), state_.places);
   readings_.save();
   return state_;
+}
+
+Checkpoint Assembler::last_checkpoint() {
+  Checkpoint last = checkpoint();
+  const size_t room = kMostCheckpointBytes - std::min(encode(last).size(), kMostCheckpointBytes);
+  last.progress.handed_on = repeats_.to_hand_on(room / kEncodedChecksumBytes);
+  return last;
 }
 
 }  // namespace halvard::kafka

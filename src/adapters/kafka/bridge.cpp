@@ -136,7 +136,8 @@ class Bridge {
       tell_present(began, now_ns);
       if (!more) std::this_thread::sleep_until(began + kStepPeriod);
     }
-    settle();
+    note_suspensions();
+    save(assembler_.last_checkpoint());
     Handover handover{.follows = true,
                       .after_outage = !answered,
                       .old_messages = old_messages_,

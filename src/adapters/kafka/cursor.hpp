@@ -195,6 +195,9 @@ struct Progress {
   int64_t forgotten_ns = 0;
   /// An order counts on there being pulses up to this time, if only empty ones.
   int64_t promised_ns = 0;
+  /// Only in a bridge's last cursor: checksums of the messages that its successor is to recall, as
+  /// far as they fit. Kafka may delete those before it starts.
+  std::vector<uint64_t> handed_on;
 
   /// Whether any numbered pulse still takes events.
   bool has_open_pulses() const { return std::min(open.detectors, open.monitors) < next_pulse; }
@@ -203,7 +206,7 @@ struct Progress {
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
                  open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced,
                  described, last_header_ns, units, unit_of, run_clock_lead_ns, run_aborted, phasing,
-                 hastened_ns, forgotten_ns, promised_ns)
+                 hastened_ns, forgotten_ns, promised_ns, handed_on)
 };
 
 /// The state between two steps.

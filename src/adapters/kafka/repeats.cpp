@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace halvard::kafka {
 namespace {
@@ -25,6 +26,10 @@ Repeats::Repeats(Checkpoint& checkpoint, const PulseTimes& times, std::shared_pt
       old_(std::move(old)) {
   if (old_->from_ns == kNeverNs) old_->from_ns = times.open_from_ns();
   old_->from_ns = std::max(old_->from_ns, checkpoint.progress.forgotten_ns);
+  const std::vector<uint64_t> handed_on = std::exchange(checkpoint.progress.handed_on, {});
+  if (handed_on.empty()) return;
+  old_->inherited = std::set(handed_on.begin(), handed_on.end());
+  old_->inherited_before_ns = checkpoint.progress.closed_ns;
 }
 
 void Repeats::note_old(size_t partition, int64_t time_ns, int64_t offset) {
@@ -47,8 +52,9 @@ bool Repeats::is_repeat(const Record& record, const EventMessage& message) {
   if (offset < place.next) return was_seen;
   const uint64_t name = key.second + offset;
   if (expected_) return std::ranges::count(*expected_, name) > 0;
-  if (was_seen) old_repeats_.push_back(name);
-  return was_seen;
+  if (!was_seen && !old_->inherited.contains(key.second)) return false;
+  old_repeats_.push_back(name);
+  return true;
 }
 
 void Repeats::recall(const Record& record, const EventMessage& message) {
@@ -93,6 +99,19 @@ void Repeats::list(std::vector<HeldTime>& times) const {
     if (seen_[partition].empty()) continue;
     times.push_back({{partition, std::ranges::min(seen_[partition] | std::views::values)}});
   }
+}
+
+std::vector<uint64_t> Repeats::to_hand_on(size_t most) const {
+  if (!checkpoint_.progress.has_open_pulses()) return {};
+  const int64_t from_ns = times_.open_from_ns() - times_.period_ns();
+  std::set<uint64_t> sums;
+  const auto add = [&](uint64_t sum) {
+    if (sums.size() < most) sums.insert(sum);
+  };
+  if (from_ns < old_->inherited_before_ns) std::ranges::for_each(old_->inherited, add);
+  for (auto one = old_->seen.lower_bound({from_ns, 0}); one != old_->seen.end(); ++one)
+    add(one->first.second);
+  return {sums.begin(), sums.end()};
 }
 
 }  // namespace halvard::kafka

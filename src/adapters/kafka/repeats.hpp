@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "adapters/kafka/decode.hpp"
@@ -20,12 +21,15 @@ struct OldMessages {
   SeenMessages seen;
   /// It has every one of this time or later.
   int64_t from_ns = kNeverNs;
+  /// The last `Progress::handed_on`, whose messages are all from before that time.
+  std::set<uint64_t> inherited;
+  int64_t inherited_before_ns = 0;
 };
 
 /// Finds the messages of events that a producer has sent again, for want of an acknowledgement.
 /// Such a message has the same partition and the very same bytes. A new bridge must judge alike. So
 /// recent messages are also held, and a step lists the repeats of old ones. A new bridge recalls
-/// the old ones of open pulses, as far as Kafka still has them.
+/// the old ones of open pulses, from Kafka or from the last bridge's checksums.
 class Repeats {
  public:
   /// It keeps its state in `checkpoint.places`.
@@ -47,6 +51,8 @@ class Repeats {
   void forget(Origin origin);
   /// Adds the first that each partition holds.
   void list(std::vector<HeldTime>& times) const;
+  /// For `Progress::handed_on`. The oldest go first, as they do in Kafka.
+  std::vector<uint64_t> to_hand_on(size_t most) const;
 
  private:
   void note_old(size_t partition, int64_t time_ns, int64_t offset);
