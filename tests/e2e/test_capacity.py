@@ -29,7 +29,6 @@ def test_six_log_nodes_have_time_for_twelve_instruments(start_cluster):
     assert busy < 0.8, f"each would need {busy:.1f} s of its thread in a second"
 
 
-@pytest.mark.alone
 def test_six_log_nodes_have_time_for_twelve_small_instruments_at_once(start_cluster):
     text = (ROOT / "examples/facility.toml").read_text()
     # One node of a machine follows the log for all the others, so they add nothing to its work.
