@@ -5,6 +5,7 @@ import json
 import re
 import signal
 import time
+import tomllib
 import urllib.error
 
 import h5py
@@ -501,6 +502,29 @@ def test_a_gateway_that_has_missed_a_change_vouches_for_nothing(loopback_hosts):
             cluster.api(path, gateway=1, retry_503=False, **query)
         assert "banks or sources of small have changed" in refusal.value.__notes__[0]
     assert cluster.process(name=stale["name"])["pid"] == stale["pid"]
+
+
+def test_a_new_client_file_has_no_key_or_source_that_f716f8f8_would_refuse(start_cluster):
+    cluster = start_cluster(edit={"silence_limit_s = 30": "shares = { bank1 = 2, bank2 = 2 }"})
+    first = cluster.config.read_text()
+    keys = "bank2 = 2, rear = 3 }\nsilence_limit_s = { cell = 5 }\nshares_timing_clock = ['cell']"
+    changed = first.replace("bank2 = 2 }", keys) + ADDED + "[cluster]\narchive_term_entries = 65536"
+    assert reload(cluster, changed).returncode == 0
+    holders = cluster.directory / "readout.toml"
+    cluster.run("token", "create", "readout", "--send", "small", "--output", holders)
+
+    (described,) = tomllib.loads(first)["instrument"]
+    del described["shares"]
+    for file in (cluster.client_file, holders):
+        written = tomllib.loads(file.read_text())
+        assert (written["instrument"], written["cluster"]) == ([described], {})
+        assert not written["client"]["sensors"].get("small")
+        assert set(written["client"]) <= {
+            *("format", "token", "authority", "gateways", "ingests", "sockets", "ports"),
+            *("certificate", "key", "data", "host", "places", "sensors"),
+        }
+    with contextlib.ExitStack() as stack:
+        Beam(cluster, stack).join("rear", "cell", file=holders)
 
 
 def test_an_empty_run_has_the_banks_of_its_time(cluster):

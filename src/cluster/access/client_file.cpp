@@ -7,6 +7,7 @@
 #include "cluster/access/facility_file.hpp"
 #include "cluster/access/former_instruments.hpp"
 #include "cluster/access/label.hpp"
+#include "cluster/access/newer_keys.hpp"
 #include "cluster/access/spare_files.hpp"
 #include "cluster/placement/places.hpp"
 #include "model/instrument/strict_table.hpp"
@@ -93,6 +94,12 @@ uint64_t first_identity(const shell::Credentials& credentials) {
   return checksum(Bytes::copy_of(credentials.authority).span());
 }
 
+toml::table parse_client_file(const std::filesystem::path& file) {
+  toml::table table = parse_toml_file(file);
+  put_newer_keys_back(table);
+  return table;
+}
+
 Cluster read_client_file(const toml::table& table, const std::filesystem::path& file) {
   Cluster cluster{.file = file, .facility = load_facility(table)};
   const toml::table* found = table["client"].as_table();
@@ -131,6 +138,7 @@ Cluster read_client_file(const toml::table& table, const std::filesystem::path& 
 void write_client_file(const Cluster& cluster, toml::table description) {
   description.insert_or_assign("client", client_table(cluster));
   write_places(cluster.facility, description);
+  set_newer_keys_apart(description, cluster.facility);
   write_despite_full_disk(
       cluster.file, "# Written by halvard. It holds a secret token.\n\n" + to_toml(description));
 }

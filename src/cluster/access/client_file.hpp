@@ -12,6 +12,8 @@ namespace halvard::cluster {
 
 inline constexpr const char* kClientFile = "client.toml";
 
+/// Gives every key where a facility file has it.
+toml::table parse_client_file(const std::filesystem::path& file);
 Cluster read_client_file(const toml::table& table, const std::filesystem::path& file);
 
 /// Writes `cluster.file`, for its owner's eyes only. `description` is the parsed facility file.

@@ -196,7 +196,7 @@ Cluster load_cluster(const fs::path& file) {
   const fs::path path = fs::absolute(fs::is_directory(named) ? named / kClientFile : named);
   std::error_code missing;
   const fs::file_time_type written = fs::last_write_time(path, missing);
-  const toml::table table = parse_toml_file(path);
+  const toml::table table = parse_client_file(path);
   Cluster cluster = read_client_file(table, path);
   cluster.written = written;
   if (!table.contains("client")) learn_from_hosts(cluster);

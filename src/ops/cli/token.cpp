@@ -5,7 +5,6 @@
 #include "base/error.hpp"
 #include "cluster/access/client_file.hpp"
 #include "cluster/access/tokens.hpp"
-#include "model/instrument/strict_table.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
 
@@ -55,7 +54,7 @@ void create(const cluster::Cluster& cluster, const TokenArguments& options) {
          .facility = cluster.facility,
          .credentials = {.authority = cluster.credentials.authority, .token = token},
          .ports = cluster.ports},
-        parse_toml_file(cluster.file));
+        cluster::parse_client_file(cluster.file));
   } catch (const Error&) {
     cluster::revoke_token(env, holder.name);
     throw;

@@ -354,13 +354,13 @@ Cluster apply_file_to(const Cluster& cluster, const HostRecord& record) {
 
 Cluster adopt_makeups(const Cluster& cluster, const std::string& instrument,
                       const std::vector<std::string>& texts) {
-  toml::table description = parse_toml_file(cluster.file);
+  toml::table description = parse_client_file(cluster.file);
   keep_makeups(description, cluster.data, instrument, texts);
   return put_in_force(cluster, std::move(description), record_of(cluster), cluster.facility.logs);
 }
 
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {
-  return put_in_force(cluster, parse_toml_file(cluster.file), record, cluster.facility.logs);
+  return put_in_force(cluster, parse_client_file(cluster.file), record, cluster.facility.logs);
 }
 
 }  // namespace halvard::cluster
