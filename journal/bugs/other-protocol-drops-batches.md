@@ -22,10 +22,13 @@ The earlier release can then still open the directory, and save what the source 
 An independent test of that, by a model, found that it went by a note which every start rewrites, even one that is then refused. So a first try beside hosts of the old release switched it off.
 It now listens until a start has recorded a format level, which comes after all refusals.
 
-**What stays.** Only a host with an ingest can hear a source, so in a cluster of several hosts those must be started first. A source that is paused or cut off during those seconds is not heard.
-It then keeps what it holds and is named in the status, but cannot deliver it.
+**Third fix.** A source that is paused or cut off does not knock. But a stopped log node's files can be read, and each stream's last entry says whether its source has signed off.
+So that first start also refuses if one has not, or if that entry cannot be read. Nothing stored tells a crashed source from a paused one, so the operator says so with `--sources-ended`. That does not override a knock.
+
+**What stays.** A host knows only the streams of its own log nodes. Hosts that lack a silent source's stream do start, and the earlier release may then be past returning to.
+The source keeps what it holds and is named in the status, but cannot deliver it. To wait for every host's verdict would let one dead host prevent the upgrade.
 
 **Cost.** A source of the wrong release fails to start only after its `connect_limit`, with the cause, instead of at once. That first start takes 3 s longer.
-An old source with a spool stops it too, since its `Open` does not say that it has one.
+An old source with a spool stops it too, since its `Open` does not say that it has one. So does one that has crashed, or whose sign-off this host missed, until the option is given.
 
-**Test.** `AcrossReleases.*`, and `test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it`. `OpenBugARunningLibraryOf14da856DeliversWhatItHolds` pins what stays.
+**Test.** `AcrossReleases.*`, `test_no_directory_is_opened_if_a_silent_source_of_its_release_has_not_signed_off` and `test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it`. `OpenBugARunningLibraryOf14da856DeliversWhatItHolds` pins what stays.

@@ -88,7 +88,8 @@ def test_a_planned_unit_that_a_restart_of_timing_brings_on_ends_the_last_reading
 
 
 def test_no_reading_from_before_a_releases_new_unit_is_in_force(start_cluster):
-    with ByHand(unpack_release(start_cluster, STANDSTILLS).start(), "sample") as beam:
+    cluster = unpack_release(start_cluster, STANDSTILLS).start("--sources-ended")
+    with ByHand(cluster, "sample") as beam:
         beam.pulse = 648
         # It goes on from the killed life's first open pulse, and so leaves no gap.
         beam.sources["sample"].send_reading("behind", None, pulse=636)

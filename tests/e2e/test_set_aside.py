@@ -141,7 +141,8 @@ def test_the_list_has_all_of_what_cannot_be_sent(cluster, tmp_path):
 
 
 def test_the_spools_of_14da856_open_whole(start_cluster):
-    cluster = unpack_release(start_cluster, Path(__file__).parent / "released/spools").start()
+    cluster = unpack_release(start_cluster, Path(__file__).parent / "released/spools")
+    cluster.start("--sources-ended")
     spools = {name: cluster.data / f"spool-{name}" for name in "ab"}
     for name, spool in spools.items():
         options = {"program": cluster.program, "spool": spool}

@@ -37,6 +37,24 @@ def test_it_opens_whole_and_gains_its_second_copy(start_cluster, folder):
     assert "were deleted by" in cluster.run("recount", "small", "--run", 1, check=False).stderr
 
 
+def stored(cluster):
+    files = (file for file in cluster.data.rglob("*") if "run" not in file.parts)
+    return {file: file.stat().st_mtime_ns for file in files if file.is_file()}
+
+
+def test_no_directory_is_opened_if_a_silent_source_of_its_release_has_not_signed_off(start_cluster):
+    cluster = unpack_release(start_cluster, FOLDER / "spools")
+    before = stored(cluster)
+    for _ in range(2):
+        up = cluster.spawn("up", cluster.config, "--data", cluster.data)
+        wait_for(lambda up=up: up.lines or not up.running(), "the start to be refused")
+        assert not up.lines, "it has started"
+        assert "an earlier release: a of x, b of x. " in up.failure()
+    assert stored(cluster) == before
+    cluster.start("--sources-ended").stop()
+    cluster.start()
+
+
 def test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it(start_cluster):
     cluster = start_cluster()
     client, ingest = cluster.client, "small/ingest-0"
@@ -44,10 +62,6 @@ def test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it(st
     # As 14da856 leaves it. The released directories have no credentials for a source to use.
     (cluster.data / "run" / "protocol").write_text("1")
     (cluster.data / "format.level").unlink()
-
-    def stored():
-        files = (file for file in cluster.data.rglob("*") if "run" not in file.parts)
-        return {file: file.stat().st_mtime_ns for file in files if file.is_file()}
 
     def knock():
         address = ("127.0.0.1", client["ports"][ingest])
@@ -59,7 +73,7 @@ def test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it(st
             wire.replies.read(1)
         return up.lines or not up.running()
 
-    before, start = stored(), ("up", cluster.config, "--data", cluster.data)
+    before, start = stored(cluster), ("up", cluster.config, "--data", cluster.data)
     # A refusal leaves the check in force.
     for _ in range(2):
         up = cluster.spawn(*start)
@@ -68,5 +82,5 @@ def test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it(st
         assert "bank1 of small. Start that release again" in up.failure()
         # So does a start that is refused for another cause.
         assert "does not name the host" in cluster.spawn(*start, "--host", "other").failure()
-    assert stored() == before
+    assert stored(cluster) == before
     cluster.start()

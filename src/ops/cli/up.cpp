@@ -42,6 +42,8 @@ Action define_up(CLI::App& command) {
                      "Which of the file's hosts to be (default: the one that is this machine)");
   command.add_flag("--adopt-disks", options->adopt_disks,
                    "If no host knows the cluster, carry on the one whose disks some still have");
+  command.add_flag("--sources-ended", options->sources_ended,
+                   "Upgrade though sources have not signed off, since their programs have ended");
   return [options] {
     shell::start_logging("up");
     std::signal(SIGPIPE, SIG_IGN);

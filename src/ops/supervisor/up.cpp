@@ -542,7 +542,7 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
     return address != kUpPresence && find_presence(run, address);
   });
   if (fresh) {
-    refuse_to_strand_sources(options.data);
+    refuse_to_strand_sources(options.data, options.sources_ended);
     fs::remove_all(workers_programs(run));
     note_fresh_start(options.data);
   }

@@ -14,6 +14,8 @@ struct UpOptions {
   /// Which of the file's hosts this is. If empty, it is found by this machine's addresses.
   std::string host;
   bool adopt_disks = false;
+  /// As in `refuse_to_strand_sources`.
+  bool sources_ended = false;
   /// The program's, for `halvard level`.
   std::string version;
 };

@@ -10,6 +10,7 @@
 #include "formats/source_messages.hpp"
 #include "ops/supervisor/data_directory.hpp"
 #include "ops/supervisor/host_level.hpp"
+#include "ops/supervisor/stored_sources.hpp"
 #include "platform/real_env.hpp"
 
 namespace halvard::cluster {
@@ -41,9 +42,25 @@ std::set<std::string> other_releases_sources(const Cluster& cluster, const Proce
   return names;
 }
 
+/// A source that is paused or cut off does not knock.
+void refuse_unless_signed_off(const Cluster& cluster) {
+  std::vector<std::string> names;
+  for (const auto& [name, state] : stored_sources(cluster)) {
+    // Entries have been dated for as long as sources have spoken this protocol.
+    if (state && state->written.steady_ns != 0) return;
+    if (!state || (state->session.id != 0 && state->session.ended.empty())) names.push_back(name);
+  }
+  if (names.empty()) return;
+  throw Error(
+      "nothing was changed, since this host's log shows no sign-off of these sources of an earlier "
+      "release: {}. This release cannot save what they may hold. Start that release again, sign "
+      "them off, and then upgrade. If their programs have ended, give --sources-ended instead",
+      fmt::join(names, ", "));
+}
+
 }  // namespace
 
-void refuse_to_strand_sources(const std::filesystem::path& data) {
+void refuse_to_strand_sources(const std::filesystem::path& data, bool sources_ended) {
   // A start that was refused has noted its own working level, but has recorded no level.
   if (!std::filesystem::exists(data / kClientFile) || read_level(data).level > 0 ||
       working_level(data) == kSourceProtocolLevel) {
@@ -61,12 +78,15 @@ void refuse_to_strand_sources(const std::filesystem::path& data) {
   }
   std::set<std::string> names;
   for (auto& listener : listeners) names.merge(listener.get());
-  if (names.empty()) return;
-  throw Error(
-      "nothing was changed, since this release cannot save what these running sources of an "
-      "earlier one may hold: {}. Start that release again, sign them off, and then upgrade. Ending "
-      "their programs instead loses what they hold, unless they have spools",
-      fmt::join(names, ", "));
+  if (!names.empty()) {
+    throw Error(
+        "nothing was changed, since this release cannot save what these running sources of an "
+        "earlier one may hold: {}. Start that release again, sign them off, and then upgrade. "
+        "Ending "
+        "their programs instead loses what they hold, unless they have spools",
+        fmt::join(names, ", "));
+  }
+  if (!sources_ended) refuse_unless_signed_off(cluster);
 }
 
 }  // namespace halvard::cluster

@@ -5,8 +5,9 @@
 namespace halvard::cluster {
 
 /// Once this program has opened a directory, the release that wrote it cannot. So if that release's
-/// sources spoke another protocol, this first listens where its ingests did. Throws `Error` if such
-/// a source still waits for them, since nothing else could save what it holds.
-void refuse_to_strand_sources(const std::filesystem::path& data);
+/// sources spoke another protocol, nothing could save what they hold. Throws `Error` if one knocks
+/// where its ingests were, or has not signed off by this host's log. `sources_ended` is the
+/// operator's word that the latter have ended.
+void refuse_to_strand_sources(const std::filesystem::path& data, bool sources_ended);
 
 }  // namespace halvard::cluster
