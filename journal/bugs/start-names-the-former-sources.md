@@ -10,8 +10,8 @@
 
 **Not chosen** Taking the names from the host's present file would shorten that time, but not end it, and does nothing on a host whose `halvard up` is dead. The ingests' reports lag in the same way.
 
-**What stays** An ingest that has missed the change, has just taken timing over and has yet to read the settings names no sources. The gateway then goes by its own.
+**Second fix** An ingest that had missed the change, had just taken timing over and had yet to read the settings named no sources. The gateway then went by its own. A start now waits for the settings there, and only there.
 
 **Cost** One appended field in `CommandReply`. It is empty in the saved answers, which grow by a byte each.
 
-**Test** `test_a_start_at_a_gateway_that_has_missed_a_change_names_the_new_source` and `Joins.AStartNamesItsRunsSourcesBeforeTheIngestsAreReplaced`.
+**Test** `test_a_start_at_a_gateway_that_has_missed_a_change_names_the_new_source`, `ANewTimingWriter.NamesTheSourcesOfAStartThoughItHasMissedAChangeOfBanks` and `Joins.AStartNamesItsRunsSourcesBeforeTheIngestsAreReplaced`.

@@ -4,6 +4,7 @@
 
 #include "ingest/rig.hpp"
 #include "model/instrument/load.hpp"
+#include "model/instrument/makeup.hpp"
 #include "pipeline/ingest/orders/given_order.hpp"
 #include "pipeline/ingest/orders/order_desk.hpp"
 #include "pipeline/ingest/orders/recent_answers.hpp"
@@ -38,6 +39,28 @@ TEST(ANewTimingWriter, AnswersNoStopWhilePulsesThatMayEndTheRunWaitForItsSetting
   heir.restore_settings(instrument.settings);
   ASSERT_TRUE(heir.can_obey(stop));
   EXPECT_EQ(heir.obey(stop).error, "no run is going on");
+}
+
+TEST(ANewTimingWriter, NamesTheSourcesOfAStartThoughItHasMissedAChangeOfBanks) {
+  const Instrument instrument = sim::ingest_instrument();
+  std::optional<Settings> stated;
+  const EntryComposer::Outlet outlet{[&](const log::Entry& entry) {
+                                       const Record record = decode<Record>(entry.head).value();
+                                       if (record.settings) stated = record.settings;
+                                     },
+                                     [] { return int64_t{0}; }};
+  Writer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  const Command change{.kind = Kind::kSetDescription,
+                       .id = 1,
+                       .parts = {{kMakeupPart, {"monitors = ['after']\n"}}},
+                       .from_file = true};
+  ASSERT_EQ(old.obey({.command = change}).error, "");
+
+  Writer heir(instrument, kTimingSource, old.state(), old.next(), outlet);
+  const WriterTask start{.command = {.kind = Kind::kStartRun, .id = 2}};
+  if (!heir.can_obey(start)) heir.restore_settings(stated.value());
+  ASSERT_TRUE(heir.can_obey(start));
+  EXPECT_THAT(heir.obey(start).sources, testing::Contains("after"));
 }
 
 TEST(ANewTimingWriter, BackfillsNoPulsesThatAReleaseMayHaveTakenWithoutGeometry) {

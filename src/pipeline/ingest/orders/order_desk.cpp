@@ -39,6 +39,9 @@ bool OrderDesk::can_obey(const WriterTask& order) const {
   if (order.command.lasting && kept_.missing()) return false;
   if (order.restart > state_.era && !state_.waiting.empty()) return false;
   if (order.join || order.command.settings || !book_.missing_settings()) return true;
+  // Only the settings name the sources of a makeup that this ingest has missed.
+  if (order.command.kind == Command::Kind::kStartRun && state_.timing->makeup > instrument_.makeup)
+    return false;
   // Pulses that wait for the settings have not been held against the run's preset yet.
   return !needs_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
          state_.timing->forming.end >= state_.closed;
@@ -114,7 +117,6 @@ std::vector<std::string> OrderDesk::ordered_sources() const {
   const uint32_t makeup = settings ? makeup_of(parts) : state_.timing->makeup;
   if (makeup == 0) return {};
   if (makeup <= instrument_.makeup) return source_names(instrument_.under(makeup));
-  if (!settings) return {};
   return source_names(with_makeups(instrument_, makeups_in(parts)));
 }
 
