@@ -3,6 +3,7 @@
 import halvard
 import pytest
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
 COLD = {"heat": (20, 30)}
@@ -36,3 +37,10 @@ def test_a_filter_takes_only_pulses_of_one_unit(small):
 def test_an_axis_takes_no_pulses_of_two_units(small):
     with pytest.raises(halvard.HalvardError, match="of one unit"):
         small.reduce("sliced", halvard.Axis("sensor", 0, 300, 30, sensor="heat"), run=1)
+
+
+@open_bug("reduction-axis-lacks-the-runs-unit.md")
+def test_an_axis_has_the_unit_of_its_pulses(small):
+    axis = halvard.Axis("sensor", 0, 300, 30, sensor="heat")
+    unit = small.reduce("kelvin", axis, run=1, seconds=(0, 0.2)).axis.unit
+    expect(unit == "K", f"the axis is in {unit!r}")
