@@ -9,6 +9,7 @@ import psutil
 
 from .network import network_of
 from .program import ROOT, halvard
+from .signals import wait_for_end
 
 CLIENTS = "10.0.0.100"
 
@@ -26,11 +27,16 @@ class Site:
         self.cluster, self.network, self.hosts, self.ups = cluster, network, hosts, ups
         self.own = hosts[0]
         self._machines = ThreadPoolExecutor()
+        self._killed = {}
 
     def data(self, host):
         return self.cluster.data if host == self.own else self.cluster.directory / host
 
     def start(self, host, config=None):
+        # A killed process keeps its locks until it has ended.
+        for victim in self._killed.pop(host, ()):
+            if victim.is_running():
+                wait_for_end(victim.pid)
         options = ("--data", self.data(host), "--host", host)
         with self.network.inside(host):
             self.ups[host] = self.cluster.spawn("up", config or self.cluster.config, *options)
@@ -48,7 +54,7 @@ class Site:
 
     def kill(self, host):
         """As a loss of power would: none of its processes sees another die."""
-        victims = self.processes_on(host)
+        victims = self._killed[host] = self.processes_on(host)
         for how in (signal.SIGSTOP, signal.SIGKILL):
             _signal(victims, how)
 
