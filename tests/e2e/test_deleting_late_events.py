@@ -26,3 +26,21 @@ def test_a_recount_does_not_call_a_run_different_whose_late_events_are_deleted(c
     wait_for(lambda: cluster.run(*recount, check=False).returncode != 0, "the events to be gone")
     assert "the raw events of run 1 were deleted by" in cluster.run(*recount, check=False).stderr
     assert wait_for(lambda: cluster.api("runs/1")["recount"], "the first verdict")["equal"]
+
+
+def test_a_recount_does_not_call_a_deleted_run_different_whose_bank_was_away(cluster):
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        beam.small.start_run(charge_uah=6)
+        beam.declare(606, 612)
+        beam.bank.close_through(611)
+        beam.pulse = 612
+        beam.play(6)
+        assert cluster.audited_run(1)["exposure"]["events"] == 0
+    recount = ("recount", "small", "--run", 1)
+    assert "exact" in cluster.run(*recount).stdout
+    cluster.run(*DELETE)
+
+    again = cluster.run(*recount, check=False)
+    assert "the raw events of run 1 were deleted by" in again.stderr, again.stdout
+    assert wait_for(lambda: cluster.api("runs/1")["recount"], "the first verdict")["equal"]

@@ -220,6 +220,11 @@ PulseFacts facts_of(const Run& run, SourceIndex source, Pulse pulse) {
 Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
                const Progress& progress, uint64_t max_sums_bytes) {
   refuse_if_lost(history.instrument(), run);
+  // Even if it had none: the records of when its sources were live went with them.
+  if (run.deleted_by) {
+    throw Error("the raw events of run {} were deleted by {}", run.summary.plan.id,
+                *run.deleted_by);
+  }
   const PulseSlices slices(history, run, std::move(histograms));
   Rules rules{slices.with_monitors()};
   for (const auto& [version, settings] : run.settings) rules.add(settings);

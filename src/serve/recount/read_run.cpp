@@ -18,10 +18,6 @@ std::vector<Stretch> stretches_of(const Run& run, SourceIndex source, double eve
   const auto [begin, end] = run.entries.at(source);
   const std::vector<Tallies>& tallies = run.summary.exposure.tallies;
   const uint64_t saved = source < tallies.size() ? tallies[source].saved : 0;
-  if (run.deleted_by && begin == end && saved > 0) {
-    throw Error("the raw events of run {} were deleted by {}", run.summary.plan.id,
-                *run.deleted_by);
-  }
   const auto entries = static_cast<uint64_t>(
       std::clamp(events * static_cast<double>(end - begin) / static_cast<double>(saved + 1), 1.0,
                  kMaxStretchEntries));
