@@ -5,7 +5,6 @@ import time
 import halvard
 import pytest
 from harness.epics import FACILITY, HOST, NEIGHBOUR, OWN_PORT, beamline
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 
 
@@ -191,7 +190,6 @@ def test_totals_that_lack_late_events_say_so(start_cluster):
             wait_for(lambda: line.get("H:COUNTS.SEVR") == "MINOR", "a total that lacks them")
 
 
-@open_bug("epics-hides-an-omission.md")
 def test_totals_of_a_run_with_an_omission_say_so(start_cluster):
     with beamline(start_cluster, FACILITY) as line:
         file, program = line.cluster.client_file, line.cluster.program
@@ -208,9 +206,9 @@ def test_totals_of_a_run_with_an_omission_say_so(start_cluster):
                 bank.send_events(pulse, [1], [5], last=True)
             wait_for(lambda: line.cluster.api("runs/1")["omissions"], "the omission")
             line.start_bridge()
-            wait_for(lambda: line.get("H:LATE") == "0", "no late events")
             wait_for(lambda: line.get("H:STATE") == "idle", "final counts")
-            expect(line.get("H:COUNTS.SEVR") == "MINOR", "the total has no alarm")
+            wait_for(lambda: line.get("H:LATE") == "0", "no late events")
+            wait_for(lambda: line.get("H:COUNTS.SEVR") == "MINOR", "the alarm")
 
 
 def test_by_default_sensors_are_read_and_no_pv_is_served(line):

@@ -24,10 +24,17 @@ double state_of(const json& run) {
   return static_cast<double>(std::ranges::find(kStates, state) - kStates.begin());
 }
 
-/// Whether a run's late events would add to it.
+/// Whether a run's late or omitted events would add to it.
 bool counts_events(std::string_view name) {
   return name == "COUNTS" || name.starts_with("MONITOR:") || name.starts_with("REGION:") ||
          name.starts_with("RATE:");
+}
+
+/// A source of sensors has no events to leave out, and is not among a run's `sources`.
+bool may_omit_events(const json& run) {
+  return !run.is_null() && std::ranges::any_of(run.at("omissions"), [&run](const json& omission) {
+    return run.at("sources").contains(omission.at("source").get<std::string>());
+  });
 }
 
 }  // namespace
@@ -81,10 +88,11 @@ Display::Numbers Display::numbers_of(const json& run) {
 
 void Display::show(const Numbers& numbers, const json& run) {
   for (const std::string& name : numbers | std::views::keys) number_names_.insert(name);
-  const bool may_have_late = !numbers.contains("LATE") || numbers.at("LATE") > 0;
+  const bool may_be_low =
+      !numbers.contains("LATE") || numbers.at("LATE") > 0 || may_omit_events(run);
   const auto show_number = [&](const std::string& name) {
     ioc_.set_number(name, numbers.contains(name) ? std::optional(numbers.at(name)) : std::nullopt,
-                    may_have_late && counts_events(name));
+                    may_be_low && counts_events(name));
   };
   const auto text = [&](const char* place) -> std::optional<std::string> {
     if (run.is_null()) return std::nullopt;
