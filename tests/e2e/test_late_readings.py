@@ -4,17 +4,18 @@ import h5py
 import halvard
 import pytest
 from halvard._stream import Deadline
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from test_doubted_values import FACILITY, Bench
 
 TOF = halvard.Axis("tof", 0, 16000, 1)
 HEAT = halvard.Axis("sensor", 0, 20, 2, sensor="t")
+TIMES = '{ name = "times", axis = "tof", range = [0, 16000], bins = 1 }'
 
 
 @pytest.fixture
 def bench(start_cluster, tmp_path):
     text = FACILITY.replace("pulse_hz", f'export = "{tmp_path}/files/{{run}}.nxs"\npulse_hz')
+    text = text.replace("histogram = [", f"histogram = [{TIMES},")
     with Bench(start_cluster(text=text)) as made:
         yield made
 
@@ -213,11 +214,34 @@ def test_a_range_of_pulses_has_the_doubts_of_each_run_and_says_where_it_has_none
     await_doubt(bench.view, "q", {"pulses": (618, 623)}, [])
     assert bench.view.histogram("heat", pulses=(624, 629)).sensor_doubts is None
     assert "not known whether" in str(bench.view.curve("heat", pulses=(624, 629)).notes)
+    # Of this bench's histograms, only one of times goes by no sensor or motor.
+    assert bench.view.curve("times", pulses=(624, 629)).notes == []
 
 
-@open_bug("omission-misses-ranges-and-scans")
-def test_a_curve_of_some_pulses_tells_of_their_runs_omission(bench):
+def test_a_range_of_pulses_and_a_scan_of_an_old_record_tell_of_an_omission(bench):
     view, run = bench.view, take_a_run(bench)
+    before = view.run(run)
+    assert view.curve("times", pulses=(612, 617)).notes == []
     send_refused(bench)
-    wait_for(lambda: "omission" in str(view.curve("q", run=run).notes), "the run's note")
-    expect("omission" in str(view.curve("q", pulses=(612, 617)).notes), "it has no note")
+    note = "Run 1 has an omission of 'a', so its rate may be off."
+    wait_for(lambda: note in view.curve("q", run=run).notes, "the run's note")
+    for name, pulses in ("q", (612, 617)), ("times", (612, 617)), ("times", (606, 623)):
+        assert view.curve(name, pulses=pulses).notes == [note]
+    assert view.curve("times", pulses=(618, 623)).notes == []
+    assert view.scan([before], histogram="q")["omissions"].tolist() == [1]
+
+
+def test_a_range_of_pulses_tells_of_its_runs_late_events(bench):
+    view = bench.view
+    view.start_run(at=612, seconds=0.1)
+    last = view.start_run(at=618, seconds=0.1)
+    bench.play(24)
+    view.wait_for_run(last, PATIENCE)
+    for pulse in 614, 620:
+        bench.bank.send_events(pulse, [0], [5_000_000], late=True)
+    bench.play(12)
+    bench.complete()
+    end = "late events. Any that are of these pulses are left out."
+    both = [f"Of runs 1 to 2, 2 have {end}"]
+    wait_for(lambda: view.curve("times", pulses=(612, 623)).notes == both, "the note")
+    assert view.curve("times", pulses=(618, 623)).notes == [f"Run 2 has {end}"]

@@ -472,7 +472,8 @@ class Viewer:
             found = reversed(self.runs(fields={"scan": runs}))
             points = [run for run in found if run.state == "finished" and not run.cancelled]
         else:
-            points = [run if isinstance(run, Run) else self.run(int(run)) for run in runs]
+            # A given record may be older than its run's latest omission or late events.
+            points = [self.run(run.id if isinstance(run, Run) else int(run)) for run in runs]
         if not points:
             raise HalvardError(f"{self.name} has no finished run of the scan {runs!r}")
         if histogram is None:

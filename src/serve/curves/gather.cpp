@@ -6,7 +6,6 @@
 #include "model/instrument/validate.hpp"
 #include "serve/curves/ki_over_kf.hpp"
 #include "serve/pictures/partly_masked.hpp"
-#include "serve/pictures/run_notes.hpp"
 #include "serve/pictures/slice_divisors.hpp"
 
 namespace halvard::gateway {
@@ -107,7 +106,7 @@ class Gatherer {
         late.events != 0U)
       all_.late_left_out[run] = late.events;
     for (std::string& note :
-         notes_from_run(instrument_, *summed, view.span, monitor, late.doubts, late.omitting))
+         notes_from_run(instrument_, *summed, view.span, monitor, late.doubts, late.shortfalls))
       all_.run_notes.insert(std::move(note));
     return summed;
   }

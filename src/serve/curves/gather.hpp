@@ -2,7 +2,7 @@
 
 #include "serve/curves/ingredients.hpp"
 #include "serve/curves/past_geometry.hpp"
-#include "serve/pictures/unheeded_doubts.hpp"
+#include "serve/pictures/run_notes.hpp"
 
 namespace halvard::gateway {
 
@@ -12,10 +12,9 @@ using FindSum = std::function<const Summed*(const View&)>;
 struct LateNews {
   std::optional<uint64_t> events;
   KnownDoubts doubts;
-  /// The sources that have omissions.
-  std::vector<SourceIndex> omitting;
+  Shortfalls shortfalls;
 };
-/// For a sum that was just found. One of windows has only `doubts`.
+/// For a sum that was just found. One of windows has no `events`.
 using CountLate = std::function<LateNews(const View&)>;
 
 /// For a view with a curve. Nothing means not yet, or still `known_version`. Throws a `Refusal` if

@@ -37,9 +37,8 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
       take_turn(id, view, view.curve->incident.empty() ? quick : "solid-angles");
   if (!turn) return;
   const auto count_late = [&](const View& of_run) {
-    if (of_run.span.kind != Span::Kind::kRun) return LateNews{.doubts = open.runs->doubts()};
-    const RunQuery& run = run_of(open, of_run);
-    return LateNews{run.late_events(), run.doubts(), run.omitting()};
+    const RunQuery& runs = of_run.span.kind == Span::Kind::kRun ? run_of(open, of_run) : *open.runs;
+    return LateNews{runs.late_events(), runs.doubts(), runs.shortfalls()};
   };
   std::optional<Ingredients> all =
       gather(instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)),

@@ -300,7 +300,7 @@ void QueryEngine::write_csv(QuestionId id, Open& open, const Summed& summed, uin
       id, open, version, *turn,
       [instrument = instrument_.under(summed.spec.makeup), copy = summed.copy(),
        cells = std::exchange(cells_, {}), per = view.csv.value(), span = view.span,
-       doubts = open.runs->doubts(), omitting = open.runs->omitting()] {
+       doubts = open.runs->doubts(), shortfalls = open.runs->shortfalls()] {
         const std::vector<double> divisors = divisors_for(per, instrument, *copy);
         const auto text = std::make_shared<std::string>(encode_csv(
             instrument, copy->spec, cells, divisors, doubts_for(per, instrument, *copy, divisors)));
@@ -308,7 +308,7 @@ void QueryEngine::write_csv(QuestionId id, Open& open, const Summed& summed, uin
         return Answer{
             .body = body,
             .extent = copy->extent.name(cells.late_events > 0U),
-            .notes = notes_from_run(instrument, *copy, span, per.by_monitor, doubts, omitting)};
+            .notes = notes_from_run(instrument, *copy, span, per.by_monitor, doubts, shortfalls)};
       });
 }
 

@@ -20,12 +20,24 @@ constexpr Duration kSearchingTurn = 200ms;
 /// Stands for one that could not be read in time.
 const catalogue::Record kNoRecord;
 
+bool has_notes(const View& view) {
+  return view.curve || view.csv;
+}
+
 }  // namespace
 
 RunId RunQuery::named_run() const {
   const std::optional<View>& view = question_.view;
   const bool of_run = view && view->span.kind == Span::Kind::kRun && !view->region;
   return of_run ? view->span.number : question_.run.value_or(kNoRun);
+}
+
+// A catalogue that is only slow must not put a note on a download of windows.
+Duration RunQuery::patience() const {
+  const std::optional<View>& view = question_.view;
+  const bool can_wait =
+      view && view->download && has_notes(*view) && view->span.kind != Span::Kind::kRun;
+  return can_wait ? kReadingPatience : kFreshnessPatience;
 }
 
 bool RunQuery::names_finished_run() {
@@ -46,7 +58,7 @@ bool RunQuery::await_freshness() {
       caught_up_ = runs_.in_step_ = true;
       runs_.on_news_();
     });
-    freshness_deadline_ = runs_.env_.after(kFreshnessPatience, runs_.on_news_);
+    freshness_deadline_ = runs_.env_.after(patience(), runs_.on_news_);
   }
   return (caught_up_ && knows_every_run()) || !freshness_deadline_.waiting();
 }
@@ -78,8 +90,8 @@ const catalogue::Search::Found* RunQuery::poll(RunId run, size_t earlier) {
 
 const catalogue::Search::Found* RunQuery::search(RunId run, size_t earlier) {
   const catalogue::Search::Found* found = poll(run, earlier);
-  const Duration patience = question_.doubt.empty() ? kReadingPatience : kFreshnessPatience;
-  if (found == nullptr && runs_.env_.now() - reading_since_ > patience) refuse_for_now();
+  const Duration longest = question_.doubt.empty() ? kReadingPatience : kFreshnessPatience;
+  if (found == nullptr && runs_.env_.now() - reading_since_ > longest) refuse_for_now();
   return found;
 }
 
@@ -90,7 +102,7 @@ const catalogue::Record* RunQuery::record_if_prompt(RunId run, size_t earlier) {
     return await_freshness() ? &found->record : nullptr;
   if (!lacks_record_since_) lacks_record_since_ = runs_.env_.now();
   const bool waits = !question_.stale && question_.doubt.empty() &&
-                     runs_.env_.now() - *lacks_record_since_ < kFreshnessPatience;
+                     runs_.env_.now() - *lacks_record_since_ < patience();
   return waits ? nullptr : &kNoRecord;
 }
 
@@ -126,6 +138,15 @@ std::optional<RunQuery::BothParts> RunQuery::both_parts() {
                    found->record.reductions};
 }
 
+Shortfall RunQuery::shortfall_of(const RunSummary& run, const LatePart& part) const {
+  uint64_t late = 0;
+  for (SourceIndex source = 0; source < runs_.instrument_.sources.size(); ++source)
+    late += KnownLate(run, part, source).events;
+  Shortfall shortfall{late};
+  for (const auto& [source, omissions] : omissions_of(run)) shortfall.omitting.push_back(source);
+  return shortfall;
+}
+
 // The totals themselves need no catalogue, so they wait only briefly for it.
 bool RunQuery::count_late_events() {
   const RunSummary* found_run = summary();
@@ -133,11 +154,8 @@ bool RunQuery::count_late_events() {
   doubts_ = {};
   const auto count = [this](const RunSummary& run, const LatePart& part) {
     doubts_.add(run);
-    omitting_.clear();
-    for (const auto& [source, omissions] : omissions_of(run)) omitting_.push_back(source);
-    late_events_ = 0;
-    for (SourceIndex source = 0; source < runs_.instrument_.sources.size(); ++source)
-      *late_events_ += KnownLate(run, part, source).events;
+    shortfalls_ = {{run.plan.id, shortfall_of(run, part)}};
+    late_events_ = shortfalls_.at(run.plan.id).late_events;
     return true;
   };
   if (!found_run->totals_at) return count(*found_run, {});
@@ -147,6 +165,7 @@ bool RunQuery::count_late_events() {
   late_events_.reset();
   if (record == &kNoRecord || !(caught_up_ || question_.stale)) {
     doubts_.add_unknown(&run);
+    shortfalls_ = {{run.plan.id, {.omitting = shortfall_of(run, {}).omitting}}};
     return true;
   }
   return count(with_late_tallies(std::move(run), *record), record->late);
@@ -155,26 +174,36 @@ bool RunQuery::count_late_events() {
 bool RunQuery::find_doubts(const Summed& summed) {
   const View& view = question_.view.value();
   const RunId first = summed.extent.first_run;
+  const bool asks_catalogue = view.download || view.span.bounded();
+  const bool tells_shortfalls = asks_catalogue && has_notes(view);
   doubts_ = {};
+  shortfalls_.clear();
   for (RunId id = summed.extent.last_run; id != kNoRun && id >= first; --id) {
     const RunSummary* run = runs_.at_hand(id);
     if (run != nullptr && !run->totals_at) {
       doubts_.add(*run);
+      if (tells_shortfalls) shortfalls_[id] = shortfall_of(*run, {});
       continue;
     }
-    if (run != nullptr && run->plan.gates.empty() && !goes_by_a_sensor(summed)) continue;
-    if (!catalogued_doubts_.contains(id)) {
+    const bool may_doubt = run == nullptr || !run->plan.gates.empty() || goes_by_a_sensor(summed);
+    if (!may_doubt && !tells_shortfalls) continue;
+    if (!catalogued_news_.contains(id)) {
       const catalogue::Record* record =
-          view.download || view.span.bounded() ? record_if_prompt(id, id - first) : &kNoRecord;
+          asks_catalogue ? record_if_prompt(id, id - first) : &kNoRecord;
       if (record == nullptr) return false;
       if (run == nullptr && record->summary) run = &*record->summary;
       if (run == nullptr || record == &kNoRecord || !(caught_up_ || question_.stale)) {
+        if (tells_shortfalls) shortfalls_[id] = {};
+        if (!may_doubt) continue;
         doubts_.add_unknown(id == first ? run : nullptr);
         break;
       }
-      catalogued_doubts_[id].add(with_late_tallies(*run, *record));
+      const RunSummary whole = with_late_tallies(*run, *record);
+      catalogued_news_[id].doubts.add(whole);
+      catalogued_news_[id].shortfall = shortfall_of(whole, record->late);
     }
-    doubts_.add(catalogued_doubts_.at(id));
+    doubts_.add(catalogued_news_.at(id).doubts);
+    if (tells_shortfalls) shortfalls_[id] = catalogued_news_.at(id).shortfall;
   }
   return true;
 }

@@ -5,7 +5,7 @@
 
 #include "serve/api/fields.hpp"
 #include "serve/api/question.hpp"
-#include "serve/pictures/unheeded_doubts.hpp"
+#include "serve/pictures/run_notes.hpp"
 #include "serve/queries/runs.hpp"
 
 namespace halvard::gateway {
@@ -39,13 +39,20 @@ class RunQuery {
   const KnownDoubts& doubts() const { return doubts_; }
   /// Those that `describe` of one run has shown.
   const LateDoubts& late_doubts() const { return late_doubts_; }
-  /// The sources for which that run is known to have omissions.
-  const std::vector<SourceIndex>& omitting() const { return omitting_; }
+  /// Of that run, or of the runs of those windows if the answer has notes and asks the catalogue.
+  const Shortfalls& shortfalls() const { return shortfalls_; }
   /// The run, or the page of runs, that the question asks for.
   std::optional<Json> describe();
 
  private:
+  struct CataloguedNews {
+    KnownDoubts doubts;
+    Shortfall shortfall;
+  };
+
   RunId named_run() const;
+  Duration patience() const;
+  Shortfall shortfall_of(const RunSummary& run, const LatePart& part) const;
   // These two return whether the wait is over.
   bool await_freshness();
   bool await_every_run();
@@ -75,8 +82,8 @@ class RunQuery {
   LateDoubts late_doubts_;
   KnownDoubts doubts_;
   /// `search_` holds only one run at a time.
-  std::map<RunId, KnownDoubts> catalogued_doubts_;
-  std::vector<SourceIndex> omitting_;
+  std::map<RunId, CataloguedNews> catalogued_news_;
+  Shortfalls shortfalls_;
 
   /// The page so far, and the next run for it.
   Json listed_ = Json::array();
