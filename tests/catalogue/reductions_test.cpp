@@ -16,7 +16,7 @@ TEST(ARepeatedReduction, HasNoEffectAfterItWasReplacedOrRemoved) {
     ASSERT_TRUE(order(record, ordered_by(command), ids.back(), Offset{2 * command}));
     ids.push_back(record.reductions.back().spec.id);
     // The first is replaced while it is pending.
-    ASSERT_TRUE(command == 1 || conclude(record, ids.back(), 0, "", Offset{2 * command + 1}));
+    ASSERT_TRUE(command == 1 || conclude(record, ids.back(), 0, "", Offset{2 * command + 1}, ""));
   }
   ASSERT_TRUE(remove_reduction(record, ids.back()));
 

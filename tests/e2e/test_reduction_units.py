@@ -1,16 +1,16 @@
 """A reduction compares no values of a sensor that are in different units."""
 
+import h5py
 import halvard
 import pytest
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
 COLD = {"heat": (20, 30)}
 
 
 @pytest.fixture(scope="module")
-def small(start_shared_cluster):
+def cluster(start_shared_cluster):
     """Run 1 has 12 pulses at 25 K, and then 12 at 25 degC, by a sensor that a command added."""
     cluster = start_shared_cluster()
     with ByHand(cluster, "sample") as beam:
@@ -24,7 +24,12 @@ def small(start_shared_cluster):
         beam.play(6)
         beam.small.stop_run(timeout=PATIENCE)
     cluster.audited_run(1)
-    return beam.small
+    return cluster
+
+
+@pytest.fixture
+def small(cluster):
+    return halvard.connect("small", cluster.client_file, patience=PATIENCE)
 
 
 def test_a_filter_takes_only_pulses_of_one_unit(small):
@@ -39,8 +44,15 @@ def test_an_axis_takes_no_pulses_of_two_units(small):
         small.reduce("sliced", halvard.Axis("sensor", 0, 300, 30, sensor="heat"), run=1)
 
 
-@open_bug("reduction-axis-lacks-the-runs-unit.md")
-def test_an_axis_has_the_unit_of_its_pulses(small):
+def test_an_axis_has_the_unit_of_its_pulses(cluster, small, tmp_path):
     axis = halvard.Axis("sensor", 0, 300, 30, sensor="heat")
-    unit = small.reduce("kelvin", axis, run=1, seconds=(0, 0.2)).axis.unit
-    expect(unit == "K", f"the axis is in {unit!r}")
+    units = {"kelvin": "K", "celsius": "degC"}
+    for name, seconds in ("kelvin", (0, 0.2)), ("celsius", (0.3, None)):
+        made = small.reduce(name, axis, run=1, banks=["bank1"], seconds=seconds)
+        assert made.axis.unit == units[name]
+    with pytest.raises(halvard.HalvardError, match="other bins"):
+        small.curve("kelvin", run=1, background=1, background_histogram="celsius")
+    cluster.run("export", "small", "--run", 1, "--output", tmp_path / "own.nxs")
+    with h5py.File(tmp_path / "own.nxs") as root:
+        for name, unit in units.items():
+            assert root[f"entry/reductions/{name}/{name}_histogram/sensor"].attrs["units"] == unit

@@ -15,6 +15,7 @@
 #include "base/error.hpp"
 #include "compute/fold/bins.hpp"
 #include "formats/slices.hpp"
+#include "model/instrument/axis_unit.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
 #include "pipeline/frames/late_events.hpp"
@@ -228,6 +229,7 @@ void write_reductions(const Node& entry, const Instrument& instrument, recount::
       group.add_text("error", error.what());
       continue;
     }
+    if (const Axis* axis = sensor_axis(reduction.spec)) fill_axis_unit(order.histogram, axis->unit);
     write_reduction(group, instrument, run, order, result);
   }
 }

@@ -1,6 +1,7 @@
 #include "pipeline/catalogue/reductions.hpp"
 
 #include "base/error.hpp"
+#include "model/instrument/axis_unit.hpp"
 
 namespace halvard::catalogue {
 namespace {
@@ -67,13 +68,14 @@ bool note_progress(Record& record, HistogramId id, uint64_t events) {
 }
 
 bool conclude(Record& record, HistogramId id, uint64_t events, const std::string& failure,
-              Offset at) {
+              Offset at, const std::string& axis_unit) {
   Reduction* const reduction = pending_in(record, id);
   if (reduction == nullptr) return false;
   reduction->events = events;
   reduction->failure = failure;
   if (!failure.empty()) return true;
   reduction->result_at = at;
+  fill_axis_unit(reduction->spec, axis_unit);
   drop_if(record, [id, name = reduction->spec.name](const Reduction& one) {
     return one.spec.name == name && one.spec.id != id;
   });

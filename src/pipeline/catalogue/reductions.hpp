@@ -19,7 +19,7 @@ bool order(Record& record, Reduction reduction, HistogramId replaces, Offset at)
 bool note_progress(Record& record, HistogramId id, uint64_t events);
 /// Without a failure, `at` has its result, and only then does the one that it replaces go.
 bool conclude(Record& record, HistogramId id, uint64_t events, const std::string& failure,
-              Offset at);
+              Offset at, const std::string& axis_unit);
 bool remove_reduction(Record& record, HistogramId id);
 
 }  // namespace halvard::catalogue

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "formats/slices.hpp"
+#include "model/instrument/axis_unit.hpp"
 #include "model/instrument/reach.hpp"
 #include "model/instrument/spelling.hpp"
 #include "pipeline/reduction/late_reader.hpp"
@@ -163,6 +164,7 @@ void Coordinator::check_order() try {
     if (!settings) return;
     ++progress_.steps;
     const Instrument described = revised(instrument_, settings->revision.parts);
+    axis_unit_ = described_axis_unit(described, order_.histogram);
     if (std::exchange(needs_check_, false))
       offload(std::bind_front(check_intent, described, order_));
     offload(std::bind_front(check_times, instrument_, described, order_));
@@ -204,7 +206,8 @@ void Coordinator::advance() try {
                                offloaded_.size() > kMostUnadded);
   reader_.reset();
   if (!unchecked_.empty() || !dealer_->is_idle() || !offloaded_.empty()) return;
-  if (std::exchange(is_summed_, true)) return end({{}, progress_.events, sums_->result});
+  if (std::exchange(is_summed_, true))
+    return end({{}, progress_.events, sums_->result, axis_unit_});
   offload([sums = sums_, result = planner_->result()]() mutable {
     result.counts = sums->on_time.to_counts();
     result.late_counts = sums->late.to_counts();

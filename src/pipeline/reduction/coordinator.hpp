@@ -61,6 +61,8 @@ class Coordinator {
   std::optional<uint64_t> newest_version_;
   /// Of its intent. A backfill's was checked when it was given.
   bool needs_check_ = !request_.order;
+  /// `settings_` sees to it that all those versions agree on it.
+  std::string axis_unit_;
   std::optional<RivalReader> rival_reader_;
   std::unique_ptr<Planner> planner_;
   std::unique_ptr<Dealer> dealer_;

@@ -36,7 +36,9 @@ struct Outcome {
   uint64_t events = 0;
   /// An encoded `ReductionResult`.
   Bytes result;
-  MSGPACK_DEFINE(failure, events, result)
+  /// That of the sensor of its axis, at its pulses.
+  std::string axis_unit;
+  MSGPACK_DEFINE(failure, events, result, axis_unit)
 };
 
 /// It opens a link for jobs, and is answered with a `Capacity`.

@@ -1,6 +1,7 @@
 #include "pipeline/reduction/past_settings.hpp"
 
 #include "base/error.hpp"
+#include "model/instrument/axis_unit.hpp"
 #include "model/instrument/band.hpp"
 #include "model/instrument/motors.hpp"
 #include "model/instrument/strict_table.hpp"
@@ -110,14 +111,8 @@ void PastSettings::check(const Parts& own_parts, const Settings& settings) const
     if (order_.parts.contains("position/" + one.name))
       throw Error("the readings of '{}' give its position; change its 'offset' instead", one.name);
   }
-  // Whoever took the order may not have known a sensor of these pulses, nor so its unit.
   HistogramSpec spec = order_.histogram;
-  std::vector<Axis> axes = spec.axes();
-  for (Axis& axis : axes) {
-    const Sensor* sensor = described.find_sensor(axis.sensor);
-    if (sensor != nullptr && axis.unit.empty()) axis.unit = sensor->unit;
-  }
-  if (!axes.empty()) spec.set_axes(std::move(axes));
+  fill_axis_unit(spec, described_axis_unit(described, spec));
   if (const auto cause = check_histogram(described, spec)) throw Error("{}", *cause);
 }
 

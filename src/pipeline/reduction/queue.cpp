@@ -58,9 +58,9 @@ void Queue::note_progress() {
 }
 
 void Queue::save(Outcome outcome) {
-  const auto conclude = [id = id_, events = outcome.events, failure = outcome.failure](
-                            catalogue::Record& record, Offset at) {
-    return catalogue::conclude(record, id, events, failure, at);
+  const auto conclude = [id = id_, events = outcome.events, failure = outcome.failure,
+                         unit = outcome.axis_unit](catalogue::Record& record, Offset at) {
+    return catalogue::conclude(record, id, events, failure, at, unit);
   };
   step_ = editor_.attach(run_, conclude, std::move(outcome.result), [](const auto& /*saved*/) {});
   call_.reset();

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/error.hpp"
+#include "model/instrument/axis_unit.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
 #include "model/instrument/reach.hpp"
@@ -56,7 +57,7 @@ const Form& form_of(const Json& json) {
   throw Refusal(Status::kBadRequest, "there is no command '{}'; {}", name, suggest(name, names));
 }
 
-Axis parse_axis(const Instrument& instrument, const Json& json) {
+Axis parse_axis(const Json& json) {
   const Fields fields(
       json, "an axis",
       {"quantity", "sensor", "unit", "low", "high", "bins", "logarithmic", "gravity"});
@@ -77,8 +78,7 @@ Axis parse_axis(const Instrument& instrument, const Json& json) {
             .logarithmic = fields.get("logarithmic", false),
             .gravity = fields.get("gravity", has_gravity_by_default(*quantity)),
             .sensor = sensor};
-  if (const Sensor* known = instrument.find_sensor(sensor))
-    axis.unit = fields.get("unit", known->unit);
+  if (!sensor.empty()) axis.unit = fields.get<std::string>("unit", "");
   const std::optional<double> first = first_number_of(*quantity);
   axis.low = first ? fields.get("low", *first) : fields.get<double>("low");
   if (!first) axis.high = fields.get<double>("high");
@@ -94,12 +94,11 @@ HistogramSpec parse_binning(const Instrument& instrument, const Fields& fields) 
                      .groups_per_bank = fields.get<uint32_t>("groups_per_bank", 0),
                      .monitor = fields.get<std::string>("monitor", ""),
                      .makeup = instrument.makeup};
-  if (const Json* axis = fields.find("axis")) spec.axis = parse_axis(instrument, *axis);
+  if (const Json* axis = fields.find("axis")) spec.axis = parse_axis(*axis);
   if (const Json* list = fields.find("axes")) {
     if (spec.axis) throw Refusal(Status::kBadRequest, "give only one of 'axis' and 'axes'");
     std::vector<Axis> axes;
-    for (const Json& axis : list_of(*list, "axes", 1, kMaxAxes))
-      axes.push_back(parse_axis(instrument, axis));
+    for (const Json& axis : list_of(*list, "axes", 1, kMaxAxes)) axes.push_back(parse_axis(axis));
     spec.set_axes(std::move(axes));
   }
   if (const Json* list = fields.find("banks")) {
@@ -141,6 +140,7 @@ namespace {
 HistogramSpec parse_histogram(const Instrument& first, const Parts& parts, const Fields& fields) {
   const Instrument instrument = revised(first, parts);
   HistogramSpec spec = parse_binning(instrument, fields);
+  fill_axis_unit(spec, described_axis_unit(instrument, spec));
   std::optional<std::string> cause = check_histogram(instrument, spec);
   try {
     if (!cause) cause = check_reach(instrument, spec);

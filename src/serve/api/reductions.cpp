@@ -13,6 +13,8 @@ namespace halvard::gateway {
 namespace {
 
 constexpr size_t kMaxFilterSensors = 16;
+/// It is in the run's record before any description has checked it.
+constexpr size_t kMaxAxisUnitBytes = 256;
 
 /// A null leaves its end open.
 std::pair<double, double> parse_range(const Json& json, std::string_view name) {
@@ -88,6 +90,8 @@ ReductionCommand parse_reduction(const Instrument& instrument, PulseRange pulses
     order.filter.pulses = parse_seconds(*seconds, pulses, instrument.pulse_hz);
   if (const Json* sensors = fields.find("sensors")) order.filter.sensors = parse_sensors(*sensors);
   const Axis* const axis = sensor_axis(order.histogram);
+  if (axis != nullptr && axis->unit.size() > kMaxAxisUnitBytes)
+    throw Error("an axis's 'unit' has at most {} bytes", kMaxAxisUnitBytes);
   for (const auto& [name, doubt] : doubts) {
     const bool filters = std::ranges::count(order.filter.sensors, name, &SensorRange::sensor) > 0;
     if (filters || (axis != nullptr && axis->sensor == name)) order.late_doubts[name] = doubt;
