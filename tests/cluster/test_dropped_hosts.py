@@ -73,11 +73,24 @@ def test_a_drained_host_that_does_not_answer_is_not_taken_for_finished(hosts):
 def test_a_second_host_is_not_dropped_while_the_first_ones_data_is_copied(hosts):
     cluster = hosts.cluster
     hosts.describe_as_one_list([2, 5, 6, 9])
-    successors = [one for one in cluster.status("log") if one["host"] != f"{hosts.stem}1"]
+    left = cluster.process("log", host=f"{hosts.stem}1")["name"]
+    successors = [one for one in cluster.status("log") if one["name"] != left]
     # Without the log, no archiver can catch up.
     with cluster.paused(*successors):
         cluster.run("reload", "--all")
         assert "Wait for a clean status" in refusal(hosts, [5, 6, 9])
+
+    def metrics(**fields):
+        return [one["metrics"] for one in cluster.status(metrics=True, **fields)]
+
+    # Its streams move one by one, and the status may be clean between two of them.
+    wait_for(lambda: metrics(name=left)[0].get("log_streams_placed") == 0, "its streams to move")
+    wait_for(
+        lambda: all(
+            one and not one.get("archive_streams_filling") for one in metrics(role="archiver")
+        ),
+        "the archivers to hear from each other",
+    )
     hosts.says("Nothing is wrong")
     assert not refusal(hosts, [5, 6, 9])
 
@@ -132,7 +145,7 @@ def test_hosts_that_a_refused_file_adds_run_no_doubles(loopback_hosts, returning
 
     change([5, 6, 9])
     assert hosts.places() == before
-    assert generator.stop() == 0
+    assert generator.wind_down() == 0
     cluster.check_run(1, generator.ledger())
 
 

@@ -291,7 +291,7 @@ def test_a_node_that_restarts_gets_a_table_that_only_the_archive_still_has(start
     assert in_log()
     generator = cluster.start_generator(3600, rate="4M", run=False)
     wait_for(lambda: not in_log(), "the table to leave the log")
-    assert generator.stop() == 0
+    assert generator.wind_down() == 0
     for node in cluster.status("node"):
         cluster.signal(node, signal.SIGKILL)
     cluster.check_run(1, cluster.generate(0.5, seed=2))

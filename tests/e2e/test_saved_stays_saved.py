@@ -78,7 +78,7 @@ def test_every_disk_is_lost_in_turn_under_load(start_cluster, tmp_path):
     for name in (f"{role}-{n}" for n in range(3) for role in ("archiver", "log", "etcd")):
         lose_disks(cluster, name)
         cluster.wait_for_health()
-    assert generator.stop() == 0
+    assert generator.wind_down() == 0
 
     cluster.check_run(2, generator.ledger())
     for gateway in cluster.status("gateway"):
@@ -209,9 +209,15 @@ def archivers_down(cluster):
         yield
 
 
+def wait_for_keepers(cluster, stream):
+    """A third archiver stands in for a slow one, and has chunks until that has caught up."""
+    wait_for(lambda: len({one.parent for one in chunks_of(cluster, stream)}) == 2, "the keepers")
+
+
 def end_chunks(beam):
     """Returns the bank's chunks so far."""
     play_until_archived(beam)
+    wait_for_keepers(beam.cluster, "bank1")
     with archivers_down(beam.cluster):
         return set(chunks_of(beam.cluster, "bank1"))
 
@@ -344,11 +350,7 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
         # Their sockets may hold the lost entries.
         for victim in victims:
             cluster.signal(victim, signal.SIGKILL)
-    # An interrupted generator gives its backlog only 5 s.
-    wait_for(
-        lambda: time.time_ns() - generator.ledger()[-1]["time_ns"] < 2e9, "the backlog to be saved"
-    )
-    assert generator.stop() == 0
+    assert generator.wind_down() == 0
     # The first run's part of the loss is found only by scrubbing.
     named = "small/bank1 is incomplete for run 1, 2."
     harmed = ["bank1", "bank1/stripe-00", "bank1/stripe-01"] if "*" in streams else [streams]
@@ -412,7 +414,7 @@ def test_uncounted_timing_that_loses_every_copy_is_written_off(start_cluster):
         # Their sockets hold the lost entries.
         for root in roots:
             cluster.signal(root, signal.SIGKILL)
-    assert generator.stop() == 0
+    assert generator.wind_down() == 0
 
     def written_off():
         cluster.run("archive", "write-off", "small", "--yes")

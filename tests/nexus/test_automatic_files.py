@@ -302,6 +302,12 @@ def send_late_to(beam, pixel, events):
     beam.play(6)
 
 
+def put_back(folder):
+    """In one step, or an exporter that tries just then would make another."""
+    folder.with_name("link").symlink_to("away")
+    folder.with_name("link").replace(folder)
+
+
 def test_an_export_by_hand_does_not_end_a_runs_supplements(start_exporting, tmp_path):
     cluster, folder = start_exporting(), tmp_path / "files"
     with ByHand(cluster) as beam:
@@ -314,8 +320,7 @@ def test_an_export_by_hand_does_not_end_a_runs_supplements(start_exporting, tmp_
         cluster.run("export", "small", "--run", 1, "--output", tmp_path / "mine.nxs")
         cluster.run("archive", "delete", "small", "--run", 1)
         send_late_to(beam, 2, 9)
-        folder.unlink()
-        (tmp_path / "away").rename(folder)
+        put_back(folder)
 
         def supplemented():
             files = beam.small.run(1).file.get("supplements", [])
@@ -433,8 +438,7 @@ def test_a_supplement_that_was_written_again_after_the_copy_leaves_the_list(
         beam.play(6)
         send_late_to(beam, 3, 2)
         wait_for(lambda: "error" in beam.small.run(1).file, "the exporter to fail")
-        (tmp_path / "link").symlink_to("away")
-        (tmp_path / "link").replace(folder)
+        put_back(folder)
         assert await_supplement(beam, 7) == [7]
     (listed,) = beam.small.run(1).file["supplements"]
     assert events_in(listed["path"], "late_events/bank1") == 7

@@ -30,6 +30,16 @@ MARK = "HALVARD_TEST_DIRECTORY"
 STATUS_TRIES = 8
 
 
+def _wind_down(generator):
+    """Once it is interrupted, it gives its backlog only 5 s. So that is saved first."""
+
+    def has_caught_up():
+        return any(one["time_ns"] > time.time_ns() - 2e9 for one in generator.ledger()[-1:])
+
+    wait_for(lambda: has_caught_up() or not generator.running(), "the backlog to be saved")
+    return generator.stop()
+
+
 def _was_too_slow(process):
     """It runs, but gave no report. A worker's comes from its node, which may be paused."""
     return process["state"] == "unreachable" and process["pid"] and process["role"] != "worker"
@@ -161,12 +171,16 @@ class Cluster:
         return self._children[-1]
 
     def start_generator(self, seconds, *options, rate="100k", seed=7, run=True, name=None):
-        """Returns a `Child` whose `ledger()` gives the pulses acknowledged so far."""
+        """Returns a `Child` whose `ledger()` gives the pulses acknowledged so far.
+
+        Its `wind_down()` is a `stop()` that loses no backlog.
+        """
         file = self.directory / f"{next(self._numbers)}-ledger.jsonl"
         file.touch()
         options += ("--rate", rate, "--seconds", seconds, "--seed", seed, "--ledger", file)
         child = self.spawn("generate", name or self.name, *options, *(["--run"] if run else []))
         child.ledger = lambda: [json.loads(line) for line in file.read_text().split("\n")[:-1]]
+        child.wind_down = lambda: _wind_down(child)
         return child
 
     def generate(self, seconds, *options, **keywords):
