@@ -9,6 +9,6 @@
 **Fix.** It refuses the run if any late event is deleted, and saves no verdict.
 
 **Cost.** An exporter recounts too, so it fails rather than write a whole file of a kept run that lacks late events.
-That is open, and known only from reading. It needs late events that went with other pulses, and no deletion of their own run. Today's deletions spare those, so no test has made that state.
+That is open, and known only from reading. It needs late events that went with other pulses, and no deletion of their own run. Deletions have spared those since 14da856, so only data of 8c0f843 can be in that state, and no test has made it.
 
 **Test.** `test_a_recount_does_not_call_a_run_different_whose_late_events_are_deleted`.

@@ -11,9 +11,13 @@ The record kept the old file's size, checksum and `late: 0`, and gained an empty
 
 **Cost** The recorded checksum is that of the file as it is found, since the restore has undone the first. The record does not call it recounted.
 
-**What is open** An independent test of this fix, by a model, sent three more late events after the backup. The file then has eight and the restored run five, and the record is as wrong as before.
-`find_first_with_all` takes only a label with exactly the run's numbers. Taking a larger one would have the record vouch for events that the restore has undone. No other fix was tried.
+**A fuller file** An independent test of this fix, by a model, sent three more late events after the backup. The file then had eight and the restored run five, and only a label with the run's own numbers was taken.
+Now a deleted run takes a fuller one too. The record shows all eight, but only five count as filed, so later ones still get a supplement.
 
-**Test** `test_a_restored_record_describes_the_newer_file_of_a_deleted_run`, whose second case is expected to fail.
+**A false lead** The label is trusted, but retention deletes nothing on its word, since such a file is never called recounted.
+
+**What is open** Known only from reading: if the file had all the run's late events at the backup, and gained more after it, the record keeps the older size. And labels have only numbers, so undone late events can pass for others that were deleted with `--yes` before any file had them.
+
+**Test** `test_a_restored_record_describes_the_newer_file_of_a_deleted_run`.
 
 The same reading gave three leads, all true: [a hold for a dead source](hold-for-a-dead-source.md), [late batches without a checksum](restored-log-brings-deleted-events-back.md#three-more-ways-back) and [a blocked supplement](write-off-blocks-a-supplement.md).

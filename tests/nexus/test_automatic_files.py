@@ -14,7 +14,6 @@ import numpy as np
 import psutil
 import pytest
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from harness.shim import Shim
 
@@ -479,9 +478,7 @@ def test_a_job_that_counts_very_many_bins_itself_does_not_copy_them_for_each_cor
     assert 0 < peak_bytes < 640 << 20
 
 
-@pytest.mark.parametrize(
-    "undone", [0, pytest.param(3, marks=open_bug("restored-record-misstates-a-deleted-runs-file"))]
-)
+@pytest.mark.parametrize("undone", [0, 3])
 def test_a_restored_record_describes_the_newer_file_of_a_deleted_run(
     start_exporting, tmp_path, undone
 ):
@@ -525,7 +522,7 @@ def test_a_restored_record_describes_the_newer_file_of_a_deleted_run(
     cluster.start()
     wait_for(lambda: has_late_events() or listed().get("supplements"), "the exporter to act")
     assert events_in(path, "late_events/bank1") == 5 + undone
-    expect(listed()["bytes"] == path.stat().st_size, "the record has the older file's size")
+    assert listed()["bytes"] == path.stat().st_size
     assert has_late_events() and not listed().get("supplements")
     # It checks the file, and would ask before it deleted a run whose file has changed.
     cluster.run("archive", "delete", "small", "--run", 1)

@@ -143,7 +143,7 @@ fs::path AutomaticFile::publish(const catalogue::Manifest& manifest,
   throw Error("other files have the name {} and {} like it", wanted_.string(), kMaxNamesakes);
 }
 
-std::optional<catalogue::Manifest> AutomaticFile::find_first_with_all(
+std::optional<AutomaticFile::Found> AutomaticFile::find_first_with_all(
     const recount::Run& run, const catalogue::Manifest& supplement) const {
   catalogue::Manifest first = supplement;
   for (auto& [source, held] : first.sources) {
@@ -151,19 +151,22 @@ std::optional<catalogue::Manifest> AutomaticFile::find_first_with_all(
     held.events = run.summary.exposure.tallies_of(source).saved;
     held.late = std::exchange(held.late_deleted, 0);
   }
-  const auto numbers = [](const auto& one) {
-    return std::tuple(one.first, one.second.events, one.second.late, one.second.late_deleted);
+  const auto has_all = [&run](const auto& file, const auto& own) {
+    return file.first == own.first && file.second.events == own.second.events &&
+           file.second.late_deleted == 0 &&
+           (run.deleted_by ? file.second.late >= own.second.late
+                           : file.second.late == own.second.late);
   };
   for (int number = 1; fs::exists(fs::symlink_status(namesake(first_, number))); ++number) {
     const fs::path path = namesake(first_, number);
     const std::optional<Label> held = held_by(path, identity_);
     if (!held || held->doubts < first.doubts ||
-        !std::ranges::equal(held->sources, first.sources, {}, numbers, numbers))
+        !std::ranges::equal(held->sources, first.sources, has_all))
       continue;
     first.path = path;
     first.bytes = fs::file_size(path);
     first.checksum = checksum_of_file(path);
-    return first;
+    return Found{first, held->sources};
   }
   return std::nullopt;
 }

@@ -28,10 +28,16 @@ class AutomaticFile {
   std::filesystem::path publish(const catalogue::Manifest& manifest,
                                 const IsUndone& is_undone) const;
 
+  struct Found {
+    /// It counts only the run's own late events, so that later ones do not pass for filed.
+    catalogue::Manifest manifest;
+    /// With any that a restore has undone.
+    catalogue::HeldEvents held;
+  };
   /// For an empty `supplement`: the run's first file, if that has all the late events which were
   /// deleted. A restore may have undone the record of its being written again.
-  std::optional<catalogue::Manifest> find_first_with_all(
-      const recount::Run& run, const catalogue::Manifest& supplement) const;
+  std::optional<Found> find_first_with_all(const recount::Run& run,
+                                           const catalogue::Manifest& supplement) const;
 
  private:
   std::filesystem::path partial_of(uint32_t writer) const;

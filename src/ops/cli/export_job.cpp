@@ -152,7 +152,7 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   outcome.manifest.automatic = true;
   if (options.amends && outcome.is_supplement) {
     if (auto first = file.find_first_with_all(run, outcome.manifest))
-      return {.manifest = std::move(*first)};
+      return {.manifest = first->manifest, .found = first->held};
   }
   outcome.manifest.path = file.publish(outcome.manifest, is_undone);
   return outcome;

@@ -27,7 +27,9 @@ struct Outcome {
   std::string recount;
   /// The file that has changed stays the run's, so nothing was written.
   bool is_left = false;
-  MSGPACK_DEFINE(error, manifest, is_supplement, without_events, recount, is_left)
+  /// What a file holds that was found, and not written. It may have more late events than the run.
+  catalogue::HeldEvents found;
+  MSGPACK_DEFINE(error, manifest, is_supplement, without_events, recount, is_left, found)
 };
 
 inline constexpr uint64_t kFilePartBytes = uint64_t{1} << 20;

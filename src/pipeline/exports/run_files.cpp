@@ -111,7 +111,9 @@ bool record_outcome(const Instrument& instrument, const Job& job, const Outcome&
       (earlier && (renews ? knows_more(*earlier, manifest) : !knows_more(manifest, *earlier)))) {
     return false;
   }
-  json note = catalogue::note_of(instrument, manifest);
+  Manifest shown = manifest;
+  if (!outcome.found.empty()) shown.sources = outcome.found;
+  json note = catalogue::note_of(instrument, shown);
   file.erase("error");
   if (outcome.is_supplement) {
     json& supplements = file["supplements"];
