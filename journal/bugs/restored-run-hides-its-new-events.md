@@ -7,11 +7,15 @@ They were counted and stored, but no file had them. `export` and `reduce` said t
 
 **Cause** The order to delete the run's first pulse outlasts the restore, by design. `add_deletion` and `DeletionNotes` take any deleted pulse for the whole run. Exports, `job_for` and reductions go by those two.
 
-**What is open** All of it. Until it is fixed, stop a restored run that `run list` calls deleted before the sources start.
+**Fix** A run with an order for its first pulse, and none for the next, has a remainder. `deleted_start_of` finds each source's last deleted entry, and an export has all that follows.
+The file names the pulses that lack events, the command says how many are missing, and a replay takes those pulses as not live.
+The exporters write that file too, since the deletion's note [now leaves a job open](restored-run-never-finds-its-file.md).
 
-Two fixes were weighed by reading the code. Neither was built.
+**Not taken** Stopping such a run at the restore. Its deletion is known only once an archiver answers, and events can come before that.
 
-- Export the pulses that remain. The file must then state which pulses it lacks, and the recount and retention's check of the file must allow for them. Dropping the refusal in `export_partial` does none of that.
-- Stop such a run at the restore. Its deletion is known only once an archiver answers, and events can come before that.
+**Cost** Files can have `deleted_pulses`, which may name a few whole pulses too. Loading such a run reads its entries from before the deletion.
+A recount or a reduction needs the whole run, so both still refuse it. Retention never deletes the new events, since no file is recounted.
 
-**Test** `test_an_expired_run_that_goes_on_after_a_restore_gives_its_new_events`, which is expected to fail.
+**What is open** Known only from reading: after 512 later orders, the one for the first pulse is folded into a summary, which the restore may undo whole. An export then fails at the first deleted entry.
+
+**Tests** `test_an_expired_run_that_goes_on_after_a_restore_gives_its_new_events` and `test_large_batches_of_such_a_run_reach_its_file_too`.

@@ -7,7 +7,11 @@ The record had only the false error "has more late events or doubts by now". Fet
 
 **Cause** By reading: the job sees the deletion and writes a file without events. `AutomaticFile::takes_over` throws, since the old file has more. Then the run is noted as deleted, so `job_for` never tries again.
 
-**What is open** All of it. One fix was weighed by reading the code, and not built: let a first job use `find_first_with_all`, as [an amendment does](restored-record-misstates-a-deleted-runs-file.md).
-That works only if the job ends before the note is written, since `record_outcome` drops its result afterwards. So `job_for` must also give a job to each deleted run that has no file, and record that it has looked.
+**Fix** A deleted run's first job looks for a file with the run's label, and records the fullest. Late events that are not deleted then get a supplement.
+If the archivers note a deletion on a record without a file, the note has `before_file`, and the run still gets that job.
 
-**Test** `test_a_restored_record_names_the_file_that_came_after_the_backup`, which is expected to fail.
+**Not taken** A job for every deleted run without a file. Adding `export` to an old instrument would then have read all of those.
+
+**Cost** The note has a new key. The recorded checksum is that of the file as it is found. If `archive delete` is interrupted before its own note, a run without a file gets one without events.
+
+**Tests** `test_a_restored_record_names_the_file_that_came_after_the_backup` and `IsDueAfterADeletionOnlyIfThatWasFoundOutBeforeItHadOne`.

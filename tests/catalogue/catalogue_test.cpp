@@ -254,6 +254,7 @@ TEST_F(CatalogueTest, TheArchiversDeletionsAreNotedOnceTheirRunsPulsesAreKnown) 
   for (const RunId run : {5, 6}) finish(run);
   std::map<RunId, Json> runs = all_runs(10);
   EXPECT_EQ(runs[1]["deleted"]["by"], "ada");
+  EXPECT_EQ(runs[1]["deleted"]["before_file"], true);
   EXPECT_FALSE(runs[2].contains("deleted"));
   EXPECT_EQ(runs[3]["deleted"], (Json{{"value", 7}}));
   EXPECT_EQ(runs[4]["deleted"]["by"], "bo");

@@ -54,6 +54,15 @@ TEST_F(ARunsFile, IsDueForALateDoubtThoughItHasNoEvents) {
   }
 }
 
+TEST_F(ARunsFile, IsDueAfterADeletionOnlyIfThatWasFoundOutBeforeItHadOne) {
+  record.notes[catalogue::kDeletedNote] = R"({"by": "ada"})";
+  EXPECT_FALSE(is_due());
+  record.notes[catalogue::kDeletedNote] = R"({"by": "retention", "before_file": true})";
+  EXPECT_TRUE(is_due());
+  EXPECT_TRUE(note(written()));
+  EXPECT_FALSE(is_due());
+}
+
 TEST_F(ARunsFile, IsNotDueForTheDoubtsOfItsOwnFrames) {
   const Outcome of_a_release = written();
   run.sensor_doubts["t"] = {{{10}, {12}}};

@@ -529,7 +529,7 @@ class Viewer:
         """Waits until the run's file has been written, and returns its path on the cluster."""
         deadline = Deadline(timeout)
         while "path" not in (file := (found := self._finished(run, deadline)).file or {}):
-            if found.deleted or found.cancelled:
+            if (found.deleted and "before_file" not in found.deleted) or found.cancelled:
                 cause = "its raw events were deleted" if found.deleted else "it was cancelled"
                 raise HalvardError(f"run {run} gets no file, since {cause}")
             if not self.description["exports"]:

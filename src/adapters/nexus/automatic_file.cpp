@@ -10,6 +10,7 @@
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
 #include "model/instrument/export_pattern.hpp"
+#include "pipeline/frames/late_events.hpp"
 #include "platform/files.hpp"
 
 namespace halvard::nexus {
@@ -169,6 +170,27 @@ std::optional<AutomaticFile::Found> AutomaticFile::find_first_with_all(
     return Found{first, held->sources};
   }
   return std::nullopt;
+}
+
+std::optional<AutomaticFile::Found> AutomaticFile::find_fullest(const recount::Run& run) const {
+  catalogue::Manifest best{.landmark = run.landmark, .host = name_of_this_host()};
+  uint64_t most = 0;
+  for (int number = 1; fs::exists(fs::symlink_status(namesake(first_, number))); ++number) {
+    const fs::path path = namesake(first_, number);
+    const Label label = held_by(path, identity_).value_or(Label());
+    uint64_t events = 0;
+    for (const auto& [source, held] : label.sources) events += held.events + held.late;
+    if (events <= most) continue;
+    most = events;
+    best.path = path;
+    best.sources = label.sources;
+    best.doubts = std::min(label.doubts, amount_of_late_doubt(run.summary));
+  }
+  if (most == 0) return std::nullopt;
+  best.bytes = fs::file_size(best.path);
+  best.checksum = checksum_of_file(best.path);
+  best.automatic = true;
+  return Found{best, best.sources};
 }
 
 bool AutomaticFile::takes_over(const fs::path& path, const catalogue::Manifest& manifest,

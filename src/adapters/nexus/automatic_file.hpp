@@ -38,6 +38,8 @@ class AutomaticFile {
   /// deleted. A restore may have undone the record of its being written again.
   std::optional<Found> find_first_with_all(const recount::Run& run,
                                            const catalogue::Manifest& supplement) const;
+  /// The run's file with the most events, unless none has any. Both parts have its label's numbers.
+  std::optional<Found> find_fullest(const recount::Run& run) const;
 
  private:
   std::filesystem::path partial_of(uint32_t writer) const;

@@ -321,7 +321,7 @@ catalogue::Manifest export_partial(recount::History& history, const recount::Run
                                    const fs::path& partial, ExportedEvents which,
                                    const ExportProgress& progress) {
   const bool with_events = which == ExportedEvents::kAll;
-  if (with_events && run.deleted_by) {
+  if (with_events && run.deleted_by && !run.remainder) {
     throw Error(
         "the raw events of run {} were deleted by {}; --no-events exports the rest, "
         "and --only-late adds any late events that came since",
@@ -348,12 +348,16 @@ catalogue::Manifest export_partial(recount::History& history, const recount::Run
     fs::remove(partial, ignored);
     throw;
   }
-  std::array<char, HOST_NAME_MAX + 1> host{};
-  ::gethostname(host.data(), host.size() - 1);
   manifest.landmark = run.landmark;
   manifest.doubts = amount_of_late_doubt(run.summary);
-  manifest.host = host.data();
+  manifest.host = name_of_this_host();
   return manifest;
+}
+
+std::string name_of_this_host() {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  ::gethostname(host.data(), host.size() - 1);
+  return host.data();
 }
 
 }  // namespace halvard::nexus

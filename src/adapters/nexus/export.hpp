@@ -39,8 +39,9 @@ struct Label {
 /// Nothing if the file is something else, or cannot be read.
 std::optional<Label> read_label(const std::filesystem::path& file);
 
-/// As in a `Manifest`.
+/// Both as in a `Manifest`.
 uint64_t checksum_of_file(const std::filesystem::path& file);
+std::string name_of_this_host();
 
 // Its parts.
 

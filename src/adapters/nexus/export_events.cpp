@@ -133,12 +133,13 @@ class EventWriter {
     });
     close_before(Pulse::max());
     const uint64_t expected = run_.summary.exposure.tallies_of(source).saved;
-    if (events_ - before != expected) {
+    const bool lacks_some = run_.remainder && run_.remainder->lacking.contains(source);
+    if (lacks_some ? events_ - before > expected : events_ - before != expected) {
       throw Error("source '{}' has {} events in the log, but {} in the run's totals", spec.name,
                   events_ - before, expected);
     }
     WrittenSource& written = written_[source];
-    written.meant.events = expected;
+    written.meant.events = events_ - before;
     const auto finish_listed = [&](EventGroup& group) {
       group.finish(times_ns_, times_);
       written.groups.push_back(group.group().path());

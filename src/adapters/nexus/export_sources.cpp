@@ -70,6 +70,8 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
       write_pulses(group, "presumed_pulses", run.summary.presumed.at(source));
     if (run.summary.lost.contains(source))
       write_pulses(group, "lost_pulses", run.summary.lost.at(source));
+    if (run.remainder && run.remainder->lacking.contains(source))
+      write_pulses(group, kDeletedPulses, {run.remainder->lacking.at(source)});
     const PulseRanges not_live = not_live_of(run, source, gaps);
     if (spec.kind != SourceKind::kSensors) {
       write_pulses(group, kNotLive, not_live);

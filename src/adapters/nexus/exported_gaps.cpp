@@ -100,6 +100,10 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
     }
     Loss loss{name, source.child(kBankIds).read<uint32_t>()};
     loss.not_live = read_pulse_rows(recording, source.child(kNotLive));
+    if (const std::optional<Node> deleted = source.find(kDeletedPulses)) {
+      for (const PulseRange& range : read_pulse_rows(recording, *deleted))
+        add_range(loss.not_live, range);
+    }
     for (const char* tally : {"late", "left_out"}) {
       for (const uint64_t events : source.child(tally).read<uint64_t>()) loss.events += events;
     }

@@ -107,6 +107,23 @@ nlohmann::json recount_for_file(recount::History& history, const recount::Run& r
                       to_seconds(std::chrono::steady_clock::now() - start));
 }
 
+/// The file of a deleted run whose record has none, as after a restore.
+std::optional<exports::Outcome> find_forgotten_file(const cluster::Cluster& cluster,
+                                                    const JobOptions& options,
+                                                    recount::History& history,
+                                                    const recount::Run& run) {
+  const nexus::AutomaticFile file(cluster.facility.instrument(options.instrument), run, false,
+                                  options.exporter);
+  std::optional<nexus::AutomaticFile::Found> found = file.find_fullest(run);
+  if (!found) return std::nullopt;
+  // Those that are still there go into a supplement, since the file's may be undone ones.
+  for (auto& [source, held] : found->manifest.sources) {
+    const uint64_t gone = recount::read_late(history, run, source, [](const auto&... /*batch*/) {});
+    held = {held.events, std::min(held.late, gone), 0, recount::known_late(run, source).reach};
+  }
+  return exports::Outcome{.manifest = found->manifest, .found = found->held};
+}
+
 exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOptions& options,
                                 RunChoice::Saved saved) {
   recount::History& history = saved.history;
@@ -118,7 +135,12 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   recount::Run run = options.load(cluster, history);
   // They come and go, and a second try must give the same bytes.
   run.reductions.clear();
-  const std::string lack = why_without_events(history.instrument(), run);
+  const bool is_first = !options.amends && !renews;
+  if (is_first && run.deleted_by) {
+    if (auto found = find_forgotten_file(cluster, options, history, run)) return *found;
+  }
+  const std::string lack =
+      is_first && run.remainder ? "" : why_without_events(history.instrument(), run);
   if (lack.empty()) require_late_counted(run);
   exports::Outcome outcome;
   auto which = nexus::ExportedEvents::kAll;
@@ -139,7 +161,7 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   const auto begin_recount = [&](uint64_t /*events*/) {
     if (making) making.unlock();
     // Not before the file has been begun, since it cannot be called off.
-    if (which != nexus::ExportedEvents::kAll || recounting.valid()) return;
+    if (which != nexus::ExportedEvents::kAll || run.remainder || recounting.valid()) return;
     recounting = std::async(std::launch::async, [&] { return recount_for_file(history, run); });
   };
   outcome.manifest = nexus::export_partial(history, run, file.partial(), which, begin_recount);

@@ -76,8 +76,19 @@ int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
     });
   }
   uint64_t late = 0;
-  for (const auto& [source, held] : manifest.sources) late += held.late;
-  print_rate("wrote " + options.output, total + late, start);
+  uint64_t on_time = 0;
+  for (const auto& [source, held] : manifest.sources) {
+    late += held.late;
+    on_time += held.events;
+  }
+  print_rate("wrote " + options.output, on_time + late, start);
+  if (on_time < total) {
+    note(fmt::format(
+        "it lacks {} of the run's {} events, which were deleted before a restore. Its charge and "
+        "histograms are the whole run's, and each source's `deleted_pulses` says which to leave "
+        "out",
+        total - on_time, total));
+  }
   if (late > 0) fmt::print("{} of them came late, and are apart from the banks' events\n", late);
   if (const uint64_t lacking = recount::uncounted_late(run.summary, run.late); lacking > 0)
     note(fmt::format("its late part lacks {} events that have yet to be counted", lacking));

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "pipeline/catalogue/export_note.hpp"
 #include "runtime/wall_clock_uses.hpp"
 
 namespace halvard::catalogue {
@@ -78,10 +79,12 @@ void DeletionNotes::advance() {
 
 void DeletionNotes::write(const std::optional<RunPlan>& begun) {
   const nlohmann::json note{{"by", next_->deletion->by}, {"time_ns", label_ns(env_)}};
-  const auto add = [deletion = *next_->deletion, begun,
-                    text = note.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)](
-                       Record& record, bool /*lost*/) {
-    return lacks_note(record, begun, deletion) && record.notes.emplace(kDeletedNote, text).second;
+  const auto add = [deletion = *next_->deletion, begun, note](Record& record, bool /*lost*/) {
+    if (!lacks_note(record, begun, deletion)) return false;
+    nlohmann::json own = note;
+    if (!record.exported) own[kBeforeFile] = true;
+    record.notes.emplace(kDeletedNote, text_of_note(own));
+    return true;
   };
   if (!editor_) editor_.emplace(env_, log_, instrument_);
   // The log nodes must hear of the commit before the editor goes, or readers would wait for them.

@@ -7,6 +7,10 @@
 
 namespace halvard::catalogue {
 
+/// In the note of a deletion that was found out while the record had no file. After a restore such
+/// a run may have one all the same, or have new events.
+inline constexpr const char* kBeforeFile = "before_file";
+
 /// A manifest as a run's record shows it.
 inline nlohmann::json note_of(const Instrument& instrument, const Manifest& manifest) {
   nlohmann::json note{{"host", manifest.host},

@@ -21,6 +21,13 @@ json file_note_in(const catalogue::Record& record) {
   return note.is_object() ? note : json::object();
 }
 
+/// Whether its events were deleted in the knowledge that it has no file.
+bool is_deleted_unfiled(const catalogue::Record& record) {
+  const auto text = record.notes.find(catalogue::kDeletedNote);
+  return text != record.notes.end() &&
+         !json::parse(text->second, nullptr, false).contains(catalogue::kBeforeFile);
+}
+
 /// Whether the run has doubts that none of the exporters' files states.
 bool lacks_doubts(const catalogue::Record& record) {
   const uint64_t doubts = amount_of_late_doubt(record.summary.value());
@@ -67,7 +74,7 @@ std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record
   if (!own.exported) {
     const bool is_settled = file_note_in(record).contains("without_events")
                                 ? !lacks_doubts(record)
-                                : record.notes.contains(catalogue::kDeletedNote);
+                                : is_deleted_unfiled(record);
     return is_settled ? std::nullopt : std::optional(Job{run.plan.id});
   }
   if (deletion::cover_of(instrument, run, own).late_lacking == 0 && !lacks_doubts(record))

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "serve/recount/entries.hpp"
 #include "serve/recount/lost_pulses.hpp"
+#include "serve/recount/remainder.hpp"
 #include "serve/recount/run_records.hpp"
 #include "serve/recount/run_timing.hpp"
 #include "serve/recount/undone.hpp"
@@ -65,6 +66,19 @@ void add_deletion(const Instrument& instrument, const archive::Deletion& order, 
   }
 }
 
+/// Only a restore leaves the order for a run's first pulse without that for the next.
+std::optional<Remainder> remainder_of(const archive::Deletions& deletions, const Run& run) {
+  const Pulse second = run.begin() + 1;
+  if (!run.deleted_by || second >= run.end() || contains(run.deleted, second)) return std::nullopt;
+  Pulse given_at;
+  for (const archive::Deletion& one : deletions.all) {
+    if (!one.is_of(run.summary.plan.id, {run.begin(), run.end()})) continue;
+    // A summary does not say when.
+    given_at = std::max(given_at, one.given_at > run.begin() ? one.given_at : Pulse::max());
+  }
+  return Remainder{given_at};
+}
+
 void load_totals(History& history, RunId id, const std::optional<RunSummary>& listed, Run& run) {
   const std::string& instrument = history.instrument().name;
   const std::string stream = history.instrument().frame_stream();
@@ -109,18 +123,23 @@ void load_totals(History& history, RunId id, const std::optional<RunSummary>& li
     if (history.find(one.stream, one.entries.begin)) continue;
     run.written_off[one.stream] = log::in_either(run.written_off[one.stream], {one.entries});
   }
+  run.remainder = remainder_of(deletions, run);
 }
 
-/// Goes on to the source's watermark if there is one, even past a sign-off.
-void find_entries(History& history, Run& run, SourceIndex source) {
+/// Goes on to the source's watermark if there is one, even past a sign-off. Those before `first`
+/// are left out.
+void find_entries(History& history, Run& run, SourceIndex source, Offset first) {
   const std::string stream = history.instrument().stream_of(source);
   const bool joined = !run.windows.empty() && source < run.windows.back().joins.size();
   const uint64_t last_join = joined ? run.windows.back().joins[source] : 0;
   bool signed_off = last_join == 0;
   store::OffsetRange& range = run.entries[source] = from_pulse(history, stream, run.begin());
+  store::OffsetRange last = from_pulse(history, stream, run.end());
+  range.begin = std::max(range.begin, first);
+  last.begin = std::max(last.begin, first);
   Pulse watermark;
   const bool closed = find_entry_in<Record>(
-      history, stream, run.readable(stream, from_pulse(history, stream, run.end())),
+      history, stream, run.readable(stream, last),
       [&](Record& record, const log::Entry& entry) {
         signed_off = record.signed_off >= last_join;
         range.end = entry.offset + 1;
@@ -177,12 +196,18 @@ Run try_load(History& history, RunId id, const std::optional<RunSummary>& listed
   for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
     find_losses(history, run, source);
   }
+  if (!run.summary.lost.empty()) run.remainder.reset();
   std::vector<std::future<void>> finding;
   for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
-    const bool gone = run.deleted_by || run.summary.lost.contains(source);
+    const bool gone = (run.deleted_by && !run.remainder) || run.summary.lost.contains(source);
     if (run.begin() == run.end() || (gone && sources[source].has_events())) continue;
-    finding.push_back(std::async(std::launch::async, [&, source] {
-      find_entries(history, run, source);
+    DeletedStart deleted;
+    if (run.remainder && sources[source].has_events()) {
+      deleted = deleted_start_of(history, run, source);
+      if (!deleted.pulses.empty()) run.remainder->lacking[source] = deleted.pulses;
+    }
+    finding.push_back(std::async(std::launch::async, [&, source, first = deleted.end] {
+      find_entries(history, run, source, first);
       if (sources[source].has_events()) find_not_live(history, run, source);
     }));
   }

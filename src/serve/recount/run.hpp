@@ -20,6 +20,14 @@
 
 namespace halvard::recount {
 
+/// What is left of a deleted run that went on after a restore. See remainder.hpp.
+struct Remainder {
+  /// This pulse had not come when the events were deleted.
+  Pulse whole_from = Pulse::max();
+  /// By source, the pulses that lack events, if any do.
+  std::map<SourceIndex, PulseRange> lacking;
+};
+
 struct Run {
   /// As the root committed them. `plan.end` is set, and `audit` is still pending. `lost` also has
   /// what was written off after it was counted.
@@ -44,8 +52,9 @@ struct Run {
   /// By source, the run's pulses that it was not live for. They are looked for in full only where
   /// the totals say that there are any, and the source's events are not deleted.
   std::vector<PulseRanges> not_live;
-  /// Who had its raw events deleted. If set, only sensors can be read.
+  /// Who had its raw events deleted. If set, only sensors and the `remainder` can be read.
   std::optional<std::string> deleted_by;
+  std::optional<Remainder> remainder;
   /// All of the instrument's pulses whose raw events were deleted.
   PulseRanges deleted;
   /// By source, how far its own deletions reach among its late events.
