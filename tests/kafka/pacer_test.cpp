@@ -38,6 +38,28 @@ TEST_F(Pacing, WaitsForTheSlowestPartitionAndTheStatedDisorder) {
   EXPECT_FALSE(pacer.holds_back(kEventsA, now));
 }
 
+TEST_F(Pacing, ASuccessorCountsTheSilenceBeforeItUntilANewMessageTellsTheTime) {
+  const int64_t last_ns = kStartNs + (50 * kPeriodNs);
+  pulses(kEventsA, 0, 50);
+  const int64_t lead_ns = pacer.clock_lead_ns(now, now_ns);
+  now += 5s;
+  now_ns += 50 * kPeriodNs;
+  ASSERT_EQ(pacer.pulse_clock_ns(now, now_ns), last_ns + (50 * kPeriodNs));
+
+  std::vector<Place> places = test_places();
+  places[kEventsA].pulse_ns = places[kEventsA].written_ns = last_ns;
+  Pacer next(test_config(false), places, now, now, last_ns, 0, lead_ns);
+  next.set_ends({1, 0, 0, 0});
+  next.note(kEventsA, last_ns, last_ns, now, now_ns);
+  next.set_ends({1, 0, 0, 0});
+  EXPECT_EQ(next.pulse_clock_ns(now, now_ns), pacer.pulse_clock_ns(now, now_ns));
+
+  // Its own clock may be fast.
+  next.set_ends({2, 0, 0, 0});
+  next.note(kEventsA, last_ns + kPeriodNs, last_ns + kPeriodNs, now, now_ns);
+  EXPECT_EQ(next.pulse_clock_ns(now, now_ns), last_ns + kPeriodNs);
+}
+
 TEST_F(Pacing, OneMessageFarAheadMovesNothing) {
   for (const size_t lane : {kEventsA, kEventsB}) {
     pulses(lane, 0, 20);

@@ -65,6 +65,33 @@ TEST(ThePresent, OpenBugMakesNoEventLateThoughProducersStallBeyondTheirTime) {
   }
 }
 
+TEST(ThePresent, IsNotForeseenBehindATripThatReadingsMayFill) {
+  for (const bool has_readings : {false, true}) {
+    Rig rig;
+    rig.events(0, 3);
+    for (int pulse = 10; has_readings && pulse < 700; pulse += 10)
+      rig.put(kMotion, f144("SIM:T.RBV", at(pulse), 4.2), at(pulse));
+    rig.events(700, 703);
+    EXPECT_EQ(rig.assembler().foresees_ids(at(710)), !has_readings);
+    const Pulse foreseen = rig.assembler().last_heard(at(710)).pulse;
+    const Pulse last = rig.close({.now_ns = kNowNs, .horizon_ns = at(702), .silent_ns = at(702)})
+                           .pulses.back()
+                           .info.pulse;
+    EXPECT_EQ(foreseen == last, !has_readings);
+    EXPECT_TRUE(rig.assembler().foresees_ids(at(710)));
+  }
+}
+
+TEST(ThePresent, OpenBugCountsAStallThoughATopicHasTiming) {
+  const auto present = [](bool timing) {
+    Rig rig(timing);
+    rig.events(0, 3);
+    return rig.assembler().promise_present(at(50.5), at(51)).value;
+  };
+  ASSERT_EQ(present(false), 52);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(present(true), 52), "Which is: 4");
+}
+
 TEST(ThePresent, IsToldOnceALaterPulseHasComeOrProducersHaveHadTheirTime) {
   Questions questions(1s);
   const Instant asked;

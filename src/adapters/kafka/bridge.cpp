@@ -68,7 +68,7 @@ class Bridge {
         assembler_(instrument_, config, cursor_.checkpoint, old_messages_),
         pacer_(config, cursor_.checkpoint.places, now(),
                now() + (saw_outage_ ? kProducerBackoff : Duration{}),
-               cursor_.checkpoint.progress.closed_ns, cursor_.pulse_lag_ns) {
+               cursor_.checkpoint.progress.closed_ns, cursor_.pulse_lag_ns, cursor_.clock_lead_ns) {
     for (const Place& place : cursor_.checkpoint.places) partitions_.push_back(place.partition);
     pacer_.note_absence({}, now(), now() + first_grace());
     note_grace();
@@ -261,6 +261,7 @@ class Bridge {
     cursor_.checkpoint = assembler_.checkpoint();
     const std::vector<int64_t> before = pacer_.positions();
     const bool more = read();
+    cursor_.clock_lead_ns = pacer_.clock_lead_ns(began, now_ns);
     Step step = pacer_.step(began, now_ns);
     step.read_by_ns += std::max<int64_t>(system_ns() - now_ns, 0);
     // Brokers are not asked at one instant. By the next step, all have been asked since these
@@ -283,11 +284,12 @@ class Bridge {
 
   /// The times are from before the brokers were last asked for their ends.
   void tell_present(Instant began, int64_t now_ns) {
-    if (!pacer_.has_read_pulses(began)) return;
-    const auto asked = questions_.take_ripe(began, now_ns, pacer_.newest_ns());
-    if (!asked) return;
+    if (!questions_.are_open() || !pacer_.has_read_pulses(began)) return;
     // One message with a time in the future must not put a stop off.
     const int64_t limit_ns = std::max(system_ns(), pacer_.newest_ns() + config_.disorder.count());
+    if (!assembler_.foresees_ids(limit_ns)) return;
+    const auto asked = questions_.take_ripe(began, now_ns, pacer_.newest_ns());
+    if (!asked) return;
     const bool ends_run = bridge_sources_.ends_run(*asked);
     const Pulse pulse = assembler_.promise_present(pacer_.pulse_clock_ns(began, now_ns), limit_ns);
     if (ends_run) assembler_.hasten_promises();

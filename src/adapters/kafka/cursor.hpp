@@ -283,8 +283,10 @@ struct Cursor {
   /// That of the banks and monitors which the events of the step, and of the last pulses before it,
   /// were dealt to. Before format 5 there is none.
   std::optional<uint32_t> makeup;
+  /// As `Pacer::clock_lead_ns`.
+  std::optional<int64_t> clock_lead_ns;
   MSGPACK_DEFINE(format, fingerprint, checkpoint, step, orders_given, started, answered_ns,
-                 grace_until_ns, pulse_lag_ns, makeup)
+                 grace_until_ns, pulse_lag_ns, makeup, clock_lead_ns)
 };
 
 /// The cursor of each other source: how much of a step it has saved.

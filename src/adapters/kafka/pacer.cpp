@@ -21,8 +21,12 @@ Duration grace_after(Duration absence) {
 }
 
 Pacer::Pacer(const Config& config, const std::vector<Place>& places, Instant now,
-             Instant quiet_from, int64_t closed_ns, int64_t pulse_lag_ns)
-    : config_(config), graces_{{quiet_from}}, pulse_lag_ns_(pulse_lag_ns) {
+             Instant quiet_from, int64_t closed_ns, int64_t pulse_lag_ns,
+             std::optional<int64_t> clock_lead_ns)
+    : config_(config),
+      graces_{{quiet_from}},
+      former_lead_ns_(clock_lead_ns),
+      pulse_lag_ns_(pulse_lag_ns) {
   if (closed_ns != 0) least_lags_ns_.fill(pulse_lag_ns);
   for (const Place& place : places) {
     const int64_t last_ns = std::min(place.pulse_ns, place.written_ns);
@@ -54,8 +58,10 @@ void Pacer::note_absence(Duration absence, Instant now, Instant quiet_from) {
 
 void Pacer::set_ends(const std::vector<int64_t>& ends) {
   for (size_t partition = 0; partition < lanes_.size(); ++partition) {
+    if (knows_ends_ && ends[partition] > lanes_[partition].end) former_lead_ns_.reset();
     lanes_[partition].end = ends[partition];
   }
+  knows_ends_ = true;
 }
 
 void Pacer::set_stalled(const std::vector<bool>& stalled, Instant now) {
@@ -214,7 +220,11 @@ bool Pacer::has_read_pulses(Instant now) const {
 }
 
 int64_t Pacer::pulse_clock_ns(Instant now, int64_t now_ns) const {
-  return pulse_lag_ns_ > kMaxEmptyNs ? 0 : agreed_ns(now, now_ns) - pulse_lag_ns_;
+  return pulse_lag_ns_ > kMaxEmptyNs ? 0 : now_ns - clock_lead_ns(now, now_ns) - pulse_lag_ns_;
+}
+
+int64_t Pacer::clock_lead_ns(Instant now, int64_t now_ns) const {
+  return std::min(now_ns - agreed_ns(now, now_ns), former_lead_ns_.value_or(kNeverNs));
 }
 
 int64_t Pacer::agreed_ns(Instant now, int64_t now_ns) const {

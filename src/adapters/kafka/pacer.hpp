@@ -24,7 +24,8 @@ class Pacer {
  public:
   /// No partition counts as silent before `quiet_from`. Pulses are numbered up to `closed_ns`.
   Pacer(const Config& config, const std::vector<Place>& places, Instant now, Instant quiet_from,
-        int64_t closed_ns = 0, int64_t pulse_lag_ns = 0);
+        int64_t closed_ns = 0, int64_t pulse_lag_ns = 0,
+        std::optional<int64_t> clock_lead_ns = std::nullopt);
 
   /// The bridge has not asked the brokers for this long, which is no silence of the producers'.
   void note_absence(Duration absence, Instant now, Instant quiet_from);
@@ -55,6 +56,9 @@ class Pacer {
   /// What the pulses' clock must have reached, though no message may say so. It is 0 if that
   /// clock is far behind, as a recording's is, which need not keep time.
   int64_t pulse_clock_ns(Instant now, int64_t now_ns) const;
+  /// How far the bridge's clock is ahead of the messages'. Those that were there at its start may
+  /// be of any age, so what the last bridge knew holds until a new one comes.
+  int64_t clock_lead_ns(Instant now, int64_t now_ns) const;
 
  private:
   /// A run of messages that all lie beyond what is sure.
@@ -113,7 +117,11 @@ class Pacer {
   std::vector<Lane> lanes_;
   /// The facility's time as messages tell it, less the steady clock.
   std::optional<Duration> present_;
-  /// How far pulses' times are behind that, by the message that was written last, and when it was.
+  /// The last bridge's `clock_lead_ns`, while it holds.
+  std::optional<int64_t> former_lead_ns_;
+  bool knows_ends_ = false;
+  /// How far pulses' times are behind `present_`, by the message that was written last, and when it
+  /// was.
   int64_t pulse_lag_ns_;
   int64_t lag_written_ns_ = 0;
   /// Its least in the last span of Kafka's time and in the present one, and when that began. A
