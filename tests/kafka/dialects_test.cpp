@@ -126,6 +126,30 @@ TEST(Dialects, AMessageThatIsSentAgainCountsOnceWhileItsPulseIsOpen) {
   }
 }
 
+TEST(Dialects, RepeatsAmongHeldMessagesTakeNoRoomInTheCursor) {
+  Rig rig;
+  constexpr int kMessages = 40'000;
+  for (int id = 2; id < 2 + kMessages; ++id) {
+    const Bytes message = ev44("detector", {{at(id % 2), {1}, {5}}}, id);
+    for (int copy = 0; copy < 2; ++copy) rig.put(kEventsA, message);
+  }
+  rig.close(at(-1));
+  EXPECT_LT(encode(rig.assembler().checkpoint()).size(), 1000);
+  rig.restart();
+  EXPECT_THAT(counts(rig.close(at(1))), ElementsAre(kMessages / 2, kMessages / 2));
+}
+
+TEST(Dialects, TheRepeatOfAMessageThatWasGivenUpIsNotSavedAfterARestart) {
+  Rig rig;
+  const Bytes wild = ev44("detector", {{at(900'000), {1}, {5}}}, 2);
+  rig.event(kEventsA, at(4));
+  for (int copy = 0; copy < 2; ++copy) rig.put(kEventsA, wild);
+  rig.events(0, 2);
+  ASSERT_EQ(rig.close(at(1)).unplaced.size(), 1);
+  rig.restart();
+  EXPECT_THAT(rig.close(at(4)).unplaced, IsEmpty());
+}
+
 TEST(Dialects, AMessageThatIsSentAgainAfterItsPulseHasClosedIsNotSavedAsLate) {
   Rig rig;
   const Bytes message = ev44("efu", {{at(0), {1}, {5}}}, 7);

@@ -205,7 +205,6 @@ std::optional<int64_t> Assembler::take_events(const Record& record, const EventM
     return std::nullopt;
   }
   if (events > 0 && repeats_.is_repeat(record, message)) {
-    held_.skip(record.origin);
     const auto cause = fmt::format("'{}' sent its message {} again", message.source, message.id);
     report(Incident{record.origin, "repeated", cause, message.parts.front().time_ns});
     return std::nullopt;

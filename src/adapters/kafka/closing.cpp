@@ -435,7 +435,7 @@ void Assembler::unpin(const Step& step) {
 void Assembler::drop(const HeldTime& held, const std::string& cause) {
   if (held_.is_skipped(held.origin)) return;
   held_.skip(held.origin);
-  repeats_.forget(held.origin);
+  for (const Origin repeat : repeats_.forget(held.origin)) held_.skip(repeat);
   const SourceIndex source = readings_.drop(held).value_or(source_of(held.origin));
   Incident incident{held.origin, "bad_time", cause, held.time_ns};
   for (auto entry = parts_.begin(); entry != parts_.end();) {

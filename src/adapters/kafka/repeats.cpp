@@ -45,7 +45,11 @@ bool Repeats::is_repeat(const Record& record, const EventMessage& message) {
   if (!is_date(time_ns)) return false;
   const Place& place = checkpoint_.places[partition];
   const std::pair key(time_ns, checksum(record.value, checksum(encode(place.partition).span())));
-  if (time_ns >= place.repeats_from_ns) return !seen_[partition].try_emplace(key, offset).second;
+  if (time_ns >= place.repeats_from_ns) {
+    const auto [first, is_new] = seen_[partition].try_emplace(key, offset);
+    if (!is_new) again_.emplace(Origin{partition, first->second}, offset);
+    return !is_new;
+  }
   const bool was_seen = old_->seen.try_emplace(key, offset).first->second != offset;
   note_old(partition, time_ns, offset);
   // It is being restored, and an earlier step has listed it.
@@ -76,6 +80,7 @@ void Repeats::end_step(Duration disorder) {
     SeenMessages& seen = seen_[partition];
     while (!seen.empty() && seen.begin()->first.first < place.repeats_from_ns) {
       note_old(partition, seen.begin()->first.first, seen.begin()->second);
+      again_.erase({partition, seen.begin()->second});
       old_->seen.insert(seen.extract(seen.begin()));
     }
     // It keeps one period more, since the cursor may round pulses' times.
@@ -89,9 +94,13 @@ void Repeats::end_step(Duration disorder) {
     old_->from_ns = std::max(old_->from_ns, old.begin()->first.first + 1);
 }
 
-void Repeats::forget(Origin origin) {
+std::vector<Origin> Repeats::forget(Origin origin) {
   std::erase_if(seen_[origin.partition],
                 [&](const auto& entry) { return entry.second == origin.offset; });
+  std::vector<Origin> repeats;
+  while (const auto one = again_.extract(origin))
+    repeats.push_back({origin.partition, one.mapped()});
+  return repeats;
 }
 
 void Repeats::list(std::vector<HeldTime>& times) const {

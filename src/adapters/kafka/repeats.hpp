@@ -47,8 +47,8 @@ class Repeats {
   /// Lets go of the messages whose repeats could no longer be counted, and those that are over
   /// `disorder` behind their partition.
   void end_step(Duration disorder);
-  /// For a message that is given up.
-  void forget(Origin origin);
+  /// For a message that is given up. Returns its repeats, which a new bridge could no longer tell.
+  std::vector<Origin> forget(Origin origin);
   /// Adds the first that each partition holds.
   void list(std::vector<HeldTime>& times) const;
   /// For `Progress::handed_on`. The oldest go first, as they do in Kafka.
@@ -61,6 +61,8 @@ class Repeats {
   const PulseTimes& times_;
   /// For each place.
   std::vector<SeenMessages> seen_;
+  /// The offsets of those messages' repeats. No cursor lists them, since they can be found again.
+  std::multimap<Origin, int64_t> again_;
   /// For each place, the first offset of an old message in each period since its pulses opened.
   std::vector<std::map<int64_t, int64_t>> first_old_;
   std::shared_ptr<OldMessages> old_;
