@@ -60,6 +60,15 @@ TEST_F(Pacing, ASuccessorCountsTheSilenceBeforeItUntilANewMessageTellsTheTime) {
   EXPECT_EQ(next.pulse_clock_ns(now, now_ns), last_ns + kPeriodNs);
 }
 
+TEST_F(Pacing, AProducersBacklogDoesNotTakeThePresentBack) {
+  pulses(kEventsA, 0, 50);
+  now += 6s;
+  const int64_t present_ns = kStartNs + (110 * kPeriodNs);
+  ASSERT_EQ(pacer.pulse_clock_ns(now, now_ns), present_ns);
+  pacer.note(kEventsA, kStartNs + (51 * kPeriodNs), present_ns, now, now_ns);
+  EXPECT_EQ(pacer.pulse_clock_ns(now, now_ns), present_ns);
+}
+
 TEST_F(Pacing, OneMessageFarAheadMovesNothing) {
   for (const size_t lane : {kEventsA, kEventsB}) {
     pulses(lane, 0, 20);

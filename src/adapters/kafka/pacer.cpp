@@ -220,7 +220,10 @@ bool Pacer::has_read_pulses(Instant now) const {
 }
 
 int64_t Pacer::pulse_clock_ns(Instant now, int64_t now_ns) const {
-  return pulse_lag_ns_ > kMaxEmptyNs ? 0 : now_ns - clock_lead_ns(now, now_ns) - pulse_lag_ns_;
+  if (pulse_lag_ns_ > kMaxEmptyNs) return 0;
+  // The last message's lag may be a producer's backlog.
+  const int64_t lag_ns = std::min(pulse_lag_ns_, std::ranges::min(least_lags_ns_));
+  return now_ns - clock_lead_ns(now, now_ns) - lag_ns;
 }
 
 int64_t Pacer::clock_lead_ns(Instant now, int64_t now_ns) const {
