@@ -69,6 +69,18 @@ TEST_F(Pacing, AProducersBacklogDoesNotTakeThePresentBack) {
   EXPECT_EQ(pacer.pulse_clock_ns(now, now_ns), present_ns);
 }
 
+TEST_F(Pacing, BelievesAFastClockOfPulsesOnlyIfEveryPartitionShowsIt) {
+  const int64_t ahead_ns = now_ns + (370 * kPeriodNs);
+  const auto send = [&](size_t lane, int64_t time_ns) {
+    pacer.note(lane, time_ns, now_ns, now, now_ns);
+  };
+  for (const int64_t time_ns : {ahead_ns - kPeriodNs, ahead_ns}) send(kEventsA, time_ns);
+  for (const int64_t time_ns : {now_ns, ahead_ns - kPeriodNs}) send(kEventsB, time_ns);
+  EXPECT_LT(pacer.credible_ns(now_ns), now_ns + (10 * kPeriodNs));
+  send(kEventsB, ahead_ns);
+  EXPECT_GE(pacer.credible_ns(now_ns), ahead_ns);
+}
+
 TEST_F(Pacing, OneMessageFarAheadMovesNothing) {
   for (const size_t lane : {kEventsA, kEventsB}) {
     pulses(lane, 0, 20);

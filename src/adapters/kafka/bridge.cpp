@@ -286,7 +286,7 @@ class Bridge {
   void tell_present(Instant began, int64_t now_ns) {
     if (!questions_.are_open() || !pacer_.has_read_pulses(began)) return;
     // One message with a time in the future must not put a stop off.
-    const int64_t limit_ns = std::max(system_ns(), pacer_.newest_ns() + config_.disorder.count());
+    const int64_t limit_ns = pacer_.credible_ns(system_ns());
     if (!assembler_.foresees_ids(limit_ns)) return;
     const auto asked = questions_.take_ripe(began, now_ns, pacer_.newest_ns());
     if (!asked) return;

@@ -230,6 +230,17 @@ int64_t Pacer::clock_lead_ns(Instant now, int64_t now_ns) const {
   return std::min(now_ns - agreed_ns(now, now_ns), former_lead_ns_.value_or(kNeverNs));
 }
 
+int64_t Pacer::credible_ns(int64_t now_ns) const {
+  int64_t lead_ns = kNeverNs;
+  for (const Lane& lane : lanes_) {
+    if (lane.use.has_pulses() && lane.last_ns != 0)
+      lead_ns = std::min(lead_ns, std::ranges::min(lane.leads_ns));
+  }
+  const int64_t disorder_ns = config_.disorder.count();
+  const bool is_ahead = lead_ns > 0 && lead_ns != kNeverNs;
+  return std::max(is_ahead ? now_ns + lead_ns + disorder_ns : now_ns, newest_ns() + disorder_ns);
+}
+
 int64_t Pacer::agreed_ns(Instant now, int64_t now_ns) const {
   return std::min<int64_t>(now_ns, present_ ? (now.time_since_epoch() + *present_).count() : 0);
 }

@@ -53,6 +53,9 @@ class Pacer {
   bool has_read_pulses(Instant now) const;
   /// The latest time that messages of pulses bear out.
   int64_t newest_ns() const;
+  /// The latest time that a pulse can have had by now. Their clock counts as ahead of the bridge's
+  /// only as far as every partition shows.
+  int64_t credible_ns(int64_t now_ns) const;
   /// What the pulses' clock must have reached, though no message may say so. It is 0 if that
   /// clock is far behind, as a recording's is, which need not keep time.
   int64_t pulse_clock_ns(Instant now, int64_t now_ns) const;
