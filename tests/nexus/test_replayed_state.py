@@ -1,6 +1,9 @@
 """What stood during an exported run stands in its replay, or the replay is refused."""
 
+import contextlib
+
 import h5py
+import halvard
 import numpy as np
 import pytest
 from harness.program import wait_for
@@ -267,3 +270,26 @@ def test_a_draft_keeps_a_crystal_at_rest_and_tells_of_a_changing_energy(start_cl
     text, said = draft_of(trip)
     assert "\nub = [0.25," in text
     assert "a replay will stop at this: the incident_energy changes" in said
+
+
+def test_a_replay_has_its_runs_omissions(start_cluster):
+    trip = RoundTrip(start_cluster)
+    options = {"program": trip.cluster.program, "follow_timing": False}
+    with contextlib.ExitStack() as stack:
+        timing, a, b, m, sample = [
+            stack.enter_context(halvard.Source("x", name, trip.cluster.client_file, **options))
+            for name in ("timing", "a", "b", "m", "sample")
+        ]
+        for pulse in range(60, LAST):
+            timing.send_pulse(pulse, time_of(pulse), 1)
+            if pulse == 130:
+                a.declare_omission("packets were unreadable")
+                sample.declare_omission("a reading was unreadable")
+            for source, ids in (a, [1]), (b, [5]), (m, None):
+                source.send_events(pulse, ids, [5000], last=True)
+            sample.close_through(pulse)
+    live = trip.cluster.audited_run(1)["omissions"]
+    assert len(live) == 2
+    trip.cluster.run("export", "x", "--run", 1, "--output", trip.file)
+    trip.play()
+    assert trip.cluster.audited_run(2)["omissions"] == live

@@ -64,7 +64,7 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
     const Node group = sources.add_group(spec.name, "NXcollection");
     if (const auto said = omissions.find(source); said != omissions.end()) {
       group.add_scalar("omissions", said->second.count);
-      group.add_text("last_omission", said->second.latest);
+      group.add_text(kLastOmission, said->second.latest);
     }
     if (run.summary.presumed.contains(source))
       write_pulses(group, "presumed_pulses", run.summary.presumed.at(source));

@@ -86,10 +86,16 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
   if (!sources) return;
   for (const std::string& name : sources->names()) {
     const Node source = sources->child(name);
-    if (const std::optional<Node> unwatched = source.find(kUnwatched))
-      recording.losses.push_back(
-          {.source = name, .not_live = read_pulse_rows(recording, *unwatched)});
+    Loss loss{.source = name};
+    if (const std::optional<Node> said = source.find(kLastOmission)) {
+      loss.omission = said->text();
+      if (loss.omission.size() > kMaxOmissionBytes)
+        said->fail(fmt::format("it may have at most {} bytes", kMaxOmissionBytes));
+    }
     if (!source.find(kBankIds)) {
+      const std::optional<Node> unwatched = source.find(kUnwatched);
+      if (unwatched) loss.not_live = read_pulse_rows(recording, *unwatched);
+      if (unwatched || !loss.omission.empty()) recording.losses.push_back(std::move(loss));
       // Of the sources without events, only timing has these.
       if (const std::optional<Node> gaps = source.find(kNotLive); gaps && gaps->size() > 0) {
         const std::vector<uint64_t> rows = gaps->read<uint64_t>();
@@ -98,7 +104,7 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
       }
       continue;
     }
-    Loss loss{name, source.child(kBankIds).read<uint32_t>()};
+    loss.pixels = source.child(kBankIds).read<uint32_t>();
     loss.not_live = read_pulse_rows(recording, source.child(kNotLive));
     if (const std::optional<Node> deleted = source.find(kDeletedPulses)) {
       for (const PulseRange& range : read_pulse_rows(recording, *deleted))

@@ -38,6 +38,7 @@ inline constexpr const char* kSources = "sources";
 inline constexpr const char* kNotLive = "not_live_pulses";
 inline constexpr const char* kDeletedPulses = "deleted_pulses";
 /// The same for a source of sensors, which readers must not take for the timing system.
+inline constexpr const char* kLastOmission = "last_omission";
 inline constexpr const char* kUnwatched = "unwatched_pulses";
 inline constexpr const char* kBankIds = "bank_first_ids";
 /// Holds these two, as rows of a first pulse ID and one past the last.

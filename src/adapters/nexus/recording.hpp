@@ -85,6 +85,8 @@ struct Loss {
   PulseRanges not_live;
   /// Events that came too late, or that it dropped.
   uint64_t events = 0;
+  /// The last that it said of input that it had left out.
+  std::string omission;
 };
 
 /// A NeXus event file, checked and brought into Halvard's units. Only its events stay on disk.

@@ -275,6 +275,7 @@ class Replay {
     const Gaps& gaps = router_.gaps_of(source);
     if (contains(gaps.not_live, Pulse{progress_.pulses})) batch.lost = {{pulse, pulse + 1}};
     if (progress_.pulses == 0) batch.left_out = gaps.left_out;
+    if (progress_.pulses + 1 == recording_.length) batch.omission = router_.omission_of(source);
     batch.closed = pulse + 1;
   }
 

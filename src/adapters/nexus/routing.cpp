@@ -26,7 +26,8 @@ Router::Router(const Instrument& instrument, const Recording& recording,
     : event_distributor_(instrument),
       pixels_(instrument),
       spectra_(recording.spectra),
-      gaps_(instrument.sources.size()) {
+      gaps_(instrument.sources.size()),
+      omissions_(instrument.sources.size()) {
   for (const Loss& loss : recording.losses) route_loss(instrument, loss);
   for (SourceIndex source = 0; source < gaps_.size() && !options.ignore_charge; ++source) {
     if (instrument.sources[source].has_events())
@@ -88,8 +89,9 @@ void Router::route_loss(const Instrument& instrument, const Loss& loss) {
   if (sources.empty()) sources.push_back(instrument.find_source(loss.source));
   uint64_t events = loss.events;
   for (const std::optional<SourceIndex>& source : sources) {
-    if (source)
-      gaps_[*source].add({.not_live = loss.not_live, .left_out = std::exchange(events, 0)});
+    if (!source) continue;
+    gaps_[*source].add({.not_live = loss.not_live, .left_out = std::exchange(events, 0)});
+    if (!loss.omission.empty()) omissions_[*source] = loss.omission;
   }
 }
 

@@ -22,6 +22,7 @@ class Router {
   bool plays(size_t stream) const { return routes_[stream].source.has_value(); }
   /// What the file says that one of the instrument's sources lacked.
   const Gaps& gaps_of(SourceIndex source) const { return gaps_[source]; }
+  const std::string& omission_of(SourceIndex source) const { return omissions_[source]; }
   /// The banks that the file has no group of events for, though it has one for their source.
   const std::vector<uint32_t>& absent_banks() const { return absent_banks_; }
   /// Appends `events` to the entries of `by_source`.
@@ -57,6 +58,7 @@ class Router {
   std::vector<Route> routes_;
   /// By source.
   std::vector<Gaps> gaps_;
+  std::vector<std::string> omissions_;
   std::vector<uint32_t> absent_banks_;
 };
 
