@@ -82,14 +82,22 @@ TEST(ThePresent, IsNotForeseenBehindATripThatReadingsMayFill) {
   }
 }
 
-TEST(ThePresent, OpenBugCountsAStallThoughATopicHasTiming) {
-  const auto present = [](bool timing) {
-    Rig rig(timing);
-    rig.events(0, 3);
-    return rig.assembler().promise_present(at(50.5), at(51)).value;
-  };
-  ASSERT_EQ(present(false), 52);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(present(true), 52), "Which is: 4");
+TEST(ThePresent, CountsAStallThoughATopicHasTiming) {
+  Rig rig(true);
+  rig.events(0, 3);
+  EXPECT_EQ(rig.assembler().promise_present(at(50.5), at(51)), Pulse{52});
+  rig.assembler().hasten_promises();
+  const Yield yield = rig.close({.now_ns = kNowNs, .horizon_ns = at(500), .id = 1});
+  EXPECT_EQ(yield.pulses.back().info.pulse, Pulse{51});
+  EXPECT_FALSE(yield.pulses.back().declared);
+}
+
+TEST(ThePresent, OpenBugIsToldAtOnceBehindATripThatReadingsMayFill) {
+  Rig rig;
+  rig.events(0, 3);
+  rig.put(kMotion, f144("SIM:T.RBV", at(10), 4.2), at(10));
+  rig.events(700, 703);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(rig.assembler().foresees_ids(at(710))), "false");
 }
 
 TEST(ThePresent, IsToldOnceALaterPulseHasComeOrProducersHaveHadTheirTime) {

@@ -233,7 +233,7 @@ Pulse Assembler::promise_present(int64_t present_ns, int64_t limit_ns) {
   const auto [last, last_ns] = last_heard(limit_ns);
   const Pulse next = last + 1;
   const int64_t silent_ns = present_ns - last_ns;
-  if (config_.uses(&TopicUse::timing) || silent_ns < 0 || silent_ns > kMaxEmptyNs) return next;
+  if (silent_ns < 0 || silent_ns > kMaxEmptyNs) return next;
   progress_.promised_ns = std::max(progress_.promised_ns, present_ns);
   return next + silent_ns / period_ns_;
 }
