@@ -24,7 +24,7 @@ Keeping them free for good would leave it planned until the beam returned. Not c
 Until the producers return, the bridge reads exactly what it reads with the beam off. So any rule that lets an order take effect without beam closes these pulses too, and a longer wait only moves the limit.
 Calling them not live would give a gap to every run that ends without beam, and the events would be late all the same. Leaving them open for events would keep such a run from finishing. Neither was built.
 A trial made the promised pulses only once a later message had passed them. No event was late then, but a run that was stopped without beam never got its last pulse, and `InASilenceIsReachedThoughNoPulseEverFollows` failed. It was undone.
-A `timing` topic or a longer `idle_ms` avoids it. `ThePresent.OpenBugMakesNoEventLateThoughProducersStallBeyondTheirTime` is expected to fail.
+A longer `idle_ms` avoids it. A `timing` topic did too, but [its orders acted in the past](timing-topic-orders-act-in-the-past.md). `ThePresent.OpenBugMakesNoEventLateThoughProducersStallBeyondTheirTime` is expected to fail.
 
 [A run also waited](run-waits-after-the-bridge-stops.md) if the bridge was stopped just after it.
 

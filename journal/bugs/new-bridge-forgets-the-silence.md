@@ -1,0 +1,15 @@
+# A new Kafka bridge forgot the silence before it
+
+**Found by.** An independent test of the Kafka bridge, by a model.
+
+**How it showed.** All producers stalled for 5 to 8 s, and meanwhile the bridge was restarted or the brokers came back. A start that was ordered at pulse 641 got pulses from 323 on, with no note.
+
+**Cause.** The present is the earlier of the bridge's clock and the messages' time, carried forward. A new bridge took the last message's timestamp for the time now, whatever its age.
+
+**Fix.** The cursor says how far the bridge's clock was ahead of the messages. A successor goes by that until a new message comes.
+
+**Not chosen.** Saving the present itself would lose the time while no bridge ran, and the cursor is not saved in a silence. Closing pulses by the inherited lead too would let a successor's fast clock make events late.
+
+**Cost.** One appended field in the cursor. After such a restart with the beam off, a stopped run finishes later by up to the silence before the restart. A successor on a host with a wrong clock misplaces an order by that error, until a message comes.
+
+**Test.** `Pacing.ASuccessorCountsTheSilenceBeforeItUntilANewMessageTellsTheTime`.
