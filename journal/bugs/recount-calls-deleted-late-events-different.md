@@ -8,7 +8,9 @@
 
 **Fix.** It refuses the run if any late event is deleted, and saves no verdict.
 
-**Cost.** An exporter recounts too, so it fails rather than write a whole file of a kept run that lacks late events.
-That is open, and known only from reading. It needs late events that went with other pulses, and no deletion of their own run. Deletions have spared those since 14da856, so only data of 8c0f843 can be in that state, and no test has made it.
+**A fault of that fix.** An exporter recounts too, so it then failed to write the file of a kept run that lacks late events. Only the release 8c0f843 left such runs, since it deleted late events with the pulses among which they came.
+Now the file is written with no verdict. `test_a_kept_run_gets_its_file_though_a_release_deleted_its_late_events` shows it on that release's data.
+
+**Cost.** Retention never deletes such a run, since it is not recounted.
 
 **Test.** `test_a_recount_does_not_call_a_run_different_whose_late_events_are_deleted`.

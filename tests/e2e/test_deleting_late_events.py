@@ -2,6 +2,7 @@
 
 from harness import wait_for
 from harness.by_hand import ByHand
+from harness.released import FOLDER, unpack_release
 
 DELETE = ("archive", "delete", "small", "--run", 1, "--yes")
 
@@ -44,3 +45,15 @@ def test_a_recount_does_not_call_a_deleted_run_different_whose_bank_was_away(clu
     again = cluster.run(*recount, check=False)
     assert "the raw events of run 1 were deleted by" in again.stderr, again.stdout
     assert wait_for(lambda: cluster.api("runs/1")["recount"], "the first verdict")["equal"]
+
+
+def test_a_kept_run_gets_its_file_though_a_release_deleted_its_late_events(start_cluster, tmp_path):
+    cluster = unpack_release(start_cluster, FOLDER / "late_gone")
+    rule = f'pulse_hz = 60\nexport = "{tmp_path}/{{run}}.nxs"'
+    cluster.config.write_text(cluster.config.read_text().replace("pulse_hz = 60", rule))
+    cluster.start("--sources-ended")
+    cluster.generate(0.5, "--displace", run=False, rate="1k")
+    wait_for(lambda: "path" in (cluster.api("runs/1").get("file") or {}), "its file")
+    run = cluster.api("runs/1")
+    assert run["file"]["sources"] == {"bank1": {"events": 600, "late": 0}}
+    assert run["sources"]["bank1"]["late"] == 5 and not run.get("recount")

@@ -166,7 +166,9 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   };
   outcome.manifest = nexus::export_partial(history, run, file.partial(), which, begin_recount);
   begin_recount(0);
-  if (recounting.valid()) {
+  // Without all its late events a run cannot be recounted, but what is left still needs its file.
+  const auto lacks_late = [](const auto& source) { return source.second.late_deleted > 0; };
+  if (recounting.valid() && std::ranges::none_of(outcome.manifest.sources, lacks_late)) {
     const nlohmann::json verdict = recounting.get();
     outcome.manifest.recounted = verdict["equal"];
     outcome.recount = catalogue::text_of_note(verdict);
