@@ -333,8 +333,8 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
         time.sleep(2)
     with cluster.paused(*victims):
         uncounted = len(generator.ledger())
-        saved = least_in_log(cluster, "bank1", "log_committed_entries")
         wait_for(lambda: len(generator.ledger()) > uncounted + 480, "the log to be trimmed")
+        saved = least_in_log(cluster, "bank1", "log_committed_entries")
         if streams != "bank1":
             # A log node's shelf still has a copy of the trimmed pieces.
             for log in cluster.status("log"):
@@ -408,6 +408,8 @@ def test_uncounted_timing_that_loses_every_copy_is_written_off(start_cluster):
     with cluster.paused(*roots):
         uncounted = len(generator.ledger())
         wait_for(lambda: len(generator.ledger()) > uncounted + 360, "the log to be trimmed")
+        saved = least_in_log(cluster, "timing", "log_committed_entries")
+        wait_for(lambda: entries_trimmed(cluster, "timing") > saved, "the log to give them up")
         for chunk in chunks_of(cluster, "timing"):
             chunk.unlink()
         wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
