@@ -324,6 +324,8 @@ class Cluster:
 
     def fetch(self, path, body=None, name=None, retry_503=True, gateway=None, **query):
         """Asks any gateway. A path without a leading slash is relative to the instrument."""
+        if path == "commands" and "id" not in body:
+            body = self._repeatable(body, name, gateway)
         if not path.startswith("/"):
             path = f"/api/instruments/{name or self.name}/{path}".rstrip("/")
         if query:
@@ -354,6 +356,12 @@ class Cluster:
             return None
 
         return wait_for(attempt, f"an answer to {path}")[0]
+
+    def _repeatable(self, command, name, gateway):
+        """A try that got a 503, or no answer, may have acted. The next must not act again."""
+        own = {"source": command["name"]} if command["command"] == "close_source" else {}
+        ticket = self.api("ticket", name=name, gateway=gateway, **own)
+        return command | ticket | {"id": time.time_ns()}
 
     def api(self, path, body=None, **query):
         return json.loads(self.fetch(path, body, **query))
