@@ -521,5 +521,6 @@ def test_processes_that_wait_for_other_hosts_end_once_their_directory_is_deleted
     for role in ("etcd", "log"):
         cluster.process(role, state="waiting")
     cluster.up.stop(signal.SIGKILL)
-    shutil.rmtree(cluster.data)
+    # In place, they would write their notes again while it is being emptied.
+    shutil.rmtree(cluster.data.rename(cluster.directory / "deleted"))
     wait_for(lambda: not cluster.processes(), "them to end")
