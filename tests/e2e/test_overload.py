@@ -1,5 +1,6 @@
 """A cluster is offered four times what it has just been found to take."""
 
+import pytest
 from harness.overload import offer, slow_every_log_disk
 
 # Memory is compared with that under a light offer. Capacity needs a backlog of several syncs.
@@ -10,6 +11,7 @@ SECONDS = 2
 LEAST_EVENT_BYTES = 2.5
 
 
+@pytest.mark.alone
 def test_four_times_capacity_is_pushed_back_and_all_is_counted_in_the_end(cluster):
     slow_every_log_disk(cluster)
     light = offer(cluster, LIGHT_RATE, 1)

@@ -27,6 +27,7 @@ def test_processes_crawl(experiment):
     experiment.finish()
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("role", ["worker", "node"])
 def test_frames_keep_coming_during_a_pause(experiment, role):
     cluster, schedule = experiment.cluster, experiment.schedule

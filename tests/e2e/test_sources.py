@@ -124,6 +124,7 @@ def test_a_silent_source_holds_a_run_open_until_it_is_closed_by_order(experiment
     experiment.finish()
 
 
+@pytest.mark.alone
 def test_slow_workers_never_slow_ingest(experiment):
     cluster = experiment.cluster
     with experiment.fault(), cluster.paused(*cluster.status("worker"), *cluster.status("node")):
