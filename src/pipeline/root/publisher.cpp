@@ -88,9 +88,14 @@ void Publisher::take_commands(Offset offset, const Record& record) {
 }
 
 Instant Publisher::deadline(const TimedWindow& next) const {
-  // While a backlog is being worked off, its windows are not late for being old.
-  return std::max(next.known_at + context_.instrument.close_delay + patience_.value(),
-                  published_at_ + context_.instrument.window_period() / 2);
+  // While a backlog is being worked off, its windows are not late for being old. They go out at
+  // twice the pulses' pace, however short they were cut.
+  const Instrument& instrument = context_.instrument;
+  const int64_t whole = instrument.window_pulses;
+  const auto pulses =
+      static_cast<int64_t>(std::min<uint64_t>(next.window.end - next.window.begin, whole));
+  return std::max(next.known_at + instrument.close_delay + patience_.value(),
+                  published_at_ + instrument.window_period() * pulses / whole / 2);
 }
 
 // Where a shelved window ends is not known before its frame is read.
