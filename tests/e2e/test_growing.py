@@ -304,6 +304,21 @@ def test_a_host_that_missed_a_change_learns_it_and_no_event_is_lost_meanwhile(lo
         cluster.run("recount", "small", "--run", run, "--cluster", cluster.config)
 
 
+def test_the_archive_is_looked_after_by_the_edited_facility_file(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    hosts.start_all(1, 2, 3)
+    cluster.config.write_text(cluster.config.read_text() + ADDED)
+    cluster.run("reload", "--all")
+    cluster.check_run(1, cluster.generate(1))
+    by_file = ("small", "--cluster", cluster.config)
+    wait_for(
+        lambda: not cluster.run("archive", "check", *by_file, check=False).returncode, "copies"
+    )
+    deleted = cluster.run("archive", "delete", *by_file, "--run", 1, "--yes")
+    assert "deleted the raw events of run 1" in deleted.stdout
+
+
 def test_an_instrument_that_a_release_recorded_grows(start_cluster):
     cluster = unpack_release(start_cluster, PIECES).start()
     cluster.generate(0.5, run=False)

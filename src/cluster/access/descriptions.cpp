@@ -269,10 +269,14 @@ std::vector<Edit> keep_descriptions(toml::table& facility, const fs::path& data)
       continue;
     }
     edits.push_back(compare_description(table, data));
-    table = with_process_keys(first_description(data, name), table);
+    table = description_for_processes(table, data);
   }
   for (const auto& [file, text] : added) shell::write_private_file(file, text);
   return edits;
+}
+
+toml::table description_for_processes(const toml::table& instrument, const fs::path& folder) {
+  return with_process_keys(first_description(folder, name_of(instrument)), instrument);
 }
 
 void keep_makeups(toml::table& facility, const fs::path& data, const std::string& instrument,

@@ -49,6 +49,10 @@ Edit compare_description(const toml::table& instrument, const std::filesystem::p
 /// of each edited one in its place in `facility`. Throws `Error` as `compare_description` does.
 std::vector<Edit> keep_descriptions(toml::table& facility, const std::filesystem::path& data);
 
+/// What processes get for a facility file's instrument, which that folder keeps.
+toml::table description_for_processes(const toml::table& instrument,
+                                      const std::filesystem::path& folder);
+
 /// Puts the texts of an instrument's makeups into its kept description, and into `facility`, which
 /// is that of a `client.toml`.
 void keep_makeups(toml::table& facility, const std::filesystem::path& data,

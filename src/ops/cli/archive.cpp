@@ -1,6 +1,7 @@
 #include "ops/cli/archive_delete.hpp"
 #include "ops/cli/archive_losses.hpp"
 #include "ops/cli/cluster_option.hpp"
+#include "ops/supervisor/first_descriptions.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -38,9 +39,13 @@ Action define_archive(CLI::App& command) {
 
   return [options, &remove, &check, for_delete = cluster_option(remove),
           for_check = cluster_option(check), for_write_off = cluster_option(write_off)] {
-    if (remove.parsed()) return delete_events(for_delete(), *options);
-    return check.parsed() ? check_copies(for_check(), *options)
-                          : write_off_losses(for_write_off(), *options, options->yes);
+    std::optional<shell::Scratch> folder;
+    const auto load = [&](const auto& named) {
+      return cluster::with_hosts_makeups(named(), folder);
+    };
+    if (remove.parsed()) return delete_events(load(for_delete), *options);
+    return check.parsed() ? check_copies(load(for_check), *options)
+                          : write_off_losses(load(for_write_off), *options, options->yes);
   };
 }
 

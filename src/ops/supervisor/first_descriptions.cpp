@@ -4,8 +4,11 @@
 
 #include "base/error.hpp"
 #include "cluster/access/descriptions.hpp"
+#include "cluster/access/facility_file.hpp"
 #include "cluster/access/former_instruments.hpp"
+#include "cluster/placement/places.hpp"
 #include "model/instrument/spelling.hpp"
+#include "model/instrument/strict_table.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
 
 namespace halvard::cluster {
@@ -78,6 +81,32 @@ void fetch_first_description(Cluster cluster, const toml::table& instrument,
     // It is another instrument. The hosts then tell of their disagreement.
     forget_description(cluster.data, name);
   }
+}
+
+Cluster with_hosts_makeups(Cluster cluster, std::optional<shell::Scratch>& folder) {
+  toml::table description = parse_toml_file(cluster.file);
+  if (description.contains("client")) return cluster;
+  const HostRecords records = ask_other_hosts(cluster);
+  const std::optional<HostRecord> basis = prevailing(records, cluster.facility);
+  if (!basis) return cluster;
+  for (toml::node& node : *description["instrument"].as_array()) {
+    toml::table& instrument = *node.as_table();
+    const std::string name = instrument["name"].value_or("");
+    std::map<uint32_t, std::vector<std::string>> by_makeup;
+    for (const auto& [host, record] : records) {
+      if (record.cluster == basis->cluster && record.makeups.contains(name))
+        by_makeup[record.makeups.at(name)].push_back(host);
+    }
+    if (by_makeup.empty()) continue;
+    if (!folder) folder.emplace(std::filesystem::temp_directory_path());
+    write_description_files(folder->path(), name,
+                            ask_for_files(cluster, name, by_makeup.rbegin()->second));
+    instrument = description_for_processes(instrument, folder->path());
+  }
+  if (!folder) return cluster;
+  cluster.facility = load_facility(description);
+  keep_places(cluster.facility, basis->places);
+  return cluster;
 }
 
 void learn_former_instruments(Cluster cluster, const std::string& host, const HostRecord& record) {

@@ -6,6 +6,7 @@
 #include <toml++/toml.h>
 
 #include "cluster/access/host_record.hpp"
+#include "platform/scratch.hpp"
 
 namespace halvard::cluster {
 
@@ -16,6 +17,11 @@ void offer_first_descriptions(shell::RealEnv& env, const std::filesystem::path& 
 /// an edit of it. Throws `Error` if none of those hosts gives it.
 void fetch_first_description(Cluster cluster, const toml::table& instrument,
                              const HostRecords& records);
+
+/// A facility file does not tell how an instrument's banks and sources have changed, which decides
+/// its streams. If `cluster` was read from one, this gives it the hosts' descriptions of those that
+/// have. Only then is `folder` made, for their files. It must outlive the result. Throws `Error`.
+Cluster with_hosts_makeups(Cluster cluster, std::optional<shell::Scratch>& folder);
 
 /// Notes in the cluster's data directory what that host knows of former instruments, and fetches
 /// the descriptions that it lacks. Throws `Error`.
