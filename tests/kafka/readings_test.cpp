@@ -317,6 +317,19 @@ TEST(Readings, OpenBugAreAtTheirPulseOrMarkedThoughThePulsesClockIsASecondSlow) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reading.pulse.value, 381), "Which is: 391");
 }
 
+TEST(Readings, OpenBugAreAtTheirPulseOrMarkedThoughThePulsesClockIsSecondsFast) {
+  Rig rig;
+  Pacer pacer(rig.config(), test_places(), {}, {});
+  for (int pulse = 50; pulse < 400; ++pulse)
+    pacer.note(kEventsA, at(pulse), at(pulse - 50), {}, kNowNs);
+  rig.events(0, 400);
+  // It is written together with the pulse that has the time 390.
+  rig.put(kMotion, f144("temperature", at(340), 1), at(340));
+  const Reading reading = only_reading(rig.close(pacer.step(Instant() + 60s, kNowNs)));
+  ASSERT_EQ(reading.placement, Placing::kExact);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reading.pulse.value, 391), "Which is: 341");
+}
+
 /// The sensor is described in K, and sends 300 with no unit.
 Yield after_a_bare_value(const std::optional<std::string>& later_unit) {
   Rig rig;
