@@ -252,7 +252,11 @@ def test_a_solvent_is_flat_in_q_and_in_the_plane_within_its_errors_and_live(
     beam = cluster.start_generator(5, "--sample", "solvent", rate="1M")
     sans.wait_for_counts(500_000, PATIENCE)
     recipe = {"incident": "monitor", "transmitted": "transmission", "empty_beam": 1, "scale": 1e-3}
-    live = sans.curve("q", since=sans.histogram("q").first_pulse + 1, **recipe)
+    since = sans.histogram("q").first_pulse + 1
+    # While a worker is late, the curve lacks its counts and says so.
+    live = wait_for(
+        lambda: (one := sans.curve("q", since=since, **recipe)).complete and one, "a whole curve"
+    )
     for process in (cluster.process("root", state="leader"), cluster.status("gateway")[0]):
         cluster.signal(process, signal.SIGKILL)
     beam.wait()
