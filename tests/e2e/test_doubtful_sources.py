@@ -77,7 +77,7 @@ def test_a_complete_frame_itself_lists_any_number_of_readings(stepped):
     send_too_many_readings(stepped)
     frame = wait_for(
         lambda: next(
-            (f for f in stepped.cluster.frames() if f["readings"] and f["complete"]), None
+            (f for f in stepped.cluster.all_frames() if f["readings"] and f["complete"]), None
         ),
         "the frame with the readings",
     )

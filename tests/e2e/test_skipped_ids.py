@@ -107,7 +107,7 @@ def test_a_late_banks_events_from_before_the_first_pulse_are_shown_in_order(clus
         (era, 600, 6 * EVENTS_PER_PULSE),
         (era, 606, 6 * EVENTS_PER_PULSE),
     ]
-    complete = [one for one in cluster.frames() if one["complete"] and one["events"]]
+    complete = [one for one in cluster.all_frames() if one["complete"] and one["events"]]
     assert [(one["era"], one["first_pulse"], one["events"]) for one in complete] == expected
     yielded = list(itertools.islice((one for one in windows if one.events), len(expected)))
     assert [(*one.start, one.events) for one in yielded] == expected

@@ -69,7 +69,7 @@ def test_open_pulses_outlast_a_change_of_banks_and_monitors(start_cluster, kafka
     start(cluster, file)
 
     def complete():
-        return [one for one in cluster.frames() if one["complete"] and one["last_pulse"] < 36]
+        return [one for one in cluster.all_frames() if one["complete"] and one["last_pulse"] < 36]
 
     wait_for(lambda: sum(frame["pulses"] for frame in complete()) == 35, "complete frames")
     assert cluster.bins("t", "pulses:1-35")[0].ravel().tolist()[-2:] == [35, 35]

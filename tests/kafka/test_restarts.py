@@ -26,7 +26,7 @@ def expire(kafka, topic, partition=0, megabytes=7):
 
 
 def readings(cluster):
-    frames = [frame for frame in cluster.frames() if frame["complete"]]
+    frames = [frame for frame in cluster.all_frames() if frame["complete"]]
     return {(one["name"], one["value"]) for frame in frames for one in frame["readings"]}
 
 
@@ -92,7 +92,7 @@ def test_another_programs_readings_do_not_stay_in_force(cluster, kafka, ending):
     bridge.stop(ending)
     bridge = start(cluster, file)
     play()
-    assert sum(len(frame["readings"]) for frame in cluster.frames() if frame["complete"]) == 1
+    assert sum(len(one["readings"]) for one in cluster.all_frames() if one["complete"]) == 1
 
     bridge.stop(ending)
     with Source("small", "sample", cluster.client_file, program=cluster.program) as other:

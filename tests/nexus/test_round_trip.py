@@ -63,7 +63,7 @@ class Trip:
         first, last = run["first_pulse"], run["last_pulse"]
         readings = {
             (reading["pulse"] - first, reading["value"])
-            for frame in self.cluster.frames()
+            for frame in self.cluster.all_frames()
             for reading in frame["readings"]
             if first <= reading["pulse"] <= last
         }

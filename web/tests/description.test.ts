@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { coverageOf, download, launch, open, panel, shows } from "./browser";
 import { eventually } from "./cluster";
-import { settled, KnownSources, startKnownCluster, startKnownRun } from "./known-run";
+import { followed, settled, KnownSources, startKnownCluster, startKnownRun } from "./known-run";
 
 test("an open page says that a sum spans descriptions, and shows a new sensor", async (t) => {
   const cluster = await startKnownCluster();
@@ -38,7 +38,9 @@ test("a new page gives no reading from before a change of unit in the new unit",
   const parts = { "sensor/temperature": { unit: "mK" } };
   await cluster.command("known", { command: "set_description", at: 112, parts });
   // The temperature is 200 before that pulse, and 300 from it on.
-  sources.play(100, 124);
+  sources.play(100, 102);
+  await followed(cluster);
+  sources.play(102, 124);
   await sources.signOff();
 
   const page = await open(t, browser, `${cluster.url}#instrument=known`);

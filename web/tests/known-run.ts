@@ -147,6 +147,17 @@ export function settled(cluster: Cluster, id: number): Promise<void> {
   });
 }
 
+/** Waits until every gateway has a frame. Of the ones before its first, a new page gets none. */
+export function followed(cluster: Cluster): Promise<void> {
+  return eventually(async () => {
+    const { gateways } = await cluster.api<{ gateways: string[] }>("cluster");
+    for (const gateway of gateways) {
+      const answer = await fetch(new URL("/api/instruments/known/frames?last=1", gateway));
+      assert.equal(((await answer.json()) as { frames?: unknown[] }).frames?.length, 1);
+    }
+  });
+}
+
 export async function startKnownRun(): Promise<Cluster> {
   const cluster = await startKnownCluster();
   return cluster.setUp(async () => {

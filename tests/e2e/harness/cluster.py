@@ -375,6 +375,15 @@ class Cluster:
         held = self.api("frames", last=1_000_000, **query)["frames"]
         return [frame for frame in held if not frame["provisional"]]
 
+    def all_frames(self):
+        """The same from the log's beginning. A gateway may not hold a new cluster's first few."""
+        newest, after, found = self.api("frames", last=0)["seq"], 0, []
+        while after < newest:
+            page = self.api("frames", after=after, wait=0)
+            found += page["frames"]
+            after = page["seq"]
+        return [frame for frame in found if not frame["provisional"]]
+
     def bins(self, histogram, span, **query):
         """Every bin of a histogram, summed over a span such as `run:1`, and the header."""
         picture = self.fetch(f"histograms/{histogram}", sum=span, **query)
