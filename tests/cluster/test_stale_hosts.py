@@ -1,13 +1,16 @@
 """Hosts, disks and programs that are out of step with the rest must harm nothing."""
 
+import json
 import re
 import shutil
 import signal
+import time
 import tomllib
 
 import psutil
 import pytest
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 
 
 def etcd_hosts(hosts):
@@ -420,6 +423,13 @@ def test_a_reload_is_refused_by_a_host_of_another_protocol(loopback_hosts, proto
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 9])
     hosts.start_all(1, 2)
+
+    def are_founded():
+        shown = json.loads(cluster.run("status", "--json", "--metrics").stdout)["hosts"]
+        return all(one["metrics"].get("etcd_founded") for one in shown)
+
+    # A host does not answer while it syncs that note, and the next test is about slow hosts.
+    wait_for(are_founded, "the hosts to note that etcd works")
     hosts.ups[1].stop()
     note_protocol(hosts.data(2), protocol)
     refused = cluster.run("reload", "--all", check=False)
@@ -428,6 +438,20 @@ def test_a_reload_is_refused_by_a_host_of_another_protocol(loopback_hosts, proto
     up = hosts.start(1)
     assert up.wait(check=False) == 1
     assert f"{hosts.stem}2 runs a version" in up.errors()
+
+
+@open_bug("reload-passes-a-slow-host-of-another-version", race=True)
+def test_a_reload_is_refused_by_a_slow_host_of_another_protocol(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    note_protocol(hosts.data(2), "2")
+    with cluster.paused({"pid": hosts.ups[2].pid}):
+        reload = cluster.spawn("reload", "--all")
+        time.sleep(4)
+    wait_for(lambda: reload.lines or not reload.running(), "the reload to begin or be refused")
+    expect(f"{hosts.stem}2 runs a version" in reload.errors(), "the slow host was not checked")
 
 
 def test_a_host_that_returns_with_other_keys_is_named(loopback_hosts):
