@@ -6,8 +6,10 @@
 
 **Cause.** So that one wild message cannot put a stop off, held pulses count toward the present only up to the clock's time. That left out all that were held for their fast clock.
 
-**Fix.** The limit moves by the least lead that the last two messages of every partition of pulses show.
+**Fix.** The limit, and the clock by which a silence is counted, move by the lead that every partition of pulses has shown for 2 s.
 
-**Cost.** Such a run's frames and its end trail its orders by the lead, as all its pulses do. The periods of a stall that is shorter than the lead are not counted.
+**What the fix broke.** At first it believed the last two messages of each partition. An independent test of it, by a model, dated the last two pulses before a trip 40 s ahead, and the run counted 38 s of beam after its stop. It also found that a stall shorter than the lead was not counted. Both are mended.
 
-**Test.** `Pacing.BelievesAFastClockOfPulsesOnlyIfEveryPartitionShowsIt` tests the new limit. Only the finder's script showed the bug before the fix.
+**Cost.** Such a run's frames and its end trail its orders by the lead, as all its pulses do. A glitch of over 2 s is taken for a step of the clock.
+
+**Test.** `Pacing.BelievesAFastClockOfPulsesOnceEveryPartitionHasShownItForAWhile`. It does not reach the bridge's use of the limit, which only the finders' scripts have shown.

@@ -8,8 +8,10 @@
 
 **Fix.** The cursor says how far the bridge's clock was ahead of the messages. A successor goes by that until a new message comes.
 
-**Not chosen.** Saving the present itself would lose the time while no bridge ran, and the cursor is not saved in a silence. Closing pulses by the inherited lead too would let a successor's fast clock make events late.
+**Not chosen.** Saving the present itself would lose the time while no bridge ran, and the cursor is not saved in a silence.
 
-**Cost.** One appended field in the cursor. After such a restart with the beam off, a stopped run finishes later by up to the silence before the restart. A successor on a host with a wrong clock misplaces an order by that error, until a message comes.
+**What the fix broke.** At first only orders went by the inherited lead, for fear of a successor's fast clock. An independent test of it, by a model, found that a stopped run then waited out the silence a second time. Now pulses are closed by it too, but at most a minute ahead of the messages.
 
-**Test.** `Pacing.ASuccessorCountsTheSilenceBeforeItUntilANewMessageTellsTheTime`.
+**Cost.** One appended field in the cursor. A successor on a host with a wrong clock misplaces an order by that error, until a message comes.
+
+**Test.** `Pacing.ASuccessorCountsTheSilenceBeforeItUntilANewMessageTellsTheTime`. It does not reach the saving of the lead, which only the finders' scripts have shown.

@@ -8,6 +8,8 @@
 
 **Fix.** It goes by the least lag of the last 10 to 20 s, which the marks of readings already used.
 
-**Cost.** For that long after the pulses' clock steps back, an order is late by the step. A backlog that lasts longer still passes for a slow clock, as far as it has not shrunk.
+**Cost.** For that long after the pulses' clock steps back, an order is late by the step.
 
-**Test.** `Pacing.AProducersBacklogDoesNotTakeThePresentBack`.
+**What is open.** A backlog that lasts longer still passes for a slow clock. An independent test of the fix, by a model, gave a stop 11.5 s into one, and it acted 9 s early. A longer memory would only move that limit, and misplace orders for longer after a step of the clock. It was not tried.
+
+**Test.** `Pacing.AProducersBacklogDoesNotTakeThePresentBack`. `Pacing.OpenBugALongBacklogDoesNotTakeThePresentBack` is expected to fail.

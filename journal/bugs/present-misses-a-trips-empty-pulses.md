@@ -6,10 +6,8 @@
 
 **Cause.** The bridge foresaw the IDs of held pulses, and took a gap of over a minute for a leap of one ID. But that gap is filled with empty pulses on the way to each reading.
 
-**Fix.** It gives no answer while such a gap waits to be numbered. A start is then queued, and begins at the true present.
+**A fix that was undone.** The bridge gave no answer while such a gap waited to be numbered. A start was then queued, and began at the true present. But a stop or pause without an answer acts where the bridge stands. An independent test of the fix, by a model, showed that this is worse than the old answer: the run lost all beam since the bridge had gone away. One reading from before the trip was enough for that.
 
-**What is open.** A stop or pause that has no answer in 5 s acts where the bridge stands, which is before the trip. The finder's script still shows that: the run lacks the beam since the trip. Foreseeing the filling was ruled out by reading. Whether a reading makes empty pulses depends on how long each partition has been silent at the step that passes it.
+**What is open.** All of it. Foreseeing the filling was ruled out by reading: whether a reading makes empty pulses depends on how long each partition has been silent at the step that passes it. The bridge could withhold the answer from starts alone, if the question said what it is for.
 
-**Cost.** Such a start takes 5 s to be answered, and begins up to 10 s after the bridge does.
-
-**Test.** `ThePresent.IsNotForeseenBehindATripThatReadingsMayFill`. `ThePresent.OpenBugIsToldAtOnceBehindATripThatReadingsMayFill` is expected to fail.
+**Test.** `ThePresent.OpenBugIsForeseenBehindATripThatReadingsFill` is expected to fail.

@@ -1,5 +1,6 @@
 #include "adapters/kafka/pacer.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "kafka/fixture.hpp"
@@ -53,11 +54,16 @@ TEST_F(Pacing, ASuccessorCountsTheSilenceBeforeItUntilANewMessageTellsTheTime) {
   next.note(kEventsA, last_ns, last_ns, now, now_ns);
   next.set_ends({1, 0, 0, 0});
   EXPECT_EQ(next.pulse_clock_ns(now, now_ns), pacer.pulse_clock_ns(now, now_ns));
+  now += 10s;
+  now_ns += 100 * kPeriodNs;
+  next.advance(kEventsA, 1);
+  EXPECT_EQ(after(next.step(now, now_ns).horizon_ns), 200 - 3);
 
   // Its own clock may be fast.
   next.set_ends({2, 0, 0, 0});
-  next.note(kEventsA, last_ns + kPeriodNs, last_ns + kPeriodNs, now, now_ns);
-  EXPECT_EQ(next.pulse_clock_ns(now, now_ns), last_ns + kPeriodNs);
+  const int64_t told_ns = last_ns + (101 * kPeriodNs);
+  next.note(kEventsA, told_ns, told_ns, now, now_ns);
+  EXPECT_EQ(next.pulse_clock_ns(now, now_ns), told_ns);
 }
 
 TEST_F(Pacing, AProducersBacklogDoesNotTakeThePresentBack) {
@@ -69,16 +75,36 @@ TEST_F(Pacing, AProducersBacklogDoesNotTakeThePresentBack) {
   EXPECT_EQ(pacer.pulse_clock_ns(now, now_ns), present_ns);
 }
 
-TEST_F(Pacing, BelievesAFastClockOfPulsesOnlyIfEveryPartitionShowsIt) {
-  const int64_t ahead_ns = now_ns + (370 * kPeriodNs);
-  const auto send = [&](size_t lane, int64_t time_ns) {
-    pacer.note(lane, time_ns, now_ns, now, now_ns);
+TEST_F(Pacing, OpenBugALongBacklogDoesNotTakeThePresentBack) {
+  pulses(kEventsA, 0, 50);
+  now += 14s;
+  int64_t present_ns = kStartNs + (190 * kPeriodNs);
+  for (int second = 0; second < 12; ++second) {
+    now += 1s;
+    present_ns += 10 * kPeriodNs;
+    pacer.note(kEventsA, kStartNs + ((66 + (16 * second)) * kPeriodNs), present_ns, now, now_ns);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pacer.pulse_clock_ns(now, now_ns), present_ns), "present_ns");
+}
+
+TEST_F(Pacing, BelievesAFastClockOfPulsesOnceEveryPartitionHasShownItForAWhile) {
+  constexpr int64_t kLeadNs = 370 * kPeriodNs;
+  const auto send = [&](int pulses, int64_t second_lead_ns) {
+    for (int pulse = 0; pulse < pulses; ++pulse) {
+      now += Duration(kPeriodNs);
+      now_ns += kPeriodNs;
+      pacer.note(kEventsA, now_ns + kLeadNs, now_ns, now, now_ns);
+      pacer.note(kEventsB, now_ns + second_lead_ns, now_ns, now, now_ns);
+    }
   };
-  for (const int64_t time_ns : {ahead_ns - kPeriodNs, ahead_ns}) send(kEventsA, time_ns);
-  for (const int64_t time_ns : {now_ns, ahead_ns - kPeriodNs}) send(kEventsB, time_ns);
-  EXPECT_LT(pacer.credible_ns(now_ns), now_ns + (10 * kPeriodNs));
-  send(kEventsB, ahead_ns);
-  EXPECT_GE(pacer.credible_ns(now_ns), ahead_ns);
+  for (const auto& [pulses, lead_ns] : {std::pair(50, int64_t{0}), std::pair(2, kLeadNs)}) {
+    send(pulses, lead_ns);
+    EXPECT_LT(pacer.credible_ns(now_ns), now_ns + (10 * kPeriodNs));
+    EXPECT_EQ(pacer.pulse_clock_ns(now, now_ns), now_ns);
+  }
+  send(30, kLeadNs);
+  EXPECT_GE(pacer.credible_ns(now_ns), now_ns + kLeadNs);
+  EXPECT_EQ(pacer.pulse_clock_ns(now, now_ns), now_ns + kLeadNs);
 }
 
 TEST_F(Pacing, OneMessageFarAheadMovesNothing) {

@@ -65,23 +65,6 @@ TEST(ThePresent, OpenBugMakesNoEventLateThoughProducersStallBeyondTheirTime) {
   }
 }
 
-TEST(ThePresent, IsNotForeseenBehindATripThatReadingsMayFill) {
-  for (const bool has_readings : {false, true}) {
-    Rig rig;
-    rig.events(0, 3);
-    for (int pulse = 10; has_readings && pulse < 700; pulse += 10)
-      rig.put(kMotion, f144("SIM:T.RBV", at(pulse), 4.2), at(pulse));
-    rig.events(700, 703);
-    EXPECT_EQ(rig.assembler().foresees_ids(at(710)), !has_readings);
-    const Pulse foreseen = rig.assembler().last_heard(at(710)).pulse;
-    const Pulse last = rig.close({.now_ns = kNowNs, .horizon_ns = at(702), .silent_ns = at(702)})
-                           .pulses.back()
-                           .info.pulse;
-    EXPECT_EQ(foreseen == last, !has_readings);
-    EXPECT_TRUE(rig.assembler().foresees_ids(at(710)));
-  }
-}
-
 TEST(ThePresent, CountsAStallThoughATopicHasTiming) {
   Rig rig(true);
   rig.events(0, 3);
@@ -92,12 +75,19 @@ TEST(ThePresent, CountsAStallThoughATopicHasTiming) {
   EXPECT_FALSE(yield.pulses.back().declared);
 }
 
-TEST(ThePresent, OpenBugIsToldAtOnceBehindATripThatReadingsMayFill) {
-  Rig rig;
-  rig.events(0, 3);
-  rig.put(kMotion, f144("SIM:T.RBV", at(10), 4.2), at(10));
-  rig.events(700, 703);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(rig.assembler().foresees_ids(at(710))), "false");
+TEST(ThePresent, OpenBugIsForeseenBehindATripThatReadingsFill) {
+  const auto error = [](bool has_readings) {
+    Rig rig;
+    rig.events(0, 3);
+    for (int pulse = 10; has_readings && pulse < 700; pulse += 10)
+      rig.put(kMotion, f144("SIM:T.RBV", at(pulse), 4.2), at(pulse));
+    rig.events(700, 703);
+    const Pulse foreseen = rig.assembler().promise_present(0, at(710));
+    const Yield yield = rig.close({.now_ns = kNowNs, .horizon_ns = at(702), .silent_ns = at(702)});
+    return yield.pulses.back().info.pulse + 1 - foreseen;
+  };
+  ASSERT_EQ(error(false), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error(true), 0), "Which is: 697");
 }
 
 TEST(ThePresent, IsToldOnceALaterPulseHasComeOrProducersHaveHadTheirTime) {

@@ -49,8 +49,6 @@ class Assembler {
   Checkpoint checkpoint();
   /// The same for a bridge that ends. It is too large to save with every step.
   Checkpoint last_checkpoint();
-  /// False while pulses up to `limit_ns` wait behind a leap that may yet be filled with empty ones.
-  bool foresees_ids(int64_t limit_ns) const;
   /// The last pulse that messages tell of, up to `limit_ns`, with the ID that it has or will get.
   Anchor last_heard(int64_t limit_ns) const;
   /// The ID after that pulse's, and those of the periods from there to `present_ns`. These stay

@@ -284,12 +284,11 @@ class Bridge {
 
   /// The times are from before the brokers were last asked for their ends.
   void tell_present(Instant began, int64_t now_ns) {
-    if (!questions_.are_open() || !pacer_.has_read_pulses(began)) return;
-    // One message with a time in the future must not put a stop off.
-    const int64_t limit_ns = pacer_.credible_ns(system_ns());
-    if (!assembler_.foresees_ids(limit_ns)) return;
+    if (!pacer_.has_read_pulses(began)) return;
     const auto asked = questions_.take_ripe(began, now_ns, pacer_.newest_ns());
     if (!asked) return;
+    // One message with a time in the future must not put a stop off.
+    const int64_t limit_ns = pacer_.credible_ns(system_ns());
     const bool ends_run = bridge_sources_.ends_run(*asked);
     const Pulse pulse = assembler_.promise_present(pacer_.pulse_clock_ns(began, now_ns), limit_ns);
     if (ends_run) assembler_.hasten_promises();

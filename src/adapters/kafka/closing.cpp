@@ -199,20 +199,6 @@ void Assembler::hasten_promises() {
   progress_.hastened_ns = std::max(progress_.hastened_ns, progress_.promised_ns);
 }
 
-bool Assembler::foresees_ids(int64_t limit_ns) const {
-  const int64_t filler_ns = std::min(readings_.first_ns(), runs_.next_ns());
-  int64_t last_ns = progress_.last_pulse_ns;
-  for (const auto& [key, part] : parts_) {
-    const int64_t time_ns = std::get<0>(key);
-    if (time_ns > limit_ns) break;
-    const bool leaps = last_ns != 0 && time_ns - last_ns > kMaxEmptyNs;
-    if (leaps && (filler_ns < time_ns || progress_.promised_ns >= last_ns + period_ns_))
-      return false;
-    last_ns = std::max(last_ns, time_ns);
-  }
-  return true;
-}
-
 Anchor Assembler::last_heard(int64_t limit_ns) const {
   Pulse next = progress_.next_pulse;
   int64_t last_ns = progress_.last_pulse_ns;

@@ -11,6 +11,8 @@ namespace {
 /// A leap is believed once so many messages in a row bear it out, or so many bytes of them.
 constexpr size_t kLeapMessages = 256;
 constexpr size_t kLeapBytes = size_t{8} << 20;
+/// A glitch of the pulses' clock passes sooner.
+constexpr int64_t kLastingLeadNs = Duration(2s).count();
 constexpr int64_t kLagSpanNs = Duration(10s).count();
 
 }  // namespace
@@ -90,6 +92,9 @@ void Pacer::note(size_t partition, std::optional<int64_t> time_ns, int64_t writt
   Lane& lane = lanes_[partition];
   const int64_t sent_ns = std::min(written_ns, now_ns);
   lane.leads_ns = {lane.leads_ns[1], *time_ns - (is_date(sent_ns) ? sent_ns : now_ns)};
+  const bool is_ahead = is_date(sent_ns) && lane.leads_ns[1] > config_.disorder.count();
+  lane.ahead_from_ns = is_ahead ? std::min(lane.ahead_from_ns, sent_ns) : kNeverNs;
+  lane.stays_ahead = is_ahead && sent_ns - lane.ahead_from_ns >= kLastingLeadNs;
   const int64_t pair_ns = std::min({lane.last_ns, told_ns, written_ns});
   const int64_t near_ns = lane.sure_ns == 0 ? now_ns : lane.sure_ns + config_.disorder.count();
   if (pair_ns > lane.sure_ns && pair_ns <= near_ns) {
@@ -223,22 +228,26 @@ int64_t Pacer::pulse_clock_ns(Instant now, int64_t now_ns) const {
   if (pulse_lag_ns_ > kMaxEmptyNs) return 0;
   // The last message's lag may be a producer's backlog.
   const int64_t lag_ns = std::min(pulse_lag_ns_, std::ranges::min(least_lags_ns_));
-  return now_ns - clock_lead_ns(now, now_ns) - lag_ns;
+  return now_ns - clock_lead_ns(now, now_ns) - lag_ns + pulse_lead_ns();
 }
 
 int64_t Pacer::clock_lead_ns(Instant now, int64_t now_ns) const {
   return std::min(now_ns - agreed_ns(now, now_ns), former_lead_ns_.value_or(kNeverNs));
 }
 
-int64_t Pacer::credible_ns(int64_t now_ns) const {
+int64_t Pacer::pulse_lead_ns() const {
   int64_t lead_ns = kNeverNs;
   for (const Lane& lane : lanes_) {
-    if (lane.use.has_pulses() && lane.last_ns != 0)
-      lead_ns = std::min(lead_ns, std::ranges::min(lane.leads_ns));
+    if (!lane.use.has_pulses() || lane.last_ns == 0) continue;
+    lead_ns = std::min(lead_ns, lane.stays_ahead ? std::ranges::min(lane.leads_ns) : 0);
   }
+  return lead_ns == kNeverNs ? 0 : lead_ns;
+}
+
+int64_t Pacer::credible_ns(int64_t now_ns) const {
+  const int64_t lead_ns = pulse_lead_ns();
   const int64_t disorder_ns = config_.disorder.count();
-  const bool is_ahead = lead_ns > 0 && lead_ns != kNeverNs;
-  return std::max(is_ahead ? now_ns + lead_ns + disorder_ns : now_ns, newest_ns() + disorder_ns);
+  return std::max(lead_ns > 0 ? now_ns + lead_ns + disorder_ns : now_ns, newest_ns() + disorder_ns);
 }
 
 int64_t Pacer::agreed_ns(Instant now, int64_t now_ns) const {
@@ -248,8 +257,11 @@ int64_t Pacer::agreed_ns(Instant now, int64_t now_ns) const {
 Step Pacer::step(Instant now, int64_t now_ns) const {
   // With nothing to wait for, time is what both the bridge's clock and the messages agree on.
   // The pulses' own clock may be behind that. Runs do not wait for one that is far behind.
+  // The last bridge's word counts only for a silence that an order can, as this clock may be fast.
+  const int64_t clock_ns =
+      std::min(now_ns - clock_lead_ns(now, now_ns), agreed_ns(now, now_ns) + kMaxEmptyNs);
   const auto present_less = [&](int64_t lag_ns) {
-    return std::max(agreed_ns(now, now_ns) - lag_ns - config_.disorder.count() - 1, newest_ns());
+    return std::max(clock_ns - lag_ns - config_.disorder.count() - 1, newest_ns());
   };
   const int64_t present_ns = present_less(pulse_lag_ns_ > kMaxEmptyNs ? 0 : pulse_lag_ns_);
   Step step{positions(), now_ns, std::min(present_ns, std::ranges::min(numberable(now)))};

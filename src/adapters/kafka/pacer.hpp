@@ -53,8 +53,7 @@ class Pacer {
   bool has_read_pulses(Instant now) const;
   /// The latest time that messages of pulses bear out.
   int64_t newest_ns() const;
-  /// The latest time that a pulse can have had by now. Their clock counts as ahead of the bridge's
-  /// only as far as every partition shows.
+  /// The latest time that a pulse can have had by now.
   int64_t credible_ns(int64_t now_ns) const;
   /// What the pulses' clock must have reached, though no message may say so. It is 0 if that
   /// clock is far behind, as a recording's is, which need not keep time.
@@ -97,11 +96,17 @@ class Pacer {
     std::optional<Instant> stalled_at;
     /// How far each of its last two times was ahead of the computers' clocks.
     std::array<int64_t, 2> leads_ns{};
+    /// When the first was sent of the messages in a row that were ahead, and whether that is long.
+    int64_t ahead_from_ns = kNeverNs;
+    bool stays_ahead = false;
 
     int64_t read_ns() const { return next < end ? std::min(sure_ns, reached_ns) : reached_ns; }
   };
 
   void note_leap(Lane& lane, int64_t time_ns, size_t bytes) const;
+  /// How far the pulses' clock is ahead of the computers', as every partition has shown for a
+  /// while.
+  int64_t pulse_lead_ns() const;
   void note_lag(int64_t lag_ns, int64_t sent_ns);
   /// Whether it is known to have, or may be hiding, messages that have not been read.
   bool unread(const Lane& lane, Instant now) const;

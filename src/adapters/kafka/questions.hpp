@@ -26,8 +26,6 @@ class Questions {
     if (std::exchange(noted_, asked.newest) != asked.newest) open_.push_back({asked, now, now_ns});
   }
 
-  bool are_open() const { return !open_.empty(); }
-
   /// The newest that can be answered, once all that Kafka had at this time has been read. A pulse
   /// that is dated after a question ends its wait, unless the pulses' clock is seen to be ahead.
   std::optional<Asked> take_ripe(Instant now, int64_t now_ns, int64_t newest_pulse_ns) {
