@@ -154,7 +154,11 @@ def test_a_viewer_is_told_of_a_restore_and_carries_on(cluster):
     )
     assert polled["seq"] < shown[-1]["seq"]
     last = cluster.generate(0.5)[-1]["pulse"]
-    wait_for(lambda: viewer.records()[-1]["last_pulse"] >= last, "the new frames")
+    # Those from before the restore may have gone further.
+    wait_for(
+        lambda: any(one["last_pulse"] >= last for one in viewer.records()[len(shown) :]),
+        "the new frames",
+    )
     numbers = [frame["seq"] for frame in viewer.records()[len(shown) :]]
     assert numbers == sorted(set(numbers))
     assert numbers[0] > shown[-1]["seq"]

@@ -9,6 +9,7 @@ import h5py
 import pytest
 from harness import wait_for
 from harness.by_hand import ByHand
+from test_saved_stays_saved import lose_chunks
 
 RECOUNT = ("recount", "small", "--run")
 CHECK = ("archive", "check", "small")
@@ -497,10 +498,7 @@ def test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion(start_cluster)
     ledgers = [cluster.generate(0.3) for _ in range(3)]
     cluster.audited_run(3)
     cluster.generate(6, run=False, rate="2M")
-    chunks = list(cluster.data.glob("archiver-*/streams/small/_runs/*.entries"))
-    assert chunks
-    for chunk in chunks:
-        chunk.unlink()
+    lose_chunks(cluster, "_runs")
     for archiver in cluster.status("archiver"):
         cluster.signal(archiver, signal.SIGKILL)
 

@@ -105,6 +105,16 @@ def chunks_of(cluster, stream):
     return sorted(cluster.data.glob(f"archiver-*/streams/small/{stream}/*.entries"))
 
 
+def lose_chunks(cluster, *streams):
+    """All at once, or an archiver could copy what its partner has yet to lose."""
+    with cluster.paused(*cluster.status("archiver")):
+        for stream in streams:
+            chunks = chunks_of(cluster, stream)
+            assert chunks
+            for chunk in chunks:
+                chunk.unlink()
+
+
 def check(cluster):
     return cluster.run("archive", "check", "small", check=False)
 
@@ -166,8 +176,7 @@ def test_the_loss_of_every_copy_is_named_and_the_instrument_carries_on(start_clu
     cluster = quick(start_cluster)
     cluster.generate(1, rate="1M")
     play_until_trimmed(cluster)
-    for chunk in chunks_of(cluster, stream):
-        chunk.unlink()
+    lose_chunks(cluster, stream)
     later = cluster.generate(1)
     wait_for(lambda: f"of small/{stream}, from pulse" in status(cluster), "the loss to show")
 
@@ -344,8 +353,7 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
         # Otherwise the archivers rightly fetch them from the log again.
         wait_for(lambda: entries_trimmed(cluster, "bank1") > saved, "the log to give them up")
         shown_before = max(frame["first_pulse"] for frame in cluster.frames(stale="true"))
-        for chunk in chunks_of(cluster, streams):
-            chunk.unlink()
+        lose_chunks(cluster, streams)
         wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
         # Their sockets may hold the lost entries.
         for victim in victims:
@@ -410,8 +418,7 @@ def test_uncounted_timing_that_loses_every_copy_is_written_off(start_cluster):
         wait_for(lambda: len(generator.ledger()) > uncounted + 360, "the log to be trimmed")
         saved = least_in_log(cluster, "timing", "log_committed_entries")
         wait_for(lambda: entries_trimmed(cluster, "timing") > saved, "the log to give them up")
-        for chunk in chunks_of(cluster, "timing"):
-            chunk.unlink()
+        lose_chunks(cluster, "timing")
         wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
         # Their sockets hold the lost entries.
         for root in roots:

@@ -6,6 +6,7 @@ from harness import wait_for
 from harness.by_hand import ByHand
 from harness.program import PATIENCE
 from harness.shim import Shim
+from test_saved_stays_saved import lose_chunks
 
 SLOW_CLOCK = """
 #define _GNU_SOURCE
@@ -46,11 +47,7 @@ def test_a_run_whose_record_and_last_frame_are_lost_is_deleted(start_cluster):
     cluster.audited_run(3)
     # The log gives up the runs' records and frames.
     cluster.generate(9, run=False, rate="2M")
-    for stream in ("_runs", "frames"):
-        chunks = list(cluster.data.glob(f"archiver-*/streams/small/{stream}/*.entries"))
-        assert chunks
-        for chunk in chunks:
-            chunk.unlink()
+    lose_chunks(cluster, "_runs", "frames")
     for archiver in cluster.status("archiver"):
         cluster.signal(archiver, signal.SIGKILL)
 
