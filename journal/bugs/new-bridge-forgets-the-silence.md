@@ -10,7 +10,7 @@
 
 **Not chosen.** Saving the present itself would lose the time while no bridge ran, and the cursor is not saved in a silence.
 
-**What the fix broke.** At first only orders went by the inherited lead, for fear of a successor's fast clock. An independent test of it, by a model, found that a stopped run then waited out the silence a second time. Now pulses are closed by it too, but at most a minute ahead of the messages.
+**What the fix broke.** At first only orders went by the inherited lead, for fear of a successor's fast clock. An independent test of it, by a model, found that a stopped run then waited out the silence a second time. So pulses were closed by it too. A second such test gave the successor a clock that was 30 s fast, and a planned stop came 16 s early and made 2,880 events late. Now that lead closes only the pulses that an order has been promised.
 
 **Cost.** One appended field in the cursor. A successor on a host with a wrong clock misplaces an order by that error, until a message comes.
 

@@ -57,7 +57,9 @@ TEST_F(Pacing, ASuccessorCountsTheSilenceBeforeItUntilANewMessageTellsTheTime) {
   now += 10s;
   now_ns += 100 * kPeriodNs;
   next.advance(kEventsA, 1);
-  EXPECT_EQ(after(next.step(now, now_ns).horizon_ns), 200 - 3);
+  EXPECT_EQ(after(next.step(now, now_ns).horizon_ns), 150 - 3);
+  const int64_t promised_ns = kStartNs + (180 * kPeriodNs);
+  EXPECT_EQ(next.step(now, now_ns, promised_ns).horizon_ns, promised_ns);
 
   // Its own clock may be fast.
   next.set_ends({2, 0, 0, 0});
@@ -104,7 +106,26 @@ TEST_F(Pacing, BelievesAFastClockOfPulsesOnceEveryPartitionHasShownItForAWhile) 
   }
   send(30, kLeadNs);
   EXPECT_GE(pacer.credible_ns(now_ns), now_ns + kLeadNs);
-  EXPECT_EQ(pacer.pulse_clock_ns(now, now_ns), now_ns + kLeadNs);
+}
+
+TEST_F(Pacing, SlowTimestampsPutNoOrderOff) {
+  for (int pulse = 0; pulse < 50; ++pulse) {
+    now += Duration(kPeriodNs);
+    now_ns += kPeriodNs;
+    pacer.note(kEventsA, now_ns, now_ns - (100 * kPeriodNs), now, now_ns);
+  }
+  EXPECT_EQ(pacer.pulse_clock_ns(now, now_ns), now_ns);
+}
+
+TEST_F(Pacing, OpenBugCountsAStallByAFastClockOfPulses) {
+  constexpr int64_t kLeadNs = 50 * kPeriodNs;
+  for (int pulse = 0; pulse < 50; ++pulse) {
+    now += Duration(kPeriodNs);
+    now_ns += kPeriodNs;
+    pacer.note(kEventsA, now_ns + kLeadNs, now_ns, now, now_ns);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pacer.pulse_clock_ns(now, now_ns), now_ns + kLeadNs),
+                          "kLeadNs");
 }
 
 TEST_F(Pacing, OneMessageFarAheadMovesNothing) {

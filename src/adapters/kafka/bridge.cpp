@@ -262,7 +262,7 @@ class Bridge {
     const std::vector<int64_t> before = pacer_.positions();
     const bool more = read();
     cursor_.clock_lead_ns = pacer_.clock_lead_ns(began, now_ns);
-    Step step = pacer_.step(began, now_ns);
+    Step step = pacer_.step(began, now_ns, assembler_.progress().promised_ns);
     step.read_by_ns += std::max<int64_t>(system_ns() - now_ns, 0);
     // Brokers are not asked at one instant. By the next step, all have been asked since these
     // pulses were read, so a run's start that was written before them has been seen.

@@ -228,7 +228,7 @@ int64_t Pacer::pulse_clock_ns(Instant now, int64_t now_ns) const {
   if (pulse_lag_ns_ > kMaxEmptyNs) return 0;
   // The last message's lag may be a producer's backlog.
   const int64_t lag_ns = std::min(pulse_lag_ns_, std::ranges::min(least_lags_ns_));
-  return now_ns - clock_lead_ns(now, now_ns) - lag_ns + pulse_lead_ns();
+  return now_ns - clock_lead_ns(now, now_ns) - lag_ns;
 }
 
 int64_t Pacer::clock_lead_ns(Instant now, int64_t now_ns) const {
@@ -254,14 +254,15 @@ int64_t Pacer::agreed_ns(Instant now, int64_t now_ns) const {
   return std::min<int64_t>(now_ns, present_ ? (now.time_since_epoch() + *present_).count() : 0);
 }
 
-Step Pacer::step(Instant now, int64_t now_ns) const {
+Step Pacer::step(Instant now, int64_t now_ns, int64_t promised_ns) const {
   // With nothing to wait for, time is what both the bridge's clock and the messages agree on.
   // The pulses' own clock may be behind that. Runs do not wait for one that is far behind.
-  // The last bridge's word counts only for a silence that an order can, as this clock may be fast.
-  const int64_t clock_ns =
-      std::min(now_ns - clock_lead_ns(now, now_ns), agreed_ns(now, now_ns) + kMaxEmptyNs);
+  // The last bridge's word counts only as far as an order needs it, since this clock may be fast.
   const auto present_less = [&](int64_t lag_ns) {
-    return std::max(clock_ns - lag_ns - config_.disorder.count() - 1, newest_ns());
+    const int64_t behind_ns = lag_ns + config_.disorder.count() + 1;
+    const int64_t inherited_ns = now_ns - clock_lead_ns(now, now_ns) - behind_ns;
+    return std::max(
+        {agreed_ns(now, now_ns) - behind_ns, std::min(inherited_ns, promised_ns), newest_ns()});
   };
   const int64_t present_ns = present_less(pulse_lag_ns_ > kMaxEmptyNs ? 0 : pulse_lag_ns_);
   Step step{positions(), now_ns, std::min(present_ns, std::ranges::min(numberable(now)))};

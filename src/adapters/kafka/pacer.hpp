@@ -47,7 +47,7 @@ class Pacer {
   /// Whether no other partition keeps pulses from being numbered for longer.
   bool holds_back(size_t partition, Instant now) const;
   /// A step up to what has been read. `now` and `now_ns` are from before `set_ends`.
-  Step step(Instant now, int64_t now_ns) const;
+  Step step(Instant now, int64_t now_ns, int64_t promised_ns = 0) const;
   std::vector<int64_t> positions() const;
   /// Whether no partition has or may be hiding messages of pulses that have not been read.
   bool has_read_pulses(Instant now) const;
