@@ -126,8 +126,45 @@ void load_totals(History& history, RunId id, const std::optional<RunSummary>& li
   run.remainder = remainder_of(deletions, run);
 }
 
-/// Goes on to the source's watermark if there is one, even past a sign-off. Those before `first`
-/// are left out.
+/// Ends the source's entries, whose last has `join` signed off, at that sign-off. A later join adds
+/// no events to the run, unless a restore has undone it. Returns the watermark there.
+Pulse end_at_sign_off(const History& history, Run& run, SourceIndex source, uint64_t join,
+                      Pulse watermark) {
+  const std::string stream = history.instrument().stream_of(source);
+  store::OffsetRange& range = run.entries[source];
+  if (join == 0) {
+    range.end = range.begin;
+    return {};
+  }
+  // It is mostly the last entry or near it. One that cannot be read counts as before it.
+  Offset low;
+  Offset high = range.end - 1;
+  bool follows_deleted = false;
+  for (uint64_t step = 1; low < high; step = std::min(2 * step, high.value)) {
+    const Offset probe = high - std::min(step, (high - low + 1) / 2);
+    const std::optional<log::Entry> entry = history.find(stream, probe);
+    const bool is_deleted = entry && entry->deleted > 0;
+    const Record record = entry && !is_deleted ? head_of<Record>(*entry, stream) : Record();
+    if (record.signed_off >= join) {
+      high = probe;
+      watermark = record.closed;
+    } else {
+      low = probe + 1;
+      follows_deleted = is_deleted;
+    }
+  }
+  range.end = std::max(range.begin, high + 1);
+  const bool lacks_some = run.remainder && run.remainder->lacking.contains(source);
+  if (!lacks_some || !follows_deleted || high > range.begin) return watermark;
+  // The sign-off may be among the deleted, so the entry after them cannot be vouched for.
+  range.end = range.begin;
+  PulseRange& lacking = run.remainder.value().lacking.at(source);
+  lacking.end = std::clamp(watermark, lacking.end, run.end());
+  return lacking.end;
+}
+
+/// Goes on to the source's watermark if there is one, but with events not past the sign-off of the
+/// run's last join. Those before `first` are left out.
 void find_entries(History& history, Run& run, SourceIndex source, Offset first) {
   const std::string stream = history.instrument().stream_of(source);
   const bool joined = !run.windows.empty() && source < run.windows.back().joins.size();
@@ -150,6 +187,8 @@ void find_entries(History& history, Run& run, SourceIndex source, Offset first) 
   if (!closed && !signed_off && !run.summary.lost.contains(source))
     throw cut_short(history, stream);
   if (history.instrument().sources[source].has_events()) {
+    if (signed_off && range.begin < range.end)
+      watermark = end_at_sign_off(history, run, source, last_join, watermark);
     add_range(run.not_live[source], run.recorded_part({watermark, run.end()}));
   }
 }
