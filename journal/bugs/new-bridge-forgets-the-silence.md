@@ -12,6 +12,8 @@
 
 **What the fix broke.** At first only orders went by the inherited lead, for fear of a successor's fast clock. An independent test of it, by a model, found that a stopped run then waited out the silence a second time. So pulses were closed by it too. A second such test gave the successor a clock that was 30 s fast, and a planned stop came 16 s early and made 2,880 events late. Now that lead closes only the pulses that an order has been promised.
 
+**What is open.** A stop that is planned through Kafka is no such order. With the beam off, its run finishes later by the silence before the restart, with the right events. A third test saw that once, as before the fix.
+
 **Cost.** One appended field in the cursor. A successor on a host with a wrong clock misplaces an order by that error, until a message comes.
 
 **Test.** `Pacing.ASuccessorCountsTheSilenceBeforeItUntilANewMessageTellsTheTime`. It does not reach the saving of the lead, which only the finders' scripts have shown.
