@@ -1,5 +1,6 @@
 """Promises of time that are missed at scale. Each test runs a part of the load, and scales up."""
 
+import os
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import ROOT, wait_for
+from harness.core_speed import on_cores, slowdown_while
 from harness.open_bugs import expect, open_bug
 
 
@@ -18,15 +20,21 @@ def main_thread_seconds(process):
 @pytest.mark.alone
 def test_six_log_nodes_have_time_for_twelve_instruments(start_cluster):
     head, first, *others = (ROOT / "examples/facility.toml").read_text().split("[[instrument]]")
-    cluster = start_cluster(text=f"{head}[[instrument]]{first}")
-    logs = cluster.status("log")
-    generator = cluster.start_generator(4, rate="4M")
+    # Waking an idle core costs whatever a virtual machine's host makes it cost, so few are used.
+    cores = sorted(os.sched_getaffinity(0))[-2:]
+    with on_cores(cores):
+        cluster = start_cluster(text=f"{head}[[instrument]]{first}")
+        logs = cluster.status("log")
+        generator = cluster.start_generator(4, rate="4M")
     wait_for(generator.ledger, "the first pulse")
     before = sum(map(main_thread_seconds, logs))
+    slowdown = slowdown_while(generator.running, cores)
     generator.wait()
-    busy = (sum(map(main_thread_seconds, logs)) - before) / 4 / len(logs) * (1 + len(others))
-    print(f"{busy:.2f} s in a second")
-    assert busy < 0.8, f"each would need {busy:.1f} s of its thread in a second"
+    seconds = (sum(map(main_thread_seconds, logs)) - before) / slowdown
+    busy = seconds / 4 / len(logs) * (1 + len(others))
+    print(f"{busy:.2f} s in a second, allowing for cores that were {slowdown:.2f} times as slow")
+    # This stands for 0.8 on all cores of an undisturbed machine.
+    assert busy < 0.63, f"each would need {busy:.2f} s of its thread in a second"
 
 
 def test_six_log_nodes_have_time_for_twelve_small_instruments_at_once(start_cluster):
