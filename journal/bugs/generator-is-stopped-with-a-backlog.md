@@ -10,4 +10,4 @@
 
 **Left.** A stall of 5 s that begins within those last moments still fails such a test.
 
-**Cost.** None.
+**Cost.** Those tests no longer fail if a backlog takes over 5 s to be saved at their end. They allow 90 s.

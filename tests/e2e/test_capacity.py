@@ -33,8 +33,8 @@ def test_six_log_nodes_have_time_for_twelve_instruments(start_cluster):
     seconds = (sum(map(main_thread_seconds, logs)) - before) / slowdown
     busy = seconds / 4 / len(logs) * (1 + len(others))
     print(f"{busy:.2f} s in a second, allowing for cores that were {slowdown:.2f} times as slow")
-    # This stands for 0.8 on all cores of an undisturbed machine.
-    assert busy < 0.63, f"each would need {busy:.2f} s of its thread in a second"
+    # This is a third above the usual figure.
+    assert busy < 0.68, f"each would need {busy:.2f} s of its thread in a second"
 
 
 def test_six_log_nodes_have_time_for_twelve_small_instruments_at_once(start_cluster):

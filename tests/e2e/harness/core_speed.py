@@ -6,6 +6,11 @@ import socket
 import statistics
 import time
 
+from .program import PATIENCE
+
+# No more is put down to the machine.
+MOST_SLOWDOWN = 1.5
+
 
 @contextlib.contextmanager
 def on_cores(cores):
@@ -32,9 +37,11 @@ def _time_fixed_work(core):
 
 def slowdown_while(is_going_on, cores):
     """How many times longer work takes on these cores meanwhile than on the machine's best."""
-    times = []
+    times, deadline = [], time.monotonic() + PATIENCE
     while not times or is_going_on():
+        assert time.monotonic() < deadline, "what is measured did not end"
         time.sleep(0.03)
         times.append(_time_fixed_work(cores[len(times) % len(cores)]))
-    best = min(*times, *map(_time_fixed_work, os.sched_getaffinity(0)))
-    return statistics.mean(times) / best
+    # One lucky sample must not excuse anything.
+    best = statistics.quantiles([*times, *map(_time_fixed_work, os.sched_getaffinity(0))], n=40)[0]
+    return min(max(statistics.mean(times) / best, 1), MOST_SLOWDOWN)
