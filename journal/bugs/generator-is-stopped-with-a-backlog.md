@@ -6,8 +6,10 @@
 
 **Cause.** The test was wrong. An interrupted generator gives its backlog 5 s, so the test asserted something about speed. Pausing the log nodes for 12 s just before made it fail at will.
 
-**Fix.** The harness's `wind_down` waits until the ledger is within 2 s of the present, and only then interrupts. Tests use it after faults and at high rates.
+**Fix.** The harness's `wind_down` waits until the ledger is within 2 s of the present, and only then interrupts. That test uses it before its fault, and one other had the same wait already.
+
+**Undone.** Six more tests used it after their faults. A model that checked the change found them weaker, since they allowed a backlog 90 s instead of 5. None had failed for this cause.
 
 **Left.** A stall of 5 s that begins within those last moments still fails such a test.
 
-**Cost.** Those tests no longer fail if a backlog takes over 5 s to be saved at their end. They allow 90 s.
+**Cost.** That test's set-up allows its backlog 90 s. The others can still fail if a disk stalls at their end.

@@ -145,7 +145,7 @@ def test_hosts_that_a_refused_file_adds_run_no_doubles(loopback_hosts, returning
 
     change([5, 6, 9])
     assert hosts.places() == before
-    assert generator.wind_down() == 0
+    assert generator.stop() == 0
     cluster.check_run(1, generator.ledger())
 
 

@@ -32,7 +32,7 @@ def test_dead_hosts_are_replaced_in_turn_and_taken_back(site):
         site.says("Nothing is wrong")
         assert all(one["pid"] and one["host"] not in lost for one in cluster.status())
         assert len(cluster.status("etcd")) == 3
-    assert generator.wind_down() == 0
+    assert generator.stop() == 0
     cluster.check_run(1, generator.ledger())
     cluster.run("archive", "check", "small")
 
@@ -46,7 +46,7 @@ def test_dead_hosts_are_replaced_in_turn_and_taken_back(site):
     assert [host for one in decisions for host in one["replaced"]] == lost
     assert sorted(host for one in decisions for host in one["taken_back"]) == sorted(lost)
     assert f"replaced {lost[0]}, on the word of" in cluster.run("hosts").stdout
-    assert generator.wind_down() == 0
+    assert generator.stop() == 0
     cluster.check_run(2, generator.ledger())
     cluster.run("recount", "small", "--run", 1)
 

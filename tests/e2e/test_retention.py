@@ -143,7 +143,7 @@ def test_old_frames_lose_their_bins_and_no_run_its_totals(start_cluster):
     for checkpoints in cluster.data.glob("log-*/blobs"):
         shutil.rmtree(checkpoints)
     cluster.start()
-    assert generator.wind_down() == 0
+    assert generator.stop() == 0
     cluster.check_run(2, generator.ledger())
     assert wait_for(lambda: refusal(ledger), "the bins to expire") == (410, True)
     cluster.check_run(1, ledger)

@@ -108,7 +108,7 @@ def test_a_run_whose_timing_is_written_off_is_exported_without_events(start_clus
         shutil.copytree(chunks, tmp_path / "timing")
     copied = len(generator.ledger())
     wait_for(lambda: len(generator.ledger()) > copied + 270, "pulses that the copy lacks")
-    assert generator.wind_down() == 0
+    assert generator.stop() == 0
     cluster.generate(0.5)
     cluster.audited_run(2)
     whole = {run: export(run) for run in (1, 2)}

@@ -78,7 +78,7 @@ def test_every_disk_is_lost_in_turn_under_load(start_cluster, tmp_path):
     for name in (f"{role}-{n}" for n in range(3) for role in ("archiver", "log", "etcd")):
         lose_disks(cluster, name)
         cluster.wait_for_health()
-    assert generator.wind_down() == 0
+    assert generator.stop() == 0
 
     cluster.check_run(2, generator.ledger())
     for gateway in cluster.status("gateway"):
@@ -423,7 +423,7 @@ def test_uncounted_timing_that_loses_every_copy_is_written_off(start_cluster):
         # Their sockets hold the lost entries.
         for root in roots:
             cluster.signal(root, signal.SIGKILL)
-    assert generator.wind_down() == 0
+    assert generator.stop() == 0
 
     def written_off():
         cluster.run("archive", "write-off", "small", "--yes")
