@@ -30,7 +30,8 @@ namespace fs = std::filesystem;
 constexpr auto kProcessKeys = std::to_array<std::string_view>(
     {"processes", "hosts", "shares", "stand_in", "snapshots", "shares_timing_clock",
      "silence_limit_s", "export", "keep_events_hours", "keep_outside_runs_hours",
-     "keep_frames_hours", "keep_free_percent", "quota_gb", "number"});
+     "keep_frames_hours", "keep_free_percent", "quota_gb", "number", "pulse_clock_lead_s",
+     "pulse_hz_tolerance_ppm"});
 
 void for_each_pixel_file(toml::table& instrument, const std::function<void(std::string&)>& visit) {
   if (!instrument.contains("bank")) return;

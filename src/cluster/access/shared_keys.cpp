@@ -26,6 +26,7 @@ SharedKeys shared_keys(const Facility& facility) {
         counts.ingests, counts.exporters);
     add(of + "stand_in", instrument.stand_in);
     add(of + "snapshots", instrument.snapshots);
+    add(of + "pulse_clock_lead_s", instrument.pulse_clock_lead.count());
     add(of + "export or retention", exporter_settings(facility, instrument.name));
     for (const SourceSpec& source : instrument.sources) {
       const std::string owner = fmt::format("{}/{}'s ", instrument.name, source.name);

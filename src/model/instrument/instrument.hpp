@@ -184,6 +184,11 @@ class MakeupsHandle {
 struct Instrument {
   std::string name;
   double pulse_hz = 60;
+  /// The largest fraction by which the true rate may differ. The default covers a source that
+  /// follows the mains.
+  double pulse_hz_tolerance = 0.005;
+  /// How far the clock that dates the pulses is ahead of UTC.
+  Duration pulse_clock_lead{};
   uint32_t window_pulses = 6;
   /// A multiple of `window_pulses`.
   uint32_t barrier_pulses = 300;

@@ -24,9 +24,15 @@ namespace {
 constexpr uint32_t kMaxWorkers = 1000;
 /// A time of flight is a signed 32-bit count of nanoseconds.
 constexpr double kMaxFlightTimeMs = 2147;
+/// A clock that shows local time is less than a day off.
+constexpr double kMaxClockLeadS = 86'400;
 
 void load_timing(const StrictTable& table, Instrument& instrument) {
   instrument.pulse_hz = table.number("pulse_hz", 0.1, 1000);
+  instrument.pulse_hz_tolerance =
+      table.number("pulse_hz_tolerance_ppm", 0, 1e5, instrument.pulse_hz_tolerance * 1e6) / 1e6;
+  const double lead_s = table.number("pulse_clock_lead_s", -kMaxClockLeadS, kMaxClockLeadS, 0);
+  instrument.pulse_clock_lead = Duration(std::llround(lead_s * 1e9));
   const auto tenth_of_a_second = static_cast<uint32_t>(std::lround(instrument.pulse_hz / 10));
   instrument.window_pulses = table.count("window_pulses", 1, 1000, std::max(tenth_of_a_second, 1U));
   instrument.barrier_pulses =
@@ -277,6 +283,8 @@ std::vector<Instrument> load_all(const toml::table& facility, std::string_view o
 Instrument load_instrument(const toml::table& table) {
   const StrictTable description(table, with_part_keys("", {"name",
                                                            "pulse_hz",
+                                                           "pulse_hz_tolerance_ppm",
+                                                           "pulse_clock_lead_s",
                                                            "window_pulses",
                                                            "barrier_pulses",
                                                            "longest_flight_time_ms",

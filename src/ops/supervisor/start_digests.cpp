@@ -31,9 +31,12 @@ uint32_t StartDigests::of(const Process& process) const {
       text += fmt::format(" {}", source.silence_limit.count());
   }
   if (process.role == "ingest") {
-    for (const SourceSpec& source : cluster_.facility.instrument(process.instrument).sources) {
+    const Instrument& instrument = cluster_.facility.instrument(process.instrument);
+    for (const SourceSpec& source : instrument.sources) {
       if (source.shares_timing_clock) text += " shares the clock: " + source.name;
     }
+    if (instrument.pulse_clock_lead != Duration{})
+      text += fmt::format(" leads by {}", instrument.pulse_clock_lead.count());
   }
   if (process.role == "gateway" || process.role == "archiver") {
     for (const auto& [name, recipe] : instruments_)
