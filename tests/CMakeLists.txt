@@ -8,6 +8,10 @@ list(FILTER support EXCLUDE REGEX "_(test|bench|fuzz|main)\\.cpp$")
 add_library(halvard_testing STATIC ${support})
 target_include_directories(halvard_testing PUBLIC .)
 target_link_libraries(halvard_testing PUBLIC halvard_ops GTest::gtest GTest::gmock)
+# Nothing refers to it, so a program would not take it from the library.
+add_library(newest_level OBJECT base/newest_level.cc)
+target_link_libraries(newest_level PRIVATE halvard_ops)
+target_sources(halvard_testing INTERFACE $<TARGET_OBJECTS:newest_level>)
 
 # Each folder's tests make one program, <folder>_tests.
 add_custom_target(unit_tests)

@@ -20,6 +20,10 @@ void learn_level(Level level) {
   }
 }
 
+void reset_level(Level level) {
+  highest_known = level;
+}
+
 Level level_beyond() {
   return met_beyond;
 }

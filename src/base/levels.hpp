@@ -15,6 +15,8 @@ using Level = uint16_t;
 inline constexpr Level kBaseLevel = 1;
 /// The first that a program has. Earlier releases noted and reported up to 2 in the same places.
 inline constexpr Level kFirstLevel = 3;
+/// The first at which orders may be times, and the Kafka bridge counts its producers' messages.
+inline constexpr Level kLevel4 = 4;
 
 /// The levels at which a program can work in a cluster. They are at most one apart.
 struct Levels {
@@ -29,6 +31,8 @@ Levels program_levels();
 Level known_level();
 /// For word from the host's record or from a member. The level must be one of the program's.
 void learn_level(Level level);
+/// For tests, whose clusters follow each other in one process. It may lower the level.
+void reset_level(Level level);
 
 /// A level that a member has used and this program lacks, or 0. It explains links that then fail.
 Level level_beyond();

@@ -3,7 +3,7 @@
 namespace halvard {
 
 Levels program_levels() {
-  return {.oldest = kFirstLevel, .newest = kFirstLevel};
+  return {.oldest = kFirstLevel, .newest = kLevel4};
 }
 
 }  // namespace halvard

@@ -93,10 +93,13 @@ struct Batch {
   /// The Kafka bridge's own, in a batch without events. `left_out` and `omission` are recorded
   /// under this pulse if it is open.
   Pulse omitted_at;
+  /// From a timing source that states its clock's lead: the watermark as a time. Every pulse with
+  /// an earlier time is before `closed`. 0 says nothing.
+  int64_t closed_ns = 0;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
                  left_out, late, without_ids, omission, manifest, continued, cursor_if_refused,
                  interrupted, kept_if_refused, unplaced, taken, unsorted, present, shut_out,
-                 omitted_at)
+                 omitted_at, closed_ns)
 
   bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
   /// Whether one of its readings is to be placed by its time.
@@ -151,7 +154,10 @@ struct Standing {
   std::optional<int64_t> era_age_ns;
   /// When its last reading was taken. The clock is 0 if that is not known.
   Moment last_reading;
-  MSGPACK_DEFINE(closed, open, cursor, closed_by, era, last_reading_ns, era_age_ns, last_reading)
+  /// The format level in force. Ingests that have only level 3 say 0.
+  uint16_t level = 0;
+  MSGPACK_DEFINE(closed, open, cursor, closed_by, era, last_reading_ns, era_age_ns, last_reading,
+                 level)
 };
 
 /// What became of a batch. Each batch gets exactly one, in the order of sending.

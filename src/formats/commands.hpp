@@ -170,8 +170,12 @@ struct CommandReply {
   /// Timing has yet to declare the pulses up to this stop. Should they show that `run` had ended
   /// already, it ends the queued run that had taken over.
   bool may_stop_later_run = false;
+  /// The order is saved with its time, which the data has yet to pass. `at` is then only the
+  /// earliest pulse that it can have.
+  bool awaits_pulse = false;
   MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision,
-                 era_age_ns, holder, settings_at, no_start, queued, sources, may_stop_later_run)
+                 era_age_ns, holder, settings_at, no_start, queued, sources, may_stop_later_run,
+                 awaits_pulse)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.

@@ -61,8 +61,12 @@ struct Open {
   uint32_t protocol = 0;
   /// It is timing, and declares pulses well after they happen. So it answers each `AskPresent`.
   bool declares_late = false;
+  /// It is such a source, but is asked nothing: orders beside it are times, on a clock that is this
+  /// far ahead of UTC. Only at level 4.
+  std::optional<int64_t> pulse_clock_lead_ns;
   MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces, follows_timing,
-                 wants_preview, resumes, plays, only_replaces, protocol, declares_late)
+                 wants_preview, resumes, plays, only_replaces, protocol, declares_late,
+                 pulse_clock_lead_ns)
 };
 
 struct Challenge {

@@ -176,8 +176,10 @@ struct PlannedChange {
   /// The histogram's, if it is about one.
   std::string name;
   std::string by;
+  /// As in a `CommandReply`.
+  bool awaits_pulse = false;
   bool operator==(const PlannedChange&) const = default;
-  MSGPACK_DEFINE(pulse_id, kind, name, by)
+  MSGPACK_DEFINE(pulse_id, kind, name, by, awaits_pulse)
 };
 
 /// What the commands so far come to, from the next pulse on. No frame may show it yet.

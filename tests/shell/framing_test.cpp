@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/at_level.hpp"
+
 namespace halvard::shell {
 namespace {
 
@@ -42,7 +44,8 @@ Level level_sent_with(MessageType type) {
 }
 
 TEST(Inbox, LearnsTheLevelFromMembersAloneAndNeverShowsItToSources) {
-  const Level before = known_level();
+  const Level before = program_levels().oldest;
+  const AtLevel unraised(before);
   const WireHeader header{.type = kLogMessage, .level = program_levels().newest};
   Inbox stranger;
   announce(stranger, header);

@@ -241,6 +241,9 @@ LevelRecord first_level(const Cluster& cluster, uint64_t own_identity, const Hos
   const auto belongs = [&](const auto& one) { return one.second.cluster == cluster.identity; };
   if (own_identity == cluster.identity || std::ranges::any_of(others, belongs))
     return highest_level(cluster, others);
+  // Tests of a raise need a cluster that is as an upgrade leaves it.
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets it
+  if (std::getenv("HALVARD_BEGIN_UNRAISED") != nullptr) return {program_levels().oldest};
   return {program_levels().newest};
 }
 

@@ -229,7 +229,8 @@ class Core final : public SourceCore {
     ingest_selector_->send(Open{options_.name, session_, established_, stamp, patience.count(),
                                 replaces_, watermarks_.has_value(), events_.may_replace != nullptr,
                                 options_.resumes, options_.plays, options_.only_replaces, kProtocol,
-                                options_.on_asked_present != nullptr});
+                                options_.on_asked_present != nullptr,
+                                options_.pulse_clock_lead_ns});
   }
 
   void receive(const Message& message) {

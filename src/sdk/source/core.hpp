@@ -37,6 +37,7 @@ struct SourceOptions {
   std::function<Pending(std::function<void()> work, std::function<void()> done)> sort_aside;
   /// As in `Source::Options`.
   std::function<void(uint64_t question, bool ends_run)> on_asked_present;
+  std::optional<int64_t> pulse_clock_lead_ns;
 };
 
 /// Any of these may be empty. They may send, but must not destroy the source.

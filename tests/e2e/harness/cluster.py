@@ -45,6 +45,10 @@ def _was_too_slow(process):
     return process["state"] == "unreachable" and process["pid"] and process["role"] != "worker"
 
 
+# As a cluster's `env`, it begins at the previous release's format level, as after an upgrade.
+UNRAISED = {"HALVARD_BEGIN_UNRAISED": "1"}
+
+
 class Cluster:
     def __init__(self, config, env=None, program=PROGRAM):
         """`config` is the text of a facility file. Methods address its first instrument."""

@@ -61,6 +61,23 @@ struct PlannedStop {
   MSGPACK_DEFINE(at, by, last_run)
 };
 
+/// An order that is for a time, which timing has not passed yet.
+struct TimedOrder {
+  /// A start has its `run`, and a histogram its id.
+  Command command;
+  /// On the pulses' clock.
+  int64_t time_ns = 0;
+  /// By the clock of the ingest that took it, for the history.
+  int64_t given_ns = 0;
+  /// Later runs were ordered after it.
+  RunId last_run = kNoRun;
+  /// What its giver may have been told.
+  CommandReply foreseen;
+  /// Once timing has passed it. Windows are cut no further until it has been carried out.
+  std::optional<Pulse> pulse;
+  MSGPACK_DEFINE(command, time_ns, given_ns, last_run, foreseen, pulse)
+};
+
 struct TimingState {
   /// The closed pulses that are in no window yet. It has only `begin`, `end`, `pulses` and
   /// `earlier`.
@@ -128,12 +145,14 @@ struct TimingState {
   RunId last_run_at_stop = kNoRun;
   /// In order of `at`.
   std::vector<PlannedStop> stops;
+  /// In the order of their coming. Only at level 4.
+  std::vector<TimedOrder> timed;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
                  revision, last_order, run_lacked, keeps_run_lacked, unused, last_page, cancelled,
                  generation, pauses, makeup, ran_until, present, not_before, last_ended,
-                 last_run_at_stop, stops)
+                 last_run_at_stop, stops, timed)
 };
 
 /// The source's latest life.
@@ -148,7 +167,8 @@ struct SessionState {
   /// As in `source::Open`.
   bool plays = false;
   bool declares_late = false;
-  MSGPACK_DEFINE(id, settled, ended, earlier_refusals, plays, declares_late)
+  std::optional<int64_t> pulse_clock_lead_ns;
+  MSGPACK_DEFINE(id, settled, ended, earlier_refusals, plays, declares_late, pulse_clock_lead_ns)
 };
 
 struct OpenEntry {

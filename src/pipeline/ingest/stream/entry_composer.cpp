@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/find_pulse.hpp"
+#include "base/levels.hpp"
 #include "formats/log_slicing.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/orders/recent_answers.hpp"
@@ -72,7 +73,8 @@ Standing EntryComposer::standing() const {
                     .era = state_.era,
                     .last_reading_ns = state_.last_reading_ns,
                     .era_age_ns = era_age_ns(),
-                    .last_reading = state_.last_reading};
+                    .last_reading = state_.last_reading,
+                    .level = known_level()};
   for (const OpenEntry& entry : state_.open) {
     standing.open.emplace_back(entry.saved).events -= entry.split.events();
   }
