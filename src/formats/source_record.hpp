@@ -198,9 +198,12 @@ struct Ordered {
   std::vector<RunId> cancelled;
   /// The number of the instrument's makeup.
   uint32_t makeup = 0;
+  /// The first entry of this record's writer. A backup is made while no writer runs, so a restore
+  /// undoes all of a writer's entries or none. 69582fe8 wrote 0.
+  Offset writer_from;
   bool operator==(const Ordered&) const = default;
   MSGPACK_DEFINE(settings_version, settings_at, mask_version, last_run, runs_end, planned,
-                 cancelled, makeup)
+                 cancelled, makeup, writer_from)
 };
 
 /// A pulse that is added here must be added to `place_in_era` too.

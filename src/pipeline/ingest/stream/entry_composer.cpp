@@ -481,6 +481,7 @@ void EntryComposer::append(Record record, log::Entry entry) {
   if (timeline_) {
     if (!record.runs.empty()) state_.timing->runs_end = next_ + 1;
     record.ordered = ordered_in(*state_.timing, state_.closed);
+    record.ordered->writer_from = first_;
   }
   if (!given_.empty()) entry.body = std::exchange(given_, {});
   if (timeline_) {

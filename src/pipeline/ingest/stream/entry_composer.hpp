@@ -104,6 +104,7 @@ class EntryComposer : public OrderBook {
   /// goes by the watermark if that is earlier, which can only give a run more omissions.
   Pulse quiet_from_ = state_.closed - state_.quiet_pulses;
   Offset next_;
+  Offset first_ = next_;
   Offset late_parcels_end_ = next_;
   Offset late_end_ = next_;
   /// Whether a record since the last that woke readers lists pieces.
