@@ -96,10 +96,12 @@ struct Batch {
   /// From a timing source that states its clock's lead: the watermark as a time. Every pulse with
   /// an earlier time is before `closed`. 0 says nothing.
   int64_t closed_ns = 0;
+  /// It only presumes that it has sent all events of the pulses that this batch closes.
+  bool presumed = false;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
                  left_out, late, without_ids, omission, manifest, continued, cursor_if_refused,
                  interrupted, kept_if_refused, unplaced, taken, unsorted, present, shut_out,
-                 omitted_at, closed_ns)
+                 omitted_at, closed_ns, presumed)
 
   bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
   /// Whether one of its readings is to be placed by its time.

@@ -15,7 +15,7 @@ constexpr size_t kMostPacketBytes = 9 * kMaxPacketEvents;
 bool is_plain(const Batch& batch) {
   return batch.readings.empty() && batch.pulses.empty() && !batch.jump && !batch.sign_off &&
          batch.lost.empty() && batch.left_out == 0 && batch.omission.empty() && !batch.continued &&
-         !batch.interrupted && !batch.shut_out && !check_size(batch);
+         !batch.interrupted && !batch.shut_out && !batch.presumed && !check_size(batch);
 }
 
 bool are_judged_alike(const Batch& one, const Batch& other) {

@@ -29,6 +29,16 @@ Start start_of(std::optional<Pulse> first, std::optional<Pulse> left_open_end, P
   return {{closing.begin, end}, start > closing.end};
 }
 
+PulseRanges without(PulseRange rest, const PulseRanges& losses) {
+  PulseRanges left;
+  for (const PulseRange& lost : losses) {
+    add_range(left, {rest.begin, std::min(rest.end, lost.begin)});
+    rest.begin = std::max(rest.begin, lost.end);
+  }
+  add_range(left, rest);
+  return left;
+}
+
 }  // namespace
 
 void Liveness::join(PulseRange away) {
@@ -62,7 +72,9 @@ PulseRanges Liveness::take(const Batch& batch, PulseRange closing) {
   if (batch.interrupted) begin(closing.begin);
   follow_cursor(batch, closing);
   if (starting_) find_start(batch, closing);
-  return presumed_ && !closing.empty() ? presume(closing) : PulseRanges();
+  if (closing.empty()) return {};
+  const PulseRanges resumed = presumed_ ? presume(closing) : PulseRanges();
+  return batch.presumed ? without(closing, lost_) : resumed;
 }
 
 void Liveness::follow_cursor(const Batch& batch, PulseRange closing) {
@@ -91,13 +103,7 @@ PulseRanges Liveness::presume(PulseRange closing) {
     life.skipped.end = std::max(life.skipped.end, start.unvouched.end);
     life.has_started = !start.is_ahead;
   }
-  PulseRanges presumed;
-  PulseRange rest{closing.begin, std::min(life.skipped.end, closing.end)};
-  for (const PulseRange& lost : lost_) {
-    add_range(presumed, {rest.begin, std::min(rest.end, lost.begin)});
-    rest.begin = std::max(rest.begin, lost.end);
-  }
-  add_range(presumed, rest);
+  PulseRanges presumed = without({closing.begin, std::min(life.skipped.end, closing.end)}, lost_);
   life.skipped.begin = closing.end;
   if (life.has_started && life.gave_cursor && life.skipped.empty()) presumed_.reset();
   return presumed;
