@@ -1,3 +1,3 @@
 """Gives every Python test the fixtures that start real clusters."""
 
-pytest_plugins = ["harness.fixtures", "harness.evidence", "harness.stalls"]
+pytest_plugins = ["harness.fixtures", "harness.needs", "harness.evidence", "harness.stalls"]

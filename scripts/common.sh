@@ -102,10 +102,10 @@ configure() {
   cmake -B "$1" -G Ninja --log-level=WARNING "${@:2}" >/dev/null
 }
 
-# configure_release [CMAKE OPTION...]: with few cores, the first build matters more than the next.
+# configure_release [CMAKE OPTION...]: a new build joins each folder's files (cmake/unity.cmake).
 configure_release() {
   local unity=() rdkafka epics
-  if [ ! -e build/CMakeCache.txt ] && [ "$cores" -lt 16 ]; then unity=(-DHALVARD_UNITY=ON); fi
+  [ -e build/CMakeCache.txt ] || unity=(-DHALVARD_UNITY=ON)
   rdkafka=$(conda_prefix 'librdkafka>=2.6.1,<3') ||
     say "Using the system's librdkafka. If it is older than 2.6.1, the bridge will refuse SCRAM."
   epics=$(epics_base) || say "Without micromamba or EPICS_BASE, \`halvard epics\` is left out."
@@ -128,11 +128,36 @@ unit_tests() {
   local limit=600
   case $1 in *-asan | *-tsan) limit=1200 ;; esac
   ctest --test-dir "$1" -j "$HALVARD_JOBS" --timeout "$limit" --output-on-failure --no-tests=error \
-    "${@:2}" | grep -v -E '^ +Start +[0-9]+:| Passed +[0-9.]+ sec$'
+    ${HALVARD_REPORT:+--output-junit "$HALVARD_REPORT"} "${@:2}" |
+    grep -v -E '^ +Start +[0-9]+:| Passed +[0-9.]+ sec$'
 }
 
-# python_tests FOLDER [PYTEST OPTION...]: most start a cluster, so each gets several cores.
+# python_tests FOLDER [PYTEST OPTION...]
 python_tests() {
-  HALVARD=$PWD/$1/halvard "$python" -m pytest -n "${HALVARD_CLUSTERS:-$((cores / 4))}" \
-    --dist loadgroup "${@:2}"
+  HALVARD=$PWD/$1/halvard "$python" -m pytest \
+    -n "${HALVARD_CLUSTERS:-$((cores / 2))}" --dist loadgroup \
+    ${HALVARD_REPORT:+"--junitxml=$HALVARD_REPORT"} "${@:2}"
+}
+
+# allotments: prints the folder by which one user's tests share out the cores and the disk.
+allotments() {
+  mkdir -p "$cache/allotments" && echo "$cache/allotments"
+}
+
+# find_peers: tells the tests where the programs are that they compare against.
+find_peers() {
+  local science prefix
+  mapfile -t science < <(grep -v '^#' scripts/packages/conda.txt)
+  if prefix=$(conda_prefix "${science[@]}"); then
+    export HALVARD_CONDA_PYTHON=$prefix/bin/python
+  else
+    say "No micromamba: the tests that need ${science[*]} from conda-forge will skip."
+  fi
+  HALVARD_EPICS_BASE=$(epics_base || true)
+  export HALVARD_EPICS_BASE
+}
+
+# new_results KIND: prints a new folder for logs and times, which outlasts the checkout.
+new_results() {
+  mkdir -p "$cache/results" && mktemp -d "$cache/results/$1-$(date +%Y%m%d-%H%M%S)-XXX"
 }

@@ -8,6 +8,8 @@ import pytest
 from harness import ROOT, halvard, wait_for
 from harness.archived import bytes_of, data_files, stretches_of
 
+pytestmark = pytest.mark.needs(cores=2)
+
 FACILITY = """
 [cluster]
 archivers = 2

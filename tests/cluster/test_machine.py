@@ -17,6 +17,8 @@ from harness import ROOT, Child, halvard, wait_for
 from harness.network import network_of
 from harness.open_bugs import expect, open_bug
 
+pytestmark = pytest.mark.needs(cores=2)
+
 SMALL = (ROOT / "examples" / "small.toml").read_text()
 ROLES = ("etcd", "log", "archiver", "gateway", "ingest", "root", "merger", "node")
 

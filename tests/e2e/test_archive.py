@@ -12,6 +12,8 @@ from harness.archived import bytes_of, largest_of_each, middle_of
 from harness.open_bugs import expect, open_bug
 from test_saved_stays_saved import quick
 
+pytestmark = pytest.mark.needs(cores=2, disk=4)
+
 LOG_LIMIT_GB = 0.064
 
 

@@ -116,6 +116,7 @@ def test_a_repeat_gets_its_first_answer_though_its_geometry_has_gone(cluster):
     assert refusal.value.status == 400
 
 
+@pytest.mark.alone
 @open_bug("calibration-stalls-frames", race=True)
 def test_frames_stay_on_time_while_the_largest_calibration_is_loaded(start_cluster):
     side = 2896
@@ -135,6 +136,7 @@ def test_frames_stay_on_time_while_the_largest_calibration_is_loaded(start_clust
     expect(late < 0.25, f"it came after {late:.2f} s")
 
 
+@pytest.mark.needs(cores=2, disk=4)
 def test_the_largest_calibration_is_loaded_in_mid_run_and_recounted(start_cluster):
     side = 2896
     spectrum = '{ name = "d", axis = "d_spacing", range = [0.1, 3], bins = 2000 }'

@@ -10,6 +10,8 @@ from harness.experiment import Experiment
 from harness.network import network_of
 from harness.program import PATIENCE
 
+pytestmark = pytest.mark.needs(cores=3)
+
 CLIENTS = "10.0.0.100"
 STORES, INGESTS, ROOTS, RACKS, WEBS = ROLE_HOSTS = [
     [f"10.0.{role}.{number + 1}" for number in range(count)]

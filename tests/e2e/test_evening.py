@@ -1,7 +1,10 @@
 """Old entries are handed on to other hosts' archives, and are still found and counted there."""
 
+import pytest
 from harness import wait_for
 from harness.site import site_of
+
+pytestmark = pytest.mark.needs(cores=3)
 
 
 def test_runs_that_were_handed_on_are_recounted_after_a_host_is_lost_and_can_be_deleted(

@@ -5,7 +5,10 @@ import subprocess
 import sys
 import tarfile
 
+import pytest
 from harness import PROGRAM, ROOT
+
+pytestmark = pytest.mark.needs(cores=3)
 
 
 def facility_test(*words):

@@ -13,6 +13,8 @@ import pytest
 from harness import wait_for
 from harness.site import site_of
 
+pytestmark = pytest.mark.needs(cores=3)
+
 
 @pytest.fixture
 def site(start_cluster):

@@ -7,6 +7,8 @@ import pytest
 from harness import ROOT, halvard, wait_for
 from harness.network import network_of
 
+pytestmark = pytest.mark.needs(cores=3)
+
 CLIENTS = "10.0.0.100"
 RACKS = [[f"10.0.{rack}.{host}" for host in (1, 2)] for rack in (1, 2, 3)]
 HOSTS = [host for hosts in RACKS for host in hosts]

@@ -9,6 +9,8 @@ from harness.by_hand import EVENTS_PER_PULSE, ByHand
 from harness.program import PATIENCE
 from test_restores import copy_without_archives, listed, restore_under_the_newer_archives
 
+pytestmark = pytest.mark.needs(disk=4)
+
 
 @pytest.fixture
 def expiring(start_cluster, tmp_path):

@@ -7,6 +7,8 @@ from harness.by_hand import ByHand
 from harness.open_bugs import expect, open_bug
 from test_restores import copy_without_archives, listed, restore_under_the_newer_archives
 
+pytestmark = pytest.mark.needs(disk=4)
+
 
 @pytest.fixture
 def filing(start_cluster, tmp_path):

@@ -11,6 +11,8 @@ from harness import wait_for
 from harness.by_hand import ByHand
 from test_saved_stays_saved import lose_chunks
 
+pytestmark = pytest.mark.needs(disk=4)
+
 RECOUNT = ("recount", "small", "--run")
 CHECK = ("archive", "check", "small")
 LOW_LOG = "[cluster]\nlog_limit_gb = 0.03\n"

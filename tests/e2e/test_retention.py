@@ -10,6 +10,8 @@ import pytest
 from harness import ROOT, wait_for
 from harness.site import site_of
 
+pytestmark = pytest.mark.needs(cores=2, disk=4)
+
 SMALL = (ROOT / "examples" / "small.toml").read_text()
 NAME = 'name = "small"'
 

@@ -8,10 +8,13 @@ import os
 import shutil
 import signal
 
+import pytest
 from harness import wait_for
 from harness.beam import beam_on
 from harness.program import NEXT_PROGRAM, PROGRAM
 from harness.site import host_names, site_of
+
+pytestmark = pytest.mark.needs(cores=3)
 
 HOSTS = host_names(6)
 RACKS = "".join(f"racks.{rack} = {HOSTS[2 * n : 2 * n + 2]}\n" for n, rack in enumerate("abc"))

@@ -13,6 +13,8 @@ import pytest
 from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, PROGRAM, wait_for
 
+pytestmark = pytest.mark.needs(disk=4)
+
 SMALL_DISKS = {
     "[[instrument]]": "[cluster]\nlog_limit_gb = 0.03\narchive_limit_gb = 0.03\n[[instrument]]",
     "pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30",

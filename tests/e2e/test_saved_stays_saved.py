@@ -18,6 +18,8 @@ from harness.by_hand import ByHand
 from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
+pytestmark = pytest.mark.needs(cores=2, disk=4)
+
 
 def quick(start_cluster, **limits):
     """`examples/small.toml`, whose log trims within 3 s."""

@@ -12,6 +12,8 @@ from harness import wait_for
 from harness.by_hand import ByHand
 from harness.history import FRAME_LIMIT_S, Batch
 
+pytestmark = pytest.mark.needs(cores=2, disk=4)
+
 
 def test_runs_follow_each_other_at_any_pulse(experiment):
     first = experiment.schedule.under_way() + 240

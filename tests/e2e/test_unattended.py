@@ -14,6 +14,8 @@ from harness.beam import waits_of
 from harness.program import NEXT_PROGRAM, PROGRAM
 from harness.site import host_names, site_of
 
+pytestmark = pytest.mark.needs(cores=3)
+
 RUNS = 20
 MINUTES = float(os.environ.get("HALVARD_UNATTENDED_MINUTES", "0"))
 ARCHIVE_BYTES = 100e6

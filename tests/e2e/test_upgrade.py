@@ -9,6 +9,8 @@ from harness import wait_for
 from harness.released import FOLDER, PIECES, events_in, unpack_release
 from harness.wire import OPEN, wire_to
 
+pytestmark = pytest.mark.needs(disk=4)
+
 
 @pytest.mark.parametrize("folder", [FOLDER, PIECES], ids=["c06fc0c", "8c0f843"])
 def test_it_opens_whole_and_gains_its_second_copy(start_cluster, folder):

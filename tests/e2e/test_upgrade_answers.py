@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from harness import wait_for
 from harness.by_hand import ByHand
 from harness.released import (
@@ -14,6 +15,8 @@ from harness.released import (
     send_banded_late,
     unpack_release,
 )
+
+pytestmark = pytest.mark.needs(disk=4)
 
 
 def as_released(now, then):

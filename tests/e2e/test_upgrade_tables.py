@@ -4,7 +4,10 @@ import json
 import shutil
 
 import h5py
+import pytest
 from harness.released import TABLES, unpack_release
+
+pytestmark = pytest.mark.needs(disk=4)
 
 
 def test_tables_and_axes_that_are_now_refused_keep_their_values(start_cluster, tmp_path):
