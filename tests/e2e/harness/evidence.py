@@ -11,7 +11,7 @@ import pytest
 
 from .fixtures import open_clusters
 from .needs import OWN_CORES
-from .pressure import Pressure
+from .pressure import Pressure, longest_waits
 from .program import halvard
 
 # Seconds. The cluster may be hung.
@@ -33,15 +33,18 @@ def _answer(cluster, *arguments):
     return done.stdout + done.stderr
 
 
+def state_of(cluster):
+    waits = longest_waits(cluster.processes())
+    status = _answer(cluster, "status")
+    runs = _answer(cluster, "run", "list", cluster.name)
+    return f"{waits}\n{status[-6000:]}\n{runs[-2000:]}"
+
+
 def _keep(cluster, kept):
-    """Returns the report's text."""
     kept.mkdir()
     for log in [*cluster.directory.glob("*.log"), *cluster.directory.glob("*/logs/*.log")]:
         shutil.copy(log, kept / str(log.relative_to(cluster.directory)).replace("/", "+"))
     (kept / "status.json").write_text(_answer(cluster, "status", "--json", "--metrics"))
-    status = _answer(cluster, "status")
-    runs = _answer(cluster, "run", "list", cluster.name)
-    return f"{status[-6000:]}\n{runs[-2000:]}"
 
 
 def pytest_addoption(parser):
@@ -64,9 +67,8 @@ def pytest_runtest_makereport(item):
     if pressure := item.stash.get(PRESSURE, None):
         found.append(("pressure", pressure.report(item.stash.get(OWN_CORES, ()))))
     for cluster in open_clusters:
-        found.append(
-            (f"cluster {cluster.directory}", _keep(cluster, kept / cluster.directory.name))
-        )
+        found.append((f"cluster {cluster.directory}", state_of(cluster)))
+        _keep(cluster, kept / cluster.directory.name)
     parts = [(item.nodeid, report.longreprtext), *report.sections, *found]
     (kept / "report.txt").write_text("".join(f"--- {title}\n{text}\n" for title, text in parts))
     report.sections += [*found, ("evidence", f"This, the logs and the metrics are kept in {kept}")]

@@ -55,3 +55,19 @@ class Pressure:
         memory, disk = psutil.virtual_memory(), psutil.disk_usage(tempfile.gettempdir())
         lines.append(f"Free: {memory.available >> 30} GiB of memory, {disk.free >> 30} of disk.")
         return "\n".join(lines)
+
+
+def longest_waits(processes):
+    """The threads that waited longest for a core. A starved one waits far more than it runs."""
+    threads = []
+    for process in processes:
+        with contextlib.suppress(psutil.Error, OSError):
+            name = " ".join(Path(word).name for word in process.cmdline()[:3])
+            for thread in process.threads():
+                counts = Path(f"/proc/{process.pid}/task/{thread.id}/schedstat").read_text()
+                ran, waited = (int(word) / 1e9 for word in counts.split()[:2])
+                threads.append((waited, ran, os.getpriority(os.PRIO_PROCESS, thread.id), name))
+    return "\n".join(
+        f"Waited {waited:.1f} s for a core and ran {ran:.1f} s, at niceness {niceness}: {name}"
+        for waited, ran, niceness, name in sorted(threads, reverse=True)[:6]
+    )
