@@ -1,9 +1,11 @@
-# A host that a test kills or pauses keeps its member of etcd (open, in the harness)
+# A host that a test killed or paused kept its member of etcd
 
 **Found by.** A model that read `harness/site.py`.
 
-**Cause.** `Site.processes_on` wants a host's directory or its `client.toml` as a whole argument. etcd has only `--data-dir=DIRECTORY/etcd-N`.
-So `Site.kill` and `Site.paused` spare it, and the tests of healing and upgrades meet a milder fault than they claim. No test is known to have failed for it.
+**Cause.** `Site.processes_on` wanted a host's directory or its `client.toml` as a whole argument. etcd has only `--data-dir=DIRECTORY/etcd-N`.
+So `Site.kill` and `Site.paused` spared it, and the tests of healing and upgrades met a milder fault than they claimed. No test is known to have failed for it.
 
-**Tried.** We also matched that argument. `test_healing.py`, `test_evening.py`, `test_unattended.py` and the three tests on sites in `test_rolling_upgrade.py` then passed once each.
-That changes their faults, and there was no time to repeat them, so it is left out.
+**Fix.** That argument is matched too. The faults are harder for it, and no limit, timing or workload has changed.
+The tests that kill or pause a site's host then ran again at a load of 60 to 145, once with stalls, and found no bug.
+
+**Test.** `test_a_fault_of_a_host_strikes_every_process_of_it_and_no_other` compares what would be struck with the processes that `halvard status` places on each host.

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 
+from .evidence import state_of
 from .network import network_of
 from .program import ROOT, halvard
 from .signals import wait_for_end
@@ -44,10 +45,11 @@ class Site:
 
     def processes_on(self, host):
         own = {str(self.data(host)), str(self.data(host) / "client.toml")}
+        etcd = f"--data-dir={self.data(host)}/"
         victims = []
         for process in self.cluster.processes():
             with contextlib.suppress(psutil.Error):
-                if own & set(process.cmdline()):
+                if any(word in own or word.startswith(etcd) for word in process.cmdline()):
                     victims.append(process)
         assert victims, f"nothing runs on {host}"
         return victims
@@ -121,5 +123,10 @@ def site_of(start_cluster, count, keys, edit=None, program=None, example="small"
         if program:
             cluster.install(program)
         with network.running(cluster, hosts, hosts[0]) as ups, network.inside(CLIENTS):
-            cluster.wait_for_health()
-            yield Site(cluster, network, hosts, ups)
+            try:
+                cluster.wait_for_health()
+                yield Site(cluster, network, hosts, ups)
+            except Exception as error:
+                # By the time that the failure is reported, the hosts are gone.
+                error.add_note(f"Before the hosts were stopped:\n{state_of(cluster)}")
+                raise
