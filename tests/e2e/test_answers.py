@@ -30,6 +30,8 @@ def test_a_cancelled_run_never_becomes_the_newest(stepped):
     totals = instrument.histogram("image")
     assert (totals.run, totals.counts.sum()) == (running, 240)
     assert [run.id for run in instrument.runs()] == [3, 2, 1]
+    listed = cluster.run("run", "list", cluster.name).stdout.splitlines()[1:]
+    assert [row.split()[1] for row in listed] == ["cancelled", "cancelled", "finished"]
 
     # One that was to begin at once is the newest, though it is stopped before any pulse.
     empty = instrument.start_run()

@@ -201,6 +201,8 @@ void await_finish(Call& call, uint64_t id, double timeout_seconds) {
     const json* run = std::get_if<json>(&answer);
     if (run != nullptr) answered = Clock::now();
     if (run != nullptr && run->at("state") == "finished") {
+      if (run->value("cancelled", false))
+        return call.print(*run, fmt::format("run {} was cancelled before it began", id));
       const json& exposure = run->at("exposure");
       return call.print(*run, fmt::format("run {} finished with {} events in {} pulses", id,
                                           exposure["events"].dump(), exposure["pulses"].dump()));
@@ -301,7 +303,7 @@ void page_through(Call& call, const RunOptions& options,
 }
 
 constexpr const char* kRow =
-    "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:>8}  {:<9}  {:<8}  {:<7}  {}\n";
+    "{:>5}  {:<9}  {:<19}  {:>9}  {:>14}  {:>8}  {:<9}  {:<8}  {:<7}  {}\n";
 
 const char* state_of_events(const json& run) {
   if (!run["lost"].empty()) return run.contains("deleted") ? "LOST,deleted" : "LOST";
@@ -324,7 +326,7 @@ void print_row(const json& run) {
   uint64_t late = 0;
   for (const json& source : run["sources"]) late += source.value("late", uint64_t{0});
   auto state = run["state"].get<std::string>();
-  for (const char* word : {"gated", "paused", "queued"}) {
+  for (const char* word : {"gated", "paused", "queued", "cancelled"}) {
     if (run.value(word, false)) state = word;
   }
   const char* exported = run.contains("export") ? "yes" : "no";

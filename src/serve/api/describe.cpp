@@ -209,6 +209,13 @@ std::optional<int64_t> close_ns(const Instrument& instrument, const Frame& frame
                               static_cast<uint64_t>(instrument.close_delay.count()));
 }
 
+/// That of all the window's pulses, whether they count or not.
+double beam_uah(const Window& window) {
+  double sum = 0;
+  for (const PulseInfo& pulse : window.pulses) sum += pulse.charge_uah;
+  return sum;
+}
+
 Json describe_band(const Band& band) {
   return {{"wavelength_start", band.start},
           {"wavelength_end", or_null(band.end)},
@@ -335,6 +342,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"pulses", exposure.pulses},
           {"good_pulses", exposure.good_pulses},
           {"charge_uah", exposure.charge_uah},
+          {"beam_uah", beam_uah(window)},
           {"beam_doubt", exposure.beam_doubt()},
           {"monitor_doubt", exposure.monitor_doubt(instrument)},
           {"monitors", monitor_counts(instrument, frame.tallies)},

@@ -75,7 +75,7 @@ Feed::Summary Feed::summarise(Offset at, const std::optional<Commit>& commit) co
   summary.complete = frame.complete;
   summary.pulses = exposure.periods();
   summary.events = frame.events();
-  summary.charge_uah = exposure.charge_uah;
+  summary.charge_uah = json.at("beam_uah");
   return summary;
 }
 
