@@ -91,6 +91,40 @@ export async function plotReads(plot: Locator, part: number, text: string | RegE
   });
 }
 
+export async function dragOver(plot: Locator, from: number, to: number, touch = false) {
+  await plot.locator(".u-over").scrollIntoViewIfNeeded();
+  const box = (await plot.locator(".u-over").boundingBox()) ?? assert.fail();
+  const at = (part: number) => ({ x: box.x + box.width * part, y: box.y + box.height / 3 });
+  const page = plot.page();
+  if (touch) {
+    const device = await page.context().newCDPSession(page);
+    await device.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [at(from)] });
+    await device.send("Input.dispatchTouchEvent", { type: "touchMove", touchPoints: [at(to)] });
+    await device.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+    return;
+  }
+  await page.mouse.move(at(from).x, at(from).y);
+  await page.mouse.down();
+  await page.mouse.move(at(to).x, at(to).y, { steps: 3 });
+  await page.mouse.up();
+}
+
+/** Points at parts of a map's width and height, and gives what is read and painted there. */
+export async function pointAt(map: Locator, across: number, down: number) {
+  const canvas = map.locator("canvas");
+  const { width, height } = (await canvas.boundingBox()) ?? assert.fail();
+  const position = { x: width * across, y: height * down };
+  await canvas.hover({ position });
+  const bytes = await canvas.evaluate(
+    (element: HTMLCanvasElement, { x, y }) => [
+      ...(element.getContext("2d")?.getImageData(x, y, 1, 1).data.subarray(0, 3) ?? []),
+    ],
+    position,
+  );
+  const colour = `#${Buffer.from(bytes).toString("hex")}`;
+  return [(await map.locator(".read-out").allTextContents()).join(), colour];
+}
+
 export async function download(within: Locator, button: "CSV" | "PNG" | "NeXus" | "XYE") {
   // Chromium drops a page's downloads beyond ten in a second.
   await sleep(100);

@@ -54,6 +54,7 @@ export function example(name: string): Promise<string> {
 export interface Process {
   role: string;
   name: string;
+  instrument: string | null;
   pid: number;
 }
 

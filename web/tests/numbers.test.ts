@@ -243,7 +243,7 @@ test("plots download as CSV and PNG", async (t) => {
 test("past runs show their recount's verdict, and open", async (t) => {
   const page = await view(t, "tab=runs");
   const row = page.getByRole("row", { name: "Run 1" });
-  await shows(row, /2,938\s*12.5\s*finished\s*equal\s*not done/);
+  await shows(row, /2,938\s*2,625\s*12.5\s*finished\s*equal\s*not done/);
   const paddings = await row
     .getByRole("cell")
     .evaluateAll((cells) => cells.map((cell) => getComputedStyle(cell).paddingLeft));

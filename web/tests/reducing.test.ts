@@ -7,11 +7,13 @@ import { THEME } from "../src/plot/theme";
 import {
   coverageOf,
   download,
+  dragOver,
   launch,
   linkOf,
   open,
   panel,
   plotReads,
+  pointAt,
   press,
   shows,
 } from "./browser";
@@ -40,24 +42,6 @@ after(async () => {
 
 const view = (t: TestContext, more: string, touch = false) =>
   open(t, browser, `${cluster.signedIn}&instrument=known&${more}`, touch);
-
-async function dragOver(plot: Locator, from: number, to: number, touch = false) {
-  await plot.locator(".u-over").scrollIntoViewIfNeeded();
-  const box = (await plot.locator(".u-over").boundingBox()) ?? assert.fail();
-  const at = (part: number) => ({ x: box.x + box.width * part, y: box.y + box.height / 3 });
-  const page = plot.page();
-  if (touch) {
-    const device = await page.context().newCDPSession(page);
-    await device.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [at(from)] });
-    await device.send("Input.dispatchTouchEvent", { type: "touchMove", touchPoints: [at(to)] });
-    await device.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
-    return;
-  }
-  await page.mouse.move(at(from).x, at(from).y);
-  await page.mouse.down();
-  await page.mouse.move(at(to).x, at(to).y, { steps: 3 });
-  await page.mouse.up();
-}
 
 test("a past run is laid over the spectrum, and subtracted with both runs' errors", async (t) => {
   const page = await view(t, "sum=run:2&per=charge");
@@ -94,6 +78,9 @@ test("raw counts are laid over each other, and never subtracted", async (t) => {
   await shows(spectrum, "less run 1");
   await press(page, "Raw");
   await plotReads(spectrum, 0.15, "1500: Shown 40 ± 6.32 · Run 1 100 ± 10");
+  await press(page, "Per µAh");
+  await plotReads(spectrum, 0.15, "1500: Shown 8 ± 1.26 · Run 1 8 ± 0.8");
+  await press(page, "Raw");
   await spectrum.getByLabel("Subtract").check();
   await plotReads(spectrum, 0.15, "1500: 0 ± 1.5");
   assert.match(await linkOf(page), /per=charge/);
@@ -107,22 +94,6 @@ test("a logarithmic bin has one centre, and a curve's zoom is in the address", a
   const curve = panel(await open(t, browser, first.url()), "Curve");
   await plotReads(curve, 0.95, /^0\.55: /);
 });
-
-/** Points at parts of a map's width and height, and gives what is read and painted there. */
-async function pointAt(map: Locator, across: number, down: number) {
-  const canvas = map.locator("canvas");
-  const { width, height } = (await canvas.boundingBox()) ?? assert.fail();
-  const position = { x: width * across, y: height * down };
-  await canvas.hover({ position });
-  const bytes = await canvas.evaluate(
-    (element: HTMLCanvasElement, { x, y }) => [
-      ...(element.getContext("2d")?.getImageData(x, y, 1, 1).data.subarray(0, 3) ?? []),
-    ],
-    position,
-  );
-  const colour = `#${Buffer.from(bytes).toString("hex")}`;
-  return [(await map.locator(".read-out").allTextContents()).join(), colour];
-}
 
 test("a map tells the bin under the pointer, and greys one that has no value", async (t) => {
   const axes = ["--axis=sensor=temperature:0:800:8", "--axis=tof:0:10000:2"];
@@ -162,6 +133,16 @@ test("a run is reduced from the list of runs, and its link shows the result", as
   await shows(page.getByLabel("Reduction warm"), "1 id masked, temperature from 250");
   await page.getByRole("link", { name: "warm" }).click();
   await shows(coverageOf(page, "Spectrum"), "Run 1 · 70 counts · 1.4 s · 7 µAh");
+  await shows(panel(page, "Spectrum"), "warm is reduced with: 1 id masked, temperature from 250.");
+  await cluster.run(
+    "reduce",
+    "known",
+    "hot",
+    "--run=1",
+    "--axis=tof:0:10000:2",
+    "--where=temperature=900:",
+  );
+  await shows(panel(await view(t, "sum=run:1&spectrum=hot"), "Spectrum"), "No pulse passed that.");
 });
 
 test("a curve is made in a form, kept in the address, and downloaded", async (t) => {
@@ -195,6 +176,14 @@ test("slices stand side by side, as maps and as spectra", async (t) => {
   await map.getByLabel("Side by side").check();
   await shows(map, /temperature 150 to 250 K.*temperature 250 to 350 K/);
   assert.equal(await map.locator("canvas").count(), 2);
+  const { name, content } = await download(map, "CSV");
+  assert.equal(name, "known-cube-side-by-side-run-1-pulses-100-125.csv");
+  const countsOf = (slice: string) =>
+    String(content)
+      .split("\r\n")
+      .filter((row) => row.endsWith(`,temperature ${slice} K`))
+      .reduce((sum, row) => sum + Number(row.split(",")[4]), 0);
+  assert.deepEqual(["150 to 250", "250 to 350"].map(countsOf), [11 * 105, 14 * 105]);
   await cut.getByLabel("Direction").selectOption("Slices side by side");
   await plotReads(cut, 0.25, /0 to 1 s 8 ± 1.26 .* 1 to 2 s 8 ± 1.33 .* 2 to 3 s 8 ± 1.63$/);
 });
@@ -232,4 +221,66 @@ test("the seconds of a sliding sum are remembered, and a sender's token is told 
     (await open(t, browser, `${cluster.url}#token=${token}`)).getByRole("alert"),
     "watch no instrument",
   );
+});
+
+/** Zooms to the middle of a plot of 5,001 bins, and reads the bin there. */
+async function readsMiddle(plot: Locator, centre: number, value: string) {
+  await plotReads(plot, 0.5, / \(mean of [23] bins\)$/);
+  await dragOver(plot, 0.49, 0.51);
+  const ranges = await eventually(() => {
+    const address = new URLSearchParams(new URL(plot.page().url()).hash.slice(1));
+    return JSON.parse(address.get("ranges") ?? "") as Record<string, [number, number]>;
+  });
+  const [low, high] = Object.values(ranges)[0] ?? assert.fail();
+  await plotReads(plot, (centre - low) / (high - low), `${centre}: ${value}`);
+}
+
+const reduce = (name: string, ...words: string[]) =>
+  cluster.run("reduce", "known", name, "--run=1", ...words);
+const FINE = "--axis=tof:5000:10001:5001";
+
+test("a curve says that it joins bins, and a zoom parts them", async (t) => {
+  await reduce("fine", FINE);
+  const curve = panel(await view(t, "sum=run:1&curve=fine"), "Curve");
+  await readsMiddle(curve, 7500.5, "202 ± 4.02");
+  assert.equal(String((await download(curve, "CSV")).content).split("\n").length, 5003);
+});
+
+test("so does a monitor", async (t) => {
+  await reduce("fine_beam", "--axis=tof:500:5501:5001", "--monitor=monitor");
+  const page = await view(t, "sum=run:1&monitor=fine_beam");
+  await readsMiddle(panel(page, "Monitors"), 3000.5, "200 ± 14.1");
+});
+
+test("so does a cut, whose zoom stays with its map", async (t) => {
+  await reduce("fine_map", "--axis=run_time:0:3:3", FINE);
+  await reduce("rough_map", "--axis=run_time:0:3:3", "--axis=tof:0:10000:5");
+  const page = await view(t, "sum=run:1&map=fine_map");
+  await readsMiddle(panel(page, "Cut"), 7500.5, "2525 ± 50.2");
+  await page.getByLabel("Map of").selectOption("rough_map");
+  await plotReads(panel(page, "Cut"), 0.1, "1000: 100 ± 10");
+});
+
+test("a map's read-out follows a zoom, which is not used for another map", async (t) => {
+  await reduce("first_only", "--axis=run_time:0:3:3", "--axis=tof:0:10000:100");
+  await cluster.run(
+    "reduce",
+    "known",
+    "second_only",
+    "--run=2",
+    "--axis=run_time:0:1:1",
+    "--axis=tof:0:10000:2",
+  );
+  const page = await view(t, "sum=run:1&map=first_only&area=[50,0,50,1]");
+  const map = panel(page, "Map");
+  const reads = (wanted: RegExp) => shows(map.locator(".read-out"), wanted);
+  await eventually(async () => assert.match((await pointAt(map, 0.2, 0.4)).join(), /flight 5/));
+  await page.evaluate(
+    () => (location.hash = location.hash.replace(/area=[^&]*/, "area=[0,0,40,1]")),
+  );
+  await reads(/^Time of flight \d{3} to/);
+
+  await page.goto(`${cluster.url}#instrument=known&sum=run:2&map=first_only&area=[1,0,1,1]`);
+  await shows(coverageOf(page, "Map"), "Run 2 · 1,050 counts");
+  await shows(page.getByLabel("Other histograms"), "Run 2 has no histogram named first_only.");
 });

@@ -7,7 +7,9 @@ import { deletionOf, shortfallsOf } from "../src/model/shortfalls";
 
 const WHOLE: SourceTally = {
   pulses: 120,
+  good_pulses: 120,
   counts: 0,
+  vetoed: 0,
   charge_uah: 0,
   unknown: 0,
   undeclared: 0,

@@ -3,6 +3,11 @@
 export type Bounds = [low: number | null, high: number | null];
 export type RunFields = Record<string, string | number | string[]>;
 
+export interface Stretch {
+  first_pulse: number;
+  last_pulse: number;
+}
+
 export interface SensorSummary {
   mean: number | null;
   min: number;
@@ -16,14 +21,21 @@ export interface RunDetails {
   sensors: Record<string, SensorSummary>;
   queued: boolean;
   cancelled: boolean;
+  /** It is to stop, and the pulse of that is not known yet. */
+  stopping?: boolean;
+  /** The sources whose pulses it lacks, though it has been ended. */
+  waiting_for?: string[];
   paused: boolean;
   gated: boolean;
+  paused_pulses: Stretch[];
+  gated_pulses: Stretch[];
   gates: Record<
     string,
     {
       range: Bounds;
+      unit: string;
       unguarded_pulses: number;
-      unguarded: { first_pulse: number; last_pulse: number }[];
+      unguarded: Stretch[];
     }
   >;
   file: {

@@ -133,6 +133,8 @@ export interface Divisor {
 
 export interface Exposure extends Divisor {
   pulses: number;
+  /** Those that were not vetoed, paused or gated. */
+  good_pulses: number;
   events: number;
   masked: number;
   /** The detectors' events that a preset goes by. */
@@ -147,7 +149,9 @@ export interface Exposure extends Divisor {
 /** A detector's or monitor's part in a run: the pulses that it was live for, and events. */
 export type SourceTally = Record<
   | "pulses"
+  | "good_pulses"
   | "counts"
+  | "vetoed"
   | "charge_uah"
   | "unknown"
   | "undeclared"
@@ -266,6 +270,8 @@ export interface Frame {
   seconds: number;
   counting_seconds: number;
   charge_uah: number;
+  /** With the pulses that do not count. During an upgrade, a gateway may not give it. */
+  beam_uah?: number;
   beam_doubt?: number;
   monitor_doubt?: number;
   monitors: Record<string, number>;
@@ -395,7 +401,11 @@ export interface CurveHeader extends Extent {
   histogram: Histogram;
   /** During an upgrade, a gateway may not give the quantity. */
   axes: { name: string; quantity?: Quantity; unit: string; logarithmic: boolean; cells: number }[];
+  exposure: Exposure;
+  recipe: Recipe;
   unit: string;
+  /** Whether a cell that joins bins has the sum of their values. */
+  is_sum: boolean;
   notes: string[];
 }
 
@@ -410,11 +420,14 @@ export interface CommandReply {
   at: Pulse | null;
   /** For a run's start, the sources that are not sending. */
   absent?: string[];
+  /** Those that may be connected to an ingest that does not answer. */
+  perhaps_absent?: string[];
 }
 
 export type Command =
   | ({ command: "start_run"; title: string; preset: Preset } & RunOrder)
   | { command: "stop_run" | "pause_run" | "resume_run"; run: number }
+  | { command: "stop_run"; all: true }
   | {
       command: "set_histogram";
       name: string;

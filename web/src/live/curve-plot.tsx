@@ -3,19 +3,13 @@
 import { useMemo } from "preact/hooks";
 import type { Reduced } from "../api/decode";
 import type { Point, Rectangle, View } from "../api/types";
+import { meansOf, unitOf } from "../model/curve-cells";
 import { ofRun, saveCurve } from "../model/downloads";
-import { describeExtent } from "../model/extent";
-import { measured, withError, withUnit } from "../model/format";
+import { describeExtent, withCaveats } from "../model/extent";
+import { joining, measured, withError } from "../model/format";
 import { useCurves, type Loading } from "../model/hooks";
-import {
-  axesIn,
-  binsBelow,
-  cellName,
-  centreOf,
-  isOfPulse,
-  quantityOf,
-  type Curve,
-} from "../model/physics";
+import { useMaskCaveats } from "../model/other-masks";
+import { axesIn, cellName, centreOf, quantityOf, titleOf, type Curve } from "../model/physics";
 import type { Session } from "../model/session";
 import { Empty, type Downloads } from "../parts/panel";
 import { Chart, Legend, type ChartProps } from "../plot/chart";
@@ -29,12 +23,16 @@ const MAX_LINES = 6;
 type Curves = (Loading<Reduced> & { label: string })[];
 
 interface Watching {
-  /** The most that are shown. */
+  /** The part that is shown, and its most cells. Downloads have all of the view. */
   cells?: Partial<View>;
   /** Their curves are laid over it. */
   runs?: number[];
   /** What its files' names call it. */
   word?: string;
+}
+
+export function isMap({ axes }: Reduced): boolean {
+  return axes.length > 1 && (axes[0]?.cells ?? 0) > MAX_LINES;
 }
 
 function hasBinsOf(own: Reduced, other: Reduced | null): boolean {
@@ -48,7 +46,9 @@ export function useCurve(
   { cells = { columns: 4096 }, runs = [], word = "curve" }: Watching,
 ): { curves: Curves; downloads?: Downloads } {
   const views = view ? [view, ...runs.map((run) => ofRun(view, run))] : [];
-  const labels = ["Shown", ...runs.map((run) => `Run ${run}`)];
+  // With solid angles, each run's own mask is allowed for.
+  const caveats = useMaskCaveats(session, view?.curve?.incident === undefined ? view : null, runs);
+  const labels = ["Shown", ...runs.map((run, at) => withCaveats(`Run ${run}`, caveats[at] ?? []))];
   const curves = useCurves(
     session,
     views.map((one) => ({ ...one, ...cells })),
@@ -58,43 +58,37 @@ export function useCurve(
   const { name } = session.description;
   const shown = runs.filter((_, at) => hasBinsOf(own, curves[at + 1]?.value ?? null));
   const saveCsv = () => saveCurve(name, view, { format: "csv" }, { word, runs: shown });
-  return { curves, downloads: { name: [name, view.histogram, word], extent: () => own, saveCsv } };
+  return {
+    curves,
+    downloads: { name: [name, view.histogram, word], extent: () => own, counted: own, saveCsv },
+  };
 }
 
-const unitOf = ({ unit }: Reduced) =>
-  unit.replace("uAh", "µAh").replaceAll("angstrom", "Å") || "ratio";
-
-/** With `perBin`, a cell that joins bins gives their mean. */
-function linesOf(curve: Reduced, perBin = false): Curve[] {
-  const { values, errors, edges, histogram } = curve;
-  const [axis, binned] = [axesIn(curve).at(-1), histogram.axis];
-  if (!axis || !binned) return [];
-  const along = [...(edges.at(-1) ?? [])];
+function linesOf(curve: Reduced): Curve[] {
+  const axis = axesIn(curve).at(-1);
+  if (!axis) return [];
+  const along = [...(curve.edges.at(-1) ?? [])];
   const cells = along.slice(1).map((to, cell): [number, number] => [along[cell] ?? 0, to]);
   const x = cells.map(([from, to]) => (from + to) / 2);
   const centres = cells.map((cell) => centreOf(axis, ...cell));
-  const bins = cells.map(([from, to]) =>
-    perBin && !isOfPulse(axis) ? Math.round(binsBelow(binned, to) - binsBelow(binned, from)) : 1,
-  );
+  const { values, errors, bins } = meansOf(curve);
   return Array.from({ length: values.length / x.length }, (_, row) => {
-    const own = (all: Float32Array) =>
-      bins.map((joined, cell) => (all[row * x.length + cell] ?? NaN) / joined);
+    const own = (all: number[]) => all.slice(row * x.length, (row + 1) * x.length);
     const y = own(values).map((value) => (Number.isNaN(value) ? null : value));
-    return { x, centres, y, errors: own(errors).map((error) => error || 0) };
+    const bars = own(errors).map((error) => error || 0);
+    return { x, centres, bins: own(bins), inSingle: true, y, errors: bars };
   });
 }
 
 interface Props {
   curves: Curves;
   log: boolean;
-  /** The unit of its values, if they are to be shown for each bin, as a spectrum's are. */
-  perBin?: string;
   onZoom?: ChartProps["onZoom"];
   /** For a map, in its cells. */
   onArea?: (area?: Rectangle) => void;
 }
 
-function Lines({ own, curves, log, perBin, onZoom }: Props & { own: Reduced }) {
+function Lines({ own, curves, log, onZoom }: Props & { own: Reduced }) {
   const [across, up] = axesIn(own).reverse();
   const traces = useMemo(
     () => {
@@ -104,7 +98,7 @@ function Lines({ own, curves, log, perBin, onZoom }: Props & { own: Reduced }) {
           const cause = error ?? (value ? "It has other bins." : "…");
           return { label: `${label}: ${cause}`, curve: { ...first, y: first.y.map(() => null) } };
         }
-        return linesOf(value, perBin !== undefined).map((curve, row) => {
+        return linesOf(value).map((curve, row) => {
           const slice = up ? `${quantityOf(up).label} ${measured(own.edges[0]?.[row] ?? 0)}` : "";
           return { label: `${curves.length > 1 ? label : ""} ${slice}`.trim(), curve };
         });
@@ -114,10 +108,9 @@ function Lines({ own, curves, log, perBin, onZoom }: Props & { own: Reduced }) {
         colour: at === 0 ? THEME.accent : seriesColour(at - 1),
       }));
     },
-    curves.flatMap(({ value, error }) => [value, error]),
+    curves.flatMap(({ value, error, label }) => [value, error, label]),
   );
   if (!across) return null;
-  const { label, unit } = quantityOf(across);
   return (
     <>
       <Legend traces={traces} />
@@ -125,11 +118,11 @@ function Lines({ own, curves, log, perBin, onZoom }: Props & { own: Reduced }) {
         traces={traces}
         style={across.bins > 300 ? "steps" : "points"}
         x={{
-          label: withUnit(label, unit),
+          label: titleOf(across),
           range: [across.low, across.high],
           log: across.logarithmic,
         }}
-        y={{ label: perBin === undefined ? unitOf(own) : `${perBin} per bin`, log }}
+        y={{ label: unitOf(own), log }}
         onZoom={onZoom}
       />
     </>
@@ -139,11 +132,12 @@ function Lines({ own, curves, log, perBin, onZoom }: Props & { own: Reduced }) {
 function CurveMap({ own, log, onArea }: Props & { own: Reduced }) {
   const [up, across] = axesIn(own);
   const painter = useMemo(() => new Painter(), []);
+  const { values, errors, bins } = useMemo(() => meansOf(own), [own]);
   const painting = useMemo(() => {
     const [columns, rows] = [across?.bins ?? 0, up?.bins ?? 0];
     const cells = { columns, rows, width: columns, height: rows, step_x: 1, step_y: 1 };
     const tiles = [{ ...cells, bank: null, x: 0, y: 0, offset: 0 }];
-    const counts = own.values.map((value) => (log ? Math.max(value, 0) : value));
+    const counts = values.map((value) => (log ? Math.max(value, 0) : value));
     return painter.paint({ tiles, counts }, () => 1, { log, trim: true });
   }, [own, log]);
   if (!up || !across) return null;
@@ -155,7 +149,8 @@ function CurveMap({ own, log, onArea }: Props & { own: Reduced }) {
       cellName(up, rows[row] ?? 0, rows[row + 1] ?? 0),
     ];
     const cell = row * across.bins + column;
-    return `${place.join(", ")}: ${withError(own.values[cell] ?? NaN, own.errors[cell] ?? 0)}`;
+    const value = withError(values[cell] ?? NaN, errors[cell] ?? 0, true);
+    return `${place.join(", ")}: ${value}${joining(bins[cell])}`;
   };
   return <MapCanvas {...scene} readOut={readOut} onZoom={(area) => onArea?.(area)} />;
 }
@@ -163,7 +158,7 @@ function CurveMap({ own, log, onArea }: Props & { own: Reduced }) {
 export function CurvePlot(props: Props) {
   const own = props.curves[0]?.value;
   if (!own) return <Empty>{props.curves[0]?.error}</Empty>;
-  const Plot = own.axes.length > 1 && (own.axes[0]?.cells ?? 0) > MAX_LINES ? CurveMap : Lines;
+  const Plot = isMap(own) ? CurveMap : Lines;
   const notes = props.curves.flatMap(({ value }) => value?.notes ?? []);
   return (
     <>

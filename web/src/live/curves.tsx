@@ -1,16 +1,18 @@
-import { useMemo, useState } from "preact/hooks";
-import type { Recipe, Rectangle, View } from "../api/types";
+import { useLayoutEffect, useMemo, useState } from "preact/hooks";
+import type { Axis, Recipe, Rectangle, View } from "../api/types";
+import { sourceOf } from "../model/curve-cells";
 import { saveCurve } from "../model/downloads";
 import { list } from "../model/format";
-import { axesOf } from "../model/physics";
+import { useShownBinning } from "../model/hooks";
+import { axesIn, axesOf } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
-import { useRebin } from "../model/zoom";
+import { subjectOf, useRebin, zoomedPart } from "../model/zoom";
 import { CurveDialog, describeRecipe } from "../pages/curve-dialog";
 import { CompareField } from "../parts/compare-field";
 import { Dialog, Field, ScaleSwitch, type Answers } from "../parts/controls";
 import { Panel } from "../parts/panel";
-import { CurvePlot, useCurve } from "./curve-plot";
+import { CurvePlot, isMap, useCurve } from "./curve-plot";
 
 const MAP_CELLS = 128;
 
@@ -78,21 +80,35 @@ export function Curves({ session, histogram }: { session: Session; histogram: st
     ...(area && up && { y, height }),
   };
   const cells = { rows: MAP_CELLS, columns: Math.max(Math.floor(4096 / height), MAP_CELLS) };
+  // Only the curve itself tells whether it is drawn as lines, and along what.
+  const [along, setAlong] = useState<Axis>();
+  const binning = useShownBinning(session, spec);
+  const source = along && binning && sourceOf(along, binning, recipe);
+  const zoomed = source ? zoomedPart(subjectOf("Curve", histogram), view, along, source) : {};
+  // The gateway drops an axis that has one cell, and the lines would then run along the other.
+  const part = up && (zoomed.width ?? zoomed.height) === 1 ? {} : zoomed;
   // The rows of a histogram with one axis are its groups, which are added up unless asked for.
-  const shown = up ? { cells } : { cells: { columns: cells.columns }, runs: compare };
+  const shown = up
+    ? { cells: { ...cells, ...part } }
+    : { cells: { columns: cells.columns, ...part }, runs: compare };
   const { curves, downloads } = useCurve(session, view, shown);
+  const own = curves[0]?.value;
+  const drawnAlong = own && !isMap(own) ? axesIn(own).at(-1) : undefined;
+  useLayoutEffect(() => {
+    if (own) setAlong(drawnAlong);
+  }, [Boolean(own), drawnAlong?.quantity, drawnAlong?.sensor]);
   useRebin(spec, { curve_area: undefined });
   const [wide, high] = [Math.ceil(width / cells.columns), Math.ceil(height / cells.rows)];
-  const onArea = (part?: Rectangle) => {
+  const onArea = (chosen?: Rectangle) => {
     // Qz falls as the wavelength rises.
-    const columns = curves[0]?.value?.axes.at(-1)?.cells ?? 0;
-    const [left = 0, bottom = 0, taken = 0, rows = 0] = part ?? [];
+    const columns = own?.axes.at(-1)?.cells ?? 0;
+    const [left = 0, bottom = 0, taken = 0, rows = 0] = chosen ?? [];
     const first = recipe.angle === undefined ? left : columns - left - taken;
     adjust({
-      curve_area: part && [x + first * wide, y + bottom * high, taken * wide, rows * high],
+      curve_area: chosen && [x + first * wide, y + bottom * high, taken * wide, rows * high],
     });
   };
-  const axes = curves[0]?.value?.axes.map(({ quantity, name }) => quantity ?? name);
+  const axes = own?.axes.map(({ quantity, name }) => quantity ?? name);
   const controls = (
     <>
       <button onClick={() => setChanging(true)}>Change</button>
@@ -107,7 +123,7 @@ export function Curves({ session, histogram }: { session: Session; histogram: st
     </>
   );
   return (
-    <Panel title="Curve" class="curves" controls={controls} downloads={downloads}>
+    <Panel title="Curve" shown={histogram} class="curves" controls={controls} downloads={downloads}>
       <CurvePlot curves={curves} log={counts === "log"} onArea={onArea} />
       {curves.length > 1 && <OtherRuns recipe={recipe} />}
       {changing && <CurveDialog session={session} onClose={() => setChanging(false)} />}

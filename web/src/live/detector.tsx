@@ -213,6 +213,7 @@ export function Detector({ session }: { session: Session }) {
     whole && {
       name: [name, whole.histogram],
       extent: () => picture,
+      counted: picture,
       saveCsv: () => saveHistogram(name, { ...whole, ...partOf(panes) }, per),
     };
   const controls = (

@@ -1,11 +1,11 @@
 // A histogram with several axes: a map of its last two, and the cuts along each of those.
 
-import { useMemo } from "preact/hooks";
+import { useMemo, useRef } from "preact/hooks";
 import type { Picture } from "../api/decode";
 import type { Axis, Histogram, Point, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { measured, withError } from "../model/format";
-import { usePicture, usePictures } from "../model/hooks";
+import { usePicture, usePictures, useShownBinning } from "../model/hooks";
 import {
   axesOf,
   cellName,
@@ -18,12 +18,12 @@ import {
   sliceDivisors,
   whyNoRate,
 } from "../model/physics";
-import { adjust, route } from "../model/route";
+import { adjust, route, type Route } from "../model/route";
 import type { Session } from "../model/session";
-import { useRebin } from "../model/zoom";
+import { subjectOf, useRebin, zoomedBins } from "../model/zoom";
 import { BinningMenu } from "../parts/binning-menu";
 import { Menu, named, ScaleSwitch, Tick } from "../parts/controls";
-import { Coverage, Empty, Panel } from "../parts/panel";
+import { Coverage, Empty, Panel, type Downloads } from "../parts/panel";
 import { Painter } from "../plot/colours";
 import { MapCanvas } from "../plot/map-canvas";
 import { THEME } from "../plot/theme";
@@ -63,16 +63,19 @@ function BinReading({ session, view, bin: [x, y] }: { session: Session; view: Vi
   return <>{`${sliceName(across, x, 1)}, ${sliceName(up, y, 1)}: ${value}`}</>;
 }
 
+type Framing = Pick<Route, "area" | "layers">;
+
 interface MapProps {
   session: Session;
   /** These three have an item for each map. */
   views: View[];
   pictures: Picture[];
   titles: string[];
+  onFrame: (change: Framing) => void;
 }
 
 /** Its maps share one colour scale. */
-function MapPlot({ session, views, pictures, titles }: MapProps) {
+function MapPlot({ session, views, pictures, titles, onFrame }: MapProps) {
   const { per, colours = "log", extremes } = route.value;
   const painter = useMemo(() => new Painter(), []);
   const paintings = useMemo(() => {
@@ -108,7 +111,7 @@ function MapPlot({ session, views, pictures, titles }: MapProps) {
           <MapCanvas
             {...scene}
             painting={painting}
-            onZoom={(area) => adjust({ area })}
+            onZoom={(area) => onFrame({ area })}
             readOut={(bin) =>
               views[index] && <BinReading session={session} view={views[index]} bin={bin} />
             }
@@ -137,7 +140,27 @@ function turned(picture: Picture): Picture {
   return { ...picture, tiles, histogram: { ...picture.histogram, axis } };
 }
 
-function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis[] }) {
+function CutControls({ axes }: { axes: Axis[] }) {
+  const along = (index: number) => `Along ${axes.map(quantityOf).at(index)?.label ?? ""}`;
+  return (
+    <>
+      <Menu<Route["cut"]>
+        label="Direction"
+        options={[
+          ["across", along(-1)],
+          ["upright", along(-2)],
+          ["apart", "Slices side by side"],
+        ]}
+        value={route.value.cut ?? "across"}
+        onChange={(cut) => adjust({ cut })}
+      />
+      <span class="muted">the sum across what the map shows</span>
+    </>
+  );
+}
+
+function Cut({ session, view, histogram }: { session: Session; view: View; histogram: Histogram }) {
+  const axes = axesOf(useShownBinning(session, histogram) ?? histogram);
   const { name } = session.description;
   const { banks } = session.makeup;
   const { cut: way = "across" } = route.value;
@@ -146,7 +169,10 @@ function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis
     ...view,
     ...(upright ? { columns: 1 } : { rows: way === "apart" ? MAX_APART : 1 }),
   };
-  const { value, error } = usePicture(session, { columns: MAX_POINTS, rows: MAX_POINTS, ...whole });
+  const axis = axes.at(upright ? -2 : -1);
+  const part = zoomedBins(subjectOf("Cut", view.histogram), view, axis, !upright);
+  const most = { columns: MAX_POINTS, rows: MAX_POINTS };
+  const { value, error } = usePicture(session, { ...most, ...whole, ...part });
   const [shown, ...others] = useMemo(() => {
     const [tile, up] = [value?.tiles[0], axes.at(-2)];
     // The cut along the other axis stays until this one has come.
@@ -162,31 +188,21 @@ function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis
       ),
     }));
   }, [value, way]);
-  const along = (index: number) => `Along ${axes.map(quantityOf).at(index)?.label ?? ""}`;
-  const controls = (
-    <>
-      <Menu<typeof way>
-        label="Direction"
-        options={[
-          ["across", along(-1)],
-          ["upright", along(-2)],
-          ["apart", "Slices side by side"],
-        ]}
-        value={way}
-        onChange={(cut) => adjust({ cut })}
-      />
-      <span class="muted">the sum across what the map shows</span>
-    </>
-  );
-  const axis = axes.at(upright ? -2 : -1);
+  const controls = <CutControls axes={axes} />;
   const word = way === "apart" ? "slices" : `cut-along-${axis?.sensor ?? axis?.quantity}`;
   const downloads = value && {
     name: [name, view.histogram, word],
     extent: () => value,
+    counted: value,
     saveCsv: () => saveHistogram(name, whole, route.value.per, { word }),
   };
   return (
-    <Panel title="Cut" controls={controls} downloads={downloads ?? undefined}>
+    <Panel
+      title="Cut"
+      shown={view.histogram}
+      controls={controls}
+      downloads={downloads ?? undefined}
+    >
       <SpectrumPlot
         loading={{ value: shown?.value ?? null, error, banks }}
         label={shown?.label}
@@ -202,8 +218,13 @@ function Cut({ session, view, axes }: { session: Session; view: View; axes: Axis
 }
 
 /** Chooses the bins of the first of three axes that are summed. */
-function Layers({ axis }: { axis: Axis }) {
-  const [first, last] = route.value.layers ?? [0, axis.bins - 1];
+function Layers(props: { axis: Axis; chosen: [number, number]; onFrame: MapProps["onFrame"] }) {
+  const {
+    axis,
+    chosen: [first, last],
+  } = props;
+  const latest = useRef(props);
+  latest.current = props;
   const { label, unit } = quantityOf(axis);
   // The page renders often, which must not undo what is being typed.
   return useMemo(() => {
@@ -215,7 +236,8 @@ function Layers({ axis }: { axis: Axis }) {
         max={axis.bins - 1}
         value={bin}
         onChange={({ currentTarget: input }) => {
-          if (input.reportValidity()) adjust({ layers: layers(Number(input.value)) });
+          if (input.reportValidity())
+            latest.current.onFrame({ layers: layers(Number(input.value)) });
         }}
       />
     );
@@ -239,12 +261,41 @@ function slicesOf(view: View, [first, last]: [number, number]) {
   });
 }
 
+function downloadsOf(
+  session: Session,
+  picture: Picture,
+  view: View,
+  shown: View[],
+  titles: string[],
+): Downloads {
+  const { name } = session.description;
+  const slices = shown.map(({ layer, layers }, at): [string, View] => [
+    titles[at] ?? "",
+    { ...view, layer, layers },
+  ]);
+  const word = slices.length > 0 ? "side-by-side" : undefined;
+  return {
+    name: [name, view.histogram],
+    extent: () => picture,
+    counted: picture,
+    saveCsv: () => saveHistogram(name, view, route.value.per, { word, slices }),
+  };
+}
+
+/** The address's, unless that is of another map, or of bins that this one does not have. */
+function framingOf(histogram: Histogram): Framing {
+  const { map = histogram.name, area, layers } = route.value;
+  const firsts = [area?.[0], area?.[1], layers?.[0]];
+  const fits = [...axesOf(histogram)].reverse().every(({ bins }, at) => (firsts[at] ?? 0) < bins);
+  return map === histogram.name && fits ? { area, layers } : {};
+}
+
 function MapAndCut(props: { session: Session; all: Histogram[]; histogram: Histogram }) {
   const { session, all, histogram } = props;
-  const { area, layers, apart, per, colours = "log" } = route.value;
-  const { name } = session.description;
-  const axes = axesOf(histogram);
-  const outer = axes.at(-3);
+  const { apart, colours = "log" } = route.value;
+  const outer = axesOf(histogram).at(-3);
+  const { area, layers } = framingOf(histogram);
+  const onFrame = (change: Framing) => adjust({ map: histogram.name, area, layers, ...change });
   useRebin(histogram, { area: undefined, layers: undefined });
   const view: View = {
     ...session.viewOf(histogram.name),
@@ -268,19 +319,15 @@ function MapAndCut(props: { session: Session; all: Histogram[]; histogram: Histo
       />
       <BinningMenu session={session} name={histogram.name} />
       <ScaleSwitch value={colours} onChange={(chosen) => adjust({ colours: chosen })} />
-      {outer && <Layers axis={outer} />}
+      {outer && <Layers axis={outer} chosen={layers ?? [0, outer.bins - 1]} onFrame={onFrame} />}
       {outer && (
         <Tick label="Side by side" value={apart} onChange={(on) => adjust({ apart: on })} />
       )}
-      {area && <button onClick={() => adjust({ area: undefined })}>Zoom out</button>}
+      {area && <button onClick={() => onFrame({ area: undefined })}>Zoom out</button>}
       <span class="muted">{pixelsOf(histogram, view.bank)}</span>
     </>
   );
-  const downloads = picture && {
-    name: [name, histogram.name],
-    extent: () => picture,
-    saveCsv: () => saveHistogram(name, view, per),
-  };
+  const downloads = picture && downloadsOf(session, picture, view, slices, titles);
   return (
     <>
       <Panel title="Map" class="maps" controls={controls} downloads={downloads ?? undefined}>
@@ -292,6 +339,7 @@ function MapAndCut(props: { session: Session; all: Histogram[]; histogram: Histo
             views={slices.length > 0 ? slices : [view]}
             pictures={pictures}
             titles={titles}
+            onFrame={onFrame}
           />
         )}
         <footer>
@@ -299,7 +347,7 @@ function MapAndCut(props: { session: Session; all: Histogram[]; histogram: Histo
           <span>Drag to zoom and cut</span>
         </footer>
       </Panel>
-      <Cut session={session} view={view} axes={axes} />
+      <Cut session={session} view={view} histogram={histogram} />
     </>
   );
 }

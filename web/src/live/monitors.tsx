@@ -2,6 +2,7 @@ import { steady } from "../model/format";
 import { adjust, route } from "../model/route";
 import { perCountingSecond } from "../model/series";
 import type { Session } from "../model/session";
+import { subjectOf } from "../model/zoom";
 import { BinningMenu } from "../parts/binning-menu";
 import { Menu, named } from "../parts/controls";
 import { Coverage, Empty, Panel } from "../parts/panel";
@@ -29,7 +30,9 @@ function MonitorRates({ session }: { session: Session }) {
 export function Monitors({ session }: { session: Session }) {
   const all = session.histograms.value?.filter((histogram) => histogram.monitor !== null) ?? [];
   const chosen = all.find((histogram) => histogram.name === route.value.monitor) ?? all[0];
-  const { loading, downloads } = useSpectrum(session, chosen ? { histogram: chosen.name } : null);
+  const view = chosen ? { histogram: chosen.name } : null;
+  const subject = subjectOf("Monitors", chosen?.name);
+  const { loading, downloads } = useSpectrum(session, view, { subject });
   const controls = (
     <>
       {all.length > 1 && (
@@ -45,7 +48,7 @@ export function Monitors({ session }: { session: Session }) {
     </>
   );
   return (
-    <Panel title="Monitors" controls={controls} downloads={downloads}>
+    <Panel title="Monitors" shown={chosen?.name} controls={controls} downloads={downloads}>
       {session.histograms.value && !chosen ? (
         <Empty>
           {session.description.monitors.length > 0

@@ -7,6 +7,7 @@ import { countsUnit, divisor, monitorOf, MOST_BEAM_DOUBT } from "../model/physic
 import { adjust, route, type Region } from "../model/route";
 import { errorOfRatio, Grouping, type Measure } from "../model/series";
 import type { Session } from "../model/session";
+import { subjectOf } from "../model/zoom";
 import { HistogramDialog } from "../pages/histogram-dialog";
 import { BinningMenu } from "../parts/binning-menu";
 import { Dialog, Menu, named, NEEDS_STEER, Switch } from "../parts/controls";
@@ -201,6 +202,7 @@ function OneRegion({ session, regions }: Props) {
   const { loading, downloads } = useSpectrum(
     session,
     recorded ? { histogram: recorded.name } : null,
+    { subject: subjectOf("Region", recorded?.name) },
   );
   if (!region) return null;
   const ordered = session.state.value?.histograms.some(({ name }) => name === region.histogram);
@@ -224,7 +226,7 @@ function OneRegion({ session, regions }: Props) {
     </>
   );
   return (
-    <Panel title="Region" controls={controls} downloads={downloads}>
+    <Panel title="Region" shown={recorded?.name} controls={controls} downloads={downloads}>
       {recorded ? (
         <SpectrumPlot loading={loading} colour={seriesColour(region.index)} />
       ) : (

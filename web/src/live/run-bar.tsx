@@ -2,13 +2,12 @@ import { useState } from "preact/hooks";
 import type { Run } from "../api/types";
 import { duration, exact, list, measured, steady } from "../model/format";
 import { namesIn } from "../model/history";
-import { eventRate, overall, perCountingSecond } from "../model/series";
+import { beamCurrent, eventRate, overall } from "../model/series";
 import type { Session } from "../model/session";
-import { stateOf } from "../model/shortfalls";
-import { Dialog, Figure, NEEDS_STEER } from "../parts/controls";
+import { stateOf, vetoedEventsOf } from "../model/shortfalls";
+import { Figure, NEEDS_STEER } from "../parts/controls";
 import { StartDialog } from "./start-dialog";
-
-const SECONDS_PER_HOUR = 3600;
+import { StopDialog } from "./stop-dialog";
 
 /** How near a run is to the first of its presets that will stop it. */
 function progressOf({ preset, exposure }: Run): { part: number; goal: string } | undefined {
@@ -28,12 +27,40 @@ function progressOf({ preset, exposure }: Run): { part: number; goal: string } |
     .sort((a, b) => b.part - a.part)[0];
 }
 
+/** Each gate's range, beside its sensor's newest value. */
+function describeGates(session: Session, { gates }: Run): string {
+  const slot = session.recent(10).findLast(({ standing }) => standing !== "partial");
+  const words = Object.entries(gates).map(([name, { range, unit }]) => {
+    const value = slot?.sensors[session.description.sensors.findIndex((one) => one.name === name)];
+    const amount = (number: number) => `${measured(number, 5)} ${unit}`.trim();
+    const ends = range.flatMap((end, at) =>
+      end === null ? [] : `${at === 0 ? "at least" : "at most"} ${amount(end)}`,
+    );
+    const now = typeof value === "number" ? `is ${amount(value)}` : "has no value";
+    return `${name} ${now}, and must be ${ends.join(" and ") || "known"}`;
+  });
+  return words.join("; ");
+}
+
+/** The earlier runs that have ended and still lack something, while `run` goes on. */
+function EarlierRuns({ session, run }: { session: Session; run: Run | null }) {
+  const open = session.openWindows().filter((slot) => (slot.run ?? Infinity) < (run?.id ?? 0));
+  const missing = namesIn(open, (slot) => slot.missing);
+  if (missing.length === 0) return null;
+  const runs = [...new Set(open.map((slot) => String(slot.run)))];
+  return (
+    <span class="warn" role="status">
+      {" "}
+      Run {list(runs)} still {runs.length > 1 ? "wait" : "waits"} for {list(missing)}.
+    </span>
+  );
+}
+
 function RunTitle({ session, run }: { session: Session; run: Run | null }) {
   if (!run) return <h1 class="muted">No run in progress</h1>;
   const stopping = run.state === "stopping";
   const progress = stopping ? undefined : progressOf(run);
-  const open = stopping ? session.openWindows().filter((slot) => slot.run === run.id) : [];
-  const missing = list(namesIn(open, (slot) => slot.missing));
+  const missing = list(session.awaitedBy(run));
   return (
     <>
       <h1>
@@ -41,6 +68,7 @@ function RunTitle({ session, run }: { session: Session; run: Run | null }) {
       </h1>
       <span class={missing ? "warn" : "muted"}>
         {stateOf(run)}
+        {run.gated && ` (${describeGates(session, run)})`}
         {missing && `, waiting for ${missing}`}
         {run.started_by && `, started by ${run.started_by}`}
         {progress && `, until ${progress.goal} `}
@@ -78,31 +106,31 @@ function RunControl({ session, run }: { session: Session; run: Run | null }) {
       {typeof asking === "string" && (
         <StartDialog session={session} queue={asking === "queue"} onClose={close} />
       )}
-      {typeof asking === "number" && (
-        <Dialog
-          title={`Stop run ${asking}?`}
-          action="Stop"
-          onSubmit={() => session.command({ command: "stop_run", run: asking }, "The run stops")}
-          onClose={close}
-        >
-          <p>It stops for everyone, at the next possible pulse, and cannot be resumed.</p>
-        </Dialog>
-      )}
+      {typeof asking === "number" && <StopDialog session={session} run={asking} onClose={close} />}
     </>
   );
+}
+
+/** Its events are all that were saved, also of pulses that its charge leaves out. */
+function includedIn(run: Run): string | undefined {
+  if (run.paused || run.paused_pulses.length > 0) return "with paused pulses";
+  if (run.gated || run.gated_pulses.length > 0) return "with gated pulses";
+  return vetoedEventsOf(run) > 0 ? "with vetoed pulses" : undefined;
 }
 
 export function RunBar({ session }: { session: Session }) {
   const run = session.state.value?.run ?? null;
   const recent = session.lastSecond();
-  const beam = recent ? perCountingSecond(recent, (slot) => slot.charge_uah) : null;
+  const beam = recent && beamCurrent(recent);
   const frame = session.runFrame.value;
   const events = frame && frame.run === run?.id ? frame.run_events : run?.exposure.events;
+  const charge = run?.exposure.charge_uah ?? 0;
   const lagging = list(namesIn(recent ?? [], (slot) => slot.lagging));
   return (
     <section class="run-bar" aria-label="Run">
       <div class="title">
         {session.state.value && <RunTitle session={session} run={run} />}
+        <EarlierRuns session={session} run={run} />
         {lagging && (
           <span class="warn" role="status">
             {" "}
@@ -113,9 +141,11 @@ export function RunBar({ session }: { session: Session }) {
       {run && (
         <>
           <Figure label="Run time">{duration(run.exposure.seconds)}</Figure>
-          <Figure label="Run events">{exact(events ?? 0)}</Figure>
+          <Figure label="Run events" unit={includedIn(run)}>
+            {exact(events ?? 0)}
+          </Figure>
           <Figure label="Run charge" unit="µAh">
-            {run.exposure.charge_uah.toPrecision(4)}
+            {charge < 1000 ? charge.toPrecision(4) : measured(charge)}
           </Figure>
         </>
       )}
@@ -123,7 +153,7 @@ export function RunBar({ session }: { session: Session }) {
         {recent ? steady(overall(recent, eventRate)) : "–"}
       </Figure>
       <Figure label="Beam" unit="µA">
-        {beam === null ? "–" : (beam * SECONDS_PER_HOUR).toFixed(1)}
+        {beam === null ? "–" : beam.toFixed(1)}
       </Figure>
       <RunControl session={session} run={run?.state === "stopping" ? null : run} />
     </section>

@@ -2,20 +2,21 @@ import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Picture } from "../api/decode";
 import type { Axis, Bank, Histogram, View } from "../api/types";
 import { ofRun, saveHistogram } from "../model/downloads";
-import { labelOver } from "../model/extent";
-import { withUnit } from "../model/format";
-import { usePicture, usePictures, type Loading } from "../model/hooks";
+import { caveatsOver, withCaveats } from "../model/extent";
+import { usePicture, usePictures, useShownBinning, type Loading } from "../model/hooks";
+import { useMaskCaveats } from "../model/other-masks";
 import {
   axesOf,
   binsWithin,
   countsUnit,
   edge,
-  quantityOf,
+  titleOf,
   toSpectrum,
   whyNoRate,
 } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
+import { zoomedBins } from "../model/zoom";
 import { BinningMenu } from "../parts/binning-menu";
 import { CompareField } from "../parts/compare-field";
 import { Menu, named, ScaleSwitch, Tick } from "../parts/controls";
@@ -31,7 +32,7 @@ interface PlotProps {
   loading: Loading<Picture> & { banks: Bank[] };
   label?: string;
   /** They are laid over it. */
-  others?: (Loading<Picture> & { label: string })[];
+  others?: (Loading<Picture> & { label: string; caveats?: string[] })[];
   colour: string;
   log?: boolean;
   onZoom?: ChartProps["onZoom"];
@@ -46,7 +47,8 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
     const overlaid = others.map((other, index) => {
       const its = other.value && toSpectrum(other.value, banks, per);
       const fits = its?.x.length === curve.x.length && its.x.every((x, at) => x === curve.x[at]);
-      const name = other.value ? labelOver(picture, other.value, other.label, per) : other.label;
+      const caveats = other.value ? caveatsOver(picture, other.value, per) : [];
+      const name = withCaveats(other.label, [...caveats, ...(other.caveats ?? [])]);
       const cause =
         other.error ?? (other.value && (its ? "It has other bins." : whyNoRate(other.value)));
       return {
@@ -56,12 +58,16 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
       };
     });
     return [{ label: look.label ?? "", colour: look.colour, curve }, ...overlaid];
-  }, [picture, per, look.colour, ...others.flatMap((one) => [one.value, one.error])]);
+  }, [
+    picture,
+    per,
+    look.colour,
+    ...others.flatMap((one) => [one.value, one.error, String(one.caveats)]),
+  ]);
   const axis = picture?.histogram.axis;
   const tile = picture?.tiles[0];
   if (!axis || !tile) return <Empty>{error}</Empty>;
   if (traces.length === 0) return <Empty>{whyNoRate(picture)}</Empty>;
-  const { label, unit } = quantityOf(axis);
   const range: [number, number] = [edge(axis, tile.x), edge(axis, tile.x + tile.width)];
   return (
     <>
@@ -69,7 +75,7 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
       <Chart
         traces={traces}
         style="steps"
-        x={{ label: withUnit(label, unit), range, log: axis.logarithmic }}
+        x={{ label: titleOf(axis), range, log: axis.logarithmic }}
         y={{ label: `${countsUnit(per)} per bin`, log: look.log, fromZero: true }}
         onZoom={look.onZoom}
       />
@@ -77,15 +83,26 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
   );
 }
 
-/** Watches a histogram as one spectrum, and offers it for download with the runs laid over it. */
-export function useSpectrum(session: Session, view: View | null, runs: number[] = []) {
+interface Watching {
+  /** They are laid over it, and go into its download. */
+  runs?: number[];
+  /** That of its panel, if the plot zooms by itself. */
+  subject?: string;
+}
+
+/** Watches a histogram as one spectrum, and offers it for download. */
+export function useSpectrum(session: Session, view: View | null, { runs, subject }: Watching) {
   const { name } = session.description;
   const { banks } = session.makeup;
   // Banks that were live for different pulses must be divided before they are added.
   const [unlike, setUnlike] = useState(false);
   const rows = unlike && route.value.per !== undefined && !view?.bank ? banks.length : 1;
   const whole = view && { ...view, ...session.viewOf(view.histogram), rows };
-  const loading = usePicture(session, whole && { ...whole, columns: MAX_POINTS });
+  const zooms = subject !== undefined;
+  const histogram = session.histograms.value?.find((one) => one.name === view?.histogram);
+  const axis = useShownBinning(session, zooms ? histogram : undefined)?.axis;
+  const part = whole && zooms ? zoomedBins(subject, whole, axis) : {};
+  const loading = usePicture(session, whole && { ...whole, ...part, columns: MAX_POINTS });
   let downloads: Downloads | undefined;
   const picture = loading.value;
   useLayoutEffect(() => {
@@ -95,6 +112,7 @@ export function useSpectrum(session: Session, view: View | null, runs: number[] 
     downloads = {
       name: [name, whole.histogram, ...(whole.bank === undefined ? [] : [whole.bank])],
       extent: () => picture,
+      counted: picture,
       saveCsv: () => saveHistogram(name, whole, route.value.per, { runs }),
     };
   }
@@ -114,14 +132,6 @@ function spectraOf(session: Session) {
   );
 }
 
-/** Past pulses keep the binning of their time, which one cell of their sum tells. */
-function useShownAxis(session: Session, histogram: Histogram | undefined): Axis | undefined {
-  const past = histogram && session.sum.value.startsWith("pulses:");
-  const cell = past ? { ...session.viewOf(histogram.name), width: 1, height: 1 } : null;
-  const { value, error } = usePicture(session, cell);
-  return (past && error === null ? value?.histogram : histogram)?.axis ?? undefined;
-}
-
 /** Whose events a view of the histogram shows, in words. */
 export function pixelsOf({ monitor, region_pixels, banks }: Histogram, bank?: string): string {
   if (region_pixels > 0) return "a region";
@@ -134,7 +144,12 @@ function useOtherRuns(session: Session, view: View | null, histogram: Histogram 
   const shape = { columns: MAX_POINTS, rows: byBank ? session.makeup.banks.length : 1 };
   const whole = view && { ...view, ...session.viewOf(view.histogram), ...shape };
   const views = whole ? compare.map((run) => ofRun(whole, run)) : [];
-  return usePictures(session, views).map((one, at) => ({ ...one, label: `Run ${compare[at]}` }));
+  const caveats = useMaskCaveats(session, whole, compare);
+  return usePictures(session, views).map((one, at) => ({
+    ...one,
+    label: `Run ${compare[at]}`,
+    caveats: caveats[at],
+  }));
 }
 
 /** The view less the first of the other runs, if that is chosen. Raw counts have no difference. */
@@ -149,10 +164,13 @@ function useDifference(session: Session, view: View | null) {
 }
 
 export function Spectrum({ session }: { session: Session }) {
-  const { range, per, compare = [], counts = "linear" } = route.value;
+  const { per, compare = [], counts = "linear" } = route.value;
   const histogram = chosenSpectrum(session);
+  // The zoom of a spectrum that the sum lacks is not for the one that stands in.
+  const { spectrum: wanted = histogram?.name } = route.value;
+  const range = wanted === histogram?.name ? route.value.range : undefined;
   const bank = histogram?.groups_per_bank ? route.value.bank : undefined;
-  const axis = useShownAxis(session, histogram);
+  const axis = useShownBinning(session, histogram)?.axis ?? undefined;
   const part = axis && range && binsWithin(axis, range);
   const view = histogram && (part || !range) ? { histogram: histogram.name, bank, ...part } : null;
   const { less, difference } = useDifference(session, view);
@@ -161,14 +179,17 @@ export function Spectrum({ session }: { session: Session }) {
   const overlaid = compare.filter(
     (_, at) => JSON.stringify(others[at]?.value?.histogram.axis) === JSON.stringify(axis),
   );
-  const { loading, downloads } = useSpectrum(session, subtracting ? null : view, overlaid);
+  const { loading, downloads } = useSpectrum(session, subtracting ? null : view, {
+    runs: overlaid,
+  });
   const binning = useRef(histogram?.id);
   useLayoutEffect(() => {
     const rebinned = binning.current !== undefined && binning.current !== histogram?.id;
     if (rebinned && part && part.width <= 2) adjust({ range: undefined });
     binning.current = histogram?.id;
   }, [histogram?.id]);
-  const onZoom = (chosen?: [number, number]) => adjust({ range: chosen });
+  const onZoom = (chosen?: [number, number]) =>
+    adjust({ spectrum: histogram?.name, range: chosen });
   const onSubtract = (subtract?: true) => adjust({ subtract, per: per ?? "charge" });
   const look = { log: counts === "log", onZoom };
   const controls = histogram && (
@@ -190,7 +211,7 @@ export function Spectrum({ session }: { session: Session }) {
   if (subtracting) {
     return (
       <Panel title="Spectrum" controls={controls} downloads={difference.downloads}>
-        <CurvePlot curves={difference.curves} perBin={countsUnit(per)} {...look} />
+        <CurvePlot curves={difference.curves} {...look} />
       </Panel>
     );
   }

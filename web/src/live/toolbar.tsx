@@ -21,7 +21,6 @@ function sumOptions(sum: string): Option<string>[] {
   return options;
 }
 
-/** Chooses what every plot of this page adds up, and what it is divided by. */
 function CurveButton({ session }: { session: Session }) {
   const [reducing, setReducing] = useState(false);
   return (
@@ -32,6 +31,12 @@ function CurveButton({ session }: { session: Session }) {
   );
 }
 
+/** Raw counts have no difference, so choosing them turns that off. */
+function normalise(per: Route["per"]): void {
+  adjust(per === undefined ? { per, subtract: undefined } : { per });
+}
+
+/** Chooses what every plot of this page adds up, and what it is divided by. */
 export function Toolbar({ session }: { session: Session }) {
   const sum = session.sum.value;
   const sliding = sum.startsWith("last:");
@@ -96,7 +101,7 @@ export function Toolbar({ session }: { session: Session }) {
         label="Normalise"
         options={[[undefined, "Raw"], ["charge", "Per µAh"], ...monitors]}
         value={route.value.per}
-        onChange={(per) => adjust({ per })}
+        onChange={normalise}
       />
       <CurveButton session={session} />
     </div>

@@ -23,6 +23,8 @@ interface Saving {
   word?: string;
   /** The runs that are laid over the view. They go into the same CSV file. */
   runs?: number[];
+  /** The views that are shown in its place, with their labels. They too make one CSV file. */
+  slices?: [label: string, view: View][];
 }
 
 /** The keys of a recipe that name runs of the shown sample. */
@@ -64,16 +66,24 @@ function pathOf(instrument: string, kind: string, histogram: string, options: ob
 }
 
 function saveViews(instrument: string, view: View, how: Saving, path: (view: View) => string) {
-  const { word, runs = [] } = how;
+  const { word, runs = [], slices = [] } = how;
+  const others = runs.map((run): [string, View] => [`Run ${run}`, ofRun(view, run)]);
+  const views: [string, View][] = slices.length > 0 ? slices : [["Shown", view], ...others];
+  const start = `${instrument}-${view.histogram}`;
   const fetchAll = async () => {
-    const { content, name } = await fetchFile(path(view));
-    const start = `${instrument}-${view.histogram}`;
+    const files = [];
+    for (const [label, one] of views) files.push({ label, ...(await fetchFile(path(one))) });
+    const { content = new Blob(), name = "" } = files[0] ?? {};
     const words = [start, word ?? [], runs.length > 0 ? ["with-runs", ...runs] : []].flat();
     const named = words.join("-") + name.slice(start.length);
-    if (runs.length === 0) return { content, name: named };
-    const tables: [string, string][] = [["Shown", await content.text()]];
-    for (const run of runs)
-      tables.push([`Run ${run}`, await (await fetchFile(path(ofRun(view, run)))).content.text()]);
+    if (runs.length + slices.length === 0) return { content, name: named };
+    const tables: [string, string][] = [];
+    for (const file of files) {
+      // The whole file is named for its first table, so another must say what that does not.
+      const differs = file.name !== name && (slices.length > 0 || /-partial\b/.test(file.name));
+      const own = file.name.slice(start.length + 1).replace(/\.csv$/, "");
+      tables.push([differs ? `${file.label} (${own})` : file.label, await file.content.text()]);
+    }
     return { content: joinTables(tables), name: named };
   };
   saveFile(fetchAll());
@@ -83,7 +93,7 @@ function saveViews(instrument: string, view: View, how: Saving, path: (view: Vie
 function joinTables(tables: [label: string, text: string][]): Blob {
   const lines = tables.flatMap(([label, text], index) => {
     const [heading, ...rows] = text.trimEnd().split("\r\n");
-    const labelled = rows.map((row) => `${row},${label}\r\n`);
+    const labelled = rows.map((row) => `${row},${csvField(label)}\r\n`);
     return index === 0 ? [`${heading},plot\r\n`, ...labelled] : labelled;
   });
   return new Blob(lines, { type: "text/csv" });

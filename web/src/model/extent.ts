@@ -69,12 +69,15 @@ function caveatsOf(picture: Picture, per?: string): string[] {
 }
 
 /** A picture that is laid over another has no caption, so its label has the caveats. */
-export function labelOver(shown: Picture, picture: Picture, name: string, per?: string): string {
-  const caveats = [
+export function caveatsOver(shown: Picture, picture: Picture, per?: string): string[] {
+  return [
     ...caveatsOf(picture, per),
     ...(picture.histogram.makeup === shown.histogram.makeup ? [] : ["of another makeup"]),
     ...(picture.complete ? [] : ["partial"]),
   ];
+}
+
+export function withCaveats(name: string, caveats: string[]): string {
   return caveats.length > 0 ? `${name} (${caveats.join(", ")})` : name;
 }
 

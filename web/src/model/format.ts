@@ -7,9 +7,10 @@ export function exact(count: number): string {
   return grouped.format(count);
 }
 
-/** A measurement, without trailing zeros. */
+/** A measurement, without trailing zeros. No digit before the point is rounded to a false zero. */
 export function measured(value: number, digits = 4): string {
   const size = Math.abs(value);
+  if (size >= 10 ** digits && size <= Number.MAX_SAFE_INTEGER) return value.toFixed(0);
   const rounded = Number(value.toPrecision(digits));
   return size !== 0 && (size < 1e-3 || size >= 1e9) ? rounded.toExponential() : String(rounded);
 }
@@ -32,6 +33,7 @@ export function steady(value: number): string {
 const twoDigits = (value: number) => String(Math.floor(value)).padStart(2, "0");
 
 export function duration(seconds: number): string {
+  if (seconds > 0 && seconds < 1) return `${measured(seconds, 2)} s`;
   const rest = `${twoDigits((seconds / 60) % 60)}:${twoDigits(seconds % 60)}`;
   return seconds < 3600 ? rest : `${Math.floor(seconds / 3600)}:${rest}`;
 }
@@ -61,7 +63,21 @@ export function withUnit(name: string, unit: string): string {
   return unit === "" ? name : `${name} (${unit})`;
 }
 
-/** A measured value as a read-out gives it. It is NaN if there is none. */
-export function withError(value: number, error: number): string {
-  return Number.isNaN(value) ? "no data" : `${measured(value, 7)} ± ${measured(error, 3)}`;
+/** All that a read-out gives of a fraction, and all that a 32-bit number has. */
+const READ_DIGITS = 7;
+
+/** A value as a read-out gives it. One that came `inSingle` precision shows that it is rounded. */
+export function reading(value: number, inSingle = false): string {
+  const rounded = inSingle && Math.abs(value) >= 10 ** READ_DIGITS;
+  return rounded ? value.toExponential(READ_DIGITS - 1) : measured(value, READ_DIGITS);
+}
+
+/** The same with its error. It is NaN if there is none. */
+export function withError(value: number, error: number, inSingle = false): string {
+  return Number.isNaN(value) ? "no data" : `${reading(value, inSingle)} ± ${measured(error, 3)}`;
+}
+
+/** What follows the read-out of a cell that joins bins. */
+export function joining(bins = 1): string {
+  return bins > 1 ? ` (mean of ${plural(bins, "bin")})` : "";
 }

@@ -32,6 +32,8 @@ export interface Slot {
   /** Without pauses and shut gates. Counts and charge are of this time, and `events` of all. */
   countingSeconds: number;
   charge_uah: number;
+  /** The charge of all its pulses, if the gateway gave it. */
+  beam_uah?: number;
   beamDoubt?: number;
   monitorDoubt?: number;
   monitors: Record<string, number>;
@@ -162,6 +164,7 @@ export class History {
       seconds: frame.seconds,
       countingSeconds: frame.counting_seconds,
       charge_uah: frame.charge_uah,
+      beam_uah: frame.beam_uah,
       beamDoubt: frame.beam_doubt ?? 0,
       monitorDoubt: frame.monitor_doubt ?? 0,
       monitors: frame.monitors,

@@ -2,7 +2,7 @@ import type { RefObject } from "preact";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { toPicture, toReduced, type Packet, type Picture, type Reduced } from "../api/decode";
 import { describeError, getJson, NO_ANSWER, token } from "../api/http";
-import type { MaskHeader, View } from "../api/types";
+import type { Histogram, MaskHeader, View } from "../api/types";
 import type { Session } from "./session";
 
 export interface Loading<Value> {
@@ -90,6 +90,14 @@ export function usePicture(session: Session, view: View | null): Loading<Picture
   return usePictures(session, view ? [view] : [])[0] ?? NOTHING_YET;
 }
 
+/** Past pulses keep the binning of their time, which one cell of their sum tells. */
+export function useShownBinning(session: Session, histogram?: Histogram): Histogram | undefined {
+  const past = histogram && session.sum.value.startsWith("pulses:");
+  const cell = past ? { ...session.viewOf(histogram.name), width: 1, height: 1 } : null;
+  const { value, error } = usePicture(session, cell);
+  return past && error === null ? value?.histogram : histogram;
+}
+
 export function useCurves(session: Session, views: View[]): Loading<Reduced>[] {
   return useViews(
     session,
@@ -98,12 +106,24 @@ export function useCurves(session: Session, views: View[]): Loading<Reduced>[] {
   );
 }
 
-/** The pixels that were masked during the pulses of a sum. */
-export function useMask(session: Session, view: View | null): Loading<MaskHeader> {
-  const [mask] = useViews(session, view ? [{ ...view, mask: true }] : [], ({ header }) =>
-    "masked" in header ? header : null,
+/** The pixels that were masked during the pulses of each view's sum. */
+export function useMasks(session: Session, views: View[]): Loading<MaskHeader>[] {
+  return useViews(
+    session,
+    views.map(({ histogram, sum, part, era, binning }) => ({
+      histogram,
+      sum,
+      part,
+      era,
+      binning,
+      mask: true,
+    })),
+    ({ header }) => ("masked" in header ? header : null),
   );
-  return mask ?? NOTHING_YET;
+}
+
+export function useMask(session: Session, view: View | null): Loading<MaskHeader> {
+  return useMasks(session, view ? [view] : [])[0] ?? NOTHING_YET;
 }
 
 export interface Size {

@@ -1,6 +1,6 @@
 import type { Picture, Reduced } from "../api/decode";
 import type { Axis, Bank, Divisor, Histogram, Quantity } from "../api/types";
-import { measured } from "./format";
+import { measured, withUnit } from "./format";
 
 /** Those with `gravity` can allow for it, and that says whether they do by default. */
 export const QUANTITIES: Record<Quantity, { label: string; unit: string; gravity?: boolean }> = {
@@ -28,6 +28,10 @@ export const QUANTITIES: Record<Quantity, { label: string; unit: string; gravity
 
 export function quantityOf({ quantity, sensor, unit = "" }: Axis): { label: string; unit: string } {
   return sensor ? { label: sensor, unit } : QUANTITIES[quantity];
+}
+
+export function titleOf(axis: Axis): string {
+  return withUnit(quantityOf(axis).label, quantityOf(axis).unit);
 }
 
 /** Each bin of such an axis has its own exposure, so a cell that joins some is their mean rate. */
@@ -159,6 +163,10 @@ export interface Curve {
   x: number[];
   /** What the read-out gives for each `x`, if its points stand for cells. */
   centres?: number[];
+  /** How many bins each of those cells is the mean of. */
+  bins?: number[];
+  /** Whether `y` came as 32-bit numbers. */
+  inSingle?: boolean;
   y: (number | null)[];
   errors: number[];
 }
@@ -176,7 +184,7 @@ export function toSpectrum(picture: Picture, banks: Bank[], per: string | undefi
   const scales = rows.map((bank) => divisorIn(picture, bank, per));
   const ofCell = sliceDivisors(picture, per);
   if (!ofCell && !scales.some(Boolean)) return null;
-  const curve: Curve = { x: [], centres: [], y: [], errors: [] };
+  const curve: Curve = { x: [], centres: [], bins: [], y: [], errors: [] };
   for (let column = 0; column < tile.columns; column++) {
     const first = tile.x + column * tile.step_x;
     const bins = Math.min(tile.step_x, tile.x + tile.width - first);
@@ -192,6 +200,7 @@ export function toSpectrum(picture: Picture, banks: Bank[], per: string | undefi
     });
     curve.x.push(edge(axis, first + bins / 2));
     curve.centres?.push(centreOf(axis, edge(axis, first), edge(axis, first + bins)));
+    curve.bins?.push(bins);
     curve.y.push(exposed > 0 ? value / joined : null);
     curve.errors.push(Math.sqrt(variance) / joined);
   }

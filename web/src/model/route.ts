@@ -66,6 +66,9 @@ const fields = {
   /** The index of the one whose spectrum is shown. */
   region: whole,
   against: z.string(),
+  /** What the list of runs is searched for, and where each of its pages after the first begins. */
+  search: z.record(z.string(), z.string()),
+  pages: z.array(whole),
   /** The field `scan` of the runs that are plotted, and what they are plotted against. */
   scan: z.string(),
   motor: z.string(),

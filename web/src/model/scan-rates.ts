@@ -37,6 +37,17 @@ export function lateEventsOf({ late, sources }: Run): number | null {
   return late === null ? null : Object.values(sources).reduce((sum, one) => sum + one.late, 0);
 }
 
+/** Gives the most good pulses of a run that one of the scan's detectors was not live for. */
+export function missedPulses(runs: Run[]): (run: Run) => number {
+  const isUsed = (name: string) => runs.some(({ sources }) => sources[name]?.good_pulses);
+  return ({ exposure: { good_pulses, monitors }, sources }) => {
+    const used = Object.entries(sources).filter(
+      ([name]) => !Object.hasOwn(monitors, name) && isUsed(name),
+    );
+    return good_pulses - Math.min(good_pulses, ...used.map(([, own]) => own.good_pulses));
+  };
+}
+
 /** Adds the detectors' rates. One that had no charge in any run is left out. */
 export function countsPerCharge(runs: Run[], description: Description): (run: ScanPoint) => Signal {
   const banks = mixesBanks(runs, description)

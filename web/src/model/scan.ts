@@ -1,6 +1,6 @@
 // The runs that share the field `scan`, as points.
 
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { PATIENCE_MS, describeError, instrumentPath, request } from "../api/http";
 import type { Rates, Run } from "../api/types";
 import { withUnit } from "./format";
@@ -21,41 +21,59 @@ async function ratesOf(instrument: string, { id }: Run): Promise<Rates> {
   return (JSON.parse(await content.text()) as ScanPoint).rates;
 }
 
-/** Its finished runs, oldest first. */
-export function useScan(instrument: string, scan: string): { runs: ScanPoint[]; error?: string } {
-  const [found, setFound] = useState<{ runs: ScanPoint[]; error?: string }>({ runs: [] });
-  useEffect(() => {
+export interface Scan {
+  /** Its finished runs, oldest first. */
+  runs: ScanPoint[];
+  /** Whether those are all that the gateway has listed. */
+  whole: boolean;
+  /** Those that have ended, and are not finished yet. */
+  stopping: number[];
+  /** Any of these may be a point of it, but no archive has their records. */
+  lost: number[];
+  error?: string;
+}
+
+const NOT_READ: Scan = { runs: [], whole: false, stopping: [], lost: [] };
+
+export function useScan(instrument: string, scan: string): Scan {
+  const [found, setFound] = useState(NOT_READ);
+  useLayoutEffect(() => {
     const points = new Map<number, ScanPoint>();
+    const lost = new Set<number>();
     const stop = new AbortController();
     let timer: number | undefined;
     // No run up to this one can still be added.
     let settled = 0;
     let polls = 0;
-    const show = (error?: string) => {
-      if (!stop.signal.aborted)
-        setFound({ runs: [...points.values()].sort((a, b) => a.id - b.id), error });
+    const show = (news: Partial<Scan>) => {
+      const runs = [...points.values()].sort((a, b) => a.id - b.id);
+      if (!stop.signal.aborted) setFound((last) => ({ ...last, runs, lost: [...lost], ...news }));
     };
     const read = async () => {
       if (++polls % POLLS_A_LISTING === 0) settled = 0;
       const runs: Run[] = [];
+      const known = points.size;
       for await (const page of pagesOfRuns(instrument, { "field.scan": scan, limit: "20" })) {
         runs.push(...page.runs);
+        for (const id of page.lost) lost.add(id);
         for (const run of page.runs) {
           if (run.state !== "finished" || run.cancelled) continue;
           const rates = points.get(run.id)?.rates ?? (await ratesOf(instrument, run));
           points.set(run.id, { ...run, rates });
         }
-        show();
         if (stop.signal.aborted || (page.older ?? 0) <= settled + 1) break;
+        if (points.size > known) show({ whole: false });
       }
+      const stopping = runs.filter((run) => run.state === "stopping" && !run.cancelled);
+      show({ whole: true, stopping: stopping.map(({ id }) => id).reverse(), error: undefined });
       const unfinished = runs.findLast((run) => run.state !== "finished");
       settled = unfinished ? unfinished.id - 1 : (runs[0]?.id ?? settled);
     };
     const poll = async () => {
-      await read().catch((error: unknown) => show(describeError(error)));
+      await read().catch((error: unknown) => show({ whole: false, error: describeError(error) }));
       if (!stop.signal.aborted) timer = window.setTimeout(() => void poll(), POLL_MS);
     };
-    show();
+    setFound(NOT_READ);
     void poll();
     return () => {
       stop.abort();
@@ -80,7 +98,10 @@ function stepping(runs: Run[], name: string): number {
   return whole > 0 ? 1 - within / whole : -1;
 }
 
-/** The sensor that is the likeliest to be the scan's motor comes first. */
+/**
+ * The likeliest to be what the scan steps comes first. That is a field that most of its runs differ
+ * in, since somebody wrote it down, and otherwise a sensor.
+ */
 export function positionsOf(runs: Run[]): Position[] {
   const sensors = [...new Set(runs.flatMap((run) => Object.keys(run.sensors)))]
     .sort((a, b) => stepping(runs, b) - stepping(runs, a))
@@ -101,5 +122,11 @@ export function positionsOf(runs: Run[]): Position[] {
         String(its).trim() && Number.isFinite(Number(its)) ? Number(its) : null,
     }))
     .filter(({ of }) => runs.some((run) => of(run) !== null));
-  return [...sensors, ...fields, { key: "run", label: "run", of: (run) => run.id }];
+  const stepped = fields.filter(
+    ({ of }) => new Set(runs.flatMap((run) => of(run) ?? [])).size > Math.max(runs.length / 2, 1),
+  );
+  return [
+    ...new Set([...stepped, ...sensors, ...fields]),
+    { key: "run", label: "run", of: (run) => run.id },
+  ];
 }

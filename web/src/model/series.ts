@@ -114,3 +114,14 @@ export function perCountingSecond(slots: Slot[], amountOf: (slot: Slot) => numbe
 export function overall(slots: Slot[], measure: Measure): number {
   return ratios([slots], [0], measure).y[0] ?? 0;
 }
+
+const SECONDS_PER_HOUR = 3600;
+
+/** In µA, whether or not its pulses count. Null if that is not known. */
+export function beamCurrent(slots: Slot[]): number | null {
+  if (slots.some((slot) => slot.beam_uah === undefined)) return null;
+  return (
+    SECONDS_PER_HOUR *
+    overall(slots, (slot) => ({ amount: slot.beam_uah ?? 0, over: slot.seconds }))
+  );
+}

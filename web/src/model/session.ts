@@ -8,9 +8,9 @@ import {
   originsOf,
   Refused,
 } from "../api/http";
-import type { Binning, Command, Description, Frame, Makeup, State, View } from "../api/types";
+import type { Binning, Command, Description, Frame, Makeup, Run, State, View } from "../api/types";
 import { list } from "./format";
-import { History, lastSecondOf, type Slot } from "./history";
+import { History, lastSecondOf, namesIn, type Slot } from "./history";
 import { missedFrames } from "./missed-frames";
 import { dismiss, notify, type Notice } from "./notices";
 import { route } from "./route";
@@ -232,6 +232,12 @@ export class Session {
     return this.slots.filter((slot) => slot.standing === "partial");
   }
 
+  /** For whom a run waits that has been ended. Only its windows name a late worker. */
+  awaitedBy({ id, state, waiting_for = [] }: Run): string[] {
+    const open = state === "stopping" ? this.openWindows().filter(({ run }) => run === id) : [];
+    return [...new Set([...waiting_for, ...namesIn(open, (slot) => slot.missing)])];
+  }
+
   may(right: "steer" | "administer"): boolean {
     return this.description.rights.includes(right);
   }
@@ -243,10 +249,16 @@ export class Session {
   /** Gives a command, tells the viewer what came of it, and returns whether it was saved. */
   async command(command: Command, outcome: string): Promise<boolean> {
     try {
-      const { at, absent = [] } = await giveCommand(this.description.name, command);
+      const {
+        at,
+        absent = [],
+        perhaps_absent: unsure = [],
+      } = await giveCommand(this.description.name, command);
       const doubt = this.doubts.get(outcome);
       if (doubt) dismiss(doubt);
       if (absent.length > 0) notify("warn", `Not sending: ${list(absent)}.`);
+      if (unsure.length > 0)
+        notify("warn", `An ingest does not answer, so these may not be sending: ${list(unsure)}.`);
       notify("good", at === null ? `${outcome}.` : `${outcome} at pulse ${at}.`);
       return true;
     } catch (error) {

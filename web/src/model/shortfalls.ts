@@ -82,9 +82,27 @@ export function shortfallsOf(run: Run): string[] {
   return sentences;
 }
 
-export function stateOf({ state, queued, paused, gated }: Run): string {
+export function stateOf({ state, cancelled, stopping, queued, paused, gated }: Run): string {
+  if (cancelled) return "cancelled";
+  if (stopping && state !== "finished") return "stopping";
   if (queued || paused) return queued ? "queued" : "paused";
   return gated && state === "running" ? "gate shut" : state;
+}
+
+/** The events of its vetoed pulses, among which are the paused and the gated ones. */
+export function vetoedEventsOf({ sources }: Run): number {
+  return Object.values(sources).reduce((sum, { vetoed }) => sum + vetoed, 0);
+}
+
+/** When it was paused or gated, and what that means for its figures. */
+export function holdsOf(run: Run): string[] {
+  const { paused_pulses: paused, gated_pulses: gated } = run;
+  if (paused.length + gated.length === 0) return [];
+  return [
+    ...(paused.length > 0 ? [`It was paused in pulses ${rangesOf(paused)}.`] : []),
+    ...(gated.length > 0 ? [`Its gate was shut in pulses ${rangesOf(gated)}.`] : []),
+    `Its events include ${exact(vetoedEventsOf(run))} of pulses that its counts and charge leave out.`,
+  ];
 }
 
 export function deletionOf({ deleted }: Run): string[] {

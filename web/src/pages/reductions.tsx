@@ -1,16 +1,17 @@
 // A finished run's reductions, and the form that orders one.
 
 import { signal } from "@preact/signals";
-import { useMemo, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
 import { describeError, instrumentPath, post } from "../api/http";
-import type { OpenRange, Reduction, Run } from "../api/types";
-import { plural, withUnit } from "../model/format";
+import type { Reduction, Run } from "../api/types";
+import { withUnit } from "../model/format";
 import { parseRanges } from "../model/id-ranges";
 import { notify } from "../model/notices";
 import { axesOf } from "../model/physics";
+import { describeOptions } from "../model/reductions";
 import { addressOf } from "../model/route";
 import type { Session } from "../model/session";
-import { Dialog, Field, NEEDS_STEER, type Answers } from "../parts/controls";
+import { Dialog, Field, NEEDS_STEER, useAsk, type Answers } from "../parts/controls";
 import { useBinning } from "./histogram-dialog";
 
 const EAGER_MS = 3000;
@@ -106,45 +107,22 @@ function ReduceDialog({ onClose, ...props }: Props & { onClose: () => void }) {
 }
 
 export function ReduceButton(props: Props) {
-  const [open, setOpen] = useState(false);
+  const ask = useAsk();
   const steers = props.session.may("steer");
-  if (props.run.state !== "finished" || props.run.deleted) return null;
+  if (props.run.state !== "finished" || props.run.deleted || props.run.cancelled) return null;
   return (
-    <>
-      <button
-        disabled={!steers}
-        title={steers ? undefined : NEEDS_STEER}
-        onClick={() => setOpen(true)}
-      >
-        Reduce
-      </button>
-      {open && <ReduceDialog {...props} onClose={() => setOpen(false)} />}
-    </>
+    <button
+      disabled={!steers}
+      title={steers ? undefined : NEEDS_STEER}
+      onClick={() => ask((close) => <ReduceDialog {...props} onClose={close} />)}
+    >
+      Reduce
+    </button>
   );
 }
 
-function describeOptions({
-  masked_ids,
-  veto_mask,
-  parts,
-  seconds,
-  sensors = {},
-}: Reduction["options"]) {
-  const within = ([low, high]: OpenRange) =>
-    `${low === null ? "" : ` from ${low}`}${high === null ? "" : ` to ${high}`}`;
-  return [
-    masked_ids === undefined ? [] : `${plural(masked_ids, "id")} masked`,
-    veto_mask === undefined ? [] : `veto bits 0x${veto_mask.toString(16)}`,
-    parts ?? [],
-    seconds ? `seconds${within(seconds)}` : [],
-    Object.entries(sensors).map(([name, range]) => name + within(range)),
-  ]
-    .flat()
-    .join(", ");
-}
-
 export function ReductionLine({ reduction, ...props }: Props & { reduction: Reduction }) {
-  const [asking, setAsking] = useState(false);
+  const ask = useAsk();
   const { id, name, state, progress, error, monitor } = reduction;
   const panel =
     axesOf(reduction).length > 1
@@ -160,22 +138,18 @@ export function ReductionLine({ reduction, ...props }: Props & { reduction: Redu
     [panel]: name,
   };
   const remove = () => order(props, { remove: id }, `${name} is removed.`);
+  const askToRemove = () =>
+    ask((close) => (
+      <Dialog title={`Remove ${name}?`} action="Remove" onSubmit={remove} onClose={close}>
+        <p>It can be made again only while the run's raw events are kept.</p>
+      </Dialog>
+    ));
   return (
     <div class="reduction" role="group" aria-label={`Reduction ${name}`}>
       {state === "done" ? <a href={addressOf(view)}>{name}</a> : name}
       {state === "pending" && <progress value={progress} />}
       <span class={error ? "bad" : "muted"}>{error ?? describeOptions(reduction.options)}</span>
-      {props.session.may("steer") && <button onClick={() => setAsking(true)}>Remove</button>}
-      {asking && (
-        <Dialog
-          title={`Remove ${name}?`}
-          action="Remove"
-          onSubmit={remove}
-          onClose={() => setAsking(false)}
-        >
-          <p>It can be made again only while the run's raw events are kept.</p>
-        </Dialog>
-      )}
+      {props.session.may("steer") && <button onClick={askToRemove}>Remove</button>}
     </div>
   );
 }

@@ -5,11 +5,23 @@ import type { Run } from "../api/types";
 import { saveRunFile } from "../model/downloads";
 import { measured } from "../model/format";
 import { addressOf, route } from "../model/route";
-import type { Search } from "../model/run-search";
+import { scansOf, type Search } from "../model/run-search";
 import type { Session } from "../model/session";
 import { Menu, type Option } from "../parts/controls";
 
 const USUAL_FIELDS = ["sample", "proposal", "users", "scan"];
+/** Stands for one that none of the listed runs has, whose name is typed. */
+const ANOTHER_FIELD = "field.";
+const KEY_LABELS: Record<string, string> = { run: "run number", [ANOTHER_FIELD]: "another field" };
+
+/** The plot is at the top of the page. */
+function ScanLink({ scan }: { scan: string }) {
+  return (
+    <a href={addressOf({ ...route.value, scan, motor: undefined })} onClick={() => scrollTo(0, 0)}>
+      <bdi>{scan}</bdi>
+    </a>
+  );
+}
 
 export function RunDetails({ run }: { run: Run }) {
   const sensors = Object.entries(run.sensors);
@@ -21,9 +33,7 @@ export function RunDetails({ run }: { run: Run }) {
           <span class="muted run-field">
             {name}{" "}
             {name === "scan" ? (
-              <a href={addressOf({ ...route.value, scan: text, motor: undefined })}>
-                <bdi>{text}</bdi>
-              </a>
+              scansOf(run).map((scan, index) => [index > 0 && ", ", <ScanLink scan={scan} />])
             ) : (
               <bdi>{text}</bdi>
             )}
@@ -71,32 +81,47 @@ export function RunFiles({ instrument, run: { id, file } }: { instrument: string
 interface SearchProps {
   session: Session;
   runs: Run[];
+  /** The one that it begins with. */
+  search: Search;
   onSearch: (search: Search) => void;
 }
 
-export function RunSearch({ session, runs, onSearch }: SearchProps) {
-  const [key, setKey] = useState("title");
-  const [text, setText] = useState("");
+export function RunSearch({ session, runs, search, onSearch }: SearchProps) {
+  const [firstKey, firstText] = Object.entries(search)[0] ?? ["title", ""];
+  const [key, setKey] = useState(firstKey);
+  const [text, setText] = useState(firstText);
+  const [field, setField] = useState("");
   const names = [...USUAL_FIELDS, ...runs.flatMap((run) => Object.keys(run.fields))];
   const keys = new Set([
-    ...["title", ...names.map((name) => `field.${name}`)],
-    ...[...session.description.sensors.map(({ name }) => `sensor.${name}`), key],
+    ...["title", "run", ...names.map((name) => `field.${name}`)],
+    ...[...session.description.sensors.map(({ name }) => `sensor.${name}`), ANOTHER_FIELD, key],
   ]);
   const options = [...keys].map((one): Option<string> => [
     one,
-    one.replace(/^field\./, "").replace(/^sensor\./, "mean "),
+    KEY_LABELS[one] ?? one.replace(/^field\./, "").replace(/^sensor\./, "mean "),
   ]);
   return (
     <form
       class="run-search"
       onSubmit={(event) => {
         event.preventDefault();
-        onSearch(text ? { [key]: text } : {});
+        const by = key === ANOTHER_FIELD ? key + field.trim() : key;
+        onSearch(text.trim() ? { [by]: text.trim() } : {});
       }}
     >
       <Menu label="Search by" options={options} value={key} onChange={setKey} />
+      {key === ANOTHER_FIELD && (
+        <input
+          aria-label="Field's name"
+          placeholder="Its name"
+          required
+          value={field}
+          onInput={(event) => setField(event.currentTarget.value)}
+        />
+      )}
       <input
         aria-label="Search for"
+        pattern={key === "run" ? " *\\d{0,15} *" : ".*"}
         placeholder={key.startsWith("sensor.") ? "4.1:4.3" : ""}
         value={text}
         onInput={(event) => setText(event.currentTarget.value)}

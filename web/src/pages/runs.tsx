@@ -1,14 +1,16 @@
 import { useState } from "preact/hooks";
 import { describeError } from "../api/http";
 import type { Run } from "../api/types";
+import { CancelDialog } from "../live/stop-dialog";
 import { saveTable } from "../model/downloads";
 import { calendar, duration, exact, list, measured } from "../model/format";
 import { usePolled } from "../model/hooks";
-import { addressOf, route } from "../model/route";
-import { pagePath, pagesOfRuns, type PageOfRuns, type Search } from "../model/run-search";
+import { addressOf, adjust, route } from "../model/route";
+import { foundIn, pagePath, pagesOfRuns, type PageOfRuns, type Search } from "../model/run-search";
+import { tableOfRuns } from "../model/run-table";
 import type { Session } from "../model/session";
-import { deletionOf, shortfallsOf, stateOf } from "../model/shortfalls";
-import { Badge } from "../parts/controls";
+import { deletionOf, holdsOf, shortfallsOf, stateOf } from "../model/shortfalls";
+import { Badge, Dialogs, useAsk } from "../parts/controls";
 import { Panel } from "../parts/panel";
 import { justOrdered, ReduceButton, ReductionLine } from "./reductions";
 import { RunDetails, RunFiles, RunSearch } from "./run-details";
@@ -28,7 +30,7 @@ function Headings() {
       {["Run", "Title", "Started", "By"].map((heading) => (
         <th>{heading}</th>
       ))}
-      {["Time", "Events", "Charge (µAh)"].map((heading) => (
+      {["Time", "Events", "Counts", "Charge (µAh)"].map((heading) => (
         <th class="number">{heading}</th>
       ))}
       {["State", "Audit", "Recount", "File", ""].map((heading) => (
@@ -38,9 +40,18 @@ function Headings() {
   );
 }
 
+function CancelButton({ session, run }: { session: Session; run: Run }) {
+  const ask = useAsk();
+  if (run.state !== "planned" || run.cancelled || !session.may("steer")) return null;
+  const open = () =>
+    ask((close) => <CancelDialog session={session} run={run.id} onClose={close} />);
+  return <button onClick={open}>Cancel</button>;
+}
+
 function RunRow({ session, run }: { session: Session; run: Run }) {
   const { id, exposure, audit, state } = run;
-  const finished = state === "finished";
+  const finished = state === "finished" && !run.cancelled;
+  const awaited = list(session.awaitedBy(run));
   return (
     <tr>
       <td>
@@ -54,6 +65,8 @@ function RunRow({ session, run }: { session: Session; run: Run }) {
         {shortfallsOf(run).map((sentence) => (
           <p class="warn">{sentence}</p>
         ))}
+        {awaited && <p class="warn">It waits for {awaited}, so its counts may still rise.</p>}
+        {holdsOf(run).length > 0 && <p class="muted">{holdsOf(run).join(" ")}</p>}
         {run.deleted && <p class="muted">{deletionOf(run)}</p>}
         {run.reductions?.map((one) => (
           <ReductionLine key={one.id} {...{ session, run }} reduction={one} />
@@ -63,17 +76,22 @@ function RunRow({ session, run }: { session: Session; run: Run }) {
       <td>{run.started_by}</td>
       <td class="number">{duration(exposure.seconds)}</td>
       <td class="number">{exact(exposure.events)}</td>
+      <td class="number">{exact(exposure.counts)}</td>
       <td class="number">{measured(exposure.charge_uah)}</td>
       <td>
-        {finished ? (
-          state
+        {finished || run.cancelled ? (
+          stateOf(run)
         ) : (
           <Badge tone={state === "stopping" ? "warn" : "good"}>{stateOf(run)}</Badge>
         )}
       </td>
       <td>
         <Verdict
-          equal={audit === "pending" || audit === "impossible" ? null : audit === "equal"}
+          equal={
+            run.cancelled || audit === "pending" || audit === "impossible"
+              ? null
+              : audit === "equal"
+          }
           otherwise={finished ? audit : ""}
         />
       </td>
@@ -85,60 +103,40 @@ function RunRow({ session, run }: { session: Session; run: Run }) {
       </td>
       <td>
         <ReduceButton session={session} run={run} />
+        <CancelButton session={session} run={run} />
       </td>
     </tr>
   );
 }
 
 async function saveRuns(instrument: string, search: Search): Promise<void> {
-  const runs: Run[] = [];
-  for await (const page of pagesOfRuns(instrument, search)) runs.push(...page.runs);
-  const heading = [
-    "run",
-    "title",
-    "state",
-    "seconds",
-    "events",
-    "charge_uah",
-    "audit",
-    "recount",
-    "notes",
-  ];
-  const rows = runs.map((run) => {
-    const { id, title, state, exposure, audit, recount } = run;
-    return [
-      ...[id, title, state, exposure.seconds, exposure.events, exposure.charge_uah, audit],
-      recount && (recount.equal ? "equal" : "different"),
-      [...shortfallsOf(run), ...deletionOf(run)].join(" "),
-    ];
-  });
-  saveTable([instrument, "runs"], [heading, ...rows]);
+  const pages: PageOfRuns[] = [];
+  for await (const page of pagesOfRuns(instrument, search)) pages.push(page);
+  saveTable([instrument, "runs"], tableOfRuns(pages));
 }
 
 export function RunsPage({ session }: { session: Session }) {
   const { name } = session.description;
-  // Where each page that was opened after the first begins.
-  const [trail, setTrail] = useState<number[]>([]);
+  const { search = {}, pages: trail = [] } = route.value;
+  const setTrail = (pages: number[]) => adjust({ pages: pages.length > 0 ? pages : undefined });
   const [failure, setFailure] = useState<string | null>(null);
-  const [search, setSearch] = useState<Search>({});
-  const { value, error } = usePolled<PageOfRuns>(
+  const { value: page, error } = usePolled<PageOfRuns>(
     pagePath(name, search, trail.at(-1) ?? null),
     justOrdered.value ? EAGER_POLL_MS : POLL_MS,
   );
+  const value = page && foundIn(page, search);
   const runs = value?.runs ?? [];
   const older = value?.older ?? null;
   const save = () => {
     setFailure(null);
     saveRuns(name, search).catch((cause: unknown) => setFailure(describeError(cause)));
   };
-  const find = (wanted: Search) => {
-    setTrail([]);
-    setSearch(wanted);
-  };
+  const find = (wanted: Search) =>
+    adjust({ search: Object.keys(wanted).length > 0 ? wanted : undefined, pages: undefined });
   const scan = useShownScan(value?.runs);
   const controls = (
     <>
-      <RunSearch session={session} runs={runs} onSearch={find} />
+      <RunSearch key={JSON.stringify(search)} {...{ session, runs, search }} onSearch={find} />
       <span class="downloads">
         <button onClick={save}>CSV</button>
       </span>
@@ -146,15 +144,17 @@ export function RunsPage({ session }: { session: Session }) {
   );
   return (
     <main class="sheet">
-      {scan !== undefined && <ScanPanel session={session} scan={scan} />}
+      {scan !== undefined && <ScanPanel key={scan} session={session} scan={scan} />}
       <Panel title="Runs" controls={controls}>
         {(error ?? failure) && <p class="bad">{error ?? failure}</p>}
-        <table>
-          <Headings />
-          {runs.map((run) => (
-            <RunRow key={run.id} session={session} run={run} />
-          ))}
-        </table>
+        <Dialogs>
+          <table>
+            <Headings />
+            {runs.map((run) => (
+              <RunRow key={run.id} session={session} run={run} />
+            ))}
+          </table>
+        </Dialogs>
         {value && value.lost.length > 0 && (
           <p class="bad">No archive has the record of run {list(value.lost.map(String))}.</p>
         )}

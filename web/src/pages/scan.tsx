@@ -1,15 +1,26 @@
-import { useLayoutEffect } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import type { Description, Run } from "../api/types";
 import { saveTable } from "../model/downloads";
 import { list, plural } from "../model/format";
 import { adjust, route } from "../model/route";
-import { positionsOf, useScan, type ScanPoint } from "../model/scan";
-import { countsOf, countsPerCharge, lateEventsOf, masksOf, mixesBanks } from "../model/scan-rates";
+import { scansOf } from "../model/run-search";
+import { positionsOf, useScan, type Scan, type ScanPoint } from "../model/scan";
+import {
+  countsOf,
+  countsPerCharge,
+  lateEventsOf,
+  masksOf,
+  missedPulses,
+  mixesBanks,
+} from "../model/scan-rates";
 import type { Session } from "../model/session";
 import { Menu, Switch } from "../parts/controls";
 import { Empty, Panel } from "../parts/panel";
 import { Chart } from "../plot/chart";
 import { THEME } from "../plot/theme";
+
+const hasNoOneMask = ({ rates }: ScanPoint) => rates.mask === null;
+const omissionsOf = ({ omissions }: Run) => omissions.reduce((sum, { count }) => sum + count, 0);
 
 function saveScan(description: Description, scan: string, runs: ScanPoint[]): void {
   const positions = positionsOf(runs);
@@ -19,7 +30,11 @@ function saveScan(description: Description, scan: string, runs: ScanPoint[]): vo
   const doubtOf = ({ exposure }: ScanPoint) => exposure.beam_doubt ?? 0;
   if (runs.some(doubtOf)) marks.beam_doubt = doubtOf;
   if (runs.some((run) => lateEventsOf(run) !== 0)) marks.late_events = lateEventsOf;
-  if (masks.length > 1) marks.mask = ({ rates: { mask } }) => (mask ? masks.indexOf(mask) : null);
+  const missed = missedPulses(runs);
+  if (runs.some(missed)) marks.missed_pulses = missed;
+  if (runs.some(omissionsOf)) marks.omissions = omissionsOf;
+  if (masks.length > 1 || runs.some(hasNoOneMask))
+    marks.mask = ({ rates: { mask } }) => (mask ? masks.indexOf(mask) : null);
   const rows = runs.map((run) => {
     const { value, error } = rateOf(run);
     const { counts, charge_uah } = run.exposure;
@@ -44,7 +59,7 @@ let written: string | undefined;
  */
 export function useShownScan(runs: Run[] | undefined): string | undefined {
   const { scan, newest_scan: named } = route.value;
-  const newest = scan === undefined ? runs?.[0]?.fields.scan?.toString() : undefined;
+  const newest = scan === undefined && runs?.[0] ? scansOf(runs[0])[0] : undefined;
   useLayoutEffect(() => {
     if (!runs) return;
     const isKept = scan === undefined && ![undefined, written, newest].includes(named);
@@ -55,30 +70,71 @@ export function useShownScan(runs: Run[] | undefined): string | undefined {
 }
 
 /** What may keep the points from being compared. */
-function Cautions({ runs, description }: { runs: ScanPoint[]; description: Description }) {
+function Cautions({ found, description }: { found: Scan; description: Description }) {
+  const { runs, stopping, lost } = found;
   const idsOf = (has: (run: ScanPoint) => unknown) => runs.filter(has).map(({ id }) => String(id));
   const late = idsOf(lateEventsOf);
   const maybeLate = idsOf((run) => lateEventsOf(run) === null);
   const [firstMask] = masksOf(runs);
   const remasked = idsOf(({ rates: { mask } }) => mask && mask !== firstMask);
+  const cautions: [ids: (string | number)[], words: (ids: string) => string][] = [
+    [
+      idsOf(missedPulses(runs)),
+      (ids) =>
+        `A detector missed pulses of run ${ids}, so its counts are short. Its rate allows for that.`,
+    ],
+    [
+      idsOf(hasNoOneMask),
+      (ids) => `The mask changed during run ${ids}, or is not known, so its counts may be short.`,
+    ],
+    [remasked, (ids) => `Run ${ids} had another mask than the scan began with.`],
+    [idsOf(omissionsOf), (ids) => `A source left input out of run ${ids}.`],
+    [late, (ids) => `The late events of run ${ids} are left out.`],
+    [maybeLate, (ids) => `Run ${ids} may have late events, which are left out.`],
+    [stopping, (ids) => `Run ${ids} has ended, and is left out until it is finished.`],
+    [lost, (ids) => `No archive has the record of run ${ids}, which may belong to it.`],
+  ];
   return (
     <>
       {mixesBanks(runs, description) && <p class="warn">Its runs counted different banks.</p>}
-      {remasked.length > 0 && (
-        <p class="warn">Run {list(remasked)} had another mask than the scan began with.</p>
-      )}
-      {late.length > 0 && <p class="warn">The late events of run {list(late)} are left out.</p>}
-      {maybeLate.length > 0 && (
-        <p class="warn">Run {list(maybeLate)} may have late events, which are left out.</p>
+      {cautions.map(
+        ([ids, words]) => ids.length > 0 && <p class="warn">{words(list(ids.map(String)))}</p>,
       )}
     </>
+  );
+}
+
+/** Gives whether `act` has been asked for and still waits to be `ready`, and how to ask. */
+function useWhen(ready: boolean, act: () => void): [waiting: boolean, ask: () => void] {
+  const [waiting, setWaiting] = useState(false);
+  useLayoutEffect(() => {
+    if (!waiting || !ready) return;
+    act();
+    setWaiting(false);
+  }, [waiting, ready]);
+  return [waiting, () => setWaiting(true)];
+}
+
+function PerSwitch({ perCharge }: { perCharge: boolean }) {
+  return (
+    <Switch
+      label="Normalisation"
+      options={[
+        [false, "Counts"],
+        [true, "Per µAh"],
+      ]}
+      value={perCharge}
+      onChange={(chosen) => adjust({ scan_per: chosen ? "charge" : "run" })}
+    />
   );
 }
 
 /** The counts of a scan's runs against a motor, or against any other sensor or field. */
 export function ScanPanel({ session, scan }: { session: Session; scan: string }) {
   const { description } = session;
-  const { runs, error } = useScan(description.name, scan);
+  const found = useScan(description.name, scan);
+  const { runs, whole, error } = found;
+  const [saving, save] = useWhen(whole, () => saveScan(description, scan, runs));
   const { scan_per: per } = route.value;
   const perCharge = per ? per === "charge" : runs.some((run) => run.exposure.charge_uah > 0);
   const positions = positionsOf(runs);
@@ -109,22 +165,16 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
         value={position?.key}
         onChange={(motor) => adjust({ motor })}
       />
-      <Switch
-        label="Normalisation"
-        options={[
-          [false, "Counts"],
-          [true, "Per µAh"],
-        ]}
-        value={perCharge}
-        onChange={(chosen) => adjust({ scan_per: chosen ? "charge" : "run" })}
-      />
+      <PerSwitch perCharge={perCharge} />
       <span class="downloads">
-        <button onClick={() => saveScan(description, scan, runs)}>CSV</button>
+        <button disabled={saving} onClick={save}>
+          CSV
+        </button>
       </span>
     </>
   );
   return (
-    <Panel title="Scan" class="scan" controls={controls}>
+    <Panel title="Scan" shown={scan} class="scan" controls={controls}>
       {points.length === 0 ? (
         <Empty>No point can be shown yet.</Empty>
       ) : (
@@ -136,12 +186,14 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
         />
       )}
       <p class="muted">
-        <bdi>{scan}</bdi> has {plural(runs.length, "finished run")}.
+        <bdi>{scan}</bdi> has {plural(runs.length, "finished run")}
+        {whole ? "." : " so far, and is still being read."}
+        {saving && " The download waits for the rest."}
       </p>
       {unknown.length > 0 && (
         <p class="warn">The position or the rate of run {list(unknown)} is not known.</p>
       )}
-      <Cautions runs={runs} description={description} />
+      <Cautions found={found} description={description} />
       {error && <p class="bad">{error}</p>}
     </Panel>
   );

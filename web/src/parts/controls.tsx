@@ -1,5 +1,5 @@
-import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { createContext, type ComponentChildren } from "preact";
+import { useContext, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { unsent } from "../api/http";
 import { dismiss, notices, type Tone } from "../model/notices";
 
@@ -138,6 +138,24 @@ export function Dialog({ title, action, onSubmit, onClose, children }: DialogPro
       </form>
       <Notices />
     </dialog>
+  );
+}
+
+type Question = (close: () => void) => ComponentChildren;
+const Ask = createContext<(question: Question) => void>(() => undefined);
+
+/** Gives the function that opens a dialog in the `Dialogs` around the caller. */
+export const useAsk = () => useContext(Ask);
+
+/** Holds its children's dialog, which so outlives a row that leaves its list. */
+export function Dialogs({ children }: { children: ComponentChildren }) {
+  const [open, setOpen] = useState<{ question: Question } | null>(null);
+  const [ask] = useState(() => (question: Question) => setOpen({ question }));
+  return (
+    <Ask.Provider value={ask}>
+      {children}
+      {open?.question(() => setOpen(null))}
+    </Ask.Provider>
   );
 }
 

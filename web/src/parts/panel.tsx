@@ -1,35 +1,47 @@
-import type { ComponentChildren } from "preact";
-import { useRef } from "preact/hooks";
+import { createContext, type ComponentChildren } from "preact";
+import { useContext, useRef } from "preact/hooks";
 import type { Picture } from "../api/decode";
-import type { Extent } from "../api/types";
+import type { Extent, PictureHeader, Reduction } from "../api/types";
 import { savePicture } from "../model/downloads";
 import { coverage, describeExtent, fileWords } from "../model/extent";
+import { noteOn } from "../model/reductions";
 import { route } from "../model/route";
-import { PanelTitle } from "../model/zoom";
+import { PanelSubject, subjectOf } from "../model/zoom";
+
+/** Those of the run that is shown. */
+export const Reductions = createContext<readonly Reduction[]>([]);
 
 export interface Downloads {
   /** What the picture is of. Its runs and pulses follow, in the file's name and in the caption. */
   name: string[];
   extent: () => Extent | Picture;
+  /** What it is made from, if that is a histogram. */
+  counted?: Pick<PictureHeader, "histogram" | "exposure">;
   saveCsv: () => void;
 }
 
 interface PanelProps {
   title: string;
+  /** The name of what it shows, if that can change. Its zoom is kept for that alone. */
+  shown?: string;
   class?: string;
   controls?: ComponentChildren;
   downloads?: Downloads;
   children: ComponentChildren;
 }
 
-export function Panel({ title, controls, downloads, children, ...rest }: PanelProps) {
+export function Panel({ title, shown, controls, downloads, children, ...rest }: PanelProps) {
   const body = useRef<HTMLDivElement>(null);
+  const counted = downloads?.counted;
+  const reduction = useContext(Reductions).find(({ id }) => id === counted?.histogram.id);
+  const note = counted && reduction && noteOn(reduction, counted.exposure);
   const savePng = () => {
     if (!body.current || !downloads) return;
     const extent = downloads.extent();
     const caption = [
       ...downloads.name,
       "tiles" in extent ? coverage(extent, route.value.per) : describeExtent(extent),
+      ...(note ? [note] : []),
     ];
     savePicture(body.current, [...downloads.name, fileWords(extent)], caption.join(" · "));
   };
@@ -50,7 +62,8 @@ export function Panel({ title, controls, downloads, children, ...rest }: PanelPr
         )}
       </header>
       <div class="body" ref={body}>
-        <PanelTitle.Provider value={title}>{children}</PanelTitle.Provider>
+        {note && <p class="warn plot-note">{note}</p>}
+        <PanelSubject.Provider value={subjectOf(title, shown)}>{children}</PanelSubject.Provider>
       </div>
     </section>
   );

@@ -1,7 +1,7 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
-import { clock, measured, short } from "../model/format";
+import { clock, joining, measured, reading, short } from "../model/format";
 import { useSize } from "../model/hooks";
 import type { Curve } from "../model/physics";
 import { useRange } from "../model/zoom";
@@ -176,10 +176,10 @@ function readOut({ traces, x, style }: ChartProps, index: number): string {
   const values = traces.map(({ curve, label }) => {
     const value = curve.y[index];
     const error = style === "line" ? "" : ` ± ${measured(curve.errors[index] ?? 0, 3)}`;
-    const text = typeof value === "number" ? measured(value, 7) + error : "no data";
+    const text = typeof value === "number" ? reading(value, curve.inSingle) + error : "no data";
     return traces.length > 1 ? `${label} ${text}` : text;
   });
-  return `${x.time ? clock(position) : measured(position, 6)}: ${values.join(" · ")}`;
+  return `${x.time ? clock(position) : measured(position, 6)}: ${values.join(" · ")}${joining(curve?.bins?.[index])}`;
 }
 
 /** uPlot itself knows only mice. */
@@ -234,7 +234,10 @@ export function Chart(given: ChartProps) {
     const made = new uPlot({ ...options(latest, setCursor), ...size }, [[]], box.current);
     selectByTouch(made);
     plot.current = made;
-    return () => made.destroy();
+    return () => {
+      made.destroy();
+      setCursor(null);
+    };
   }, [look, size.width, size.height]);
 
   useLayoutEffect(() => {

@@ -5,6 +5,8 @@ import { useSize } from "../model/hooks";
 import { binAt, drawMap, type MapScene } from "./map";
 import { prepare } from "./theme";
 
+const placeOf = ({ offsetX, offsetY }: PointerEvent): Point => [offsetX, offsetY];
+
 function between([x, y]: Point, [otherX, otherY]: Point): Rectangle {
   return [
     Math.min(x, otherX),
@@ -27,14 +29,15 @@ export function MapCanvas({ seq, onZoom, readOut, ...scene }: Props) {
   const canvas = useRef<HTMLCanvasElement>(null);
   const size = useSize(area);
   const [drag, setDrag] = useState<[Point, Point] | null>(null);
+  // A place on the canvas, since a zoom puts another bin there.
   const [pointed, setPointed] = useState<Point | null>(null);
   useLayoutEffect(() => {
     const context = prepare(canvas.current, size);
     if (context) drawMap(context, size, { ...scene, draft: drag && between(...drag) });
   }, [scene.painting, size, drag]);
   const tile = scene.painting.tiles[0]?.tile;
-  const under = ({ offsetX, offsetY }: PointerEvent): Point =>
-    tile ? binAt(size, tile, scene, [offsetX, offsetY]) : [0, 0];
+  const binUnder = (place: Point): Point => (tile ? binAt(size, tile, scene, place) : [0, 0]);
+  const under = (event: PointerEvent) => binUnder(placeOf(event));
   return (
     <div class="chart map" ref={area}>
       <canvas
@@ -44,11 +47,11 @@ export function MapCanvas({ seq, onZoom, readOut, ...scene }: Props) {
         onPointerDown={(event) => {
           event.currentTarget.setPointerCapture(event.pointerId);
           setDrag([under(event), under(event)]);
-          setPointed(under(event));
+          setPointed(placeOf(event));
         }}
         onPointerMove={(event) => {
           setDrag(drag && [drag[0], under(event)]);
-          setPointed(under(event));
+          setPointed(placeOf(event));
         }}
         onPointerLeave={({ pointerType }) => pointerType !== "touch" && setPointed(null)}
         onPointerUp={() => {
@@ -58,7 +61,7 @@ export function MapCanvas({ seq, onZoom, readOut, ...scene }: Props) {
         onPointerCancel={() => setDrag(null)}
         onDblClick={() => onZoom()}
       />
-      {pointed && <output class="read-out">{readOut(pointed)}</output>}
+      {pointed && <output class="read-out">{readOut(binUnder(pointed))}</output>}
     </div>
   );
 }

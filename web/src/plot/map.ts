@@ -1,15 +1,15 @@
 // Draws the last two axes of a histogram as a picture.
 
 import type { Axis, Point, Rectangle, Tile } from "../api/types";
-import { short, withUnit } from "../model/format";
+import { short } from "../model/format";
 import type { Size } from "../model/hooks";
-import { edge, quantityOf } from "../model/physics";
+import { edge, titleOf } from "../model/physics";
 import { positionOn, type Painting } from "./colours";
 import { COLOUR_BAR_WIDTH } from "./layout";
 import { evenRuler, rulerOf, type Ruler } from "./ruler";
 import { drawColourBar } from "./scene";
 import { THEME } from "./theme";
-import { linearTicks, logTicks } from "./ticks";
+import { twoOrMoreTicks } from "./ticks";
 
 type Context = CanvasRenderingContext2D;
 type Axes = Pick<MapScene, "across" | "up" | "edges">;
@@ -42,12 +42,8 @@ export function binAt(size: Size, tile: Tile, axes: Axes, [x, y]: Point): Point 
 
 /** Each tick's text, and its place from 0 to 1. */
 function ticksOf({ scale }: Ruler, most: number): [string, number][] {
-  const ticks = (scale.log ? logTicks : linearTicks)(scale.low, scale.high, most);
+  const ticks = twoOrMoreTicks(scale.low, scale.high, scale.log, most);
   return ticks.map((tick) => [short(tick, 6), positionOn(scale, tick)]);
-}
-
-function titleOf(axis: Axis): string {
-  return withUnit(quantityOf(axis).label, quantityOf(axis).unit);
 }
 
 export interface MapScene {

@@ -19,3 +19,10 @@ export function logTicks(low: number, high: number, most: number): number[] {
   }
   return ticks.filter((tick) => tick >= low && tick <= high);
 }
+
+/** Either kind. One tick would give no scale, so there are two even where that is over `most`. */
+export function twoOrMoreTicks(low: number, high: number, log: boolean, most: number): number[] {
+  const ticksFor = (wanted: number) => (log ? logTicks : linearTicks)(low, high, wanted);
+  const tries = [most, ...[2, 3, 4, 5, 6].filter((wanted) => wanted > most)].map(ticksFor);
+  return tries.find((ticks) => ticks.length > 1) ?? [];
+}
