@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser, Locator } from "playwright-core";
-import type { Run } from "../src/api/types";
+import type { Overview, Run } from "../src/api/types";
 import { coverageOf, download, launch, linkOf, open, panel, press, shows } from "./browser";
 import { eventually, whilePaused, type Cluster } from "./cluster";
 import { KnownSources, startKnownCluster } from "./known-run";
@@ -132,6 +132,8 @@ test("a paused run says what its events include, and the beam is still shown", a
   await eventually(async () => {
     play(2);
     assert.equal(await page.getByLabel("Beam").textContent(), "18000.0");
+    const { instruments } = await cluster.api<{ instruments: Overview[] }>("cluster");
+    assert.equal(Math.round(instruments[0]?.beam_ua ?? 0), 18000);
   });
   await order("stop_run", { run: id, at: pulse + 2 });
   play(2);

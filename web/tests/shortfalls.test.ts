@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Run, SourceTally } from "../src/api/types";
+import { tableOfRuns } from "../src/model/run-table";
 import { deletionOf, shortfallsOf } from "../src/model/shortfalls";
 
 const WHOLE: SourceTally = {
@@ -91,4 +92,9 @@ test("pulses that a later reading may be of are named", () => {
 test("pulses that are only presumed live are named", () => {
   const presumed = [{ source: "bank1", first_pulse: 6, last_pulse: 17 }];
   assert.match(shortfallsOf(run({ presumed })).join(), /bank1 is only presumed live .* 6–17/);
+});
+
+test("the table of runs has a row for one whose record is lost", () => {
+  const [, row] = tableOfRuns([{ runs: [], lost: [7], older: null }]);
+  assert.deepEqual(row?.filter(Boolean), [7, "No archive has its record."]);
 });

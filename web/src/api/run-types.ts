@@ -21,8 +21,6 @@ export interface RunDetails {
   sensors: Record<string, SensorSummary>;
   queued: boolean;
   cancelled: boolean;
-  /** It is to stop, and the pulse of that is not known yet. */
-  stopping?: boolean;
   /** The sources whose pulses it lacks, though it has been ended. */
   waiting_for?: string[];
   paused: boolean;

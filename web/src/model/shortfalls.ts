@@ -82,9 +82,8 @@ export function shortfallsOf(run: Run): string[] {
   return sentences;
 }
 
-export function stateOf({ state, cancelled, stopping, queued, paused, gated }: Run): string {
+export function stateOf({ state, cancelled, queued, paused, gated }: Run): string {
   if (cancelled) return "cancelled";
-  if (stopping && state !== "finished") return "stopping";
   if (queued || paused) return queued ? "queued" : "paused";
   return gated && state === "running" ? "gate shut" : state;
 }
