@@ -21,6 +21,11 @@ inline Duration measure_lead(const Env& env, int64_t time_ns) {
   return Duration(time_between(env.wall_ns(), time_ns));
 }
 
+/// When an order came. Beside a timing source that lags, nothing else says which pulse it is for.
+inline int64_t order_time_ns(const Env& env) {
+  return env.wall_ns();
+}
+
 /// A floor for a counter, which keeps a cluster that is restored from a copy from using a number
 /// twice. JSON holds it exactly.
 inline uint64_t floor_across_restores(const Env& env) {

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/levels.hpp"
+
 namespace halvard::ingest {
 namespace {
 
@@ -36,6 +38,10 @@ void Connection::on_progress() {
 /// Nothing is concluded from the state until it is known to be both committed and the newest.
 void Connection::confirm() {
   if (stream_.congested()) return;
+  if (open_.pulse_clock_lead_ns && known_level() < kLevel4) {
+    return reject(
+        "this bridge needs format level 4: upgrade every host, and run `halvard level --raise`");
+  }
   EntryComposer& entry_composer = *stream_.entry_composer();
   if (stream_.era_is_over()) entry_composer.follow_restart(context_.timing.era);
   // The readings that waited in it are still being placed.

@@ -31,7 +31,7 @@ class OrderBook {
   virtual void suspend() = 0;
   /// Follows a restart of timing, which ends the source's life if it has joined.
   virtual void follow_restart(Era era) = 0;
-  /// Writes the draft. `given` is an encoded `GivenOrder`, or empty.
+  /// Writes the draft. `given` is an encoded `GivenOrder`, a large timed order, or empty.
   virtual void write_order(Record record, Bytes given) = 0;
   virtual void write_section(TableSection section, Bytes values) = 0;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/find_pulse.hpp"
 #include "model/instrument/joining.hpp"
 #include "model/instrument/makeup.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
@@ -10,9 +11,21 @@
 #include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/orders/present_wait.hpp"
 #include "pipeline/ingest/orders/recent_answers.hpp"
+#include "pipeline/ingest/orders/timed_orders.hpp"
 
 namespace halvard::ingest {
 namespace {
+
+/// A timed order that is any larger does not travel in every entry.
+constexpr size_t kMaxCarriedOrderBytes = 4096;
+
+/// Returns the body that the entry `at` must have, which is empty for a small order.
+Bytes set_apart(TimedOrder& order, Offset at) {
+  Bytes body = encode(order.command);
+  if (body.size() <= kMaxCarriedOrderBytes) return {};
+  order.body_at = at;
+  return body;
+}
 
 Pulse end_of_stopped_runs(const StreamState& state) {
   Pulse end = state.timing->ran_until;
@@ -24,7 +37,7 @@ Pulse end_of_stopped_runs(const StreamState& state) {
 
 }  // namespace
 
-OrderDesk::OrderDesk(const Instrument& instrument, OrderBook& book)
+OrderDesk::OrderDesk(const Instrument& instrument, OrderBook& book, std::function<int64_t()> utc_ns)
     : instrument_(instrument),
       book_(book),
       state_(book.draft()),
@@ -33,12 +46,21 @@ OrderDesk::OrderDesk(const Instrument& instrument, OrderBook& book)
       tables_([&book](TableSection section, Bytes values) {
         book.write_section(std::move(section), std::move(values));
         return book.next() - 1;
-      }) {}
+      }),
+      utc_ns_(std::move(utc_ns)) {}
 
 bool OrderDesk::can_obey(const WriterTask& order) const {
   if (order.command.lasting && kept_.missing()) return false;
   if (order.restart > state_.era && !state_.waiting.empty()) return false;
-  if (order.join || order.command.settings || !book_.missing_settings()) return true;
+  if (order.join || order.command.settings) return true;
+  if (state_.timing && !state_.timing->timed.empty()) {
+    const auto is_in_the_way = [this](const TimedOrder& timed) {
+      return timed.pulse || timed.lacks_body ||
+             (book_.missing_settings() && changes_settings(timed.command));
+    };
+    if (std::ranges::any_of(state_.timing->timed, is_in_the_way)) return false;
+  }
+  if (!book_.missing_settings()) return true;
   // Only the settings name the sources of a makeup that this ingest has missed.
   if (order.command.kind == Command::Kind::kStartRun && state_.timing->makeup > instrument_.makeup)
     return false;
@@ -100,10 +122,15 @@ CommandReply OrderDesk::answer(const Command& command) {
     reply.id = command.id;
     reply.era = state_.era;
     state_.answers.push_back({reply, book_.next()});
-    if (timeline_ != nullptr && reply.error.empty()) given = add_to_history(command, reply);
+    if (timeline_ != nullptr && find_timed(command.id, *state_.timing) != nullptr) {
+      if (changes_settings(command)) given = set_apart(state_.timing->timed.back(), book_.next());
+    } else if (timeline_ != nullptr && reply.error.empty()) {
+      given = add_to_history(command, reply, book_.label_ns());
+    }
   }
   reply.id = command.id;
   book_.write_order(std::move(record), std::move(given));
+  settle();
   if (timeline_ != nullptr) reply.settings_at = state_.timing->settings_at;
   if (command.kind == Command::Kind::kStartRun && reply.run != kNoRun)
     reply.sources = ordered_sources();
@@ -139,8 +166,9 @@ CommandReply OrderDesk::give_ticket(const Command& command) {
   return reply;
 }
 
-Bytes OrderDesk::add_to_history(const Command& command, const CommandReply& reply) {
-  GivenOrder given = summarise_order(command, reply, book_.label_ns());
+Bytes OrderDesk::add_to_history(const Command& command, const CommandReply& reply,
+                                int64_t given_ns) {
+  GivenOrder given = summarise_order(command, reply, given_ns);
   given.entry = book_.next();
   given.previous = std::exchange(state_.timing->last_order, given.entry);
   if (command.lasting) {
@@ -161,6 +189,8 @@ void OrderDesk::save_some_tables(const Command& command) {
 
 std::optional<CommandReply> OrderDesk::earlier_answer(const Command& command) const {
   if (auto known = recent_answer(state_, command.id)) return known;
+  if (const TimedOrder* timed = state_.timing ? find_timed(command.id, *state_.timing) : nullptr)
+    return timed->foreseen;
   return command.lasting ? kept_.find(command.id) : std::nullopt;
 }
 
@@ -168,6 +198,7 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
   if (command.kind == Command::Kind::kCloseSource) {
     book_.dismiss(fmt::format("{} ordered this source closed", command.by));
     state_.closed_by = command.by;
+    if (state_.timing) give_up_timed_stops(state_.closed, *state_.timing);
     return {.at = state_.closed};
   }
   if (command.kind == Command::Kind::kSuspendSource) return suspend(command);
@@ -187,8 +218,90 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
   }
   Command saved =
       command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
-  return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
-              record);
+  if (is_timed(saved, state_)) return save_timed(std::move(saved), record);
+  const bool is_behind_timed =
+      saved.kind == Command::Kind::kStartRun && saved.at && !state_.timing->timed.empty();
+  return (is_behind_timed ? start_behind_timed : plan)(
+      instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing, record);
+}
+
+/// Once timing has left, whoever stops a run again, or has closed timing, gives the wait up.
+CommandReply OrderDesk::save_timed(Command command, Record& record) {
+  TimingState& timing = *state_.timing;
+  const bool has_left = !state_.session.ended.empty();
+  const auto is_stop = [](const Command& one) { return one.kind == Command::Kind::kStopRun; };
+  const bool stops_again =
+      command.stops_all && std::ranges::any_of(timing.timed, is_stop, &TimedOrder::command);
+  const TimedOrder* const repeated = repeated_stop(command, timing);
+  const bool gives_up = has_left && is_stop(command) &&
+                        (repeated != nullptr || stops_again || !state_.closed_by.empty());
+  CommandReply reply =
+      repeated != nullptr
+          ? repeated->foreseen
+          : accept_timed(instrument_, timeline_->settings(), state_.closed,
+                         {.command = std::move(command),
+                          .time_ns = time_after(utc_ns_(), *state_.session.pulse_clock_lead_ns),
+                          .given_ns = book_.label_ns()},
+                         timing, record);
+  if (!gives_up || !reply.error.empty()) return reply;
+  give_up_timed_stops(state_.closed, timing);
+  return {.at = state_.closed, .run = reply.run};
+}
+
+bool OrderDesk::can_settle() const {
+  if (!state_.timing || state_.timing->timed.empty()) return false;
+  const TimedOrder& first = state_.timing->timed.front();
+  return first.pulse == state_.timing->forming.end && !first.lacks_body &&
+         !(book_.missing_settings() && changes_settings(first.command));
+}
+
+void OrderDesk::settle() {
+  while (can_settle()) {
+    TimingState& timing = *state_.timing;
+    const TimedOrder order = std::move(timing.timed.front());
+    timing.timed.erase(timing.timed.begin());
+    Record record;
+    CommandReply reply = carry_out_timed(instrument_, timeline_->settings(), order, timing, record);
+    note_settled(order, std::move(reply), std::move(record));
+  }
+}
+
+void OrderDesk::note_settled(const TimedOrder& order, CommandReply reply, Record record) {
+  const Command& command = order.command;
+  if (command.id == 0) return book_.write_order(std::move(record), {});
+  reply.id = command.id;
+  reply.era = state_.era;
+  const auto earlier = std::ranges::find(state_.answers, command.id,
+                                         [](const Answer& answer) { return answer.reply.id; });
+  if (earlier != state_.answers.end()) earlier->reply = reply;
+  if (reply.error.empty())
+    return book_.write_order(std::move(record), add_to_history(command, reply, order.given_ns));
+  // Its giver may have been told that it is saved.
+  const Command note{.kind = Command::Kind::kNote,
+                     .by = command.by,
+                     .name = reply.error,
+                     .noted = "abandon_order"};
+  reply.at = state_.timing->forming.end;
+  book_.write_order(std::move(record), add_to_history(note, reply, order.given_ns));
+}
+
+std::optional<Offset> OrderDesk::missing_order() const {
+  if (!state_.timing) return std::nullopt;
+  const auto found = std::ranges::find(state_.timing->timed, true, &TimedOrder::lacks_body);
+  return found == state_.timing->timed.end() ? std::nullopt : found->body_at;
+}
+
+void OrderDesk::restore_order(Offset at, const Bytes& body) {
+  std::vector<TimedOrder>& timed = state_.timing->timed;
+  const auto order = std::ranges::find(timed, at, &TimedOrder::body_at);
+  if (auto command = decode<Command>(body); command && command->id == order->command.id) {
+    order->command = std::move(*command);
+    order->lacks_body = false;
+    return;
+  }
+  const TimedOrder lost = std::move(*order);
+  timed.erase(order);
+  note_settled(lost, refuse("the entry that held this change of settings is lost"), {});
 }
 
 CommandReply OrderDesk::suspend(const Command& command) {
@@ -214,6 +327,8 @@ CommandReply OrderDesk::restart_timing(const std::string& by, Record& record) {
   if (state_.era >= kLastEra) {
     return {.error = fmt::format("an instrument's timing can be restarted {} times", kLastEra)};
   }
+  place_all_timed(state_.closed, *state_.timing);
+  settle();
   book_.dismiss(fmt::format("{} restarted timing", by));
   end_plans(instrument_.pulse_hz, state_.closed, by, *state_.timing, record);
   return {.at = std::exchange(state_.closed, kPulseLimit)};

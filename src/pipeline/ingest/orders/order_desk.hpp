@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -14,8 +15,8 @@ namespace halvard::ingest {
 /// so far have committed.
 class OrderDesk {
  public:
-  /// Both outlive it.
-  OrderDesk(const Instrument& instrument, OrderBook& book);
+  /// The first two outlive it. `utc_ns` gives the time of an order that has just come.
+  OrderDesk(const Instrument& instrument, OrderBook& book, std::function<int64_t()> utc_ns = {});
   OrderDesk(const OrderDesk&) = delete;
   OrderDesk& operator=(const OrderDesk&) = delete;
 
@@ -26,6 +27,12 @@ class OrderDesk {
   /// Whether obeying it would have an effect that `goes_by_present`.
   bool needs_present(const WriterTask& order) const;
   CommandReply obey(const WriterTask& order);
+  /// Carries out the timed orders that have their pulses. Windows wait for it.
+  void settle();
+  /// The entry with a timed order that has to be read back, if there is one.
+  std::optional<Offset> missing_order() const;
+  /// Takes that entry's body. If it is not the order, that is given up.
+  void restore_order(Offset at, const Bytes& body);
   /// How much of its tables obeying it would write. These two need `can_obey`.
   size_t unsaved_table_bytes(const Command& command) const;
   /// Writes a section's worth of that ahead.
@@ -37,9 +44,12 @@ class OrderDesk {
   CommandReply give_ticket(const Command& command);
   std::optional<CommandReply> earlier_answer(const Command& command) const;
   CommandReply carry_out(const Command& command, Record& record);
+  CommandReply save_timed(Command command, Record& record);
+  bool can_settle() const;
+  void note_settled(const TimedOrder& order, CommandReply reply, Record record);
   CommandReply suspend(const Command& command);
   /// Returns the `GivenOrder` that the next entry must hold.
-  Bytes add_to_history(const Command& command, const CommandReply& reply);
+  Bytes add_to_history(const Command& command, const CommandReply& reply, int64_t given_ns);
   void restate_settings(const Command& write_off);
   CommandReply restart_timing(const std::string& by, Record& record);
 
@@ -49,6 +59,7 @@ class OrderDesk {
   Timeline* timeline_;
   KeptAnswers kept_;
   TableSaver tables_;
+  std::function<int64_t()> utc_ns_;
 };
 
 }  // namespace halvard::ingest

@@ -457,11 +457,22 @@ Ordered ordered_in(const TimingState& state, Pulse closed) {
     ordered.planned.push_back({change.at->value, static_cast<uint8_t>(change.kind),
                                histogram_named_by(change), change.by});
   }
+  for (const TimedOrder& order : state.timed) {
+    const Command& change = order.command;
+    if (!changes_settings(change)) continue;
+    ordered.planned.push_back({order.pulse.value_or(closed).value,
+                               static_cast<uint8_t>(change.kind), histogram_named_by(change),
+                               change.by, /*awaits_pulse=*/!order.pulse});
+  }
   return ordered;
 }
 
 Revision ordered_revision(Settings settings, const TimingState& state) {
   for (const Command& step : state.planned) std::ignore = change_settings(settings, step);
+  for (const TimedOrder& order : state.timed) {
+    if (order.command.kind == Kind::kSetDescription)
+      std::ignore = change_settings(settings, order.command);
+  }
   return std::move(settings.revision);
 }
 

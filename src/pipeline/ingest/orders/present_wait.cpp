@@ -44,6 +44,7 @@ bool is_earlier_bridge(const StreamState& state) {
 bool goes_by_present(const Command& command, const StreamState& state) {
   using enum Command::Kind;
   if (!state.timing || command.at || command.follows_frames) return false;
+  if (state.session.pulse_clock_lead_ns) return false;
   if (!state.session.declares_late && !is_earlier_bridge(state)) return false;
   if (command.kind == kStartRun) return true;
   // Without beam an earlier bridge gives no sign of life, and no run could be resumed.

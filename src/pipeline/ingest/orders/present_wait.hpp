@@ -1,5 +1,7 @@
 #pragma once
 
+// Only for a Kafka bridge that has no format level 4. Any other has timed_orders.hpp.
+
 #include <functional>
 #include <map>
 
@@ -32,7 +34,6 @@ class PresentWait {
   Verdict judge(const Command& command, const StreamState& state);
   /// It is being obeyed.
   void forget(const Command& command) { waiting_.erase(command.id); }
-  bool holds_orders() const { return !waiting_.empty(); }
   /// For a source that has just connected.
   void ask_again(const TimingState& state);
   /// Returns whether it is later than every order that has gone ahead without an answer.

@@ -6,14 +6,6 @@
 namespace halvard::ingest {
 namespace {
 
-std::optional<std::string> check_room(const TimingState& state) {
-  if (state.runs.size() >= kMaxPlanned)
-    return fmt::format("{} runs are planned already", kMaxPlanned);
-  if (encode(state.runs).size() <= kMaxPlannedRunBytes) return std::nullopt;
-  return fmt::format("the planned runs have over {} bytes of titles and fields already",
-                     kMaxPlannedRunBytes);
-}
-
 /// Whether a run that has no end yet may be given one by the next run's start: it is only planned,
 /// or its time is due to be up by then.
 bool gives_way_at(Pulse at, const Instrument& instrument, Pulse closed, const TimingState& state) {
@@ -160,6 +152,11 @@ CommandReply stop_run(double pulse_hz, Pulse closed, const Command& command, Tim
   const Pulse begun_from = earliest_begin(pulse_hz, *run, closed, state);
   const Pulse begun_by = begin_after(latest_end_before(run->id, closed, state), *run, state);
   const Pulse passed = std::min(at, next);
+  if (command.at && run->queued && !state.timed.empty() && state.not_before.contains(run->id)) {
+    run->end = at;
+    run->stopped_by = command.by;
+    return {.at = at, .run = run->id};
+  }
   if (command.at && at < run->begin && begun_by >= passed) return refuse_as_not_begun(*run);
 
   CommandReply reply{.at = at, .run = run->id};
@@ -233,6 +230,14 @@ Pulse earliest_begin(double pulse_hz, const RunPlan& run, Pulse closed, const Ti
         free, earliest_end(pulse_hz, earlier, begin_after(free, earlier, state), closed, state));
   }
   return begin_after(free, run, state);
+}
+
+std::optional<std::string> check_room(const TimingState& state) {
+  if (state.runs.size() >= kMaxPlanned)
+    return fmt::format("{} runs are planned already", kMaxPlanned);
+  if (encode(state.runs).size() <= kMaxPlannedRunBytes) return std::nullopt;
+  return fmt::format("the planned runs have over {} bytes of titles and fields already",
+                     kMaxPlannedRunBytes);
 }
 
 std::optional<std::string> check_start(std::optional<Pulse> at, const TimingState& state) {

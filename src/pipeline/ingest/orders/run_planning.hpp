@@ -20,6 +20,8 @@ inline Pulse next_possible(Pulse closed, const TimingState& state) {
   return std::max(closed, state.present);
 }
 
+/// Why no further run can be planned, if none can.
+[[nodiscard]] std::optional<std::string> check_room(const TimingState& state);
 /// Why the runs so far leave no room for one that starts at `at`, if they do not.
 [[nodiscard]] std::optional<std::string> check_start(std::optional<Pulse> at,
                                                      const TimingState& state);

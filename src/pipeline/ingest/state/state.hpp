@@ -75,7 +75,26 @@ struct TimedOrder {
   CommandReply foreseen;
   /// Once timing has passed it. Windows are cut no further until it has been carried out.
   std::optional<Pulse> pulse;
-  MSGPACK_DEFINE(command, time_ns, given_ns, last_run, foreseen, pulse)
+  /// A large command is the body of this entry, and the state has only its outline.
+  std::optional<Offset> body_at;
+  /// The state has been read, and that body not yet.
+  bool lacks_body = false;
+
+  static auto fields(auto& it, auto& command) {
+    return msgpack::type::make_define_array(command, it.time_ns, it.given_ns, it.last_run,
+                                            it.foreseen, it.pulse, it.body_at);
+  }
+  void msgpack_pack(auto& packer) const {
+    const Command outline{.kind = command.kind,
+                          .id = command.id,
+                          .by = command.by,
+                          .histogram = {.name = command.histogram.name}};
+    fields(*this, body_at ? outline : command).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, command).msgpack_unpack(packed);
+    lacks_body = body_at.has_value();
+  }
 };
 
 struct TimingState {

@@ -9,6 +9,7 @@
 #include "formats/log_slicing.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/orders/recent_answers.hpp"
+#include "pipeline/ingest/orders/timed_orders.hpp"
 #include "pipeline/ingest/placing/reading_time.hpp"
 #include "pipeline/ingest/state/saved_state.hpp"
 #include "pipeline/ingest/state/sensor_gaps.hpp"
@@ -94,12 +95,11 @@ void EntryComposer::probe() {
 }
 
 void EntryComposer::begin_session(const source::Open& open) {
-  state_.session = {.id = open.session, .plays = open.plays, .declares_late = open.declares_late};
-  if (state_.timing && !open.declares_late) {
-    state_.timing->present = {};
-    state_.timing->not_before.clear();
-    state_.timing->stops.clear();
-  }
+  state_.session = {.id = open.session,
+                    .plays = open.plays,
+                    .declares_late = open.declares_late,
+                    .pulse_clock_lead_ns = open.pulse_clock_lead_ns};
+  if (state_.timing) hand_orders_over(open, state_.closed, outlet_.label_ns(), *state_.timing);
   state_.flights.reset();
   state_.sensors.suspended = false;
   if (has_events_) state_.life = std::max(state_.life + 1, outlet_.floor_across_restores());
@@ -240,6 +240,7 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict, std::optional
     declared.insert(std::ranges::upper_bound(declared, info.pulse, {}, &PulseInfo::pulse), info);
     state_.timing->idle = false;
   }
+  if (timeline_) place_timed(batch, state_.closed, instrument_.pulse_hz, *state_.timing);
   if (batch.sign_off && has_events_) batch.closed = std::max(batch.closed, state_.told_end());
   advance(batch, record);
   state_.closed_by.clear();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "pipeline/ingest/orders/given_order.hpp"
+#include "pipeline/ingest/orders/timed_orders.hpp"
 #include "runtime/wall_clock_uses.hpp"
 
 namespace halvard::ingest {
@@ -19,6 +20,10 @@ constexpr Duration kCopyRetryWait = 1s;
 constexpr Duration kSectionPace = 30ms;
 /// Nodes then get a pace for every so many sections, to catch up before the change acts.
 constexpr size_t kSectionsPerRest = 4;
+/// After this, a timed order is answered without its pulse. That is before its giver gives up.
+constexpr Duration kPulsePatience = 5s;
+/// A timed order that has waited for longer is a problem in the report.
+constexpr Duration kUsualOrderWait = 10s;
 
 }  // namespace
 
@@ -121,7 +126,8 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
       EntryComposer::Outlet{append, [this] { return label_ns(env_); },
                             [this] { return env_.now(); }, [this] { return env_.clock(); },
                             [this] { return floor_across_restores(env_); }});
-  orders_ = std::make_unique<OrderDesk>(instrument_, *entry_composer_);
+  orders_ = std::make_unique<OrderDesk>(instrument_, *entry_composer_,
+                                        [this] { return order_time_ns(env_); });
   if (instrument_.sources[source_].kind == SourceKind::kSensors) begin_placing();
   if (source_ == kTimingSource) {
     const auto ask = [this](source::AskPresent question) {
@@ -133,6 +139,7 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
   late_gate_ = std::make_unique<LateGate>(log_, instrument_, source_, *entry_composer_);
   read_answers();
+  read_timed_order();
   if (const auto page = orders_->kept_answers().missing()) fetch_copy_of_answers(*page);
   tell_of_unnoted();
   obey_queued();
@@ -160,6 +167,7 @@ void Stream::take(source::Parcel parcel, Admission verdict) {
                            : std::nullopt;
   if (present) entry_composer_->note_present(present->pulse, present_->hear(*present));
   entry_composer_->take(std::move(parcel), std::move(verdict), std::move(placed));
+  orders_->settle();
 }
 
 void Stream::prompt_guest() {
@@ -279,6 +287,55 @@ bool Stream::awaits_present(WriterTask& order) {
   return false;
 }
 
+bool Stream::is_still_timed(const Command& command) const {
+  const StreamState& state = entry_composer_->state();
+  return state.session.ended.empty() && find_timed(command.id, *state.timing) != nullptr;
+}
+
+bool Stream::awaits_pulse(Queued& queued, const CommandReply& reply) {
+  const Command& command = queued.order.command;
+  if (!reply.awaits_pulse || reply.queued || queued.patience || !is_still_timed(command))
+    return false;
+  // A repeat, as after a change of ingest, does not begin the wait again.
+  const Duration lead =
+      measure_lead(env_, find_timed(command.id, *entry_composer_->state().timing)->given_ns);
+  queued.patience = env_.after(kPulsePatience + std::clamp(lead, -kPulsePatience, Duration{}),
+                               [this] { obey_queued(); });
+  return true;
+}
+
+void Stream::read_timed_order() {
+  order_reader_.reset();
+  const std::optional<Offset> at = orders_->missing_order();
+  if (!at) return;
+  const auto restore = [this, at](const Bytes& body) {
+    orders_->restore_order(*at, body);
+    obey_queued();
+    read_timed_order();
+  };
+  order_reader_ =
+      log_.read({.stream = instrument_.stream_of(source_),
+                 .from = *at,
+                 .slice = {.whole = true},
+                 .on_gone = [restore](const std::string& /*sentence*/) { restore({}); }},
+                [restore](const log::Delivery& entry) { restore(Bytes::join(entry.parts)); });
+}
+
+std::optional<std::string> Stream::problem_of_timed_orders() const {
+  if (!entry_composer_ || source_ != kTimingSource) return std::nullopt;
+  const StreamState& state = entry_composer_->state();
+  if (state.timing->timed.empty() || !state.session.pulse_clock_lead_ns) return std::nullopt;
+  const int64_t time_ns = state.timing->timed.front().time_ns;
+  const Duration waited =
+      -measure_lead(env_, time_after(time_ns, -*state.session.pulse_clock_lead_ns));
+  if (waited < kUsualOrderWait) return std::nullopt;
+  return fmt::format(
+      "An order has waited {:.0f} s for the pulses to reach its time. The bridge is away or "
+      "behind, "
+      "its producers are silent, or their clock is behind the declared one.",
+      to_seconds(waited));
+}
+
 CommandReply Stream::obey(const WriterTask& order) {
   const Command& command = order.command;
   if (command.kind == Command::Kind::kSendLate && !command.wants_ticket) {
@@ -294,9 +351,13 @@ CommandReply Stream::obey(const WriterTask& order) {
 
 void Stream::obey_queued() {
   if (!entry_composer_) return;
+  orders_->settle();
   for (auto queued = queued_.begin(); queued != queued_.end();) {
     const WriterTask& order = queued->order;
-    if (!orders_->can_obey(order) || paces_tables(*queued) || awaits_present(queued->order)) {
+    const bool is_patient =
+        queued->patience && queued->patience->waiting() && is_still_timed(order.command);
+    if (is_patient || !orders_->can_obey(order) || paces_tables(*queued) ||
+        awaits_present(queued->order)) {
       ++queued;
       continue;
     }
@@ -304,6 +365,10 @@ void Stream::obey_queued() {
     const bool was_open = state.session.ended.empty();
     const uint64_t signed_off = state.signed_off;
     CommandReply reply = obey(order);
+    if (awaits_pulse(*queued, reply)) {
+      ++queued;
+      continue;
+    }
     obeyed_.push_back({entry_composer_->next(), std::move(reply), std::move(queued->done)});
     // The source learns what has happened when it opens again.
     if (was_open && (!state.session.ended.empty() || state.signed_off != signed_off)) drop_guest();
@@ -329,7 +394,7 @@ void Stream::advance(Offset end) {
   copy_answers();
   if (placer_) placer_->on_commit();
   // A restart of timing waits for the placing.
-  if (placer_ || (present_ && present_->holds_orders())) obey_queued();
+  if (placer_ || source_ == kTimingSource) obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
   while (!obeyed_.empty() && committed(obeyed_.front().end)) {
     const Obeyed obeyed = std::move(obeyed_.front());
@@ -347,6 +412,7 @@ void Stream::lose() {
   entry_composer_.reset();
   settings_reader_.reset();
   answers_reader_.reset();
+  order_reader_.reset();
   fetching_copy_.cancel();
   damage_.clear();
   const auto queued = std::exchange(queued_, {});
@@ -400,6 +466,7 @@ Report Stream::report() const {
   if (guest_ != nullptr || !queued_.empty() || !obeyed_.empty()) {
     if (std::string cause = trouble(); !cause.empty()) report.problems.push_back(std::move(cause));
   }
+  if (auto problem = problem_of_timed_orders()) report.problems.push_back(std::move(*problem));
   if (entry_composer_ && counts_.sampled_flight_at >= env_.now() - kComplaintMemory) {
     if (auto problem =
             entry_composer_->state().flights.value_or(FlightWatch()).problem(instrument_))

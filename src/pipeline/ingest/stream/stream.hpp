@@ -98,6 +98,8 @@ class Stream {
     Done done;
     /// Once its tables are being saved ahead, how many paces it has yet to rest after the last.
     std::optional<size_t> rests;
+    /// It is saved with its time, and its answer waits for its pulse until this fires.
+    std::optional<Pending> patience;
   };
   struct Obeyed {
     Offset end;
@@ -118,6 +120,11 @@ class Stream {
   bool paces_tables(Queued& queued);
   /// Whether it is to wait until timing has said which pulse is the present one.
   bool awaits_present(WriterTask& order);
+  /// Whether the answer to an order that has been obeyed is to wait for its pulse.
+  bool awaits_pulse(Queued& queued, const CommandReply& reply);
+  bool is_still_timed(const Command& command) const;
+  void read_timed_order();
+  std::optional<std::string> problem_of_timed_orders() const;
   void obey_queued();
   CommandReply obey(const WriterTask& order);
   void tell_of_unnoted();
@@ -142,6 +149,7 @@ class Stream {
   std::unique_ptr<Placer> placer_;
   std::unique_ptr<log::Reader> settings_reader_;
   std::unique_ptr<log::Reader> answers_reader_;
+  std::unique_ptr<log::Reader> order_reader_;
   /// The entry of the newest page that it has copied, or is copying.
   std::optional<Offset> copied_;
   Pending copying_;

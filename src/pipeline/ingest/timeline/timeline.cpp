@@ -129,6 +129,7 @@ Timeline::Timeline(const Instrument& instrument, TimingState& state)
 bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
   era_ = era;
   Window& forming = state_.forming;
+  const Pulse end = state_.timed.empty() ? closed : state_.timed.front().pulse.value_or(closed);
   size_t taken = 0;
   while (true) {
     if (next_command(forming.end) == forming.end) cut(record);
@@ -137,8 +138,8 @@ bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
       if (!settings_ || record.settings) break;
       apply_settings(era, offset, record);
     }
-    if (forming.end >= closed) {
-      if (state_.idle) {
+    if (forming.end >= end) {
+      if (state_.idle && end == closed) {
         cut(record);
         state_.last_pulse.reset();
       }
@@ -150,7 +151,7 @@ bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
       if (forming.end.value % instrument_.window_pulses == 0) cut(record);
     } else {
       cut(record);
-      skip(std::min({closed, declared, next_command(forming.end + 1)}),
+      skip(std::min({end, declared, next_command(forming.end + 1)}),
            taken < state_.declared.size() && follows_briefly(declared), record);
     }
   }

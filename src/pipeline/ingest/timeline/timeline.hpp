@@ -48,7 +48,8 @@ class Timeline {
   void set_settings(Settings settings) { settings_ = std::move(settings); }
 
   /// Adds to the record at `offset` what follows from the pulses before `closed`. A record holds
-  /// one set of settings, so this returns true if it needs another record to finish.
+  /// one set of settings, so this returns true if it needs another record to finish. It halts at
+  /// the pulse of a timed order.
   [[nodiscard]] bool advance(Era era, Pulse closed, Offset offset, Record& record);
   /// Writes the settings into the record at `offset`, if that is owed.
   void restate(Offset offset, Record& record);
