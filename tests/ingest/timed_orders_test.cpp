@@ -120,7 +120,7 @@ class TimedOrders : public testing::Test {
     const Address writer = rig.serving("timing");
     rig.world.kill(writer);
     rig.world.run_for(2s);
-    rig.world.start(writer);
+    rig.world.restart(writer);
     rig.world.set_clocks(writer, {.name = 2});
   }
 
@@ -224,7 +224,7 @@ TEST_F(TimedOrders, AmongUndeclaredPulsesAnOrderIsPlacedByCountingPeriods) {
 
 class TimedOrdersByAFastClock : public TimedOrders {
  protected:
-  TimedOrdersByAFastClock() : TimedOrders(1h) {}
+  TimedOrdersByAFastClock() : TimedOrders(3600s) {}
 };
 
 TEST_F(TimedOrdersByAFastClock, CountAStallWhole) {
@@ -284,7 +284,7 @@ TEST_F(TimedOrders, OneThatAStatedOrderHasSpoiltIsNotedAsAbandoned) {
 TEST_F(TimedOrders, ALargeMaskIsSavedOnceAndReadBackByTheNextIngest) {
   give({.kind = Kind::kStartRun});
   Command masking{.kind = Kind::kSetMask};
-  const uint32_t first = rig.instrument.banks.front().ids.first();
+  const uint32_t first = rig.instrument.banks.front().ids.ranges().front().first;
   for (size_t range = 0; range < 2 * ingest::kMaxPlannedRanges; ++range)
     masking.mask.push_back({first, first});
   const Given given = give(masking);

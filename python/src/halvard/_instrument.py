@@ -40,7 +40,8 @@ class Instrument(Viewer):
     """One instrument of a cluster.
 
     A command takes effect once, at the pulse `at` or else the next possible one, and returns when
-    it is saved. Those that change a setting return that pulse. With `if_version` they are refused
+    it is saved. Those that change a setting return that pulse, or the earliest that it can be if a
+    Kafka bridge is over 5 s behind. With `if_version` they are refused
     if someone else's change came in between: give `state()["mask_version"]` for the two masks, and
     for a histogram its id, or 0 if it must not exist.
     """
@@ -58,6 +59,8 @@ class Instrument(Viewer):
         body = {"command": command, "id": 1 + secrets.randbits(63), **json.loads(ticket), **fields}
         path = "/description/changes" if command == "set_description" else "/commands"
         reply: Json = json.loads(self._gateways.request(self._path + path, None, body, until))
+        if reply.get("awaits_pulse") and not fields.get("queue"):
+            log.warning("%s is saved, and acts when the data has reached its time", command)
         return reply
 
     def start_run(

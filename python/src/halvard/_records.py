@@ -289,6 +289,8 @@ class Run:
     """The number of the set of banks and sources that it had."""
     sensor_doubts: Sequence[Json] = ()
     """Like `sensor_gaps`, the pulses that a reading which is listed later may be of."""
+    waiting_for: Sequence[str] = ()
+    """Once it has been stopped, the sources whose data has yet to reach its end."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:

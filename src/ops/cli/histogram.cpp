@@ -126,8 +126,8 @@ void set(Call& call, const HistogramOptions& options, const json& old) {
   body.update(
       {{"command", "set_histogram"}, {"name", options.name}, {"backfill", options.backfill}});
   const json reply = call.order(body);
-  call.print(reply, fmt::format("{} has binning {} from pulse {}", options.name,
-                                reply["histogram"].dump(), reply["at"].dump()));
+  call.print(reply, fmt::format("{} has binning {} from {}", options.name,
+                                reply["histogram"].dump(), pulse_of(reply)));
 }
 
 void add(Call& call, const HistogramOptions& options) {
@@ -154,7 +154,7 @@ void rebin(Call& call, const HistogramOptions& options) {
 
 void remove(Call& call, const HistogramOptions& options) {
   const json reply = call.order({{"command", "remove_histogram"}, {"name", options.name}});
-  call.print(reply, fmt::format("{} ends before pulse {}", options.name, reply["at"].dump()));
+  call.print(reply, fmt::format("{} ends before {}", options.name, pulse_of(reply)));
 }
 
 std::string axis_text(const json& axis) {

@@ -49,7 +49,7 @@ std::vector<std::string> split_at_commas(const std::vector<std::string>& words) 
 
 void set_mask(Call& call, const json& ranges) {
   const json reply = call.order({{"command", "set_mask"}, {"mask", ranges}});
-  call.print(reply, fmt::format("the new mask holds from pulse {}", reply["at"].dump()));
+  call.print(reply, fmt::format("the new mask holds from {}", pulse_of(reply)));
 }
 
 void show_masks(Call& call) {
@@ -77,7 +77,7 @@ Action define_mask(CLI::App& command) {
   const auto veto = [options](Call& call) {
     const json reply =
         call.order({{"command", "set_veto_mask"}, {"veto_mask", options->veto_mask}});
-    call.print(reply, fmt::format("the new veto mask holds from pulse {}", reply["at"].dump()));
+    call.print(reply, fmt::format("the new veto mask holds from {}", pulse_of(reply)));
   };
   verbs.add_order("veto", "Veto the pulses that have any of these veto bits", veto)
       .add_option("BITS", options->veto_mask, "Such as 0x3")

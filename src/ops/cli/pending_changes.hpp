@@ -5,6 +5,8 @@
 
 #include <string>
 
+#include "ops/cli/verbs.hpp"
+
 namespace halvard::cli {
 
 struct PendingChanges {
@@ -22,7 +24,7 @@ inline PendingChanges pending_changes(const nlohmann::json& state, std::string_v
     const std::string name =
         change["name"].is_null() ? "" : " " + change["name"].get<std::string>();
     pending.list.push_back(change);
-    pending.lines += fmt::format("\nordered for pulse {} by {}: {}{}", change["at"].dump(),
+    pending.lines += fmt::format("\nordered for {} by {}: {}{}", pulse_of(change),
                                  change["by"].get<std::string>(), command, name);
   }
   return pending;

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
@@ -140,6 +141,8 @@ void raise_to_common_level(shell::RealEnv& env, const cluster::Cluster& cluster,
             "raised");
   }
   cluster::order_level(env, cluster, {level, user_name(), system_ns()});
+  // Each process looks at its host's record once a second, and the next command may need the level.
+  std::this_thread::sleep_for(1500ms);
 }
 
 Action define_level(CLI::App& command) {

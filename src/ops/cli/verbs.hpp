@@ -33,6 +33,12 @@ struct Call {
   }
 };
 
+/// Names the pulse of an order's answer, or of a pending change.
+inline std::string pulse_of(const nlohmann::json& order) {
+  return order.value("awaits_pulse", false) ? "the pulse of its time, which has not come yet"
+                                            : "pulse " + order["at"].dump();
+}
+
 /// The verbs of one such command. Each gets the instrument's name, `--cluster` and `--json`.
 class Verbs {
  public:

@@ -57,7 +57,8 @@ constexpr size_t kLittleFreedMemory = size_t{4} << 20;
 constexpr size_t kMaxLinkThreads = 8;
 /// All sources send at the same moment of a pulse, so a thread that is this busy makes them wait.
 constexpr double kBusyShare = 0.3;
-constexpr Duration kDirectoryCheckPause = 10s;
+/// `halvard level --raise` waits for longer than this.
+constexpr Duration kDirectoryCheckPause = 1s;
 /// `halvard up` ends such a process sooner, once it has learnt the new makeup.
 constexpr Duration kOutgrownWait = 5s;
 

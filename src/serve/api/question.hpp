@@ -99,6 +99,8 @@ struct EngineStatus {
   Offset timing_next;
   /// The last frame that `run` and `published` include. Only `seq` says how far the bins are.
   uint64_t runs_seq = 0;
+  /// The sources that `run` waits for.
+  std::vector<std::string> awaited;
 };
 
 struct FetchedSettings {

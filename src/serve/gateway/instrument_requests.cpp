@@ -85,6 +85,7 @@ Response response_to(const CommandReply& reply, Json answer = Json::object()) {
                  {"run", run_or_null(reply.run)},
                  {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}});
   if (reply.queued) answer["at"] = nullptr;
+  if (reply.awaits_pulse) answer["awaits_pulse"] = true;
   if (reply.may_stop_later_run) answer["may_stop_later_run"] = true;
   return json_response(answer);
 }
@@ -305,7 +306,9 @@ Work InstrumentRequests::command(const Request& request, const shell::Principal&
     }
     finding = find_absent_sources(
         env_, *file_.current(), *instrument_, reply.sources,
-        [respond, reply](const AbsentSources& absent) {
+        [respond, reply = reply](const AbsentSources& absent) mutable {
+          // Its record says so too.
+          reply.queued = reply.queued || reply.awaits_pulse;
           const std::vector<std::string> none;
           respond(response_to(reply, {{"absent", absent.certain ? absent.names : none},
                                       {"perhaps_absent", absent.certain ? none : absent.names}}));

@@ -218,11 +218,12 @@ void LiveState::watch_bins() {
 std::string LiveState::signature() const {
   const Ordered& ordered = orders().ordered;
   const RunPlan plan = status_.run ? status_.run->plan : RunPlan();
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
                      ordered.mask_version, ordered.planned.size(), era_of(orders().at), informed_,
                      bins_behind(), feed_.live(), is_live(), status_.settings->version,
                      status_.last_run, plan.id, plan.held, plan.end.value_or(Pulse()),
-                     plan.end && *plan.end <= status_.published, fmt::join(problems(), " "));
+                     plan.end && *plan.end <= status_.published, plan.stopped_by,
+                     fmt::join(problems(), " "));
 }
 
 void LiveState::on_frame() {
@@ -282,7 +283,10 @@ const LiveState::StateMessage& LiveState::state_message() {
 }
 
 Json LiveState::describe_run() const {
-  return status_.run ? describe(instrument_, *status_.run, status_.published) : Json();
+  if (!status_.run) return {};
+  Json run = describe(instrument_, *status_.run, status_.published);
+  run["waiting_for"] = status_.awaited;
+  return run;
 }
 
 Json LiveState::state() {
@@ -294,6 +298,7 @@ Json LiveState::state() {
                        {"command", command_name(static_cast<Command::Kind>(change.kind))},
                        {"name", change.name.empty() ? Json() : Json(change.name)},
                        {"by", change.by}});
+    if (change.awaits_pulse) pending.back()["awaits_pulse"] = true;
   }
   Json histograms = Json::array();
   for (const HistogramSpec& spec : settings.histograms) {

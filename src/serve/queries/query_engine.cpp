@@ -95,7 +95,8 @@ void QueryEngine::tell_status() {
               .window_bytes = sums_.window_bytes(),
               .sum_bytes = sums_.sum_bytes(),
               .timing_next = frame_state.timing_next,
-              .runs_seq = frame_state.next.value});
+              .runs_seq = frame_state.next.value,
+              .awaited = run != nullptr ? runs_.awaited_by(*run) : std::vector<std::string>()});
 }
 
 void QueryEngine::set_orders(Orders orders) {

@@ -221,6 +221,7 @@ RunSummary RunQuery::with_late_tallies(RunSummary run, const catalogue::Record& 
 Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) const {
   const RunSummary shown = with_late_tallies(run, record);
   Json json = gateway::describe(runs_.instrument_, shown, runs_.frame_state_.published);
+  json["waiting_for"] = runs_.awaited_by(run);
   json["late"] = nullptr;
   if (&record != &kNoRecord && (caught_up_ || question_.stale))
     describe_late(runs_.instrument_, shown, record.late, json);

@@ -51,6 +51,23 @@ const RunSummary* Runs::current() const {
   return stopping;
 }
 
+std::vector<std::string> Runs::awaited_by(const RunSummary& run) const {
+  const RunPlan& plan = run.plan;
+  if (run.totals_at) return {};
+  if (!plan.end && !plan.stopped_by.empty()) return {kTimingName};
+  if (!plan.end || *plan.end <= plan.begin || *plan.end > frame_state_.published ||
+      *plan.end <= frame_state_.complete_before()) {
+    return {};
+  }
+  std::vector<std::string> names;
+  const std::vector<SourceSpec>& sources = run.counted_with(instrument_).sources;
+  for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
+    if (!sources[source].absent && frame_state_.counted_before(source) < *plan.end)
+      names.push_back(sources[source].name);
+  }
+  return names;
+}
+
 bool Runs::has_begun(const RunSummary& run) const {
   const RunPlan& plan = run.plan;
   if (plan.cancelled || std::ranges::count(orders_.ordered.cancelled, plan.id) > 0) return false;

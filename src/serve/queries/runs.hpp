@@ -23,6 +23,8 @@ class Runs {
 
   /// The run that is going on, or else planned, or else the newest that is stopping.
   const RunSummary* current() const;
+  /// The sources without which a run that has been stopped cannot finish yet.
+  std::vector<std::string> awaited_by(const RunSummary& run) const;
   /// The newest run that has begun or begins at the next pulse, or `kNoRun`.
   RunId newest() const;
 
