@@ -10,8 +10,10 @@
 
 **What the fix broke.** At first it believed the last two messages of each partition. An independent test of it, by a model, dated the last two pulses before a trip 40 s ahead, and the run counted 38 s of beam after its stop. That is mended.
 
-**What is open.** The first seconds of a stall are not counted, as many as the lead has. Adding the lead to the clock that counts a silence mended that. But a second independent test, by a model, made Kafka's timestamps 10 s slow. The lead then counted twice, and every order acted 10 s late. It was undone, and `Pacing.SlowTimestampsPutNoOrderOff` guards that case. `Pacing.OpenBugCountsAStallByAFastClockOfPulses` is expected to fail.
+**What that left open.** The first seconds of a stall are not counted, as many as the lead has. Adding the lead to the clock that counts a silence mended that. But a second independent test, by a model, made Kafka's timestamps 10 s slow. The lead then counted twice, and every order acted 10 s late. It was undone, and `Pacing.SlowTimestampsPutNoOrderOff` guards that case. `Pacing.OpenBugCountsAStallByAFastClockOfPulses` is expected to fail.
 
 **Cost.** Such a run's frames and its end trail its orders by the lead, as all its pulses do. A glitch of over 2 s is taken for a step of the clock.
 
-**Test.** `Pacing.BelievesAFastClockOfPulsesOnceEveryPartitionHasShownItForAWhile`. It does not reach the bridge's use of the limit, which only the finders' scripts have shown.
+**The fix that ended it.** [Orders are times](../orders-are-times.md). The lead is declared, and is added to the time of each order.
+
+**Test.** `TimedOrdersByAFastClock.CountAStallWhole`.

@@ -10,6 +10,8 @@
 
 **Cost.** For that long after the pulses' clock steps back, an order is late by the step.
 
-**What is open.** A backlog that lasts longer still passes for a slow clock. An independent test of the fix, by a model, gave a stop 11.5 s into one, and it acted 9 s early. A longer memory would only move that limit, and misplace orders for longer after a step of the clock. It was not tried.
+**What that left open.** A backlog that lasts longer still passes for a slow clock. An independent test of the fix, by a model, gave a stop 11.5 s into one, and it acted 9 s early. A longer memory would only move that limit, and misplace orders for longer after a step of the clock. It was not tried.
 
-**Test.** `Pacing.AProducersBacklogDoesNotTakeThePresentBack`. `Pacing.OpenBugALongBacklogDoesNotTakeThePresentBack` is expected to fail.
+**The fix that ended it.** [Orders are times](../orders-are-times.md). An order waits until the backlog has reached it, and no lag is measured.
+
+**Test.** `TimedOrders.ALongBacklogDoesNotTakeAnOrderBack`.

@@ -1,4 +1,4 @@
-# Nothing bounds the totals of runs that wait for a silent source (partly fixed)
+# Nothing bounded the totals of runs that wait for a silent source
 
 **Found by.** The project's own review of [the fix for a silent source](silent-source-stops-frames.md), which lets any number of runs wait.
 
@@ -10,6 +10,12 @@ message, so none would have been saved, and the log keeps every frame that no ch
 **Fix.** A large checkpoint [goes in parts](full-log-releases-frames.md). `ACheckpoint.HoldsMoreTotalsThanFitAMessageAndCrossesAGigabitPort` saves
 and loads one of over 256 MiB in the simulator, with parts of the real size. It fails if the checkpoint goes whole.
 
-**Still open.** The memory is not bounded, and each checkpoint sends all those totals again. They would have to be left in the frame stream, and summed
-again when the run ends. Gateways answer from them too, and each would need that read. That was not tried. Closing the source lets the runs retire.
-`RunTotals.OpenBugOfRunsThatWaitTakeBoundedMemoryHoweverManyTheyAre` shows it.
+**The bound.** Once the packed totals take 1 GiB, gateways refuse to start a run, and name the source and the command that closes it. A run counts as at least 256 KiB, so at most about 4,100 wait.
+Runs that are queued already still begin, which is 32 at most. So do those that Kafka starts, since nobody would hear a refusal. The bridge gives its own silent producers up after a time.
+
+The test that pinned the bug asked for 256 MiB, the size of a message, which stopped mattering when checkpoints went in parts. That is about 80 full runs of a million bins, so a dead monitor would have ended a night's scan
+to save less than a gateway's pictures may take.
+
+**Not built.** Leaving the totals in the frame stream, and summing them again when a run ends, would need no refusal. But every gateway answers from them, and each would need that read. Each checkpoint still sends all the totals again.
+
+**Test.** `RunTotals.OfRunsThatWaitAreFullAtTheStatedLimitUntilOneFinishes` and `LiveStateTest.NoRunMayStartWhileThoseThatWaitHoldAllThatTheyMay`.

@@ -23,6 +23,7 @@ struct SimulatedGateway {
         blobs(blobs::make_client(env, roster)),
         engine(env, *log, *blobs, toy(), {own, window_bytes},
                [this](EngineStatus status) {
+                 no_start = status.no_start;
                  if (!engine_is_busy) live.set_status(std::move(status));
                }),
         live(env, *log, toy(), std::bind_front(&Queries::ask, &engine),
@@ -30,6 +31,7 @@ struct SimulatedGateway {
 
   /// Its news then fails to reach the live state, as from a thread that is behind.
   bool engine_is_busy = false;
+  std::string no_start;
   Env& env;
   std::unique_ptr<log::Client> log;
   std::unique_ptr<blobs::Client> blobs;
@@ -166,6 +168,31 @@ class LiveStateTest : public testing::Test {
 };
 
 constexpr const char* kSinceEver = R"({"histogram": "image", "sum": "since:0"})";
+
+TEST_F(LiveStateTest, NoRunMayStartWhileThoseThatWaitHoldAllThatTheyMay) {
+  const SimulatedGateway& gateway = start_gateway();
+  const auto publish_a_run_without_the_monitor = [this] {
+    Commit commit = frame_commit(seq_ + 1, seq_, false);
+    Window& window = commit.frame.value().window;
+    window.run = ++run_;
+    window.run_begin = window.begin;
+    commit.covers = {{.source = 1, .shares = {Share{0}}}};
+    commit.runs = {{.id = run_, .begin = window.begin, .end = window.end}};
+    if (seq_++ == 0) commit.settings = toy().settings;
+    writer_->append({.reach = window.end,
+                     .wakes = true,
+                     .head = encode(commit),
+                     .body = encode(CommitBody{{counts_of(1, kToyPixels, {{0, 1}})}})});
+    world_.run_for(1ms);
+  };
+  constexpr size_t kMostRuns = RunTotals::kMaxPackedBytes / RunTotals::kLeastRunBytes;
+  while (run_ + 1 < kMostRuns + RunTotals::kMaxUnpacked) publish_a_run_without_the_monitor();
+  world_.run_for(2s);
+  EXPECT_EQ(gateway.no_start, "");
+  publish_a_run_without_the_monitor();
+  world_.run_for(2s);
+  EXPECT_THAT(gateway.no_start, testing::HasSubstr("the runs from 1 on still wait for beam, and"));
+}
 
 TEST_F(LiveStateTest, AViewerStuckForLongerThanMemoryReachesMissesNoFrame) {
   SimulatedGateway& gateway = start_gateway();

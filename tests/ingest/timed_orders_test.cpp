@@ -196,8 +196,8 @@ TEST_F(TimedOrders, ALongBacklogDoesNotTakeAnOrderBack) {
   };
   hurry();
   rig.world.run_for(60s);
+  ASSERT_LT(told + 3000, present());
   const uint64_t pulse = give({.kind = Kind::kStartRun}).pulse;
-  ASSERT_LT(told + 3000, pulse);
   rig.world.run_for(70s);
   trailing.cancel();
   EXPECT_EQ(counted_in(1).at(0), pulse);

@@ -1,6 +1,5 @@
 #include "pipeline/frames/run_totals.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
 
@@ -12,7 +11,6 @@ namespace {
 
 constexpr uint32_t kBins = 1U << 20;
 constexpr uint32_t kRuns = 100;
-constexpr size_t kAmpleBytes = size_t{256} << 20;
 
 RunId run_id(uint32_t number) {
   return RunId{number + 1};
@@ -50,16 +48,22 @@ TEST(RunTotals, OfManyWaitingRunsTakeLittleMemoryAndStayExact) {
   }
 }
 
-TEST(RunTotals, OpenBugOfRunsThatWaitTakeBoundedMemoryHoweverManyTheyAre) {
+TEST(RunTotals, OfRunsThatWaitAreFullAtTheStatedLimitUntilOneFinishes) {
   bins::Writer writer;
   for (uint32_t bin = 0; bin < kBins; ++bin) writer.add(bin, 100'000);
   const uint64_t events = uint64_t{100'000} * kBins;
   const Counts full{{.saved = events}, {{1, kBins, events, 0, writer.finish()}}};
+  const size_t before = heap_bytes();
   RunTotals totals;
-  for (uint32_t run = 0; run < 2 * kRuns; ++run) ASSERT_TRUE(totals.add(run_id(run), full));
+  for (uint32_t run = 0; run < 10 * kRuns && !totals.is_full(); ++run)
+    ASSERT_TRUE(totals.add(run_id(run), full));
+  ASSERT_TRUE(totals.is_full());
   size_t bytes = 0;
   for (const Bytes& part : encode_rope(totals.to_counts())) bytes += part.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes, kAmpleBytes), "kAmpleBytes");
+  EXPECT_GE(bytes, RunTotals::kMaxPackedBytes);
+  EXPECT_LT(heap_bytes(), before + RunTotals::kMaxPackedBytes + (size_t{64} << 20));
+  totals.erase(run_id(0));
+  EXPECT_FALSE(totals.is_full());
 }
 
 }  // namespace

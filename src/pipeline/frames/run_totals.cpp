@@ -5,8 +5,17 @@
 #include "base/check.hpp"
 
 namespace halvard {
+namespace {
 
 using UnpackedRun = std::pair<RunId, Totals>;
+
+size_t room_taken_by(const Counts& packed) {
+  size_t bytes = 0;
+  for (const HistogramCounts& histogram : packed.histograms) bytes += histogram.bins.size();
+  return std::max(bytes, RunTotals::kLeastRunBytes);
+}
+
+}  // namespace
 
 bool RunTotals::add(RunId run, const Counts& counts) {
   const auto found = std::ranges::find(unpacked_, run, &UnpackedRun::first);
@@ -14,10 +23,11 @@ bool RunTotals::add(RunId run, const Counts& counts) {
     std::rotate(found, std::next(found), unpacked_.end());
   } else {
     unpacked_.emplace_back(run, copy_of(run));
-    packed_.erase(run);
+    erase_packed(run);
   }
   if (unpacked_.size() > kMaxUnpacked) {
-    packed_[unpacked_.front().first] = unpacked_.front().second.to_counts();
+    const Counts& packed = packed_[unpacked_.front().first] = unpacked_.front().second.to_counts();
+    packed_bytes_ += room_taken_by(packed);
     unpacked_.pop_front();
   }
   return unpacked_.back().second.add(counts);
@@ -42,7 +52,11 @@ bool RunTotals::add(const Instrument& instrument, std::span<const HistogramSpec*
 void RunTotals::erase(RunId run) {
   sorters.erase(run);
   std::erase_if(unpacked_, [run](const UnpackedRun& one) { return one.first == run; });
-  packed_.erase(run);
+  erase_packed(run);
+}
+
+void RunTotals::erase_packed(RunId run) {
+  if (const auto packed = packed_.extract(run)) packed_bytes_ -= room_taken_by(packed.mapped());
 }
 
 bool RunTotals::contains(RunId run) const {

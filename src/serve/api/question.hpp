@@ -101,6 +101,8 @@ struct EngineStatus {
   uint64_t runs_seq = 0;
   /// The sources that `run` waits for.
   std::vector<std::string> awaited;
+  /// Why no run may be started just now, if none may.
+  std::string no_start;
 };
 
 struct FetchedSettings {

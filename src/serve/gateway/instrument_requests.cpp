@@ -30,6 +30,14 @@ struct ParsedCommand {
   /// Asks whether an earlier try has acted, where the command's own stream is not sure to tell.
   std::optional<Command> recall;
 
+  /// An empty cause changes nothing.
+  void refuse_unless_repeated(const std::string& cause) {
+    if (cause.empty()) return;
+    refused = error_response(Status::kConflict, cause);
+    recall = command;
+    recall->only_recalls = true;
+  }
+
   void read(const Instrument& instrument) {
     try {
       if (!json) json = parse_json(*std::exchange(body, {}), kMaxCommandKeys);
@@ -319,6 +327,8 @@ Work InstrumentRequests::command(const Request& request, const shell::Principal&
     next = commands_->send(order->command, answer);
   };
   auto send = [this, order, &next = steps->next, respond = std::move(respond), send_new] {
+    if (order->command.kind == Command::Kind::kStartRun && !order->refused)
+      order->refuse_unless_repeated(no_start_());
     if (!order->recall) return send_new();
     next = commands_->send(*order->recall, [respond, send_new](const CommandReply& reply) {
       reply.error == kUnknownCommand ? send_new() : respond(response_to(reply));

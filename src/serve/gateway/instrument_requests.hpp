@@ -23,13 +23,15 @@ class InstrumentRequests {
  public:
   using FetchSettings = std::function<Work(std::function<void(FetchedSettings)>)>;
 
-  /// `cluster` outlives it.
+  /// `cluster` outlives it. `no_start` gives that of the last `EngineStatus`.
   InstrumentRequests(shell::RealEnv& env, const cluster::Cluster& cluster,
-                     const Instrument& instrument, Ask ask, FetchSettings fetch_settings)
+                     const Instrument& instrument, Ask ask, FetchSettings fetch_settings,
+                     std::function<std::string()> no_start)
       : env_(env),
         cluster_(cluster),
         ask_(std::move(ask)),
         fetch_settings_(std::move(fetch_settings)),
+        no_start_(std::move(no_start)),
         instrument_(std::make_shared<const Instrument>(instrument)),
         commands_(make_command_client(env, cluster.facility.addresses("ingest", instrument.name))) {
   }
@@ -66,6 +68,7 @@ class InstrumentRequests {
   cluster::ClusterFile file_{cluster_};
   Ask ask_;
   FetchSettings fetch_settings_;
+  std::function<std::string()> no_start_;
   /// For work in the background, which may outlive this object.
   std::shared_ptr<const Instrument> instrument_;
   std::unique_ptr<CommandClient> commands_;

@@ -58,8 +58,10 @@ class InstrumentService::LiveThread {
   Work start_engine(shell::RealEnv& side) {
     const auto on_status = [this](EngineStatus status) {
       thread_.tell([this, status = std::move(status)]() mutable {
+        std::string no_start = status.no_start;
         live_.set_status(std::move(status));
         const std::scoped_lock lock(service_.metrics_mutex_);
+        service_.no_start_ = std::move(no_start);
         live_.add_metrics(service_.metrics_);
       });
     };
@@ -109,7 +111,13 @@ InstrumentService::InstrumentService(shell::RealEnv& env, const cluster::Cluster
           },
           instrument.name),
       requests_(env, cluster, instrument, std::bind_front(&InstrumentService::ask, this),
-                std::bind_front(&InstrumentService::fetch_settings, this)) {}
+                std::bind_front(&InstrumentService::fetch_settings, this),
+                std::bind_front(&InstrumentService::no_start, this)) {}
+
+std::string InstrumentService::no_start() const {
+  const std::scoped_lock lock(metrics_mutex_);
+  return no_start_;
+}
 
 Report InstrumentService::report() const {
   const std::scoped_lock lock(metrics_mutex_);

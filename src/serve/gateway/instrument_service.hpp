@@ -35,6 +35,7 @@ class InstrumentService {
  private:
   class LiveThread;
 
+  std::string no_start() const;
   Work fetch_settings(std::function<void(FetchedSettings)> done);
   Work ask(Question question, std::function<void(Answer)> done);
 
@@ -42,6 +43,8 @@ class InstrumentService {
   bool own_;
   mutable std::mutex metrics_mutex_;
   std::map<std::string, double> metrics_;
+  /// As in an `EngineStatus`. The same mutex guards it.
+  std::string no_start_;
   /// Only for the live state's thread.
   LiveThread* live_thread_ = nullptr;
   SideThread thread_;

@@ -96,7 +96,8 @@ void QueryEngine::tell_status() {
               .sum_bytes = sums_.sum_bytes(),
               .timing_next = frame_state.timing_next,
               .runs_seq = frame_state.next.value,
-              .awaited = run != nullptr ? runs_.awaited_by(*run) : std::vector<std::string>()});
+              .awaited = run != nullptr ? runs_.awaited_by(*run) : std::vector<std::string>(),
+              .no_start = follower_.totals().is_full() ? runs_.explain_crowding() : ""});
 }
 
 void QueryEngine::set_orders(Orders orders) {

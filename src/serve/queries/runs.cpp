@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "pipeline/frames/run_totals.hpp"
 #include "pipeline/ingest/orders/run_planning.hpp"
 
 namespace halvard::gateway {
@@ -66,6 +67,19 @@ std::vector<std::string> Runs::awaited_by(const RunSummary& run) const {
       names.push_back(sources[source].name);
   }
   return names;
+}
+
+std::string Runs::explain_crowding() const {
+  for (const auto& [id, run] : frame_state_.runs) {
+    const std::vector<std::string> names = awaited_by(run);
+    if (names.empty()) continue;
+    return fmt::format(
+        "the runs from {} on still wait for {}, and their totals have reached the limit of {} MiB. "
+        "Bring that back, or give up what it has not sent with `halvard source close {} {}`",
+        id, fmt::join(names, " and "), RunTotals::kMaxPackedBytes >> 20, instrument_.name,
+        names.front());
+  }
+  return {};
 }
 
 bool Runs::has_begun(const RunSummary& run) const {

@@ -83,6 +83,7 @@ uint64_t PresentWait::ask() {
 }
 
 std::optional<Present> PresentWait::answer_in(const Batch& batch, const StreamState& state) const {
+  if (state.session.pulse_clock_lead_ns) return std::nullopt;
   if (state.session.declares_late || batch.closed <= state.closed) return batch.present;
   return Present{.question = asked_};
 }

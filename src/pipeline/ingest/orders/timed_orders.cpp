@@ -232,6 +232,10 @@ void give_up_timed_stops(Pulse closed, TimingState& state) {
 
 void hand_orders_over(const source::Open& open, Pulse closed, int64_t utc_ns, TimingState& state) {
   if (!open.pulse_clock_lead_ns) {
+    // Their runs stay queued until such a bridge has named the present.
+    std::erase_if(state.timed, [&](const TimedOrder& order) {
+      return open.declares_late && order.command.kind == Command::Kind::kStartRun;
+    });
     place_all_timed(closed, state);
     if (open.declares_late) return;
     state.present = {};
