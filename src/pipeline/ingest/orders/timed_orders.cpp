@@ -220,13 +220,14 @@ void place_all_timed(Pulse closed, TimingState& state) {
 void give_up_timed_stops(Pulse closed, TimingState& state) {
   const auto last = std::find_if(state.timed.rbegin(), state.timed.rend(), is_timed_stop);
   if (last == state.timed.rend()) return;
-  const TimedOrder stop = *last;
+  const int64_t time_ns = last->time_ns;
+  const RunId last_run = last->last_run;
   auto next = last.base();
   for (TimedOrder& order : std::ranges::subrange(state.timed.begin(), next))
     order.pulse = order.pulse.value_or(closed);
   for (const RunPlan& run : state.runs) {
-    if (run.queued && run.stopped_by.empty() && run.id <= stop.last_run)
-      next = state.timed.insert(next, hold_back(run.id, stop.time_ns, state)) + 1;
+    if (run.queued && run.stopped_by.empty() && run.id <= last_run)
+      next = state.timed.insert(next, hold_back(run.id, time_ns, state)) + 1;
   }
 }
 

@@ -187,7 +187,19 @@ struct SessionState {
   bool plays = false;
   bool declares_late = false;
   std::optional<int64_t> pulse_clock_lead_ns;
-  MSGPACK_DEFINE(id, settled, ended, earlier_refusals, plays, declares_late, pulse_clock_lead_ns)
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(it.id, it.settled, it.ended, it.earlier_refusals,
+                                            it.plays, it.declares_late, more...);
+  }
+  /// It is in every entry, and only a bridge's timing has a lead.
+  void msgpack_pack(auto& packer) const {
+    pulse_clock_lead_ns ? fields(*this, pulse_clock_lead_ns).msgpack_pack(packer)
+                        : fields(*this).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, pulse_clock_lead_ns).msgpack_unpack(packed);
+  }
 };
 
 struct OpenEntry {
