@@ -135,6 +135,7 @@ std::set<std::string> missing_for(Call& call, const json& run) {
 /// What holds back a run's windows, in words.
 std::string explain_delay(Call& call, const json& run) {
   std::set<std::string> missing = missing_for(call, run);
+  if (run.at("state") == "stopping" && run.at("last_pulse").is_null()) missing.insert("timing");
   std::string words;
   const json sources = call.api->get("")["sources"];
   const json processes = call.api->get("/health")["processes"];
@@ -246,9 +247,11 @@ void start(Call& call, const RunOptions& options) {
                                  {"gates", gates},
                                  {"queue", options.queue}});
   if (!options.wait || !call.json) {
-    call.print(reply, reply["at"].is_null() ? fmt::format("run {} is queued", reply["run"].dump())
-                                            : fmt::format("run {} starts at pulse {}",
-                                                          reply["run"].dump(), reply["at"].dump()));
+    const bool is_queued =
+        reply["at"].is_null() && (options.queue || !reply.contains("awaits_pulse"));
+    call.print(reply, is_queued ? fmt::format("run {} is queued", reply["run"].dump())
+                                : fmt::format("run {} starts at {}", reply["run"].dump(),
+                                              pulse_of(reply)));
   }
   if (const auto absent = reply.value("absent", std::vector<std::string>()); !absent.empty()) {
     fmt::print(stderr,
@@ -268,8 +271,7 @@ void start(Call& call, const RunOptions& options) {
 void hold(Call& call, const RunOptions& options, const std::string& verb) {
   const json reply =
       call.order({{"command", verb + "_run"}, {"run", options.run ? json(*options.run) : json()}});
-  call.print(reply,
-             fmt::format("run {} {}s at pulse {}", reply["run"].dump(), verb, reply["at"].dump()));
+  call.print(reply, fmt::format("run {} {}s at {}", reply["run"].dump(), verb, pulse_of(reply)));
 }
 
 void stop(Call& call, const RunOptions& options) {
@@ -283,8 +285,7 @@ void stop(Call& call, const RunOptions& options) {
                reply["run"].dump());
   }
   if (!options.no_wait) return await_finish(call, reply["run"], options.timeout_seconds);
-  call.print(reply,
-             fmt::format("run {} stops before pulse {}", reply["run"].dump(), reply["at"].dump()));
+  call.print(reply, fmt::format("run {} stops before {}", reply["run"].dump(), pulse_of(reply)));
 }
 
 /// Calls `take` with each page of the runs that the options ask for.
@@ -332,11 +333,13 @@ void print_row(const json& run) {
   const char* exported = run.contains("export") ? "yes" : "no";
   if (run["file"].contains("error")) exported = "FAILING";
   // As JSON, a title cannot send the terminal control codes.
-  fmt::print(kRow, run["id"].dump(), state,
-             start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
-             fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
-             run["exposure"]["events"].dump(), late, recount, exported, state_of_events(run),
-             run["title"].dump());
+  std::string title = run["title"].dump();
+  if (const auto awaited = run.value("waiting_for", std::vector<std::string>()); !awaited.empty())
+    title += fmt::format("  (waits for {})", fmt::join(awaited, ", "));
+  fmt::print(
+      kRow, run["id"].dump(), state, start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
+      fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
+      run["exposure"]["events"].dump(), late, recount, exported, state_of_events(run), title);
 }
 
 void list(Call& call, const RunOptions& options) {

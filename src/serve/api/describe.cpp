@@ -187,6 +187,8 @@ Json describe_earlier_makeups(const Instrument& instrument) {
 const char* state_of(const RunSummary& run, Pulse published) {
   if (run.totals_at) return "finished";
   if (run.plan.end && *run.plan.end <= published) return "stopping";
+  // Beside a timing source that lags, a stop is saved before its pulse is known.
+  if (!run.plan.end && !run.plan.stopped_by.empty()) return "stopping";
   return run.plan.begin < published ? "running" : "planned";
 }
 
