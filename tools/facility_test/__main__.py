@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from breakdown import break_down
 from launch import launch
 from machine import Machine
 from report import report
@@ -27,6 +28,7 @@ def add_load_options(command: argparse.ArgumentParser) -> None:
     add("--pause", type=int, metavar="SEED", help="pause one host for 2 s in every 5")
     add("--silence", type=int, default=0, help="stop the sources for so many seconds, early on")
     add("--traffic", type=shlex.split, default="", help="more options for `halvard generate`")
+    add("--seed", type=int, default=0, help="for other events than the last time")
     add("--recount", action="store_true", help="count each run again from the archive")
     add("--linger", type=int, default=30, help="seconds after the load, for audits and recounts")
 
@@ -66,6 +68,9 @@ def parse() -> argparse.Namespace:
 
     gathered = command("report", "Report on gathered result files")
     gathered.add_argument("results", type=Path, nargs="+", help="directories that hold them")
+
+    traced = command("breakdown", "Show where each run's time went")
+    traced.add_argument("results", type=Path, nargs="+", help="directories with result files")
     return parser.parse_args()
 
 
@@ -80,6 +85,8 @@ def main(options: argparse.Namespace) -> bool:
     elif options.command == "run":
         launch(options)
         return report(options.directory, [options.results], options.halvard)
+    elif options.command == "breakdown":
+        break_down(options.directory, options.results, options.halvard)
     else:
         return report(options.directory, options.results, options.halvard)
     return True

@@ -8,18 +8,34 @@ import statistics
 import struct
 import time
 from itertools import pairwise
+from math import nan
 from pathlib import Path
 from typing import NamedTuple
 
 SAMPLE_SECONDS = 0.25
 LEAST_OUTAGE_SECONDS = 1
+SECTOR_BYTES = 512
 SIOCGIFADDR = 0x8915
 
 
 class Sample(NamedTuple):
     time: float
     sent_bytes: int
-    busy_seconds: float
+    received_bytes: int
+    # Of all cores together. The hypervisor gave the stolen ones to other machines.
+    user_seconds: float
+    kernel_seconds: float
+    stolen_seconds: float
+    all_seconds: float
+    # In which a thread was ready to run, and had no core.
+    core_wait_seconds: float
+    # Of the disk that has written most.
+    written_bytes: int
+    disk_busy_seconds: float
+
+    @property
+    def busy_seconds(self) -> float:
+        return self.user_seconds + self.kernel_seconds
 
 
 def interface_of(name: str) -> str:
@@ -37,16 +53,32 @@ def interface_of(name: str) -> str:
     return "lo"
 
 
+def core_seconds() -> tuple[float, float, float, float]:
+    ticks = Path("/proc/stat").read_text().split()[1:9]
+    seconds = [int(each) / os.sysconf("SC_CLK_TCK") for each in ticks]
+    user, nice, system, _, _, irq, soft, stolen = seconds
+    return user + nice, system + irq + soft, stolen, sum(seconds)
+
+
+def core_wait_seconds() -> float:
+    """Not a number if the kernel does not count it."""
+    file = Path("/proc/pressure/cpu")
+    return int(file.read_text().split()[4].removeprefix("total=")) / 1e6 if file.exists() else nan
+
+
+def disk_use() -> tuple[int, float]:
+    rows = map(str.split, Path("/proc/diskstats").read_text().splitlines())
+    return max(((int(row[9]) * SECTOR_BYTES, int(row[12]) / 1e3) for row in rows), default=(0, nan))
+
+
 def record(name: str, file: Path) -> None:
     """Adds samples to the file, for ever."""
-    counter = Path("/sys/class/net", interface_of(name), "statistics/tx_bytes")
+    counters = Path("/sys/class/net", interface_of(name), "statistics")
     with file.open("a", buffering=1) as output:
         while True:
-            user, nice, system, _, _, irq, soft = map(
-                int, Path("/proc/stat").read_text().split()[1:8]
-            )
-            busy = (user + nice + system + irq + soft) / os.sysconf("SC_CLK_TCK")
-            print(json.dumps(Sample(time.time(), int(counter.read_text()), busy)), file=output)
+            traffic = (int((counters / way).read_text()) for way in ("tx_bytes", "rx_bytes"))
+            sample = (time.time(), *traffic, *core_seconds(), core_wait_seconds(), *disk_use())
+            print(json.dumps(sample), file=output)
             time.sleep(SAMPLE_SECONDS)
 
 

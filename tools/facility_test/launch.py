@@ -64,7 +64,7 @@ def launch_once(options: Namespace, words: list[str]) -> None:
 
 def launch(options: Namespace) -> None:
     options.results.mkdir(parents=True, exist_ok=True)
-    keys = ("seconds", "rate", "packets", "viewers", "linger", "silence")
+    keys = ("seconds", "rate", "packets", "viewers", "linger", "silence", "seed")
     words = [f"--{key}={getattr(options, key)}" for key in keys]
     words += [f"--traffic={shlex.join(options.traffic)}"] + ["--recount"] * options.recount
     for number in range(options.runs):

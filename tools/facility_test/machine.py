@@ -95,6 +95,8 @@ class Machine:
         self.data.mkdir(parents=True, exist_ok=True)
         self.facility.write_text(facility_of_run(self.options.directory, self.options.start))
         self.describe_run()
+        # Only a program that was built for `breakdown` writes anything there.
+        os.environ["HALVARD_TRACE"] = str(self.records.resolve())
         signal.signal(signal.SIGTERM, lambda *_: sys.exit())
         load = (self.name, self.records / "load.jsonl")
         threading.Thread(target=host_load.record, args=load, daemon=True).start()
@@ -221,7 +223,7 @@ class Machine:
         instrument = self.machines.instruments[0 if shared else client]
         leads = client == 0 or not shared
         sources = sources_of(self.facility, client, len(self.machines.clients)) if shared else []
-        seed = len(self.machines.hosts) if shared else options.place
+        seed = options.seed + (len(self.machines.hosts) if shared else options.place)
         common = (name_in_run(instrument, options.start), f"--cluster={self.facility}")
         viewers = self.start_viewers(common)
         self.await_others()

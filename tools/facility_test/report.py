@@ -6,7 +6,9 @@ import subprocess
 import tarfile
 import tempfile
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -249,8 +251,9 @@ def comparison(runs: list[Run]) -> str:
     return "\n".join(lines)
 
 
-def report(directory: Path, results: list[Path], halvard: str) -> bool:
-    """Prints the figures, and says whether every count was right."""
+@contextmanager
+def gathered_runs(directory: Path, results: list[Path], halvard: str) -> Iterator[list[Run]]:
+    """Judged, and in order. Their folders last as long as the context."""
     with tempfile.TemporaryDirectory() as scratch:
         folders: dict[int, dict[int, Path]] = defaultdict(dict)
         for file in (file for place in results for file in place.rglob("*-*.tar.xz")):
@@ -261,6 +264,11 @@ def report(directory: Path, results: list[Path], halvard: str) -> bool:
             folders[about["start"]][about["place"]] = folder
         if not folders:
             raise Failure("there are no result files in " + ", ".join(map(str, results)))
-        runs = [Run(directory, folders[start], halvard) for start in sorted(folders)]
+        yield [Run(directory, folders[start], halvard) for start in sorted(folders)]
+
+
+def report(directory: Path, results: list[Path], halvard: str) -> bool:
+    """Prints the figures, and says whether every count was right."""
+    with gathered_runs(directory, results, halvard) as runs:
         print(*(run.text() for run in runs), comparison(runs), sep="\n\n")
         return not any(run.problems for run in runs)
