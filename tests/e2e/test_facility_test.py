@@ -36,6 +36,10 @@ def test_a_run_with_a_pause_is_judged_and_a_wrong_count_is_found(tmp_path):
     assert "alone" in ran.stdout
     assert "window close to picture" in ran.stdout
 
+    phases = facility_test("breakdown", test, results).stdout
+    assert "| a viewer has the frame | 1 |" in phases
+    assert "| cores in programs, % |" in phases
+
     (file,) = results.glob("*-5.tar.xz")
     with tarfile.open(file) as archive:
         archive.extractall(tmp_path / "client")

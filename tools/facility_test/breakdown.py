@@ -89,8 +89,7 @@ def last_hosts(windows: list[Window], phase: str) -> Counter[str]:
 def occasion_of(run: Run, window: Window) -> str:
     if window.close < run.about["begin"] + START_SECONDS:
         return "the start"
-    ages = (window.close - moment for moment, _ in run.faults)
-    for age in ages:
+    for age in (window.close - moment for moment, _ in run.find_pauses()):
         if -BEFORE_PAUSE_SECONDS <= age < PAUSE_SECONDS + AFTER_PAUSE_SECONDS:
             return "a pause's beginning" if age < PAUSE_SECONDS / 2 else "a pause's end"
     return "no fault"
@@ -110,6 +109,7 @@ def listed(counts: Counter[str], total: int) -> str:
 
 
 def slowest(run: Run, windows: list[Window]) -> str:
+    windows = [window for window in windows if window.finished[SEEN]]
     slow = sorted(windows, key=lambda window: -wait_ms(window, SEEN))[: len(windows) // 100 + 1]
     late = sum(wait_ms(window, SEEN) > LIVE_NS / 1e6 for window in windows)
     hedged = sum(bool(window.hedged & {STORED, GATHERED}) for window in slow)
@@ -122,8 +122,8 @@ def slowest(run: Run, windows: list[Window]) -> str:
     }
     return "\n".join(
         [
-            f"{late} of {len(windows)} windows took over 250 ms. The slowest {len(slow)},"
-            f" of which {hedged} ended by a detour or a stand-in:",
+            f"{late} of {len(windows)} windows that were seen took over 250 ms."
+            f" The slowest {len(slow)}, of which {hedged} ended by a detour or a stand-in:",
             *(f"- {kind}: {listed(counts, len(slow))}" for kind, counts in kinds.items()),
         ]
     )
@@ -138,7 +138,9 @@ def break_down(directory: Path, results: list[Path], halvard: str) -> None:
                 parts += [phase_table(windows), slowest(run, windows)]
                 for phase in (STORED, GATHERED):
                     counts = last_hosts(windows, phase)
-                    parts.append(f'Last in all windows for "{phase}": {listed(counts, len(windows))}')
+                    parts.append(
+                        f'Last in all windows for "{phase}": {listed(counts, len(windows))}'
+                    )
                     lasts += counts
             parts.append(use_table(run, [name for name, _ in lasts.most_common(4)]))
             print(*parts, "", sep="\n\n")

@@ -9,8 +9,8 @@ from report import Run, read_lines
 
 PULSE_HZ = 60
 WINDOW_PULSES = 6
-SORTED, STORED, INGESTED, READ, FOLDED, GATHERED, SEEN, PAINTED = PHASES = (
-    "a bank's last pulse is sorted",
+OFFERED, STORED, INGESTED, READ, FOLDED, GATHERED, SEEN, PAINTED = PHASES = (
+    "a bank's last pulse is offered",
     "its pieces are on two disks",
     "its ingest has their list",
     "a node has read the window",
@@ -59,7 +59,7 @@ def add_saving(windows: dict[int, Window], folder: Path, hosts: dict[str, str]) 
         number, place = divmod(int(pulse), WINDOW_PULSES)
         if number in windows and place == WINDOW_PULSES - 1:
             batches[bank, batch] = windows[number]
-            windows[number].note(SORTED, bank, moment)
+            windows[number].note(OFFERED, bank, moment)
     for moment, (bank, batch, relay, keeper, detoured) in traced(folder, "stored"):
         if window := batches.get((bank, batch)):
             # A piece that had to go again waited for its first relay.

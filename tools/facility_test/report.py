@@ -99,15 +99,17 @@ class Run:
                 join_ledgers(list(self.senders.values()))
             self.judge()
 
-    def find_faults(self) -> list[tuple[float, str]]:
-        """The test's own pauses, or else what something else did to the hosts."""
-        pauses = [
+    def find_pauses(self) -> list[tuple[float, str]]:
+        return [
             (float(moment), name)
             for name, folder in self.hosts.items()
             if (folder / "pauses").exists()
             for moment in (folder / "pauses").read_text().split()
         ]
-        return pauses or [
+
+    def find_faults(self) -> list[tuple[float, str]]:
+        """The test's own pauses, or else what something else did to the hosts."""
+        return self.find_pauses() or [
             (moment, name)
             for name, folder in self.hosts.items()
             for moment in host_load.outages(self.loads[folder])
