@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "formats/source_messages.hpp"
 #include "ingest/rig.hpp"
 
 namespace halvard::sim {
@@ -49,6 +50,18 @@ TEST_P(Failover, AKilledIngestCostsLittle) {
   rig.world.kill(rig.serving("timing"));
   EXPECT_LT(play(1s), 50ms);
   EXPECT_GT(switches(), 0);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, AnIngestThatSavesNothingIsLeftWhateverItSaysOfItsTries) {
+  play(1s);
+  int tries = 0;
+  rig.world.tamper(rig.serving("left"), [&tries](Message& message) {
+    if (message.type != source::Ack::kType && message.type != source::Pong::kType) return;
+    message = {source::Pong::kType, encode(source::Pong{false, fmt::format("try {}", ++tries)})};
+  });
+  EXPECT_LT(play(8s), 3s);
+  EXPECT_GT(tries, 100);
   expect_all_saved_once();
 }
 

@@ -72,9 +72,8 @@ void IngestSelector::receive(const Message& message) {
       },
       [&](const Pong& answer) {
         if (!wait_) return;
-        const bool news = !answer.trouble.empty() && answer.trouble != trouble_;
-        if (news) trouble_ = answer.trouble;
-        if (news || answer.holding) wait_->stepped_at = now;
+        if (!answer.trouble.empty()) trouble_ = answer.trouble;
+        if (answer.holding) wait_->excused_at = now;
         wait_->held = wait_->held || answer.holding;
       });
   if (!own) events_.on_message(message);
@@ -93,7 +92,7 @@ void IngestSelector::on_close(const std::string& reason) {
 void IngestSelector::expect(size_t bytes) {
   if (wait_ || !active_.link) return;
   const Instant now = env_.now();
-  wait_ = {.since = now, .allowance = kWaitForByte * bytes, .heard_at = now, .stepped_at = now};
+  wait_ = {.since = now, .allowance = kWaitForByte * bytes, .heard_at = now, .excused_at = now};
   timer_ = env_.after(usual_.value(), [this] { watch(); });
   if (now - compared_at_ >= kLongestGap) compare();
 }
@@ -102,7 +101,7 @@ void IngestSelector::satisfied(std::optional<Duration> took) {
   if (wait_) {
     if (took && !wait_->held) {
       usual_.observe(*took);
-      step_limit_.note_finished(*took);
+      saving_limit_.note_finished(*took);
     }
     timer_.cancel();
   }
@@ -149,7 +148,7 @@ void IngestSelector::on_standby_answer() {
   Wait& wait = *wait_;
   // Until now there was nowhere better to go, and the log may have been away.
   if (!wait.standby_answered_at) {
-    wait.stepped_at = now;
+    wait.excused_at = now;
     wait.standby_lead = 0;
     wait.quickest = standby_.round_trip;
   }
@@ -162,8 +161,8 @@ void IngestSelector::on_standby_answer() {
   const Duration silence = wait.reached_log ? active_.silence(now) : now - wait.since;
   if (++wait.standby_lead >= kProofs && silence >= doubled(cost, moves_.at(now), kLongestWait)) {
     leave(trouble_.empty() ? fmt::format("{} does not answer", active_address()) : trouble_);
-  } else if (now - wait.stepped_at >= step_limit_.value() + wait.allowance) {
-    step_limit_.note_broken_off();
+  } else if (now - wait.excused_at >= saving_limit_.value() + wait.allowance) {
+    saving_limit_.note_broken_off();
     leave(trouble_.empty() ? fmt::format("{} is saving nothing", active_address()) : trouble_);
   } else if (comparisons_lost_ >= kProofs) {
     leave(fmt::format("{} is slow", active_address()));

@@ -59,9 +59,11 @@ class IngestSelector {
     Instant since;
     /// What the bytes on their way add to each limit.
     Duration allowance{};
-    /// When the ingest last said anything, and when it last got a step further.
+    /// When the ingest last said anything.
     Instant heard_at;
-    Instant stepped_at;
+    /// Until then, no other ingest would have done better. What it says of its own tries is no
+    /// excuse, since it may try for ever.
+    Instant excused_at;
     /// Whether it has answered a ping.
     bool reached_log = false;
     std::optional<Instant> standby_answered_at;
@@ -100,8 +102,8 @@ class IngestSelector {
   IngestLink active_;
   IngestLink standby_;
   Patience usual_{kLeastWait, kLongestWait};
-  /// For an ingest that reaches the log to get a step further.
-  TimeLimit step_limit_{kLongestWait};
+  /// For an ingest that reaches the log to do what is expected.
+  TimeLimit saving_limit_{kLongestWait};
   std::optional<Wait> wait_;
   Instant compared_at_;
   /// By how many the comparisons that the active ingest lost outnumber the others.
