@@ -245,3 +245,22 @@ def test_a_range_of_pulses_tells_of_its_runs_late_events(bench):
     both = [f"Of runs 1 to 2, 2 have {end}"]
     wait_for(lambda: view.curve("times", pulses=(612, 623)).notes == both, "the note")
     assert view.curve("times", pulses=(618, 623)).notes == [f"Run 2 has {end}"]
+
+
+@pytest.mark.parametrize("change", ["unit", "removal"])
+def test_a_run_doubts_a_sensor_that_had_changed_before_its_late_reading_came(bench, change):
+    view, run = bench.view, take_a_run(bench)
+    view.remove_histogram("heat")
+    view.add_sensor("t", "mK") if change == "unit" else view.remove_sensor("t")
+    bench.play(12)
+    if change == "unit":
+        with bench.source("sample", follow_timing=False) as sample:
+            sample.send_reading("t", 4000, pulse=bench.pulse)
+    later = view.start_run(at=bench.pulse + 6, seconds=0.1)
+    bench.play(18)
+    view.wait_for_run(later, PATIENCE)
+    send_late(bench, 15, 614)
+    doubts = wait_for(lambda: view.run(run).sensor_doubts, "the run's doubt")
+    assert doubts == doubt(614, 617)
+    assert view.run(later).sensor_doubts == []
+    assert view.reduce("cold", TOF, run=run, where={"t": (3, 5)}).counts.sum() == 2

@@ -121,29 +121,45 @@ class SensorWalk {
     frame_.rivals[name] = std::move(rivals);
   }
 
+  /// The pulses before this window in which the reading's own sensor had its name, and its unit.
+  PulseRange earlier_life_of(const Reading& reading) const {
+    PulseRange life{{}, window_.begin};
+    for (const FormerSensor& former : frame_state_.settings.revision.former_sensors) {
+      if (former.source != cover_.source || former.name != reading.name) continue;
+      if (is_of(reading, former.generation)) return {life.begin, std::min(life.end, former.until)};
+      life.begin = former.until;
+    }
+    return sensor_of(reading) != nullptr ? life : PulseRange{};
+  }
+
   /// For the pulses of a marked reading that its source had closed before it came.
-  void doubt_closed_pulses(const Reading& reading, const Reading& before) {
-    add_rival(cover_.rivals, reading, {window_.begin, window_.end});
+  void doubt_closed_pulses(const Reading& reading, const Held& before) {
+    const bool replaces = before.sensor != nullptr && before.sensor == sensor_of(reading);
+    if (replaces) add_rival(cover_.rivals, reading, {window_.begin, window_.end});
     // Even with no earliest pulse, it was taken after the one before.
-    const Pulse first =
-        reading.earliest_id() ? reading.earliest : std::max(reading.earliest, before.pulse);
+    const bool follows =
+        !reading.earliest_id() && is_of(before.reading, reading.generation.value_or(0));
+    const Pulse first = std::max(reading.earliest, follows ? before.reading.pulse : Pulse{});
     // The doubt that frames have stated may be for other readings.
     const ValueRange values = values_of(reading);
     const OpenDoubt* doubt = frame_state_.open_doubt(cover_.source, reading.name);
-    const bool was_stated = doubt != nullptr && reading.placement != Placing::kLate &&
+    const bool was_stated = replaces && doubt != nullptr && reading.placement != Placing::kLate &&
                             doubt->values.with(values) == doubt->values;
-    const PulseRange unstated{first, was_stated ? doubt->since : window_.begin};
+    const PulseRange life = earlier_life_of(reading);
+    const PulseRange unstated{std::max(first, life.begin), was_stated ? doubt->since : life.end};
     if (!unstated.empty())
       frame_.gaps[cover_.source].late_rivals[reading.name].add(unstated, values);
   }
 
   void take(Reading& reading) {
     const int64_t given_ns = std::exchange(reading.read_ns, 0);
+    // The first reading of a name puts no value in doubt, unless it is of a sensor that has gone.
+    const bool may_rival = held_.contains(reading.name) || sensor_of(reading) == nullptr;
     Held& held = held_[reading.name];
     leave(held, reading.pulse);
     const bool outdated = was_ended_by_release(reading, given_ns);
-    if (reading.has_range() && held.sensor != nullptr && held.sensor == sensor_of(reading))
-      doubt_closed_pulses(reading, held.reading);
+    if (reading.has_range() && may_rival && (reading.generation || !outdated))
+      doubt_closed_pulses(reading, held);
     held = {reading, outdated ? nullptr : sensor_of(reading), reading.pulse, true, outdated};
     held.reading.unit.reset();
     held.reading.read_ns = date(reading, given_ns);
