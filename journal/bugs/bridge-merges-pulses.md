@@ -17,3 +17,5 @@ to exactly one period cannot be told from producers whose times differ.
 **Cost.** Cursor format 3.
 
 **Test.** `Assembler.KeepsAllChargeOfPulsesThatComeTooFastAndSaysSo`.
+
+**Reclassified, not fixed.** The case that cannot be told is now one of the promises' assumptions, with a test in `tests/kafka/assumptions_test.cpp`.

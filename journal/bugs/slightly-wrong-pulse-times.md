@@ -10,6 +10,6 @@
 But readings are listed at their latest pulse. So a timing program with right times, which gives each pulse as it begins, would have every reading a pulse late, and mostly with no mark. That is the wrong slice, in plain use.
 In the simulator a sensor also closed its windows after 18 ms, where 6 ms is the limit, and failed its test of failover. Two tests of marks found ranges a pulse wider than they allow.
 
-**Why it is open.** A pulse whose time is 10 ms late, and which is given as it ends, sends the same bytes at the same moment as one that truly began 10 ms later. No rule gives both the right pulse.
+**Why it has no fix.** A pulse whose time is 10 ms late, and which is given as it ends, sends the same bytes at the same moment as one that truly began 10 ms later. No rule gives both the right pulse.
 
-**Test.** `Marks.OpenBugAreGivenIfPulsesTimesAreOffByUnderAPeriod` is expected to fail.
+**Reclassified, not fixed.** It is now one of the promises' assumptions. `Assumed.APulsesTimeThatIsSlightlyLateIsIdenticalToALaterPulses` plays both, and finds the same entries at the same times.

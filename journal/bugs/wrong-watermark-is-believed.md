@@ -30,3 +30,6 @@ The run of those pulses [says so](shut-out-events-leave-their-run-clean.md).
 **Test.** `Admission.AShortWrongWatermarkIsRefusedHoweverFarItsSourceLagsTiming` and the two after it, and
 `test_a_short_wrong_watermark_shuts_no_events_out`. The test that asked for an outwaited watermark to shut nothing out asked the impossible.
 `test_a_wrong_watermark_that_is_outwaited_loses_no_spooled_events` and `test_a_source_without_a_spool_is_told_what_its_wrong_watermark_shut_out` replace it.
+
+**Reclassified, not fixed.** What has no fix is now one of the promises' assumptions. `Assumed.AWrongWatermarkIsIdenticalToAnEmptyPulseUntilItsEventsCome` plays both histories, and finds the same entries at the same times.
+It replaces the test that was expected to fail, which asked for the impossible.

@@ -133,17 +133,11 @@ def test_a_run_says_that_its_times_of_flight_contradict_the_description(
     assert not stepped.count(12).omissions
 
 
-@pytest.mark.parametrize(
-    "key",
-    [
-        pytest.param("wavelength_start = 2", id="band"),
-        pytest.param(
-            'times_from = "own_pulse"', id="own_pulse", marks=open_bug("wrapped-flight-times")
-        ),
-    ],
-)
-def test_a_wrapped_time_of_flight_makes_no_false_peak(start_cluster, request, key):
-    # Over 10 m, the band's neutrons fly from 5 ms to a period more.
+PERIOD_NS = 16_666_667
+
+
+def count_one_more_event(start_cluster, request, key, tof_ns):
+    """Returns the counts in each millisecond that has any."""
     text = FACILITY.replace("pulse_hz = 60", f"pulse_hz = 60\n{key}")
     stepped = Stepped(
         start_cluster(text=text.replace("first_id = 1", "first_id = 1, distance = 2"))
@@ -151,10 +145,27 @@ def test_a_wrapped_time_of_flight_makes_no_false_peak(start_cluster, request, ke
     request.addfinalizer(stepped.close)
     stepped.instrument.set_histogram("tof", halvard.Axis("tof", 0, 32_000, 32))
     run = stepped.instrument.start_run(seconds=0.1)
-    # It flew for a period and 3.5 ms, and its readout counts from the latest pulse.
-    stepped.bank.send_events(stepped.pulse, [1], [3_500_000])
+    stepped.bank.send_events(stepped.pulse, [1], [tof_ns])
     stepped.play(18)
     stepped.instrument.wait_for_run(run, PATIENCE)
     counts = stepped.instrument.histogram("tof", run=run).counts[0]
-    expect(counts[3] == 0, "there is a false peak at 3.5 ms")
-    assert {ms: count for ms, count in enumerate(counts) if count} == {17: 60, 20: 1}
+    return {ms: count for ms, count in enumerate(counts) if count}
+
+
+def test_a_wrapped_time_of_flight_makes_no_false_peak(start_cluster, request):
+    # Over 10 m, the band's neutrons fly from 5 ms to a period more. This one flew for a period and
+    # 3.5 ms, and its readout counts from the latest pulse.
+    counts = count_one_more_event(start_cluster, request, "wavelength_start = 2", 3_500_000)
+    assert counts == {17: 60, 20: 1}
+
+
+def test_assumed_a_wrapped_time_is_identical_to_a_short_flight(start_cluster, request):
+    def sent(pulse, flight_ns, wraps):
+        periods, rest_ns = divmod(flight_ns, PERIOD_NS) if wraps else (0, flight_ns)
+        return pulse + periods, rest_ns
+
+    _, tof_ns = short = sent(100, 3_500_000, wraps=False)
+    assert sent(99, PERIOD_NS + 3_500_000, wraps=True) == short
+    # So the description is believed, and the answer is the short flight's.
+    counts = count_one_more_event(start_cluster, request, 'times_from = "own_pulse"', tof_ns)
+    assert (counts[3], 20 in counts) == (1, False)

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -259,14 +258,6 @@ TEST_F(Liveness, ASplitCallThatIsNeverEndedLosesItsPulse) {
   live({whole(0), part});
   live({tagged_batch(1, 2, 1, 2)});
   EXPECT_EQ(not_live(), ranges({{1, 2}}));
-}
-
-TEST_F(Liveness, OpenBugAPulseThatAWrongWatermarkClosedIsNotLive) {
-  Life& life = rig.connect("left");
-  rig.send(life, tagged_batch(0, 1, 1, 2));
-  ASSERT_EQ(rig.send(life, whole(1)).fate, Outcome::kRefused);
-  const bool is_live = !contains(not_live(), {1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_live), "is_live");
 }
 
 TEST_F(Liveness, RefusedEventsNameTheirClosedPulseUnlessIdsHaveBegunAgain) {

@@ -1,7 +1,6 @@
 // Which pulses readings are given, against when they were really taken.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ingest/rig.hpp"
 #include "sdk/source/spooled_core.hpp"
@@ -1376,13 +1375,6 @@ TEST(AReadingThatWaitsForLateTiming, HoldsNoWindowUp) {
     EXPECT_EQ(beam.unplaced(), 1);
     EXPECT_EQ(beam.expect_honest(), 1);
   }
-}
-
-TEST(Marks, OpenBugAreGivenIfPulsesTimesAreOffByUnderAPeriod) {
-  Thermometer beam;
-  beam.clock_error = 10ms;
-  const size_t unmarked = listed_elsewhere(beam, std::not_fn(&Reading::has_range));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unmarked, 0), "unmarked");
 }
 
 TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {

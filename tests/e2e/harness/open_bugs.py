@@ -1,4 +1,4 @@
-"""Tests of the README's known issues. Each asserts what is right, and is expected to fail."""
+"""Tests of docs/known-issues.md. Each asserts what is right, and is expected to fail."""
 
 import pytest
 
