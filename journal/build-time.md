@@ -31,8 +31,8 @@ path, and the linker may keep either copy.
 
 ## The choice
 
-`scripts/build` joins folders on machines with under 16 cores. Larger ones keep files apart, so that an edit
-recompiles one file. CI's sanitizer stages always join them, so a clash of private names cannot creep in. Five
+`scripts/build` joined folders on machines with under 16 cores, and [now does on all](repeatable-ci.md#time). Larger ones kept files apart, so that an edit
+recompiled one file. CI's sanitizer stages always join them, so a clash of private names cannot creep in. Five
 files had one.
 
 From a bare Debian 12 with the packages installed, `scripts/demo` then took 17 CPU-minutes, and the tests 10

@@ -1,0 +1,86 @@
+# A CI whose verdict repeats
+
+## The problem
+
+CI refused six of nine finished pieces of work. With 1,500 process tests, that takes only one failure in 1,400. Eight of the twelve failures that were explained
+were real bugs, so retries were never an option. Others were put down to starvation, [without proof](bugs/failures-in-repeated-runs.md).
+A run took 37 minutes: 1,331 s of builds, linters and unit tests, 742 s of process tests, and 113 s of the rest.
+
+All figures below are from a 32-core machine that compilers kept at a load of 30 to 190. The whole of CI was not run while this was written.
+
+## What tests use
+
+We sampled the processor time and writes of each test's processes every second, for one test of nearly every file, and then for the tests on sites.
+
+| tests | cores on average | in their busiest 3 s | MB/s written |
+| --- | --- | --- | --- |
+| All 134 of the sample, by their time | 0.72 | | |
+| Most, with one small cluster | 0.4 to 0.8 | about 1 | under 5 |
+| Hosts on loopback | 0.9 to 1.5 | up to 2.4 | under 3 |
+| Sites and racks in namespaces | 1.0 to 2.0 | up to 3.6 | up to 20 |
+| Restores, upgrades and overload | 0.4 to 1.3 | up to 1.6 | 26 to 85 |
+| `test_a_third_of_three_minutes_backlog_takes_a_third_of_five_seconds` | 5.5 | | 650 |
+| Three files of the page's tests | about 0.9 | | |
+
+The last process test there wrote more than all of its neighbours together, beside fault tests that wait for syncs. It now runs alone.
+
+## Cores
+
+| design | why, or why not |
+| --- | --- |
+| Two cores for each test, and no others | With sites at four, fewer tests fit than the 16 that ran before, while most would leave over half of theirs idle. A site's bursts would pass two. Not built. |
+| Control groups, with weights and caps on the disk | They need root, and a capped disk changes the timing of faults. Not built. |
+| Own cores by need, and eight that all share | Chosen. A test's own cores cover its average, whatever its neighbours do. The common ones take its bursts. |
+
+So a test gets one core, two with hosts on loopback, and three on a site. Under ASan it gets twice as many, and under TSan four times, which are guesses.
+The page's tests get three. If three tenths of the 8,900 test-seconds need two cores, the 24 that can be owned should do the stage in about 670 s.
+
+Each core and each share of the disk is a lock on a file, so the runners of the release build, of the sanitizers and of the page need no server between them.
+Only the first in line gathers, so a large need is not passed for ever. Shares of the disk only decide who runs together.
+
+**A wrong guess.** We expected programs to start fewer threads on fewer cores, which would have changed the tests' workloads. With Debian 12's glibc,
+`hardware_concurrency` gives 32 even under `taskset -c 0,1`. Only programs that ask for their affinity, such as etcd, see the allotment.
+It also means that Halvard sizes its pools by the whole machine when it is confined to a few cores.
+
+## Evidence
+
+A failure now shows the load, how busy and how much stolen its cores were, the kernel's counts of stalls, and the six threads that waited longest for a core, with their niceness.
+That last is what would prove starvation. A test on a site used to show the status from after its hosts had been stopped, which looked like a disaster each time. It now asks before.
+
+## Sleeps in set-up
+
+We read the 74 sleeps outside the harness, expecting many to stand for a state. Nearly all are a fault's length, the pace of a source, or a time in which something must not happen.
+The rest come after a fault, where no wait may be added, or only make a race likely. None was changed.
+
+## Fuzzing
+
+We compared the inputs that repeated runs of one target had kept.
+
+| options beside `-seed=1` and a fixed number of inputs | targets that repeated |
+| --- | --- |
+| None | 5 of 16 |
+| `setarch -R`, for fixed addresses | 4 of 6 |
+| The same, with no thread that watches memory and no timed purge of the allocator | 2 of 4 |
+| `-use_cmp=0` | 4 of 6 |
+| `setarch -R`, `-use_cmp=0` and no timed purge | 16 of 16, the second time at a load of up to 190 |
+
+A seed alone was the first guess. But the logs showed heap addresses among the mutations, taken from traced comparisons. We take those for UBSan's checks of pointers.
+Without comparisons a search from nothing is far weaker: in 30,000 inputs `decode_fuzz` reached 129 edges against 381. So CI begins from a corpus of 200 kB, which searches with comparisons have found.
+It then reaches more than the 10 s from nothing did: 651 edges against 437 for `decode_fuzz`, and 617 against 342 for `calibration_fuzz`. That costs about 500 s of processor time instead of 180.
+
+## Time
+
+| change | what it gains by itself |
+| --- | --- |
+| clang-tidy's passes are kept under a digest of all that it reads | Two unchanged files took 3.6 s with all other linters. Nothing from a cold cache. `-frewrite-includes` keeps comments, so a `NOLINT` that goes is noticed, which plain preprocessing would miss. |
+| The release build joins folders on every machine | [About two thirds](build-time.md) of the time to compile `src/`. What CI tests is what the scripts build, and clang-tidy still reads each file alone. |
+| ASan's chain gets 24 jobs instead of 16 | It ended 236 s after all others, on half of the cores. Not measured. |
+| 16 process tests at once instead of 12 | See above. Not measured. |
+
+Clang for the sanitizers is still the largest saving in sight. It was not taken, since its UBSan has more checks and it may order arguments differently, so every simulation would have to be run under it first.
+Whether these changes reach 25 minutes from a cold cache is not known. CI now prints each job's processor time, which will say what to cut next.
+
+## Processor time is no test
+
+The two tests of the log nodes' capacity and that of an unchanged curve are now `tests/e2e/capacity_bench.py`, with the same loads, formulas and limits.
+Two of them had [failed for the machine's sake](bugs/capacity-test-measures-its-host.md), or come near it. The cost is that CI no longer notices a log node that has become dearer.
