@@ -17,4 +17,4 @@ readings that agreed with the pulses were called early, and went stale. The pace
 
 **Cost** Such readings still take effect late, and count as that old. A fast clock cannot be seen in a backlog, nor a lag of under 10 s told from producers that linger.
 
-**Test** `Readings.ThatComeBeforeTheirTimesAreMarkedAndReported`, `Pacing.ReckonsWithAPulseClockThatIsAheadButNotWithOneWildTime`, and `Readings.ByKafkasClockAreMarkedOverTheLag`.
+**Test** `Readings.ThatComeBeforeTheirTimesAreMarkedAndReported`, and since clocks are [declared](../kafka-declared-clocks.md), `tests/kafka/clocks_test.cpp`.

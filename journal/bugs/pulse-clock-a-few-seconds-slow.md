@@ -10,6 +10,8 @@
 
 **Cost** Beside producers that are always that late, readings are marked although they are right.
 
-**Still open** A smaller error gives the very same messages as a producer's usual delay. Only marking every reading would cover it.
+**What that left** A smaller error gives the very same messages as a producer's usual delay. Only marking every reading would cover it.
 
-**Test** `Readings.AreMarkedOverALagOfSecondsThatStaysButNotOneThatAStallMakes`. `Readings.OpenBugAreAtTheirPulseOrMarkedThoughThePulsesClockIsASecondSlow` is expected to fail.
+**Second fix** That is done now, for each sensor that does not share the pulses' clock, and the estimate is gone. See [declared clocks](../kafka-declared-clocks.md).
+
+**Test** `Clocks.AnyOtherIsEstimatedOverWhatIsEitherASlowClockOrASlowProducer`.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "adapters/kafka/batches.hpp"
 #include "formats/batch.hpp"
 #include "kafka/rig.hpp"
@@ -216,37 +214,6 @@ TEST(Assembler, ReportsARateThatIsOffEitherWayButNotDriftJitterOrATrip) {
     EXPECT_EQ(yield.omissions.empty(), *word == 0) << spacing;
     for (const Incident& one : yield.incidents) EXPECT_THAT(one.cause, testing::HasSubstr(word));
   }
-}
-
-TEST(Assembler, ReportsAFirstPulseThatHasDriftedFromTheStatedOne) {
-  for (const double drift : {0.1, 0.4}) {
-    Rig rig;
-    rig.instrument().band = Band{.stride = 2, .phase = 1};
-    rig.config().used_pulse_ns = at(-1000 - drift);
-    rig.event(kEventsA, at(0));
-    EXPECT_EQ(rig.close(kNowNs).omissions.size(), drift > 0.25 ? 1 : 0);
-  }
-}
-
-/// The stated pulse was 1,000 before the first, and the source has lost a whole period since.
-TEST(Assembler, OpenBugFindsOrDoubtsThePhaseAfterADriftOfAWholePeriod) {
-  Rig rig;
-  rig.instrument().band = Band{.stride = 2, .phase = 1};
-  rig.config().used_pulse_ns = at(-1001);
-  rig.event(kEventsA, at(0));
-  const Yield yield = rig.close(kNowNs);
-  ASSERT_THAT(yield.omissions, IsEmpty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(yield.pulses.back().info.pulse.value % 2, 1), "Which is: 0");
-}
-
-TEST(Assembler, KeepsThePhaseOfASourceThatHasDriftedAcrossALongSilence) {
-  Rig rig;
-  rig.instrument().band = Band{.stride = 2, .phase = 1};
-  rig.config().used_pulse_ns = at(0);
-  const auto time_of = [](int pulse) { return at(pulse * 1.0004); };
-  for (int pulse = 0; pulse <= 2000; ++pulse) rig.event(kEventsA, time_of(pulse));
-  rig.event(kEventsA, time_of(2700));
-  EXPECT_EQ(rig.close(kNowNs).pulses.back().info.pulse.value % 2, 1);
 }
 
 TEST(Assembler, CountsAPulsesChargeOnceThoughTwoProducersTimesDiffer) {

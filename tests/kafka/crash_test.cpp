@@ -44,7 +44,9 @@ class Trial {
   /// The events that were reported as left out, and how many the sources were told of.
   std::set<int32_t> left_out;
   uint64_t told_left_out = 0;
+  /// Of the readings that took effect, and of all that were sent and are not saved.
   std::vector<int64_t> reading_times;
+  std::multiset<int64_t> unsaved_readings;
   std::map<uint64_t, Pulse> orders;
   int crashes = 0;
   int partly_saved_steps = 0;
@@ -73,7 +75,9 @@ class Trial {
         }
         topics_[below(2)].push_back({ev44("detector", bursts, std::ssize(sent)), bursts});
       }
-      topics_[kMotion].push_back({f144("temperature", time_ns - (below(3) * kPeriodNs), below(2))});
+      const auto value = static_cast<double>(below(2));
+      const int64_t taken_ns = *unsaved_readings.insert(time_ns - (below(3) * kPeriodNs));
+      topics_[kMotion].push_back({f144("temperature", taken_ns, value)});
       if (pulse % 25 == 0) {
         const uint64_t start_ms = (time_ns / 1'000'000) + below(300);
         topics_[kRuns].push_back({pl72(std::to_string(pulse), start_ms, start_ms + below(3000))});
@@ -189,11 +193,24 @@ class Trial {
     late += batch.late ? tofs_ns.size() : 0;
     told_left_out += batch.left_out;
     for (const int32_t event : tofs_ns) saved.emplace(event, times_.at(batch.pulse));
-    for (const Reading& reading : batch.readings) reading_times.push_back(reading.time_ns);
+    for (const Reading& reading : batch.readings) save_reading(reading);
     standing.closed = std::max(standing.closed, batch.closed);
     if (batch.cursor) standing.cursor = *batch.cursor;
   }
 
+  /// One that is behind a newer one must be marked, and be followed by that one.
+  void save_reading(const Reading& reading) {
+    if (std::exchange(follows_stray_, false)) {
+      EXPECT_EQ(reading.time_ns, reading_times.back());
+      return;
+    }
+    EXPECT_TRUE(unsaved_readings.extract(reading.time_ns));
+    follows_stray_ = !reading_times.empty() && reading.time_ns < reading_times.back() &&
+                     reading.placement == Placing::kLate;
+    if (!follows_stray_) reading_times.push_back(reading.time_ns);
+  }
+
+  bool follows_stray_ = false;
   std::mt19937_64 random_;
   Instrument instrument_ = test_instrument();
   Config config_;

@@ -89,6 +89,15 @@ class Kafka:
         arguments = (self._mock, topic.encode(), partition, broker)
         assert self._call("mock_partition_set_leader", *arguments) == 0
 
+    def set_delay(self, milliseconds):
+        """Every broker holds each answer back for this long."""
+        for broker in range(1, BROKERS + 1):
+            assert self._call("mock_broker_set_rtt", self._mock, broker, milliseconds) == 0
+
+    def has_version(self, major, minor):
+        """Whether librdkafka is of that version or later."""
+        return self._call("version") >= (major << 24) + (minor << 16)
+
     def kcat(self, *arguments):
         command = ["kcat", "-q", "-b", self.brokers, *map(str, arguments)]
         return subprocess.run(command, capture_output=True, check=True, timeout=90).stdout

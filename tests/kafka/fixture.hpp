@@ -20,6 +20,7 @@ inline Instrument test_instrument() {
     [[instrument]]
     name = "test"
     pulse_hz = 10
+    shares_timing_clock = ["sample"]
     bank = [{name = "left", width = 10, height = 10, first_id = 1},
             {name = "right", width = 10, height = 10, first_id = 201}]
     monitor = [{name = "monitor"}]

@@ -289,22 +289,6 @@ TEST_F(Pacing, APartitionThatIsNotBelievedFallsIdle) {
   EXPECT_EQ(open(), 598 - 3);
 }
 
-TEST_F(Pacing, ReckonsWithAPulseClockThatIsAheadButNotWithOneWildTime) {
-  const auto lead = [this] { return (pacer.step(now, now_ns).read_by_ns - now_ns) / kPeriodNs; };
-  for (const int ahead : {40, 40, 9000}) {
-    now_ns += kPeriodNs;
-    pacer.note(kEventsA, now_ns + (ahead * kPeriodNs), now_ns, now, now_ns);
-  }
-  EXPECT_EQ(lead(), 40 + 3);
-  now_ns += 600 * kPeriodNs;
-  EXPECT_EQ(lead(), 40 + 3) << "in a silence too";
-  std::vector<Place> places = test_places();
-  places[kEventsA].written_ns = kStartNs;
-  places[kEventsA].pulse_ns = kStartNs + (40 * kPeriodNs);
-  pacer = Pacer(test_config(false), places, now, now);
-  EXPECT_EQ(lead(), 40 + 3) << "and after a restart";
-}
-
 TEST_F(Pacing, InASilenceClosesNothingThatALaggingPulseClockHasNotReached) {
   for (int pulse = 0; pulse <= 20; ++pulse) {
     const int64_t time_ns = kStartNs + (pulse * kPeriodNs);

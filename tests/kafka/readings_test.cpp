@@ -1,8 +1,5 @@
 #include <gtest/gtest-spi.h>
 
-#include <functional>
-
-#include "adapters/kafka/pacer.hpp"
 #include "formats/batch.hpp"
 #include "kafka/rig.hpp"
 
@@ -61,8 +58,38 @@ TEST(Readings, OrdersReadingsAndKeepsEachOnce) {
   rig.put(kMotion, f144("SIM:T.RBV", at(1.7), 282));
   rig.put(kMotion, f144("SIM:T.RBV", at(1.5), 7));
   const Yield later = rig.close(at(2));
-  EXPECT_THAT(later.pulses.at(0).readings, IsEmpty());
+  EXPECT_THAT(readings(later), ElementsAre("1 7", "1 282"));
   EXPECT_THAT(incidents(later), ElementsAre(Pair("late", 1006)));
+}
+
+TEST(Readings, ThatComeAfterNewerOnesAreSavedOnceAndAreNeverInForce) {
+  Rig rig;
+  rig.events(0, 20);
+  rig.put(kMotion, f144("temperature", at(15), 83));
+  rig.put(kMotion, f144("temperature", at(1), 80));
+  rig.put(kMotion, f144("temperature", at(6), 82));
+  EXPECT_THAT(readings(rig.close(at(9))), ElementsAre("1 80", "6 82"));
+  rig.put(kMotion, f144("temperature", at(3.5), 81));
+  EXPECT_THAT(readings(rig.close(at(9))), IsEmpty());
+  rig.restart();
+  const Yield yield = rig.close(at(12));
+  EXPECT_THAT(readings(yield), ElementsAre("3 81", "6 82"));
+  EXPECT_THAT(yield.pulses.at(0).readings,
+              ElementsAre(placed(Placing::kLate, 4, 4, 11), placed(Placing::kExact, 0, 0, 11)));
+  rig.restart();
+  EXPECT_THAT(readings(rig.close(at(19))), ElementsAre("15 83"));
+}
+
+TEST(Readings, ThatWaitBeforeADamagedBatchDoNotStayInForce) {
+  Rig rig;
+  rig.events(0, 20);
+  rig.put(kMotion, f144("temperature", at(6), 80));
+  rig.put(kMotion, {});
+  rig.assembler().take_loss({kMotion, 1}, "a batch is damaged");
+  rig.put(kMotion, f144("temperature", at(12), 82));
+  EXPECT_THAT(incidents(rig.close(at(2))), ElementsAre(Pair("lost", 1)));
+  rig.restart();
+  EXPECT_THAT(readings(rig.close(at(19))), ElementsAre("6 80", "7 invalid", "12 82"));
 }
 
 TEST(Readings, AllKeepTheirPulsesThroughALongBeamTrip) {
@@ -209,9 +236,13 @@ TEST(Readings, OfTheMostSensorsFitInACursor) {
   int64_t offset = 0;
   for (const Sensor& sensor : sensors) {
     assembler.take({{kMotion, offset++}, at(0), f144(sensor.name, at(0), 1.5).span()});
+    assembler.take({{kMotion, offset++}, at(0), al00(sensor.name, at(2), kInvalidAlarm).span()});
   }
   EXPECT_EQ(readings(assembler.close({{1, 0, offset, 0}, kNowNs, at(1)})).size(), kMaxSensors);
   EXPECT_LT(encode(assembler.checkpoint()).size(), kMaxCursorBytes * 3 / 4);
+  assembler.take({{kEventsA, 1}, at(2), ev44("detector", {{at(2), {1}, {5}}}).span()});
+  EXPECT_EQ(readings(assembler.close({{2, 0, offset, 0}, kNowNs, at(3)})).size(), kMaxSensors);
+  EXPECT_LT(encode(assembler.checkpoint()).size(), kMaxCursorBytes * 13 / 16);
 }
 
 TEST(Readings, ComeBackAfterAConnectionThatIsDatedBeforeItsDisconnection) {
@@ -270,64 +301,6 @@ TEST(Readings, AreConvertedFromTheStatedUnitOrHaveNoValue) {
   const Yield yield = rig.close(at(9));
   EXPECT_THAT(readings(yield), ElementsAre("3 0.25", "4 invalid", "5 2", "6 invalid"));
   EXPECT_THAT(incidents(yield), ElementsAre(Pair("unit", 5)));
-}
-
-TEST(Readings, ByKafkasClockAreDoubtedWhileThePulsesLagIt) {
-  for (const int written : {0, 360}) {
-    Rig rig;
-    rig.events(0, 2);
-    for (const int pulse : {0, 1}) rig.put(kMotion, f144("temperature", at(pulse), 1), at(written));
-    const Yield yield =
-        rig.close({.now_ns = kNowNs, .horizon_ns = at(9), .pulse_lag_ns = 360 * kPeriodNs});
-    EXPECT_EQ(std::ranges::count(yield.incidents, "clock", &Incident::kind), written == 0);
-  }
-}
-
-TEST(Readings, ByKafkasClockAreMarkedOverTheLag) {
-  Rig rig;
-  rig.events(0, 400);
-  rig.put(kMotion, f144("temperature", at(390), 1), at(390));
-  const Step step{.now_ns = kNowNs, .horizon_ns = at(400), .pulse_lag_ns = 360 * kPeriodNs};
-  EXPECT_THAT(only_reading(rig.close(step)), placed(Placing::kEstimated, 30, 391, 391));
-}
-
-/// A reading that Kafka's clock dates at 390, where each pulse is written so many periods late.
-Reading beside_lagging_pulses(const std::function<int(int)>& lag) {
-  Rig rig;
-  Pacer pacer(rig.config(), test_places(), {}, {});
-  for (int pulse = 0; pulse < 400; ++pulse)
-    pacer.note(kEventsA, at(pulse), at(pulse + lag(pulse)), {}, kNowNs);
-  rig.events(0, 400);
-  rig.put(kMotion, f144("temperature", at(390), 1), at(390));
-  return only_reading(rig.close(pacer.step(Instant() + 60s, kNowNs)));
-}
-
-TEST(Readings, AreMarkedOverALagOfSecondsThatStaysButNotOneThatAStallMakes) {
-  EXPECT_THAT(beside_lagging_pulses([](int) { return 50; }),
-              placed(Placing::kEstimated, 340, 391, 391));
-  EXPECT_EQ(
-      beside_lagging_pulses([](int pulse) { return pulse < 380 ? 0 : 450 - pulse; }).placement,
-      Placing::kExact);
-}
-
-/// A producer that takes that long, with a right clock, sends the very same messages.
-TEST(Readings, OpenBugAreAtTheirPulseOrMarkedThoughThePulsesClockIsASecondSlow) {
-  const Reading reading = beside_lagging_pulses([](int) { return 10; });
-  ASSERT_EQ(reading.placement, Placing::kExact);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reading.pulse.value, 381), "Which is: 391");
-}
-
-TEST(Readings, OpenBugAreAtTheirPulseOrMarkedThoughThePulsesClockIsSecondsFast) {
-  Rig rig;
-  Pacer pacer(rig.config(), test_places(), {}, {});
-  for (int pulse = 50; pulse < 400; ++pulse)
-    pacer.note(kEventsA, at(pulse), at(pulse - 50), {}, kNowNs);
-  rig.events(0, 400);
-  // It is written together with the pulse that has the time 390.
-  rig.put(kMotion, f144("temperature", at(340), 1), at(340));
-  const Reading reading = only_reading(rig.close(pacer.step(Instant() + 60s, kNowNs)));
-  ASSERT_EQ(reading.placement, Placing::kExact);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reading.pulse.value, 391), "Which is: 341");
 }
 
 /// The sensor is described in K, and sends 300 with no unit.
@@ -419,12 +392,13 @@ TEST(Readings, ThatComeAfterTheirPulsesAreMarkedAndReported) {
 TEST(Readings, ThatComeBeforeTheirTimesAreMarkedAndReported) {
   for (const bool restarts : {false, true}) {
     Rig rig;
-    rig.events(0, 300);
+    rig.events(0, 9);
     std::ignore = rig.close(at(4));
     rig.put(kMotion, f144("temperature", at(208), 77), at(208));
     const Yield read = rig.close({.now_ns = kNowNs, .horizon_ns = at(6), .read_by_ns = at(8)});
     EXPECT_THAT(incidents(read), ElementsAre(Pair("clock", 0)));
     EXPECT_EQ(read.omissions.size(), 1);
+    rig.events(9, 300);
     for (int again = 0; restarts && again < 2; ++again) rig.restart();
     const Reading reading = only_reading(rig.close(at(250)));
     EXPECT_THAT(reading, placed(Placing::kEstimated, restarts ? 0 : 6, 209, 209));
@@ -449,6 +423,23 @@ TEST(Readings, OfARebootedIocEndInABacklogAsTheyDoLive) {
       std::ranges::copy(readings(rig.close(at(11))), std::back_inserter(found));
       EXPECT_THAT(found, ElementsAre("1 1", "3 3", "5 5", "5 invalid")) << restart_at;
     }
+  }
+}
+
+TEST(Readings, DoNotComeBackAtAnAllClearThatIsRetriedBehindANewerAlarm) {
+  for (const int closed : {1, 5, 8}) {
+    Rig rig;
+    rig.events(0, 20);
+    rig.put(kMotion, f144("temperature", at(0), 80));
+    rig.put(kMotion, al00("temperature", at(6), kInvalidAlarm));
+    std::vector<std::string> found = readings(rig.close(at(closed)));
+    rig.restart();
+    rig.put(kMotion, al00("temperature", at(4), 0));
+    std::ranges::copy(readings(rig.close(at(10))), std::back_inserter(found));
+    EXPECT_THAT(found, ElementsAre("0 80", "6 invalid")) << closed;
+    rig.restart();
+    rig.put(kMotion, al00("temperature", at(12), 0));
+    EXPECT_THAT(readings(rig.close(at(19))), ElementsAre("12 80"));
   }
 }
 

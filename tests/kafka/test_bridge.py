@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from harness import ROOT, wait_for
 
-from .beam import IDS, Beam, bridge_file, plan, said, start, time_of
+from .beam import IDS, SHARED_CLOCK, Beam, bridge_file, plan, said, start, time_of
 from .facility import build_setting, ev44, f144, pl72, read_da00, run_stop
 
 DATA = ROOT.parent / "shared" / "data"
@@ -236,7 +236,7 @@ def test_a_published_ramp_has_its_sensors_unit_and_each_slices_charge(start_clus
           { sensor = "temperature", range = [0, 300], bins = 3 },
           { quantity = "tof", range = [0, 16667], bins = 2 },
         ]"""
-    cluster = start_cluster(edit={'name = "image"': ramp})
+    cluster = start_cluster(edit={'name = "image"': ramp} | SHARED_CLOCK)
     more = '[publish]\ntopic = "results"\nhistograms = ["ramp"]'
     file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", True, more)
     bridge = start(cluster, file)

@@ -74,7 +74,12 @@ def test_a_recreated_topic_is_read_from_its_beginning_and_reported(cluster, kafk
             successor.flush()
         assert "Kafka lost messages" in str(beam.check(cluster, 1, 0, 80)["omissions"])
         lost = {(line["topic"], line["partition"]) for line in said(bridge, "lost")}
-        assert lost == {("events", 0), ("events", 1), ("events", 2), ("monitors", 0), ("runs", 0)}
+        # Only its id tells that a topic is another, if nothing was read of it.
+        unread = {("motion", 0)} if kafka.has_version(2, 3) else set()
+        assert (
+            lost
+            == {("events", 0), ("events", 1), ("events", 2), ("monitors", 0), ("runs", 0)} | unread
+        )
 
 
 def test_pulses_that_kafka_deleted_unread_are_not_live(cluster, kafka):

@@ -39,7 +39,7 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
       state_(std::move(checkpoint)),
       held_(state_.places),
       times_(progress_, period_ns_),
-      readings_(instrument, config, state_, held_, times_),
+      readings_(instrument, config, state_, held_, times_, clocks_),
       runs_(instrument, config, state_, held_),
       repeats_(state_, times_, std::move(old)),
       splitter_(instrument, config) {}
@@ -95,6 +95,22 @@ std::optional<int64_t> Assembler::take(const Record& record) {
   place.pulse_ns = *time_ns;
   note_readable(place, *time_ns, config_.disorder);
   return time_ns;
+}
+
+void Assembler::take_loss(Origin origin, const std::string& cause) {
+  Place& place = state_.places[origin.partition];
+  if (origin.offset < place.first() || held_.is_skipped(origin)) return;
+  held_.skip(origin);
+  const auto told = fmt::format("messages of '{}' are lost: {}", place.partition.topic, cause);
+  report(Incident{origin, "lost", told, 0, 0, source_of(origin)});
+  const TopicUse& use = use_of(origin);
+  if (use.readings) readings_.interrupt_at(origin);
+  if (!use.detectors && !use.monitors) return;
+  if (origin.offset < place.next) {
+    note_lost_since_read(place, progress_.closed_ns, config_.disorder);
+  } else {
+    note_lost(place, config_.disorder);
+  }
 }
 
 /// No clock of the bridge's has a part in it. A message is not written before its pulse.

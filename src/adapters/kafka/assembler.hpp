@@ -6,8 +6,10 @@
 #include <tuple>
 #include <vector>
 
+#include "adapters/kafka/clocks.hpp"
 #include "adapters/kafka/config.hpp"
 #include "adapters/kafka/decode.hpp"
+#include "adapters/kafka/phasing.hpp"
 #include "adapters/kafka/pulse_times.hpp"
 #include "adapters/kafka/readings.hpp"
 #include "adapters/kafka/repeats.hpp"
@@ -30,6 +32,8 @@ class Assembler {
   /// Both return the latest time that the message tells of, if it has pulses or a reading.
   std::optional<int64_t> restore(const Record& record);
   std::optional<int64_t> take(const Record& record);
+  /// The messages from here up to the next that is taken or restored are gone.
+  void take_loss(Origin origin, const std::string& cause);
   /// Its messages are about to be taken a second time.
   void expect(const Step& step) { repeats_.expect(step); }
   /// Whether a cursor could list no more about the messages that were taken.
@@ -105,7 +109,6 @@ class Assembler {
   std::optional<int64_t> next_pulse_time(const Step& step) const;
   ByKind<Pulse> open_after(const Step& step) const;
   bool has_room(const Step& step, int64_t time_ns) const;
-  void skip_into_phase(const Step& step, int64_t time_ns);
   void number_pulse(const Step& step, int64_t time_ns);
   ByKind<bool> lost_at(int64_t time_ns, bool has_messages) const;
   void check_rate(const Step& step, const PulseInfo& pulse, bool merged, Origin origin);
@@ -125,6 +128,8 @@ class Assembler {
   Progress& progress_ = state_.progress;
   HeldMessages held_;
   PulseTimes times_;
+  Clocks clocks_{instrument_, config_, state_};
+  Phasing phasing_{instrument_, config_, progress_, times_};
   Readings readings_;
   Runs runs_;
   Repeats repeats_;

@@ -60,7 +60,7 @@ class Bridge {
         saw_outage_(handover.after_outage),
         old_messages_(handover.old_messages),
         present_(handover.present),
-        consumer_(config.properties),
+        consumer_(config.properties, [&stop] { return !stop; }),
         bridge_sources_(bridge_sources),
         resumed_(load_cursor(played.now, handover)),
         former_(played.formerly(cursor_.makeup)),
@@ -243,11 +243,11 @@ class Bridge {
       auto message = consumer_.read(partition, kReadWait);
       if (consumer_.disturbed()) return false;
       if (!message) continue;
-      next = message->offset + (message->owner ? 1 : 0);
+      next = message->next();
       if (message->offset >= end) {
         // Offsets have gaps, so this one belongs to a later step.
         overshoots_[partition] = std::move(*message);
-      } else if (message->owner) {
+      } else if (message->owner || message->lost) {
         take(partition, *message, message->offset < place.next);
       }
     }
@@ -325,14 +325,15 @@ class Bridge {
       const auto message =
           kept ? std::optional(std::move(kept.mapped())) : consumer_.read(*partition, kReadWait);
       if (!message) return false;
-      if (message->owner) take(*partition, *message, false);
-      pacer_.advance(*partition, message->offset + (message->owner ? 1 : 0));
+      if (message->owner || message->lost) take(*partition, *message, false);
+      pacer_.advance(*partition, message->next());
       bytes += message->value.size();
     }
     return true;
   }
 
   void take(size_t partition, const Consumer::Message& message, bool held) {
+    if (message.lost) return assembler_.take_loss({partition, message.offset}, *message.lost);
     const Record record{{partition, message.offset}, message.written_ns, message.value};
     if (!held) reports_.count_message();
     const auto time_ns = held ? assembler_.restore(record) : assembler_.take(record);

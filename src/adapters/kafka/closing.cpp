@@ -20,8 +20,6 @@ constexpr int64_t kRatePulses = 16;
 constexpr int64_t kMostRatePulses = 1024;
 /// A source that follows the mains strays by less than one part in so many. Jitter adds a period.
 constexpr int64_t kRateParts = 200;
-/// A pulse that is further from a whole number of periods may as well be its neighbour.
-constexpr double kMostDriftPeriods = 0.25;
 /// With more numbers than this in `Place::held`, the cursor is on its way to being too large.
 constexpr size_t kMaxHeldNumbers = 2000;
 
@@ -68,7 +66,8 @@ Yield Assembler::close(const Step& step) {
     if (place.written_ns - kMaxClockLeadNs > present_ns) place.written_ns = present_ns;
   }
   note_losses(step);
-  readings_.begin(step, yield_.incidents);
+  clocks_.begin(step);
+  readings_.begin(yield_.incidents);
   add_to_numbered_pulses(step);
   runs_.begin(step);
   numbered_written_ns_ = 0;
@@ -242,40 +241,10 @@ bool Assembler::has_room(const Step& step, int64_t time_ns) const {
   return progress_.next_pulse - std::min(detectors, monitors) < kMaxOpenPulses;
 }
 
-/// While pulses follow each other, their IDs stay in phase however the period drifts. Where
-/// numbering begins anew, only the time since a pulse of known phase can tell.
-void Assembler::skip_into_phase(const Step& step, int64_t time_ns) {
-  const uint64_t phasing = phasing_of(instrument_, config_);
-  const bool was_in_phase = std::exchange(progress_.phasing, phasing) == phasing;
-  const std::optional<Band>& band = instrument_.band;
-  if (phasing == 0 || !band) return;
-  if (was_in_phase && time_ns - progress_.last_pulse_ns <= kMaxEmptyNs) return;
-  Pulse& next = progress_.next_pulse;
-  const Anchor known = was_in_phase && step.format >= 4
-                           ? Anchor{next - 1, progress_.last_pulse_ns}
-                           : Anchor{Pulse{band->phase}, config_.used_pulse_ns};
-  const double since = static_cast<double>(time_ns - known.time_ns) * instrument_.pulse_hz / 1e9;
-  const int64_t periods = std::llround(since);
-  if (step.format >= 4 && std::abs(since - static_cast<double>(periods)) > kMostDriftPeriods) {
-    report(
-        Incident{{0, -1},
-                 "pulse_rate",
-                 "the source has drifted, so the pulses in use may have the wrong phase: state a "
-                 "recent used_pulse_ns",
-                 time_ns,
-                 0,
-                 kTimingSource});
-  }
-  const uint64_t wanted =
-      static_cast<uint64_t>(periods % band->stride + band->stride) + id_of(known.pulse);
-  for (; id_of(next) % band->stride != wanted % band->stride; ++next)
-    yield_.pulses.push_back({.info = {.pulse = next, .time_ns = time_ns}, .declared = false});
-}
-
 /// Producers' times for one pulse may differ, so it takes all within half a period.
 void Assembler::number_pulse(const Step& step, int64_t time_ns) {
   const Anchor previous{progress_.next_pulse - 1, progress_.last_pulse_ns};
-  skip_into_phase(step, time_ns);
+  phasing_.prepare(time_ns, first_time(parts_) < time_ns + (period_ns_ / 2), yield_);
   // Across a leap, IDs do not stand for periods.
   const bool leaps =
       time_ns - previous.time_ns > kMaxEmptyNs || progress_.next_pulse != previous.pulse + 1;
@@ -320,6 +289,7 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
   }
   const int64_t from_ns = previous.time_ns == 0 ? 0 : previous.time_ns + period_ns_;
   const int64_t until_ns = std::min(time_ns + period_ns_, first_time(parts_));
+  clocks_.mark(pulse.info, yield_);
   readings_.release({step, pulse, yield_.incidents, std::min(from_ns, time_ns), until_ns});
   yield_.pulses.push_back(std::move(pulse));
 }

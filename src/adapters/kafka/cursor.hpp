@@ -95,6 +95,8 @@ struct Place {
   /// The first of its earlier messages whose pulses are still open. A new bridge reads from there
   /// to tell their repeats, but can go on without them.
   int64_t recall_from = kNoOffset;
+  /// Empty if Kafka does not tell it.
+  std::string topic_id;
 
   /// Holds the offsets from `first` up to `next`, apart from `skipped`.
   void hold(int64_t first, const std::set<int64_t>& skipped);
@@ -105,7 +107,7 @@ struct Place {
   std::set<int64_t> skipped() const;
   MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
                  surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end, last_passed,
-                 left_end, looked_back_end, repeats_from_ns, unreadable, recall_from)
+                 left_end, looked_back_end, repeats_from_ns, unreadable, recall_from, topic_id)
 };
 
 struct LastReading {
@@ -147,6 +149,19 @@ struct ByKind {
   MSGPACK_DEFINE(detectors, monitors)
 };
 
+/// How sure the phase is under pulse skipping. See `Phasing`.
+struct PhaseState {
+  /// The last pulse that had a message, or 0.
+  int64_t heard_ns = 0;
+  /// From this pulse to that one, each ID surely stands for one pulse.
+  int64_t unbroken_from_ns = 0;
+  /// The longest stretch without messages that the phase has been carried over.
+  int64_t longest_unheard_ns = 0;
+  /// A pulse after such a stretch was not near a whole number of periods.
+  bool has_drifted = false;
+  MSGPACK_DEFINE(heard_ns, unbroken_from_ns, longest_unheard_ns, has_drifted)
+};
+
 /// How far pulses have been numbered and closed.
 struct Progress {
   Pulse next_pulse;
@@ -183,7 +198,8 @@ struct Progress {
   /// The units that Kafka has stated, and for each of `sensors` a position among them.
   std::vector<std::string> units;
   std::vector<uint8_t> unit_of;
-  /// How far the pulses' clock was ahead of the computer's, by the start of `run`.
+  /// How far the pulses' clock was ahead of the computer's by the start of `run`, beyond the
+  /// declared lead.
   int64_t run_clock_lead_ns = 0;
   /// Whether its stop is an abort.
   bool run_aborted = false;
@@ -198,6 +214,13 @@ struct Progress {
   /// Only in a bridge's last cursor: checksums of the messages that its successor is to recall, as
   /// far as they fit. Kafka may delete those before it starts.
   std::vector<uint64_t> handed_on;
+  PhaseState phase;
+  /// The times of the `INVALID` alarms that stand, as `Readings` packs them.
+  std::map<uint64_t, int64_t> invalid_since;
+  /// Readings up to this time may have been followed by ones that are lost.
+  int64_t unwatched_until_ns = 0;
+  /// A hash of each reading that waits, although a newer one of its sensor has taken effect.
+  std::vector<uint64_t> strays;
 
   /// Whether any numbered pulse still takes events.
   bool has_open_pulses() const { return std::min(open.detectors, open.monitors) < next_pulse; }
@@ -206,7 +229,8 @@ struct Progress {
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
                  open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced,
                  described, last_header_ns, units, unit_of, run_clock_lead_ns, run_aborted, phasing,
-                 hastened_ns, forgotten_ns, promised_ns, handed_on)
+                 hastened_ns, forgotten_ns, promised_ns, handed_on, phase, invalid_since,
+                 unwatched_until_ns, strays)
 };
 
 /// The state between two steps.
@@ -252,7 +276,7 @@ struct Step {
   std::optional<Era> era;
   /// How far pulses' times are behind Kafka's timestamps.
   int64_t pulse_lag_ns = 0;
-  /// Its messages were read before this time, both by the bridge's clock and by the pulses'.
+  /// Its messages were read before this time, by the bridge's clock.
   int64_t read_by_ns = kNeverNs;
   /// Its messages that repeat ones which are not held. That can be told from this time on.
   std::vector<uint64_t> old_repeats;

@@ -268,9 +268,6 @@ Step Pacer::step(Instant now, int64_t now_ns, int64_t promised_ns) const {
   Step step{positions(), now_ns, std::min(present_ns, std::ranges::min(numberable(now)))};
   step.silent_ns = std::min(step.horizon_ns, present_less(pulse_lag_ns_));
   step.pulse_lag_ns = pulse_lag_ns_;
-  const int64_t least_ns = std::ranges::min(least_lags_ns_);
-  if (least_ns != kNeverNs && least_ns > kClockSlackNs + config_.disorder.count())
-    step.steady_lag_ns = least_ns;
   step.read_by_ns = now_ns;
   const std::vector<Duration> patience = patiences(now);
   for (size_t partition = 0; partition < lanes_.size(); ++partition) {
@@ -279,10 +276,6 @@ Step Pacer::step(Instant now, int64_t now_ns, int64_t promised_ns) const {
     auto& [detectors_ns, monitors_ns] = step.complete_ns;
     if (lane.use.detectors) detectors_ns = std::min(detectors_ns, limit_ns);
     if (lane.use.monitors) monitors_ns = std::min(monitors_ns, limit_ns);
-    if (lane.use.has_pulses()) {
-      const int64_t lead_ns = std::ranges::min(lane.leads_ns) + config_.disorder.count();
-      step.read_by_ns = std::max(step.read_by_ns, now_ns + lead_ns);
-    }
     step.silent_ns = std::min(step.silent_ns, closable(lane, now, config_.idle));
   }
   return step;

@@ -29,9 +29,9 @@ struct Precedents {
   int64_t all_ns = 0;
   std::vector<HeldTime> future_all_clears;
 
-  void add(const HeldTime& held, const WaitingMessage& message, int64_t present_ns) {
+  void add(const HeldTime& held, const WaitingMessage& message, bool is_ahead) {
     const bool is_alarm = message.cause == ValidityMessage::kAlarm;
-    if (held.time_ns - kClockSlackNs > present_ns) {
+    if (is_ahead) {
       if (is_alarm && message.valid) future_all_clears.push_back(held);
       return;
     }
@@ -66,20 +66,31 @@ int64_t Readings::order_connection(Origin origin, const std::string& sensor, int
   return time_ns;
 }
 
-void Readings::begin(const Step& step, std::vector<Incident>& incidents) {
+void Readings::begin(std::vector<Incident>& incidents) {
   std::vector<Arrival> alarms;
   for (const Arrival& arrival : std::exchange(arrivals_, {})) {
     if (!waiting_.contains(arrival.key)) continue;
-    note_if_early(arrival, step, incidents);
+    note_if_early(arrival, incidents);
     if (arrival.is_alarm) alarms.push_back(arrival);
   }
   for (State& state : sensors_ | std::views::values) state.was_ahead = false;
-  if (!alarms.empty()) order_alarms(alarms, step.read_by_ns);
+  if (!alarms.empty()) order_alarms(alarms);
+  for (const Origin loss : std::exchange(losses_, {})) date_loss(loss);
+}
+
+void Readings::date_loss(Origin loss) {
+  int64_t& until_ns = checkpoint_.progress.unwatched_until_ns;
+  for (const auto& [key, change] : waiting_) {
+    const auto& value = change.value;
+    if (value && value->origin.partition == loss.partition && value->origin < loss &&
+        !change.read_at) {
+      until_ns = std::max(until_ns, key.first);
+    }
+  }
 }
 
 /// Kafka's timestamp is no second clock, since a forwarder gives it the reading's own time.
-void Readings::note_if_early(const Arrival& arrival, const Step& step,
-                             std::vector<Incident>& incidents) {
+void Readings::note_if_early(const Arrival& arrival, std::vector<Incident>& incidents) {
   const auto& [time_ns, sensor] = arrival.key;
   const State& state = sensors_.at(sensor);
   std::optional<Pulse>& read_at = waiting_.at(arrival.key).read_at;
@@ -87,7 +98,9 @@ void Readings::note_if_early(const Arrival& arrival, const Step& step,
     if (state.was_ahead) read_at = Pulse{};
     return;
   }
-  if (read_at || time_ns - kClockSlackNs <= step.read_by_ns) return;
+  if (read_at || !clocks_.is_ahead(time_ns)) return;
+  // Nothing tells the present by the pulses' clock while its declared lead is false.
+  if (state.shares_clock && clocks_.is_contradicted()) return;
   read_at = checkpoint_.progress.next_pulse;
   const auto cause = fmt::format(
       "the clock of '{}' is fast: its readings came before their times, and take effect too late",
@@ -99,7 +112,7 @@ void Readings::note_if_early(const Arrival& arrival, const Step& step,
 /// One that has no such date, or contradicts the alarm before it, waits for its sensor's earlier
 /// messages. It does not wait for times that are still to come, and `INVALID` cancels an all-clear
 /// of such a time.
-void Readings::order_alarms(const std::vector<Arrival>& alarms, int64_t present_ns) {
+void Readings::order_alarms(const std::vector<Arrival>& alarms) {
   std::map<std::string, std::map<Origin, WaitingMessage>> by_sensor;
   for (const Arrival& alarm : alarms) by_sensor[alarm.key.second];
   for (const auto& [key, change] : waiting_) {
@@ -130,9 +143,23 @@ void Readings::order_alarms(const std::vector<Arrival>& alarms, int64_t present_
           return drop(all_clear).has_value();
         });
       }
-      before.add({origin, time_ns}, message, present_ns);
+      before.add({origin, time_ns}, message, clocks_.is_ahead(time_ns));
     }
   }
+}
+
+/// A producer that retries may reorder its messages, and a clock may be set back. Nothing tells
+/// which of those has put an all-clear behind a newer `INVALID`, so the worse one holds.
+bool Readings::heeds_alarm(const std::string& sensor, const HeldTime& alarm, bool valid,
+                           const Turn& turn) {
+  int64_t& invalid_ns = sensors_.at(sensor).invalid_ns;
+  if (valid && alarm.time_ns < invalid_ns) {
+    const auto cause = fmt::format("an all-clear of '{}' is older than its INVALID alarm", sensor);
+    turn.incidents.push_back({alarm.origin, "conflict", cause, alarm.time_ns});
+    return false;
+  }
+  invalid_ns = valid ? 0 : std::max(invalid_ns, alarm.time_ns);
+  return true;
 }
 
 void Readings::postpone(const Arrival& alarm, int64_t time_ns) {
@@ -151,19 +178,25 @@ void Readings::mark(Reading& reading, Origin origin, const Change& change, bool 
                     const Turn& turn) const {
   const int64_t period_ns = times_.period_ns();
   const Pulse pulse = reading.pulse;
+  const State& state = sensors_.at(reading.name);
+  const int64_t time_ns = reading.time_ns + state.shift_ns;
+  // A slow clock of the pulses looks just like their delay.
+  const int64_t doubt_ns = state.shares_clock ? 0 : clocks_.delay_ns(turn.pulse.info.time_ns);
   const auto place = [&](Placing placement, Pulse earliest, Pulse latest) {
+    const auto doubted = static_cast<uint64_t>((doubt_ns + period_ns - 1) / period_ns);
     reading.placement = placement;
-    reading.earliest = earliest;
+    reading.earliest = doubted < id_of(earliest) ? earliest - doubted : Pulse{};
     reading.latest = latest;
-    const auto range_ns = static_cast<int64_t>(pulse - earliest) * period_ns;
-    if (earliest != Pulse{}) reading.age_ns = std::max<int64_t>(reading.age_ns - range_ns, 0);
+    const auto range_ns = static_cast<int64_t>(pulse - reading.earliest) * period_ns;
+    reading.age_ns = reading.earliest == Pulse{} ? reading.age_ns + doubt_ns
+                                                 : std::max<int64_t>(reading.age_ns - range_ns, 0);
   };
   if (change.read_at) {
     place(Placing::kEstimated, std::min(*change.read_at, pulse), pulse);
     if (reading.earliest == Pulse{}) reading.age_ns = kUnknownAge;
-  } else if (reading.time_ns < turn.from_ns) {
+  } else if (time_ns < turn.from_ns) {
     // A remembered pulse may be an eighth of a period off.
-    const int64_t middle_ns = reading.time_ns - (period_ns / 2);
+    const int64_t middle_ns = time_ns - (period_ns / 2);
     const std::optional<Pulse> earliest = times_.find_or_earlier(middle_ns - (period_ns / 8));
     const std::optional<Pulse> latest = times_.find_or_earlier(middle_ns + (period_ns / 8));
     // A first value from before all pulses is one that stands, like a motor's at rest.
@@ -173,12 +206,9 @@ void Readings::mark(Reading& reading, Origin origin, const Change& change, bool 
           std::min(latest.value_or(last), last));
     const auto cause =
         fmt::format("a reading of '{}' came after its pulse was closed", reading.name);
-    turn.incidents.push_back({origin, "late", cause, reading.time_ns, 0, source_of(reading.name)});
-  } else if (change.value &&
-             is_by_another_clock(reading.time_ns, change.value->written_ns, turn.step)) {
-    const auto lag = static_cast<uint64_t>(clock_lag_ns(turn.step) / period_ns) + 1;
-    place(Placing::kEstimated, lag < pulse.value ? pulse - lag : Pulse{}, pulse);
-    if (reading.earliest == Pulse{}) reading.age_ns = clock_lag_ns(turn.step);
+    turn.incidents.push_back({origin, "late", cause, time_ns, 0, state.source});
+  } else if (!state.shares_clock && (turn.from_ns != 0 || time_ns >= turn.pulse.info.time_ns)) {
+    place(Placing::kEstimated, pulse, pulse);
   }
 }
 

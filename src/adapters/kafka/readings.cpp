@@ -26,6 +26,11 @@ constexpr size_t kMaxUnits = 128;
 constexpr size_t kMaxUnitBytes = 24;
 /// The bits between these and the flags also depend on the sensor's names in Kafka.
 constexpr uint64_t kNameBits = ~uint64_t{0xffffff};
+/// The cursor has the times of so many standing alarms. Under this key is the newest of the rest.
+constexpr size_t kMaxAlarmTimes = 128;
+constexpr uint64_t kOtherAlarms = 0;
+/// So many readings may wait behind newer ones at a time.
+constexpr size_t kMaxStrays = 64;
 constexpr double kInvalid = std::numeric_limits<double>::quiet_NaN();
 
 struct PackedSensor {
@@ -38,17 +43,34 @@ uint64_t hash_of(const std::string& text) {
   return checksum(Bytes::copy_of(text).span());
 }
 
+int64_t shift_of(const Instrument& instrument, const SourceSpec& source) {
+  return source.shares_timing_clock ? 0 : instrument.pulse_clock_lead.count();
+}
+
 uint64_t hash_of_sensors(const Instrument& instrument) {
   std::string all;
   for (const SourceSpec& source : instrument.sources) {
     for (const Sensor& sensor : source.sensors)
       all += fmt::format("{} {} {}\n", source.name, sensor.name, sensor.unit);
+    if (const int64_t shift_ns = shift_of(instrument, source); shift_ns != 0)
+      all += fmt::format("{} {}\n", source.name, shift_ns);
   }
   return hash_of(all);
 }
 
+uint64_t hash_of_stray(const std::string& sensor, int64_t own_ns) {
+  return hash_of(fmt::format("{} {}", sensor, own_ns));
+}
+
 uint64_t tag_of(const std::string& kafka_names) {
   return (1 + (hash_of(kafka_names) % 0xffff)) << 8U;
+}
+
+int64_t saved_alarm_ns(const Progress& progress, uint64_t hash) {
+  for (const uint64_t key : {hash, kOtherAlarms}) {
+    if (progress.invalid_since.contains(key)) return progress.invalid_since.at(key);
+  }
+  return 0;
 }
 
 bool same_value(double one, double other) {
@@ -58,10 +80,12 @@ bool same_value(double one, double other) {
 }  // namespace
 
 Readings::Readings(const Instrument& instrument, const Config& config, Checkpoint& checkpoint,
-                   HeldMessages& held, const PulseTimes& times)
+                   HeldMessages& held, const PulseTimes& times, const Clocks& clocks)
     : checkpoint_(checkpoint),
       held_(held),
       times_(times),
+      clocks_(clocks),
+      lead_ns_(instrument.pulse_clock_lead.count()),
       applied_before_ns_(checkpoint.progress.validity_ns) {
   Progress& progress = checkpoint.progress;
   std::map<uint64_t, PackedSensor> saved;
@@ -81,6 +105,8 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
   const uint64_t described = hash_of_sensors(instrument);
   const uint64_t was = std::exchange(progress.described, described);
   const bool redescribed = was != 0 && was != described;
+  // The held alarms may have other times now, so none of them is taken for done with.
+  if (redescribed) progress.validity_ns = applied_before_ns_ = 0;
   const bool all_displaced = std::exchange(progress.readings_displaced, false);
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     for (const Sensor& sensor : instrument.sources[source].sensors) {
@@ -94,7 +120,7 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
       const auto named = progress.readings_by_name.find(sensor.name);
       const LastReading last =
           named == progress.readings_by_name.end() ? LastReading{time_ns, value} : named->second;
-      sensors_[sensor.name] = {
+      State& state = sensors_[sensor.name] = {
           source,
           hash,
           last,
@@ -102,7 +128,12 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
           (flags & kRefusedBit) != 0 || (redescribed && last.time_ns != 0),
           sensor.unit,
           had == hash ? units[had] : "",
-          (flags & kAheadBit) != 0};
+          (flags & kAheadBit) != 0,
+          instrument.sources[source].shares_timing_clock,
+          shift_of(instrument, instrument.sources[source])};
+      if (last.time_ns != 0) state.last.time_ns += state.shift_ns;
+      if ((state.faults & ValidityMessage::kAlarm) != 0)
+        state.invalid_ns = saved_alarm_ns(progress, hash) + state.shift_ns;
       if (all_displaced || (flags & kDisplacedBit) != 0) displaced_.insert(sensor.name);
     }
   }
@@ -111,15 +142,16 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
 std::optional<Incident> Readings::take(const Record& record, const std::string& sensor,
                                        const ReadingMessage& message) {
   const State& state = sensors_.at(sensor);
-  const int64_t time_ns = message.time_ns;
+  const int64_t time_ns = message.time_ns + state.shift_ns;
   const auto conflict = [&](Origin origin) {
     const auto cause = fmt::format("'{}' has two values for one time", sensor);
     return Incident{origin, "conflict", cause, time_ns, 0, state.source};
   };
-  Value value{record.origin, record.written_ns, message.value.value_or(kInvalid)};
+  Value value{record.origin, record.written_ns + state.shift_ns, message.value.value_or(kInvalid)};
   if (!std::isfinite(value.number)) value.number = kInvalid;
-  if (time_ns < state.last.time_ns) {
-    const auto cause = fmt::format("a reading of '{}' came after a newer one", sensor);
+  if (time_ns < state.last.time_ns && !admits_stray({time_ns, sensor}, record.origin)) {
+    const auto cause =
+        fmt::format("a reading of '{}' is left out, as too many came after newer ones", sensor);
     return Incident{record.origin, "late", cause, time_ns, 0, state.source};
   }
   if (time_ns == state.last.time_ns) {
@@ -141,9 +173,12 @@ void Readings::take(const Record& record, const std::string& sensor,
                     const ValidityMessage& message) {
   // A forwarder sends one for each update that happens to have no unit.
   if (message.cause == ValidityMessage::kUnit && message.unit.empty()) return;
+  // Kafka's timestamp may be by either clock.
   const bool dated =
-      is_date(message.time_ns) && message.time_ns - kMaxClockLeadNs <= record.written_ns;
-  int64_t time_ns = dated ? message.time_ns : record.written_ns;
+      is_date(message.time_ns) &&
+      message.time_ns - kMaxClockLeadNs <= record.written_ns + std::max<int64_t>(lead_ns_, 0);
+  int64_t time_ns =
+      dated ? message.time_ns + sensors_.at(sensor).shift_ns : record.written_ns + lead_ns_;
   const bool of_connection = message.cause == ValidityMessage::kConnection;
   if (of_connection) time_ns = order_connection(record.origin, sensor, time_ns, message.valid);
   const auto [partition, offset] = record.origin;
@@ -161,6 +196,43 @@ void Readings::take(const Record& record, const std::string& sensor,
                          was_read(record.origin),
                          message.cause == ValidityMessage::kAlarm});
   }
+}
+
+/// A new bridge also reads those again that have taken effect, so the cursor says which have not.
+bool Readings::admits_stray(const Key& key, Origin origin) {
+  std::vector<uint64_t>& strays = checkpoint_.progress.strays;
+  const uint64_t hash = hash_of_stray(key.second, key.first - sensors_.at(key.second).shift_ns);
+  if (std::ranges::count(strays, hash) > 0) return true;
+  if (was_read(origin) || strays.size() == kMaxStrays) return false;
+  strays.push_back(hash);
+  return true;
+}
+
+/// It is saved as late, and the newer value follows it at once.
+void Readings::give_stray(const Key& key, const Change& change, const Turn& turn) {
+  const auto& [time_ns, sensor] = key;
+  const State& state = sensors_.at(sensor);
+  std::erase(checkpoint_.progress.strays, hash_of_stray(sensor, time_ns - state.shift_ns));
+  State former = state;
+  former.last = {time_ns, change.value.value().number};
+  const Origin origin = change.value.value().origin;
+  Reading stray = former.reading(sensor, turn.pulse.info, time_ns);
+  // It may be in this very pulse, but only a mark tells that it is out of order.
+  const Turn past{turn.step, turn.pulse, turn.incidents, kNeverNs, turn.until_ns};
+  mark(stray, origin, change, true, past);
+  give(std::move(stray), origin, turn.pulse);
+  give(state.restated(sensor, turn.pulse.info), {0, -1}, turn.pulse);
+}
+
+void Readings::give(Reading reading, Origin origin, NumberedPulse& pulse) {
+  State& state = sensors_.at(reading.name);
+  if (!state.shares_clock && clocks_.is_contradicted(pulse.info.time_ns)) {
+    reading.placement = Placing::kUnplaced;
+    reading.earliest = reading.latest = {};
+  }
+  state.is_refused = false;
+  pulse.readings.push_back(std::move(reading));
+  pulse.reading_origins.push_back(origin);
 }
 
 void Readings::note_applied(Origin origin, int64_t time_ns) {
@@ -195,10 +267,14 @@ std::optional<double> Readings::State::value() const {
 Reading Readings::State::reading(const std::string& name, const PulseInfo& pulse,
                                  int64_t time_ns) const {
   const std::optional<double> known = value();
-  Reading reading{pulse.pulse, name, known.value_or(0), time_ns, known.has_value()};
+  Reading reading{pulse.pulse, name, known.value_or(0), time_ns - shift_ns, known.has_value()};
   if (!kafka_unit.empty()) reading.unit = unit;
   if (known) reading.age_ns = std::max<int64_t>(pulse.time_ns - last.time_ns, 0);
   return reading;
+}
+
+Reading Readings::State::restated(const std::string& name, const PulseInfo& pulse) const {
+  return reading(name, pulse, value() ? last.time_ns : pulse.time_ns);
 }
 
 /// A unit that is dated after the last value does not say which unit that value was in.
@@ -224,18 +300,21 @@ void Readings::apply(int64_t time_ns, const std::string& sensor, const Change& c
   State& state = sensors_.at(sensor);
   std::optional<double> given = state.value();
   const bool is_new = change.value && time_ns > state.last.time_ns;
-  const auto give = [&](Origin origin) {
+  const auto give_state = [&](Origin origin) {
     const bool had_value = std::exchange(given, state.value()).has_value();
-    Reading& reading = turn.pulse.readings.emplace_back(
-        state.reading(sensor, turn.pulse.info, std::max(time_ns, state.last.time_ns)));
+    Reading reading = state.reading(sensor, turn.pulse.info, std::max(time_ns, state.last.time_ns));
     // A value that only comes back has happened at no pulse.
     if (given ? is_new : had_value) mark(reading, origin, change, had_value, turn);
-    turn.pulse.reading_origins.push_back(origin);
-    state.is_refused = false;
+    give(std::move(reading), origin, turn.pulse);
   };
   for (const auto& [origin, message] : change.validity) {
     note_applied(origin, time_ns);
-    postponed_.erase(origin);
+    const auto postponed = postponed_.extract(origin);
+    if (message.cause == ValidityMessage::kAlarm &&
+        !heeds_alarm(sensor, {origin, postponed ? postponed.mapped() : time_ns}, message.valid,
+                     turn)) {
+      continue;
+    }
     if (message.cause == ValidityMessage::kUnit) {
       if (turn.step.format >= 5 && state.last.time_ns != 0 && state.kafka_unit.empty() &&
           conversion(message.unit, state.unit) != Conversion()) {
@@ -252,21 +331,22 @@ void Readings::apply(int64_t time_ns, const std::string& sensor, const Change& c
     if (message.cause != ValidityMessage::kConnection) continue;
     connections_[sensor].erase(origin);
     // A disconnection shows even if its end has no later time.
-    if (given && !message.valid) give(origin);
+    if (given && !message.valid) give_state(origin);
   }
-  if (!change.value) {
-    if (state.value() != given) give(change.validity.rbegin()->first);
+  if (!change.value || time_ns < state.last.time_ns) {
+    if (state.value() != given) give_state(change.validity.rbegin()->first);
+    if (change.value) give_stray({time_ns, sensor}, change, turn);
     return;
   }
   if (state.last.time_ns == 0 && state.kafka_unit.empty()) foresee_unit(sensor, state);
   if (time_ns > state.last.time_ns) state.faults &= ~kFormerUnitBit;
   state.faults &= ~kUnwatchedBit;
   state.last = {time_ns, change.value->number};
-  if (state.faults == 0 || given) give(change.value->origin);
+  if (state.faults == 0 || given) give_state(change.value->origin);
 }
 
 std::optional<Incident> Readings::find_doubt(int64_t time_ns, const std::string& sensor,
-                                             const Value& value, const Step& step) const {
+                                             const Value& value) const {
   const State& state = sensors_.at(sensor);
   const auto doubt = [&](const char* kind, const std::string& cause) {
     return Incident{value.origin, kind, cause, time_ns, 0, state.source};
@@ -279,25 +359,25 @@ std::optional<Incident> Readings::find_doubt(int64_t time_ns, const std::string&
     return doubt("conflict",
                  fmt::format("a reading of '{}' came while it was disconnected", sensor));
   }
-  if (!is_by_another_clock(time_ns, value.written_ns, step)) return std::nullopt;
-  return doubt("clock", fmt::format("pulse times are {:.0f} s behind Kafka's clock, so readings "
-                                    "may be placed that much too late",
-                                    to_seconds(Duration(clock_lag_ns(step)))));
+  return std::nullopt;
 }
 
 void Readings::release(const Turn& turn) {
   NumberedPulse& pulse = turn.pulse;
-  // A change makes up to two readings.
-  while (first_ns() < turn.until_ns && pulse.readings.size() + 2 <= ingest::kMaxPulseReadings) {
+  // A change makes up to four readings.
+  while (first_ns() < turn.until_ns && pulse.readings.size() + 4 <= ingest::kMaxPulseReadings) {
     const auto entry = waiting_.extract(waiting_.begin());
     const auto& [time_ns, sensor] = entry.key();
     const Change& change = entry.mapped();
     apply(time_ns, sensor, change, turn);
     if (!change.value) continue;
-    if (auto doubt = find_doubt(time_ns, sensor, *change.value, turn.step))
-      turn.incidents.push_back(*doubt);
+    if (auto doubt = find_doubt(time_ns, sensor, *change.value)) turn.incidents.push_back(*doubt);
   }
   restate(pulse);
+  int64_t& unwatched_ns = checkpoint_.progress.unwatched_until_ns;
+  if (unwatched_ns == 0) return;
+  interrupt();
+  if (first_ns() > unwatched_ns) unwatched_ns = 0;
 }
 
 void Readings::note_unit(const std::string& sensor, const std::string& unit) {
@@ -318,16 +398,17 @@ void Readings::interrupt() {
   }
 }
 
+void Readings::interrupt_at(Origin origin) {
+  interrupt();
+  losses_.push_back(origin);
+}
+
 /// A sensor that Kafka has told nothing of has no value.
 void Readings::restate(NumberedPulse& pulse) {
   for (const Reading& reading : pulse.readings) displaced_.erase(reading.name);
   if (pulse.readings.size() + displaced_.size() > ingest::kMaxPulseReadings) return;
   for (const std::string& sensor : std::exchange(displaced_, {})) {
-    State& state = sensors_.at(sensor);
-    const int64_t time_ns = state.value() ? state.last.time_ns : pulse.info.time_ns;
-    pulse.readings.push_back(state.reading(sensor, pulse.info, time_ns));
-    pulse.reading_origins.push_back({0, -1});
-    state.is_refused = false;
+    give(sensors_.at(sensor).restated(sensor, pulse.info), {0, -1}, pulse);
   }
 }
 
@@ -358,7 +439,24 @@ void Readings::list(std::vector<HeldTime>& times) const {
   }
 }
 
+void Readings::save_alarms() const {
+  std::vector<std::pair<int64_t, uint64_t>> standing;
+  for (const auto& [name, state] : sensors_) {
+    if (state.invalid_ns != 0) standing.emplace_back(state.invalid_ns - state.shift_ns, state.hash);
+  }
+  std::ranges::sort(standing, std::greater());
+  if (standing.size() > kMaxAlarmTimes) {
+    standing.resize(kMaxAlarmTimes);
+    standing.back().second = kOtherAlarms;
+  }
+  checkpoint_.progress.invalid_since.clear();
+  for (const auto& [time_ns, key] : standing) checkpoint_.progress.invalid_since[key] = time_ns;
+}
+
 void Readings::save() const {
+  save_alarms();
+  // Kafka may have lost some that an earlier bridge left waiting.
+  if (first_ns() >= checkpoint_.progress.closed_ns) checkpoint_.progress.strays.clear();
   Progress& progress = checkpoint_.progress;
   std::vector<PackedSensor> packed;
   std::vector<std::string>& units = progress.units = {std::string(), std::string("?")};
@@ -372,7 +470,8 @@ void Readings::save() const {
                            (displaced_.contains(name) ? kDisplacedBit : 0) |
                            (ahead.contains(name) || state.was_ahead ? kAheadBit : 0);
     if (state.last.time_ns == 0 && flags == 0 && state.kafka_unit.empty()) continue;
-    packed.push_back({state.hash | flags, state.last.time_ns, state.last.value});
+    const int64_t own_ns = state.last.time_ns == 0 ? 0 : state.last.time_ns - state.shift_ns;
+    packed.push_back({state.hash | flags, own_ns, state.last.value});
     const std::string& unit = state.kafka_unit;
     size_t position = std::ranges::find(units, unit) - units.begin();
     if (position == units.size() && position < kMaxUnits && unit.size() <= kMaxUnitBytes) {

@@ -12,15 +12,14 @@ namespace {
 
 /// A sensor may last have changed long ago, so a new bridge reads this many earlier messages.
 constexpr int64_t kReadingsLookBack = 10'000;
-/// The same for the veto mask. A run's start may take megabytes.
-constexpr int64_t kMasksLookBack = 1000;
 /// The same for the messages of open pulses, if a cursor does not say where those begin.
 constexpr int64_t kRecallLookBack = 10'000;
 
 uint64_t fingerprint(const Instrument& instrument, const Config& config) {
   const Bytes settings =
       encode(std::pair(std::pair(config.topics, config.names), instrument.pulse_hz));
-  const uint64_t plain = checksum(settings.span()) ^ phasing_of(instrument, config);
+  const uint64_t plain = checksum(settings.span()) ^ phasing_of(instrument, config) ^
+                         static_cast<uint64_t>(instrument.pulse_clock_lead.count());
   return config.pixel_offsets.empty() ? plain
                                       : checksum(encode(config.pixel_offsets).span(), plain);
 }
@@ -28,8 +27,9 @@ uint64_t fingerprint(const Instrument& instrument, const Config& config) {
 int64_t present_offset(const Config& config, const Extent& extent) {
   const TopicUse& use = config.topics.at(extent.partition.topic);
   if (use.has_pulses()) return extent.end;
-  const int64_t look_back = use.readings ? kReadingsLookBack : kMasksLookBack;
-  return std::max(extent.beginning, extent.end - look_back);
+  // The veto mask in force may be of any age, and compaction keeps few messages at any offsets.
+  if (use.runs || extent.compacted) return extent.beginning;
+  return std::max(extent.beginning, extent.end - kReadingsLookBack);
 }
 
 /// Gives the cursor the places of `extents`, in their order. Returns what new ones pass over.
@@ -51,6 +51,7 @@ std::vector<Loss> match_places(const Config& config, const std::vector<Extent>& 
     }
     Place& place =
         cursor.checkpoint.places.emplace_back(known ? *old : Place{extent.partition, first});
+    if (place.topic_id.empty()) place.topic_id = extent.topic_id;
     if (!known && !whole) place.looked_back_end = extent.end;
     if (!known && first > extent.beginning && config.topics.at(extent.partition.topic).has_pulses())
       place.last_passed = --place.next;
@@ -142,7 +143,8 @@ Resumed resume(const Instrument& instrument, const Config& config,
     if (extents[index].replaces(read_end(cursor, index))) {
       cause = from.was_reading ? Loss::kReplacedWhileRead : Loss::kReplaced;
     }
-    losses.push_back({index, cause, extents[index].beginning, from.now_ns, extents[index].end});
+    losses.push_back({index, cause, extents[index].beginning, from.now_ns, extents[index].end,
+                      extents[index].topic_id});
   }
   if (cursor.step) return resumed;
   for (const Loss& loss : losses) note_loss(instrument, config, loss, cursor.checkpoint);
@@ -185,6 +187,7 @@ void note_loss(const Instrument& instrument, const Config& config, const Loss& l
   const std::set<int64_t> skipped = place.skipped();
   if (loss.replaced()) {
     place.replaced_ns = place.written_ns;
+    place.topic_id = loss.topic_id;
     place.validity_end = place.looked_back_end = 0;
     place.last_passed = -1;
   }

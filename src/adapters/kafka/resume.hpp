@@ -13,8 +13,13 @@ struct Extent {
   Partition partition;
   int64_t beginning = 0;
   int64_t end = 0;
-  /// Whether it has another message in place of the last that was read.
+  /// Whether its topic has another id, or it has another message in place of the last that was
+  /// read.
   bool differs = false;
+  /// Empty if Kafka does not tell it.
+  std::string topic_id;
+  /// Only told for a new partition of readings.
+  bool compacted = false;
 
   /// Whether it is not the partition that was read up to `next`, but has taken its place.
   bool replaces(int64_t next) const { return differs || end < next; }
@@ -53,6 +58,7 @@ struct Loss {
   int64_t now_ns = 0;
   /// One past its last offset, at that time.
   int64_t end = 0;
+  std::string topic_id;
 
   bool replaced() const { return cause == kReplaced || cause == kReplacedWhileRead; }
 };

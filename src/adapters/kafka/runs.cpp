@@ -41,7 +41,9 @@ Incident of_another_instrument(Origin origin, const std::string& name, int64_t t
 std::optional<Incident> Runs::take(const Record& record, const RunMessage& message,
                                    bool restoring) {
   const int64_t stated = message.starts ? message.start_ns : message.stop_ns;
-  const int64_t time_ns = stated == 0 ? record.written_ns : stated;
+  const int64_t written_ns = record.written_ns + lead_ns();
+  const int64_t shift_ns = message.clock_lead_ns ? 0 : lead_ns();
+  const int64_t time_ns = stated == 0 ? written_ns : stated + shift_ns;
   const std::string own = config_.instrument_name.value_or(instrument_.name);
   const bool names_this = strcasecmp(message.instrument.c_str(), own.c_str()) == 0;
   const std::string other = names_this ? "" : message.instrument;
@@ -50,17 +52,17 @@ std::optional<Incident> Runs::take(const Record& record, const RunMessage& messa
     return of_another_instrument(record.origin, other, time_ns);
   }
   // A stop may be as far ahead as it likes.
-  if (!is_date(time_ns) && (message.starts || time_ns < record.written_ns)) {
+  if (!is_date(time_ns) && (message.starts || time_ns < written_ns)) {
     return Incident{record.origin, "bad_time", "a run's time is not in milliseconds since 1970",
                     time_ns,       0,          kTimingSource};
   }
-  Job job{message.name, message.job, time_ns, {time_ns, record.written_ns, message.starts}};
+  Job job{message.name, message.job, time_ns, {time_ns, written_ns, message.starts}};
   if (!message.starts) {
-    stops_[{record.written_ns, record.origin}] = {std::move(job), message.clock_lead_ns.has_value(),
-                                                  message.aborts};
+    stops_[{written_ns, record.origin}] = {std::move(job), message.clock_lead_ns.has_value(),
+                                           message.aborts};
     return std::nullopt;
   }
-  job.stop.time_ns = message.stop_ns >= time_ns ? message.stop_ns : kNeverNs;
+  job.stop.time_ns = message.stop_ns + shift_ns >= time_ns ? message.stop_ns + shift_ns : kNeverNs;
   if (!restoring || time_ns > progress_.closed_ns) {
     const std::string& unnamed = message.file.empty() ? message.job : message.file;
     starts_[{time_ns, record.origin}] = {job,
@@ -79,7 +81,7 @@ std::optional<Incident> Runs::take(const Record& record, const RunMessage& messa
 void Runs::take(const Record& record, const VetoMaskMessage& message, bool is_past) {
   const bool dated =
       is_date(message.time_ns) && message.time_ns - kMaxClockLeadNs <= record.written_ns;
-  const Key key{dated ? message.time_ns : record.written_ns, record.origin};
+  const Key key{(dated ? message.time_ns : record.written_ns) + lead_ns(), record.origin};
   if (is_past) {
     std::erase_if(masks_, [&](const auto& mask) {
       const auto [time_ns, origin] = mask.first;
@@ -138,9 +140,9 @@ void Runs::match_stops() {
       ++entry;
       continue;
     }
-    const int64_t lead_ns = progress_.run_clock_lead_ns;
-    if (!by_pulse_clock) stop.stop.time_ns += lead_ns;
-    if (replaces(stop.stop, open->stop, lead_ns)) {
+    const int64_t further_ns = progress_.run_clock_lead_ns;
+    if (!by_pulse_clock) stop.stop.time_ns += further_ns;
+    if (replaces(stop.stop, open->stop, further_ns)) {
       open->stop = stop.stop;
       progress_.run_aborted = aborts;
     }
@@ -202,21 +204,13 @@ bool Runs::recovers(const Job& job) const {
 void Runs::start(Origin origin, const Start& start, Yield& yield) {
   const int64_t time_ns = start.job.start_ns;
   progress_.run = start.job;
-  progress_.run_clock_lead_ns = start.clock_lead_ns.value_or(0);
+  progress_.run_clock_lead_ns = start.clock_lead_ns.value_or(lead_ns()) - lead_ns();
   order(Command::Kind::kStartRun, origin, time_ns, start.title, yield);
-  const auto warn = [&](const char* kind, const std::string& cause) {
-    yield.incidents.push_back({origin, kind, cause, time_ns});
-    yield.omissions.push_back({kTimingSource, progress_.next_pulse, 0, cause});
-  };
-  if (start.periods > 1) {
-    warn("run",
-         fmt::format("the run has {} periods, which its totals add together", start.periods));
-  }
-  if (!start.clock_lead_ns && is_by_another_clock(time_ns, start.job.stop.written_ns, step_)) {
-    warn("clock", fmt::format("pulse times are {:.0f} s behind Kafka's clock, so the run may be "
-                              "cut that much too late",
-                              to_seconds(Duration(clock_lag_ns(step_)))));
-  }
+  if (start.periods <= 1) return;
+  const auto cause =
+      fmt::format("the run has {} periods, which its totals add together", start.periods);
+  yield.incidents.push_back({origin, "run", cause, time_ns});
+  yield.omissions.push_back({kTimingSource, progress_.next_pulse, 0, cause});
 }
 
 void Runs::set_mask(Yield& yield) {

@@ -58,6 +58,8 @@ class Runs {
   /// A time and a message.
   using Key = std::pair<int64_t, Origin>;
 
+  /// A computer's time is taken for UTC, and this brings it to the pulses' clock.
+  int64_t lead_ns() const { return instrument_.pulse_clock_lead.count(); }
   /// Gives the open run the stops that are its own.
   void match_stops();
   bool is_awaited(const Job& stop) const;

@@ -17,6 +17,15 @@ void note_unreadable(Place& place, int64_t written_ns, Duration disorder) {
   until_ns = std::max(until_ns, std::max(written_ns, last_ns) + disorder.count());
 }
 
+void note_lost(Place& place, Duration disorder) {
+  note_unreadable(place, 0, disorder);
+  place.unreadable.back().until_ns = kNeverNs / 2;
+}
+
+void note_lost_since_read(Place& place, int64_t from_ns, Duration disorder) {
+  place.unreadable.push_back({from_ns, place.pulse_ns + disorder.count(), false});
+}
+
 void note_readable(Place& place, int64_t time_ns, Duration disorder) {
   for (UnreadableTimes& times : place.unreadable) {
     // A stale time bounds nothing.

@@ -17,26 +17,12 @@ namespace halvard::kafka {
 /// How far a time may be ahead of a clock before that is worth a doubt.
 inline constexpr int64_t kMaxClockLeadNs = Duration(10s).count();
 
-/// Clocks that are kept right differ by far less.
-inline constexpr int64_t kClockSlackNs = Duration(1s).count();
-
 /// A silence up to this long is taken for pulses with no events.
 inline constexpr int64_t kMaxEmptyNs = Duration(60s).count();
 
 /// From 1980 to 2100. A time in the wrong unit is not.
 constexpr bool is_date(int64_t time_ns) {
   return time_ns >= 315'532'800'000'000'000 && time_ns < 4'102'444'800'000'000'000;
-}
-
-/// How far the pulses' clock may be behind Kafka's, or 0 if there is no sign that it is.
-constexpr int64_t clock_lag_ns(const Step& step) {
-  return step.pulse_lag_ns > kMaxClockLeadNs ? step.pulse_lag_ns : step.steady_lag_ns;
-}
-
-/// Whether a message's time is by Kafka's clock, while the pulses' times are behind that clock.
-constexpr bool is_by_another_clock(int64_t time_ns, int64_t written_ns, const Step& step) {
-  return clock_lag_ns(step) > 0 && written_ns <= time_ns + kMaxClockLeadNs &&
-         written_ns >= time_ns - kMaxClockLeadNs;
 }
 
 template <class T>
