@@ -27,5 +27,5 @@ One summary for everything would have one landmark, and any restore would forget
 10,000 neighbouring runs now take under 100 kB, as the test asks. Where the events between runs are kept, each run still leaves one range of 16 bytes.
 
 - A summary spares all late events. Those that come 512 orders after their run's deletion take room until it is deleted again.
-- If the log is restored into the middle of a summary and the archives are not, runs of up to 19 hours that were deleted are listed as kept. The other way would delete the new history's events.
+- If the log was restored into the middle of a summary and the archives were not, runs of up to 19 hours that were deleted were listed as kept. From format level 4 on, [no summary spans a backup](timing-is-the-witness.md#folding).
 - The sizes of the chunks at deletions' edges, by which an archiver notices a restored backup, grew in the same file. It now keeps the last 256 of each stream.

@@ -16,8 +16,13 @@ Now a deleted run takes a fuller one too. The record shows all eight, but only f
 
 **A false lead** The label is trusted, but retention deletes nothing on its word, since such a file is never called recounted.
 
-**What is open** Known only from reading: if the file had all the run's late events at the backup, and gained more after it, the record keeps the older size. And labels have only numbers, so undone late events can pass for others that were deleted with `--yes` before any file had them.
+**A file that was up to date** If it gained late events only after the backup, the exporter saw that it had changed, could not write another, and left the record alone. A supplement fared alike.
+Now every job of a run without its events looks at the files that the record names. If one's label has more, the record gets its present size and checksum, and counts no more events as filed than before.
 
-**Test** `test_a_restored_record_describes_the_newer_file_of_a_deleted_run`.
+**Equal numbers** Five undone late events passed for five others that were deleted with `--yes` before any file had them. The label now says when the newest of its late events was saved.
+A file from before a restore is older than any batch that came after it, so it is not taken to have that batch. This trusts that the clock is later after a restore than before, as frames' numbers do.
+A checksum of each batch would need no clock, but would grow with a trickle of late events. A file of an earlier release has no such label, and still goes by its numbers.
+
+**Tests** `test_a_restored_record_describes_the_newer_file_of_a_deleted_run` and `tests/e2e/test_restored_files.py`.
 
 The same reading gave three leads, all true: [a hold for a dead source](hold-for-a-dead-source.md), [late batches without a checksum](restored-log-brings-deleted-events-back.md#three-more-ways-back) and [a blocked supplement](write-off-blocks-a-supplement.md).

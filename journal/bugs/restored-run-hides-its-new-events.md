@@ -16,6 +16,7 @@ The exporters write that file too, since the deletion's note [now leaves a job o
 **Cost** Files can have `deleted_pulses`, which may name a few whole pulses too. Loading such a run reads its entries from before the deletion.
 A recount or a reduction needs the whole run, so both still refuse it. Retention never deletes the new events, since no file is recounted.
 
-**What is open** Known only from reading: after 512 later orders, the one for the first pulse is folded into a summary, which the restore may undo whole. An export then fails at the first deleted entry.
+**After 512 later orders** The one for the first pulse was then folded into a summary with the others, which the restore undid whole. The export failed with "has 240 events in the log, but 1440 in the run's totals".
+Orders are now [folded only within one writer](../timing-is-the-witness.md#folding) of the timing stream.
 
-**Tests** `test_an_expired_run_that_goes_on_after_a_restore_gives_its_new_events` and `test_large_batches_of_such_a_run_reach_its_file_too`.
+**Tests** `test_an_expired_run_that_goes_on_after_a_restore_gives_its_new_events`, `test_large_batches_of_such_a_run_reach_its_file_too` and `test_a_run_that_goes_on_is_exported_though_its_deletion_has_been_folded`.

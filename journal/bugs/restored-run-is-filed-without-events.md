@@ -1,4 +1,4 @@
-# A deleted run that goes on after a restore may be filed without its new events
+# A deleted run that goes on after a restore was filed without its new events
 
 **Found by** an independent test of the fix for restored runs, by a model.
 
@@ -8,6 +8,9 @@ The run's automatic file had no events, said that they were deleted, and was nev
 **Cause** By reading: the job falls back to this host's files. `deletions_for` calls an order undone only if another entry stands at its landmark, and the log has not come so far.
 So the order for the whole run counts, the run has no [remainder](restored-run-hides-its-new-events.md), and `job_for` takes the file as final.
 
-**What is open** All of it. No fix was tried, for lack of time. An order could also count as undone if the log contradicts the archive before its landmark.
+**Fix** An order counts only if the timing stream has come to its landmark. Any true order for a run's pulses has one at or before the run's last window, which the reader needs anyway.
+It is part of [one rule for restores](../timing-is-the-witness.md).
 
-**Test** `test_a_deleted_run_that_is_stopped_without_archivers_gets_its_new_events`, which is expected to fail.
+**Cost** An order for late events that was given in the last second may be left out until the timing stream's files catch up. That can only make a read refuse.
+
+**Test** `test_a_deleted_run_that_is_stopped_without_archivers_gets_its_new_events`.

@@ -13,6 +13,7 @@ The run that went on could not be exported, and a recount called it different. I
 
 **Cost** Loading a run reads a few more entries of each source that had signed off.
 
-**What is open** Known only from reading: a source of sensors is still read past its sign-off, since later entries may hold late readings. If it stays away, the file may get undone readings.
+**Sources of sensors** They were still read past their sign-off, since later entries may hold late readings. A file then had an undone reading of 77 K, whether the source had signed off or had never joined.
+Their entries now end at the sign-off of the last join that the [timing stream](../timing-is-the-witness.md) has, which may be later than the run.
 
-**Test** `test_a_source_that_stays_away_gives_the_run_none_of_its_undone_events`.
+**Tests** `test_a_source_that_stays_away_gives_the_run_none_of_its_undone_events` and `test_a_source_of_sensors_that_stays_away_gives_the_run_no_undone_readings`.

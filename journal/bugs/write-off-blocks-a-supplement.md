@@ -8,6 +8,10 @@
 
 **Fix.** The records of the run's files say how many events its deletions took. If those and the ones that are found are all, none is lost.
 
-**What stays.** If the deleted events were in no file, their number is not known, and the later ones are still refused. They stay in the archive.
+**If no file had them.** Their number was then not known, and the later ones were still refused. From format level 4 on, such an order says how many it takes. It leaves out those that have yet to be counted, since it spares them.
 
-**Test.** `AWriteOffAmongDeletedLateEvents.DoesNotKeepLaterOnesFromTheirFile`. `OpenBugLetsLaterOnesBeReadThoughNoFileHadTheDeleted` shows what stays.
+**After 512 later orders.** A summary keeps neither that number nor the order's reach, so the refusal came back, with a file too. An order with such a number is now never folded.
+Only a person gives one, so they stay few. Keeping every order that takes late events was dropped: retention would leave one for each run, at about 70 MB a year for a run a minute.
+For a folded order the reach is that of the run's file, since that file is from before the deletion.
+
+**Tests.** `AWriteOffAmongDeletedLateEvents`, and `ExportCoverTest.AnOrderSaysHowManyLateEventsItTakesThatNoFileHas`.

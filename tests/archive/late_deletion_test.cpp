@@ -1,11 +1,11 @@
 // Late events go with their own pulse, however much later they came.
 
-#include <gtest/gtest-spi.h>
-
 #include "archive/site.hpp"
 #include "base/error.hpp"
 #include "formats/source_record.hpp"
+#include "pipeline/deletion/export_cover.hpp"
 #include "serve/recount/late.hpp"
+#include "storage/archive/deletion_summary.hpp"
 
 namespace halvard::archive {
 namespace {
@@ -100,18 +100,46 @@ class AWriteOffAmongDeletedLateEvents : public LateDeletionTest {
     gone = record_at(kOfFirst);
     const Record kept = record_at(later);
     filed = {{kOfFirst + 1}, gone.gaps_at + 1};
-    Deletion order = order_to_delete(1);
-    order.late = LateBound{order.begin, {{kBank, filed}}};
-    ASSERT_TRUE(give(order).done);
-
-    history = std::make_unique<recount::History>(
-        instrument, recount::Directories{.archives = {{"archive", disks[0]}}});
-    run = load_run(*history, 1, Duration::zero());
     while (instrument.stream_of(source) != kBank) ++source;
     // Those that trickle in share one range.
-    run.summary.late[source] = {gone.gaps.late + kept.gaps.late,
-                                {{gone.gaps_at, kept.gaps_at + 1}}};
+    tally = {gone.gaps.late + kept.gaps.late, {{gone.gaps_at, kept.gaps_at + 1}}};
+  }
+
+  /// As the command does, when the run has only the first ones. So many other orders follow.
+  void delete_them(const catalogue::Record& record, size_t later_orders = 0) {
+    std::vector orders{order_to_delete(1)};
+    const RunPlan plan{.id = 1, .begin = orders[0].begin, .end = orders[0].end};
+    const RunSummary then{.plan = plan,
+                          .totals_at = load().landmark.offset,
+                          .late = {{source, {gone.gaps.late, {{gone.gaps_at, gone.gaps_at + 1}}}}}};
+    orders[0].late =
+        deletion::late_bound(instrument, plan, deletion::cover_of(instrument, then, record), {});
+    for (Pulse pulse{1}; orders.size() <= later_orders; ++pulse)
+      orders.push_back({.begin = pulse, .end = pulse + 1, .given_at = pulse});
+    ASSERT_TRUE(give_all(orders).done);
+    run = load();
+    recount::update_late(record, run);
+    run.summary.late[source] = tally;
     run.written_off[kBank] = {{{kOfFirst - 2}, {kOfFirst + 23}}};
+  }
+
+  recount::Run load() {
+    history = std::make_unique<recount::History>(
+        instrument, recount::Directories{.archives = {{"archive", disks[0]}}});
+    return load_run(*history, 1, Duration::zero());
+  }
+
+  catalogue::Record with_a_file() {
+    return {.exported = {{.landmark = load().landmark,
+                          .sources = {{source, {.late = gone.gaps.late, .reach = filed}}}}}};
+  }
+
+  /// The later ones are read, unless one more is missing than was deleted.
+  void expect_exactly_the_later_ones() {
+    EXPECT_EQ(read(), gone.gaps.late);
+    EXPECT_THAT(found, testing::ElementsAre(Offset{later}));
+    ++run.summary.late[source].events;
+    EXPECT_THAT([&] { read(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("it has lost")));
   }
 
   uint64_t read() {
@@ -122,6 +150,7 @@ class AWriteOffAmongDeletedLateEvents : public LateDeletionTest {
   size_t later = 0;
   Record gone;
   LateReach filed;
+  LateTally tally;
   std::unique_ptr<recount::History> history;
   recount::Run run;
   SourceIndex source = 0;
@@ -129,18 +158,24 @@ class AWriteOffAmongDeletedLateEvents : public LateDeletionTest {
 };
 
 TEST_F(AWriteOffAmongDeletedLateEvents, DoesNotKeepLaterOnesFromTheirFile) {
-  const catalogue::Manifest file{.landmark = run.landmark,
-                                 .sources = {{source, {.late = gone.gaps.late, .reach = filed}}}};
-  recount::update_late(catalogue::Record{.exported = file}, run);
-  EXPECT_EQ(read(), gone.gaps.late);
-  EXPECT_THAT(found, testing::ElementsAre(Offset{later}));
-
-  ++run.summary.late[source].events;
-  EXPECT_THAT([&] { read(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("it has lost")));
+  delete_them(with_a_file());
+  expect_exactly_the_later_ones();
 }
 
-TEST_F(AWriteOffAmongDeletedLateEvents, OpenBugLetsLaterOnesBeReadThoughNoFileHadTheDeleted) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(read()), "it has lost");
+TEST_F(AWriteOffAmongDeletedLateEvents, LetsLaterOnesBeReadThoughNoFileHadTheDeleted) {
+  delete_them({});
+  expect_exactly_the_later_ones();
+}
+
+TEST_F(AWriteOffAmongDeletedLateEvents, LetsLaterOnesBeReadThoughTheOrderIsFolded) {
+  delete_them(with_a_file(), kOrdersKept);
+  ASSERT_TRUE(run.has_folded_deletion);
+  expect_exactly_the_later_ones();
+}
+
+TEST_F(AWriteOffAmongDeletedLateEvents, LetsLaterOnesBeReadHoweverManyOrdersFollowOneWithoutAFile) {
+  delete_them({}, kOrdersKept);
+  expect_exactly_the_later_ones();
 }
 
 TEST_F(LateDeletionTest, LaterChunksAreSearchedOnlyOnce) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/at_level.hpp"
 #include "model/instrument/load.hpp"
 
 namespace halvard::deletion {
@@ -91,6 +92,24 @@ TEST_F(ExportCoverTest, LateEventsAreSparedUntilTheyAreCounted) {
   const LateReach reach = late_bound(instrument, run.plan, cover(), uncounted).reach.at("x/a");
   EXPECT_TRUE(reach.covers({5}, {35}));
   EXPECT_FALSE(reach.covers({9}, {60}));
+}
+
+TEST_F(ExportCoverTest, AnOrderSaysHowManyLateEventsItTakesThatNoFileHas) {
+  const auto unfiled = [this](const LateBacklog& uncounted) {
+    return late_bound(instrument, run.plan, cover(), uncounted).unfiled["x/a"];
+  };
+  come_late(3, {30});
+  come_late(7, {60});
+  record.late.sources[kBank] = {.end = {80}, .tallies = {.saved = 3}};
+  EXPECT_EQ(unfiled({{{kBank, {{{60}, {66}}}}}}), 3U);
+  record.late.sources[kBank] = {.end = {90}, .tallies = {.saved = 10}};
+  EXPECT_EQ(unfiled({}), 10U);
+  {
+    const AtLevel unraised(kFirstLevel);
+    EXPECT_EQ(unfiled({}), 0U);
+  }
+  record.exported = file(100);
+  EXPECT_EQ(unfiled({}), 0U);
 }
 
 TEST_F(ExportCoverTest, CountedLateEventsAreSparedUntilABackfilledHistogramHasThem) {

@@ -75,6 +75,39 @@ TEST(Deletions, OfAnOldRunIsKeptAsItIsWhileItIsAmongTheLastGiven) {
   EXPECT_TRUE(list.covers("i/bank", events_of(order.begin, 1)));
 }
 
+// A restore forgets the orders and summaries whose landmarks it has undone.
+TEST(Deletions, ThatAreFoldedOutlastARestoreJustAsTheOrdersWould) {
+  constexpr RunId kRuns = 1000;
+  // The timing stream has an entry for each pulse, and a new writer within every seventh run.
+  const auto writer_of = [](Offset entry) { return Offset{(entry.value + 650) / 700 * 700 + 1}; };
+  std::vector<Deletion> orders;
+  Deletions list;
+  for (RunId run = 1; run <= kRuns; ++run) {
+    for (Deletion& order : orders_for(run)) {
+      order.landmark = {{Offset{order.end.value}}};
+      order.writer_from = writer_of(order.landmark->offset);
+      list.add(orders.emplace_back(order));
+    }
+  }
+  for (const Offset backup : {Offset{750}, Offset{70'050}}) {
+    const auto is_undone = [&](const Deletion& one) { return one.landmark->offset >= backup; };
+    Deletions kept{.all = list.all};
+    std::erase_if(kept.all, is_undone);
+    for (const Deletion& order : orders)
+      EXPECT_EQ(kept.covers("i/bank", events_of(order.end - 1)), !is_undone(order)) << order.run;
+  }
+}
+
+// Archivers of the release before compare their digests with this one's.
+TEST(Deletions, WithoutTheFieldsOfLevel4AreStoredAsBefore) {
+  const auto fields_of = [](const auto& value) { return encode(value).span().front() & 0xFU; };
+  EXPECT_EQ(fields_of(Deletion()), 12U);
+  EXPECT_EQ(fields_of(archive::LateBound()), 2U);
+  const Deletion order{.late = {{.unfiled = {{"i/bank", 5}}}}, .writer_from = {7}};
+  EXPECT_EQ(decode<Deletion>(encode(order)).value().late, order.late);
+  EXPECT_EQ(decode<Deletion>(encode(order)).value().writer_from, order.writer_from);
+}
+
 // Each hears of some orders in any order, and then they only exchange their lists.
 TEST(Deletions, AreAgreedOnHoweverTheyWereLearnt) {
   std::mt19937_64 random(1);
@@ -85,6 +118,7 @@ TEST(Deletions, AreAgreedOnHoweverTheyWereLearnt) {
       order.end = order.end + 20'000 * run;
       order.given_at = Pulse{random() % 50};
       order.by = random() % 2 == 0 ? "ada" : "retention";
+      order.writer_from = Offset{run / 50};
       orders.push_back(order);
     }
     orders.push_back({.entries = {Offset{run}, Offset{run + 1}}, .only = "i/frames"});

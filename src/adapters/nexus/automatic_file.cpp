@@ -47,6 +47,11 @@ std::optional<Label> held_by(const fs::path& path, const std::string& identity) 
   return label && label->identity == identity ? label : std::nullopt;
 }
 
+/// Their number cannot tell: a file from before a restore may have as many that were undone.
+bool lacks_newer_late(const Label& file, const recount::Run& run) {
+  return file.late_ns && *file.late_ns < newest_late_ns(run);
+}
+
 void make_lasting_folder(const fs::path& folder) {
   std::error_code failure;
   if (fs::is_directory(folder, failure)) return;
@@ -161,7 +166,7 @@ std::optional<AutomaticFile::Found> AutomaticFile::find_first_with_all(
   for (int number = 1; fs::exists(fs::symlink_status(namesake(first_, number))); ++number) {
     const fs::path path = namesake(first_, number);
     const std::optional<Label> held = held_by(path, identity_);
-    if (!held || held->doubts < first.doubts ||
+    if (!held || held->doubts < first.doubts || lacks_newer_late(*held, run) ||
         !std::ranges::equal(held->sources, first.sources, has_all))
       continue;
     first.path = path;
@@ -174,6 +179,7 @@ std::optional<AutomaticFile::Found> AutomaticFile::find_first_with_all(
 
 std::optional<AutomaticFile::Found> AutomaticFile::find_fullest(const recount::Run& run) const {
   catalogue::Manifest best{.landmark = run.landmark, .host = name_of_this_host()};
+  catalogue::HeldEvents all;
   uint64_t most = 0;
   for (int number = 1; fs::exists(fs::symlink_status(namesake(first_, number))); ++number) {
     const fs::path path = namesake(first_, number);
@@ -183,14 +189,34 @@ std::optional<AutomaticFile::Found> AutomaticFile::find_fullest(const recount::R
     if (events <= most) continue;
     most = events;
     best.path = path;
-    best.sources = label.sources;
+    best.sources = all = label.sources;
+    for (auto& [source, held] : best.sources)
+      held.late = lacks_newer_late(label, run) ? 0 : held.late;
     best.doubts = std::min(label.doubts, amount_of_late_doubt(run.summary));
   }
   if (most == 0) return std::nullopt;
   best.bytes = fs::file_size(best.path);
   best.checksum = checksum_of_file(best.path);
   best.automatic = true;
-  return Found{best, best.sources};
+  return Found{best, all};
+}
+
+std::optional<AutomaticFile::Found> AutomaticFile::find_grown(const Instrument& instrument,
+                                                              const recount::Run& run,
+                                                              catalogue::Manifest recorded) {
+  const std::optional<Label> label = held_by(recorded.path, identity_of(instrument, run));
+  const auto has_more = [&recorded](const auto& source) {
+    return source.second.late > recorded.of(source.first).late;
+  };
+  if (!label || !holds_all(label->sources, recorded.sources) ||
+      (label->doubts <= recorded.doubts && std::ranges::none_of(label->sources, has_more))) {
+    return std::nullopt;
+  }
+  const uint64_t checksum = checksum_of_file(recorded.path);
+  if (std::exchange(recorded.checksum, checksum) == checksum) return std::nullopt;
+  recorded.bytes = fs::file_size(recorded.path);
+  recorded.recounted = false;
+  return Found{recorded, label->sources};
 }
 
 bool AutomaticFile::takes_over(const fs::path& path, const catalogue::Manifest& manifest,

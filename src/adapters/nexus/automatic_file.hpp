@@ -38,8 +38,13 @@ class AutomaticFile {
   /// deleted. A restore may have undone the record of its being written again.
   std::optional<Found> find_first_with_all(const recount::Run& run,
                                            const catalogue::Manifest& supplement) const;
-  /// The run's file with the most events, unless none has any. Both parts have its label's numbers.
+  /// The run's file with the most events, unless none has any. Both parts have its label's numbers,
+  /// but the manifest has no late events if the run's newest came after the file.
   std::optional<Found> find_fullest(const recount::Run& run) const;
+  /// The recorded file as it is now, if it has been written again with more, and a restore has
+  /// undone the record of that.
+  static std::optional<Found> find_grown(const Instrument& instrument, const recount::Run& run,
+                                         catalogue::Manifest recorded);
 
  private:
   std::filesystem::path partial_of(uint32_t writer) const;

@@ -338,8 +338,7 @@ catalogue::Manifest export_partial(recount::History& history, const recount::Run
         behind->keep_up();
         progress(events);
       });
-      write_label(root, identity_of(history.instrument(), run), written,
-                  amount_of_late_doubt(run.summary));
+      write_label(root, history.instrument(), run, written);
     });
     behind.value().finish();
     manifest = read_back(partial, history.instrument(), written);

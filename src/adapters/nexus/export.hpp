@@ -35,7 +35,11 @@ struct Label {
   std::map<SourceIndex, catalogue::ExportedSource> sources;
   /// As in a `Manifest`.
   uint64_t doubts = 0;
+  /// As `newest_late_ns` was. Earlier releases did not say.
+  std::optional<int64_t> late_ns;
 };
+/// When the last of the run's late events was saved, or 0.
+int64_t newest_late_ns(const recount::Run& run);
 /// Nothing if the file is something else, or cannot be read.
 std::optional<Label> read_label(const std::filesystem::path& file);
 
@@ -57,8 +61,8 @@ using WrittenEvents = std::map<SourceIndex, WrittenSource>;
 catalogue::Manifest read_back(const std::filesystem::path& file, const Instrument& instrument,
                               const WrittenEvents& written);
 
-void write_label(const Node& root, const std::string& identity, const WrittenEvents& written,
-                 uint64_t doubts);
+void write_label(const Node& root, const Instrument& instrument, const recount::Run& run,
+                 const WrittenEvents& written);
 /// Adds the run's fields, its holds and its sensors' means to an entry with its sample and logs.
 void write_run_record(const Node& entry, const recount::Run& run);
 

@@ -6,6 +6,7 @@
 
 #include "adapters/nexus/export.hpp"
 #include "base/error.hpp"
+#include "pipeline/frames/late_events.hpp"
 #include "platform/files.hpp"
 
 namespace halvard::nexus {
@@ -15,6 +16,7 @@ constexpr const char* kIdentityLabel = "halvard_run";
 /// For each source: its number, its events, its late events, and those that had been deleted.
 constexpr const char* kHeldLabel = "halvard_events";
 constexpr const char* kDoubtsLabel = "halvard_doubts";
+constexpr const char* kLateLabel = "halvard_late_ns";
 constexpr off_t kChecksumStepBytes = off_t{1} << 20;
 /// A log's writes on the same disk wait for as much.
 constexpr off_t kReadAheadBytes = off_t{2} << 20;
@@ -62,10 +64,19 @@ std::string identity_of(const Instrument& instrument, const recount::Run& run) {
   return fmt::format("{:016x}", checksum(encode(std::pair(instrument.name, run.landmark)).span()));
 }
 
-void write_label(const Node& root, const std::string& identity, const WrittenEvents& written,
-                 uint64_t doubts) {
-  root.set(kIdentityLabel, identity);
-  if (doubts > 0) root.set(kDoubtsLabel, std::to_string(doubts));
+int64_t newest_late_ns(const recount::Run& run) {
+  int64_t newest = 0;
+  for (const auto& [source, late] : run.late.sources) newest = std::max(newest, late.received_ns);
+  return newest;
+}
+
+void write_label(const Node& root, const Instrument& instrument, const recount::Run& run,
+                 const WrittenEvents& written) {
+  root.set(kIdentityLabel, identity_of(instrument, run));
+  if (const uint64_t doubts = amount_of_late_doubt(run.summary); doubts > 0)
+    root.set(kDoubtsLabel, std::to_string(doubts));
+  if (const int64_t late_ns = newest_late_ns(run); late_ns != 0)
+    root.set(kLateLabel, std::to_string(late_ns));
   std::vector<double> rows;
   for (const auto& [source, its] : written) {
     const catalogue::ExportedSource& held = its.meant;
@@ -79,6 +90,8 @@ std::optional<Label> read_label(const std::filesystem::path& file) try {
   const Node root = Node::open(file);
   Label label{root.attribute(kIdentityLabel)};
   label.doubts = std::strtoull(root.attribute(kDoubtsLabel).c_str(), nullptr, 10);
+  if (const std::string late_ns = root.attribute(kLateLabel); !late_ns.empty())
+    label.late_ns = std::strtoll(late_ns.c_str(), nullptr, 10);
   std::vector<uint64_t> rows;
   for (const double number : root.attribute_numbers(kHeldLabel)) {
     if (!(number >= 0) || number > 0x1p53) return std::nullopt;

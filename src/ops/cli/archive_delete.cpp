@@ -169,7 +169,7 @@ class DeleteCommand {
     const Pulse now = runs_.frame_state().published;
     for (Deletion& one : orders) {
       one.by = user_name();
-      if (one.begin < one.end) one.landmark = runs_.landmark_of(deletion::landmark_pulse(one, now));
+      if (one.begin < one.end) runs_.anchor_of(deletion::landmark_pulse(one, now)).tie(one);
     }
     return orders;
   }
@@ -178,12 +178,12 @@ class DeleteCommand {
                                        const Stretches& counted) {
     std::vector<Deletion> orders = deletion::orders_between_runs(plans, counted);
     if (orders.empty()) return orders;
-    const std::optional<log::Landmark> landmark =
-        runs_.landmark_of(std::ranges::max(orders, {}, &Deletion::end).end);
+    const deletion::Anchor anchor =
+        runs_.anchor_of(std::ranges::max(orders, {}, &Deletion::end).end);
     const std::string by = user_name();
     for (Deletion& one : orders) {
       one.by = by;
-      one.landmark = landmark;
+      anchor.tie(one);
     }
     return orders;
   }

@@ -124,6 +124,23 @@ std::optional<exports::Outcome> find_forgotten_file(const cluster::Cluster& clus
   return exports::Outcome{.manifest = found->manifest, .found = found->held};
 }
 
+/// A file that cannot be written again stays the run's, so the record must say what it is now.
+std::optional<exports::Outcome> restate_grown_file(const Instrument& instrument,
+                                                   const recount::Run& run) {
+  for (const bool is_supplement : {false, true}) {
+    for (const catalogue::Manifest& file : is_supplement ? run.supplements : run.files) {
+      const auto found =
+          file.automatic ? nexus::AutomaticFile::find_grown(instrument, run, file) : std::nullopt;
+      if (!found) continue;
+      return exports::Outcome{.manifest = found->manifest,
+                              .is_supplement = is_supplement,
+                              .found = found->held,
+                              .restates = true};
+    }
+  }
+  return std::nullopt;
+}
+
 exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOptions& options,
                                 RunChoice::Saved saved) {
   recount::History& history = saved.history;
@@ -142,6 +159,8 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
   const std::string lack =
       is_first && run.remainder ? "" : why_without_events(history.instrument(), run);
   if (lack.empty()) require_late_counted(run);
+  const auto restated = lack.empty() ? std::nullopt : restate_grown_file(history.instrument(), run);
+  if (restated && renews) return *restated;
   exports::Outcome outcome;
   auto which = nexus::ExportedEvents::kAll;
   if (options.is_supplement ||
@@ -178,6 +197,8 @@ exports::Outcome write_run_file(const cluster::Cluster& cluster, const JobOption
     if (auto first = file.find_first_with_all(run, outcome.manifest))
       return {.manifest = first->manifest, .found = first->held};
   }
+  // The job comes again for its supplement.
+  if (restated) return *restated;
   outcome.manifest.path = file.publish(outcome.manifest, is_undone);
   return outcome;
 }

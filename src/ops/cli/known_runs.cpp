@@ -2,7 +2,6 @@
 
 #include "base/error.hpp"
 #include "formats/source_record.hpp"
-#include "pipeline/deletion/landmark_search.hpp"
 #include "serve/recount/run_records.hpp"
 #include "storage/log/record_reader.hpp"
 
@@ -166,12 +165,12 @@ std::vector<RunPlan> KnownRuns::plans(bool search) {
   return plans;
 }
 
-std::optional<log::Landmark> KnownRuns::landmark_of(Pulse end) {
-  if (end == Pulse{}) return std::nullopt;
-  std::optional<log::Landmark> found;
+deletion::Anchor KnownRuns::anchor_of(Pulse end) {
+  if (end == Pulse{}) return {};
+  deletion::Anchor found;
   bool over = false;
-  const auto search = deletion::search_landmark(*log_, instrument_, end, [&](auto landmark) {
-    found = landmark;
+  const auto search = deletion::search_landmark(*log_, instrument_, end, [&](const auto& anchor) {
+    found = anchor;
     over = true;
   });
   env_.run_until([&] { return over; }, kLandmarkPatience);

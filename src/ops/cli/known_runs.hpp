@@ -2,6 +2,7 @@
 
 #include "cluster/access/cluster.hpp"
 #include "ops/cli/catalogue_operator.hpp"
+#include "pipeline/deletion/landmark_search.hpp"
 #include "pipeline/frames/follower.hpp"
 
 namespace halvard::cli {
@@ -22,7 +23,7 @@ class KnownRuns {
   RunPlan plan_of(RunId run);
   RunId newest();
   /// The entry of the timing stream that closes the pulses before `end`, unless it is out of reach.
-  std::optional<log::Landmark> landmark_of(Pulse end);
+  deletion::Anchor anchor_of(Pulse end);
 
  private:
   /// For a run whose record is lost, and which begins no earlier than `earliest`.

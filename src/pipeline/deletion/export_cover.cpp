@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/levels.hpp"
+
 namespace halvard::deletion {
 namespace {
 
@@ -49,6 +51,7 @@ ExportCover cover_of(const Instrument& instrument, const RunSummary& run,
     const KnownLate known(run, record.late, source);
     const uint64_t lacking = known.events - std::min(known.events, filed);
     cover.late_lacking += lacking;
+    if (lacking > 0) cover.unfiled.emplace(source, known);
     if (known.unbinned > 0) cover.unbinned[source] = known.unbinned;
     cover.reach[source] = filed > 0 && lacking == 0 ? (*best)->of(source).reach : known.reach;
   }
@@ -78,7 +81,12 @@ archive::LateBound late_bound(const Instrument& instrument, const RunPlan& plan,
   for (auto [source, reach] : cover.reach) {
     if (cover.unbinned.contains(source)) continue;
     reach.came_before = std::min(reach.came_before, uncounted.first_of(source));
-    if (reach != LateReach()) bound.reach[instrument.stream_of(source)] = reach;
+    if (reach == LateReach()) continue;
+    bound.reach[instrument.stream_of(source)] = reach;
+    if (!cover.unfiled.contains(source) || known_level() < kLevel4) continue;
+    const KnownLate& known = cover.unfiled.at(source);
+    const uint64_t taken = known.events - (reach == known.reach ? 0 : known.awaited);
+    if (taken > 0) bound.unfiled[instrument.stream_of(source)] = taken;
   }
   return bound;
 }

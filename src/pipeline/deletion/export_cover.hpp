@@ -18,6 +18,8 @@ struct ExportCover {
   uint64_t late_lacking = 0;
   /// By source, the late events that files hold, or all that are known if some are lacking.
   std::map<SourceIndex, LateReach> reach;
+  /// By source, all that are known, if some are lacking.
+  std::map<SourceIndex, KnownLate> unfiled;
   /// By source, how many late events a backfilled histogram still lacks, if any.
   std::map<SourceIndex, uint64_t> unbinned;
   /// The files on which all this rests.

@@ -29,7 +29,9 @@ struct Outcome {
   bool is_left = false;
   /// What a file holds that was found, and not written. It may have more late events than the run.
   catalogue::HeldEvents found;
-  MSGPACK_DEFINE(error, manifest, is_supplement, without_events, recount, is_left, found)
+  /// That file is the one that the record names, and has grown since.
+  bool restates = false;
+  MSGPACK_DEFINE(error, manifest, is_supplement, without_events, recount, is_left, found, restates)
 };
 
 inline constexpr uint64_t kFilePartBytes = uint64_t{1} << 20;

@@ -98,7 +98,8 @@ bool is_filed_whole(const Instrument& instrument, const catalogue::Record& recor
 bool record_outcome(const Instrument& instrument, const Job& job, const Outcome& outcome,
                     int64_t time_ns, catalogue::Record& record) {
   const std::optional<NewestFile> newest = newest_file_of(record);
-  const bool renews = newest && newest->path == job.instead_of && outcome.error.empty();
+  const bool renews =
+      outcome.restates || (newest && newest->path == job.instead_of && outcome.error.empty());
   if (!renews && !job_for(instrument, record)) return false;
   json file = file_note_in(record);
   const auto save = [&](const char* name, json note) {
@@ -114,6 +115,7 @@ bool record_outcome(const Instrument& instrument, const Job& job, const Outcome&
   const auto slot =
       outcome.is_supplement ? &catalogue::Record::supplement : &catalogue::Record::exported;
   const std::optional<Manifest> earlier = with_own_files(record).*slot;
+  if (outcome.restates && (!earlier || earlier->path != manifest.path)) return false;
   if (manifest.landmark.offset != record.summary.value().totals_at ||
       (earlier && (renews ? knows_more(*earlier, manifest) : !knows_more(manifest, *earlier)))) {
     return false;

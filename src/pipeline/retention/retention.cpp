@@ -214,9 +214,9 @@ void Retention::find_landmarks(const Orders& orders, size_t next,
   const archive::Deletion& last = (*orders)[end - 1];
   waiting_ = deletion::search_landmark(
       log_, instrument_, deletion::landmark_pulse(last, last.given_at),
-      [this, orders, next, end, done](std::optional<log::Landmark> landmark) {
-        if (!landmark && orders->front().takes_bins()) return rest(kFirstRetry);
-        for (size_t index = next; index < end; ++index) (*orders)[index].landmark = landmark;
+      [this, orders, next, end, done](const deletion::Anchor& anchor) {
+        if (!anchor.landmark && orders->front().takes_bins()) return rest(kFirstRetry);
+        for (size_t index = next; index < end; ++index) anchor.tie((*orders)[index]);
         step_ = env_.after({}, [this, orders, end, done] { find_landmarks(orders, end, done); });
       });
 }

@@ -25,13 +25,24 @@ bool lies_within(const LateReach& inner, const LateReach& outer) {
   return inner.end <= outer.end && inner.came_before <= outer.came_before;
 }
 
-/// How many of a source's late events its files show to be deleted, at least.
+/// How far the run's deletions reach among a source's late events, at least.
+LateReach deleted_reach(const Run& run, SourceIndex source) {
+  LateReach reach = run.late_deleted.contains(source) ? run.late_deleted.at(source) : LateReach();
+  // A file with all the run's events is from before the deletion, which took what it holds.
+  for (const catalogue::Manifest& file : run.files) {
+    if (run.has_folded_deletion && !run.remainder) reach = widest(reach, file.of(source).reach);
+  }
+  return reach;
+}
+
+/// How many of those its orders or its files show there to be, at least.
 uint64_t surely_deleted(const Run& run, SourceIndex source, const LateReach& deleted) {
-  uint64_t most = 0;
-  for (const catalogue::HeldEvents& file : run.filed) {
-    if (!file.contains(source)) continue;
-    const catalogue::ExportedSource& held = file.at(source);
-    most = std::max(most, held.late_deleted + (lies_within(held.reach, deleted) ? held.late : 0));
+  uint64_t most = run.unfiled_deleted.contains(source) ? run.unfiled_deleted.at(source) : 0;
+  for (const auto* files : {&run.files, &run.supplements}) {
+    for (const catalogue::Manifest& file : *files) {
+      const catalogue::ExportedSource held = file.of(source);
+      most = std::max(most, held.late_deleted + (lies_within(held.reach, deleted) ? held.late : 0));
+    }
   }
   return most;
 }
@@ -152,10 +163,13 @@ void update_late(const catalogue::Record& record, Run& run) {
   } else if (record.summary) {
     return;
   }
-  for (const auto slot : catalogue::Record::kManifests) {
-    const std::optional<catalogue::Manifest>& file = record.*slot;
-    if (file && file->landmark == run.landmark) run.filed.push_back(file->sources);
-  }
+  const auto add = [&run](const std::optional<catalogue::Manifest>& file, auto& list) {
+    if (file && file->landmark == run.landmark) list.push_back(*file);
+  };
+  add(record.exported, run.files);
+  add(record.exported_by_hand, run.files);
+  add(record.supplement, run.supplements);
+  add(record.supplement_by_hand, run.supplements);
   if (record.late.at > run.late.at) run.late = record.late;
   if (record.summary || !record.reductions.empty()) run.reductions = record.reductions;
 }
@@ -198,8 +212,7 @@ uint64_t read_late(History& history, const Run& run, SourceIndex source, const V
   const KnownLate known = known_late(run, source);
   const std::string stream = history.instrument().stream_of(source);
   const RunId id = run.summary.plan.id;
-  LateSearch search{history, run, stream, known.reach, visit};
-  if (run.late_deleted.contains(source)) search.deleted = run.late_deleted.at(source);
+  LateSearch search{history, run, stream, known.reach, visit, deleted_reach(run, source)};
   for (const PulseRange& came_in : known.came_in) search.walk(came_in);
   if (search.stripped > 0 && !run.deleted_by)
     throw Error("the raw events of run {} have been deleted meanwhile", id);

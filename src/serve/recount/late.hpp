@@ -17,6 +17,10 @@ void update_late(History& history, Run& run);
 /// `read_late`, or if they keep to a history that a restore has undone.
 void await_late(History& history, Run& run);
 
+inline LateReach widest(const LateReach& one, const LateReach& other) {
+  return {std::max(one.end, other.end), std::max(one.came_before, other.came_before)};
+}
+
 inline KnownLate known_late(const Run& run, SourceIndex source) {
   return {run.summary, run.late, source};
 }

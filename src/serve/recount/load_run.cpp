@@ -5,7 +5,9 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "pipeline/ingest/state/state.hpp"
 #include "serve/recount/entries.hpp"
+#include "serve/recount/late.hpp"
 #include "serve/recount/lost_pulses.hpp"
 #include "serve/recount/remainder.hpp"
 #include "serve/recount/run_records.hpp"
@@ -57,12 +59,15 @@ std::optional<Offset> catalogued_totals(History& history, RunId id) {
 void add_deletion(const Instrument& instrument, const archive::Deletion& order, Run& run) {
   if (!run.deleted_by) run.deleted_by = order.by;
   if (order.end < run.end()) return;
+  run.has_folded_deletion = run.has_folded_deletion || order.summary;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     const std::string stream = instrument.stream_of(source);
     if (!order.applies_to(stream) || (order.late && !order.late->reach.contains(stream))) continue;
     const LateReach taken = order.late ? order.late->reach.at(stream) : LateReach{Offset::max()};
-    LateReach& all = run.late_deleted[source];
-    all = {std::max(all.end, taken.end), std::max(all.came_before, taken.came_before)};
+    run.late_deleted[source] = widest(run.late_deleted[source], taken);
+    if (!order.late || !order.late->unfiled.contains(stream)) continue;
+    uint64_t& events = run.unfiled_deleted[source];
+    events = std::max(events, order.late->unfiled.at(stream));
   }
 }
 
@@ -126,8 +131,18 @@ void load_totals(History& history, RunId id, const std::optional<RunSummary>& li
   run.remainder = remainder_of(deletions, run);
 }
 
-/// Ends the source's entries, whose last has `join` signed off, at that sign-off. A later join adds
-/// no events to the run, unless a restore has undone it. Returns the watermark there.
+/// The source's last join that the timing stream has, if it can tell.
+std::optional<uint64_t> newest_join(const History& history, SourceIndex source) {
+  const std::string stream = history.instrument().stream_of(kTimingSource);
+  const std::optional<log::Entry> last =
+      history.find(stream, std::max(history.end(stream), Offset{1}) - 1);
+  const auto state = last ? decode<ingest::StreamState>(last->state) : std::nullopt;
+  if (!state || !state->timing) return std::nullopt;
+  return source < state->timing->joins.size() ? state->timing->joins[source] : 0;
+}
+
+/// Ends the source's entries, whose last has `join` signed off, at that sign-off. Returns the
+/// watermark there.
 Pulse end_at_sign_off(const History& history, Run& run, SourceIndex source, uint64_t join,
                       Pulse watermark) {
   const std::string stream = history.instrument().stream_of(source);
@@ -163,34 +178,38 @@ Pulse end_at_sign_off(const History& history, Run& run, SourceIndex source, uint
   return lacking.end;
 }
 
-/// Goes on to the source's watermark if there is one, but with events not past the sign-off of the
-/// run's last join. Those before `first` are left out.
+/// Goes on to the source's watermark if there is one. Those before `first` are left out.
+///
+/// A source adds nothing without a join in the timing stream, so whatever follows the last one's
+/// sign-off was undone by a restore. Only readings can come with a join that is later than the run.
 void find_entries(History& history, Run& run, SourceIndex source, Offset first) {
   const std::string stream = history.instrument().stream_of(source);
   const bool joined = !run.windows.empty() && source < run.windows.back().joins.size();
   const uint64_t last_join = joined ? run.windows.back().joins[source] : 0;
-  bool signed_off = last_join == 0;
   store::OffsetRange& range = run.entries[source] = from_pulse(history, stream, run.begin());
   store::OffsetRange last = from_pulse(history, stream, run.end());
   range.begin = std::max(range.begin, first);
   last.begin = std::max(last.begin, first);
   Pulse watermark;
+  uint64_t ended_joins = 0;
   const bool closed = find_entry_in<Record>(
       history, stream, run.readable(stream, last),
       [&](Record& record, const log::Entry& entry) {
-        signed_off = record.signed_off >= last_join;
+        ended_joins = record.signed_off;
         range.end = entry.offset + 1;
         watermark = record.closed;
         return record.closed >= run.end();
       },
       Detail::kDigest);
-  if (!closed && !signed_off && !run.summary.lost.contains(source))
+  if (!closed && ended_joins < last_join && !run.summary.lost.contains(source))
     throw cut_short(history, stream);
-  if (history.instrument().sources[source].has_events()) {
-    if (signed_off && range.begin < range.end)
-      watermark = end_at_sign_off(history, run, source, last_join, watermark);
-    add_range(run.not_live[source], run.recorded_part({watermark, run.end()}));
-  }
+  const bool has_events = history.instrument().sources[source].has_events();
+  const uint64_t join =
+      has_events ? last_join
+                 : std::max(last_join, newest_join(history, source).value_or(UINT64_MAX));
+  if (ended_joins >= join && range.begin < range.end)
+    watermark = end_at_sign_off(history, run, source, join, watermark);
+  if (has_events) add_range(run.not_live[source], run.recorded_part({watermark, run.end()}));
 }
 
 /// Notes the run's pulses that a source's written-off entries may have told about.

@@ -59,10 +59,15 @@ struct Run {
   PulseRanges deleted;
   /// By source, how far its own deletions reach among its late events.
   std::map<SourceIndex, LateReach> late_deleted;
+  /// As `archive::LateBound::unfiled`, by source.
+  std::map<SourceIndex, uint64_t> unfiled_deleted;
+  /// Whether an order is left only in a summary, which does not say that reach.
+  bool has_folded_deletion = false;
   /// As `archive::Deletions::late_batches`.
   std::vector<uint64_t> deleted_batches;
-  /// What each of its files holds.
-  std::vector<catalogue::HeldEvents> filed;
+  /// The files that its record names.
+  std::vector<catalogue::Manifest> files;
+  std::vector<catalogue::Manifest> supplements;
   /// By stream, the entries that are written off, and that no copy has brought back.
   std::map<std::string, log::Ranges> written_off;
 

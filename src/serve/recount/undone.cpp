@@ -83,10 +83,11 @@ bool ignore_undone(archive::StreamFiles& files, Offset committed, const InLog& i
 
 archive::Deletions deletions_for(const History& history, RunId run, PulseRange pulses) {
   const Instrument& instrument = history.instrument();
+  const std::string timing = instrument.stream_of(kTimingSource);
   std::map<log::Landmark, bool> findings;
   const auto is_undone = [&](const log::Landmark& landmark) {
     if (findings.contains(landmark)) return findings.at(landmark);
-    const auto entry = history.find(instrument.stream_of(kTimingSource), landmark.offset);
+    const auto entry = history.find(timing, landmark.offset);
     return findings[landmark] = entry && entry->deleted == 0 &&
                                 log::Landmark::of(landmark.offset, entry->head) != landmark;
   };
@@ -94,7 +95,8 @@ archive::Deletions deletions_for(const History& history, RunId run, PulseRange p
   std::set<uint64_t> batches;
   for (const archive::Deletions& list : lists_in(history.directories(), instrument.name)) {
     // A list is of one history, so the first landmark that is absent answers for all after it.
-    Offset undone = Offset::max();
+    // One that the timing stream has not come to is absent too.
+    Offset undone = history.end(timing);
     for (const Deletion& one : list.all) {
       if (one.landmark && (one.run == run || one.is_of(run, pulses)) && is_undone(*one.landmark))
         undone = std::min(undone, one.landmark->offset);
@@ -105,6 +107,16 @@ archive::Deletions deletions_for(const History& history, RunId run, PulseRange p
     });
   }
   return {.all = std::move(all), .late_batches = {batches.begin(), batches.end()}};
+}
+
+size_t count_deletions(const History& history, RunId id) {
+  std::set<decltype(Deletion().key())> orders;
+  for (const auto& list : lists_in(history.directories(), history.instrument().name)) {
+    for (const Deletion& one : list.all) {
+      if (one.run == id) orders.insert(one.key());
+    }
+  }
+  return orders.size();
 }
 
 // Two histories that share an entry share all before it, so a source's last one answers for all.

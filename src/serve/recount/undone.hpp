@@ -15,9 +15,12 @@ namespace halvard::recount {
 [[nodiscard]] bool ignore_undone(archive::StreamFiles& files, Offset committed,
                                  const std::function<std::vector<log::Entry>(Offset)>& in_log);
 
-/// The deletions that the archives know, without those that an undone deletion of `run` shows to
-/// be of another history. It has only `late_batches`, and `all` in no order.
+/// The deletions that the archives know, without those that the timing stream's end or an undone
+/// deletion of `run` shows to be of another history. It has only `late_batches`, and `all` in no
+/// order.
 archive::Deletions deletions_for(const History& history, RunId run, PulseRange pulses);
+/// How many orders they know for runs with that number, of any history.
+size_t count_deletions(const History& history, RunId id);
 
 /// What the files have in the entries that a run's record names for its late part and reductions.
 /// The later of two outweighs the other.

@@ -6,7 +6,7 @@ namespace halvard::archive {
 namespace {
 
 /// A summary is of the orders that end within one stretch of so many pulses, which is 19 hours at
-/// 60 Hz. It has one landmark, so a restore to the middle of the stretch forgets all of it.
+/// 60 Hz. It has one landmark, so theirs must all be of one writer, or a restore could part them.
 constexpr uint64_t kPulsesPerSummary = uint64_t{1} << 22;
 
 Deletion summary_of(const Deletion& one) {
@@ -19,7 +19,8 @@ Deletion summary_of(const Deletion& one) {
                    .landmark = one.landmark,
                    .only = one.only,
                    .late = LateBound(),
-                   .summary = Summary()};
+                   .summary = Summary(),
+                   .writer_from = one.writer_from};
   add_range(summary.summary->pulses, {one.begin, one.end});
   if (one.run != kNoRun) summary.summary->runs = {{Offset{one.run}, Offset{one.run} + 1}};
   return summary;
@@ -27,6 +28,7 @@ Deletion summary_of(const Deletion& one) {
 
 bool belong_together(const Deletion& one, const Deletion& other) {
   return one.summary && one.only == other.only && one.by == other.by &&
+         one.writer_from == other.writer_from &&
          one.end.value / kPulsesPerSummary == other.end.value / kPulsesPerSummary &&
          one.entries.begin <= other.entries.end && other.entries.begin <= one.entries.end;
 }

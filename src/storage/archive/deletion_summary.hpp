@@ -8,12 +8,12 @@
 
 namespace halvard::archive {
 
-/// So many are kept as they were given, besides write-offs.
+/// So many are kept as they were given, besides those that are never folded.
 inline constexpr size_t kOrdersKept = 512;
 
-/// Whether it could be folded. A write-off never is.
+/// Whether it could be folded. A write-off never is, nor the only word of some late events.
 inline bool is_foldable(const Deletion& one) {
-  return one.stream.empty() && !one.summary;
+  return one.stream.empty() && !one.summary && (!one.late || one.late->unfiled.empty());
 }
 
 /// Adds an order or a summary to the summaries among `all`, which stays in the order of its keys.

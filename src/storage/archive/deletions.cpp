@@ -98,7 +98,10 @@ bool Deletions::add(const Deletion& deletion) {
 uint64_t Deletions::digest() const {
   uint64_t sum = 0;
   for (Deletion one : all) {
-    if (!one.summary) one.by.clear();
+    if (!one.summary) {
+      one.by.clear();
+      one.writer_from = {};
+    }
     one.landmark.reset();
     one.listing.reset();
     sum = checksum(encode(one).span(), sum);

@@ -29,8 +29,19 @@ struct LateBound {
   Pulse from;
   /// By a source's stream. One that is not here keeps all.
   std::map<std::string, LateReach, std::less<>> reach;
+  /// By stream, how many of the run's late events lie within its reach, at least. From level 4 on
+  /// it has the streams of which no file holds them all, since nothing else says that then.
+  std::map<std::string, uint64_t, std::less<>> unfiled;
   auto operator<=>(const LateBound&) const = default;
-  MSGPACK_DEFINE(from, reach)
+
+  /// Archivers of two releases compare their lists by the bytes.
+  void msgpack_pack(auto& packer) const {
+    unfiled.empty() ? msgpack::type::make_define_array(from, reach).msgpack_pack(packer)
+                    : msgpack::type::make_define_array(from, reach, unfiled).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    msgpack::type::make_define_array(from, reach, unfiled).msgpack_unpack(packed);
+  }
 };
 
 /// What is left of many orders. See `deletion_summary.hpp`.
@@ -69,8 +80,22 @@ struct Deletion {
   /// If it stands for many orders, this has their pulses, and `begin` and `end` are where those
   /// end.
   std::optional<Summary> summary;
-  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark, listing, only, late, given_at,
-                 summary)
+  /// As in the landmark's `Ordered`, from level 4 on. A restore undoes all that share it, or none.
+  Offset writer_from;
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(it.run, it.begin, it.end, it.by, it.stream, it.entries,
+                                            it.landmark, it.listing, it.only, it.late, it.given_at,
+                                            it.summary, more...);
+  }
+  /// As for a `LateBound`.
+  void msgpack_pack(auto& packer) const {
+    writer_from == Offset{} ? fields(*this).msgpack_pack(packer)
+                            : fields(*this, writer_from).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, writer_from).msgpack_unpack(packed);
+  }
 
   bool covers(Pulse pulse) const {
     return summary ? contains(summary->pulses, pulse) : begin <= pulse && pulse < end;
@@ -88,7 +113,7 @@ struct Deletion {
   }
   auto key() const {
     return std::tuple(end, begin, run, stream, entries.begin, entries.end, only, late,
-                      summary ? std::optional(by) : std::nullopt);
+                      summary ? std::optional(std::pair(by, writer_from)) : std::nullopt);
   }
 };
 

@@ -26,6 +26,7 @@ log::Entry mark_for_first_of(StreamFiles& files, OffsetRange offsets, Pulse reac
 
 void HistoryCheck::advance(std::optional<Offset> log_end) {
   log_end_ = log_end;
+  watch_timing();
   const std::optional<OffsetRange> kept = stream_.feed->kept();
   if (done_ || step_.waiting() || !kept) return;
   const Offset top = std::min(differs_.value_or(end_), kept->end);
@@ -105,9 +106,30 @@ void HistoryCheck::note_no_verdict(OffsetRange offsets) {
   advance(log_end_);
 }
 
-// Until then, the log that was started may be the wrong one, and nothing is moved.
+void HistoryCheck::watch_timing() {
+  if (done_ || timing_went_on_) {
+    timing_survey_.reset();
+    timing_reader_.reset();
+  } else if (log_end_ && *log_end_ < end_ && !timing_survey_) {
+    const std::string timing = stream_.instrument.stream_of(kTimingSource);
+    timing_survey_ = stream_.context.log.survey(timing, [this, timing](Offset end) {
+      timing_reader_ = stream_.context.log.read(
+          {.stream = timing, .from = end, .background = true},
+          [this](const log::Delivery& /*entry*/) { timing_went_on_ = true; });
+    });
+  }
+}
+
+// Until then, the log that was started may be the wrong one, and nothing is moved. Timing answers
+// for all streams, since a source may stay away for good. But only the stream's own new entries
+// tell which deletions without a landmark are undone, and those would take its new events.
 bool HistoryCheck::has_gone_on(OffsetRange kept) const {
-  return log_end_ && last_ && (*log_end_ < kept.end || stream_.feed->has_later_record(*last_));
+  if (!log_end_ || !last_) return false;
+  const auto lacks_landmark = [](const Deletion& one) {
+    return !one.landmark && (one.begin < one.end || one.summary);
+  };
+  return *log_end_ < kept.end || stream_.feed->has_later_record(*last_) ||
+         (timing_went_on_ && std::ranges::none_of(stream_.deleter.deletions().all, lacks_landmark));
 }
 
 void HistoryCheck::conclude(OffsetRange kept) {

@@ -35,6 +35,7 @@ class HistoryCheck {
   void conclude(OffsetRange kept);
   void ask_waymarks(OffsetRange offsets);
   void read_last();
+  void watch_timing();
   bool has_gone_on(OffsetRange kept) const;
   void set_aside(Offset from);
 
@@ -47,6 +48,10 @@ class HistoryCheck {
   std::optional<Offset> log_end_;
   /// The last of those entries, once it is known to lie beyond the log's.
   std::optional<log::Entry> last_;
+  std::shared_ptr<void> timing_survey_;
+  std::unique_ptr<log::Reader> timing_reader_;
+  /// Whether the instrument's timing stream has gained an entry since then.
+  bool timing_went_on_ = false;
   /// The entry before this has been seen to agree, and that at `differs_` is of another history.
   Offset proven_;
   std::optional<Offset> differs_;
