@@ -57,9 +57,8 @@ void note_export(const cluster::Cluster& cluster, const ExportOptions& options,
                });
 }
 
-int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
-  RunChoice::Saved saved = options.open(cluster);
-  recount::History& history = saved.history;
+int export_run(const cluster::Cluster& cluster, const ExportOptions& options,
+               recount::History& history) {
   const recount::Run run = options.load(cluster, history);
   const std::atomic<bool>& interrupted = catch_interrupts();
   using enum nexus::ExportedEvents;
@@ -109,8 +108,11 @@ Action define_export(CLI::App& command) {
                 "Write those and the late events, to supplement an earlier file")
       ->excludes(no_events);
   options->define_archives(command);
-  return
-      [options, load = options->define_cluster(command)] { return export_run(load(), *options); };
+  return [options, load = options->define_cluster(command)] {
+    const cluster::Cluster cluster = load();
+    return options->read_saved(
+        cluster, [&](recount::History& history) { return export_run(cluster, *options, history); });
+  };
 }
 
 void define_reading(CLI::App& command, nexus::ReadOptions& options) {

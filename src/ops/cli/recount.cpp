@@ -58,10 +58,8 @@ void print(const RecountArguments& options, const recount::Verdict& verdict, dou
   }
 }
 
-int recount_run(const cluster::Cluster& cluster, const RecountArguments& options) {
-  const Instant start = std::chrono::steady_clock::now();
-  RunChoice::Saved saved = options.open(cluster);
-  recount::History& history = saved.history;
+int recount_run(const cluster::Cluster& cluster, const RecountArguments& options, Instant start,
+                recount::History& history) {
   const recount::Run run = options.find(cluster, history);
   recount::Run with_late = run;
   auto counting_late = std::async(std::launch::async, [&] {
@@ -101,8 +99,13 @@ Action define_recount(CLI::App& command) {
   options->define_run(command);
   options->define_archives(command);
   command.add_flag("--json", options->json, "Print the verdict as JSON");
-  return
-      [options, load = options->define_cluster(command)] { return recount_run(load(), *options); };
+  return [options, load = options->define_cluster(command)] {
+    const cluster::Cluster cluster = load();
+    const Instant start = std::chrono::steady_clock::now();
+    return options->read_saved(cluster, [&](recount::History& history) {
+      return recount_run(cluster, *options, start, history);
+    });
+  };
 }
 
 const Subcommand kRecount("recount", "Count a run's raw events again, and compare every bin",

@@ -12,6 +12,7 @@
 #include "pipeline/catalogue/export_note.hpp"
 #include "serve/recount/archived_instrument.hpp"
 #include "serve/recount/late.hpp"
+#include "serve/recount/undone.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -83,6 +84,20 @@ RunChoice::Saved RunChoice::open(const cluster::Cluster& cluster,
                                  recount::Directories directories) const {
   const auto described = recount::archived_instrument(cluster, instrument, archives, directories);
   return {described, {*described, std::move(directories)}};
+}
+
+int RunChoice::read_saved(const cluster::Cluster& cluster,
+                          const std::function<int(recount::History&)>& read) const {
+  Saved saved = open(cluster);
+  while (true) {
+    const size_t known = recount::count_deletions(saved.history, run);
+    try {
+      return read(saved.history);
+    } catch (const Error&) {
+      saved.history.refresh();
+      if (recount::count_deletions(saved.history, run) <= known) throw;
+    }
+  }
 }
 
 recount::Run RunChoice::load(const cluster::Cluster& cluster, recount::History& history) const {

@@ -42,6 +42,11 @@ struct RunChoice {
   Saved open(const cluster::Cluster& cluster) const;
   Saved open(const cluster::Cluster& cluster, recount::Directories directories) const;
 
+  /// Opens the streams for `read`, and returns its result. If that fails and a deletion of the run
+  /// has come meanwhile, it begins again, and so meets the run as deleted and not as damaged.
+  int read_saved(const cluster::Cluster& cluster,
+                 const std::function<int(recount::History&)>& read) const;
+
   /// The run, with its late part and all the late events that are known by now.
   recount::Run load(const cluster::Cluster& cluster, recount::History& history) const;
 
