@@ -3,17 +3,35 @@
 import json
 import shutil
 import signal
+import subprocess
 import time
 import urllib.error
 
+import halvard
+import numpy as np
 import pytest
 from harness import ROOT, wait_for
+from harness.program import PATIENCE, PROGRAM
+from harness.shim import Shim
 from harness.site import site_of
 
 pytestmark = pytest.mark.needs(cores=2, disk=4)
 
 SMALL = (ROOT / "examples" / "small.toml").read_text()
 NAME = 'name = "small"'
+HELD_WRITE = """
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite(int file, const void* bytes, size_t size, off_t at) {
+  char link[32], path[4096] = "";
+  sprintf(link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "held.nxs"))
+    while (access(FLAG, F_OK) == 0) usleep(10000);
+  return syscall(SYS_pwrite64, file, bytes, size, at);
+}
+"""
 
 
 def with_rule(start_cluster, files, keys, before="", after=""):
@@ -166,6 +184,77 @@ def test_an_instrument_past_its_quota_is_held_back_alone(start_cluster):
     change(cluster, "quota_gb = 0.02", "")
     greedy.wait()
     cluster.check_run(1, greedy.ledger())
+
+
+@pytest.mark.parametrize("in_runs", [True, False], ids=["in runs", "outside runs"])
+def test_a_source_that_returns_to_a_used_up_quota_sends_what_lets_events_expire(
+    start_cluster, tmp_path, in_runs
+):
+    keys = "keep_events_hours = 0.0001\nkeep_outside_runs_hours = 0.0001\nquota_gb = 0.01"
+    cluster = with_rule(start_cluster, tmp_path, keys)
+    first, pulses = 6_000_000, 240
+    draw = np.random.default_rng(1)
+    pixels = draw.integers(1, 8193, 10_000, np.uint32)
+    tofs = draw.integers(0, 16_000_000, 10_000, np.int32)
+    timing, bank, monitor = (
+        halvard.Source("small", name, cluster.client_file, program=PROGRAM, timeout=PATIENCE)
+        for name in ("timing", "bank1", "monitor")
+    )
+    for pulse in range(first - 6, first):
+        timing.send_pulse(pulse, charge_uah=1)
+        bank.send_events(pulse, pixels[:1], tofs[:1], last=True)
+        monitor.send_events(pulse, None, tofs[:1], last=True)
+    for source in (timing, bank, monitor):
+        source.flush(PATIENCE)
+    # Events outside runs expire only after a run that the rule has seen.
+    small = halvard.connect("small", cluster.client_file)
+    runs = [small.start_run(charge_uah=60, queue=True) for _ in range(4 if in_runs else 1)]
+    for pulse in range(first, first + pulses):
+        timing.send_pulse(pulse, charge_uah=1 if in_runs else 60)
+    timing.flush(PATIENCE)
+    for pulse in range(first, first + pulses):
+        bank.send_events(pulse, pixels, tofs, last=True)
+    says(cluster, "% of its `quota_gb`")
+
+    later = iter(range(first + pulses, first + 10 * pulses))
+
+    def is_held():
+        pulse = next(later)
+        timing.send_pulse(pulse, charge_uah=1)
+        bank.send_events(pulse, pixels, tofs, last=True)
+        return "quota_gb" in bank.trouble()
+
+    wait_for(is_held, "the bank to be held back")
+    # The other ingest asks once a second, and would let the monitor in until then.
+    time.sleep(3)
+    for pulse in range(first, first + pulses):
+        monitor.send_events(pulse, None, tofs[:10], last=True)
+    for source in (monitor, bank):
+        source.flush(PATIENCE)
+    assert cluster.audited_run(runs[-1])["audit"] == "equal"
+    for source in (monitor, bank, timing):
+        source.close()
+
+
+def test_an_export_that_a_deletion_overtakes_names_it(cluster, tmp_path):
+    cluster.generate(1, rate="2M")
+    cluster.audited_run(1)
+    mounts = [word for one in cluster.data.glob("archiver-?") for word in ("--archive", one)]
+    cluster.run("recount", "small", "--run", 1, *mounts)
+    hold = Shim(HELD_WRITE, tmp_path)
+    hold.flag.touch()
+    with subprocess.Popen(
+        [PROGRAM, "export", "small", "--run", "1", "--output", tmp_path / "held.nxs", *mounts],
+        env={**cluster.env, **hold.env},
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as export:
+        try:
+            wait_for(lambda: list(tmp_path.glob("*held.nxs*")), "the export to begin")
+            cluster.run("archive", "delete", "small", "--run", 1, "--yes")
+        finally:
+            hold.flag.unlink()
+        assert "the raw events of run 1 were deleted by" in export.communicate()[1]
 
 
 def test_archivers_that_share_a_disk_count_its_room_once(cluster):

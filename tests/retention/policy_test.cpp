@@ -63,6 +63,18 @@ TEST(Standing, OnlyARunThatIsBeyondDoubtIsFiled) {
   EXPECT_EQ(after([](Record& one) { one.notes["deleted"] = "{}"; }), kEmpty);
 }
 
+TEST(Quota, LetsSourcesCatchUpWithTheLastEventsThatAreSavedAndNoFurther) {
+  const RetentionRule rule{.keep_events = 1s, .quota_bytes = 1};
+  FrameState state{.published = Pulse{30}};
+  EXPECT_EQ(catch_up_end(rule, state), Pulse{});
+  for (const uint64_t begin : {0, 6, 12, 18, 24}) {
+    state.open.update({.window = {.begin = Pulse{begin}, .end = Pulse{begin + 6}},
+                       .tallies = {{.saved = begin == 12 ? 5U : 0U}}});
+  }
+  EXPECT_EQ(catch_up_end(rule, state), Pulse{18});
+  EXPECT_EQ(catch_up_end({.quota_bytes = 1}, state), Pulse{}) << "nothing would expire";
+}
+
 /// Run N has the pulses from 100 N to 100 N + 50, and was filed N hours after the start.
 class Policy : public testing::Test {
  protected:

@@ -197,16 +197,17 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
 }
 
 /// It follows the file, so that no ingest restarts for a change of the quota.
-std::function<std::string()> quota_check(Env& env, const Cluster& cluster,
-                                         const std::string& name) {
+std::function<std::string(Pulse)> quota_check(Env& env, const Cluster& cluster,
+                                              const std::string& name) {
   const auto keepers = [file = std::make_shared<ClusterFile>(cluster), name] {
     const std::shared_ptr<const Cluster> now = file->current();
     const auto rule = now->facility.retention.find(name);
     const bool has_quota = rule != now->facility.retention.end() && rule->second.quota_bytes > 0;
     return has_quota ? now->facility.addresses("exporter", name) : std::vector<Address>();
   };
-  return
-      [gate = std::make_shared<retention::QuotaGate>(env, keepers)] { return gate->objection(); };
+  return [gate = std::make_shared<retention::QuotaGate>(env, keepers)](Pulse pulse) {
+    return gate->objection(pulse);
+  };
 }
 
 /// Follows the host's format level, and throws out of `env`'s loop if the process must not go on,

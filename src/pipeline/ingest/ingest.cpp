@@ -37,7 +37,7 @@ std::vector<Address> other_ingests(const Instrument& instrument, const Address& 
 class Ingest final : public Role {
  public:
   Ingest(Env& env, Instrument instrument, log::Roster roster,
-         std::function<std::string()> objection, std::function<void()> on_outgrown)
+         std::function<std::string(Pulse)> objection, std::function<void()> on_outgrown)
       : env_(env),
         on_outgrown_(std::move(on_outgrown)),
         instrument_(std::move(instrument)),
@@ -341,7 +341,7 @@ class Ingest final : public Role {
 }  // namespace ingest
 
 std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster,
-                                  std::function<std::string()> objection,
+                                  std::function<std::string(Pulse)> objection,
                                   std::function<void()> on_outgrown) {
   return std::make_unique<ingest::Ingest>(env, std::move(instrument), std::move(roster),
                                           std::move(objection), std::move(on_outgrown));

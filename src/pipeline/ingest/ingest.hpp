@@ -12,10 +12,11 @@ namespace halvard {
 
 /// The role that checks what sources send and saves it in the log, cuts windows, and records
 /// commands. It keeps nothing but what is in the log, so any ingest can take any stream over.
-/// While `objection` gives a sentence, events are held back. `on_outgrown` is called once the log
-/// has a later makeup than `instrument`. The ingest goes on for the sources that it knows.
+/// While `objection` gives a sentence for their pulse, events are held back. Late ones are judged
+/// as of the last pulse there can be. `on_outgrown` is called once the log has a later makeup than
+/// `instrument`. The ingest goes on for the sources that it knows.
 std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster,
-                                  std::function<std::string()> objection = {},
+                                  std::function<std::string(Pulse)> objection = {},
                                   std::function<void()> on_outgrown = {});
 
 }  // namespace halvard

@@ -114,6 +114,21 @@ bool lacks_room(const RetentionRule& rule, const Usage& usage) {
          (is_urgent || all_are_short || is_short(usage.own_bytes, rule.quota_bytes));
 }
 
+Pulse catch_up_end(const RetentionRule& rule, const FrameState& state) {
+  Pulse end;
+  if (!rule.deletes()) return end;
+  for (const Frame* frame = state.open.outline(state.complete_before()); frame != nullptr;
+       frame = state.open.outline(frame->window.end)) {
+    // Only their run tells of the events of windows that are shelved.
+    const auto run = state.runs.find(frame->window.run);
+    const bool may_have_some = state.open.stretch_of(frame->window.begin) != nullptr &&
+                               run != state.runs.end() && run->second.plan.end &&
+                               std::ranges::any_of(run->second.exposure.tallies, &Tallies::saved);
+    if (frame->events() > 0 || may_have_some) end = frame->window.end;
+  }
+  return era_of(end) == era_of(state.published) ? end : Pulse{};
+}
+
 // Events outside runs are in no file, so they never go before their time.
 Step next_step(const Situation& now) {
   // Runs come first, since more of the rest is always due.

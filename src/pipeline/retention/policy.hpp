@@ -45,6 +45,10 @@ struct Usage {
 /// Whether the rule wants more room than there is, in the archives or within the quota.
 bool lacks_room(const RetentionRule& rule, const Usage& usage);
 
+/// The pulse up to which events pass a quota that is used up: the end of the last incomplete window
+/// that has any. Those can expire only once the sources that are behind have sent theirs.
+Pulse catch_up_end(const RetentionRule& rule, const FrameState& state);
+
 /// Pulses of which every run is known, and the orders for the events between those.
 struct Clearing {
   PulseRange pulses;

@@ -8,9 +8,10 @@ QuotaGate::QuotaGate(Env& env, Keepers keepers)
     : env_(env),
       keepers_(std::move(keepers)),
       polls_(env, [this](const Address& /*keeper*/, const Message& message) {
-        const std::optional<Report> report = decode<Report>(message.body);
-        if (report && report->metrics.contains(kQuotaMetric))
-          used_ = report->metrics.at(kQuotaMetric);
+        std::optional<Report> report = decode<Report>(message.body);
+        if (!report || !report->metrics.contains(kQuotaMetric)) return;
+        used_ = report->metrics.at(kQuotaMetric);
+        catch_up_end_ = report->metrics[kCatchUpMetric];
       }) {
   take_round();
 }
@@ -23,8 +24,8 @@ void QuotaGate::take_round() {
   polls_.end_round();
 }
 
-std::string QuotaGate::objection() const {
-  if (used_ < 1) return {};
+std::string QuotaGate::objection(Pulse pulse) const {
+  if (used_ < 1 || static_cast<double>(pulse.value) < catch_up_end_) return {};
   return "The instrument has used up its `quota_gb`, so events are held back.";
 }
 

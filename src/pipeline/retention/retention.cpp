@@ -53,6 +53,9 @@ void Retention::take(RunId run, const catalogue::Record& record) {
 void Retention::take_round() {
   round_ = env_.after(kRetentionRound, [this] { take_round(); });
   if (const std::optional<Usage> now = usage_.usage()) last_usage_ = now;
+  const bool is_used_up =
+      rule_.quota_bytes > 0 && last_usage_ && last_usage_->own_bytes >= rule_.quota_bytes;
+  catch_up_end_ = is_used_up ? catch_up_end(rule_, frames_.frame_state()) : Pulse{};
   if (caught_up_) ages_ = saved_ages_.advance(frames_.frame_state().published);
   if (ages_ == nullptr) return;
   if (rule_.keep_free > 0) {
@@ -256,6 +259,7 @@ void Retention::add_to(Report& report) const {
                                              : static_cast<double>(last_usage_->own_bytes) /
                                                    static_cast<double>(rule_.quota_bytes);
   report.metrics[kQuotaMetric] = used;
+  report.metrics[kCatchUpMetric] = static_cast<double>(id_of(catch_up_end_));
   if (used >= kQuotaWarning) {
     report.problems.push_back(fmt::format(
         "{} has used {:.0f}% of its `quota_gb`. From 100% on, its sources are held back. Raise it, "

@@ -76,6 +76,7 @@ class Retention {
   std::set<RunId> deleted_;
   std::map<RunId, Failure> failures_;
   std::optional<Usage> last_usage_;
+  Pulse catch_up_end_;
   /// Whether it last found nothing that could go.
   bool at_rest_ = false;
   uint64_t deletions_ = 0;

@@ -49,6 +49,7 @@ std::string help_for_metric(std::string name) {
       {"private_bytes", "Resident memory that no other process shares."},
       {"problems", "How many problems `halvard status` shows for it."},
       {"protocol", "The version of the messages between the host's processes."},
+      {"quota_catch_up_pulse", "Events of earlier pulses pass a quota that is used up."},
       {"quota_used_ratio", "The part of its `quota_gb` that the instrument's events take."},
       {"refolded_frames_total", "Inherited frames that had to be folded again."},
       {"replacements_left", "Processes that a reload has yet to restart."},

@@ -14,7 +14,7 @@ struct Context {
   const TimingView& timing;
   KnownSensors& sensors;
   /// As for `make_ingest`. It may be empty.
-  std::function<std::string()> objection;
+  std::function<std::string(Pulse)> objection;
   /// Whether a `Yield` holds back the events of a source with that watermark.
   std::function<bool(Pulse closed)> must_yield;
 };

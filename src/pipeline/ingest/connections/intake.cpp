@@ -113,7 +113,10 @@ bool Intake::hold(Arrival& arrival) {
   if (holding_.empty() && !batch.blocks.empty() && !stream_.has_room()) {
     holding_ = stream_.trouble();
   }
-  if (holding_.empty() && batch.has_events() && context_.objection) holding_ = context_.objection();
+  if (holding_.empty() && batch.has_events() && context_.objection) {
+    const bool comes_late = is_late(stream_.entry_composer()->state(), batch);
+    holding_ = context_.objection(comes_late ? Pulse::max() : batch.pulse);
+  }
   if (holding_.empty() && batch.has_events() &&
       context_.must_yield(stream_.entry_composer()->state().closed)) {
     holding_ = "The disks are full, and what is being freed goes to a stopped run first.";
