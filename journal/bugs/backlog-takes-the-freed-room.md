@@ -50,3 +50,23 @@ No hold can help there, since the disks fill while no command runs, and the slow
 
 **Test.** `test_the_room_that_deleting_a_stopped_run_frees_goes_to_the_rest_of_it`. The test of two steps then needed no cure in 20 of 20 runs, at a load of 100 to 290.
 It keeps its mark, since a bank can still get ahead between its stop and its deletion.
+
+## The order now stands
+
+**Problem.** Both cures lasted only as long as the command. It ended after 10 s without progress, or between the two steps, and the room was then taken again.
+
+**Fix.** From format level 4 on, a command that finds a run held up by full disks leaves a standing order in the archivers' list. It names the pulses that had passed and that the operator meant.
+The archivers of the catalogue follow the frames while one stands. Each second, if an archive is full, they order what has been counted of those pulses. For a run's order they also keep the room, with the command's own code.
+The order ends when the run has all its events. It outlasts restarts, and a restore undoes it like any other.
+
+| weighed and dropped | against |
+| --- | --- |
+| One plain order for all the pulses, counted or not. | The archivers would drop events that the workers have yet to read, and the log would then give them up. |
+| The exporter carries it out, as it does retention. | An instrument need not have one. |
+| The order also takes the later pulses of a run that is not stopped yet. | An operator who then finds room and lets the run go on would lose events that nobody gave up. |
+
+**Cost.** A hold can no longer end with the command, so it ends after 30 s in which the run's windows get no further. Each standing order stays in the list for good, at about 100 bytes.
+Up to three archivers give the same deletions, so the list's 512 places fill sooner meanwhile.
+
+**Tests.** The two tests above are now ordinary ones. The one with a pause took the monitor's first report of full disks for its fate, and now waits for the events, since the room comes a second later.
+It also checks the totals and a recount, and runs again with all archivers killed during the pause. `StandingTest` has the rules.

@@ -9,7 +9,6 @@ import halvard
 import pytest
 from harness import wait_for
 from harness.archived import bytes_of, largest_of_each, middle_of
-from harness.open_bugs import expect, open_bug
 from test_saved_stays_saved import quick
 
 pytestmark = pytest.mark.needs(cores=2, disk=4)
@@ -147,7 +146,6 @@ def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(star
     assert (cluster.bins("image", "run:1")[0] == totals).all()
 
 
-@open_bug("backlog-takes-the-freed-room", race=True)
 def test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps(start_cluster):
     cluster = quick(start_cluster, log_limit_gb=LOG_LIMIT_GB, archive_limit_gb=0.06)
     delete = ("archive", "delete", "small", "--run", 1, "--yes")
@@ -174,25 +172,17 @@ def test_a_run_that_leaves_the_log_no_room_for_its_stop_is_deleted_in_two_steps(
     stop = ("run", "stop", "small", "--no-wait")
     wait_for(lambda: cluster.run(*stop, check=False).returncode == 0, "the stop")
 
-    def outcome():
+    def is_deleted():
         order = cluster.run(*delete, check=False)
-        return "deleted" if order.returncode == 0 else "events outside runs" in order.stderr
+        assert "events outside runs" not in order.stderr, "a bank's later events took the room"
+        return order.returncode == 0
 
-    # A bank that gets past the run's end may take the room, and need the runbook's cure.
-    cures = 0
-    while wait_for(outcome, "the deletion") != "deleted":
-        cures += 1
-        expect(cures <= 2, "two rounds of the cure to be enough")
-        # The run's counted events are gone but for the last 7 MB, so the rest came after it.
-        banks = cluster.data.glob("archiver-*/streams/small/bank?")
-        assert cures > 1 or max(map(size_of, banks)) > 10e6
-        cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
+    wait_for(is_deleted, "the deletion")
     run = cluster.audited_run(1)
     pulses = range(run["first_pulse"], run["last_pulse"] + 1)
     wait_for(lambda: generator.ledger()[-1]["pulse"] >= pulses[-1], "the ledger")
     saved = sum(one["events"] for one in generator.ledger() if one["pulse"] in pulses)
     assert run["audit"] == "equal" and run["exposure"]["events"] == saved
-    expect(cures == 0, "the run to finish without deleting the events after it")
 
 
 def test_a_run_under_way_is_not_deleted_because_the_ingests_are_paused(start_cluster):

@@ -217,8 +217,8 @@ os._exit(0)"""
         source.close()
 
 
-@open_bug("backlog-takes-the-freed-room", race=True)
-def test_one_deletion_makes_room_though_the_backlog_comes_with_a_pause(start_cluster):
+@pytest.mark.parametrize("restarted", [False, True], ids=["at once", "after a restart"])
+def test_one_deletion_makes_room_though_the_backlog_comes_with_a_pause(start_cluster, restarted):
     cluster = start_cluster("small", edit=SMALL_DISKS)
     first, in_run, half = 6_000_000, 12, 400
     draw = np.random.default_rng(1)
@@ -241,21 +241,31 @@ def test_one_deletion_makes_room_though_the_backlog_comes_with_a_pause(start_clu
         time.sleep(0.005)
     timing.flush(PATIENCE)
 
+    def is_full():
+        return "archive is full" in cluster.run("status", check=False).stdout
+
+    def has_saved_all():
+        return bank.saved_events == 6 + 2 * half * 50_000
+
     def fill_the_disks(begin):
         for pulse in range(begin, begin + half):
             bank.send_events(pulse, pixels, tofs, last=True)
-        wait_for(lambda: "archive is full" in cluster.run("status", check=False).stdout, "full")
-        wait_for(lambda: "full" in bank.trouble(), "the bank to be held back")
+        wait_for(lambda: is_full() or has_saved_all(), "full disks")
+        wait_for(lambda: "full" in bank.trouble() or has_saved_all(), "the bank to be held back")
 
     fill_the_disks(first)
     cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
     bank.flush(PATIENCE)
+    for archiver in cluster.status("archiver") if restarted else ():
+        cluster.signal(archiver, signal.SIGKILL)
     fill_the_disks(first + half)
     for pulse in range(first, first + in_run):
         monitor.send_events(pulse, None, np.tile(tofs, 4), last=True)
     rest = in_run * 200_000
-    wait_for(lambda: "full" in monitor.trouble() or monitor.saved_events == 6 + rest, "its fate")
-    expect(monitor.saved_events == 6 + rest, "the run to need no second deletion")
+    wait_for(lambda: monitor.saved_events == 6 + rest, "the run to need no second deletion")
+    assert cluster.audited_run(1)["audit"] == "equal"
+    assert cluster.bins("image", "run:1")[0].sum() == in_run * 50_000
+    cluster.run("recount", "small", "--run", 1)
 
 
 def test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go(

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "base/levels.hpp"
 #include "cluster/state/survey.hpp"
 #include "ops/cli/confirm.hpp"
 #include "ops/cli/duties.hpp"
@@ -15,9 +16,9 @@
 #include "ops/cli/note_order.hpp"
 #include "ops/cli/user_name.hpp"
 #include "ops/roles/file_checks.hpp"
+#include "ops/roles/room_keeper.hpp"
 #include "pipeline/deletion/export_cover.hpp"
 #include "pipeline/deletion/rules.hpp"
-#include "pipeline/ingest/connections/yield.hpp"
 #include "serve/recount/ask_archivers.hpp"
 #include "serve/recount/run_records.hpp"
 #include "storage/archive/messages.hpp"
@@ -38,18 +39,6 @@ constexpr Duration kClearingPause = 2s;
 constexpr Duration kClearingPatience = 10s;
 constexpr Duration kFailurePatience = 20s;
 constexpr Duration kProgressPoll = 200ms;
-constexpr Duration kSurveyLimit = 1s;
-
-/// An ingest that lives and does not answer may have it.
-bool is_away(const cluster::Survey& ingests, const std::string& source) {
-  const auto has_it = [&](const Report& part) {
-    return part.name == source && part.state != "absent";
-  };
-  return std::ranges::all_of(ingests.processes, [&](const cluster::Finding& ingest) {
-    return ingest.answered ? std::ranges::none_of(ingest.report.parts, has_it)
-                           : ingest.report.state == "dead";
-  });
-}
 
 class DeleteCommand {
  public:
@@ -115,8 +104,17 @@ class DeleteCommand {
     }
     const bool holds_a_run_up =
         deletion::a_run_lacks_events_of(runs_.frame_state(), past) && an_archive_is_full();
-    carry_out(orders_between(plans, counted));
-    if (holds_a_run_up) clear_backlogs(plans, past, counted);
+    if (holds_a_run_up) {
+      PulseRanges between;
+      for (const Deletion& one : deletion::orders_between_runs(plans, {{"", past}})) {
+        if (one.end > runs_.frame_state().complete_before())
+          between.push_back({one.begin, one.end});
+      }
+      carry_out(with_standing(orders_between(plans, counted), between));
+      clear_backlogs(plans, past, counted);
+    } else {
+      carry_out(orders_between(plans, counted));
+    }
     fmt::print("deleted the raw events of {} that are in no run, which freed {:.1f} MB\n",
                instrument_.name, freed_mb_);
   }
@@ -210,37 +208,24 @@ class DeleteCommand {
     }
   }
 
-  /// Holds back the sources that are past a stopped run, until the others have sent the rest of it
-  /// or the command ends. Their later events would take the room, and this order may not delete
-  /// those. While none of the others is connected, nobody would get the room, and the hold would
-  /// only stall the next run.
   void keep_room_for(RunId run) {
-    const std::optional<Pulse> end = deletion::awaited_end(runs_.frame_state(), run);
-    if (!end) return yielding_.clear();
-    const auto decide = [this, run, end = *end](const cluster::Survey& ingests) {
-      const auto awaited = deletion::sources_short_of(instrument_, runs_.frame_state(), end);
-      const bool is_in_vain =
-          !awaited.empty() &&
-          std::ranges::all_of(awaited, std::bind_front(is_away, std::cref(ingests)));
-      is_in_vain ? yielding_.clear() : hold_back_from(end);
-      keeping_room_ = env_.after(kProgressPoll, [this, run] { keep_room_for(run); });
-    };
-    keeping_room_ = {};
-    asking_ingests_ = cluster::start_survey(env_, cluster_,
-                                            cluster_.facility.processes("ingest", instrument_.name),
-                                            kSurveyLimit, decide);
+    if (!room_keeper_) room_keeper_.emplace(env_, cluster_, instrument_, runs_.frame_state(), run);
   }
 
-  void hold_back_from(Pulse end) {
-    for (const Address& address : cluster_.facility.addresses("ingest", instrument_.name)) {
-      std::unique_ptr<Link>& link = yielding_[address];
-      if (!link) {
-        link = env_.dial(address);
-        link->on_message = [](const Message& /*unexpected*/) {};
-        link->on_close = [&link](const std::string& /*reason*/) { link.reset(); };
-      }
-      link->send(ingest::Yield{end});
-    }
+  /// Adds the order by which the archivers go on with those of `pulses` that have passed, should
+  /// the command end before the run has all its events.
+  std::vector<Deletion> with_standing(std::vector<Deletion> orders, const PulseRanges& pulses) {
+    if (known_level() < kLevel4 || is_standing_) return orders;
+    const Pulse past = runs_.frame_state().published;
+    archive::Standing standing{
+        .run = options_.run, .past = past, .abandons_backfills = options_.abandon_backfills};
+    for (const auto& [begin, end] : pulses)
+      add_range(standing.pulses, {begin, std::min(end, past)});
+    Deletion order{.by = user_name(), .standing = standing};
+    runs_.anchor_of(past).tie(order);
+    is_standing_ = order.landmark.has_value();
+    if (is_standing_) orders.push_back(std::move(order));
+    return orders;
   }
 
   /// Returns once the run is audited, since its backfills and its audit read its events. Only a run
@@ -263,7 +248,7 @@ class DeleteCommand {
           spare_within({begin, *plan.end}, archive::replayed_pulses(instrument_));
       if (may_go && spare != gone && an_archive_is_full()) {
         keep_room_for(plan.id);
-        carry_out(orders_for(plan, gone = spare));
+        carry_out(with_standing(orders_for(plan, gone = spare), {{begin, *plan.end}}));
         moved = env_.now();
       } else if (stuck && !audited()) {
         throw Error("run {} has been stopped but does not finish, so {}. {}", plan.id,
@@ -313,15 +298,16 @@ class DeleteCommand {
         due && !options_.abandon_backfills) {
       throw Error("{}, so nothing was deleted. {}", plight, advice(due));
     }
-    const Stretches spare = spare_within(
-        {options_.lead_in ? lead_in_begin(plan) : plan.begin, plan.end.value_or(Pulse::max())},
-        archive::replayed_pulses(instrument_));
+    // A stop may yet come for any pulse that has not passed.
+    const PulseRange pulses{
+        options_.lead_in ? lead_in_begin(plan) : plan.begin,
+        std::min(plan.end.value_or(Pulse::max()), runs_.frame_state().published)};
+    const Stretches spare = spare_within(pulses, archive::replayed_pulses(instrument_));
     if (spare.empty()) throw Error("{}. It has no events that can go, so free other room", plight);
     if (!options_.yes) {
-      confirm(fmt::format("Since {}: delete the raw events that it has counted so far?", plight),
-              "deleted");
+      confirm(fmt::format("Since {}: delete its raw events up to now?", plight), "deleted");
     }
-    carry_out(orders_for(plan, spare));
+    carry_out(with_standing(orders_for(plan, spare), {pulses}));
     throw Error(
         "{}, so only its first events are deleted, which freed {:.1f} MB. Stop it if you have "
         "not yet, and give the order again",
@@ -482,9 +468,8 @@ class DeleteCommand {
   log::Roster roster_;
   shell::RealEnv env_;
   KnownRuns runs_;
-  std::map<Address, std::unique_ptr<Link>> yielding_;
-  Pending keeping_room_;
-  std::shared_ptr<void> asking_ingests_;
+  std::optional<cluster::RoomKeeper> room_keeper_;
+  bool is_standing_ = false;
   /// Whether the history of orders has been told.
   bool in_history_ = false;
   /// Whether it is of a run that the catalogue can take a note on.

@@ -23,6 +23,7 @@
 #include "ops/roles/exporter_process.hpp"
 #include "ops/roles/node_process.hpp"
 #include "ops/roles/retention.hpp"
+#include "ops/roles/standing_orders.hpp"
 #include "ops/supervisor/etcd_member.hpp"
 #include "ops/supervisor/host_level.hpp"
 #include "ops/supervisor/makeup_learner.hpp"
@@ -179,18 +180,20 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
   options.checkpoint_of = checkpoint_name;
   options.keep_checkpointing = keep_checkpointing;
   options.make_deletions_listener =
-      [&facility](Env& own, log::Client& log,
-                  const Instrument& instrument) -> archive::DeletionsListener {
+      [&env, &cluster, &facility](Env& own, log::Client& log,
+                                  const Instrument& instrument) -> archive::DeletionsListener {
     // Its catalogue and its ingests are told when it returns.
     if (facility.former.contains(instrument.name)) return [](const auto& /*deletions*/) {};
     const auto follow_runs = [&facility, &own, &log, &instrument] {
       return follow_begun_runs(own, log, facility.roster(), instrument);
     };
     return [notes = std::make_shared<catalogue::DeletionNotes>(own, log, instrument, follow_runs),
-            orders = std::make_shared<UnlistedOrders>(own, instrument)](
+            orders = std::make_shared<UnlistedOrders>(own, instrument),
+            standing = std::make_shared<StandingOrders>(env, cluster, log, instrument)](
                const std::vector<archive::Deletion>& deletions) {
       notes->take(deletions);
       orders->take(deletions);
+      standing->take(deletions);
     };
   };
   return archive::make_archiver(env, std::move(options));

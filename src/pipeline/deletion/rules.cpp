@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "storage/archive/stream_files.hpp"
+
 namespace halvard::deletion {
 
 Stretches counted_within(const Instrument& instrument, const FrameState& state, PulseRange pulses,
@@ -64,6 +66,41 @@ std::vector<archive::Deletion> orders_between_runs(const std::vector<RunPlan>& p
       begin = std::max(begin, plan.end.value_or(Pulse::max()));
     }
     add(source, begin, pulses.end);
+  }
+  return orders;
+}
+
+bool still_stands(const archive::Standing& order, const FrameState& state) {
+  if (state.published < order.past) return true;
+  if (order.run == kNoRun) return a_run_lacks_events_of(state, {{}, order.past});
+  return !is_audited(state, order.run) &&
+         state.runs.at(order.run).plan.end.value_or(Pulse::max()) > state.complete_before();
+}
+
+std::vector<archive::Deletion> orders_due(const Instrument& instrument, const FrameState& state,
+                                          const archive::Deletion& order) {
+  const archive::Standing& standing = order.standing.value();
+  if (state.published < standing.past || !still_stands(standing, state)) return {};
+  archive::Deletion part{.run = standing.run,
+                         .by = order.by,
+                         .landmark = order.landmark,
+                         .given_at = state.published,
+                         .writer_from = order.writer_from};
+  uint64_t margin = 0;
+  if (standing.run != kNoRun) {
+    if (backfill_of(state, standing.run) && !standing.abandons_backfills) return {};
+    // A restart replays the last pulses, and only a person deletes a run's late events.
+    margin = archive::replayed_pulses(instrument);
+    part.late = {.from = state.runs.at(standing.run).plan.begin};
+  }
+  std::vector<archive::Deletion> orders;
+  for (const PulseRange& range : standing.pulses) {
+    for (const auto& [source, pulses] : counted_within(instrument, state, range, margin)) {
+      part.only = source;
+      part.begin = pulses.begin;
+      part.end = pulses.end;
+      orders.push_back(part);
+    }
   }
   return orders;
 }

@@ -23,6 +23,12 @@ std::vector<archive::Deletion> orders_for_run(const RunPlan& plan, const Stretch
 std::vector<archive::Deletion> orders_between_runs(const std::vector<RunPlan>& plans,
                                                    const Stretches& stretches);
 
+/// Whether a run that it was given for still lacks events, as far as `state` has come.
+bool still_stands(const archive::Standing& order, const FrameState& state);
+/// What the standing `order` lets go by now. They have its `by` and its landmark.
+std::vector<archive::Deletion> orders_due(const Instrument& instrument, const FrameState& state,
+                                          const archive::Deletion& order);
+
 /// The order's landmark is the entry by which the pulses before this had passed. Offsets recur
 /// after a restore, so an order that names any needs the latest there is, which is that of `now`.
 Pulse landmark_pulse(const archive::Deletion& order, Pulse now);

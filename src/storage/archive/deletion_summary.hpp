@@ -11,9 +11,11 @@ namespace halvard::archive {
 /// So many are kept as they were given, besides those that are never folded.
 inline constexpr size_t kOrdersKept = 512;
 
-/// Whether it could be folded. A write-off never is, nor the only word of some late events.
+/// Whether it could be folded. A write-off never is, nor an order that may still stand, nor
+/// the only word of some late events.
 inline bool is_foldable(const Deletion& one) {
-  return one.stream.empty() && !one.summary && (!one.late || one.late->unfiled.empty());
+  return one.stream.empty() && !one.summary && !one.standing &&
+         (!one.late || one.late->unfiled.empty());
 }
 
 /// Adds an order or a summary to the summaries among `all`, which stays in the order of its keys.

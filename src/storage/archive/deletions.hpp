@@ -53,6 +53,19 @@ struct Summary {
   MSGPACK_DEFINE(pulses, runs)
 };
 
+/// The part of an order that full disks keep from being carried out at once. It stands for as long
+/// as a stopped run waits for events, and deletes more whenever the archives are full.
+struct Standing {
+  /// With none, it stands for every run that had ended by `past`.
+  RunId run = kNoRun;
+  /// Those that had passed when it was given, and so are known to be the run's or in no run.
+  PulseRanges pulses;
+  Pulse past;
+  bool abandons_backfills = false;
+  auto key() const { return std::tuple(run, past, abandons_backfills); }
+  MSGPACK_DEFINE(run, pulses, past, abandons_backfills)
+};
+
 /// An order to delete the raw events of pulses that have been counted, or to do without entries
 /// that are lost.
 struct Deletion {
@@ -82,6 +95,8 @@ struct Deletion {
   std::optional<Summary> summary;
   /// As in the landmark's `Ordered`, from level 4 on. A restore undoes all that share it, or none.
   Offset writer_from;
+  /// From level 4 on. With it, the order covers no pulses by itself.
+  std::optional<Standing> standing;
 
   static auto fields(auto& it, auto&... more) {
     return msgpack::type::make_define_array(it.run, it.begin, it.end, it.by, it.stream, it.entries,
@@ -90,11 +105,12 @@ struct Deletion {
   }
   /// As for a `LateBound`.
   void msgpack_pack(auto& packer) const {
+    if (standing) return fields(*this, writer_from, standing).msgpack_pack(packer);
     writer_from == Offset{} ? fields(*this).msgpack_pack(packer)
                             : fields(*this, writer_from).msgpack_pack(packer);
   }
   void msgpack_unpack(const msgpack::object& packed) {
-    fields(*this, writer_from).msgpack_unpack(packed);
+    fields(*this, writer_from, standing).msgpack_unpack(packed);
   }
 
   bool covers(Pulse pulse) const {
@@ -113,7 +129,8 @@ struct Deletion {
   }
   auto key() const {
     return std::tuple(end, begin, run, stream, entries.begin, entries.end, only, late,
-                      summary ? std::optional(std::pair(by, writer_from)) : std::nullopt);
+                      summary ? std::optional(std::pair(by, writer_from)) : std::nullopt,
+                      standing ? std::optional(standing->key()) : std::nullopt);
   }
 };
 
