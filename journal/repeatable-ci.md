@@ -84,3 +84,8 @@ Whether these changes reach 25 minutes from a cold cache is not known. CI now pr
 
 The two tests of the log nodes' capacity and that of an unchanged curve are now `tests/e2e/capacity_bench.py`, with the same loads, formulas and limits.
 Two of them had [failed for the machine's sake](bugs/capacity-test-measures-its-host.md), or come near it. The cost is that CI no longer notices a log node that has become dearer.
+
+## A trap when running tests by hand
+
+One test failed with "crashed: Hangup" for every process of a paused host. pytest had been started in the background of a shell that ended just then.
+We take it that the kernel sent SIGHUP, as it does to an orphaned process group with a stopped member. The test passed under `setsid`.

@@ -37,3 +37,28 @@ Three `Storm` simulations passed their limit of 600 s under that load. They pass
 
 The load was about 185. Frames took up to 56 s, and the shared cluster's two roots kept taking over from each other at the same frame. No report of TSan's was seen, and all four passed once on a quieter machine.
 Starvation is likely. Whether the roots' rivalry prolongs such a stall is not known, and no fix was tried.
+
+## What `scripts/soak` showed on the program of 69582fe8
+
+It ran with stalls and three or four tests at once, beside compilers.
+
+| tests | load | failed |
+| --- | --- | --- |
+| 20, among them most of the first table | 40 to 100 | none |
+| 400 drawn at random | 40 to 190 | none |
+| 11: some that had run out of time above, and five expected failures that may pass | up to 243 | 2 |
+
+The two were `test_dead_hosts_are_replaced_in_turn_and_taken_back` and `test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends`, which are both named above.
+Each waited 90 s for a clean status, while saving lagged and an archiver was catching up. Both had passed in the first row.
+
+**Cause.** They were starved, and [the evidence](../repeatable-ci.md#evidence) now shows it. In tests of 162 and 175 s, the main threads of the log nodes waited 121 to 142 s for a core, and ran for 5 to 8.
+The virtual machine's host stole 44% of the cores' time meanwhile.
+
+**A wrong guess.** We had blamed the low priority of the archive's threads. One of those waited 116 s, but threads of ordinary priority waited as long.
+
+**Fix.** In CI, these tests have [cores of their own](../repeatable-ci.md#cores) and no compiler beside them. That is no help against stolen time.
+
+**Still open.** The earlier failures kept no such evidence, so their cause is only likely to be the same. The etcd that did not settle, the deletion that neither archiver had done, and the rivalry of two roots under TSan did not show again. No test ran under TSan.
+
+Three of the five expected failures passed: the two of `backlog-takes-the-freed-room`, and that of `full-disks-behind-a-silent-source`. They keep their marks, since their bugs are races that nothing has fixed.
+The tally names any that shows its bug in only some rounds. The two that compare real time with a limit now run alone, so that no other test decides them.
