@@ -28,7 +28,7 @@ groups:
       - alert: HalvardNoLeadingRoot
         expr: >-
           max by (instrument) (halvard_up{role="root"})
-          unless on (instrument) halvard_state{role="root", state="leader"}
+          unless on (instrument) halvard_state{role="root", state=~"leader|unknown"}
         for: 10s
         labels: { severity: page }
         annotations:
@@ -192,7 +192,9 @@ groups:
           summary: etcd takes no change, so no ingest or root can take over.
 
       - alert: HalvardEtcdQuorumLost
-        expr: max(halvard_up{role="etcd"}) unless max(halvard_etcd_leader) == 1
+        expr: >-
+          max(halvard_up{role="etcd"}) unless max(halvard_etcd_leader) == 1
+          unless max(halvard_state{role="etcd", state="unknown"})
         for: 30s
         labels: { severity: page }
         annotations:

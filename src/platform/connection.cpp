@@ -59,9 +59,15 @@ class Connection::Handle final : public Link {
     return connection_->peer_.may(right, instrument);
   }
 
+  bool is_dialling() const { return connection_->dialling; }
+
  private:
   std::shared_ptr<Connection> connection_;
 };
+
+bool Connection::awaits_machine(const Link& link) {
+  return dynamic_cast<const Handle&>(link).is_dialling();
+}
 
 Connection::~Connection() {
   release_moved(false);

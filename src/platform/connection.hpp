@@ -39,9 +39,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void refuse(const std::string& reason, bool for_now = false);
   bool member() const { return member_; }
   bool open() const { return phase_ == Phase::kOpen; }
+  /// Whether a link that a `RealEnv` has dialled is `dialling`.
+  static bool awaits_machine(const Link& link);
 
   /// Sees each message before the link does, and returns whether it has dealt with it.
   std::function<bool(const Message&)> intercept;
+  /// Whether the peer's machine has yet to take the connection.
+  bool dialling = false;
   /// Keeps an attempt to connect alive.
   std::shared_ptr<void> opening;
   Inbox inbox;

@@ -12,6 +12,10 @@
 #include "platform/poller.hpp"
 #include "runtime/pending.hpp"
 
+namespace boost::asio {
+class thread_pool;
+}  // namespace boost::asio
+
 namespace halvard::shell {
 
 class LinkThreads;
@@ -46,6 +50,8 @@ class Loop {
   Poller poller;
   /// If set, links with large messages move their sockets there.
   LinkThreads* link_threads = nullptr;
+  /// If set, the handshakes of the links that it dials are computed there. It is joined first.
+  boost::asio::thread_pool* dial_threads = nullptr;
   /// By the role of the peer.
   std::map<std::string, Traffic> traffic;
 

@@ -226,15 +226,16 @@ std::unique_ptr<Link> RealEnv::dial(const Address& peer) {
       own.fail(refusal.for_now ? refusal.reason : std::string(kRefusedPrefix) + refusal.reason);
     });
   };
-  connection->opening =
-      open_channel(state_->loop, state_->tls, *route,
-                   [weak = std::weak_ptr(connection)](std::shared_ptr<Channel> channel,
-                                                      const std::string& failure) {
-                     const auto own = weak.lock();
-                     own->opening.reset();
-                     if (!channel) return own->fail(failure);
-                     own->attach(std::move(channel));
-                   });
+  connection->opening = open_channel(
+      state_->loop, state_->tls, *route,
+      [weak = std::weak_ptr(connection)](std::shared_ptr<Channel> channel,
+                                         const std::string& failure) {
+        const auto own = weak.lock();
+        own->opening.reset();
+        if (!channel) return own->fail(failure);
+        own->attach(std::move(channel));
+      },
+      &connection->dialling);
   return link;
 }
 

@@ -46,8 +46,8 @@ bool use_path(const Descriptor& socket, const std::filesystem::path& path,
 /// One attempt to connect. Only the caller's handle owns it, so dropping that abandons it.
 class Opening : public std::enable_shared_from_this<Opening> {
  public:
-  Opening(Loop& loop, TlsContexts& tls, Opened opened)
-      : loop_(loop), tls_(tls), opened_(std::move(opened)) {}
+  Opening(Loop& loop, TlsContexts& tls, Opened opened, bool* dialling)
+      : loop_(loop), tls_(tls), opened_(std::move(opened)), dialling_(dialling) {}
   ~Opening() {
     if (channel_) channel_->close("abandoned");
   }
@@ -94,18 +94,21 @@ class Opening : public std::enable_shared_from_this<Opening> {
       return finish(last_error());
     }
     tune_tcp_socket(socket);
+    if (dialling_ != nullptr) *dialling_ = true;
     auto session = std::make_unique<TlsSession>(tls_.client(), number, TlsSession::Side::kClient);
     channel_ = std::make_shared<Channel>(loop_, std::move(socket), std::move(session));
     limit_ = loop_.after(kConnectLimit, step([this] {
                            if (!connected_) finish("its machine does not answer");
                          }));
     channel_->when_writable(step([this, number] {
+      if (dialling_ != nullptr) *dialling_ = false;
       int error = 0;
       socklen_t size = sizeof error;
       ::getsockopt(number, SOL_SOCKET, SO_ERROR, &error, &size);
       if (error != 0) return finish(std::generic_category().message(error));
       connected_ = true;
-      channel_->handshake(step([this] { finish(std::string(channel_->failure())); }));
+      channel_->handshake(step([this] { finish(std::string(channel_->failure())); }),
+                          loop_.dial_threads);
     }));
   }
 
@@ -117,6 +120,7 @@ class Opening : public std::enable_shared_from_this<Opening> {
   Loop& loop_;
   TlsContexts& tls_;
   Opened opened_;
+  bool* dialling_;
   std::shared_ptr<void> lookup_;
   Pending limit_;
   std::shared_ptr<Channel> channel_;
@@ -125,9 +129,9 @@ class Opening : public std::enable_shared_from_this<Opening> {
 
 }  // namespace
 
-std::shared_ptr<void> open_channel(Loop& loop, TlsContexts& tls, const Route& route,
-                                   Opened opened) {
-  auto opening = std::make_shared<Opening>(loop, tls, std::move(opened));
+std::shared_ptr<void> open_channel(Loop& loop, TlsContexts& tls, const Route& route, Opened opened,
+                                   bool* dialling) {
+  auto opening = std::make_shared<Opening>(loop, tls, std::move(opened), dialling);
   opening->start(route);
   return opening;
 }

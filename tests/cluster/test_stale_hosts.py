@@ -10,7 +10,6 @@ import tomllib
 import psutil
 import pytest
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 
 
 def etcd_hosts(hosts):
@@ -29,7 +28,7 @@ def runs_nothing(up):
 def status_from_all_hosts(cluster):
     def attempt():
         shown = cluster.run("status").stdout
-        return "is out of reach" not in shown and shown
+        return "is out of reach" not in shown and "has not answered" not in shown and shown
 
     return wait_for(attempt, "every host to answer")
 
@@ -440,7 +439,6 @@ def test_a_reload_is_refused_by_a_host_of_another_protocol(loopback_hosts, proto
     assert f"{hosts.stem}2 runs a version" in up.errors()
 
 
-@open_bug("reload-passes-a-slow-host-of-another-version", race=True)
 def test_a_reload_is_refused_by_a_slow_host_of_another_protocol(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 9])
@@ -451,7 +449,21 @@ def test_a_reload_is_refused_by_a_slow_host_of_another_protocol(loopback_hosts):
         reload = cluster.spawn("reload", "--all")
         time.sleep(4)
     wait_for(lambda: reload.lines or not reload.running(), "the reload to begin or be refused")
-    expect(f"{hosts.stem}2 runs a version" in reload.errors(), "the slow host was not checked")
+    assert f"{hosts.stem}2 runs a version" in reload.errors()
+    assert not reload.lines
+
+
+def test_a_host_of_another_protocol_is_not_reloaded_however_long_it_was_silent(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    note_protocol(hosts.data(2), "2")
+    with cluster.paused({"pid": hosts.ups[2].pid}):
+        reload = cluster.spawn("reload", "--all")
+        wait_for(lambda: reload.lines, "the reload to begin")
+    assert f"{hosts.stem}2 runs a version" in reload.failure()
+    assert not [line for _, line in reload.lines if line.startswith(f"{hosts.stem}2:")]
 
 
 def test_a_host_that_returns_with_other_keys_is_named(loopback_hosts):

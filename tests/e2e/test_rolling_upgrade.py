@@ -149,6 +149,21 @@ def test_hosts_are_rebooted_in_turn_and_none_is_taken_for_dead(start_cluster):
         site.says("Nothing is wrong")
 
 
+def test_a_reboot_by_the_facility_file_follows_processes_that_healing_moves(start_cluster):
+    with site_of(start_cluster, 6, "replace_after_s = 10") as site:
+        cluster = site.cluster
+        members = {one["host"] for one in cluster.status("etcd")}
+        victim, other = max(members - {site.own}), max(set(HOSTS[1:]) - members)
+        # This keeps the command from its first turn.
+        with cluster.paused(cluster.process("archiver", host=site.own)):
+            options = ("--cluster", cluster.config, "--despite", " is sick")
+            command = cluster.spawn("reboot", other, *options)
+            wait_for(lambda: "waiting" in str(command.lines), "the command to wait")
+            site.kill(victim)
+            wait_for(lambda: victim not in cluster.client["places"]["etcd"], "etcd to be moved")
+        wait_for(lambda: "ready to be rebooted" in str(command.lines), "the host's turn")
+
+
 def test_a_change_of_places_does_not_put_an_installed_program_to_work(loopback_hosts):
     """It reaches all hosts at once, as a decision of healing does."""
     hosts, cluster = loopback_hosts, loopback_hosts.cluster

@@ -1,49 +1,30 @@
 #include "cluster/state/survey.hpp"
 
-#include <nlohmann/json.hpp>
-
 #include <algorithm>
+#include <set>
 
 #include "cluster/access/presence.hpp"
 #include "cluster/placement/role_groups.hpp"
 #include "cluster/state/fill_forecast.hpp"
+#include "cluster/state/hearing.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/slow_hosts.hpp"
 #include "model/instrument/names.hpp"
-#include "platform/etcd_client.hpp"
-#include "platform/etcd_upkeep.hpp"
 #include "platform/process_setup.hpp"
 
 namespace halvard::cluster {
 namespace {
 
-class Surveyor : public std::enable_shared_from_this<Surveyor> {
+/// Says what the evidence means.
+class Surveyor {
  public:
-  Surveyor(shell::RealEnv& env, Cluster cluster, std::vector<Process> processes,
-           std::function<void(Survey)> done)
-      : env_(env),
-        cluster_(std::move(cluster)),
-        processes_(std::move(processes)),
-        done_(std::move(done)) {}
+  Surveyor(Cluster cluster, std::vector<Process> processes, std::function<void(Survey)> done)
+      : cluster_(std::move(cluster)), processes_(std::move(processes)), done_(std::move(done)) {}
 
-  void start(Duration limit) {
-    for (const auto& [address, process] : with_nodes_of_workers()) {
-      hosts_[process.host].push_back(address);
-      if (process.host == cluster_.host) observed_[address] = observe(cluster_, address);
-      if (process.role == "worker" || known_absent(address)) continue;
-      if (process.role == "etcd") {
-        ask_etcd(process, limit);
-      } else {
-        ask(address);
-      }
-    }
-    for (const auto& [host, addresses] : hosts_) {
-      const Address address = supervisor_address(host);
-      const bool own = host == cluster_.host;
-      if (own) observed_[address] = observe(cluster_, kUpPresence);
-      if (!known_absent(address)) ask(address, own ? std::vector<Address>() : addresses);
-    }
-    deadline_ = env_.after(waiting_.empty() ? Duration() : limit, [this] { finish(); });
+  void start(shell::RealEnv& env, Duration limit, SurveyLinks* kept) {
+    hearing_ = start_hearing(env, cluster_, with_nodes_of_workers(), limit,
+                             kept != nullptr ? *kept : own_links_.emplace(env),
+                             std::bind_front(&Surveyor::finish, this));
   }
 
  private:
@@ -58,67 +39,30 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     return all;
   }
 
-  bool known_absent(const Address& address) const {
-    return observed_.contains(address) && observed_.at(address).state != "alive";
+  bool is_unknown(const Address& address) const {
+    return !found_.reports.contains(address) && !found_.is_absent(address) &&
+           !found_.failures.contains(address) && !found_.silences.contains(address);
   }
 
-  void ask(const Address& address, const std::vector<Address>& to_observe = {}) {
-    Link& link = *(waiting_[address] = env_.dial(address));
-    link.on_message = [this, address](const Message& message) {
-      (void)dispatch(
-          message, [&](Report report) { hear(address, std::move(report)); },
-          [&](Observations seen) { note(std::move(seen)); });
-    };
-    link.on_close = [this, address](const std::string& reason) { give_up(address, reason); };
-    if (!to_observe.empty()) link.send(ObservationRequest{to_observe});
-    link.send(ReportRequest{});
-  }
-
-  void ask_etcd(const Process& member, Duration limit) {
-    waiting_[member.address()] = nullptr;
-    env_.etcd().call(member.index, "maintenance/status", nlohmann::json::object(), limit,
-                     [weak = weak_from_this(), address = member.address()](
-                         const nlohmann::json* reply, const std::string& failure, bool /*sent*/) {
-                       const auto self = weak.lock();
-                       if (!self || !self->done_) return;
-                       if (reply == nullptr) return self->give_up(address, failure);
-                       self->hear(address, shell::etcd_report(*reply));
-                     });
-  }
-
-  void note(Observations seen) {
-    for (Report& report : seen.reports) {
-      const Address name = report.name;
-      observed_.try_emplace(name, std::move(report));
-      if (known_absent(name)) waiting_.erase(name);
-    }
-  }
-
-  void hear(const Address& address, Report report) {
-    reports_[address] = std::move(report);
-    give_up(address, {});
-  }
-
-  void give_up(const Address& address, const std::string& reason) {
-    failures_[address] = reason;
-    waiting_.erase(address);
-    if (waiting_.empty()) deadline_ = env_.after({}, [this] { finish(); });
+  std::string cause_of_silence(const Address& address) const {
+    if (found_.failures.contains(address)) return found_.failures.at(address);
+    return found_.silences.contains(address) ? found_.silences.at(address) : "it does not answer";
   }
 
   const Report* report_of(const Process& process, const Address& address) const {
-    if (known_absent(address)) return nullptr;
+    if (found_.is_absent(address)) return nullptr;
     const bool worker = process.role == "worker";
     const auto found =
-        reports_.find(worker ? node_of(cluster_.facility, process).address() : address);
-    if (found == reports_.end()) return nullptr;
+        found_.reports.find(worker ? node_of(cluster_.facility, process).address() : address);
+    if (found == found_.reports.end()) return nullptr;
     if (!worker) return &found->second;
     const auto part = std::ranges::find(found->second.parts, process.name(), &Report::name);
     return part == found->second.parts.end() ? nullptr : &*part;
   }
 
   bool has_stood_down(const std::string& host) const {
-    const auto up = reports_.find(supervisor_address(host));
-    return up != reports_.end() &&
+    const auto up = found_.reports.find(supervisor_address(host));
+    return up != found_.reports.end() &&
            std::ranges::count(up->second.parts, kStoodDownPart, &Report::name) > 0;
   }
 
@@ -126,22 +70,29 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     const auto say = [](std::string state, std::string problem) {
       return Report{.state = std::move(state), .problems = {std::move(problem)}};
     };
-    const std::string seen = observed_.contains(address) ? observed_.at(address).state : "";
-    const std::string cause =
-        failures_.contains(address) ? failures_.at(address) : "it does not answer";
+    const std::string seen =
+        found_.observed.contains(address) ? found_.observed.at(address).state : "";
+    const std::string cause = cause_of_silence(address);
     const bool worker = process.role == "worker";
     const Address parent =
         worker ? node_of(cluster_.facility, process).address() : supervisor_address(process.host);
-    const bool supervised = reports_.contains(parent);
+    const bool supervised = found_.reports.contains(parent);
     if (!supervised && process.host != cluster_.host && cluster_.facility.is_replaced(process.host))
       return {.state = kReplacedState};
+    if (process.role == "up" && is_unknown(address)) {
+      return say(kUnknownState,
+                 fmt::format("`halvard up` on {} has not answered in time, so it is not known "
+                             "whether a process that ends there is restarted.",
+                             process.host));
+    }
     if (process.role == "up") {
       return say(
-          known_absent(address) ? seen : "unreachable",
+          found_.is_absent(address) ? seen : "unreachable",
           fmt::format("`halvard up` on {} is {}, so no process that ends there is restarted.",
-                      process.host, known_absent(address) ? seen : "out of reach (" + cause + ")"));
+                      process.host,
+                      found_.is_absent(address) ? seen : "out of reach (" + cause + ")"));
     }
-    if (seen == kWaitingState || seen == kExcludedState) return observed_.at(address);
+    if (seen == kWaitingState || seen == kExcludedState) return found_.observed.at(address);
     if (seen == "paused") {
       return say(
           seen, "A signal has paused it. `kill -CONT` wakes it, and `kill -KILL` has it replaced.");
@@ -158,8 +109,10 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       return say("refusing", fmt::format("It refuses links from here: {}.",
                                          cause.substr(kRefusedPrefix.size())));
     }
-    if (worker && !supervised) return {.state = "unreachable"};
-    if (seen == "alive" && (worker || failures_.contains(address))) {
+    if (worker && !supervised) return {.state = is_unknown(parent) ? kUnknownState : "unreachable"};
+    if (!worker && is_unknown(address))
+      return say(kUnknownState, "It has not answered in time, so its state is not known.");
+    if (seen == "alive" && (worker || found_.failures.contains(address))) {
       return say("starting", "It is running, but has not joined yet.");
     }
     return say("unreachable", fmt::format("It cannot be reached on {}: {}.", process.host, cause));
@@ -171,8 +124,8 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
                     .answered = own != nullptr,
                     .report = own != nullptr ? *own : explain_silence(process, address)};
     finding.report.name = address;
-    if (observed_.contains(address)) {
-      finding.report.metrics.merge(std::map(observed_.at(address).metrics));
+    if (found_.observed.contains(address)) {
+      finding.report.metrics.merge(std::map(found_.observed.at(address).metrics));
     }
     if (finding.report.metrics.contains("pid")) {
       finding.pid = static_cast<int>(finding.report.metrics.at("pid"));
@@ -185,7 +138,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     std::map<double, std::vector<Finding*>> camps;
     for (Finding& up : result.supervisors) {
       if (!up.answered) continue;
-      for (const Report& part : reports_.at(up.report.name).parts) {
+      for (const Report& part : found_.reports.at(up.report.name).parts) {
         if (part.name == kHostsPart && part.problems.empty() &&
             part.metrics.contains(kPlacesDigest))
           camps[part.metrics.at(kPlacesDigest)].push_back(&up);
@@ -203,16 +156,19 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     }
   }
 
-  void finish() {
+  void finish(Evidence evidence) {
+    found_ = std::move(evidence);
     Survey result;
+    std::set<std::string> hosts;
     for (const Process& process : processes_) {
+      hosts.insert(process.host);
       result.processes.push_back(finding_of(process, process.address()));
       if (process.role != "root") continue;
       std::ranges::move(take_traces(cluster_.facility, process, result.processes.back().report),
                         std::back_inserter(result.traces));
     }
     const std::vector<Misplacement> misplaced = misplacements(cluster_.facility);
-    for (const auto& [host, addresses] : hosts_) {
+    for (const std::string& host : hosts) {
       Finding up = finding_of({.role = "up", .host = host}, supervisor_address(host));
       for (const Report& part : std::exchange(up.report.parts, {})) {
         std::ranges::copy(part.problems, std::back_inserter(up.report.problems));
@@ -225,21 +181,17 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     name_hosts_with_other_places(result);
     name_slow_hosts(result);
     warn_of_filling(result);
-    waiting_.clear();
+    found_ = {};
+    own_links_.reset();
     std::exchange(done_, nullptr)(std::move(result));
   }
 
-  shell::RealEnv& env_;
   Cluster cluster_;
   std::vector<Process> processes_;
   std::function<void(Survey)> done_;
-  /// The processes on each.
-  std::map<std::string, std::vector<Address>> hosts_;
-  std::map<Address, std::unique_ptr<Link>> waiting_;
-  std::map<Address, Report> observed_;
-  std::map<Address, Report> reports_;
-  std::map<Address, std::string> failures_;
-  Pending deadline_;
+  std::optional<SurveyLinks> own_links_;
+  std::shared_ptr<void> hearing_;
+  Evidence found_;
 };
 
 }  // namespace
@@ -264,17 +216,18 @@ Process node_of(const Facility& facility, const Process& worker) {
 
 std::shared_ptr<void> start_survey(shell::RealEnv& env, const Cluster& cluster,
                                    std::vector<Process> processes, Duration limit,
-                                   std::function<void(Survey)> done) {
-  auto surveyor = std::make_shared<Surveyor>(env, cluster, std::move(processes), std::move(done));
-  surveyor->start(limit);
+                                   std::function<void(Survey)> done, SurveyLinks* kept) {
+  auto surveyor = std::make_shared<Surveyor>(cluster, std::move(processes), std::move(done));
+  surveyor->start(env, limit, kept);
   return surveyor;
 }
 
 Survey survey(shell::RealEnv& env, const Cluster& cluster, std::vector<Process> processes,
-              Duration limit) {
+              Duration limit, SurveyLinks* kept) {
   std::optional<Survey> result;
-  const auto running = start_survey(env, cluster, std::move(processes), limit,
-                                    [&result](Survey found) { result = std::move(found); });
+  const auto running = start_survey(
+      env, cluster, std::move(processes), limit,
+      [&result](Survey found) { result = std::move(found); }, kept);
   env.run_until([&] { return result.has_value(); });
   return std::move(result).value_or(Survey());
 }

@@ -12,18 +12,10 @@
 
 namespace halvard::cluster {
 
-/// Asks a host's `halvard up` to `observe` some of its processes.
-struct ObservationRequest {
-  static constexpr MessageType kType = 0x0603;
-  std::vector<Address> addresses;
-  MSGPACK_DEFINE(addresses)
-};
+class SurveyLinks;
 
-struct Observations {
-  static constexpr MessageType kType = 0x0604;
-  std::vector<Report> reports;
-  MSGPACK_DEFINE(reports)
-};
+/// The state of a process that has not answered in time, though nothing shows that it is down.
+inline constexpr const char* kUnknownState = "unknown";
 
 /// The state of a host that has been replaced and is still away, and of its processes.
 inline constexpr const char* kReplacedState = "replaced";
@@ -40,7 +32,8 @@ struct Finding {
   Process process;
   std::optional<int> pid;
   /// Whether the report is the process's own. If not, its state is `dead`, `paused`, `starting`,
-  /// `refusing`, `unreachable` or a `Hindrance`'s, and its problems say what is being done.
+  /// `refusing`, `unreachable`, `unknown` or a `Hindrance`'s, and its problems say what is being
+  /// done.
   bool answered = false;
   Report report;
 };
@@ -52,16 +45,17 @@ struct Survey {
   std::vector<Trace> traces;
 };
 
-/// Asks processes how they are, and waits at most `limit` for those that do not answer; not at all
-/// for one that is known to be paused. A worker is asked through its node. Dropping the result
-/// cancels it. `cluster` outlives it.
+/// Asks processes how they are, and gives each `limit` to answer; none to one that is known to be
+/// paused. A worker is asked through its node. Whoever surveys again and again gives `kept` links,
+/// which outlive the result. Dropping the result cancels it.
 [[nodiscard]] std::shared_ptr<void> start_survey(shell::RealEnv& env, const Cluster& cluster,
                                                  std::vector<Process> processes, Duration limit,
-                                                 std::function<void(Survey)> done);
+                                                 std::function<void(Survey)> done,
+                                                 SurveyLinks* kept = nullptr);
 
 /// The same, running `env` until it is done.
 Survey survey(shell::RealEnv& env, const Cluster& cluster, std::vector<Process> processes,
-              Duration limit = 1s);
+              Duration limit = 1s, SurveyLinks* kept = nullptr);
 
 /// What this host knows of a process: `alive`, `paused`, `dead` or its `Hindrance`, and its usage.
 Report observe(const Cluster& cluster, const Address& address);

@@ -15,7 +15,8 @@ json describe_source(const std::string& name, const json& health) {
           process["metrics"].value("source_unknown_ratio/" + name, source["unknown_ratio"]);
     }
     if (process["role"] != "ingest") continue;
-    const bool silent = process["state"] == "unreachable" || process["state"] == "paused";
+    const bool silent = process["state"] == "unreachable" || process["state"] == "unknown" ||
+                        process["state"] == "paused";
     if (silent && source["state"] == "absent") source["state"] = "unknown";
     for (const json& part : process["parts"]) {
       if (part["name"] != name || part["state"] == "absent") continue;

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <boost/asio/thread_pool.hpp>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "cluster/state/survey.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
+#include "platform/loop.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -20,6 +22,8 @@ using Json = nlohmann::ordered_json;
 constexpr size_t kMaxProblemsShown = 40;
 constexpr size_t kMaxNamesShown = 3;
 constexpr size_t kMaxTracesShown = 5;
+constexpr size_t kHostsPerThread = 16;
+constexpr size_t kMaxDialThreads = 8;
 
 Json to_json(const Finding& finding, const cluster::Facility& facility, bool metrics) {
   const cluster::Process& process = finding.process;
@@ -143,6 +147,17 @@ struct StatusArguments {
   bool metrics = false;
 };
 
+/// It has no links to keep, so its time goes on a handshake with each host.
+cluster::Survey survey_once(const cluster::Cluster& cluster,
+                            std::vector<cluster::Process> processes) {
+  shell::RealEnv env("status", cluster.network());
+  boost::asio::thread_pool threads(
+      std::min(1 + cluster.facility.host_names().size() / kHostsPerThread, kMaxDialThreads));
+  env.loop().dial_threads = &threads;
+  const Duration limit = 1s + processes.size() * 500us;
+  return cluster::survey(env, cluster, std::move(processes), limit);
+}
+
 int show_status(const cluster::Cluster& cluster, const StatusArguments& options) {
   if (!cluster.credentials.member()) {
     throw Error(
@@ -156,9 +171,7 @@ int show_status(const cluster::Cluster& cluster, const StatusArguments& options)
       return !process.instrument.empty() && process.instrument != name;
     });
   }
-  shell::RealEnv env("status", cluster.network());
-  const Duration limit = 1s + processes.size() * 500us;
-  cluster::Survey survey = cluster::survey(env, cluster, std::move(processes), limit);
+  cluster::Survey survey = survey_once(cluster, std::move(processes));
   std::erase_if(survey.processes,
                 [](const Finding& one) { return one.report.state == cluster::kReplacedState; });
   if (std::ranges::none_of(survey.processes,

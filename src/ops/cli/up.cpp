@@ -83,8 +83,10 @@ Action define_reload(CLI::App& command) {
   return [all, at, load = cluster_option(command)] {
     const cluster::Cluster cluster = load();
     shell::RealEnv env("reload", cluster.network());
-    cluster::require_level(env, cluster, cluster.facility.host_names());
+    cluster::require_level(env, cluster.facility.host_names());
     const auto reload = [&env, &at](const std::string& host) {
+      // It may have been silent so far.
+      cluster::require_level(env, {host}, cluster::kHostPatience);
       const auto pulse = *at ? std::optional(Pulse{**at}) : std::nullopt;
       const std::string described = cluster::reload_host(env, host, pulse, [&host](size_t left) {
         fmt::print("{}: {} processes left to replace\n", host, left);

@@ -4,13 +4,12 @@
 
 #include <algorithm>
 #include <fstream>
-#include <set>
 
 #include "base/error.hpp"
 #include "cluster/access/label.hpp"
 #include "cluster/placement/places.hpp"
 #include "cluster/state/own_disk.hpp"
-#include "cluster/state/survey.hpp"
+#include "ops/supervisor/ask_each.hpp"
 #include "platform/files.hpp"
 
 namespace halvard::cluster {
@@ -65,17 +64,11 @@ void require_level(const std::filesystem::path& data, Levels levels) {
   require_fit(levels, working, "this host");
 }
 
-void require_level(shell::RealEnv& env, const Cluster& cluster,
-                   const std::vector<std::string>& hosts) {
-  std::set<std::string> unasked(hosts.begin(), hosts.end());
-  std::vector<Process> one_each;
-  for (const Process& process : cluster.facility.processes()) {
-    if (unasked.erase(process.host) > 0) one_each.push_back(process);
-  }
-  for (Finding& up : survey(env, cluster, one_each, kHostAnswerLimit).supervisors) {
-    const auto level = static_cast<Level>(up.report.metrics[kWorkingLevelMetric]);
-    if (up.answered) require_fit(program_levels(), {level}, up.process.host);
-  }
+bool require_level(shell::RealEnv& env, const std::vector<std::string>& hosts, Duration limit) {
+  auto reports = ask_each<Report>(env, hosts, ReportRequest{}, limit);
+  for (auto& [host, report] : reports)
+    require_fit(program_levels(), {static_cast<Level>(report.metrics[kWorkingLevelMetric])}, host);
+  return !reports.empty();
 }
 
 LevelRecord record_level(const Cluster& cluster, LevelRecord heard) {

@@ -7,10 +7,12 @@
 #include <csignal>
 #include <optional>
 #include <ranges>
-#include <set>
 
 #include "base/error.hpp"
 #include "cluster/healing/turns.hpp"
+#include "cluster/placement/places.hpp"
+#include "cluster/state/survey_links.hpp"
+#include "ops/supervisor/ask_each.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
 
@@ -28,27 +30,6 @@ constexpr Duration kFailedCommandGrace = 10s;
 
 using Programs = std::map<std::string, ProgramReport>;
 using Reason = std::optional<std::string>;
-
-template <class Reply, class Request>
-std::map<std::string, Reply> ask_each(shell::RealEnv& env, const std::vector<std::string>& hosts,
-                                      const Request& request, Duration limit) {
-  std::map<std::string, Reply> replies;
-  std::set<std::string> awaited(hosts.begin(), hosts.end());
-  std::vector<std::unique_ptr<Link>> links;
-  for (const std::string& host : std::set(awaited)) {
-    Link& link = *links.emplace_back(env.dial(supervisor_address(host)));
-    link.on_close = [&awaited, host](const std::string& /*reason*/) { awaited.erase(host); };
-    link.on_message = [&, host](const Message& message) {
-      (void)dispatch(message, [&](Reply reply) { replies[host] = std::move(reply); });
-      awaited.erase(host);
-    };
-    link.send(request);
-    // An `up` that does not know the request answers only this.
-    link.send(ReportRequest{});
-  }
-  env.run_until([&] { return awaited.empty(); }, limit);
-  return replies;
-}
 
 std::vector<std::string> hosts_in(const Programs& programs) {
   const auto hosts = programs | std::views::keys;
@@ -101,13 +82,17 @@ class TurnTaker {
 
   void await_clean_status() {
     await([this] {
-      cluster_ = load_cluster(cluster_.file);
+      const Cluster before = std::exchange(cluster_, load_cluster(cluster_.file));
+      // Healing does not rewrite a facility file, so routes that go by one do not follow it.
+      if (!lookout_ || places_of(before.facility) != places_of(facility()))
+        lookout_.emplace(cluster_);
       const std::vector<Process> all = facility().processes();
       const Duration limit = 1s + all.size() * 500us;
       const Instant began = env_.now();
-      Reason reason = why_unclean(facility(), survey(env_, cluster_, all, limit), options_.despite);
-      // A survey costs every process a handshake.
+      const Survey found = survey(lookout_->env, cluster_, all, limit, &lookout_->links);
+      Reason reason = why_unclean(facility(), found, options_.despite);
       if (!reason) return reason;
+      // A survey costs every process a report.
       env_.run_for(std::min(4 * (env_.now() - began), 1 * kHostReplyLimit));
       return Reason(*reason + " (--despite passes a problem over)");
     });
@@ -138,6 +123,14 @@ class TurnTaker {
   }
 
  private:
+  /// What surveys go by, for as long as no process moves.
+  struct Lookout {
+    explicit Lookout(const Cluster& cluster) : env("survey", cluster.network()) {}
+
+    shell::RealEnv env;
+    SurveyLinks links{env};
+  };
+
   std::map<std::string, TurnReply> send_notice() {
     notice_.leave_ns = std::max(leave_end_ - env_.now(), Duration()).count();
     std::vector<std::string> hosts;
@@ -155,6 +148,7 @@ class TurnTaker {
   shell::RealEnv& env_;
   Cluster cluster_;
   const TurnOptions& options_;
+  std::optional<Lookout> lookout_;
   TurnNotice notice_;
   Instant leave_end_ = env_.now();
   std::shared_ptr<bool> interrupted_ = std::make_shared<bool>(false);

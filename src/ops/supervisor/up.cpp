@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <set>
 
 #include "base/error.hpp"
 #include "cluster/access/client_file.hpp"
@@ -16,6 +15,7 @@
 #include "cluster/healing/healer.hpp"
 #include "cluster/state/fill_forecast.hpp"
 #include "cluster/state/hindrance.hpp"
+#include "cluster/state/host_reporter.hpp"
 #include "cluster/state/own_disk.hpp"
 #include "cluster/state/survey.hpp"
 #include "cluster/state/vitals.hpp"
@@ -85,7 +85,8 @@ void refuse_another_version(const Cluster& cluster) {
   const std::vector<std::string> hosts = few_other_hosts(cluster);
   if (hosts.empty()) return;
   shell::RealEnv env("version", cluster.network());
-  require_level(env, cluster, hosts);
+  // Those that run are of one version, so any of them can tell.
+  if (!require_level(env, hosts, kHostAnswerLimit)) require_level(env, hosts);
 }
 
 class Up {
@@ -100,7 +101,6 @@ class Up {
     if (!is_ignored(SIGHUP)) env_.on_signal(SIGHUP, [this] { env_.stop(); });
     resume_signals();
     env_.answer_reports([this] { return report(); });
-    env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
     env_.answer(RollCall::kType, [this](const Message& call) {
       return Packet::of(healer_.answer(decode<RollCall>(call.body).value_or(RollCall())));
     });
@@ -374,17 +374,6 @@ class Up {
     return report;
   }
 
-  Packet observe_for(const Message& message) const {
-    const auto request = decode<ObservationRequest>(message.body).value_or(ObservationRequest());
-    const std::set<Address> wanted(request.addresses.begin(), request.addresses.end());
-    Observations seen;
-    for (const Process& process : own_) {
-      const Address address = process.address();
-      if (wanted.contains(address)) seen.reports.push_back(observe(cluster_, address));
-    }
-    return Packet::of(seen);
-  }
-
   /// A host of a larger cluster does not wait for the others, which may be started after it.
   bool is_ready(const Finding& finding, const Survey& found) const {
     const Process& process = finding.process;
@@ -505,6 +494,7 @@ class Up {
   bool remade_ = false;
   EditSender edits_{env_, makeups_};
   std::vector<Process> own_;
+  HostReporter reporter_{env_, cluster_, own_};
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
   ElectionWatch elections_{env_, cluster_, own_,
                            [this](const Address& member) { supervisor_.replace(member); }};

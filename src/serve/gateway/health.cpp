@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/state/survey_links.hpp"
 #include "formats/summary_stream.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/gateway/metrics.hpp"
@@ -51,18 +52,25 @@ std::vector<std::string> instrument_names(const cluster::Facility& facility) {
 
 }  // namespace
 
+struct Health::Desk {
+  explicit Desk(Env& env) : links(env) {}
+
+  cluster::SurveyLinks links;
+  std::map<std::string, Subject> subjects;
+};
+
 Health::Health(shell::RealEnv& home, const cluster::Cluster& cluster)
     : file_(cluster),
       thread_(home, cluster, SideThread::Priority::kBackground, [this](shell::RealEnv& env) {
-        auto subjects = std::make_shared<Subjects>();
+        auto desk = std::make_shared<Desk>(env);
         env_ = &env;
-        subjects_ = subjects.get();
-        return subjects;
+        desk_ = desk.get();
+        return desk;
       }) {}
 
 Health::Handle Health::survey(const std::string& subject,
                               const std::function<bool(const Process&)>& chosen, Surveyed done) {
-  Subject& known = (*subjects_)[subject];
+  Subject& known = desk_->subjects[subject];
   if (known.finished && env_->now() - *known.finished < kFresh) {
     done(known.survey);
     return nullptr;
@@ -71,14 +79,15 @@ Health::Handle Health::survey(const std::string& subject,
     const auto cluster = file_.current();
     std::vector<Process> processes = cluster->facility.processes();
     std::erase_if(processes, std::not_fn(chosen));
+    const auto finish = [this, &known](Survey now) {
+      known.survey = std::move(now);
+      known.finished = env_->now();
+      for (const auto& caller : std::exchange(known.waiting, {})) {
+        if (const auto waiting = caller.lock()) (*waiting)(known.survey);
+      }
+    };
     known.surveying =
-        start_survey(*env_, *cluster, processes, kPatience, [this, &known](Survey now) {
-          known.survey = std::move(now);
-          known.finished = env_->now();
-          for (const auto& caller : std::exchange(known.waiting, {})) {
-            if (const auto waiting = caller.lock()) (*waiting)(known.survey);
-          }
-        });
+        start_survey(*env_, *cluster, std::move(processes), kPatience, finish, &desk_->links);
   }
   auto waiting = std::make_shared<Surveyed>(std::move(done));
   known.waiting.push_back(waiting);

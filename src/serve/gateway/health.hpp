@@ -35,7 +35,7 @@ class Health {
     Handle surveying;
     std::vector<std::weak_ptr<Surveyed>> waiting;
   };
-  using Subjects = std::map<std::string, Subject>;
+  struct Desk;
 
   /// On the side thread. A `subject` always stands for the same choice of processes.
   Handle survey(const std::string& subject,
@@ -44,7 +44,7 @@ class Health {
   cluster::ClusterFile file_;
   /// These two belong to the side thread.
   shell::RealEnv* env_ = nullptr;
-  Subjects* subjects_ = nullptr;
+  Desk* desk_ = nullptr;
   SideThread thread_;
 };
 

@@ -68,7 +68,7 @@ std::string help_for_metric(std::string name) {
       {"frame_problems", "How many of a root's problems hold frames up. The others are warnings."},
       {"timing_silent", "1 while no pulse comes, though timing has not signed off."},
       {"unsaved_frames", "Published frames whose bins are not in the log yet."},
-      {"up", "1 if the process answers."},
+      {"up", "1 if the process answers, 0 if it is down, and NaN while that is not known."},
   };
   if (const auto found = kHelp.find(name); found != kHelp.end()) return found->second;
   const bool counter = name.ends_with("_total");

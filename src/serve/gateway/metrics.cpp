@@ -46,7 +46,8 @@ void add_finding(Families& families, const cluster::Finding& finding) {
   const std::string labels =
       fmt::format("{},{},{}", label("instrument", process.instrument), label("role", process.role),
                   label("process", process.role == "up" ? process.host : process.name()));
-  add_sample(families, "up", labels, finding.answered ? 1 : 0);
+  const bool is_unknown = finding.report.state == cluster::kUnknownState;
+  add_sample(families, "up", labels, finding.answered ? 1 : is_unknown ? std::nan("") : 0);
   add_report(families, finding.report, labels);
   // A node's parts are its workers, which are processes too.
   if (process.role == "node") return;

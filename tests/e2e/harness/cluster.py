@@ -29,6 +29,8 @@ MARK = "HALVARD_TEST_DIRECTORY"
 # `halvard status` gives each process a second. One that misses this many in a row is hung.
 STATUS_TRIES = 8
 
+UNHEARD = ("unreachable", "unknown")
+
 
 def _wind_down(generator):
     """Once it is interrupted, it gives its backlog only 5 s. So that is saved first."""
@@ -42,7 +44,7 @@ def _wind_down(generator):
 
 def _was_too_slow(process):
     """It runs, but gave no report. A worker's comes from its node, which may be paused."""
-    return process["state"] == "unreachable" and process["pid"] and process["role"] != "worker"
+    return process["state"] in UNHEARD and process["pid"] and process["role"] != "worker"
 
 
 # As a cluster's `env`, it begins at the previous release's format level, as after an upgrade.
@@ -250,7 +252,7 @@ class Cluster:
 
     def signal(self, process, how):
         """Signals a process from `status`. Fails if it is gone, as the fault then never fired."""
-        if process["pid"] is None and process["state"] == "unreachable":
+        if process["pid"] is None and process["state"] in UNHEARD:
             # It was too slow for that one status.
             named = {key: process.get(key) for key in ("name", "instrument")}
             process["pid"] = self.process(**named)["pid"]

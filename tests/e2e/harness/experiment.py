@@ -105,7 +105,7 @@ class Experiment:
 
             def replaced(victim=victim):
                 (now,) = self.cluster.status(name=victim["name"])
-                gone = ("dead", "starting", "unreachable")
+                gone = ("dead", "starting", "unreachable", "unknown")
                 return now["pid"] not in (None, victim["pid"]) and now["state"] not in gone
 
             wait_for(replaced, f"{victim['name']} to be replaced")
