@@ -25,10 +25,20 @@ It now listens until a start has recorded a format level, which comes after all 
 **Third fix.** A source that is paused or cut off does not knock. But a stopped log node's files can be read, and each stream's last entry says whether its source has signed off.
 So that first start also refuses if one has not, or if that entry cannot be read. Nothing stored tells a crashed source from a paused one, so the operator says so with `--sources-ended`. That does not override a knock.
 
-**What stays.** A host knows only the streams of its own log nodes. Hosts that lack a silent source's stream do start, and the earlier release may then be past returning to.
-The source keeps what it holds and is named in the status, but cannot deliver it. To wait for every host's verdict would let one dead host prevent the upgrade.
+**Fourth fix.** A host knew only the streams of its own log nodes. Hosts that lacked a silent source's stream did start, and the earlier release was then past returning to.
+We had thought that waiting for the others would let one dead host prevent the upgrade. It need not, since every saved entry is on two log nodes.
+
+Now a host that finds such a directory answers on the port of `halvard up` before it writes anything, and the hosts tell each other the last entry of each stream. A host decides once it has heard all hosts with log nodes but one,
+and goes by the newest entry. It also goes on once any other host has been upgraded, which is how the dead one follows later. A host that refuses first tells all others what it has heard. Without that, two hosts with logs heard each other and ended within a moment, and a third waited for them for ever.
+
+The first design was that two of each stream's three log nodes must show the sign-off. But only etcd knows which three those are, and it is not running. A stream that has moved to spares leaves an old sign-off on two nodes,
+and one that was never opened shows on none. Counting the hosts that have not been heard has neither fault. Its price is that two dead hosts stop the upgrade until `--sources-ended` is given, and that a script may not wait for one host's `ready` before it starts the next.
+
+A new directory that has yet to find its cluster has no level either, and at first it waited too, for hosts that would never tell. An older test of `--adopt-disks` showed that.
 
 **Cost.** A source of the wrong release fails to start only after its `connect_limit`, with the cause, instead of at once. That first start takes 3 s longer.
-An old source with a spool stops it too, since its `Open` does not say that it has one. So does one that has crashed, or whose sign-off this host missed, until the option is given.
+An old source with a spool stops it too, since its `Open` does not say that it has one. So does one that has crashed, until the option is given.
 
-**Test.** `AcrossReleases.*`, `test_no_directory_is_opened_if_a_silent_source_of_its_release_has_not_signed_off` and `test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it`. `OpenBugARunningLibraryOf14da856DeliversWhatItHolds` pins what stays.
+**Test.** `AcrossReleases.*`, `test_no_directory_is_opened_if_a_silent_source_of_its_release_has_not_signed_off` and `test_no_directory_is_opened_while_an_earlier_releases_source_waits_for_it`.
+`test_no_host_is_upgraded_if_other_hosts_logs_lack_a_sign_off` and `test_one_dead_host_does_not_keep_the_others_from_an_upgrade` put 14da856's journals on three hosts. They replace
+`OpenBugARunningLibraryOf14da856DeliversWhatItHolds`, which asked the new ingest to serve the old protocol. It still does not: the upgrade is refused instead.

@@ -307,6 +307,7 @@ def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(loopback_
     stranger.stop()
     # As if the other hosts of that cluster had started too.
     (other / "data" / "guessing").unlink()
+    shutil.copy(hosts.data(2) / "format.level", other / "data")
     hosts.ups[1] = hosts.start(1, data=other / "data")
     hosts.says(f"{hosts.stem}1 has another cluster's data directory")
     assert cluster.process(name="log-0", state="refusing")

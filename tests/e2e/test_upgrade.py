@@ -6,6 +6,7 @@ from contextlib import suppress
 
 import pytest
 from harness import wait_for
+from harness.hosts import SMALL
 from harness.released import FOLDER, PIECES, events_in, unpack_release
 from harness.wire import OPEN, wire_to
 
@@ -40,8 +41,65 @@ def test_it_opens_whole_and_gains_its_second_copy(start_cluster, folder):
 
 
 def stored(cluster):
-    files = (file for file in cluster.data.rglob("*") if "run" not in file.parts)
+    return files_in(cluster.data)
+
+
+def files_in(data):
+    files = (file for file in data.rglob("*") if "run" not in file.parts)
     return {file: file.stat().st_mtime_ns for file in files if file.is_file()}
+
+
+def as_14da856_left_them(hosts, start_cluster, logs):
+    """Three hosts with that release's log nodes if `logs`, or empty ones, and host 9 with none."""
+    cluster = hosts.cluster
+    released = unpack_release(start_cluster, FOLDER / "spools")
+    hosts.describe([1, 2, 3])
+    head = cluster.config.read_text().removesuffix(SMALL)
+    cluster.config.write_text(head + released.config.read_text())
+    hosts.start_all(1, 2, 3)
+    for up in (cluster.up, *hosts.ups.values()):
+        up.stop()
+    directories = [cluster.data, *map(hosts.data, (1, 2, 3))]
+    for data in directories:
+        (data / "run" / "protocol").write_text("1")
+        (data / "format.level").unlink()
+        for journal in data.glob("log-*/*.journal"):
+            journal.unlink()
+        for log in data.glob("log-?") if logs else ():
+            for journal in (released.data / log.name).glob("*.journal"):
+                shutil.copy(journal, log)
+    return directories
+
+
+def start_the_front(hosts):
+    cluster = hosts.cluster
+    up = cluster.spawn("up", cluster.config, "--data", cluster.data, "--host", f"{hosts.stem}9")
+    wait_for(lambda: up.lines or "It changes nothing until" in up.errors(), "the host to wait")
+    assert not up.lines, "it has started"
+    return up
+
+
+def test_no_host_is_upgraded_if_other_hosts_logs_lack_a_sign_off(loopback_hosts, start_cluster):
+    hosts = loopback_hosts
+    directories = as_14da856_left_them(hosts, start_cluster, logs=True)
+    before = [files_in(data) for data in directories]
+    front = start_the_front(hosts)
+    hosts.ups = {number: hosts.start(number) for number in (1, 2)}
+    assert "an earlier release: a of x, b of x. " in front.failure()
+    for up in hosts.ups.values():
+        assert "an earlier release: a of x, b of x. " in up.failure()
+    assert [files_in(data) for data in directories] == before
+
+
+def test_one_dead_host_does_not_keep_the_others_from_an_upgrade(loopback_hosts, start_cluster):
+    hosts = loopback_hosts
+    as_14da856_left_them(hosts, start_cluster, logs=False)
+    hosts.cluster.up = start_the_front(hosts)
+    hosts.ups = {number: hosts.start(number) for number in (1, 2)}
+    for up in (hosts.cluster.up, *hosts.ups.values()):
+        wait_for(lambda up=up: up.lines, "a host to be ready")
+    hosts.ups[3] = hosts.start(3)
+    wait_for(lambda: hosts.ups[3].lines, "the last host to follow")
 
 
 def test_no_directory_is_opened_if_a_silent_source_of_its_release_has_not_signed_off(start_cluster):

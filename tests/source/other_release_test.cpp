@@ -1,7 +1,6 @@
 // A source and an ingest that do not understand each other drop no batch.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "formats/source_messages.hpp"
 #include "ingest/rig.hpp"
@@ -48,21 +47,6 @@ TEST_F(AcrossReleases, ALibraryOfAnotherProtocolKeepsItsBatchesAndIsReported) {
   };
   send_through({"left-0"}, change, "speaks protocol 2");
   EXPECT_THAT(problems, testing::Contains(HasSubstr("left: It speaks protocol 2")));
-}
-
-TEST_F(AcrossReleases, OpenBugARunningLibraryOf14da856DeliversWhatItHolds) {
-  Life& left = rig.connect("left");
-  rig.world.tamper("left-0", [](Message& message) {
-    std::ignore = dispatch(message, [&](source::Open open) {
-      open.protocol = 0;
-      message = {source::Open::kType, encode(open)};
-    });
-  });
-  for (const Address& ingest : rig.ingests) rig.world.reset_links(ingest);
-  left.core->send(tagged_batch(0, 1));
-  rig.world.run_for(60s);
-  const bool is_saved = !left.outcomes.empty() && left.outcomes[0].fate == Outcome::kSaved;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
 }
 
 TEST_F(AcrossReleases, ALibraryWhoseParcelsAreNotUnderstoodKeepsItsBatches) {

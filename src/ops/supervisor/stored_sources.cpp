@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "pipeline/ingest/state/state.hpp"
 #include "storage/store/journal_file.hpp"
 
 namespace halvard::cluster {
@@ -22,23 +23,25 @@ std::map<std::string, std::string> sources_by_stream(const Facility& facility) {
 
 }  // namespace
 
-std::map<std::string, std::optional<ingest::StreamState>> stored_sources(const Cluster& cluster) {
+StoredSources stored_sources(const Cluster& cluster) {
   const std::map<std::string, std::string> names = sources_by_stream(cluster.facility);
   const std::shared_ptr<store::FileSystem> files = store::local_file_system();
-  std::map<std::string, std::pair<Epoch, Offset>> newest;
-  std::map<std::string, std::optional<ingest::StreamState>> states;
+  StoredSources states;
   const auto read = [&](const store::Path& disk, const store::JournalFile& file) {
     const store::JournalScan scan = store::survey_file(*files, disk, file);
     for (const auto& [segment, places] : scan.contents) {
       if (!names.contains(segment.stream) || places.empty()) continue;
       const std::string& name = names.at(segment.stream);
       const store::Place last = std::ranges::max(places, {}, &store::Place::offset);
-      const std::pair at(segment.epoch, last.offset);
-      if (at < newest[name] || (at == newest[name] && states[name])) continue;
-      newest[name] = at;
+      StoredSource found{segment.epoch, last.offset, true};
+      if (!found.supersedes(states[name])) continue;
       const auto entries = store::read_entries(*files, disk, file, segment, {&last, 1});
-      states[name] =
+      const auto state =
           entries.empty() ? std::nullopt : decode<ingest::StreamState>(entries.front().state);
+      found.is_readable = state.has_value();
+      found.holds_nothing = state && (state->session.id == 0 || !state->session.ended.empty());
+      found.is_dated = state && state->written.steady_ns != 0;
+      states[name] = found;
     }
   };
   for (const Process& log : cluster.facility.processes("log")) {

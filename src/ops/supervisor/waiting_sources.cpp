@@ -9,8 +9,9 @@
 #include "cluster/access/client_file.hpp"
 #include "formats/source_messages.hpp"
 #include "ops/supervisor/data_directory.hpp"
+#include "ops/supervisor/guessing.hpp"
 #include "ops/supervisor/host_level.hpp"
-#include "ops/supervisor/stored_sources.hpp"
+#include "ops/supervisor/sign_offs.hpp"
 #include "platform/real_env.hpp"
 
 namespace halvard::cluster {
@@ -42,22 +43,6 @@ std::set<std::string> other_releases_sources(const Cluster& cluster, const Proce
   return names;
 }
 
-/// A source that is paused or cut off does not knock.
-void refuse_unless_signed_off(const Cluster& cluster) {
-  std::vector<std::string> names;
-  for (const auto& [name, state] : stored_sources(cluster)) {
-    // Entries have been dated for as long as sources have spoken this protocol.
-    if (state && state->written.steady_ns != 0) return;
-    if (!state || (state->session.id != 0 && state->session.ended.empty())) names.push_back(name);
-  }
-  if (names.empty()) return;
-  throw Error(
-      "nothing was changed, since this host's log shows no sign-off of these sources of an earlier "
-      "release: {}. This release cannot save what they may hold. Start that release again, sign "
-      "them off, and then upgrade. If their programs have ended, give --sources-ended instead",
-      fmt::join(names, ", "));
-}
-
 }  // namespace
 
 void refuse_to_strand_sources(const std::filesystem::path& data, bool sources_ended) {
@@ -69,6 +54,8 @@ void refuse_to_strand_sources(const std::filesystem::path& data, bool sources_en
   Cluster cluster = load_cluster(data / kClientFile);
   // The file of a copy names the original, whose sockets may be in use.
   cluster.data = data;
+  // Nor has a new directory recorded a level, until it has found its cluster.
+  if (is_guessing(cluster)) return;
   std::vector<std::future<std::set<std::string>>> listeners;
   for (const Process& process : cluster.facility.processes()) {
     if (process.role != "ingest" || process.host != cluster.host) continue;
@@ -86,7 +73,8 @@ void refuse_to_strand_sources(const std::filesystem::path& data, bool sources_en
         "their programs instead loses what they hold, unless they have spools",
         fmt::join(names, ", "));
   }
-  if (!sources_ended) refuse_unless_signed_off(cluster);
+  // A source that is paused or cut off does not knock.
+  if (!sources_ended) await_sign_offs(cluster);
 }
 
 }  // namespace halvard::cluster
