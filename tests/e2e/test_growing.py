@@ -15,7 +15,6 @@ import psutil
 import pytest
 from halvard.source import Source
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 from harness.released import PIECES, events_in, unpack_release
 
@@ -588,13 +587,33 @@ def test_banks_that_were_edited_at_rest_change_when_the_hosts_start_one_by_one(l
         wait_for(lambda data=data: "rear" in (data / "client.toml").read_text(), "the change")
 
 
-@open_bug("start-overtakes-an-edit")
 def test_the_first_run_after_the_hosts_start_has_the_edited_banks(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     edit_while_stopped_and_start_the_fronts(hosts)
-    # With the edit, the last host would order it too if the others were slow to answer.
-    cluster.config.write_text(cluster.config.read_text().removesuffix(REAR))
     with cluster.paused({"pid": hosts.ups[4].pid}):
         cluster.start("--host", f"{hosts.stem}9").process("root", state="leader")
         answer = cluster.api("commands", {"command": "start_run"})
-    expect("rear" in answer["absent"] + answer["perhaps_absent"], "the run lacks the new bank")
+    assert "rear" in answer["absent"] + answer["perhaps_absent"]
+
+
+def test_no_run_starts_while_no_host_can_order_an_edit_that_was_made_at_rest(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1])
+    hosts.start_all(1)
+    for up in (hosts.ups[1], cluster.up):
+        up.stop()
+    unedited = cluster.directory / "unedited.toml"
+    unedited.write_text(cluster.config.read_text())
+    cluster.config.write_text(cluster.config.read_text() + REAR)
+    # Without the log, which host 1 has, the edit cannot be ordered.
+    cluster.start("--host", f"{hosts.stem}9")
+    with cluster.paused({"pid": cluster.up.pid}):
+        hosts.ups[1] = hosts.start(1, unedited)
+        cluster.process("root", state="leader")
+        with pytest.raises(urllib.error.HTTPError, match="503"):
+            cluster.fetch("commands", {"command": "start_run"}, retry_503=False)
+    wait_for(lambda: "rear" in (cluster.data / "client.toml").read_text(), "the change")
+    cluster.wait_for_health()
+    answer = cluster.api("commands", {"command": "start_run"})
+    assert answer["run"] == 1
+    assert "rear" in answer["absent"] + answer["perhaps_absent"]

@@ -47,8 +47,10 @@ struct HostRecord {
   std::map<std::string, uint32_t> makeups;
   LevelRecord level;
   SharedKeys keys;
+  /// As in `pending_edits.hpp`. Only in an answer.
+  std::vector<std::string> pending_edits;
   MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed, etcd_disks, former, hosts,
-                 makeups, level, keys)
+                 makeups, level, keys, pending_edits)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;

@@ -13,6 +13,7 @@
 #include "cluster/access/cluster_file.hpp"
 #include "cluster/access/descriptions.hpp"
 #include "cluster/access/level_record.hpp"
+#include "cluster/access/pending_edits.hpp"
 #include "cluster/access/presence.hpp"
 #include "cluster/access/source_routes.hpp"
 #include "cluster/access/token_peers.hpp"
@@ -258,8 +259,12 @@ std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
   const log::Roster roster = cluster.roster();
   if (role == "ingest") {
     env.access();
-    return make_ingest(env, instrument, roster, quota_check(env, cluster, instrument.name),
-                       [&cluster, &instrument] { note_outgrown(cluster, instrument.name); });
+    return make_ingest(
+        env, instrument, roster, quota_check(env, cluster, instrument.name),
+        [&cluster, &instrument] { note_outgrown(cluster, instrument.name); },
+        [&cluster, &instrument] {
+          return pending_edits(cluster.run_directory()).contains(instrument.name);
+        });
   }
   if (role == "root") return std::make_unique<root::Root>(env, instrument, roster, process.index);
   if (role == "merger")

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "cluster/access/host_record.hpp"
+#include "cluster/access/pending_edits.hpp"
 #include "model/instrument/reach.hpp"
 #include "model/instrument/revision.hpp"
 #include "ops/supervisor/guessing.hpp"
@@ -59,26 +60,45 @@ std::vector<std::string> far_banks_after(const Instrument* own, Revision before,
 void EditSender::start(const Cluster& cluster, std::vector<Edit> edits, bool fresh) {
   std::erase_if(edits,
                 [](const Edit& edit) { return edit.unlike_first.empty() && !is_edited(edit); });
-  const bool all_stopped = fresh && std::ranges::any_of(edits, is_edited) &&
-                           without_guesses(ask_other_hosts(cluster)).empty();
-  begin(cluster, std::move(edits), all_stopped);
+  std::set<std::string> pending;
+  if (!fresh) pending = pending_edits(cluster.run_directory());
+  if (std::ranges::any_of(edits, is_edited)) {
+    const HostRecords others = without_guesses(ask_other_hosts(cluster));
+    for (const auto& [host, record] : others)
+      pending.insert(record.pending_edits.begin(), record.pending_edits.end());
+    for (const Edit& edit : edits) {
+      if (fresh && others.empty()) pending.insert(edit.instrument);
+    }
+  }
+  begin(cluster, std::move(edits), pending);
 }
 
 void EditSender::reload(const Cluster& cluster, std::vector<Edit> edits, std::optional<Pulse> at) {
   reloaded_ = true;
   at_ = at;
-  begin(cluster, std::move(edits), true);
+  begin(cluster, std::move(edits), pending_edits(cluster.run_directory()), true);
 }
 
-void EditSender::begin(const Cluster& cluster, std::vector<Edit> edits, bool orders) {
+void EditSender::begin(const Cluster& cluster, std::vector<Edit> edits,
+                       const std::set<std::string>& pending, bool orders_all) {
   data_ = cluster.data;
+  run_ = cluster.run_directory();
   sendings_.clear();
+  pending_.clear();
   for (Edit& edit : edits) {
     auto client = make_command_client(env_, cluster.facility.addresses("ingest", edit.instrument));
-    const bool ordered = orders && is_edited(edit);
+    if (is_edited(edit) && pending.contains(edit.instrument)) pending_.insert(edit.instrument);
+    const bool ordered = pending_.contains(edit.instrument) || (orders_all && is_edited(edit));
     const Instant until = ordered ? Instant::max() : env_.now() + kComparisonWait;
     ask(sendings_.emplace_back(Sending{std::move(edit), std::move(client), ordered, until}));
   }
+  note_pending();
+}
+
+void EditSender::note_pending() const try {
+  note_pending_edits(run_, pending_);
+} catch (const Error& error) {
+  spdlog::error("a run may start before the file's edit is in force: {}", error.what());
 }
 
 void EditSender::ask(Sending& sending) {
@@ -162,6 +182,7 @@ void EditSender::order(Sending& sending, const Command& command) {
 
 void EditSender::settle(Sending& sending, std::string problem) {
   sending.orders = false;
+  if (pending_.erase(sending.edit.instrument) > 0) note_pending();
   sending.awaited_until = Instant::min();
   sending.edit.unlike_first = without_values(std::move(sending.edit.unlike_first));
   sending.problem = std::move(problem);

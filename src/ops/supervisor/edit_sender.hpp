@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "cluster/access/cluster.hpp"
 #include "cluster/access/descriptions.hpp"
@@ -20,8 +21,9 @@ class EditSender {
   /// `learner` outlives it, and is told of the makeups that it orders or sees.
   EditSender(Env& env, MakeupLearner& learner) : env_(env), learner_(learner) {}
 
-  /// It orders edits only if the whole cluster was stopped, so that a restart changes nothing.
-  /// `fresh` says that this host was. Call it before this host answers any other.
+  /// It orders edits only if the whole cluster was stopped, so that a restart changes nothing. It
+  /// was if no other host answers, or if one has yet to order the edit that it found so. `fresh`
+  /// says that this host was. Call it before this host answers any other, or starts an ingest.
   void start(const Cluster& cluster, std::vector<Edit> edits, bool fresh);
   /// It forgets the earlier edits.
   void reload(const Cluster& cluster, std::vector<Edit> edits, std::optional<Pulse> at);
@@ -44,7 +46,9 @@ class EditSender {
     std::string problem;
   };
 
-  void begin(const Cluster& cluster, std::vector<Edit> edits, bool orders);
+  void begin(const Cluster& cluster, std::vector<Edit> edits, const std::set<std::string>& pending,
+             bool orders_all = false);
+  void note_pending() const;
   void ask(Sending& sending);
   void compare(Sending& sending, const CommandReply& reply);
   /// Retiring a source gives up what it has not sent, so none of `retiring` may owe a run anything.
@@ -57,6 +61,9 @@ class EditSender {
   Env& env_;
   MakeupLearner& learner_;
   std::filesystem::path data_;
+  std::filesystem::path run_;
+  /// The instruments whose runs wait for their edits.
+  std::set<std::string> pending_;
   bool reloaded_ = false;
   std::optional<Pulse> at_;
   std::list<Sending> sendings_;

@@ -6,6 +6,7 @@
 
 #include "base/bytes.hpp"
 #include "cluster/access/former_instruments.hpp"
+#include "cluster/access/pending_edits.hpp"
 #include "cluster/state/survey.hpp"
 #include "ops/supervisor/etcd_member.hpp"
 #include "ops/supervisor/etcd_starts.hpp"
@@ -28,6 +29,7 @@ HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet m
     }
     HostRecord own = own_record();
     own.etcd_disks = etcd_disks_with_data(cluster_);
+    std::ranges::copy(pending_edits(cluster_.run_directory()), back_inserter(own.pending_edits));
     return Packet::of(own);
   });
 }

@@ -37,9 +37,11 @@ std::vector<Address> other_ingests(const Instrument& instrument, const Address& 
 class Ingest final : public Role {
  public:
   Ingest(Env& env, Instrument instrument, log::Roster roster,
-         std::function<std::string(Pulse)> objection, std::function<void()> on_outgrown)
+         std::function<std::string(Pulse)> objection, std::function<void()> on_outgrown,
+         std::function<bool()> awaits_edit)
       : env_(env),
         on_outgrown_(std::move(on_outgrown)),
+        awaits_edit_(std::move(awaits_edit)),
         instrument_(std::move(instrument)),
         roster_(std::move(roster)),
         log_(log::make_client(env, roster_)),
@@ -100,6 +102,11 @@ class Ingest final : public Role {
            });
   }
 
+  bool comes_before_edit(const Command& command) const {
+    return command.kind == Command::Kind::kStartRun && !command.wants_ticket && awaits_edit_ &&
+           awaits_edit_();
+  }
+
   void follow_roster() {
     echo_.follow(roster_);
     for (auto& [id, peer] : peers_) {
@@ -136,6 +143,7 @@ class Ingest final : public Role {
         },
         [&](Command command) {
           can_judge = !is_outgrown_ || !check_command(instrument_, command);
+          can_judge = can_judge && !comes_before_edit(command);
           if (can_judge) take_command(peer, std::move(command));
         },
         [&](const Yield& order) {
@@ -311,6 +319,7 @@ class Ingest final : public Role {
 
   Env& env_;
   std::function<void()> on_outgrown_;
+  std::function<bool()> awaits_edit_;
   /// The log has a later makeup. What this one would refuse may be about a source of that, so it
   /// closes the link instead, and the sender turns to another ingest or to its successor.
   bool is_outgrown_ = false;
@@ -342,9 +351,11 @@ class Ingest final : public Role {
 
 std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster,
                                   std::function<std::string(Pulse)> objection,
-                                  std::function<void()> on_outgrown) {
+                                  std::function<void()> on_outgrown,
+                                  std::function<bool()> awaits_edit) {
   return std::make_unique<ingest::Ingest>(env, std::move(instrument), std::move(roster),
-                                          std::move(objection), std::move(on_outgrown));
+                                          std::move(objection), std::move(on_outgrown),
+                                          std::move(awaits_edit));
 }
 
 }  // namespace halvard
