@@ -34,6 +34,6 @@ A look-back of 1,000 offsets missed an older veto mask, on any topic. A topic of
 - `isolation.level` is fixed. The mocks list no aborted transactions and hide no open ones, so the test reads librdkafka's own log of its settings.
 - Topics' ids are saved, and asked for with each layout. The bridge is compiled against librdkafka 2.0's header and may be linked with a later one, so those functions are weak symbols.
 - Admin requests go to the controller by default, and the mocks name none, so the first question about a policy hung for its whole minute. Asking the broker that told the layout hung now and then, since a bootstrap connection has no id. They go to a partition's leader.
-- `fetch.queue.backoff.ms` is 10 instead of 1,000, where librdkafka has it.
+- `fetch.queue.backoff.ms` is 10 instead of 1,000, where librdkafka has it. A test of 600 batches through a queue of one message passed without that too, so it showed nothing. Only the setting is tested, and its gain is not measured.
 
 **Tests** `tests/kafka/test_client.py`.
