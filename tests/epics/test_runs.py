@@ -50,6 +50,16 @@ def test_a_write_to_count_ends_when_the_points_final_counts_can_be_read(line):
     assert (line.get("H:COUNT.SEVR"), line.get("H:COUNTS")) == ("INVALID", "nan")
 
 
+def test_regions_and_monitors_have_their_pvs_before_any_run(line):
+    line.start_bridge()
+    instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
+    region = halvard.Region.rectangle("a", 10, 10, 20, 20)
+    instrument.set_histogram("peak", halvard.Axis("tof", 0, 16667, 10), region=region)
+    for name in ("MONITOR:m", "REGION:peak", "RATE:peak", "DOUBT:peak"):
+        wait_for(lambda name=name: line.get(f"H:{name}", seconds=1) == "nan", name)
+    assert line.cluster.api("runs")["runs"] == []
+
+
 def test_a_run_is_paused_resumed_and_stopped_while_a_write_waits(line):
     line.start_bridge("--allow-commands")
     line.put("H:PRESET:SECONDS", 500)

@@ -86,6 +86,20 @@ Display::Numbers Display::numbers_of(const json& run) {
   return numbers;
 }
 
+void Display::name_numbers(const json& state) {
+  for (const json& histogram : state.at("histograms")) {
+    if (histogram.at("region_pixels") == 0) continue;
+    for (const char* kind : {"REGION:", "RATE:", "DOUBT:"})
+      number_names_.insert(kind + histogram.at("name").get<std::string>());
+  }
+  const uint64_t version = state.at("description_version");
+  if (version == named_version_) return;
+  const json description = api_->get("");
+  for (const json& monitor : description.at("monitors"))
+    number_names_.insert("MONITOR:" + monitor.get<std::string>());
+  named_version_ = description.at("description_version").get<uint64_t>();
+}
+
 void Display::show(const Numbers& numbers, const json& run) {
   for (const std::string& name : numbers | std::views::keys) number_names_.insert(name);
   const bool may_be_low =
@@ -112,6 +126,7 @@ void Display::show(const Numbers& numbers, const json& run) {
 bool Display::show_run(std::optional<RunId> run) {
   try {
     const json state = api_->state();
+    name_numbers(state);
     if (!run && !state.at("run").is_null()) run = state.at("run").at("id").get<RunId>();
     if (!run && !state.at("last_run").is_null()) run = state.at("last_run").get<RunId>();
     const json record = run ? api_->get(fmt::format("/runs/{}", *run)) : json();

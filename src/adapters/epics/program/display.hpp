@@ -33,6 +33,8 @@ class Display {
 
   void note_request(const std::string& failure);
   bool show_run(std::optional<RunId> run);
+  /// Every region and monitor gets its PVs at once, since a scan connects before its first run.
+  void name_numbers(const nlohmann::json& state);
   Numbers numbers_of(const nlohmann::json& run);
   void show(const Numbers& numbers, const nlohmann::json& run);
 
@@ -40,6 +42,8 @@ class Display {
   std::mutex mutex_;
   client::FiledApi api_;
   std::set<std::string> number_names_;
+  /// That of the description whose monitors are among them.
+  std::optional<uint64_t> named_version_;
   RunId present_ = kNoRun;
   RunId hidden_ = kNoRun;
   /// Whether to hide the newest run, once a gateway tells which that is.
