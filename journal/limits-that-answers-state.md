@@ -9,4 +9,4 @@ A model listed these as possible wrong answers. Each was looked at again by read
 | A table of places has a number that was cut short, or a title such as "bank 1 cm". | Nothing. Every form that [can be told](bugs/table-unit-beside-the-headings.md) from a right table is refused. | Refusing every table without units in its headings would close the second case, and refuse right tables that releases take. |
 | A histogram that goes by a sensor or motor lacks late events, and windows whose readings came too late. | A run's sum has `late_events`, its curves a note and its scans a column. Its late part is refused. A window that is left out takes its charge with it. | A reduction has them all. |
 
-`test_a_wrapped_time_of_flight_makes_no_false_peak[own_pulse]` and `PixelFile.OpenBugANumberThatWasCutShortIsNotTaken` show the second and the third, and are expected to fail.
+`test_a_wrapped_time_of_flight_makes_no_false_peak[own_pulse]` shows the second. The third has since been ended: [such a table is refused](bugs/masks-and-tables-as-users-save-them.md).

@@ -101,6 +101,18 @@ def test_an_edit_of_an_old_mask_is_refused(playing):
     instrument.set_mask()
 
 
+def test_a_flag_for_each_pixel_is_not_taken_for_ids(playing):
+    instrument = connect(playing)
+    bits = np.zeros(64, int)
+    bits[[40, 41, 50]] = 1, 1, 256
+    for flags in (bits, bits.clip(0, 1), 1 - bits.clip(0, 1), bits > 0, bits.reshape(8, 8)):
+        with pytest.raises(halvard.HalvardError, match="a flag for each pixel"):
+            instrument.set_mask(flags)
+    instrument.set_mask([1, 2, 3, 1, 2, 7])
+    assert instrument.state()["mask"] == [[1, 3], [7, 7]]
+    instrument.set_mask()
+
+
 def test_waiting_for_counts_and_stopping(playing):
     instrument = connect(playing)
     run = instrument.start_run("by hand")

@@ -197,6 +197,20 @@ def test_a_thousands_separator_masks_no_other_pixels(stepped):
     assert stepped.instrument.state()["mask"] == [[1, 1], [3, 3], [5, 6], [8, 8]]
 
 
+def test_a_list_of_pixels_is_masked_however_its_file_was_saved(stepped):
+    for words in (["\ufeff17\r", "\r", "40-42\r"], ["17 \r\n40-42\r"], ["17", "17", "40-42"]):
+        stepped.cluster.run("mask", "clear", "x")
+        stepped.cluster.run("mask", "set", "x", *words)
+        assert stepped.instrument.state()["mask"] == [[17, 17], [40, 42]]
+    for words, cause in (
+        (["1,001\r"], "thousands separator"),
+        (["\r"], "give some pixels"),
+        (["1\t7"], '"1\\t7" is neither'),
+        (list("00100010"), "a flag for each pixel"),
+    ):
+        assert cause in stepped.cluster.run("mask", "set", "x", *words, check=False).stderr
+
+
 def test_a_pulse_that_is_too_high_is_told_the_limit(stepped):
     refused = stepped.cluster.run("run", "start", "x", "--at", str(2**60), check=False)
     assert f"pulse IDs are below {2**53}" in refused.stderr

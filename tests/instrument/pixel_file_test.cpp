@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -150,17 +149,36 @@ TEST_F(PixelFile, NoPlaceOrLanguageHidesAUnit) {
   }
 }
 
-TEST_F(PixelFile, OpenBugANumberThatWasCutShortIsNotTaken) {
-  const auto is_refused_or_whole = [&](std::string_view table) {
-    try {
-      return difc_from("position_file", table) ==
-             difc_from("position_file", "id,x,y,z\n7,4,0,1.75\n8,4,0,1.5\n");
-    } catch (const Error&) {
-      return true;
-    }
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused_or_whole("id,x,y,z\n7,4,0,1.75\n8,4,0,1")),
-                          "is_refused_or_whole");
+TEST_F(PixelFile, ANumberThatWasCutShortIsNotTaken) {
+  const std::string whole = "id,x,y,z\n7,4,0,1.75\n8,4,0,1.525\n";
+  for (size_t size = 0; size < whole.size(); ++size)
+    EXPECT_THROW(difc_from("position_file", whole.substr(0, size)), Error) << size;
+  EXPECT_THAT([&] { keep("difc_file", "id,difc\n7,1.5\n8,2", false); },
+              ThrowsMessage<Error>(HasSubstr(":3: the file ends in \"2\" with no line end")));
+}
+
+TEST_F(PixelFile, NoLineEndIsNeededWhereNoNumberCanBeCut) {
+  for (const char* table :
+       {"id,difc\n7,1.5\n8,\"2\"", "id,difc\n7,1.5\n8,2,", "id difc\n7 1.5\n8 2 ",
+        "difc,id\n1.5,7\n2,8", "id,difc,tube\n7,1.5,1\n8,2,1", "id,difc\n7,1.5\n8,2\n9,3",
+        "id,difc\n7,1.5\n8,2\n# end"}) {
+    EXPECT_THAT(difc_of(keep("difc_file", table, false)), ElementsAre(1.5, 2)) << table;
+  }
+}
+
+TEST_F(PixelFile, AQuotedCellMayHaveLineBreaks) {
+  for (const char* table : {
+           "id,difc,comment\r\n7,1.5,\"noisy,\n\nsee \"\"log\"\"\n8,9,\"\r\n8,2,\r\n",
+           "id;comment;difc\n7;\"two\nlines\";1,5\n8;;2\n",
+           "id,difc,comment\n7,1.5,1\" tube\n\"# two\nlines\",,\n# \"odd\n8,2,1\" tube\n",
+       }) {
+    EXPECT_THAT(difc_of(keep("difc_file", table, false)), ElementsAre(1.5, 2)) << table;
+  }
+  for (const char* table :
+       {"id,difc,note\n7,1.5,\"a\n8,2,b\n", "id,difc,note\n7,1.5,\"a\n8,2,\"b\n"}) {
+    EXPECT_THAT([&] { difc_from("difc_file", table); },
+                ThrowsMessage<Error>(HasSubstr(":2: a quote opens a cell here")));
+  }
 }
 
 TEST_F(PixelFile, NoPunctuationHidesAUnit) {
@@ -181,15 +199,16 @@ TEST_F(PixelFile, NoPunctuationHidesAUnit) {
 
 TEST_F(PixelFile, AnglesAndPlacesGiveTheSameDifc) {
   const auto near = ::testing::DoubleNear(7149.653214, 1e-5);
-  EXPECT_THAT(difc_from("position_file", "id,l2,two_theta\n7,4,90\n8,4,-90"),
+  EXPECT_THAT(difc_from("position_file", "id,l2,two_theta\n7,4,90\n8,4,-90\n"),
               ElementsAre(near, near));
-  EXPECT_THAT(difc_from("position_file", "id,x [m],y,z\n7,4,0,0\n8,0,4,0"),
+  EXPECT_THAT(difc_from("position_file", "id,x [m],y,z\n7,4,0,0\n8,0,4,0\n"),
               ElementsAre(near, near));
 }
 
 TEST_F(PixelFile, AnAzimuthTurnsAPixelAboutTheBeam) {
   const Instrument instrument =
-      load_instruments(write("position_file", "id,l2,two_theta,phi\n7,4,90,90\n8,4,90,0")).front();
+      load_instruments(write("position_file", "id,l2,two_theta,phi\n7,4,90,90\n8,4,90,0\n"))
+          .front();
   const auto near = [](double value) { return ::testing::DoubleNear(value, 1e-9); };
   EXPECT_THAT(BankGeometry(instrument, 0).at(0).position, ElementsAre(near(0), near(4), near(0)));
 }
@@ -269,8 +288,19 @@ TEST_F(PixelFile, RecordedDataKeepsTheReadingsOfVersion2) {
   EXPECT_THROW(keep("difc_file", table, false), Error);
 }
 
+TEST_F(PixelFile, RecordedDataKeepsTheReadingsOfVersion3) {
+  // Earlier versions cannot read this encoding, and the current rules refuse the last line.
+  const std::string table = in_utf16("id,difc\n7,1.5\n8,2");
+  const Instrument kept = keep("difc_file", table, true);
+  EXPECT_THAT(kept.banks[0].calibration.table.path, HasSubstr("/pixels3-"));
+  EXPECT_THAT(difc_of(kept), ElementsAre(1.5, 2));
+  EXPECT_THAT(problems_, ElementsAre(HasSubstr("pixels.csv:3: the file ends")));
+  EXPECT_THAT(difc_of(keep("difc_file", table, false, true)), ElementsAre(1.5, 2));
+  EXPECT_THROW(keep("difc_file", table, false), Error);
+}
+
 TEST_F(PixelFile, ATableThatVersion1ReadOtherwiseIsKeptApart) {
-  const char* table = "id,l2,two_theta,phi\n7,4,90,90\n8,4,90,0";
+  const char* table = "id,l2,two_theta,phi\n7,4,90,90\n8,4,90,0\n";
   EXPECT_NEAR(BankGeometry(keep("position_file", table, false), 0).at(0).position[1], 4, 1e-9);
   EXPECT_TRUE(problems_.empty());
   EXPECT_EQ(BankGeometry(keep("position_file", table, true), 0).at(0).position[1], 0);

@@ -153,8 +153,10 @@ def test_mantids_offsets_divide_the_difc_of_each_pixels_place(tmp_path):
     file = tmp_path / "old.cal"
     file.write_text("".join(rows[:-1]))
     assert "pixel 64 of bank 'a' is not listed" in convert(file, check=False)
-    file.write_text("".join(rows) + "65 65 0,5 1 1")
+    file.write_text("".join(rows) + "65 65 0,5 1 1\n")
     assert "line 65 is not five numbers" in convert(file, check=False)
+    file.write_text("".join(rows).rstrip())
+    assert 'old.cal:64: the file ends in "2" with no line end' in convert(file, check=False)
     file.write_text("# Format: number UDET offset select group\n" + "".join(rows))
     said, table = convert(file)
     assert "mask = [[1, 2]]" in said

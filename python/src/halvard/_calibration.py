@@ -62,5 +62,5 @@ def calibration_parts(
 def grouping_parts(banks: Iterable[Json], ids: ArrayLike, groups: ArrayLike) -> dict[str, Json]:
     if np.any(np.mod(groups, 1) > 0):
         raise HalvardError("a group's number must be whole")
-    tables = _by_bank(banks, ids, groups, "group")
-    return {f"grouping/{bank}": {"table": table} for bank, table in tables.items()}
+    tables = _by_bank(banks, ids, groups, "group", -np.inf)
+    return {f"grouping/{bank}": {"table": table.clip(0)} for bank, table in tables.items()}

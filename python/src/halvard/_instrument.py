@@ -13,6 +13,7 @@ from dataclasses import asdict
 from types import EllipsisType
 from typing import Any
 
+import numpy as np
 from numpy.typing import ArrayLike
 
 from ._calibration import calibration_parts, grouping_parts
@@ -273,7 +274,7 @@ class Instrument(Viewer):
         return self.set_description(parts, at=at)
 
     def load_grouping(self, ids: ArrayLike, groups: ArrayLike, *, at: int | None = None) -> int:
-        """Gives each pixel id its number on a `group` axis: from 1, or 0 for none."""
+        """Gives each pixel id its number on a `group` axis: from 1, or 0 or less for none."""
         return self.set_description(grouping_parts(self._banks_now(), ids, groups), at=at)
 
     def move_bank(self, bank: str, *, at: int | None = None, **place: Any) -> int:
@@ -417,16 +418,29 @@ def _binning(
 def _mask(pixels: Iterable[int | range | Region]) -> dict[str, Any]:
     mask: list[tuple[int, int]] = []
     shapes = []
+    ids = []
     for item in [pixels] if isinstance(pixels, range) else pixels:
         if isinstance(item, Region):
             shapes.append(asdict(item))
         elif not isinstance(item, range):
-            mask.append((item, item))
+            ids.append(item)
         elif item.step != 1:
             mask += [(pixel, pixel) for pixel in item]
         elif item:
             mask.append((item[0], item[-1]))
-    return {"mask": _joined(mask), "shapes": shapes}
+    _refuse_flags(ids)
+    return {"mask": _joined(mask + [(pixel, pixel) for pixel in ids]), "shapes": shapes}
+
+
+def _refuse_flags(ids: list[int]) -> None:
+    """A flag for each pixel, as in a NeXus `pixel_mask`, would pass for the ids 0 and 1."""
+    distinct = np.unique(ids)
+    if np.size(ids) > 2 and np.size(ids) >= 2 * distinct.size and np.isin(distinct, (0, 1)).any():
+        raise HalvardError(
+            f"these {np.size(ids)} numbers have only {distinct.size} different values, so they"
+            " seem to be a flag for each pixel; give the ids of the pixels to mask, each once,"
+            " as in ids[flags != 0]"
+        )
 
 
 def _joined(ranges: list[tuple[int, int]]) -> list[tuple[int, int]]:

@@ -76,7 +76,11 @@ MantidCalibration read_mantid_calibration(const std::filesystem::path& file) {
     return read_mantid_hdf5(Node::open(file).child("calibration"));
   TableText lines(file, TableRules::kCurrent);
   std::stringstream text;
-  for (std::string line; lines.next_line(line);) text << line << '\n';
+  for (std::string line; lines.next_line(line);) {
+    const std::string last = line.substr(line.find_last_of(" \t") + 1);
+    if (!last.empty() && line.find('#') == line.npos) lines.refuse_if_cut(last);
+    text << line << '\n';
+  }
   return read_cal_text(text);
 }
 

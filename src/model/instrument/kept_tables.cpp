@@ -18,10 +18,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kAllRules{TableRules::kVersion1, TableRules::kVersion2, TableRules::kCurrent};
+constexpr std::array kAllRules{TableRules::kVersion1, TableRules::kVersion2, TableRules::kVersion3,
+                               TableRules::kCurrent};
 
 std::string copy_name(TableRules rules, uint64_t sum) {
-  constexpr std::array kMarks{"", "2", "3"};
+  constexpr std::array kMarks{"", "2", "3", "4"};
   return fmt::format("pixels{}-{:016x}.csv", kMarks.at(static_cast<size_t>(rules)), sum);
 }
 

@@ -13,6 +13,7 @@ namespace halvard {
 namespace {
 
 constexpr size_t kMaxTitleLines = 200;
+constexpr size_t kMaxQuotedBytes = 65'536;
 constexpr size_t kShownCharacters = 40;
 
 std::string_view trim(std::string_view text) {
@@ -77,7 +78,7 @@ size_t NumberTable::find_headings(const Names& key, const Names& others) {
     if (std::ranges::any_of(candidates, [&](size_t one) { return match(one, line).first; })) break;
     line_ = lines.emplace_back(line);
     if (!take_headings(key)) continue;
-    if (!is_current()) return lines.size();
+    if (!is_after_version2()) return lines.size();
     candidates.push_back(lines.size() - 1);
   }
   if (candidates.empty()) {
@@ -154,6 +155,34 @@ void NumberTable::split() {
   while (!cells_.empty() && cells_.back().empty()) cells_.pop_back();
 }
 
+/// A spreadsheet puts a cell with line breaks in quotes. Any other odd quote stands for inches.
+void NumberTable::join_quoted_lines() {
+  if (rules_ <= TableRules::kVersion3 || line_.starts_with('#')) return;
+  const auto is_edge = [this](char letter) { return letter == separator_ || letter == '\t'; };
+  const size_t first_line = text_.line_number();
+  bool quoted = false;
+  bool joined = false;
+  for (size_t at = 0; at < line_.size() || quoted; ++at) {
+    if (at == line_.size()) {
+      std::string next;
+      if (at > kMaxQuotedBytes || !text_.next_line(next))
+        fail_at(first_line, "a quote opens a cell here, and none closes it");
+      line_.append(" ").append(next);
+      joined = true;
+    }
+    if (line_[at] != '"') continue;
+    if (!quoted) {
+      quoted = at == 0 || is_edge(line_[at - 1]);
+    } else if (at + 1 < line_.size() && line_[at + 1] == '"') {
+      ++at;
+    } else {
+      quoted = false;
+      if (std::exchange(joined, false) && at + 1 < line_.size() && !is_edge(line_[at + 1]))
+        fail_at(first_line, "a quote opens a cell here, and none closes it");
+    }
+  }
+}
+
 std::optional<size_t> NumberTable::find(const Names& names) const {
   for (size_t index = 0; index < headings_.size(); ++index) {
     if (is_among(name_in(headings_[index]), names)) return index;
@@ -171,7 +200,7 @@ std::optional<size_t> NumberTable::column(const Names& names, const Unit& unit) 
   }
   const std::string_view stated = heading.substr(unit_start(heading));
   if (!states_unit(*found)) {
-    if (is_current()) unstated_.emplace_back(heading, unit);
+    if (is_after_version2()) unstated_.emplace_back(heading, unit);
     for (size_t index = 0; index < preface_.size(); ++index)
       refuse_rival(preface_[index], index + 1);
   } else if (!unit.names.empty() && !is_among(stated, unit.names)) {
@@ -273,7 +302,8 @@ std::optional<bool> NumberTable::truth(size_t column) const {
 void NumberTable::refuse_unknown_values() const {
   for (size_t index = 0; index < cells_.size(); ++index) {
     const std::string_view text = cells_[index];
-    if (uses_[index] != Use::kUnknown || !truth(index).value_or(is_current() && !text.empty()))
+    if (uses_[index] != Use::kUnknown ||
+        !truth(index).value_or(is_after_version2() && !text.empty()))
       continue;
     if (is_among(name_in(headings_[index]), {"unit", "units"}) && is_among(text, units_)) continue;
     fail(
@@ -286,7 +316,7 @@ void NumberTable::refuse_unknown_values() const {
 void NumberTable::check_width() const {
   bool too_wide = cells_.size() > headings_.size();
   // An empty cell more is harmless, unless a comma has cut a number in two and moved the rest on.
-  if (!too_wide && is_current() && separator_ == ',' && width_ > heading_width_) {
+  if (!too_wide && is_after_version2() && separator_ == ',' && width_ > heading_width_) {
     for (size_t index = 1; index < cells_.size(); ++index)
       too_wide = too_wide || (uses_[index] != Use::kApplied && is_number(cells_[index]));
   }
@@ -299,6 +329,7 @@ void NumberTable::check_width() const {
 bool NumberTable::next_row() {
   if (text_.line_number() == headings_line_) refuse_rivals_in_headings();
   while (text_.next_line(line_)) {
+    join_quoted_lines();
     if (is_comment(trim(line_))) {
       refuse_rival(line_, text_.line_number());
       continue;
@@ -339,6 +370,13 @@ void NumberTable::note_decimal_mark(std::string_view cell, bool is_large) {
 }
 
 double NumberTable::number(size_t column, bool is_large) {
+  const double value = parse(column, is_large);
+  const std::string_view text = cells_[column];
+  if (&text.back() == &line_.back()) text_.refuse_if_cut(text);
+  return value;
+}
+
+double NumberTable::parse(size_t column, bool is_large) {
   if (column >= cells_.size() || cells_[column].empty()) {
     fail(fmt::format("'{}' has no value", headings_[column]));
   }

@@ -33,7 +33,7 @@ class NumberTable {
               const Names& others = {});
 
   bool is_version1() const { return rules_ == TableRules::kVersion1; }
-  bool is_current() const { return rules_ == TableRules::kCurrent; }
+  bool is_after_version2() const { return rules_ > TableRules::kVersion2; }
 
   /// Throws if the heading appears twice, or if it or the text above the rows states another unit.
   std::optional<size_t> column(const Names& names, const Unit& unit = {});
@@ -47,7 +47,10 @@ class NumberTable {
   /// wide as the headings.
   bool next_row();
   /// `is_large` says that values are commonly in the thousands, so that 1.500 is in doubt.
+  /// Throws if the file's end may have cut it short.
   double number(size_t column, bool is_large = false);
+  /// For a column that must list certain numbers once each, so that a cut shows by itself.
+  double key(size_t column) { return parse(column, false); }
   /// Whether a cell says yes or is a number other than 0. Nothing if it is other text, or empty.
   std::optional<bool> truth(size_t column) const;
   /// Throws if this row has anything but 0 or no in a column that was neither asked for nor
@@ -64,6 +67,8 @@ class NumberTable {
   }
   std::optional<size_t> find(const Names& names) const;
   void split();
+  void join_quoted_lines();
+  double parse(size_t column, bool is_large);
   bool take_headings(const Names& key);
   size_t find_headings(const Names& key, const Names& others);
   bool is_measurement(std::span<const TableText::Word> before, std::string_view gap) const;

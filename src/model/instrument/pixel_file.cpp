@@ -25,7 +25,7 @@ NumberTable::Names calibration_headings() {
 
 /// Releases took these columns in any unit, as long as they held only 0.
 void check_term_units(NumberTable& table) {
-  if (!table.is_current()) table.fail("DIFA and TZERO must be 0: d is tof / DIFC");
+  if (!table.is_after_version2()) table.fail("DIFA and TZERO must be 0: d is tof / DIFC");
   table.column({"difa"}, {{"us/angstrom^2", "usangstrom2", "usa2", "usa\u00B2"}});
   for (const std::string_view name : {"tzero", "t0", "zero", "tofzero", "timezero"})
     table.column({name}, {{"microseconds", "microsecond", "us", "usec"},
@@ -48,7 +48,7 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
   table.ignore({"index",    "number",         "name",  "comment", "comments", "date",     "bank",
                 "module",   "panel",          "tube",  "row",     "column",   "col",      "group",
                 "spectrum", "spectrumnumber", "dasid", "chi2",    "error",    "difcerror"});
-  if (table.is_current()) {
+  if (table.is_after_version2()) {
     table.ignore(
         {"by", "author", "operator", "label", "serial", "serialnumber", "timestamp", "bankname"});
     table.ignore_remarks({"comment", "comments", "description", "remark", "remarks"});
@@ -56,7 +56,7 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
   std::vector<Value> values(instrument.banks[bank].pixels());
   std::vector<bool> seen(values.size());
   while (table.next_row()) {
-    const double id = table.number(id_column);
+    const double id = table.key(id_column);
     if (id != std::floor(id)) table.fail(fmt::format("{} is not a pixel id", id));
     // Calibration tables list monitors under negative ids.
     if (id < 0 || id > std::numeric_limits<uint32_t>::max()) continue;
@@ -92,7 +92,7 @@ std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, 
                          {"ns", "ms", "nsec", "msec", "nanosecond", "nanoseconds", "millisecond",
                           "milliseconds", "nm"}};
   // Earlier rules saw only the ASCII letters of "µs/Å".
-  if (!table.is_current()) unit.names.insert(unit.names.end(), {"s", "sa"});
+  if (!table.is_after_version2()) unit.names.insert(unit.names.end(), {"s", "sa"});
   const auto difc = table.column({"difc"}, unit);
   if (!difc) table.fail("these headings lack 'difc'");
   const std::array other_terms{table.column({"difa"}), table.column({"tzero", "t0"}),
@@ -123,7 +123,7 @@ std::vector<double> read_group_file(const Instrument& instrument, uint32_t bank,
   NumberTable table(path, id_headings(), rules, {"group"});
   const auto group = table.column({"group"});
   if (!group) table.fail("these headings lack 'group'");
-  if (!table.is_current()) table.fail("no earlier release read groups");
+  if (!table.is_after_version2()) table.fail("no earlier release read groups");
   table.ignore({"x", "y", "z", "l1", "l2", "distance", "twotheta", "2theta", "azimuth", "phi"});
   table.ignore(calibration_headings());
   return read_rows<double>(table, path, instrument, bank, [&] {
@@ -170,9 +170,10 @@ std::vector<Position> read_position_file(const Instrument& instrument, uint32_t 
                                                                                "\u0441\u043C"}};
   const auto length = [&table](size_t column) {
     const double value = table.number(column);
-    if (std::abs(value) > kMaxDistanceM && table.is_current())
+    if (std::abs(value) > kMaxDistanceM && table.is_after_version2())
       table.fail(fmt::format("{} is over {} m; lengths must be in metres", value, kMaxDistanceM));
-    if (std::abs(value) > kLikelyDistanceM && table.is_current() && !table.states_unit(column)) {
+    if (std::abs(value) > kLikelyDistanceM && table.is_after_version2() &&
+        !table.states_unit(column)) {
       table.fail(
           fmt::format("{} is over {} m; lengths must be in metres, and if these are, put "
                       "'(m)' after their headings",

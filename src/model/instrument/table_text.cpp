@@ -51,7 +51,7 @@ TableText::TableText(std::filesystem::path path, TableRules rules)
   }
   const int first = file_->get();
   const int second = file_->get();
-  if (rules_ == TableRules::kCurrent && std::min(first, second) == 0xFE && first + second == 0x1FD)
+  if (rules_ >= TableRules::kVersion3 && std::min(first, second) == 0xFE && first + second == 0x1FD)
     file_ = std::make_unique<std::istringstream>(from_utf16(*file_, first == 0xFE));
   rewind();
 }
@@ -73,8 +73,9 @@ bool TableText::next_line(std::string& line) {
       throw Error("{}:{}: this line is too long for a table", path_.string(), line_number_);
     line += static_cast<char>(letter);
   }
+  has_line_end_ = letter != EOF;
   if (letter == '\r' && text.sgetc() == '\n') text.sbumpc();
-  if (rules_ != TableRules::kCurrent) return true;
+  if (rules_ < TableRules::kVersion3) return true;
 
   if (line.find('\0') != line.npos) {
     throw Error("{}:{}: this is not UTF-8 text, nor UTF-16 with a byte order mark", path_.string(),
@@ -85,15 +86,23 @@ bool TableText::next_line(std::string& line) {
   return true;
 }
 
+void TableText::refuse_if_cut(std::string_view number) const {
+  if (has_line_end_ || rules_ <= TableRules::kVersion3) return;
+  throw Error(
+      "{}:{}: the file ends in {:?} with no line end, so that number may have been cut short; if "
+      "it is whole, add a line break after it",
+      path_.string(), line_number_, number);
+}
+
 std::string TableText::letters_of(std::string_view text) const {
   std::u32string letters;
   // Earlier rules had no encoding, and passed over each byte outside ASCII.
-  const std::string known = rules_ == TableRules::kCurrent ? std::string(text) : from_latin1(text);
+  const std::string known = rules_ >= TableRules::kVersion3 ? std::string(text) : from_latin1(text);
   for (const char32_t code : utf_to_utf<char32_t>(known)) {
     if (code < 0x80) {
       const auto ascii = static_cast<int>(code);
       if (std::isalnum(ascii) != 0) letters += static_cast<char32_t>(std::tolower(ascii));
-    } else if (rules_ != TableRules::kCurrent) {
+    } else if (rules_ < TableRules::kVersion3) {
       continue;
     } else if (code == U'\u00B5' || code == U'\u03BC') {
       letters += U'u';

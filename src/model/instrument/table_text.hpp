@@ -18,6 +18,8 @@ enum class TableRules : uint8_t {
   /// Passed over letters outside ASCII, text in columns that it did not apply, units in titles and
   /// comments, and a row's empty last cells.
   kVersion2,
+  /// Took a number that the end of the file may have cut short, and ended a row inside quotes.
+  kVersion3,
   kCurrent,
 };
 
@@ -29,6 +31,9 @@ class TableText {
 
   /// Returns false at the end.
   bool next_line(std::string& line);
+  /// For a caller whose last line ends in `number`. Throws if the file ends there too, with no line
+  /// end to show that the number is whole.
+  void refuse_if_cut(std::string_view number) const;
   void rewind();
   size_t line_number() const { return line_number_; }
   const std::filesystem::path& path() const { return path_; }
@@ -49,6 +54,7 @@ class TableText {
   TableRules rules_;
   std::unique_ptr<std::istream> file_;
   size_t line_number_ = 0;
+  bool has_line_end_ = true;
 };
 
 }  // namespace halvard

@@ -1,4 +1,5 @@
 #include <regex>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
@@ -22,8 +23,33 @@ json ids_of_bank(const json& banks, const std::string& name) {
     if (bank["name"] == name) return bank["ids"];
     names.push_back(bank["name"].get_ref<const std::string&>());
   }
-  throw Error("'{}' is neither a pixel id, nor a range such as 100-199, nor a bank; {}", name,
+  throw Error("{:?} is neither a pixel id, nor a range such as 100-199, nor a bank; {}", name,
               suggest(name, names));
+}
+
+/// `$(cat FILE)` leaves a byte order mark and carriage returns in its words, and in quotes it keeps
+/// the line ends.
+std::vector<std::string> lines_in(const std::vector<std::string>& words) {
+  const std::regex line_end("\uFEFF|[\r\n]");
+  std::vector<std::string> lines;
+  for (const std::string& word : words) {
+    for (std::sregex_token_iterator line(word.begin(), word.end(), line_end, -1), end; line != end;
+         ++line)
+      lines.push_back(CLI::detail::trim_copy(line->str()));
+  }
+  return lines;
+}
+
+/// A flag for each pixel, as in a NeXus `pixel_mask`, would pass for the ids 0 and 1.
+void refuse_flags(const std::vector<std::string>& parts) {
+  const std::set<std::string> distinct(parts.begin(), parts.end());
+  if (parts.size() > 2 && parts.size() >= 2 * distinct.size() &&
+      (distinct.contains("0") || distinct.contains("1"))) {
+    throw Error(
+        "these {} numbers have only {} different values, so they seem to be a flag for each "
+        "pixel; give the ids of the pixels to mask, each once",
+        parts.size(), distinct.size());
+  }
 }
 
 /// Commas separate ids, so a word that could also be one id or range, as `10,894`, is refused.
@@ -32,7 +58,7 @@ std::vector<std::string> split_at_commas(const std::vector<std::string>& words) 
       fmt::format(R"(^({0}(-({0}|\d+))?|\d+-{0}),?$|(^|[-,])[1-9]\d{{0,2}},0\d\d($|[-,]))",
                   R"([1-9]\d{0,2}(,\d{3})+)"));
   std::vector<std::string> parts;
-  for (const std::string& word : words) {
+  for (const std::string& word : lines_in(words)) {
     if (std::regex_search(word, thousands)) {
       throw Error(
           "'{}' seems to have a thousands separator, but commas separate pixel ids; leave the "
@@ -44,6 +70,7 @@ std::vector<std::string> split_at_commas(const std::vector<std::string>& words) 
     }
   }
   if (parts.empty() && !words.empty()) throw Error("give some pixels, or use `halvard mask clear`");
+  refuse_flags(parts);
   return parts;
 }
 
