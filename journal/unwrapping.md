@@ -42,9 +42,8 @@ A window's events may come from pulses of the window or the run before.
 
 ## The export
 
-It keeps times as they were stamped, as other facilities' files do, and records the band. It unwraps each event only to decide whether it
-belongs with its bank or with the rejected ones. A run lists only declared pulses, so an event that counted though its stamp was a skipped ID is
-listed under the declared pulse before, with the periods between added.
+At first it kept times as they were stamped, as other facilities' files do, and recorded the band. Mantid took those times for whole ones, so it now
+[lists each event under its own pulse](bugs/files-that-their-readers-misread.md).
 
 ## Cost
 

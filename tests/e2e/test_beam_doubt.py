@@ -408,6 +408,32 @@ sensor = [
     return lab
 
 
+def test_a_run_whose_gate_never_opens_has_earlier_pulses_neutrons_and_no_rate(
+    start_cluster, tmp_path
+):
+    with open_lab(start_cluster, KEYS) as lab:
+        lab.view.start_run(at=620, gates={"t": (5, 6)})
+        lab.cluster.run("run", "stop", "x", "--at", 680, "--no-wait")
+        for pulse in range(600, 690):
+            times = list(ARRIVALS_NS.values())
+            lab.play(pulse, {"a": ([0] * 3, times), "m": (None, times)})
+            lab.read(pulse, t=1)
+    lab.finish()
+    exposure = lab.view.run(1).exposure
+    assert (exposure.counts, exposure.charge_uah) == (1 + 2 + 3, 0)
+    assert (exposure.beam_doubt, exposure.monitor_doubt) == (1, 1)
+    assert np.isnan(lab.view.scan([1])["counts_per_uah"]).all()
+    for monitor in (None, "m"):
+        with pytest.raises(halvard.HalvardError):
+            lab.view.histogram("tof", run=1).normalised(monitor)
+        with pytest.raises(halvard.HalvardError):
+            lab.view.curve("tof", run=1, monitor=monitor)
+    lab.cluster.run("export", "x", "--run", 1, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as root:
+        assert (root["entry/beam_doubt"][()], root["entry/monitor_doubt"][()]) == (1, 1)
+        assert np.isnan(root["entry/tof_histogram/proton_charge"][()])
+
+
 def test_a_bands_move_widens_a_doubt_by_no_more_than_the_manual_allows(start_cluster):
     """The band never rests, so the description never follows. One veto comes long before."""
     bands = {480: 14} | {pulse: 14.1 + (pulse - 900) / 2100 for pulse in range(900, 1110)}

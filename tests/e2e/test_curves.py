@@ -137,6 +137,22 @@ def test_reflection_up_or_down_has_the_same_q_in_an_orso_file(lab, tmp_path):
     assert (tmp_path / "r.ort").read_text().startswith("# # ORSO reflectivity data file | 1.1")
 
 
+READ_BY_ORSOPY = """
+import sys
+from orsopy.fileio import load_orso
+(one,) = load_orso(sys.argv[1])
+print(one.info.data_source.measurement.instrument_settings.polarization, one.data[0, 1])
+"""
+
+
+def test_an_orso_file_claims_no_polarization(lab, tmp_path):
+    options = ("--run", ID["sample"], "--reference", ID["even"], "--angle=1")
+    lab.run("curve", "x", "wavelength", *options, "--output", tmp_path / "r.ort")
+    assert '"polarization":null' in (tmp_path / "r.ort").read_text()
+    polarization, reflectivity = run_with_scipp(lab, READ_BY_ORSOPY, tmp_path / "r.ort").split()
+    assert (polarization, float(reflectivity)) == (b"None", approx(0.3))
+
+
 def test_patterns_are_saved_as_xye_gsas_and_csv(lab, tmp_path):
     for name in ("p.xye", "p.gsa"):
         lab.x.save_curve(tmp_path / name, "tof", run=ID["sample"], reference=ID["even"])

@@ -10,6 +10,7 @@ import h5py
 import halvard
 import numpy as np
 import pytest
+from harness.exported_events import as_stamped
 from harness.program import PATIENCE, ROOT, wait_for
 from harness.reduction import RULE, Reduction, edges_of
 
@@ -243,8 +244,7 @@ def test_an_export_keeps_apart_the_events_that_a_bad_pulse_made(stormy, tmp_path
             assert len(entry[f"{bank}_events/event_id"]) == stormy.record["sources"][bank]["counts"]
         ids = entry["DASlogs/pulse_id/value"][()].astype(int)
         assert entry["DASlogs/period_log/value"][()].tolist() == (ids // 4 % 2 + 1).tolist()
-        times = entry["m/event_time_offset"][()]
-        stamps = np.repeat(ids, np.diff(entry["m/event_index"][()].astype(int), append=len(times)))
+        stamps, times = as_stamped(entry, entry["m"])
         flights = []
         for stretch in entry["description_history"].values():
             its = (stamps >= stretch["first_pulse"][()]) & (stamps < stretch["end_pulse"][()])
@@ -337,7 +337,7 @@ def test_python_loads_the_same_calibration_and_groups_as_a_table(start_cluster, 
         )
         lab.view.load_calibration(ids, difc, at=618)
         lab.view.load_calibration(ids, difc, difa=difa, tzero=tzero, at=624)
-        lab.view.load_grouping(ids, (4 - group) % 4, at=624)
+        lab.view.load_grouping(ids, np.where(group > 0, 4 - group, -1), at=624)
         for pulse in range(600, 636):
             lab.play(pulse, events)
 

@@ -3,7 +3,9 @@
 import os
 
 import h5py
+import numpy as np
 import pytest
+from harness.exported_events import as_stamped
 from harness.with_scipp import run_with_scipp
 from test_slices import open_lab
 
@@ -33,6 +35,21 @@ def test_a_run_whose_last_pulse_is_vetoed_replays_with_its_doubt(start_cluster, 
         assert float(run_with_scipp(lab.cluster, DOUBT_OF_SUM)) == pytest.approx(2 / 59)
 
 
+def list_by_stamps(entry):
+    """As earlier releases did: each event under the last declared pulse up to its stamp."""
+    declared = entry["DASlogs/pulse_id/value"][()].astype(int)
+    for path in [rows.attrs["events"] for rows in entry["moved_events"].values()]:
+        stamps, times = as_stamped(entry, entry[path])
+        order = np.argsort(stamps, kind="stable")
+        listed = np.searchsorted(declared, stamps, "right") - 1
+        times += np.round((stamps - declared[listed]) * 1e9 / 60).astype(int)
+        entry[path]["event_time_offset"][:] = times[order]
+        entry[path]["event_index"][:] = np.searchsorted(listed[order], np.arange(len(declared)))
+        if "event_id" in entry[path]:
+            entry[path]["event_id"][:] = entry[path]["event_id"][()][order]
+    del entry["moved_events"]
+
+
 @pytest.mark.parametrize("is_older", [False, True])
 def test_a_replay_keeps_losses_that_end_or_begin_at_a_skipped_id(start_cluster, tmp_path, is_older):
     """Timing skips 651 and 661. Two sources lose the pulse before the one, and the other itself."""
@@ -51,7 +68,7 @@ def test_a_replay_keeps_losses_that_end_or_begin_at_a_skipped_id(start_cluster, 
     lab.cluster.run("export", "x", "--run", 1, "--output", tmp_path / "run.nxs")
     if is_older:
         with h5py.File(tmp_path / "run.nxs", "r+") as root:
-            del root["entry/moved_events"]
+            list_by_stamps(root["entry"])
     lab.cluster.run("replay", tmp_path / "run.nxs", "--instrument", "x", "--run", "--fast")
     lab.finish(2)
     for run in (1, 2):

@@ -162,3 +162,15 @@ def test_the_flight_path_begins_at_the_source_of_neutrons(file, probes, distance
     draft, said = drafted(file(add))
     assert draft.get("moderator_distance") == distance
     assert ("may be the source" in said) == (distance is None)
+
+
+@pytest.mark.parametrize(("offset", "shift"), [(250, 250), ("-0.5", -0.5), (START, 0)])
+def test_an_offset_of_the_flight_times_is_added_before_they_are_scaled(
+    cluster, tmp_path, offset, shift
+):
+    def state(data):
+        data["event_time_offset"].attrs.update({"offset": offset, "scaling_factor": 2})
+
+    run = Played(cluster, write(tmp_path / "a.nxs", EVENTS, state))
+    expected = (np.sort(EVENTS[2]) * 1000 + shift) * 2
+    assert sorted(run["a_events/event_time_offset"]) == expected.tolist()

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "adapters/nexus/hdf5.hpp"
+#include "model/instrument/event_distributor.hpp"
 
 namespace halvard::nexus {
 
@@ -43,6 +45,18 @@ class Column {
   std::optional<Node> dataset_;
 };
 
+/// Under which pulse some events are listed.
+struct Listing {
+  /// A position in the run.
+  size_t pulse = 0;
+  /// Whether they have another stamp or longer times than their source gave them, and if so which.
+  bool is_moved = false;
+  uint64_t stamp_id = 0;
+  int64_t added_ns = 0;
+
+  auto operator<=>(const Listing&) const = default;
+};
+
 /// The fields of an NXevent_data. Its group is made when it is first needed.
 class EventGroup {
  public:
@@ -59,12 +73,26 @@ class EventGroup {
     tofs_.add(tofs_ns, [this] { return group(); });
   }
 
-  /// Says that its events from `first` on have the stamp `id`, and times that are `by_ns` longer.
-  void note_moved(uint64_t first, uint64_t id, int64_t by_ns) {
-    if (first == events_) return;
-    moved_.insert(moved_.end(), {static_cast<int64_t>(id), static_cast<int64_t>(first),
-                                 static_cast<int64_t>(events_ - first), by_ns});
+  /// Keeps events until their pulse is released, so that they may come in any order.
+  void hold(const Listing& listing, std::span<const uint32_t> ids,
+            std::span<const int32_t> tofs_ns) {
+    EventList& held = held_[listing];
+    held.ids.insert(held.ids.end(), ids.begin(), ids.end());
+    held.tofs_ns.insert(held.tofs_ns.end(), tofs_ns.begin(), tofs_ns.end());
   }
+
+  void release_before(size_t pulse) {
+    for (; !held_.empty() && held_.begin()->first.pulse < pulse; held_.erase(held_.begin())) {
+      const auto& [listing, events] = *held_.begin();
+      if (listing.is_moved) {
+        moved_.insert(moved_.end(),
+                      {static_cast<int64_t>(listing.stamp_id), static_cast<int64_t>(events_),
+                       std::ssize(events.tofs_ns), listing.added_ns});
+      }
+      add(listing.pulse, events.ids, events.tofs_ns);
+    }
+  }
+
   /// As the rows of `kMovedEvents`.
   const std::vector<int64_t>& moved() const { return moved_; }
 
@@ -94,6 +122,7 @@ class EventGroup {
   Column<uint32_t> ids_;
   Column<int32_t> tofs_{"event_time_offset", Number::kInt32};
   std::vector<uint64_t> index_;
+  std::map<Listing, EventList> held_;
   std::vector<int64_t> moved_;
   uint64_t events_ = 0;
 };

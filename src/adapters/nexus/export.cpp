@@ -261,6 +261,10 @@ Node write_entry(const Node& root, const Instrument& instrument, const recount::
                    Number::kInt64);
   entry.add_scalar("collection_time", summary.exposure.seconds(hz)).set("units", "s");
   write_live(entry, summary.exposure.whole());
+  if (const double doubt = summary.exposure.beam_doubt(); doubt > 0)
+    entry.add_scalar("beam_doubt", doubt);
+  if (const double doubt = summary.exposure.monitor_doubt(instrument); doubt > 0)
+    entry.add_scalar("monitor_doubt", doubt);
   write_tallies(entry.add_group("event_tallies", "NXcollection"), run.totals.tallies);
   return entry;
 }

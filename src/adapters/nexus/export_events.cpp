@@ -37,11 +37,16 @@ class EventWriter {
         progress_(progress),
         pixels_(history.instrument()),
         pulses_(for_pulses<Pulse>(run, &PulseInfo::pulse)),
+        periods_(for_pulses<uint32_t>(run, &PulseInfo::period)),
         times_ns_(for_pulses<uint64_t>(
             run, [](const PulseInfo& pulse) { return std::max<int64_t>(pulse.time_ns, 0); })) {
     const std::vector<PixelRange> lasting = lasting_mask(history.instrument(), run);
     for (const auto& [version, settings] : run.settings)
       temporary_masks_[version] = without(settings.mask, lasting);
+    has_band_ = std::ranges::any_of(periods_of(run), [&](const Period& period) {
+      return revised(history.instrument(), period.settings->revision.parts).band.has_value();
+    });
+    if (has_band_) entry.child(kMovedEvents).set("times_from", "own_pulse");
   }
 
   void write_detector(SourceIndex source, const std::vector<Node>& detectors) {
@@ -105,6 +110,14 @@ class EventWriter {
     Unlisted undeclared;
   };
 
+  /// Events of one stamp that one pulse made, and that have one period.
+  struct Kindred {
+    uint32_t lag = 0;
+    uint32_t period = 0;
+    Listing listing;
+    EventList events;
+  };
+
   EventGroup group_in(const char* parent, const SourceSpec& source, Number id_type) const {
     return {[this, parent, &source] {
               return entry_.child(parent).add_group(source.name, "NXevent_data");
@@ -122,8 +135,11 @@ class EventWriter {
     Apart apart{in(kRejectedEvents), in(kMaskedEvents), {in(kUndeclaredEvents)}};
     std::multimap<Pulse, Bytes> open;
     const auto close_before = [&](Pulse closed) {
-      for (; !open.empty() && open.begin()->first < closed; open.erase(open.begin()))
-        write_blocks(source, open.begin()->first, open.begin()->second, apart);
+      for (; !open.empty() && open.begin()->first < closed; open.erase(open.begin())) {
+        const auto& [stamp, blocks] = *open.begin();
+        release_before(position_of(stamp, RecentPulses::kLags), apart);
+        write_blocks(source, stamp, blocks, apart);
+      }
     };
     const uint64_t before = events_;
     read_source(history_, run_, source, [&](const Record& record, const Bytes& blocks) {
@@ -132,6 +148,7 @@ class EventWriter {
       progress_(events_);
     });
     close_before(Pulse::max());
+    release_before(SIZE_MAX, apart);
     const uint64_t expected = run_.summary.exposure.tallies_of(source).saved;
     const bool lacks_some = run_.remainder && run_.remainder->lacking.contains(source);
     if (lacks_some ? events_ - before > expected : events_ - before != expected) {
@@ -162,12 +179,20 @@ class EventWriter {
         .set(kMovedOf, group.group().path());
   }
 
-  /// Each group that lists the source's events by the run's pulses, with how many it has so far.
-  std::vector<std::pair<EventGroup*, uint64_t>> listed_groups(Apart& apart) {
-    std::vector<std::pair<EventGroup*, uint64_t>> all{{&apart.rejected, apart.rejected.events()},
-                                                      {&apart.masked, apart.masked.events()}};
-    for (auto& [bank, group] : groups_) all.emplace_back(&group, group.events());
-    return all;
+  /// That of the last of the run's pulses that is at least `lag` IDs before the stamp, or else 0.
+  size_t position_of(Pulse stamp, uint32_t lag) const {
+    const Pulse pulse{stamp.value - std::min<uint64_t>(lag, stamp.value)};
+    return std::max<ptrdiff_t>(std::ranges::upper_bound(pulses_, pulse) - pulses_.begin(), 1) - 1;
+  }
+
+  void list(EventGroup& group, const Listing& listing, Ids ids, Times tofs_ns) const {
+    has_band_ ? group.hold(listing, ids, tofs_ns) : group.add(listing.pulse, ids, tofs_ns);
+  }
+
+  void release_before(size_t position, Apart& apart) {
+    apart.rejected.release_before(position);
+    apart.masked.release_before(position);
+    for (auto& [bank, group] : groups_) group.release_before(position);
   }
 
   static void add(Unlisted& group, Pulse pulse, Ids ids, Times tofs_ns) {
@@ -205,71 +230,88 @@ class EventWriter {
       throw Error("the run has events but no pulses; --no-events exports the rest");
     // A run from before gaps were recorded counted the events of undeclared pulses. They go with
     // the pulse before.
-    const size_t position =
-        std::max<ptrdiff_t>(std::ranges::upper_bound(pulses_, pulse) - pulses_.begin(), 1) - 1;
+    const Listing as_stamped{position_of(pulse, 0)};
     const bool binned = run_.is_binned(source, pulse);
     const bool is_monitor = history_.instrument().sources[source].kind == SourceKind::kMonitor;
     const Window& window = run_.window_of(pulse);
     const std::vector<PixelRange>& mask = temporary_masks_[window.settings_version];
-    const auto take = [&](bool counted, Ids ids, Times tofs_ns) {
+    const auto take = [&](bool counted, const Listing& listing, Ids ids, Times tofs_ns) {
       events_ += tofs_ns.size();
       if (tofs_ns.empty()) return;
       if (undeclared && !counted) {
         add(apart.undeclared, pulse, ids, tofs_ns);
       } else if (!counted || is_monitor) {
-        (counted ? groups_.begin()->second : apart.rejected).add(position, ids, tofs_ns);
+        list(counted ? groups_.begin()->second : apart.rejected, listing, ids, tofs_ns);
       } else {
-        deal(position, ids, tofs_ns, mask, apart.rejected, apart.masked);
+        deal(listing, ids, tofs_ns, mask, apart.rejected, apart.masked);
       }
     };
     const auto rule =
         origins_.rule_for(run_.settings.at(window.settings_version).revision, source, pulse);
     if (!rule || !run_.is_live(source, pulse) || pulses_.empty())
-      return unpack(pulse, blocks, std::bind_front(take, binned));
+      return unpack(pulse, blocks, std::bind_front(take, binned, as_stamped));
     const RecentPulses recent = window.recent_at(pulse);
-    const auto moved = static_cast<int64_t>(pulse - pulses_[position]);
-    const int64_t moved_ns = std::llround(static_cast<double>(moved) * rule->period_ns);
-    const auto before = listed_groups(apart);
     unpack(pulse, blocks, [&](Ids ids, Times tofs_ns) {
-      sort_by_origin(source, *rule, recent, moved_ns, ids, tofs_ns);
-      take(true, counted_.ids, counted_.tofs_ns);
-      take(false, uncounted_.ids, uncounted_.tofs_ns);
+      sort_by_origin(source, pulse, *rule, recent, ids, tofs_ns);
+      for (const Kindred& some : counted_)
+        take(true, some.listing, some.events.ids, some.events.tofs_ns);
+      take(false, as_stamped, uncounted_.ids, uncounted_.tofs_ns);
     });
-    if (moved == 0) return;
-    for (const auto& [group, first] : before) group->note_moved(first, id_of(pulse), moved_ns);
   }
 
-  /// Fills `counted_` and `uncounted_`. The first are to be listed under the pulse that is
-  /// `moved_ns` before their stamp, since the run lists only declared ones.
-  void sort_by_origin(SourceIndex source, const UnwrapRule& rule, const RecentPulses& recent,
-                      int64_t moved_ns, Ids ids, Times tofs_ns) {
-    for (EventList* list : {&counted_, &uncounted_}) {
-      list->ids.clear();
-      list->tofs_ns.clear();
-    }
-    double path_m = 0;
+  /// Readers take an event's period from the pulse that it is listed under. So if it passed the
+  /// flipper in another than its own pulse's, it goes under the next pulse that has that period.
+  Listing listing_of(Pulse stamp, uint32_t lag, uint32_t period, int64_t added_ns) const {
+    size_t position = position_of(stamp, lag);
+    const auto later = std::span(periods_).subspan(position);
+    const auto near = later.first(std::min<size_t>(later.size(), RecentPulses::kLags));
+    if (const auto same = std::ranges::find(near, period); same != near.end())
+      position += same - near.begin();
+    if (pulses_[position] == stamp && added_ns == 0) return {position};
+    return {position, true, id_of(stamp), added_ns};
+  }
+
+  /// Fills `counted_`, with whole flights, and `uncounted_`.
+  void sort_by_origin(SourceIndex source, Pulse stamp, const UnwrapRule& rule,
+                      const RecentPulses& recent, Ids ids, Times tofs_ns) {
+    counted_.clear();
+    uncounted_ = {};
+    Origins::Path path;
     for (size_t at = 0; at < ids.size(); ++at) {
-      if (at == 0 || ids[at] != ids[at - 1]) path_m = origins_.flight_path_m(source, ids[at]);
-      const uint32_t lag = rule(tofs_ns[at], path_m).lag;
-      const bool counted = lag != Unwrapped::kTooOld && recent.is_declared(lag) &&
-                           !recent.is_vetoed(lag) && std::in_range<int32_t>(tofs_ns[at] + moved_ns);
-      EventList& list = counted ? counted_ : uncounted_;
-      list.ids.push_back(ids[at]);
-      list.tofs_ns.push_back(static_cast<int32_t>(tofs_ns[at] + (counted ? moved_ns : 0)));
+      if (at == 0 || ids[at] != ids[at - 1]) path = origins_.path_of(source, ids[at]);
+      uint32_t lag = rule(tofs_ns[at], path.whole_m).lag;
+      if (lag == Unwrapped::kTooOld || !recent.is_declared(lag) || recent.is_vetoed(lag)) {
+        uncounted_.ids.push_back(ids[at]);
+        uncounted_.tofs_ns.push_back(tofs_ns[at]);
+        continue;
+      }
+      uint32_t period = 0;
+      if (!recent.periods.empty()) {
+        const double found = origins_.period_of(source, stamp, tofs_ns[at], path, recent);
+        period = std::isnan(found) ? recent.period(lag) : static_cast<uint32_t>(found);
+      }
+      // A flight too long for the file's numbers stays as it was stamped.
+      if (tofs_ns[at] + lag * rule.period_ns >= INT32_MAX - 1) lag = 0;
+      auto kin = std::ranges::find_if(
+          counted_, [&](const Kindred& some) { return some.lag == lag && some.period == period; });
+      if (kin == counted_.end()) {
+        const int64_t added_ns = std::llround(lag * rule.period_ns);
+        kin = counted_.insert(kin, {lag, period, listing_of(stamp, lag, period, added_ns)});
+      }
+      kin->events.ids.push_back(ids[at]);
+      kin->events.tofs_ns.push_back(static_cast<int32_t>(tofs_ns[at] + kin->listing.added_ns));
     }
   }
 
   /// Adds each stretch of events to the bank that they are from.
-  void deal(size_t position, std::span<const uint32_t> ids, std::span<const int32_t> tofs_ns,
-            const std::vector<PixelRange>& mask, EventGroup& rejects, EventGroup& masked) {
+  void deal(const Listing& listing, Ids ids, Times tofs_ns, const std::vector<PixelRange>& mask,
+            EventGroup& rejects, EventGroup& masked) {
     for (size_t first = 0; first < ids.size();) {
       const bool is_masked = contains(mask, ids[first]);
       const auto [bank, count] = pixels_.leading_bank(leading_alike(mask, ids.subspan(first)));
       const auto group = bank ? groups_.find(*bank) : groups_.end();
-      (group == groups_.end() ? rejects
-       : is_masked            ? masked
-                              : group->second)
-          .add(position, ids.subspan(first, count), tofs_ns.subspan(first, count));
+      EventGroup& home = group == groups_.end() ? rejects : is_masked ? masked : group->second;
+      list(home, listing, ids.subspan(first, count), tofs_ns.subspan(first, count));
       first += count;
     }
   }
@@ -280,11 +322,14 @@ class EventWriter {
   const ExportProgress& progress_;
   PixelMap pixels_;
   Origins origins_{history_.instrument(), pixels_};
-  EventList counted_;
+  /// Whether any part of the run has one, so that events are not listed in the order of stamps.
+  bool has_band_ = false;
+  std::vector<Kindred> counted_;
   EventList uncounted_;
   /// By version of the settings, what it masks that `pixel_mask` does not.
   std::map<uint64_t, std::vector<PixelRange>> temporary_masks_;
   std::vector<Pulse> pulses_;
+  std::vector<uint32_t> periods_;
   std::vector<uint64_t> times_ns_;
   std::optional<Node> times_;
   /// By bank, those of the source being written.

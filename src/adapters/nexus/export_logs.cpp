@@ -17,6 +17,29 @@ Node write_log_times(const Node& log, const recount::Run& run, const std::vector
   return log.add("time", times).set("units", "s").set("start", format_time(run.summary.start_ns));
 }
 
+/// Mantid makes a workspace for each number up to the highest.
+constexpr int64_t kMostListedPeriods = 65'536;
+
+/// Mantid calls a file corrupt if its log has more periods than this group states.
+void write_periods(const Node& entry, const recount::Run& run, int64_t highest) {
+  const Node group = entry.add_group("periods", "IXperiods");
+  group.add_scalar("number", static_cast<int32_t>(highest));
+  std::vector<double> charges(highest);
+  std::vector<int32_t> good(highest);
+  std::vector<int32_t> raw(highest);
+  for (const Window& window : run.windows) {
+    for (const PulseInfo& pulse : window.pulses) {
+      ++raw[pulse.period];
+      if (pulse.vetoed) continue;
+      ++good[pulse.period];
+      charges[pulse.period] += pulse.charge_uah;
+    }
+  }
+  group.add("proton_charge", charges).set("units", "uAh");
+  group.add("good_frames", good);
+  group.add("raw_frames", raw);
+}
+
 void write_pulse_logs(const Node& logs, const recount::Run& run) {
   const Node charge = logs.add_group(kChargeLog, "NXlog");
   const Node times =
@@ -37,8 +60,14 @@ void write_pulse_logs(const Node& logs, const recount::Run& run) {
   add(kVetoedLog, for_pulses<int32_t>(run, &PulseInfo::vetoed));
   const auto periods =
       for_pulses<int64_t>(run, [](const PulseInfo& pulse) { return int64_t{pulse.period} + 1; });
-  if (std::ranges::any_of(periods, [](int64_t period) { return period > 1; }))
-    add(kPeriodLog, periods).parent().set("note", "periods count from 1 here");
+  if (const int64_t highest = periods.empty() ? 1 : std::ranges::max(periods); highest > 1) {
+    // Mantid passes over a log of 64-bit integers, and then adds all the periods up.
+    const Node log = logs.add_group(kPeriodLog, "NXlog").set("note", "periods count from 1 here");
+    log.add_link("time", times);
+    log.add("value", periods, {periods.size()},
+            std::in_range<int32_t>(highest) ? Number::kInt32 : Number::kInt64);
+    if (highest <= kMostListedPeriods) write_periods(logs.parent(), run, highest);
+  }
   add(kPulseIdLog,
       for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return id_of(pulse.pulse); }));
 }

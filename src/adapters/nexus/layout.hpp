@@ -24,9 +24,10 @@ inline constexpr const char* kUndeclaredEvents = "undeclared_events";
 inline constexpr const char* kLateEvents = "late_events";
 /// Late events whose pulse is not known, under the one at which they came.
 inline constexpr const char* kUnplacedEvents = "unplaced_events";
-/// Under a band, events that counted at a skipped ID are listed under a declared pulse. This has a
-/// dataset for each group with any, whose path is its attribute `kMovedOf`. A row has that ID, the
-/// first of those events, their number, and the nanoseconds that were added to their times.
+/// Under a band, events that counted are listed under the pulse that made them, with their whole
+/// flights. This has a dataset for each group with any that were stamped otherwise, whose path is
+/// its attribute `kMovedOf`. A row has the stamp's ID, the first of those events, their number, and
+/// the nanoseconds that were added to their times.
 inline constexpr const char* kMovedEvents = "moved_events";
 inline constexpr const char* kMovedOf = "events";
 inline constexpr size_t kMovedColumns = 4;

@@ -117,12 +117,13 @@ class PulseLogs {
       }
     }
     const std::optional<Node> stated = contents_.entry.find("periods/number");
-    if (found.empty() && stated && stated->size() == 1 && stated->read<int64_t>()[0] > 1)
+    const bool unlogged = std::ranges::all_of(periods, [](double one) { return std::isnan(one); });
+    if (unlogged && stated && stated->size() == 1 && stated->read<int64_t>()[0] > 1)
       stated->fail(
           "the file has several periods, but no period_log to say which pulse is in which");
     // NeXus counts periods from 1, but some files do from 0.
     const double first = std::ranges::count(periods, 0) > 0 ? 0 : 1;
-    for (size_t at = 0; at < pulses_.size() && !found.empty(); ++at) {
+    for (size_t at = 0; at < pulses_.size() && !unlogged; ++at) {
       const double period = std::round(periods[at]) - first;
       pulses_[at].period =
           period >= 0 && period < UINT32_MAX ? static_cast<uint32_t>(period) : UINT32_MAX;

@@ -11,6 +11,7 @@
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
 #include "base/error.hpp"
+#include "base/parse_number.hpp"
 #include "model/instrument/pixels.hpp"
 
 namespace halvard::nexus {
@@ -56,6 +57,10 @@ void find_offset_units(Recording& recording, const ReadOptions& options, const N
       stream.offset_unit_ns = *inferred;
     }
     stream.offset_unit_ns *= stream.offsets.attribute_number("scaling_factor").value_or(1);
+    // Some writers repeat the pulses' origin here, which shifts no flight.
+    const std::string text = stream.offsets.attribute("offset");
+    if (parse_number<double>(text) || !parse_time(text))
+      stream.offset_shift = stream.offsets.attribute_number("offset").value_or(0);
   }
 }
 
@@ -188,7 +193,7 @@ EventList EventStream::read(uint64_t first, uint64_t count) const {
   events.tofs_ns.resize(count);
   std::ranges::transform(flights, events.tofs_ns.begin(), [this](double flight) {
     // Rounding down keeps an event on its side of every edge that is a whole nanosecond.
-    const double ns = flight * offset_unit_ns + 1e-6;
+    const double ns = (flight + offset_shift) * offset_unit_ns + 1e-6;
     if (!(ns >= -0x1p31 && ns < 0x1p31)) return std::numeric_limits<int32_t>::max();
     const auto towards_zero = static_cast<int32_t>(ns);
     return towards_zero - (towards_zero > ns ? 1 : 0);

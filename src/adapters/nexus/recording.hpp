@@ -51,6 +51,8 @@ struct EventStream {
   Node offsets;
   uint64_t size = 0;
   double offset_unit_ns = 1;
+  /// What is added to each of `offsets`, as it is stored.
+  double offset_shift = 0;
   /// In order of pulse. Empty ones are left out.
   std::vector<Slice> slices;
   /// How many of its first events are in no pulse.

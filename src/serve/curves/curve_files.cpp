@@ -127,7 +127,8 @@ std::string curve_as_gsas(const Curve& curve, std::span<const double> difcs) {
   for (size_t row = 0; row < curve.rows(); ++row) {
     const double difc = by_time ? 1 : difcs[row % difcs.size()];
     const double first = difc * axis.edges.front();
-    if (!by_time) line(fmt::format("# DIFC {}", difc));
+    if (!by_time)
+      line(fmt::format("# DIFC {} with DIFA 0 and TZERO 0: each time is DIFC x d", difc));
     line(fmt::format("BANK {0} {1} {1} {2} 0 FXYE", curve.first_group + row, cells,
                      axis.logarithmic
                          ? fmt::format("SLOG {:.7g} {:.7g} {:.7g}", first, difc * axis.edges.back(),
@@ -148,7 +149,8 @@ std::string curve_as_orso(const Curve& curve) {
   const CurveAxis& axis = curve.axes.back();
   if (axis.quantity != Quantity::kQz)
     throw Error("an ORSO file needs an axis of qz, or one of wavelength and an 'angle'");
-  Json settings{{"incident_angle", nullptr}, {"wavelength", nullptr}};
+  // Readers take a beam for unpolarized if the key is absent, and no description says what it is.
+  Json settings{{"incident_angle", nullptr}, {"wavelength", nullptr}, {"polarization", nullptr}};
   if (const std::optional<double> angle = curve.angle_degrees) {
     const double product = 4 * M_PI * std::abs(std::sin(*angle * M_PI / 180));
     settings["incident_angle"] = {{"magnitude", *angle}, {"unit", "deg"}};
