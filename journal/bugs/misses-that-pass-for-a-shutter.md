@@ -22,3 +22,15 @@ Another independent test, by a model, found both. Each has a case in the same fi
 
 - The second of two misses in a row had as many overruns as the first, and so passed for the habit. The doubt was half the error. A hold that is under way no longer fades.
 - Misses after the band was set were both found and estimated, which took a right rate away. The estimate now leaves out as many as were found.
+
+## Misses below the thresholds
+
+A miss that moved under 2 events, or under 32 if only a part of the source missed, was in no doubt. 20 events of 3,000 made a rate 0.7% low with a doubt of 0.
+
+Adding 31 events to every doubt would have taken the rate from any sum of under 310, even of a readout that never overran. So the finder now keeps the most events that overran into one good pulse without being called a miss,
+and the doubt has so many for each end of the sum. A clean readout's is still 0.
+
+My first version also counted the overruns of a habit in pulses that had their own stamps. That gave steady slices of such a readout doubts of 1 to 5%, and bounded nothing: a part of that source could miss any number of events unseen.
+That case stays an assumption, which the manual states.
+
+**Test.** `test_a_miss_by_a_part_of_the_source_that_moves_few_events_is_in_the_doubt`.

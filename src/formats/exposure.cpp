@@ -88,6 +88,10 @@ Live Exposure::of(SourceIndex source) const {
       upsets.held = static_cast<double>(ends.stretches * overruns.at_ends.size()) * unrest.arriving;
     if (one.misses.pulses > 0)
       allow_for_misses(one, tallies_of(source), unrest.arriving, ends, upsets);
+    upsets.misjudged += beam_of_events(source, ends.stretches * one.misses.unjudged);
+    upsets.misplaced += beam_of_events(
+        source,
+        std::min(one.misses.unjudged_misplaced, overruns.slow_at_ends + overruns.slow_elsewhere));
     upsets.premature = premature_beam(source, overruns.premature(), one, ends.stretches);
     one.leeway = tallies_of(source).stamps_ahead() ? Leeway{INFINITY, 0}
                                                    : leeway_of(one.surplus, ends, upsets);
@@ -100,6 +104,12 @@ Ends Exposure::ends_of(SourceIndex source) const {
   Ends ends = source < live.size() ? live[source].spells.ends(renewed) : Ends();
   const double strayed = static_cast<double>(ends.stretches) * unrest.strayed;
   return ends += {.flying_in = strayed, .flying_out = strayed};
+}
+
+double Exposure::beam_of_events(SourceIndex source, uint64_t events) const {
+  if (events == 0 || source >= live.size()) return 0;
+  return static_cast<double>(events) * own_beam(live[source]) /
+         static_cast<double>(std::max<uint64_t>(tallies_of(source).counted(), 1));
 }
 
 double Exposure::premature_beam(SourceIndex source, uint64_t events, const Live& part,

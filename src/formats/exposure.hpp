@@ -79,6 +79,8 @@ struct Exposure {
   Live of(SourceIndex source) const;
   Tallies tallies_of(SourceIndex source) const;
   Ends ends_of(SourceIndex source) const;
+  /// The beam that makes so many of the source's events, on average.
+  double beam_of_events(SourceIndex source, uint64_t events) const;
   /// The most beam that can have made so many `premature` events of a source, in the pulses that
   /// `part` has of this sum and in those just after its `stretches`.
   double premature_beam(SourceIndex source, uint64_t events, const Live& part,

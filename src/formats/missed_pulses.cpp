@@ -7,7 +7,7 @@
 namespace halvard {
 namespace {
 
-/// One event that overruns is within any count's own error.
+/// One event that overruns may be of a pulse that is slightly off its time.
 constexpr uint64_t kFewEvents = 2;
 /// A source of which so many overrun is not silent by chance, nor free of overruns by chance.
 constexpr uint64_t kManyEvents = 32;
@@ -21,6 +21,8 @@ Misses& Misses::operator+=(const Misses& more) {
   longest = std::max(longest, more.longest);
   if (more.from && more.from < from.value_or(Pulse::max())) from = more.from;
   misplaced += more.misplaced;
+  unjudged = std::max(unjudged, more.unjudged);
+  unjudged_misplaced += more.unjudged_misplaced;
   return *this;
 }
 
@@ -56,10 +58,13 @@ Misses MissFinder::take(const Window& window, const Tallies& tallies) {
                        trail.at(trail.stamped, id + 1) < kManyEvents;
     held_from_ =
         is_held(stamped, reached) && !fades ? std::optional(held_from_.value_or(id)) : std::nullopt;
-    if (held_from_ && by_arrival_ > 0 && (passage.anchors || (passage.renews && unused_ > 0))) {
-      const bool misplaces = passage.anchors && slow_ > 0;
+    const bool is_due = by_arrival_ > 0 && (passage.anchors || (passage.renews && unused_ > 0));
+    const bool misplaces = passage.anchors && slow_ > 0;
+    if (is_due && held_from_) {
       misses += {1, (id - *held_from_) / stride + 1, held_from_,
                  misplaces ? static_cast<double>(passage.arriving) : 0};
+    } else if (is_due && !fades && is_held(stamped, kManyEvents)) {
+      misses += {.unjudged = reached, .unjudged_misplaced = misplaces ? reached : 0};
     }
     if (stamped == 0) return;
     // Few events can leave a habit in doubt, but only many that do not overrun can rule it out.

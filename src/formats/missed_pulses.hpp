@@ -22,10 +22,15 @@ struct Misses {
   /// The beam whose neutrons may have been stamped before their own pulse, and so are in no bin of
   /// the band. It is in a `Flight`'s units.
   double misplaced = 0;
+  /// The most events that overran into any one good pulse, but were too few to tell a miss by. A
+  /// miss may have moved so many across each end of a sum.
+  uint64_t unjudged = 0;
+  /// All such events, from the pulses whose own neutrons they may have been.
+  uint64_t unjudged_misplaced = 0;
 
   Misses& operator+=(const Misses& more);
   bool operator==(const Misses&) const = default;
-  MSGPACK_DEFINE(pulses, longest, from, misplaced)
+  MSGPACK_DEFINE(pulses, longest, from, misplaced, unjudged, unjudged_misplaced)
 };
 
 /// Finds the misses of one source.

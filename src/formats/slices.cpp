@@ -86,9 +86,8 @@ class SliceJudge {
     const bool held =
         at_ends > 0 &&
         (overruns_.show_hold() || Overruns::stand_out(at_ends, entry[kLedgerOverrunsElsewhere]));
-    const double misjudged = entry[kLedgerStrayed] > 0
-                                 ? unrest_.misjudged
-                                 : static_cast<double>(entry[kLedgerMisjudged]);
+    double misjudged = entry[kLedgerStrayed] > 0 ? unrest_.misjudged
+                                                 : static_cast<double>(entry[kLedgerMisjudged]);
     Ends ends = by_time_ || by_sensor_
                     ? any_ends(ends_.stretches + (by_sensor_ ? entry[kLedgerEntries] : 0))
                     : ends_;
@@ -115,7 +114,10 @@ class SliceJudge {
     const double gained =
         missed > 0 && overran > 0 ? std::max(missed, held_beam(entry[kLedgerOverrunsAtEnds])) : 0;
     const double misplaced =
-        std::min(misses_.misplaced, missed + static_cast<double>(overran) * unrest_.arriving);
+        std::min(misses_.misplaced, missed + static_cast<double>(overran) * unrest_.arriving) +
+        sum_.beam_of_events(source_,
+                            std::min(misses_.unjudged_misplaced, overran + misses_.unjudged));
+    misjudged += sum_.beam_of_events(source_, ends.stretches * misses_.unjudged);
     ends.skipped += overtaken + missed;
     const double premature = sum_.premature_beam(
         source_, std::min(entry[kLedgerSlowAtEnds], overruns_.premature()), live, ends.stretches);

@@ -51,3 +51,22 @@ def test_nor_does_a_stray_event_hide_them_from_a_band_that_is_tried_out(start_cl
     found = lab.view.reduce("trial", run=1, axes=axes, parts=parts)
     assert found.counts.sum() == 57 * 200
     expect_within_doubt(found)
+
+
+@pytest.mark.parametrize("missed", [624, 650, 684], ids=["first", "within", "after_the_last"])
+def test_a_miss_by_a_part_of_the_source_that_moves_few_events_is_in_the_doubt(
+    start_cluster, missed
+):
+    keys = """wavelength_start = 1
+histogram = [{ name = "tof", axis = "tof", range = [4000, 16000], bins = 1 }]"""
+    with open_lab(start_cluster, keys, sources=()) as lab:
+        lab.view.start_run(at=624, seconds=1)
+        for pulse in range(600, 690):
+            times = [5_000_000] * (30 if pulse == missed else 50)
+            times += [21_666_667] * 20 * (pulse + 1 == missed)
+            lab.play(pulse, {"a": ([0] * len(times), times)}, charge=50)
+    lab.finish()
+    found = lab.view.histogram("tof", run=1)
+    assert found.counts.sum() == 3000 - 20 * (missed < 684)
+    assert 20 / 3000 <= found.exposure.beam_doubt < 50 / 3000
+    expect_within_doubt(found)

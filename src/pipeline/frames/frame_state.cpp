@@ -232,7 +232,7 @@ void FrameState::find_misses(const std::vector<Coverage>& covers, Frame& frame) 
   for (const SourceIndex source : newly_whole(covers, frame)) {
     MissFinder finder = miss_finders.contains(source) ? miss_finders.at(source) : MissFinder();
     const Misses misses = finder.take(frame.window, frame.tallies[source]);
-    if (misses.pulses > 0) frame.misses[source] = misses;
+    if (misses != Misses()) frame.misses[source] = misses;
   }
 }
 

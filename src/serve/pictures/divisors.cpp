@@ -60,6 +60,9 @@ std::string cause_of_doubt(const Exposure& exposure, SourceIndex source) {
     cause = "the band or a detector's distance changed, or was not known, around these pulses";
   } else if (with_fixed_lags.misses.pulses > 0 && with_fixed_lags.beam_doubt() <= kMostBeamDoubt) {
     cause = "its times show that a readout missed a pulse and kept its last stamp";
+  } else if (with_fixed_lags.misses.unjudged > 0 &&
+             with_fixed_lags.beam_doubt() <= kMostBeamDoubt) {
+    cause = "so many of its few events outlast their pulse that a readout may have missed one";
   } else if (with_fixed_lags.beam_doubt() <= kMostBeamDoubt) {
     cause =
         "a readout may have held its stamp through skipped, vetoed or empty pulses at an end of "
