@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "model/instrument/band.hpp"
 #include "model/instrument/pixels.hpp"
+#include "model/instrument/solid_angles.hpp"
 
 namespace halvard::generator {
 namespace {
@@ -30,21 +31,6 @@ size_t poisson(double mean, PulseRandom& random) {
   return count;
 }
 
-/// A pixel is taken to reach halfway to its neighbours.
-double solid_angle_at(const Bank& bank, const BankGeometry& geometry, uint32_t position) {
-  if (bank.width < 2 || bank.height < 2)
-    throw Error("a sample needs bank '{}' to be at least 2 pixels wide and high", bank.name);
-  const PixelGrid grid = bank.grid();
-  const auto [column, row] = grid.cell_of(position);
-  const PixelGeometry pixel = geometry.at(position);
-  const Position a = pixel.position;
-  const Position b = geometry.at(grid.position_of({column > 0 ? column - 1 : 1, row})).position;
-  const Position c = geometry.at(grid.position_of({column, row > 0 ? row - 1 : 1})).position;
-  return std::abs(a[0] * (b[1] * c[2] - b[2] * c[1]) + a[1] * (b[2] * c[0] - b[0] * c[2]) +
-                  a[2] * (b[0] * c[1] - b[1] * c[0])) /
-         std::pow(pixel.l2_m, 3);
-}
-
 using VisitLine = std::function<void(uint32_t id, double flight_path_m, const Line&)>;
 
 void visit_lines(const Instrument& instrument, const Sample& sample, const SourceSpec& source,
@@ -58,10 +44,16 @@ void visit_lines(const Instrument& instrument, const Sample& sample, const Sourc
   for (const uint32_t number : source.banks) {
     const Bank& bank = instrument.banks[number];
     const BankGeometry geometry(instrument, number);
+    const SolidAngles solid_angles(bank, geometry);
+    if (!solid_angles.has_area())
+      throw Error("a sample needs bank '{}' to be at least 2 pixels wide and high", bank.name);
     uint32_t position = 0;
     for (const uint32_t id : pixel_ids(bank)) {
       const PixelGeometry pixel = geometry.at(position);
-      const double solid_angle = solid_angle_at(bank, geometry, position++);
+      const double solid_angle = solid_angles.of(position++);
+      if (std::isnan(solid_angle))
+        throw Error("a sample needs the pixels of bank '{}' to lie in even rows and columns",
+                    bank.name);
       for (const Line& line : sample.at_pixel(pixel, solid_angle, period))
         visit(id, pixel.flight_path_m, line);
     }

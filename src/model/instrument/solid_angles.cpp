@@ -1,0 +1,257 @@
+#include "model/instrument/solid_angles.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace halvard {
+namespace {
+
+constexpr int kMostStride = 4;
+/// A pitch is the mean of up to this many steps on each side, which evens out rounding.
+constexpr int kStepsEachSide = 8;
+/// The other layers of a pack are at most so many places away in the list, and so many steps deep.
+constexpr int kLayersReach = 32;
+constexpr double kDeepestLayer = 3;
+constexpr size_t kSampledPixels = 509;
+
+// These are differences between two steps, as parts of their mean.
+constexpr double kPlainlyEven = 0.05;
+constexpr double kLeastTolerance = 0.01;
+constexpr double kMostTolerance = 0.25;
+constexpr double kMostUneven = 0.5;
+
+/// Of the angle between a pixel's sides.
+constexpr double kLeastSine = 0.3;
+
+constexpr Position kNoStep{NAN, NAN, NAN};
+
+Position minus(const Position& a, const Position& b) {
+  return {a[0] - b[0], a[1] - b[1], a[2] - b[2]};
+}
+
+Position over(const Position& a, double divisor) {
+  return {a[0] / divisor, a[1] / divisor, a[2] / divisor};
+}
+
+double dot(const Position& a, const Position& b) {
+  return a[0] * b[0] + a[1] * b[1] + a[2] * b[2];
+}
+
+Position cross(const Position& a, const Position& b) {
+  return {a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
+}
+
+double norm(const Position& a) {
+  return std::sqrt(dot(a, a));
+}
+
+/// The value that this part of them is below.
+double quantile(std::vector<double> values, double part) {
+  const auto nth =
+      values.begin() + static_cast<ptrdiff_t>(part * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, nth);
+  return *nth;
+}
+
+/// The length of the lines, if the list is plainly of several equal ones that each go onward.
+std::optional<uint32_t> length_of_lines(const std::vector<Position>& places) {
+  const auto turns_at = [&](size_t index) {
+    const Position before = minus(places[index], places[index - 1]);
+    const Position after = minus(places[index + 1], places[index]);
+    return !(dot(before, after) > norm(before) * norm(after) / 2);
+  };
+  uint32_t length = 2;
+  while (length < places.size() && !turns_at(length - 1)) ++length;
+  if (length == 2 || length >= places.size() || places.size() % length != 0) return std::nullopt;
+  for (size_t index = length; index < places.size(); ++index) {
+    if (index % length != 0 && index % length != length - 1 && turns_at(index)) return std::nullopt;
+  }
+  return length;
+}
+
+}  // namespace
+
+/// The places in one direction, by their distance in the list from one pixel's.
+struct SolidAngles::Line {
+  bool has(int offset) const { return offset >= -before && offset <= after; }
+  const Position& at(int offset) const { return own[offset * spacing]; }
+  Position step(int from, int to) const { return minus(at(to), at(from)); }
+
+  /// How much the steps to either side of that place differ.
+  double unevenness(int middle, int stride) const {
+    if (!has(middle - stride) || !has(middle + stride)) return HUGE_VAL;
+    const Position change = minus(step(middle, middle + stride), step(middle - stride, middle));
+    const double whole = norm(step(middle - stride, middle + stride));
+    return whole > 0 ? 2 * norm(change) / whole : HUGE_VAL;
+  }
+
+  /// The same at the pixel, less what a steady bend explains.
+  double roughness(int stride) const {
+    if (!has(-stride) || !has(2 * stride)) return HUGE_VAL;
+    const Position change = minus(over(step(-stride, 2 * stride), 3), step(0, stride));
+    const double whole = norm(step(0, stride));
+    return whole > 0 ? 3 * norm(change) / whole : HUGE_VAL;
+  }
+
+  /// The middle of the three places, with the pixel's among them, that are most evenly spaced.
+  int evenest(int stride) const {
+    return std::ranges::min({0, stride, -stride}, {},
+                            [&](int middle) { return unevenness(middle, stride); });
+  }
+
+  /// The mean step of the even stretch around the pixel.
+  Position pitch(const Pattern& pattern) const {
+    const int stride = pattern.stride;
+    if (before + after == 1) return step(-before, after);
+    const int middle = unevenness(0, stride) <= pattern.tolerance ? 0 : evenest(stride);
+    if (unevenness(middle, stride) > kMostUneven) return kNoStep;
+    int first = middle - stride;
+    int last = middle + stride;
+    const Position seed = over(step(first, last), 2);
+    const double slack = pattern.tolerance * pattern.tolerance * dot(seed, seed);
+    const auto goes_on = [&](int from) {
+      if (!has(from) || !has(from + stride)) return false;
+      const Position change = minus(step(from, from + stride), seed);
+      return dot(change, change) <= slack;
+    };
+    while (first > -kStepsEachSide * stride && goes_on(first - stride)) first -= stride;
+    while (last < kStepsEachSide * stride && goes_on(last)) last += stride;
+    return over(step(first, last), static_cast<double>(last - first) / stride);
+  }
+
+  /// How many places lie within that step of the pixel's, at any small depth.
+  double sharing(const Position& whole) const {
+    // The sides of the step are drawn in, so that the place at its other end is not counted.
+    constexpr double kMargin = 0.125;
+    const double squares = dot(whole, whole);
+    int ahead = 0;
+    int behind = 0;
+    for (int other = -std::min(before, kLayersReach); other <= std::min(after, kLayersReach);
+         ++other) {
+      const double along = dot(step(0, other), whole) / squares;
+      if (!(norm(cross(step(0, other), whole)) <= kDeepestLayer * squares)) continue;
+      ahead += along > -kMargin && along < 1 - kMargin ? 1 : 0;
+      behind += along < kMargin && along > kMargin - 1 ? 1 : 0;
+    }
+    return std::max({ahead, behind, 1});
+  }
+
+  const Position* own = nullptr;
+  ptrdiff_t spacing = 1;
+  int before = 0;
+  int after = 0;
+};
+
+SolidAngles::SolidAngles(const Bank& bank, const BankGeometry& geometry)
+    : bank_(bank), geometry_(geometry), length_(bank.grid().line_length()) {
+  if (!bank.placement.positions) return;
+  const auto read_places = [&] {
+    places_.resize(bank.pixels());
+    for (uint32_t at = 0; at < places_.size(); ++at) places_[at] = geometry.at(at).position;
+  };
+  read_places();
+  const uint32_t stated = length_;
+  // The places may show other lines than the bank states, as when 'id_order' is forgotten.
+  if (const std::optional<uint32_t> found = length_of_lines(places_); found && *found != stated) {
+    lay_out(*found);
+    if (has_lines_side_by_side()) return;
+    read_places();
+  }
+  lay_out(stated);
+}
+
+bool SolidAngles::has_lines_side_by_side() const {
+  std::vector<double> moves;
+  for (const size_t index : sample()) {
+    const Line line = line_at(index, /*across=*/true);
+    const Position side = over(line.pitch(patterns_[1]), patterns_[1].layers);
+    if (std::isnan(of(static_cast<uint32_t>(index)) + side[0])) return false;
+    if (line.has(1)) moves.push_back(std::abs(dot(line.step(0, 1), side)) / dot(side, side));
+  }
+  return !moves.empty() && quantile(std::move(moves), 0.25) > 0.25;
+}
+
+void SolidAngles::lay_out(uint32_t length) {
+  length_ = length;
+  if (!has_area()) return;
+  is_reversed_.assign(places_.size() / length, false);
+  for (size_t line = 1; line < is_reversed_.size(); ++line) {
+    const std::span own = std::span(places_).subspan(line * length, length);
+    const std::span last = std::span(places_).subspan((line - 1) * length, length);
+    const auto apart = [&](const Position& from_front, const Position& from_back) {
+      return norm(minus(from_front, last.front())) + norm(minus(from_back, last.back()));
+    };
+    is_reversed_[line] = apart(own.back(), own.front()) < apart(own.front(), own.back());
+    if (is_reversed_[line]) std::ranges::reverse(own);
+  }
+  patterns_ = {pattern_of(false), pattern_of(true)};
+}
+
+SolidAngles::Line SolidAngles::line_at(size_t index, bool across) const {
+  const auto count = static_cast<int>(across ? places_.size() / length_ : length_);
+  const auto before = static_cast<int>(across ? index / length_ : index % length_);
+  return {&places_[index], across ? length_ : 1, before, count - 1 - before};
+}
+
+std::vector<size_t> SolidAngles::sample() const {
+  // A large prime, so that the picks keep in step with no pattern.
+  constexpr size_t kLeap = 2'654'435'761;
+  std::vector<size_t> picks(std::min(kSampledPixels, places_.size()));
+  for (size_t pick = 0; pick < picks.size(); ++pick) picks[pick] = pick * kLeap % places_.size();
+  return picks;
+}
+
+SolidAngles::Pattern SolidAngles::pattern_of(bool across) const {
+  const auto usual = [&, picks = sample()](double part, const auto& measure) {
+    std::vector<double> values;
+    values.reserve(picks.size());
+    for (const size_t index : picks) values.push_back(measure(line_at(index, across)));
+    return quantile(std::move(values), part);
+  };
+  Pattern pattern;
+  double least = HUGE_VAL;
+  for (int stride = 1; stride <= kMostStride && least > kPlainlyEven; ++stride) {
+    const double uneven = usual(
+        0.75, [&](const Line& line) { return line.unevenness(line.evenest(stride), stride); });
+    if (uneven < least) std::tie(least, pattern.stride) = std::pair(uneven, stride);
+  }
+  // Up to half of the places are beside a gap or an end.
+  const double noise =
+      std::min(usual(0.4, [&](const Line& line) { return line.unevenness(0, pattern.stride); }),
+               usual(0.4, [&](const Line& line) { return line.roughness(pattern.stride); }));
+  pattern.tolerance = std::min(kLeastTolerance + 4 * noise, kMostTolerance);
+  pattern.layers = static_cast<int>(
+      usual(0.5, [&](const Line& line) { return line.sharing(line.pitch(pattern)); }));
+  return pattern;
+}
+
+std::array<Position, 2> SolidAngles::sides_of(uint32_t position) const {
+  if (places_.empty()) {
+    const PixelGrid grid = bank_.grid();
+    const auto [column, row] = grid.cell_of(position);
+    const auto step_to = [&, own = geometry_.at(position).position](PixelGrid::Cell cell) {
+      return minus(geometry_.at(grid.position_of(cell)).position, own);
+    };
+    return {step_to({column > 0 ? column - 1 : 1, row}), step_to({column, row > 0 ? row - 1 : 1})};
+  }
+  const uint32_t along = position % length_;
+  const size_t index =
+      is_reversed_[position / length_] ? position - along + (length_ - 1 - along) : position;
+  const auto side = [&](bool across) {
+    const Pattern& pattern = patterns_[across ? 1 : 0];
+    return over(line_at(index, across).pitch(pattern), pattern.layers);
+  };
+  const std::array sides{side(false), side(true)};
+  if (norm(cross(sides[0], sides[1])) < kLeastSine * norm(sides[0]) * norm(sides[1]))
+    return {kNoStep, kNoStep};
+  return sides;
+}
+
+double SolidAngles::of(uint32_t position) const {
+  const auto [along, across] = sides_of(position);
+  const PixelGeometry pixel = geometry_.at(position);
+  return std::abs(dot(pixel.position, cross(along, across))) /
+         (pixel.l2_m * pixel.l2_m * pixel.l2_m);
+}
+
+}  // namespace halvard

@@ -1,0 +1,58 @@
+#pragma once
+
+// A description gives only the centres of pixels. They are taken to tile their bank's surface, so
+// each is as large as the pitch of the rows and the columns around it.
+
+#include <optional>
+#include <vector>
+
+#include "model/instrument/geometry.hpp"
+
+namespace halvard {
+
+/// Those of one bank's pixels. A table's places may be rounded, and its tubes may lean, stand in
+/// several layers, have gaps between packs, and be numbered otherwise than the bank says.
+class SolidAngles {
+ public:
+  /// The bank has places. Both outlive this.
+  SolidAngles(const Bank& bank, const BankGeometry& geometry);
+
+  /// Whether it has at least two lines of at least two pixels.
+  bool has_area() const { return length_ >= 2 && length_ < bank_.pixels(); }
+  /// In steradians, for a bank that `has_area`. It is NaN if the places around the pixel do not
+  /// lie in even rows and columns.
+  double of(uint32_t position) const;
+
+ private:
+  /// How the places follow each other in one direction.
+  struct Pattern {
+    /// Places this many apart in the list are evenly spaced.
+    int stride = 1;
+    /// How many pixels share such a step.
+    int layers = 1;
+    /// The part of a step by which the next may differ, and yet be no gap.
+    double tolerance = 0;
+  };
+  struct Line;
+
+  /// Takes the list of places to be lines of that length.
+  void lay_out(uint32_t length);
+  /// Whether they are even, and not parts of rows that lie behind or beyond each other.
+  bool has_lines_side_by_side() const;
+  /// The line of ids through that index of `places_`, or the one across those.
+  Line line_at(size_t index, bool across) const;
+  Pattern pattern_of(bool across) const;
+  std::vector<size_t> sample() const;
+  /// The two sides of a pixel.
+  std::array<Position, 2> sides_of(uint32_t position) const;
+
+  const Bank& bank_;
+  const BankGeometry& geometry_;
+  uint32_t length_;
+  /// Only of a table: line after line, with all running the same way.
+  std::vector<Position> places_;
+  std::vector<bool> is_reversed_;
+  std::array<Pattern, 2> patterns_;
+};
+
+}  // namespace halvard
