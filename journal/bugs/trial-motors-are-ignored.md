@@ -22,3 +22,11 @@ A facility file is not held to the first rule, since it states only a first valu
 reductions matched its own physics bin by bin on the first try.
 
 **Tests.** `test_a_reduction_follows_motors_that_only_its_parts_describe` and `test_a_replay_of_a_file_reduces_to_the_same_counts`.
+
+## A trial that equalled the first position
+
+A band had to state its start, so repeating the description's own value meant "leave it to the motor". Somebody who wanted to try just that value got the motor's, with no word. The same went for an angle of the goniometer.
+No rule can tell the two meanings apart, so each now has its own spelling: a trial leaves the start out, or gives `null` for the angle, and any number is refused.
+The gateway does not know a past run's motors, so the reduction fills the values in, for each version of the run's description. A command still repeats the value, since its part becomes the description.
+
+**Test.** `test_a_trial_band_leaves_its_start_to_the_motor_or_is_refused`.

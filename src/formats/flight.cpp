@@ -38,6 +38,14 @@ std::vector<double> paths_m(const Instrument& instrument) {
   return paths;
 }
 
+/// Stored ledgers have it, so a plan without a delay must keep its hash.
+uint64_t hash_of(const FlightPlan& plan) {
+  const auto fields = msgpack::type::make_define_array(
+      plan.most_lag, plan.most_back, plan.stride, plan.phase, plan.geometry, plan.start, plan.width,
+      plan.longest_path_m, plan.pulse_hz);
+  return checksum((plan.delay_periods == 0 ? encode(fields) : encode(plan)).span());
+}
+
 uint32_t lag_of_flight(double periods) {
   return static_cast<uint32_t>(std::fmax(std::fmin(periods, RecentPulses::kLags - 1), 0));
 }
@@ -105,7 +113,8 @@ Surplus& Surplus::operator+=(const Surplus& more) {
 
 double FlightPlan::periods(double band_start, double further_m) const {
   const double per_angstrom = slowness_of(1) * (longest_path_m + further_m) * pulse_hz / 1e9;
-  return std::fmin(band_start * per_angstrom + stride, (band_start + width) * per_angstrom);
+  return std::fmin(band_start * per_angstrom + stride, (band_start + width) * per_angstrom) +
+         delay_periods;
 }
 
 FlightPlan flight_plan(const Instrument& instrument, const Parts& parts) {
@@ -117,8 +126,9 @@ FlightPlan flight_plan(const Instrument& instrument, const Parts& parts) {
                   .start = band.start,
                   .width = band.end.value_or(INFINITY) - band.start,
                   .longest_path_m = std::ranges::max(paths),
-                  .pulse_hz = instrument.pulse_hz};
-  uint64_t hash = checksum(encode(paths).span(), checksum(encode(plan).span()));
+                  .pulse_hz = instrument.pulse_hz,
+                  .delay_periods = instrument.emission_delay_ns() * instrument.pulse_hz / 1e9};
+  uint64_t hash = checksum(encode(paths).span(), hash_of(plan));
   for (const auto& [name, part] : parts) {
     if (part.table && name.starts_with("place/"))
       hash = checksum(encode(part.table->hash).span(), hash);
@@ -129,7 +139,8 @@ FlightPlan flight_plan(const Instrument& instrument, const Parts& parts) {
   if (!band.period_distance_m) return plan;
   // A sample may slow a neutron down, so that nearly all its flight comes after the flipper.
   const double part_before = instrument.energy ? 0 : *band.period_distance_m / plan.longest_path_m;
-  plan.most_back = std::min(lag_of_flight(std::ceil(periods * (1 - part_before))), plan.most_lag);
+  plan.most_back = std::min(
+      lag_of_flight(std::ceil((periods - plan.delay_periods) * (1 - part_before))), plan.most_lag);
   return plan;
 }
 
@@ -174,7 +185,7 @@ void Flight::describe(const FlightPlan& plan) {
     wake_.most_lag = std::max({wake_.most_lag, plan_.most_lag, plan.most_lag});
     wake_.ids = std::max<uint64_t>(wake_.ids, wake_.most_lag);
     wake_.restrode = wake_.restrode || plan.stride != plan_.stride || plan.phase != plan_.phase;
-    if (wake_.restrode || plan.start != plan_.start)
+    if (wake_.restrode || plan.start != plan_.start || plan.delay_periods != plan_.delay_periods)
       wake_.misjudged_ids = std::max<uint64_t>(wake_.misjudged_ids, wake_.most_lag);
   }
   adopt(plan);

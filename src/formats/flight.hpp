@@ -58,15 +58,17 @@ struct FlightPlan {
   double width = 0;
   double longest_path_m = 0;
   double pulse_hz = 0;
+  /// The emission delay.
+  double delay_periods = 0;
 
   /// Few enough for a ledger to add up their squares.
   static constexpr uint32_t kGeometries = 1U << 18;
 
-  /// The longest flight if the band began there, and the furthest pixel were that much further.
+  /// The latest arrival if the band began there, and the furthest pixel were that much further.
   double periods(double band_start, double further_m) const;
   bool operator==(const FlightPlan&) const = default;
   MSGPACK_DEFINE(most_lag, most_back, stride, phase, geometry, start, width, longest_path_m,
-                 pulse_hz)
+                 pulse_hz, delay_periods)
 };
 
 /// `parts` are those that the description has been revised by.

@@ -398,12 +398,15 @@ def test_a_reduction_follows_motors_that_only_its_parts_describe(start_cluster):
     assert (np.argwhere(reduce("r", "a", hkl, {"sensor/tilt": chi})) - 3).tolist() == [[0, 2, 2]]
     exact = {"sensor/arm": {"unit": "deg", "drives": "turn", "banks": ["b"], "tolerance": 0}}
     assert list(reduce("s", "b", [halvard.Axis("two_theta", 1.999, 2.003, 2)], exact)) == [40, 20]
+    by_hand = {"goniometer": {"goniometer": [None, 90, 0]}}
+    assert (np.argwhere(reduce("u", "a", hkl, by_hand)) - 3).tolist() == [[0, 2, 2]]
     lab.finish()
 
     turned = {"goniometer": {"goniometer": [90, 0, 0]}}
     for parts, cause in (
         ({"sensor/unread": chi}, "'unread' had no position"),
         (turned, "'omega' drives omega"),
+        ({"goniometer": {"goniometer": [0, 90, 0]}}, "give null for that angle"),
         ({"position/omega": {"position": 90}}, "readings of 'omega' give"),
         ({"calibration/b": {"difc": [100, 200]}}, "holds at only one place"),
     ):
@@ -471,6 +474,18 @@ def test_a_motors_rest_outlasts_a_change_of_the_leading_root(start_cluster):
 
 def test_a_reduced_image_has_the_events_that_a_lagging_band_shut_out(chopped):
     assert chopped.view.reduce("again", run=1).normalised().sum() == 1
+    chopped.finish()
+
+
+def test_a_trial_band_leaves_its_start_to_the_motor_or_is_refused(chopped):
+    def reduce(name, **band):
+        axes = [halvard.Axis("wavelength", 15, 16, 1)]
+        return chopped.view.reduce(name, run=1, axes=axes, parts={"band": band}).counts.sum()
+
+    with pytest.raises(halvard.HalvardError, match="leave wavelength_start out"):
+        reduce("first", wavelength_start=3, wavelength_end=5)
+    assert (reduce("wide", wavelength_end=5), reduce("narrow", wavelength_end=4)) == (60, 0)
+    assert chopped.view.curve("wide", run=1).values == pytest.approx([1])
     chopped.finish()
 
 

@@ -150,13 +150,18 @@ std::optional<Counts> without_ledgers(std::optional<Counts> counts, const PlainC
   return counts;
 }
 
-TEST(Folder, AgreesWithTheRecountOnAnyAxesUnderAnyBand) {
+TEST(Folder, AgreesWithTheRecountOnAnyAxesUnderAnyBandAndEmissionDelay) {
   const Instrument instrument = far_instrument();
   std::set<Quantity> binned;
   Tallies all;
-  for (uint64_t seed = 0; seed < 40; ++seed) {
+  for (uint64_t seed = 0; seed < 64; ++seed) {
     std::mt19937_64 random(seed);
-    const Settings settings = any_settings(random, instrument);
+    Settings settings = any_settings(random, instrument);
+    if (seed >= 40) {
+      const std::array delays_us{100.0, -2345.6789, 21'000.0005};
+      settings.revision.parts["emission"] = {
+          fmt::format("emission_delay_us = {}", delays_us.at(seed % delays_us.size()))};
+    }
     recount::Rules rules;
     rules.add(settings);
     for (const HistogramSpec& spec : settings.histograms)

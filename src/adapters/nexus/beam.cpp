@@ -64,9 +64,9 @@ bool follows_log(const Instrument& instrument, const Recording& recording, Motor
 /// By key, what a description says of the beam and the crystal. Keys that it lacks are left out.
 using BeamValues = std::map<std::string, std::vector<double>>;
 
-constexpr std::array kBeamKeys{"wavelength_start", "wavelength_end", "period_distance",
-                               "incident_energy",  "final_energy",   "ub",
-                               "goniometer"};
+constexpr std::array kBeamKeys{"wavelength_start", "wavelength_end",   "period_distance",
+                               "incident_energy",  "final_energy",     "ub",
+                               "goniometer",       "emission_delay_us"};
 constexpr std::array kGoniometer{Motor::Drives::kOmega, Motor::Drives::kChi, Motor::Drives::kPhi};
 
 BeamValues values_in(const Node& stretch) {
@@ -85,6 +85,8 @@ BeamValues values_in(const Instrument& instrument) {
     if (band->end) values["wavelength_end"] = {*band->end};
     if (band->period_distance_m) values["period_distance"] = {*band->period_distance_m};
   }
+  if (instrument.emission_delay_us != 0)
+    values["emission_delay_us"] = {instrument.emission_delay_us};
   if (instrument.energy.incident > 0) values["incident_energy"] = {instrument.energy.incident};
   if (instrument.energy.final > 0) values["final_energy"] = {instrument.energy.final};
   if (!instrument.ub.empty()) {
@@ -186,8 +188,8 @@ void check_values(const Instrument& instrument, const Recording& recording,
 std::string beam_keys_of(const Recording& recording, const Note& note) {
   const std::optional<Node> stretch = stretch_of(recording);
   if (!stretch) return "";
-  std::string keys =
-      band_keys_in(*stretch) + keys_in(*stretch, {"incident_energy", "final_energy"});
+  std::string keys = band_keys_in(*stretch) +
+                     keys_in(*stretch, {"emission_delay_us", "incident_energy", "final_energy"});
   const std::string crystal = keys_in(*stretch, {"ub", "goniometer"});
   const std::vector<Node> stretches = stretches_of(recording.contents.entry);
   if (crystal.empty() || stretches.empty() || !crystal_changes(stretches)) return keys + crystal;

@@ -72,6 +72,8 @@ void write_beam(const Node& group, const Instrument& instrument) {
       if (source.whole_times) whole.add_text(source.name, "own_pulse");
     }
   }
+  if (instrument.emission_delay_us != 0)
+    group.add_scalar("emission_delay_us", instrument.emission_delay_us).set("units", "us");
   const auto [incident, final] = instrument.energy;
   if (incident > 0) group.add_scalar("incident_energy", incident).set("units", "meV");
   if (final > 0) group.add_scalar("final_energy", final).set("units", "meV");

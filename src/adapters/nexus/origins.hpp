@@ -27,7 +27,7 @@ class Origins {
     }
     const Band* band = band_of(described_, described_.sources[source]);
     if (band == nullptr) return std::nullopt;
-    return UnwrapRule(*band, described_.pulse_hz, stamp);
+    return UnwrapRule(*band, described_.pulse_hz, stamp, described_.emission_delay_ns());
   }
 
   struct Path {

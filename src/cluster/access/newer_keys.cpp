@@ -40,7 +40,7 @@ void set_newer_keys_apart(toml::table& file, const Facility& facility) {
   };
   set_apart("cluster", "archive_term_entries");
   for (const Instrument& instrument : facility.instruments) {
-    for (const char* key : {"pulse_clock_lead_s", "pulse_hz_tolerance_ppm"})
+    for (const char* key : {"pulse_clock_lead_s", "pulse_hz_tolerance_ppm", "emission_delay_us"})
       set_apart("instrument " + instrument.name, key);
     if (!set_apart("instrument " + instrument.name, kMakeupsKey)) continue;
     // These, and the parts, may name sources that the first description lacks.

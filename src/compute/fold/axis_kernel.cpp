@@ -80,12 +80,17 @@ struct Neutrons {
   HWY_INLINE V load(const EventColumns::Column& column) const {
     return hn::Load(Doubles(), &column[at]);
   }
+  HWY_INLINE V since_pulse() const { return Div(load(events.flight_ns), all(1000)); }
   HWY_INLINE V wavelength(V time_us) const {
     return Div(Mul(all(kWavelengthFactor), time_us), load(events.path_m));
   }
 
   HWY_INLINE V d_spacing(V time_us) const {
-    const V plain = Div(Sub(time_us, load(events.tzero)), load(events.difc));
+    // A TZERO has the emission delay in it.
+    const V tzero = load(events.tzero);
+    if (kernel.emission_delay_ns != 0)
+      time_us = hn::IfThenElse(hn::Eq(tzero, all(0)), time_us, since_pulse());
+    const V plain = Div(Sub(time_us, tzero), load(events.difc));
     const auto is_plain = hn::Eq(load(events.difa), all(0));
     if (hn::AllTrue(Doubles(), is_plain)) return plain;
     const V root =
@@ -141,10 +146,9 @@ struct Neutrons {
   }
 
   HWY_INLINE V value(Quantity quantity) const {
-    const V time_us = Div(load(events.flight_ns), all(1000));
+    if (quantity == Quantity::kTimeOfFlight) return since_pulse();
+    const V time_us = Div(Sub(load(events.flight_ns), all(kernel.emission_delay_ns)), all(1000));
     switch (quantity) {
-      case Quantity::kTimeOfFlight:
-        return time_us;
       case Quantity::kWavelength:
         return wavelength(time_us);
       case Quantity::kDSpacing:
@@ -321,6 +325,7 @@ AxisKernel::AxisKernel(const Instrument& instrument, const SourceSpec& source, c
       fixed(source.kind == SourceKind::kMonitor ? FixedEnergy() : instrument.energy),
       fixed_pace(fixed ? std::sqrt(kEnergyFactor / std::max(fixed.incident, fixed.final)) : NAN),
       l1_m(instrument.moderator_distance_m),
+      emission_delay_ns(instrument.emission_delay_ns()),
       period_ns(1e9 / instrument.pulse_hz),
       period_distance_m(instrument.band.value_or(Band()).period_distance_m.value_or(NAN)),
       row(row_for(instrument, axis.quantity)) {}
@@ -336,7 +341,7 @@ void AxisKernel::add_to_bins(EventColumns& events) const {
 void AxisKernel::find_periods(EventColumns& events, const int32_t* lags,
                               const RecentPulses& recent) const {
   for (size_t at = 0; at < events.count; ++at) {
-    const double flight_ns = events.flight_ns[at];
+    const double flight_ns = events.flight_ns[at] - emission_delay_ns;
     const double metres = std::min(period_distance_m, events.path_m[at]);
     double passed_ns = flight_ns * (metres / events.path_m[at]);
     if (fixed) {
@@ -346,7 +351,7 @@ void AxisKernel::find_periods(EventColumns& events, const int32_t* lags,
                       ? (flight_ns - after_ns) * (metres / l1_m)
                       : flight_ns - after_ns * ((events.path_m[at] - metres) / events.l2_m[at]);
     }
-    const double since = passed_ns / period_ns;
+    const double since = (passed_ns + emission_delay_ns) / period_ns;
     events.values[at] = NAN;
     if (!(since >= 0 && since < lags[at] + 1)) continue;
     const uint32_t under_way = lags[at] - static_cast<uint32_t>(since);
@@ -354,14 +359,32 @@ void AxisKernel::find_periods(EventColumns& events, const int32_t* lags,
   }
 }
 
-double AxisKernel::step_of(double value) const {
-  if (!(value >= axis.low && value < axis.high)) return NAN;
-  // This only says where to start looking.
-  const double along = axis.logarithmic ? std::log(value / axis.low) : value - axis.low;
-  uint32_t bin = std::min(static_cast<uint32_t>(along * density), axis.bins - 1);
+double AxisKernel::rough_place_of(double value) const {
+  return density * (axis.logarithmic ? std::log(value / axis.low) : value - axis.low);
+}
+
+uint32_t AxisKernel::bin_of(double value, double near) const {
+  uint32_t bin = std::min(static_cast<uint32_t>(near), axis.bins - 1);
   while (value < (*edges)[bin]) --bin;
   while (value >= (*edges)[bin + 1]) ++bin;
-  return bin * stride;
+  return bin;
+}
+
+double AxisKernel::step_of(double value) const {
+  if (!(value >= axis.low && value < axis.high)) return NAN;
+  return bin_of(value, rough_place_of(value)) * stride;
+}
+
+double AxisKernel::place_of(double value) const {
+  // Far more than the rounding of any place, and far less than matters within a bin.
+  constexpr double kMargin = 1e-8;
+  const double place = rough_place_of(value);
+  if (std::isnan(value)) return NAN;
+  // A logarithmic axis has no place for a value of 0 or less.
+  if (value < axis.low) return std::isfinite(place) ? std::min(place, -kMargin) : -1e3 * density;
+  if (value >= axis.high) return std::max<double>(place, axis.bins);
+  const double bin = bin_of(value, place);
+  return std::clamp(place, bin, bin + 1 - kMargin);
 }
 
 void gather_places(const PixelGeometry* pixels, const uint32_t* slots, EventColumns& events) {

@@ -36,6 +36,12 @@ struct alignas(64) EventColumns {
   size_t count = 0;
   /// Whether `q` allows for gravity. Nothing while it is not of this block.
   std::optional<bool> q_has_gravity;
+
+  /// Comes before any change of the times or the places.
+  void begin(size_t events) {
+    count = events;
+    q_has_gravity.reset();
+  }
 };
 
 /// One axis of a histogram, for one source under one version of the description.
@@ -51,6 +57,9 @@ struct AxisKernel {
   void add_to_bins(EventColumns& events) const;
   /// What it adds for one value.
   double step_of(double value) const;
+  /// In bins from the low edge. Its whole part is the bin that counts the value, and it is below 0
+  /// or at least the number of bins if none does.
+  double place_of(double value) const;
 
   Axis axis;
   double stride;
@@ -61,10 +70,17 @@ struct AxisKernel {
   /// Microseconds for each metre at that energy.
   double fixed_pace;
   double l1_m;
+  double emission_delay_ns;
   double period_ns;
   double period_distance_m;
   /// What ki - kf is projected on.
   Position row;
+
+ private:
+  /// The same, but rounding may put it on the wrong side of an edge.
+  double rough_place_of(double value) const;
+  /// Of a value on the axis. `near` only says where to start looking.
+  uint32_t bin_of(double value, double near) const;
 };
 
 /// Fills the columns from `x` to `path_m`. `slots` go on to the end of their last vector.

@@ -29,6 +29,21 @@ constexpr size_t kMaxFetchedBytes = 256 << 10;
 
 }  // namespace
 
+Hits SinceEmission::of(Hits hits) {
+  // Whole blocks, which the compiler does several times at once.
+  const auto shift = [this](const auto* __restrict times_ns) {
+    for (size_t at = 0; at < events::kBlockEvents; ++at) {
+      flights_ns_[at] = times_ns[at] - delay_ns_;
+      rounded_ns_[at] = static_cast<float>(flights_ns_[at]);
+    }
+  };
+  hits.flights_ns != nullptr ? shift(hits.flights_ns) : shift(hits.tofs_ns);
+  hits.tofs_ns = nullptr;
+  hits.flights_ns = flights_ns_.data();
+  hits.rounded_ns = rounded_ns_.data();
+  return hits;
+}
+
 bool Binner::suits(const SourceLayout& layout, const HistogramSpec& spec) {
   const std::vector<Axis> axes = spec.axes();
   if (axes.empty() || axes.back().gravity) return false;

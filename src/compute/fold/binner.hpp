@@ -11,6 +11,20 @@
 
 namespace halvard {
 
+/// Takes the emission delay off a block's times, once for all of a source's binners.
+class SinceEmission {
+ public:
+  explicit SinceEmission(double delay_ns) : delay_ns_(delay_ns) {}
+
+  /// The result lasts until the next call.
+  Hits of(Hits hits);
+
+ private:
+  alignas(64) std::array<double, events::kBlockEvents> flights_ns_{};
+  alignas(64) std::array<float, events::kBlockEvents> rounded_ns_{};
+  double delay_ns_;
+};
+
 /// Applies the bin rule to one source's events, for a histogram with one axis whose values are in
 /// proportion to the time of flight, or to its inverse. Axes that go by the stamp may come first.
 class Binner {
@@ -30,6 +44,8 @@ class Binner {
   /// Begins a fold. The estimate affects only speed.
   void expect(size_t events);
 
+  /// Whether it takes hits from `SinceEmission`, and not with their times since the pulse.
+  bool converts_times() const { return axis_.quantity != Quantity::kTimeOfFlight; }
   /// The bins of those hits that have one, in any order. The result lies in `estimates`.
   std::span<const uint32_t> bin(const Hits& hits, Estimates& estimates);
   /// They all lie within this.

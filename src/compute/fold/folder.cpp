@@ -84,6 +84,8 @@ struct Folder::State {
                              : spec.monitor == layout.source.name;
     if (covered && Binner::suits(layout, spec)) {
       Binner& binner = target.binner.emplace(layout, spec, region, tables);
+      if (binner.converts_times() && instrument.emission_delay_us != 0 && !since_emission)
+        since_emission = std::make_unique<SinceEmission>(instrument.emission_delay_ns());
       const uint32_t end = binner.end() * shape_of(instrument, spec).rows_per_group;
       target.collector.emplace(binner.first(), end);
     } else if (covered && spec.axis) {
@@ -129,6 +131,7 @@ struct Folder::State {
     }
     if (hits.slots.empty()) return;
     if (grid_input) grid_input->gather(hits);
+    const Hits flown = since_emission ? since_emission->of(hits) : hits;
     for (Target& target : targets) {
       const std::optional<uint32_t> offset = target.slicer ? target.slicer->offset() : 0;
       if (!offset) continue;
@@ -137,7 +140,8 @@ struct Folder::State {
                              target.grid && long_times.all > 0);
       if (target.binner) {
         target.binner->count_from(target.collector->origin() - *offset);
-        target.collector->add(target.binner->bin(hits, estimates), target.binner->reach_of(hits));
+        const Hits& timed = target.binner->converts_times() ? flown : hits;
+        target.collector->add(target.binner->bin(timed, estimates), target.binner->reach_of(hits));
       } else if (target.grid) {
         target.grid->bin(hits, grid_input->events, pulse.recent, *offset, *target.collector);
       } else if (target.collector) {
@@ -152,6 +156,7 @@ struct Folder::State {
   Locator locator;
   SourceLayout layout;
   std::unique_ptr<Unwrapper> unwrapper;
+  std::unique_ptr<SinceEmission> since_emission;
   std::unique_ptr<GridInput> grid_input;
   std::vector<Target> targets;
 };

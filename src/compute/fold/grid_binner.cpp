@@ -14,8 +14,8 @@ namespace halvard {
 static_assert(kMaxHistogramBins <= 1U << std::numeric_limits<float>::digits);
 
 void GridInput::gather(const Hits& hits) {
-  const size_t count = events.count = hits.slots.size();
-  events.q_has_gravity.reset();
+  const size_t count = hits.slots.size();
+  events.begin(count);
   if (hits.flights_ns != nullptr) {
     std::copy_n(hits.flights_ns, count, events.flight_ns.begin());
   } else {

@@ -23,18 +23,19 @@ PixelRange unwrap_all(const UnwrapRule& given, const int32_t* tofs_ns, size_t co
   const hn::Rebind<float, decltype(tag)> single;
   const auto none = hn::Set(tag, Unwrapped::kTooOld);
   const auto frame = hn::Set(tag, rule.frame_ns);
+  const auto delay = hn::Set(tag, rule.delay_ns);
   auto least = none;
   auto most = hn::Zero(tag);
   for (size_t at = 0; at < count; at += hn::Lanes(tag)) {
     const auto tof = hn::PromoteTo(tag, hn::Load(whole, tofs_ns + at));
     const auto path = hn::Load(tag, &events.paths_m[at]);
-    const auto early = hn::Sub(hn::Mul(hn::Set(tag, rule.least_slowness), path),
+    const auto early = hn::Sub(hn::Add(hn::Mul(hn::Set(tag, rule.least_slowness), path), delay),
                                hn::Add(tof, hn::Set(tag, rule.least_lag * rule.period_ns)));
     const auto frames = hn::Max(hn::Ceil(hn::Div(early, frame)), hn::Zero(tag));
     const auto lag =
         hn::Add(hn::Set(tag, rule.least_lag), hn::Mul(hn::Set(tag, rule.stride), frames));
     const auto flight = hn::Add(tof, hn::Mul(lag, hn::Set(tag, rule.period_ns)));
-    const auto end = hn::Mul(hn::Set(tag, rule.end_slowness), path);
+    const auto end = hn::Add(hn::Mul(hn::Set(tag, rule.end_slowness), path), delay);
     const auto out = hn::Or(hn::Ge(flight, end), hn::Lt(hn::Add(flight, frame), end));
     const auto result = hn::Min(lag, none);
     const auto known = hn::IfThenElse(out, hn::NaN(tag), flight);
@@ -84,8 +85,7 @@ uint64_t Unwrapper::count_slow(const Hits& hits, const UnwrapRule& rule) {
   const double until_next_ns = rule.frame_ns - rule.least_lag * rule.period_ns;
   uint64_t slow = 0;
   for (size_t at = 0; at < hits.slots.size(); ++at)
-    slow +=
-        hits.tofs_ns[at] - until_next_ns >= rule.least_slowness * paths_m[hits.slots[at]] ? 1 : 0;
+    slow += hits.tofs_ns[at] - until_next_ns >= rule.earliest_ns(paths_m[hits.slots[at]]) ? 1 : 0;
   return slow;
 }
 
@@ -96,7 +96,7 @@ LongTimes Unwrapper::note_overruns(const Hits& hits, const PulseBlocks& pulse, T
   const bool is_trailed =
       trail.begin == pulse.window_begin && pulse.pulse - trail.begin < Trail::kMostStamps;
   if (is_trailed) trail.add(trail.stamped, pulse.pulse, hits.slots.size());
-  const UnwrapRule rule(band_, layout_.instrument.pulse_hz, pulse.pulse);
+  const UnwrapRule rule = rule_at(pulse.pulse);
   const auto later_than = [&](double periods) -> uint64_t {
     const double limit_ns = std::fmin((periods + kPulseJitter) * rule.period_ns, INT32_MAX);
     return HWY_DYNAMIC_DISPATCH(count_later)(hits.tofs_ns, hits.slots.size(),
@@ -127,7 +127,7 @@ Hits Unwrapper::unwrap(Hits hits, const PulseBlocks& pulse, Tallies& tallies) {
   double* path_m = events_.paths_m.data();
 #pragma GCC unroll 8
   for (const uint32_t slot : hits.slots) *path_m++ = paths_m[slot];
-  const UnwrapRule rule(band_, layout_.instrument.pulse_hz, pulse.pulse);
+  const UnwrapRule rule = rule_at(pulse.pulse);
   const auto [least, most] =
       HWY_DYNAMIC_DISPATCH(unwrap_all)(rule, hits.tofs_ns, hits.slots.size(), events_);
   hits.tofs_ns = nullptr;

@@ -40,6 +40,9 @@ class Unwrapper {
   LongTimes note_overruns(const Hits& hits, const PulseBlocks& pulse, Tallies& tallies);
 
  private:
+  UnwrapRule rule_at(Pulse stamp) const {
+    return {band_, layout_.instrument.pulse_hz, stamp, layout_.instrument.emission_delay_ns()};
+  }
   /// As `sift`, and leaves out those that are out of band too.
   void shut_out(Hits& hits, const RecentPulses& recent, Tallies& tallies);
   const double* paths_of(const Hits& hits);

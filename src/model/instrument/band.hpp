@@ -40,19 +40,25 @@ struct Unwrapped {
 
 /// The rule of docs/reference/instrument.md, for the events that are stamped with one pulse.
 struct UnwrapRule {
-  UnwrapRule(const Band& band, double pulse_hz, Pulse stamp)
+  UnwrapRule(const Band& band, double pulse_hz, Pulse stamp, double emission_delay_ns = 0)
       : period_ns(1e9 / pulse_hz),
         stride(band.stride),
         frame_ns(stride * period_ns),
         least_lag(static_cast<double>((id_of(stamp) + band.stride - band.phase) % band.stride)),
         least_slowness(slowness_of(band.start)),
-        end_slowness(slowness_of(band.end.value_or(NAN))) {}
+        end_slowness(slowness_of(band.end.value_or(NAN))),
+        delay_ns(emission_delay_ns) {}
+
+  /// When the band's first neutron arrives.
+  double earliest_ns(double flight_path_m) const {
+    return least_slowness * flight_path_m + delay_ns;
+  }
 
   Unwrapped operator()(int32_t tof_ns, double flight_path_m) const {
-    const double early_ns = least_slowness * flight_path_m - (tof_ns + least_lag * period_ns);
+    const double early_ns = earliest_ns(flight_path_m) - (tof_ns + least_lag * period_ns);
     const double lag = least_lag + stride * std::max(std::ceil(early_ns / frame_ns), 0.0);
     const double flight_ns = tof_ns + lag * period_ns;
-    const double end_ns = end_slowness * flight_path_m;
+    const double end_ns = end_slowness * flight_path_m + delay_ns;
     const bool out = flight_ns >= end_ns || flight_ns + frame_ns < end_ns;
     return {lag < RecentPulses::kLags ? static_cast<uint32_t>(lag) : Unwrapped::kTooOld,
             out ? NAN : flight_ns};
@@ -67,6 +73,7 @@ struct UnwrapRule {
   double least_slowness;
   /// NaN if the band states no end.
   double end_slowness;
+  double delay_ns;
 };
 
 }  // namespace halvard

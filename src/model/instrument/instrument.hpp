@@ -198,6 +198,8 @@ struct Instrument {
   Duration longest_flight_time{};
   /// From the moderator to the sample, or 0 if not stated.
   double moderator_distance_m = 0;
+  /// How long after its pulse's time a neutron leaves the moderator. It may be negative.
+  double emission_delay_us = 0;
   /// With a band, times count from the latest pulse, and are unwrapped.
   std::optional<Band> band;
   /// Whether the description says that they count from the pulse that made each neutron.
@@ -232,6 +234,7 @@ struct Instrument {
   const Instrument& under(uint32_t number) const;
   /// Those that have a place in a ledger.
   uint32_t counted_sources() const { return static_cast<uint32_t>(sources.size()) - later_sources; }
+  double emission_delay_ns() const { return 1000 * emission_delay_us; }
   Duration window_period() const {
     return Duration(static_cast<int64_t>(1e9 * window_pulses / pulse_hz));
   }

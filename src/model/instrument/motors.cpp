@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
 
+#include "base/error.hpp"
 #include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/needs.hpp"
@@ -114,6 +116,45 @@ std::vector<double> stated_values(Instrument first, Parts parts) {
   const Instrument stated = revised(std::move(first), parts);
   return {stated.goniometer[0], stated.goniometer[1], stated.goniometer[2],
           stated.band ? stated.band->start : NAN, stated.energy.incident};
+}
+
+/// Those of a reduction that drive a value in its trial band or goniometer.
+std::vector<NamedMotor> motors_within(const Instrument& first, const Parts& own, Parts trial) {
+  const bool has_band = trial.erase("band") > 0;
+  const bool has_goniometer = trial.erase("goniometer") > 0;
+  if (!has_band && !has_goniometer) return {};
+  Revision others{.parts = own};
+  revise(others, trial, /*from_file=*/false);
+  std::vector<NamedMotor> motors = motors_in(revised(first, others.parts));
+  std::erase_if(motors, [&](const NamedMotor& one) {
+    const Drives drives = one.motor.drives;
+    return drives <= Drives::kPhi ? !has_goniometer : drives != Drives::kBandStart || !has_band;
+  });
+  return motors;
+}
+
+/// Gives the value to the part that has what `drives` names, if that leaves it open. Returns
+/// whether it did.
+bool fill_in(Parts& trial, Drives drives, double value) {
+  const auto part = trial.find(drives == Drives::kBandStart ? "band" : "goniometer");
+  if (part == trial.end() || part->second.keys.empty()) return false;
+  toml::table keys;
+  try {
+    keys = toml::parse(part->second.keys);
+  } catch (const toml::parse_error& error) {
+    throw Error("{}: {}", part->first, error.description());
+  }
+  if (drives == Drives::kBandStart) {
+    if (keys["times_from"] == "own_pulse" || !keys.insert("wavelength_start", value).second)
+      return false;
+  } else {
+    toml::value<double>* angle =
+        keys["goniometer"][static_cast<size_t>(drives)].as_floating_point();
+    if (angle == nullptr || !std::isnan(angle->get())) return false;
+    *angle = value;
+  }
+  part->second.keys = (std::ostringstream() << keys << '\n').str();
+  return true;
 }
 
 }  // namespace
@@ -238,6 +279,37 @@ std::optional<std::string> check_undriven(const Instrument& first, const Parts& 
         is_set ? "out" : fmt::format("at {}", old[index]));
   }
   return std::nullopt;
+}
+
+std::optional<std::string> check_trial(const Instrument& first, const Parts& own,
+                                       const Parts& trial) {
+  for (const auto& [name, source, motor] : motors_within(first, own, trial)) {
+    const bool of_band = motor.drives == Drives::kBandStart;
+    if (Parts filled = trial; fill_in(filled, motor.drives, 0)) continue;
+    // A trial that first makes it a motor must state the band's start, as a description must.
+    if (of_band && !revised(first, own).band) continue;
+    return fmt::format(
+        "the sensor '{0}' drives {1}, so a trial value would have no effect; {2}, or try that "
+        "sensor "
+        "with another 'offset' or without 'drives'",
+        name, driven_by(motor).name,
+        of_band ? "leave wavelength_start out" : "give null for that angle");
+  }
+  return std::nullopt;
+}
+
+Parts with_driven_values(const Instrument& first, const Parts& own, Parts trial) {
+  for (const NamedMotor& one : motors_within(first, own, trial)) {
+    const double stated = stated_values(first, own).at(static_cast<size_t>(one.motor.drives));
+    if (!std::isnan(stated)) fill_in(trial, one.motor.drives, stated);
+  }
+  return trial;
+}
+
+Parts with_any_driven_values(Parts trial) {
+  for (const Drives drives : {Drives::kOmega, Drives::kChi, Drives::kPhi, Drives::kBandStart})
+    fill_in(trial, drives, 0);
+  return trial;
 }
 
 std::vector<std::string> motors_of(const Instrument& instrument, const HistogramSpec& spec) {

@@ -22,6 +22,14 @@ void apply_motors(Instrument& instrument);
 [[nodiscard]] std::optional<std::string> check_undriven(const Instrument& first,
                                                         const Parts& before, const Parts& after,
                                                         const Parts& given);
+/// What a motor drives goes on following it in a reduction, whose `trial` parts must leave that
+/// out. This is why they may not be used with a run that had the parts `own`, if they state it.
+[[nodiscard]] std::optional<std::string> check_trial(const Instrument& first, const Parts& own,
+                                                     const Parts& trial);
+/// The trial parts, with the description's own values for what they leave to motors.
+Parts with_driven_values(const Instrument& first, const Parts& own, Parts trial);
+/// The same with zeros, for checking their other keys while the run's motors are not known.
+Parts with_any_driven_values(Parts trial);
 
 struct NamedMotor {
   std::string name;

@@ -18,9 +18,15 @@ namespace {
 /// In angstrom.
 constexpr double kMaxWavelength = 1000;
 constexpr double kMaxCellEdge = 1e6;
+constexpr double kMaxEmissionDelayUs = 1e5;
 
 void apply_own_keys(Instrument& instrument, const PartInput& part) {
   instrument.moderator_distance_m = load_distance(part.keys, "moderator_distance");
+}
+
+void apply_emission(Instrument& instrument, const PartInput& part) {
+  instrument.emission_delay_us =
+      part.keys.number("emission_delay_us", -kMaxEmissionDelayUs, kMaxEmissionDelayUs, 0);
 }
 
 /// Nothing if it is not stated.
@@ -169,6 +175,11 @@ void apply_sensor(Instrument& instrument, const PartInput& part) {
 std::span<const PartKind> part_kinds() {
   static const std::vector<PartKind> kKinds{
       {.name = "instrument", .keys = {"moderator_distance"}, .apply = apply_own_keys},
+      {.name = "emission",
+       .keys = {"emission_delay_us"},
+       .apply = apply_emission,
+       .is_optional = true,
+       .level = kLevel4},
       {.name = "band",
        .keys = {"times_from", "wavelength_start", "wavelength_end", "pulse_stride", "pulse_phase",
                 "period_distance"},

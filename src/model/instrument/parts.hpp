@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/levels.hpp"
 #include "model/instrument/instrument.hpp"
 #include "model/instrument/strict_table.hpp"
 
@@ -42,6 +43,8 @@ struct PartKind {
   /// A description without its keys has no such part. Kinds that are new since 14da856 are so,
   /// since it stored the list of a file's parts.
   bool is_optional = false;
+  /// The first format level that has it.
+  Level level = kBaseLevel;
 };
 
 std::span<const PartKind> part_kinds();

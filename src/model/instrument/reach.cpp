@@ -32,7 +32,8 @@ bool any_pixel(const Instrument& instrument, const HistogramSpec& spec, Holds ho
 
 double longest_flight_ns(const Instrument& instrument) {
   return std::max(1e9 / instrument.pulse_hz,
-                  static_cast<double>(instrument.longest_flight_time.count()));
+                  static_cast<double>(instrument.longest_flight_time.count())) -
+         instrument.emission_delay_ns();
 }
 
 constexpr std::string_view kTimeAdvice =
@@ -250,8 +251,9 @@ std::optional<std::string> check_lags(const Instrument& instrument) {
   }
   double pulses = 0;
   const auto is_too_far = [&](const PixelGeometry& pixel) {
-    pulses = std::ceil(slowness_of(band.start) * pixel.flight_path_m * instrument.pulse_hz / 1e9) +
-             band.stride;
+    const double earliest_ns =
+        slowness_of(band.start) * pixel.flight_path_m + instrument.emission_delay_ns();
+    pulses = std::ceil(earliest_ns * instrument.pulse_hz / 1e9) + band.stride;
     return pulses > RecentPulses::kLags;
   };
   const auto is_far_monitor = [&](const SourceSpec& source) {

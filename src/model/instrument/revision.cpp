@@ -159,6 +159,15 @@ std::optional<std::string> check_parts(const Instrument& first, const Parts& par
   return std::nullopt;
 }
 
+std::optional<std::string> check_level_for(const Parts& parts, Level level) {
+  for (const PartKind& kind : part_kinds()) {
+    if (kind.level <= level || !parts.contains(std::string(kind.name))) continue;
+    return fmt::format("'{}' needs format level {}; run `halvard level --raise`", kind.keys.front(),
+                       kind.level);
+  }
+  return std::nullopt;
+}
+
 void revise(Revision& revision, const Parts& parts, bool from_file) {
   Parts next = revision.parts;
   const auto set = [&](const std::string& name) {

@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "base/levels.hpp"
 #include "model/instrument/instrument.hpp"
 
 namespace halvard {
@@ -28,6 +29,8 @@ bool is_of_absent(const Instrument& instrument, const std::string& part);
 
 /// What is wrong with the parts of a command, whose tables have their values, if anything.
 [[nodiscard]] std::optional<std::string> check_parts(const Instrument& first, const Parts& parts);
+/// Why the parts must wait for a higher format level than that, if they must.
+[[nodiscard]] std::optional<std::string> check_level_for(const Parts& parts, Level level);
 
 /// A file's parts count only where they differ from those that it had when it was last applied,
 /// so it does not undo what commands have changed since.

@@ -13,6 +13,7 @@
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/strict_table.hpp"
+#include "model/instrument/tzero.hpp"
 #include "ops/cli/command.hpp"
 #include "ops/supervisor/dropped_hosts.hpp"
 
@@ -100,6 +101,13 @@ std::string describe_changes(const CheckArguments& options, const cluster::Facil
   return text;
 }
 
+void warn_of_tzero(const Instrument& instrument) {
+  for (const HistogramSpec& spec : instrument.settings.histograms) {
+    if (const auto note = note_on_tzero(instrument, spec))
+      return fmt::print("warning: {}: {}\n", instrument.name, *note);
+  }
+}
+
 int check(const CheckArguments& options) {
   cluster::Facility facility = cluster::load_facility(options.file);
   std::optional<cluster::Cluster> running;
@@ -132,6 +140,10 @@ int check(const CheckArguments& options) {
   }
   for (const std::string& warning : present_warnings) {
     fmt::print("warning: until `halvard reload --all`, {}\n", warning);
+  }
+  for (const Instrument& instrument : facility.instruments) {
+    if (!running || !cluster::keeps_description(running->data, instrument.name))
+      warn_of_tzero(instrument);
   }
   print_load(facility, options.rate);
   return 0;

@@ -14,14 +14,17 @@
 #include "cluster/access/facility_file.hpp"
 #include "cluster/access/former_instruments.hpp"
 #include "cluster/access/label.hpp"
+#include "cluster/access/level_record.hpp"
 #include "cluster/access/spare_files.hpp"
 #include "cluster/facility/archive_plan.hpp"
 #include "cluster/placement/placement.hpp"
+#include "model/instrument/filed_parts.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/makeup.hpp"
 #include "model/instrument/parts.hpp"
 #include "model/instrument/reach.hpp"
+#include "model/instrument/revision.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "ops/supervisor/dropped_hosts.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
@@ -176,7 +179,9 @@ void check_new_instruments(const Cluster& cluster, const toml::table& facility) 
   for (const toml::node& node : *facility["instrument"].as_array()) {
     const toml::table& table = *node.as_table();
     if (keeps_description(cluster.data, table["name"].value_or(""))) continue;
-    const auto cause = check_new_description(load_instrument(table).under(0));
+    auto cause = check_new_description(load_instrument(table).under(0));
+    if (const Level level = read_level(cluster.data).level; !cause && level != 0)
+      cause = check_level_for(parts_of(table), level);
     if (cause && !has_data(cluster, table)) throw Error("{}", *cause);
   }
 }

@@ -32,10 +32,12 @@ std::map<std::string, std::string> units_for(const ReductionOrder& order,
 
 }  // namespace
 
-Settings changed_by(const ReductionOrder& order, Settings settings) {
+Settings changed_by(const Instrument& first, const ReductionOrder& order, Settings settings) {
   settings.histograms = {order.histogram};
   if (order.mask) settings.mask = *order.mask;
-  if (!order.parts.empty()) revise(settings.revision, order.parts, /*from_file=*/false);
+  if (order.parts.empty()) return settings;
+  revise(settings.revision, with_driven_values(first, settings.revision.parts, order.parts),
+         /*from_file=*/false);
   return settings;
 }
 
@@ -53,7 +55,13 @@ std::shared_ptr<const Settings> PastSettings::of(const Window& window) {
       [this, &version, number = found->first](Offset /*at*/, Record record, const auto& /*body*/) {
         if (!record.settings || record.settings->version != number) return;
         version.own_parts = without_values(record.settings->revision.parts);
-        take(version, changed_by(order_, std::move(*record.settings)));
+        Settings changed;
+        try {
+          changed = changed_by(instrument_, order_, std::move(*record.settings));
+        } catch (const Error& error) {
+          return failing(version)(error.what());
+        }
+        take(version, std::move(changed));
       });
   return nullptr;
 }
@@ -91,6 +99,8 @@ void PastSettings::take(Version& version, Settings settings) {
 }
 
 void PastSettings::check(const Parts& own_parts, const Settings& settings) const {
+  if (const auto cause = check_trial(instrument_, own_parts, order_.parts))
+    throw Error("{}", *cause);
   Instrument described = revised(instrument_, settings.revision.parts);
   described.settings.histograms = settings.histograms;
   if (const auto cause = check_band(described)) throw Error("{}", *cause);

@@ -7,7 +7,7 @@
 namespace halvard::reduction {
 
 /// The settings as the order changes them.
-Settings changed_by(const ReductionOrder& order, Settings settings);
+Settings changed_by(const Instrument& first, const ReductionOrder& order, Settings settings);
 
 /// The settings of past windows, with their tables' values, as one order changes them.
 class PastSettings {

@@ -1,5 +1,7 @@
 #include "serve/api/description.hpp"
 
+#include <fmt/ranges.h>
+
 #include <sstream>
 
 #include "base/error.hpp"
@@ -24,6 +26,14 @@ PixelTable parse_table(const Json& json) {
   return make_table(values);
 }
 
+/// A null in a list leaves that angle of a trial goniometer to its motor.
+std::string toml_of(const Json& value) {
+  if (!value.is_array()) return to_text(value);
+  std::vector<std::string> items;
+  for (const Json& item : value) items.push_back(item.is_null() ? "nan" : to_text(item));
+  return fmt::format("[{}]", fmt::join(items, ","));
+}
+
 Part parse_part(const std::string& name, const Json& json) {
   if (json.is_null()) return {};
   const PartKind& kind = *PartName(name).kind;
@@ -37,23 +47,34 @@ Part parse_part(const std::string& name, const Json& json) {
     // Numbers, texts and lists are written alike in JSON and TOML.
     part.keys += key == kTableKey
                      ? fmt::format("{} = \"{:016x}\"\n", kind.file_key, part.table->hash)
-                     : fmt::format("{} = {}\n", key, to_text(value));
+                     : fmt::format("{} = {}\n", key, toml_of(value));
   }
   return part;
 }
 
-}  // namespace
-
-Parts parse_parts(const Instrument& first, const Json& json) {
+Parts parts_in(const Json& json) {
   if (!json.is_object() || json.empty()) throw Error("'parts' must be a JSON object of parts");
   Parts parts;
   for (const auto& [name, part] : json.items()) parts[name] = parse_part(name, part);
-  if (const auto cause = check_parts(first, parts)) throw Error("{}", *cause);
+  if (const auto cause = check_level_for(parts, known_level())) throw Error("{}", *cause);
+  return parts;
+}
+
+}  // namespace
+
+Parts parse_trial_parts(const Instrument& first, const Json& json) {
+  Parts parts = parts_in(json);
+  if (!check_parts(first, parts)) return parts;
+  if (const auto cause = check_parts(first, with_any_driven_values(parts)))
+    throw Error("{}", *cause);
+  if (known_level() < kLevel4)
+    throw Error("leaving a value to a motor needs format level 4; run `halvard level --raise`");
   return parts;
 }
 
 Parts parse_parts(const Instrument& first, const Settings& settings, const Json& json) try {
-  Parts parts = parse_parts(first, json);
+  Parts parts = parts_in(json);
+  if (const auto cause = check_parts(first, parts)) throw Error("{}", *cause);
   for (const auto& [name, part] : parts) {
     if (is_makeup_part(name)) throw Error("banks and sources change by the facility file");
     if (is_of_absent(first, name)) throw Error("{}: that has been retired", name);

@@ -7,8 +7,8 @@
 
 namespace halvard::gateway {
 
-/// Throws `Error` if a part is wrong in itself.
-Parts parse_parts(const Instrument& first, const Json& json);
+/// Those of a reduction. Throws `Error` if a part is wrong in itself.
+Parts parse_trial_parts(const Instrument& first, const Json& json);
 /// `settings` are those in force, with their tables' values. Throws a `Refusal` if a part is wrong,
 /// or would leave a histogram without its geometry or out of reach.
 Parts parse_parts(const Instrument& first, const Settings& settings, const Json& json);

@@ -85,7 +85,7 @@ ReductionCommand parse_reduction(const Instrument& instrument, PulseRange pulses
     throw Error("{}", *cause);
   if (fields.find("mask") != nullptr || fields.find("shapes") != nullptr)
     order.mask = parse_mask(instrument, fields);
-  if (const Json* parts = fields.find("parts")) order.parts = parse_parts(instrument, *parts);
+  if (const Json* parts = fields.find("parts")) order.parts = parse_trial_parts(instrument, *parts);
   if (const Json* seconds = fields.find("seconds"))
     order.filter.pulses = parse_seconds(*seconds, pulses, instrument.pulse_hz);
   if (const Json* sensors = fields.find("sensors")) order.filter.sensors = parse_sensors(*sensors);

@@ -182,7 +182,10 @@ std::optional<PastGeometry::Found> PastGeometry::of(const Summed& summed,
     if (std::exchange(version, settings->revision.version) == settings->revision.version) continue;
     note_regrouped(groupings_in(*versions.front()), groupings_in(*settings), found.masked);
     Revision revision{.parts = settings->revision.parts};
-    if (summed.order) revise(revision, summed.order->parts, /*from_file=*/false);
+    if (summed.order) {
+      revise(revision, with_driven_values(instrument_, revision.parts, summed.order->parts),
+             /*from_file=*/false);
+    }
     if (!descriptions.empty()) {
       const Parts before = without_positions(descriptions.back());
       const Parts after = without_positions(revision.parts);

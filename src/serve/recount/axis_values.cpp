@@ -35,16 +35,17 @@ HWY_INLINE Vector axis_value(Quantity quantity, Vector tof_ns, Vector divisor) {
   }
 }
 
-void place_on_linear_axis(const Axis& axis, double scale, const Flights& block,
-                          const Divisors& divisors, AxisValues& found) {
+void place_on_linear_axis(const Axis& axis, double scale, double emission_delay_ns,
+                          const Flights& block, const Divisors& divisors, AxisValues& found) {
   const Reals tag;
   const hn::Rebind<int32_t, Reals> whole;
   const Vector low = hn::Set(tag, axis.low);
   const Vector high = hn::Set(tag, axis.high);
   const Vector last_bin = hn::Set(tag, axis.bins - 1);
   const Quantity quantity = axis.quantity;
+  const Vector delay_ns = hn::Set(tag, quantity == Quantity::kTimeOfFlight ? 0 : emission_delay_ns);
   for (size_t at = 0, count = block.events; at < count; at += hn::Lanes(tag)) {
-    const Vector tof_ns = hn::LoadU(tag, &block.flights_ns[at]);
+    const Vector tof_ns = hn::Sub(hn::LoadU(tag, &block.flights_ns[at]), delay_ns);
     const Vector value = axis_value(quantity, tof_ns, hn::LoadU(tag, &divisors[at]));
     const auto inside = hn::And(hn::Ge(value, low), hn::Lt(value, high));
     const Vector along = hn::Mul(hn::Sub(value, low), hn::Set(tag, scale));
@@ -67,9 +68,10 @@ HWY_EXPORT(place_on_linear_axis);
 
 }  // namespace
 
-void find_axis_values(const Axis& axis, double scale, const Flights& block,
-                      const Divisors& divisors, AxisValues& found) {
-  HWY_DYNAMIC_DISPATCH(place_on_linear_axis)(axis, scale, block, divisors, found);
+void find_axis_values(const Axis& axis, double scale, double emission_delay_ns,
+                      const Flights& block, const Divisors& divisors, AxisValues& found) {
+  HWY_DYNAMIC_DISPATCH(place_on_linear_axis)
+  (axis, scale, emission_delay_ns, block, divisors, found);
   if (!axis.logarithmic) return;
   const double last_bin = axis.bins - 1;
   for (size_t event = 0; event < block.events; ++event) {

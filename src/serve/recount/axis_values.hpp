@@ -23,7 +23,7 @@ struct AxisValues {
 };
 
 /// `scale` is the bins for each unit of the axis, or of its logarithm.
-void find_axis_values(const Axis& axis, double scale, const Flights& block,
-                      const Divisors& divisors, AxisValues& found);
+void find_axis_values(const Axis& axis, double scale, double emission_delay_ns,
+                      const Flights& block, const Divisors& divisors, AxisValues& found);
 
 }  // namespace halvard::recount

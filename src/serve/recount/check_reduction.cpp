@@ -51,12 +51,13 @@ void veto_anew(Run& run, const ReductionOrder& order, Filter& filter) {
   }
 }
 
-void apply_to_settings(const ReductionOrder& order, Run& run) {
+void apply_to_settings(const Instrument& first, const ReductionOrder& order, Run& run) {
   for (auto& [version, settings] : run.settings) {
     settings.mask = order.mask.value_or(settings.mask);
     if (order.parts.empty()) continue;
     const uint64_t revision = settings.revision.version;
-    revise(settings.revision, order.parts, /*from_file=*/false);
+    revise(settings.revision, with_driven_values(first, settings.revision.parts, order.parts),
+           /*from_file=*/false);
     settings.revision.version = revision + 1;
   }
 }
@@ -99,7 +100,7 @@ Verdict check_reduction(History& history, Run run, const Reduction& reduction,
   const auto result = catalogued_body<ReductionResult>(history, reduction.result_at.value());
   run.late_rivals = result.late_rivals;
   Filter filter(history, run, order.filter);
-  apply_to_settings(order, run);
+  apply_to_settings(history.instrument(), order, run);
   place_lagging(history, order.histogram, run);
   veto_anew(run, order, filter);
   const Pulse first = std::clamp(order.filter.pulses.begin, run.begin(), run.end() - 1);

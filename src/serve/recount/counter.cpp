@@ -162,6 +162,7 @@ uint64_t Counter::geometry_hash() const {
   if (const std::optional<Band>& band = instrument_.band)
     add(instrument_.pulse_hz, band->start, band->end, band->stride, band->phase,
         band->period_distance_m);
+  if (instrument_.emission_delay_us != 0) add(instrument_.emission_delay_us);
   const std::vector<PixelGeometry>& pixels = first_geometry_->pixels;
   hash = checksum(
       {reinterpret_cast<const uint8_t*>(pixels.data()), pixels.size() * sizeof(PixelGeometry)},
@@ -494,7 +495,8 @@ uint64_t Counter::fill_by_time(const Binning& binning, const Geometry& geometry,
     divisors[event] = by_pixel[block.pixels[event]];
   }
   AxisValues found;  // NOLINT(*-member-init)
-  find_axis_values(axis, scale.density, block, divisors, found);
+  find_axis_values(axis, scale.density, geometry.beamline.emission_delay_ns(), block, divisors,
+                   found);
   const auto group_of = [&, groups = binning.groups.data()](size_t event) {
     return monitor ? 0 : groups[block.pixels[event]];
   };

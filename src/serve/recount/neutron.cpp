@@ -34,6 +34,7 @@ Beamline::Beamline(const Instrument& instrument)
     : band_(instrument.band.value_or(Band())),
       period_ns_(1e9 / instrument.pulse_hz),
       l1_m_(instrument.moderator_distance_m),
+      delay_ns_(1000 * instrument.emission_delay_us),
       incident_(instrument.energy.incident),
       final_(instrument.energy.final) {
   for (const SourceSpec& source : instrument.sources) {
@@ -51,13 +52,13 @@ std::optional<WholeFlight> Beamline::unwrap(Pulse stamp, int32_t tof_ns,
                    ? 0
                    : static_cast<double>(
                          (id_of(stamp) % band_.stride + band_.stride - band_.phase) % band_.stride);
-  const double earliest_ns = band_.start / 3.956034006e-6 * flight_path_m;
+  const double earliest_ns = band_.start / 3.956034006e-6 * flight_path_m + delay_ns_;
   const double frames = std::ceil((earliest_ns - (tof_ns + lag * period_ns_)) / frame_ns);
   if (frames > 0) lag += band_.stride * frames;
   if (lag > 63) return std::nullopt;
   const double flight_ns = tof_ns + lag * period_ns_;
   if (band_.end) {
-    const double end_ns = *band_.end / 3.956034006e-6 * flight_path_m;
+    const double end_ns = *band_.end / 3.956034006e-6 * flight_path_m + delay_ns_;
     if (flight_ns >= end_ns || flight_ns + frame_ns < end_ns)
       return WholeFlight{static_cast<uint32_t>(lag), NAN};
   }
@@ -120,6 +121,7 @@ double Beamline::period(SourceIndex source, const PixelGeometry& pixel, WholeFli
                         const RecentPulses& recent) const {
   if (!unwraps(source)) return recent.period(0);
   if (!band_.period_distance_m) return NAN;
+  flight.ns -= delay_ns_;
   const double metres = std::min(*band_.period_distance_m, pixel.flight_path_m);
   double passed_ns = flight.ns * (metres / pixel.flight_path_m);
   if (!is_elastic() && !is_monitor_[source]) {
@@ -128,7 +130,7 @@ double Beamline::period(SourceIndex source, const PixelGeometry& pixel, WholeFli
     if (metres > l1_m_)
       passed_ns = flight.ns - after_ns * ((pixel.flight_path_m - metres) / pixel.l2_m);
   }
-  const double under_way = flight.lag - std::floor(passed_ns / period_ns_);
+  const double under_way = flight.lag - std::floor((passed_ns + delay_ns_) / period_ns_);
   for (uint32_t lag = 0; under_way >= 0 && lag <= flight.lag; ++lag) {
     if (lag >= under_way && recent.is_declared(lag)) return recent.period(lag);
   }
@@ -137,14 +139,17 @@ double Beamline::period(SourceIndex source, const PixelGeometry& pixel, WholeFli
 
 double Beamline::value(const Axis& axis, SourceIndex source, const PixelGeometry& pixel,
                        WholeFlight flight, const RecentPulses& recent) const {
-  const double time_us = flight.ns / 1000;
+  const double time_us = (flight.ns - delay_ns_) / 1000;
+  const auto spacing = [&] {
+    return plane_spacing(pixel, pixel.tzero == 0 ? time_us : flight.ns / 1000);
+  };
   switch (axis.quantity) {
     case Quantity::kTimeOfFlight:
-      return time_us;
+      return flight.ns / 1000;
     case Quantity::kWavelength:
       return 3.956034006e-3 * time_us / pixel.flight_path_m;
     case Quantity::kDSpacing:
-      return plane_spacing(pixel, time_us);
+      return spacing();
     case Quantity::kEnergy:
       return kinetic_energy(pixel.flight_path_m, time_us);
     case Quantity::kEnergyTransfer: {
@@ -157,7 +162,7 @@ double Beamline::value(const Axis& axis, SourceIndex source, const PixelGeometry
       return period(source, pixel, flight, recent);
     default:
       if (axis.quantity == Quantity::kQ && is_elastic() && !axis.gravity)
-        return kFullTurn / plane_spacing(pixel, time_us);
+        return kFullTurn / spacing();
       return scattering(axis, pixel, time_us);
   }
 }

@@ -22,6 +22,7 @@ class Beamline {
 
   bool unwraps(SourceIndex source) const { return unwraps_[source]; }
   bool is_elastic() const { return incident_ == 0 && final_ == 0; }
+  double emission_delay_ns() const { return delay_ns_; }
   /// Nothing if its pulse is too long ago to be known. Out of band, its time is NaN.
   std::optional<WholeFlight> unwrap(Pulse stamp, int32_t tof_ns, double flight_path_m) const;
   double value(const Axis& axis, SourceIndex source, const PixelGeometry& pixel, WholeFlight flight,
@@ -46,6 +47,7 @@ class Beamline {
   std::vector<bool> is_monitor_;
   double period_ns_;
   double l1_m_;
+  double delay_ns_;
   double incident_;
   double final_;
   std::array<Position, 3> hkl_rows_{};

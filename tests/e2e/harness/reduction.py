@@ -57,6 +57,7 @@ class Reduction:
         if bank and "difc_file" in bank:
             terms = {name: self.tables[name][ids] for name in ("difc", "difa", "tzero")}
         hz = instrument["pulse_hz"]
+        delay = {"delay_ns": 1000 * instrument.get("emission_delay_us", 0)}
         band = [
             instrument.get(*one)
             for one in (
@@ -66,7 +67,7 @@ class Reduction:
                 ("pulse_phase", 0),
             )
         ]
-        made_by, flight_ns, out = RULE["unwrap"](pulse, tofs_ns, path, hz, *band)
+        made_by, flight_ns, out = RULE["unwrap"](pulse, tofs_ns, path, hz, *band, **delay)
         undeclared = (pulse - made_by > 63) | ~np.isin(made_by, self.ids)
         vetoed = ~undeclared & np.isin(made_by, self.ids[self.vetoed > 0])
         self.tallies[source].update(
@@ -81,7 +82,7 @@ class Reduction:
             if quantity == "period":
                 l2 = np.sqrt(sum(one * one for one in place))
                 passing = RULE["passing_pulse"](
-                    made_by, flight_ns, hz, instrument["period_distance"], l1, l2, **fixed
+                    made_by, flight_ns, hz, instrument["period_distance"], l1, l2, **fixed, **delay
                 )
                 period = self.periods[np.searchsorted(self.ids, passing, side="right") - 1]
                 return np.where((made_by <= passing) & (passing <= pulse), period, np.nan)
@@ -90,7 +91,9 @@ class Reduction:
                 more["row"] = RULE["hkl_row"](
                     instrument["ub"], instrument["goniometer"], "hkl".index(quantity)
                 )
-            return RULE["any_value"](quantity, flight_ns, l1, *place, **terms, **fixed, **more)
+            return RULE["any_value"](
+                quantity, flight_ns, l1, *place, **terms, **fixed, **more, **delay
+            )
 
         for spec in instrument["histogram"]:
             if spec.get("monitor") != (None if bank else source) or source not in spec.get(

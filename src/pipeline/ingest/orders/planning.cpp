@@ -265,6 +265,7 @@ std::optional<std::string> check_description(const Instrument& instrument, const
     return "banks and sources are added and retired in the facility file";
   // A file that has gone back to the first makeup has no such part.
   if (std::ranges::count(command.edited, kMakeupPart) > 0) parts.try_emplace(kMakeupPart);
+  if (auto cause = check_level_for(parts, known_level())) return cause;
   return check_parts(instrument, parts);
 }
 

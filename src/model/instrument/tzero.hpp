@@ -1,0 +1,20 @@
+#pragma once
+
+// A calibration's TZERO is a term of its fit for d-spacing. The other axes go by the emission
+// delay.
+
+#include <optional>
+#include <string>
+
+#include "model/instrument/instrument.hpp"
+
+namespace halvard {
+
+/// Whether an axis converts times otherwise than by the calibration.
+bool passes_over_calibration(const Instrument& instrument, const HistogramSpec& spec);
+
+/// A sentence that says so, if such an axis counts a pixel whose TZERO is not the emission delay.
+/// It reads calibrations' tables, and throws `Error` if it cannot.
+std::optional<std::string> note_on_tzero(const Instrument& instrument, const HistogramSpec& spec);
+
+}  // namespace halvard
