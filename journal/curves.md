@@ -49,3 +49,12 @@ From the command line on a busy machine, the first I(Q) of `examples/sans.toml` 
 ## Left out
 
 Absorption, multiple scattering, smoothing vanadium, fitted transmissions, resolution and stitching angles. Each needs a model of the sample or a fit, which the programs that read these files have.
+
+## Later changes
+
+[Dividing by few counts](dividing-by-few-counts.md), [the sizes of pixels](sizes-of-pixels.md) and [the placing of a divisor](bugs/divisor-binned-apart-from-its-counts.md) each corrected a part of the above.
+
+**A background of other pixels** was refused, though a strip beside the beam is how every reflectometer takes it. It is now scaled by the numbers of unmasked pixels. Leaving that to `background_scale` would be wrong after any change of the mask.
+It stays refused on an axis that goes by direction, since the strip's Qz is not the peak's.
+
+**A wholly masked group** was 0 ± 0, like any empty cell. That is its true count, and sums over groups need it, so it keeps that value and gets a note.

@@ -30,6 +30,8 @@ histogram = [
 """  # noqa: E501
 # One pixel of the four, each of a millionth of a steradian, counts as much as the monitor.
 PER_STERADIAN = 1 / 4e-6
+# Of each wavelength in a pulse. These are enough for every quotient to be the plain one.
+REPEATS = 200
 
 
 def measure(start, end, monitor_m, arms, states_end=True, facility=FACILITY):
@@ -37,7 +39,7 @@ def measure(start, end, monitor_m, arms, states_end=True, facility=FACILITY):
     keys = f"""wavelength_start = 1.25
 {f"wavelength_end = {end}" if states_end else ""}
 monitor = [{{ name = "m", flight_path = {monitor_m} }}, {{ name = "far", flight_path = 18 }}]"""
-    wavelengths = np.arange(1.275, end, 0.05)
+    wavelengths = np.repeat(np.arange(1.275, end, 0.05), REPEATS)
 
     def events(pixel, metres):
         times_ns = wavelengths * metres / 3.956034e-6 % (1e9 / 60)
@@ -87,7 +89,7 @@ def test_a_monitors_part_of_its_own_counts_has_a_binomial_error(lab):
     parts = np.array([0, 15, 20, 10, 0, 0]) / 45
     assert (curve.values, curve.errors) == (
         approx(parts),
-        approx((parts * (1 - parts) / 270) ** 0.5),
+        approx((parts * (1 - parts) / (270 * REPEATS)) ** 0.5),
     )
 
 
@@ -142,9 +144,12 @@ def test_a_far_monitor_gets_a_note_if_a_band_with_no_end_may_wrap_there(start_cl
 def test_a_mean_transmission_that_stands_in_brings_its_error(start_cluster, more):
     view = measure(start_cluster, 6, 7, [[0] * 6] * 3, states_end=False).view
     curve = view.curve("colour", incident="m", transmitted="far", empty_beam=1, **more)
-    # The pixel and the incident monitor have 120 counts in the last cell, and each total is 570.
+    # For each repeat, the pixel and the incident monitor have 120 counts in the last cell, and each
+    # total is 570.
     totals = 4 if more else 2
-    assert curve.errors[-1] / curve.values[-1] == approx((2 / 120 + totals / 570) ** 0.5)
+    assert curve.errors[-1] / curve.values[-1] == approx(
+        ((2 / 120 + totals / 570) / REPEATS) ** 0.5
+    )
 
 
 def test_chosen_groups_of_a_table_keep_their_numbers_in_a_gsas_file(start_cluster):

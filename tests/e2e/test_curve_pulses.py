@@ -9,6 +9,7 @@ import pytest
 from halvard import Axis
 from harness.program import PATIENCE, PROGRAM
 from pytest import approx
+from test_curves import fair
 
 HEAD = """
 [[instrument]]
@@ -190,22 +191,30 @@ def test_each_slice_and_each_filter_has_its_own_transmission(lab):
     ramp = lab.id["ramp"]
     recipe = {"run": ramp, "incident": "m", "transmitted": "t", "empty_beam": lab.id["empty"]}
     lab.x.reduce("warm", Q, run=ramp, where={"heat": (20, 40)})
-    for name, cells in ("ramp", 2), ("kinetic", 2), ("warm", 1):
+
+    def level(behind):
+        """The counts behind the sample are few, and so are those of the empty beam there."""
+        return approx(
+            1 / SOLID_ANGLE / fair(600) * fair(1 / (1 / behind + 1 / 1200 + 1 / 600)), rel=1e-3
+        )
+
+    for name, cells in ("ramp", [240, 60]), ("kinetic", [240, 60]), ("warm", [60]):
         curve = lab.x.curve(name, **recipe)
-        assert curve.values[:cells] == approx([1 / SOLID_ANGLE] * cells, rel=1e-3)
+        assert curve.values[: len(cells)].tolist() == [level(behind) for behind in cells]
         assert "depends on the wavelength is taken from all pulses of 't'" in curve.notes[0]
     # The counts of the bank, of the monitor behind the sample, and of both in the empty beam.
-    relative = np.sqrt(1 / 120 + 1 / 60 + 1 / 1200 + 1 / 600)
+    below = 1 / 60 - 1 / 300 + 1 / 1200 + (1 / 300 + 1 / 600) * fair(600) ** 2
+    relative = np.sqrt(1 / 120 + below) * fair(1 / below)
     assert curve.errors / curve.values == approx([relative])
     whole = lab.x.curve("q", **recipe)
-    assert (whole.values, whole.notes) == (approx([1 / SOLID_ANGLE], rel=1e-3), [])
+    assert (whole.values[0], whole.notes) == (level(300), [])
 
 
 @pytest.mark.parametrize("per", [{"monitor": "m"}, {"incident": "m"}])
 def test_slices_that_a_monitor_missed_do_not_add_to_the_others(lab, per):
     outage = {"run": lab.id["outage"], **per}
     (whole,) = lab.x.curve("q", **outage).values
-    assert whole == approx(1 if "monitor" in per else 1 / SOLID_ANGLE, rel=1e-3)
+    assert whole == approx(fair(600) * (1 if "monitor" in per else 1 / SOLID_ANGLE), rel=1e-3)
     assert lab.x.curve("kinetic", **outage).values == approx([whole, np.nan], nan_ok=True)
     joined = lab.x.curve("kinetic", rows=1, **outage)
     assert np.isnan(joined.values).all()
@@ -247,7 +256,7 @@ def test_a_filter_has_the_geometry_of_the_pulses_that_pass(lab, only):
     first = lab.x.run(moved).first_pulse
     assert (early.first_pulse, early.last_pulse) == (first, first + 5)
     curve = lab.x.curve("early", run=moved, incident="m")
-    assert (curve.values, curve.notes) == (approx([1 / SOLID_ANGLE], rel=1e-3), [])
+    assert (curve.values, curve.notes) == (approx([fair(600) / SOLID_ANGLE], rel=1e-3), [])
     for name, notes in ("near", 0), ("far", 1):
         less = lab.x.curve("early", run=moved, background=lab.id[name], background_histogram="q")
         assert len(less.notes) == notes
@@ -332,7 +341,7 @@ sensor = [{ name = "c", unit = "angstrom", drives = "wavelength_start", position
         x.curve("late", run=1, incident="m")
     x.reduce("late_m", Axis("wavelength", 2, 8, 3), monitor="m", **late)
     assert x.curve("late", run=1, incident="late_m").values == approx(
-        [1 / SOLID_ANGLE] * 2, rel=1e-3
+        [fair(60) / SOLID_ANGLE] * 2, rel=1e-3
     )
 
 

@@ -53,6 +53,11 @@ RUNS = {
 ID = {name: number for number, name in enumerate(RUNS, 1)}
 
 
+def fair(counts):
+    """What a quotient by few counts is multiplied by. Its error is multiplied by the square."""
+    return counts / (counts + 1)
+
+
 @contextlib.contextmanager
 def open_sources(cluster):
     options = {"program": PROGRAM, "follow_timing": False}
@@ -89,7 +94,8 @@ def lab(start_shared_cluster):
 def test_a_monitors_error_does_not_vanish_in_a_sum_over_pixels(lab):
     for name in ("flat", "masked"):
         curve = lab.x.curve("tof", run=ID[name], monitor="m", columns=1)
-        assert (curve.values, curve.errors) == (approx([100]), approx([10.05], abs=0.005))
+        assert curve.values == approx([100 * fair(100)])
+        assert curve.errors == approx([10.05 * fair(100) ** 2], abs=0.005)
     itself = lab.x.curve("tof", run=1, monitor="m", background=1)
     assert (itself.values.tolist(), itself.errors.tolist()) == ([0] * 3, [0] * 3)
 
@@ -97,8 +103,8 @@ def test_a_monitors_error_does_not_vanish_in_a_sum_over_pixels(lab):
 def test_a_pattern_less_its_can_over_vanadium_has_every_runs_error(lab):
     runs = {"run": ID["flat"], "background": ID["sample"], "reference": [ID["even"], ID["again"]]}
     curve = lab.x.curve("tof", background_scale=0.5, scale=2, **runs)
-    above, below = 5000 - 15, 100
-    error = 2 * above / below * np.sqrt((2500 + 30 / 4) / above**2 + 1 / 800)
+    above, below = 5000 - 15, 100 / fair(800)
+    error = 2 * above / below * fair(800) * np.sqrt((2500 + 30 / 4) / above**2 + 1 / 800)
     assert curve.values == approx([np.nan, 2 * above / below, np.nan], nan_ok=True)
     assert (curve.errors[1], curve.unit, curve.run, curve.notes) == (approx(error), "", 1, [])
     assert lab.x.curve("tof", run=1, density=True).values == approx([0, 2.5, 0])
@@ -109,7 +115,42 @@ def test_an_empty_pixel_of_vanadium_must_be_masked_in_both(lab):
     with pytest.raises(halvard.RefusedError, match="another mask"):
         lab.x.curve("tof", **runs)
     lab.x.reduce("alike", Axis("tof", 10000, 16000, 3), run=ID["sample"], mask=[2])
-    assert lab.x.curve("alike", reference_histogram="tof", **runs).values[1] == approx(0.8)
+    assert lab.x.curve("alike", reference_histogram="tof", **runs).values[1] == approx(
+        0.8 * fair(25)
+    )
+
+
+def test_a_strip_beside_the_beam_is_a_background_for_as_many_pixels(lab):
+    run, colour = ID["masked"], Axis("wavelength", 4, 6, 1)
+    rows = {"peak": (0, 10, 1), "strip": (8, 10, 3)}
+    regions = {name: halvard.Region.rectangle("a", 0, *where) for name, where in rows.items()}
+    for name, region in regions.items():
+        lab.x.reduce(name, colour, run=run, region=region)
+        lab.x.reduce(f"{name}_q", Axis("q", 0, 1, 1), run=run, region=region)
+    curve = lab.x.curve("peak", run=run, background=run, background_histogram="strip")
+    assert (curve.values, curve.errors) == (approx([0]), approx([(1000 + 2000 / 4) ** 0.5 / 2]))
+    assert ["taken 0.5 times" in note for note in curve.notes] == [True]
+
+    with pytest.raises(halvard.RefusedError, match="do not go by a pixel's direction"):
+        lab.x.curve("peak_q", run=run, background=run, background_histogram="strip_q")
+
+
+def test_the_zeros_of_a_wholly_masked_group_get_a_note(lab):
+    def notes(**more):
+        return lab.x.curve("tof", run=ID["masked"], **more).notes
+
+    assert notes() == notes(y=95, height=10) == []
+    assert notes(y=99, height=3, rows=3) == [
+        "Every pixel of groups 101, 102 is masked, so the zeros there are no measurement."
+    ]
+    assert ["Every pixel that it counts" in note for note in notes(y=100)] == [True]
+
+    axes = [Axis("group", 1, 3, 2), Axis("tof", 10000, 16000, 1)]
+    groups = lab.x.grouping_parts(range(1, 111), [1] * 100 + [2] * 10)
+    lab.x.reduce("focused", axes=axes, run=ID["masked"], parts=groups)
+    assert ["of group 2 is" in note for note in lab.x.curve("focused", run=ID["masked"]).notes] == [
+        True
+    ]
 
 
 def test_each_period_keeps_its_own_charge_when_runs_are_added_or_filtered(lab):
@@ -123,8 +164,9 @@ def test_each_period_keeps_its_own_charge_when_runs_are_added_or_filtered(lab):
 
 def test_an_asymmetry_goes_by_the_periods_that_are_named_and_their_charges(lab):
     curve = lab.x.curve("spin", run=ID["flipped"], asymmetry=(1, 0))
-    assert curve.values == approx([0.5])
-    assert curve.errors == approx([2 * np.hypot(100 * 10, 300 * 10) / 400**2])
+    # Their sum has the error of 800 counts.
+    assert curve.values == approx([0.5 * fair(800)])
+    assert curve.errors == approx([2 * np.hypot(100 * 10, 300 * 10) / 400**2 * fair(800) ** 2])
 
 
 def test_reflection_up_or_down_has_the_same_q_in_an_orso_file(lab, tmp_path):
@@ -132,8 +174,8 @@ def test_reflection_up_or_down_has_the_same_q_in_an_orso_file(lab, tmp_path):
         options = ("--run", ID["sample"], "--reference", ID["even"], f"--angle={angle}")
         lab.run("curve", "x", "wavelength", *options, "--output", tmp_path / "r.ort")
         q, reflectivity, error = np.loadtxt(tmp_path / "r.ort")
-        assert (q, reflectivity) == (approx(0.04386, abs=1e-5), approx(0.3))
-        assert error == approx(0.3 * np.sqrt(1 / 30 + 1 / 400))
+        assert (q, reflectivity) == (approx(0.04386, abs=1e-5), approx(0.3 * fair(400)))
+        assert error == approx(0.3 * fair(400) ** 2 * np.sqrt(1 / 30 + 1 / 400))
     assert (tmp_path / "r.ort").read_text().startswith("# # ORSO reflectivity data file | 1.1")
 
 
@@ -156,10 +198,10 @@ def test_an_orso_file_claims_no_polarization(lab, tmp_path):
 def test_patterns_are_saved_as_xye_gsas_and_csv(lab, tmp_path):
     for name in ("p.xye", "p.gsa"):
         lab.x.save_curve(tmp_path / name, "tof", run=ID["sample"], reference=ID["even"])
-    assert np.loadtxt(tmp_path / "p.xye")[:2] == approx([13000, 0.3])
+    assert np.loadtxt(tmp_path / "p.xye")[:2] == approx([13000, 0.3 * fair(400)])
     _, bank, *rows = lines = (tmp_path / "p.gsa").read_text().splitlines()
     assert bank.strip() == "BANK 1 3 3 CONST 10000 2000 0 0 FXYE"
-    assert np.loadtxt(rows)[:, :2].ravel() == approx([10000, 0, 12000, 600, 14000, 0])
+    assert np.loadtxt(rows)[:, :2].ravel() == approx([10000, 0, 12000, 600 * fair(400), 14000, 0])
     assert {len(line) for line in lines} == {80}
     assert lab.run("curve", "x", "tof", "--run", 1).stdout.splitlines()[::2] == [
         "tof from (us),tof to (us),value (counts/uAh),error",
@@ -212,7 +254,7 @@ def test_scipp_gets_the_positions_mask_and_logs_of_the_sums_own_pulses(lab):
     place, source, masked, unit, values, times, total = json.loads(run_with_scipp(lab, IN_SCIPP))
     assert (place, source, masked) == (approx([-0.002, 0.006, 4]), [0, 0, -6], [2])
     assert (unit, values, times) == ("T", [24, 30, 31], [24e8, 30e8, 31e8])
-    assert total == approx(0.3)
+    assert total == approx(0.3 * fair(400))
     assert pickle.loads(pickle.dumps(lab.x.histogram("image", run=3))).counts.sum() == 30
 
 
@@ -241,7 +283,7 @@ def test_the_solid_angle_is_that_of_where_the_motor_was_read(start_cluster):
             counts = 64 // (4 + shift) ** 2
             flight_ns = FIVE_ANGSTROM_NS * (10 + shift) // 10
             bank.send_events(pulse, [5] * counts, [flight_ns] * counts, last=True)
-            monitor.send_events(pulse, None, [FIVE_ANGSTROM_NS // 2], last=True)
+            monitor.send_events(pulse, None, [FIVE_ANGSTROM_NS // 2] * 400, last=True)
             sample.send_reading("z", shift, pulse)
             sample.close_through(pulse)
             if pulse == 629:
@@ -252,7 +294,7 @@ def test_the_solid_angle_is_that_of_where_the_motor_was_read(start_cluster):
     for name, run, where in ("r", 1, {}), ("r", 2, {}), ("r", 3, {}), ("near", 3, {"z": (None, 0)}):
         x.reduce(name, Axis("q", 0, 1, 1), run=run, where=where)
     for name, run in ("q", 1), ("r", 1), ("r", 2), ("near", 3):
-        assert x.curve(name, run=run, incident="m").values == approx([64 / 220e-6], rel=1e-3)
+        assert x.curve(name, run=run, incident="m").values == approx([64 / 400 / 220e-6], rel=1e-3)
     with pytest.raises(halvard.RefusedError, match="a motor moved"):
         x.curve("r", run=3, incident="m")
     assert x.curve("r", run=1, background=2).notes == ["Run 2 had another position/z."]

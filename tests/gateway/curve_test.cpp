@@ -72,11 +72,13 @@ class SmallAngles : public testing::Test {
                              monitor(2, 3, {14370, 7829, 2660, 1062})};
     const MonitorPair empty{monitor(3, 2, {29130, 16681, 5953, 2403}),
                             monitor(3, 3, {23304, 13345, 4762, 1922})};
-    return make_curve(instrument,
-                      {.recipe = parse_recipe({{"incident", "m"}}),
-                       .sample = {{detectors, incident, sample}},
-                       .empty_beam = empty},
-                      [&](const Measurement& /*only*/) { return acceptance; });
+    PixelNotes pixel_notes(instrument);
+    return make_curve(
+        instrument,
+        {.recipe = parse_recipe({{"incident", "m"}}),
+         .sample = {{detectors, incident, sample}},
+         .empty_beam = empty},
+        [&](const Measurement& /*only*/) { return acceptance; }, pixel_notes);
   }
 
   const Instrument instrument = flat_panel();
@@ -112,6 +114,34 @@ TEST(AnAcceptance, OfACubesFaceIsASixthOfTheSphereWithinTheBand) {
   const std::array in_band{0.5, 1.0, 1.0, 0.0};
   for (size_t bin = 0; bin < in_band.size(); ++bin)
     EXPECT_NEAR(total_of(acceptance, tile, bin), in_band[bin] * std::numbers::pi / 3, 1e-4) << bin;
+}
+
+TEST(ACurve, ThatIsTooLargeIsRefusedWithItsSizeBeforeAnyWork) {
+  const Instrument instrument = flat_panel();
+  const auto cause_for = [&](uint32_t cells, uint32_t wavelengths, uint32_t masks) -> std::string {
+    const HistogramSpec spec{1, "q", Axis{Quantity::kQ, 0, 1, cells}};
+    const Counted flux{.spec = {2, "m", Axis{Quantity::kWavelength, 2, 4, wavelengths}}};
+    Ingredients all;
+    for (uint32_t run = 0; run < 32; ++run) {
+      const uint32_t masked = 1 + run % masks;
+      all.sample.push_back(
+          {{.spec = spec, .tile = whole_of(instrument, spec), .mask = {{1, masked}}}, flux});
+    }
+    PixelNotes pixel_notes(instrument);
+    try {
+      make_curve(instrument, all, nullptr, pixel_notes);
+    } catch (const Refusal& refusal) {
+      return refusal.what();
+    }
+    return "";
+  };
+  EXPECT_TRUE(cause_for(10, 4000, 30)
+                  .starts_with("this curve is too large: 10000 pixels times 4000 steps of "
+                               "wavelength times 30 geometries"));
+  EXPECT_TRUE(
+      cause_for(4000, 1000, 20)
+          .starts_with(
+              "this curve is too large: 4000 cells times 1000 wavelengths times 20 geometries"));
 }
 
 TEST(AnAcceptance, OfARangeIsThatOfItsPartOfALargerOne) {

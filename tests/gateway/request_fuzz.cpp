@@ -15,7 +15,8 @@ namespace {
 void draw(const Recipe& recipe, const HistogramSpec& spec, const Cells& cells) try {
   const Counted counted{
       spec, {}, cells.tiles.front(), cells.values, std::vector(cells.values.size(), 2.0)};
-  const Curve curve = make_curve(toy(), {recipe, {{counted}}, {{counted}}}, nullptr);
+  PixelNotes pixel_notes(toy());
+  const Curve curve = make_curve(toy(), {recipe, {{counted}}, {{counted}}}, nullptr, pixel_notes);
   encode_curve(curve, true, 1);
   curve_as_csv(curve);
   curve_as_gsas(curve, std::array{recipe.scale});

@@ -3,16 +3,18 @@
 #include "model/instrument/band.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/slicing.hpp"
+#include "model/instrument/solid_angles.hpp"
 #include "model/instrument/validate.hpp"
 
 namespace halvard::gateway {
 namespace {
 
-constexpr size_t kMaxWeights = size_t{1} << 24;
-constexpr uint64_t kMaxPixelWavelengths = 1'000'000'000;
 /// Over a step of this part of the wavelength, a neutron's path across the cells is taken as even.
 constexpr double kWavelengthStep = 0.02;
-constexpr double kMostStepsInABin = 32;
+/// A bin that begins at 0 is cut from this part of its end on.
+constexpr double kFirstStep = 1.0 / 64;
+/// In cells. A path that is shorter is a point, with rounding.
+constexpr double kShortestWay = 1e-7;
 /// Less than these comes only from rounding.
 constexpr double kLeastPartOfBin = 1e-9;
 constexpr double kLeastSolidAngle = 1e-15;
@@ -22,30 +24,52 @@ bool holds_id(const std::vector<PixelRange>& sorted, uint32_t id) {
   return range != sorted.end() && range->first <= id;
 }
 
+/// Where each step through a bin of wavelength ends.
+std::vector<double> steps_through(double low, double high) {
+  if (high <= 0) return {high};
+  const double from = low > 0 ? std::max(low, high * kFirstStep * kFirstStep) : high * kFirstStep;
+  const double count = std::ceil(std::log(high / from) / kWavelengthStep);
+  std::vector<double> ends;
+  for (int step = from > low ? 0 : 1; step < count; ++step)
+    ends.push_back(from * std::pow(high / from, step / count));
+  ends.push_back(high);
+  return ends;
+}
+
+void check_size_of_pixel(const Bank& bank, uint32_t id, double solid_angle) {
+  if (std::isnan(solid_angle)) {
+    throw Error(
+        "the size of pixel {} is not known, since the places around it do not lie in even rows and "
+        "columns; check the 'position_file', 'id_order', 'width' and 'height' of bank '{}', or "
+        "mask "
+        "such pixels",
+        id, bank.name);
+  }
+  if (solid_angle > kLeastSolidAngle) return;
+  throw Error(
+      "the size of pixel {} is not known, since it and its neighbours span no solid angle; give "
+      "bank '{}' a 'pixel_height' or places in three dimensions, or mask such pixels",
+      id, bank.name);
+}
+
 }  // namespace
 
-double solid_angle_of(const Bank& bank, const BankGeometry& geometry, uint32_t position) {
-  const PixelGrid grid = bank.grid();
-  const auto [column, row] = grid.cell_of(position);
-  const Position own = geometry.at(position).position;
-  const auto shorter_step = [&, x = column, y = row](uint32_t across, uint32_t up) {
-    Position best{};
-    double least = HUGE_VAL;
-    for (const auto& [to_x, to_y] : {std::pair(x + across, y + up), {x - across, y - up}}) {
-      if (to_x >= bank.width || to_y >= bank.height) continue;
-      Position step = geometry.at(grid.position_of({to_x, to_y})).position;
-      for (size_t axis = 0; axis < step.size(); ++axis) step[axis] -= own[axis];
-      const double squares = step[0] * step[0] + step[1] * step[1] + step[2] * step[2];
-      if (squares < least) std::tie(best, least) = std::pair(step, squares);
-    }
-    return best;
-  };
-  const Position a = shorter_step(1, 0);
-  const Position b = shorter_step(0, 1);
-  const double squares = own[0] * own[0] + own[1] * own[1] + own[2] * own[2];
-  return std::abs(own[0] * (a[1] * b[2] - a[2] * b[1]) + own[1] * (a[2] * b[0] - a[0] * b[2]) +
-                  own[2] * (a[0] * b[1] - a[1] * b[0])) /
-         (squares * std::sqrt(squares));
+AcceptanceSize size_of_acceptance(const Instrument& described, const HistogramSpec& spec,
+                                  const Tile& tile, const Axis& wavelengths) {
+  AcceptanceSize size{.bins = wavelengths.bins};
+  for (const uint32_t bank : banks_of(described, spec)) {
+    if (tile.bank.value_or(bank) == bank) size.pixels += described.banks[bank].pixels();
+  }
+  uint64_t in_region = 0;
+  for (const PixelRange& range : spec.region) in_region += 1ULL + range.last - range.first;
+  if (in_region > 0) size.pixels = std::min(size.pixels, in_region);
+  const std::vector<double> edges = bin_edges(wavelengths);
+  for (size_t bin = 0; bin < wavelengths.bins; ++bin)
+    size.steps += steps_through(edges[bin], edges[bin + 1]).size();
+  const std::vector<Axis> axes = spec.axes();
+  size.cells = is_of_pulse(axes.back()) ? 1 : tile.columns;
+  if (!tile.is_map || !is_of_pulse(axes[axes.size() - 2])) size.cells *= tile.rows;
+  return size;
 }
 
 Acceptance::Acceptance(const Instrument& described, const HistogramSpec& spec, const Tile& tile,
@@ -83,20 +107,11 @@ Acceptance::Acceptance(const Instrument& described, const HistogramSpec& spec, c
   if (tile.is_map)
     take_last_axis(tile.origin % tile.group_bins / layer_bins, tile.layers, tile.layers);
   if (!tile.is_map) row_stride_ = std::exchange(size, size * tile.rows);
-  if (size > kMaxWeights) {
-    throw Refusal(Status::kBadRequest,
-                  "{} cells times {} wavelengths are more than {}; ask for fewer columns or rows",
-                  size / bins(), bins(), kMaxWeights);
-  }
   weights_.resize(size);
 }
 
 void Acceptance::add_pixels(const HistogramSpec& spec, const Tile& tile,
                             const std::vector<PixelRange>& mask) {
-  if (uint64_t{pixel_count(*described_)} * bins() > kMaxPixelWavelengths) {
-    throw Error("with {} pixels, the incident monitor may have at most {} bins",
-                pixel_count(*described_), kMaxPixelWavelengths / pixel_count(*described_));
-  }
   const std::vector<PixelRange> region = normalise(spec.region);
   const uint32_t first_group = tile.origin / tile.grid.width + tile.y;
   std::vector<Pixel> block;
@@ -105,21 +120,17 @@ void Acceptance::add_pixels(const HistogramSpec& spec, const Tile& tile,
     if (tile.bank.value_or(number) != number) continue;
     if (!has_positions(bank.placement) || !has_flight_paths(*described_, bank))
       throw Error("solid angles need 'moderator_distance' and the place of bank '{}'", bank.name);
-    if (bank.width < 2 || bank.height < 2)
-      throw Error("bank '{}' is a single line, so the size of its pixels is not known", bank.name);
     const BankGeometry geometry(*described_, number);
+    const SolidAngles solid_angles(bank, geometry);
+    if (!solid_angles.has_area())
+      throw Error("bank '{}' is a single line, so the size of its pixels is not known", bank.name);
     const std::vector<uint32_t> ids = pixel_ids(bank);
     for (uint32_t at = 0; at < ids.size(); ++at) {
       if (holds_id(mask, ids[at]) || !(region.empty() || holds_id(region, ids[at]))) continue;
       const uint32_t line = tile.is_map ? 0 : group_of(*described_, spec, number, at) - first_group;
       if (line >= tile.height) continue;
-      block.push_back({geometry.at(at), solid_angle_of(bank, geometry, at), line / tile.step_y});
-      if (!(block.back().solid_angle > kLeastSolidAngle)) {
-        throw Error(
-            "the size of pixel {} is not known, since it and its neighbours span no solid angle; "
-            "give bank '{}' a 'pixel_height' or places in three dimensions, or mask such pixels",
-            ids[at], bank.name);
-      }
+      block.push_back({geometry.at(at), solid_angles.of(at), line / tile.step_y});
+      check_size_of_pixel(bank, ids[at], block.back().solid_angle);
       if (block.size() == events::kBlockEvents) add(std::exchange(block, {}));
     }
   }
@@ -128,7 +139,6 @@ void Acceptance::add_pixels(const HistogramSpec& spec, const Tile& tile,
 
 void Acceptance::add(std::span<const Pixel> pixels) {
   EventColumns& columns = *columns_;
-  columns.count = pixels.size();
   for (size_t at = 0; at < pixels.size(); ++at) {
     const PixelGeometry& pixel = pixels[at].geometry;
     std::tie(columns.x[at], columns.y[at], columns.z[at]) = std::tuple_cat(pixel.position);
@@ -143,11 +153,8 @@ void Acceptance::add(std::span<const Pixel> pixels) {
   steps_.resize(pixels.size());
   move_to(edges_.front(), pixels);
   for (size_t bin = 0; bin < bins(); ++bin) {
-    const double width = edges_[bin + 1] - edges_[bin];
-    const auto count = static_cast<int>(
-        std::fmin(std::ceil(width / std::abs(edges_[bin]) / kWavelengthStep), kMostStepsInABin));
-    for (int step = 1; step <= count; ++step) {
-      move_to(edges_[bin] + width * step / count, pixels);
+    for (const double wavelength : steps_through(edges_[bin], edges_[bin + 1])) {
+      move_to(wavelength, pixels);
       for (size_t at = 0; at < pixels.size(); ++at) {
         if (steps_[at] > 0) {
           spread(at, pixels[at].row * row_stride_ + bin,
@@ -184,23 +191,25 @@ std::optional<double> Acceptance::monitor_wraps_from() const {
 
 void Acceptance::move_to(double wavelength, std::span<const Pixel> pixels) {
   EventColumns& columns = *columns_;
+  columns.begin(pixels.size());
   for (size_t at = 0; at < pixels.size(); ++at) {
     const auto [least, most] = told_after(columns.path_m[at]);
     const double within = std::min(std::max(wavelength, least), most);
     steps_[at] = within - std::exchange(reached_[at], within);
-    columns.flight_ns[at] = slowness_of(within) * columns.path_m[at];
+    columns.flight_ns[at] =
+        slowness_of(within) * columns.path_m[at] + described_->emission_delay_ns();
   }
   for (Side& side : sides_) {
-    const Axis& axis = side.kernel.axis;
-    const bool by_group = axis.quantity == Quantity::kGroup;
+    const bool by_group = side.kernel.axis.quantity == Quantity::kGroup;
     if (!by_group) side.kernel.find_values(columns);
     side.from.swap(side.to);
+    side.from.resize(pixels.size());
     side.to.resize(pixels.size());
     for (size_t at = 0; at < pixels.size(); ++at) {
-      const double value = by_group ? pixels[at].geometry.group : columns.values[at];
-      const double along = axis.logarithmic ? std::log(value / axis.low) : value - axis.low;
-      const double bin = by_group ? side.kernel.step_of(value) + 0.5 : along * side.kernel.density;
+      const double bin =
+          side.kernel.place_of(by_group ? pixels[at].geometry.group : columns.values[at]);
       side.to[at] = (bin - side.first_bin) / side.bins_in_cell;
+      if (std::abs(side.to[at] - side.from[at]) < kShortestWay) side.from[at] = side.to[at];
     }
   }
 }

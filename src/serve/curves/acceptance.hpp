@@ -8,9 +8,18 @@
 
 namespace halvard::gateway {
 
-/// A pixel is taken to be as large as the steps to its nearer neighbours. The bank is at least 2
-/// pixels wide and high.
-double solid_angle_of(const Bank& bank, const BankGeometry& geometry, uint32_t position);
+/// What it takes to work an acceptance out.
+struct AcceptanceSize {
+  uint64_t pixels = 0;
+  /// Each pixel is followed through so many wavelengths.
+  uint64_t steps = 0;
+  /// It keeps a weight for each cell and each of the monitor's bins.
+  uint64_t cells = 0;
+  uint64_t bins = 0;
+};
+
+AcceptanceSize size_of_acceptance(const Instrument& described, const HistogramSpec& spec,
+                                  const Tile& tile, const Axis& wavelengths);
 
 class Acceptance {
  public:
@@ -23,7 +32,6 @@ class Acceptance {
 
   /// `tile` is a map, or of a histogram with one axis. `described` outlives the calls of `add`.
   /// The incident monitor has `wavelengths` as its axis, and a path only if the band unwraps it.
-  /// Throws a `Refusal` if it would be too large.
   Acceptance(const Instrument& described, const HistogramSpec& spec, const Tile& tile,
              const Axis& wavelengths, std::optional<double> monitor_path_m = {});
 

@@ -12,7 +12,55 @@
 namespace halvard::gateway {
 namespace {
 
-constexpr size_t kKeptAcceptanceBytes = size_t{384} << 20;
+/// Of all the acceptances of one curve. So many steps take about a quarter of the time that a
+/// request may wait.
+constexpr uint64_t kMaxPixelSteps = 500'000'000;
+constexpr uint64_t kMaxWeights = uint64_t{1} << 26;
+/// All of one curve's fit, so that asking for it again costs nothing.
+constexpr size_t kKeptAcceptanceBytes = kMaxWeights * sizeof(double) + (size_t{16} << 20);
+
+/// A checksum of all that the measurement's acceptance depends on.
+uint64_t acceptance_key(const Measurement& measurement) {
+  const uint64_t of_pixels = layout_key(measurement.detectors) + measurement.incident.value_or(0);
+  return checksum(encode(measurement.flux.value().spec.axis).span(), of_pixels);
+}
+
+void check_size(const Instrument& first, const Ingredients& all) {
+  std::set<uint64_t> geometries;
+  AcceptanceSize size;
+  uint64_t pixel_steps = 0;
+  uint64_t weights = 0;
+  for (const auto* term :
+       {&all.sample, &all.background, &all.reference, &all.reference_background}) {
+    for (const Measurement& one : *term) {
+      if (!one.flux || !geometries.insert(acceptance_key(one)).second) continue;
+      const Counted& own = one.detectors;
+      const AcceptanceSize its = size_of_acceptance(first.under(own.spec.makeup), own.spec,
+                                                    own.tile, one.flux->spec.axis.value());
+      pixel_steps += its.pixels * its.steps;
+      weights += its.cells * its.bins;
+      size = {std::max(size.pixels, its.pixels), its.steps, std::max(size.cells, its.cells),
+              its.bins};
+    }
+  }
+  const std::string times =
+      geometries.size() > 1 ? fmt::format(" times {} geometries", geometries.size()) : "";
+  const char* const or_runs = geometries.size() > 1 ? "runs, " : "";
+  if (pixel_steps > kMaxPixelSteps) {
+    throw Refusal(
+        Status::kBadRequest,
+        "this curve is too large: {} pixels times {} steps of wavelength{} are {}, and the "
+        "limit is {}; ask for fewer {}banks or bins of the monitor",
+        size.pixels, size.steps, times, pixel_steps, kMaxPixelSteps, or_runs);
+  }
+  if (weights > kMaxWeights) {
+    throw Refusal(
+        Status::kBadRequest,
+        "this curve is too large: {} cells times {} wavelengths{} are {}, and the limit is "
+        "{}; ask for fewer {}columns or rows",
+        size.cells, size.bins, times, weights, kMaxWeights, or_runs);
+  }
+}
 
 CurveAxis curve_axis(const Axis& axis, uint32_t first, uint32_t count, uint32_t step) {
   CurveAxis made{axis.quantity, std::string(axis_name(axis)), std::string(unit_of(axis)),
@@ -36,7 +84,7 @@ class CurveMaker {
         reference_(first, all.reference, all.empty_beam, inputs_, find),
         reference_background_(first, all.reference_background, all.empty_beam, inputs_, find) {}
 
-  Curve make() {
+  Curve make(PixelNotes& pixel_notes) {
     if (recipe_.density && is_ratio())
       throw Error("'density' is for counts; the widths of bins cancel in a ratio");
     lay_out();
@@ -48,7 +96,7 @@ class CurveMaker {
       curve_.axes.erase(single);
     }
     if (recipe_.density) divide_by_widths();
-    label();
+    label(pixel_notes);
     return std::move(curve_);
   }
 
@@ -106,11 +154,12 @@ class CurveMaker {
 
   Uncertain at(uint32_t row, uint32_t column) const {
     Uncertain value = sample_.at(row, column);
-    value.add(background_.at(row, column), -recipe_.background_scale);
+    value.add(background_.at(row, column),
+              -recipe_.background_scale * all_.pixels_over_backgrounds.value_or(1));
     if (!all_.reference.empty()) {
       Uncertain reference = reference_.at(row, column);
       reference.add(reference_background_.at(row, column), -1);
-      value.divide(reference);
+      value = inputs_.quotient(std::move(value), reference);
     }
     value.scale(recipe_.scale / recipe_.thickness_cm.value_or(1));
     return value;
@@ -119,7 +168,7 @@ class CurveMaker {
   void append(const Uncertain& value) {
     const bool known = std::isfinite(value.value);
     curve_.values.push_back(known ? value.value : NAN);
-    curve_.errors.push_back(known ? value.error(scratch_) : NAN);
+    curve_.errors.push_back(known ? inputs_.error_of(value) : NAN);
   }
 
   void fill() {
@@ -148,8 +197,7 @@ class CurveMaker {
       const Uncertain other = at(down, column);
       difference.add(other, -1);
       sum.add(other);
-      difference.divide(sum);
-      append(difference);
+      append(inputs_.quotient(std::move(difference), sum));
     }
     curve_.axes.erase(curve_.axes.begin());
   }
@@ -183,7 +231,7 @@ class CurveMaker {
     return unit == "1" ? "" : unit;
   }
 
-  void label() {
+  void label(PixelNotes& pixel_notes) {
     if (!recipe_.reference.empty()) curve_.kind = Curve::Kind::kRatio;
     if (!recipe_.asymmetry.empty()) curve_.kind = Curve::Kind::kAsymmetry;
     curve_.unit = unit();
@@ -198,7 +246,7 @@ class CurveMaker {
                                         [](const auto& run) { return run.second.has_value(); })));
     curve_.origin = describe(first_, own_.spec, extent, 0);
     curve_.origin.update({{"recipe", Json::parse(recipe_.text)},
-                          {"notes", notes_on(first_, all_, find_acceptance_)}});
+                          {"notes", notes_on(first_, all_, find_acceptance_, pixel_notes)}});
   }
 
   const Instrument& first_;
@@ -211,36 +259,28 @@ class CurveMaker {
   Rates background_;
   Rates reference_;
   Rates reference_background_;
-  std::vector<double> scratch_ = std::vector<double>(inputs_.size());
   Curve curve_;
 };
 
 }  // namespace
 
 Curve make_curve(const Instrument& first, const Ingredients& ingredients,
-                 const FindAcceptance& find_acceptance) {
-  return CurveMaker(first, ingredients, find_acceptance).make();
+                 const FindAcceptance& find_acceptance, PixelNotes& pixel_notes) {
+  check_size(first, ingredients);
+  std::map<const Measurement*, std::shared_ptr<const Acceptance>> found;
+  const FindAcceptance find_once = [&](const Measurement& one) {
+    std::shared_ptr<const Acceptance>& acceptance = found[&one];
+    if (!acceptance) acceptance = find_acceptance(one);
+    return acceptance;
+  };
+  return CurveMaker(first, ingredients, find_once).make(pixel_notes);
 }
 
 std::shared_ptr<const Acceptance> Acceptances::operator()(const Measurement& measurement) {
   const Counted& own = measurement.detectors;
   const Axis& wavelengths = measurement.flux.value().spec.axis.value();
   const Tile& tile = own.tile;
-  const std::vector frame{tile.bank.value_or(View::kAll),
-                          tile.origin,
-                          tile.x,
-                          tile.y,
-                          tile.width,
-                          tile.height,
-                          tile.step_x,
-                          tile.step_y,
-                          tile.layers,
-                          measurement.incident.value()};
-  uint64_t key = 0;
-  for (const Bytes& part : {encode(own.spec), encode(frame), encode(wavelengths), encode(own.mask),
-                            encode(without_values(own.parts))}) {
-    key = checksum(part.span(), key);
-  }
+  const uint64_t key = acceptance_key(measurement);
   const auto found = std::ranges::find(kept_, key, [](const auto& one) { return one.first; });
   if (found != kept_.end()) {
     kept_.splice(kept_.begin(), kept_, found);

@@ -2,8 +2,10 @@
 
 #include <ranges>
 
+#include "model/instrument/needs.hpp"
 #include "model/instrument/slicing.hpp"
 #include "model/instrument/validate.hpp"
+#include "serve/curves/counted_pixels.hpp"
 #include "serve/curves/ki_over_kf.hpp"
 #include "serve/pictures/partly_masked.hpp"
 #include "serve/pictures/slice_divisors.hpp"
@@ -67,7 +69,9 @@ class Gatherer {
     for (const auto& [term, less] : {std::pair(&all_.sample, &all_.background),
                                      {&all_.reference, &all_.reference_background}}) {
       for (const Measurement& one : *term) check_alike(term->front().detectors, one.detectors);
-      for (const Measurement& one : *less) check_alike(term->front().detectors, one.detectors);
+      const bool is_beside = term == &all_.sample && takes_background_beside(first);
+      for (const Measurement& one : *less)
+        check_alike((is_beside ? less : term)->front().detectors, one.detectors);
     }
     if (!all_.reference.empty()) check_reference(first, all_.reference.front().detectors);
     all_.version = checksum(encode(all_.late_left_out).span(), all_.version) | 1;
@@ -303,6 +307,9 @@ class Gatherer {
     counted.changed = std::move(found->changed);
     counted.changed.merge(found->changed_besides);
     counted.parts = std::move(found->parts);
+    Parts tables = parts_for_notes(instrument_, counted);
+    waits_ = waits_ || !geometry_.fill(tables);
+    for (auto& [name, part] : tables) counted.parts[name] = std::move(part);
   }
 
   static Refusal unlike(const Counted& first, const Counted& other, const char* what) {
@@ -327,12 +334,40 @@ class Gatherer {
     check_groups(sample, reference);
   }
 
+  /// Whether the background is of other pixels, as of a strip beside a reflected beam.
+  bool takes_background_beside(const Counted& sample) {
+    if (all_.background.empty()) return false;
+    const Counted& beside = all_.background.front().detectors;
+    if (pixels_of(beside.spec) == pixels_of(sample.spec) || !sample.spec.monitor.empty() ||
+        !beside.spec.monitor.empty() || share_pixels(instrument_, sample, beside)) {
+      return false;
+    }
+    if (beside.spec.axes() != sample.spec.axes()) throw unlike(sample, beside, "other bins");
+    const auto goes_by_pixel = [](const Axis& axis) {
+      return (needs_of(axis) & (kNeedPlace | kNeedDifc | kNeedGroups)) != 0;
+    };
+    if (!takes_all_groups(sample.tile) || !takes_all_groups(beside.tile) ||
+        std::ranges::any_of(sample.spec.axes(), goes_by_pixel)) {
+      throw Refusal(Status::kConflict,
+                    "{} has other pixels than {}; such a background needs axes that do not go by a "
+                    "pixel's direction or group, such as wavelength",
+                    whose(beside), whose(sample));
+    }
+    if (!recipe_.incident.empty()) return true;
+    const auto pixels = static_cast<double>(count_unmasked(instrument_, beside));
+    if (pixels == 0) throw Refusal(Status::kConflict, "every pixel of {} is masked", whose(beside));
+    all_.pixels_over_backgrounds =
+        static_cast<double>(count_unmasked(instrument_, sample)) / pixels;
+    return true;
+  }
+
+  static bool takes_all_groups(const Tile& tile) {
+    return tile.is_map || (tile.rows == 1 && tile.height == tile.grid.height);
+  }
+
   /// Rows that choose among groups must mean the same pixels in both.
   void check_groups(const Counted& first, const Counted& other) const {
-    const auto takes_all = [](const Tile& tile) {
-      return tile.is_map || (tile.rows == 1 && tile.height == tile.grid.height);
-    };
-    if (takes_all(first.tile) && takes_all(other.tile)) return;
+    if (takes_all_groups(first.tile) && takes_all_groups(other.tile)) return;
     if (other.spec.groups_per_bank != first.spec.groups_per_bank ||
         other.tile.grid.height != first.tile.grid.height) {
       throw unlike(first, other, "other groups");

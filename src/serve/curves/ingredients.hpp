@@ -69,6 +69,9 @@ struct Ingredients {
   Term reference;
   Term reference_background;
   std::optional<MonitorPair> empty_beam;
+  /// If the background is of other pixels and not divided by solid angles, how many the sample has
+  /// for each of those.
+  std::optional<double> pixels_over_backgrounds;
   /// It changes with any of their counts.
   uint64_t version = 0;
   bool complete = true;

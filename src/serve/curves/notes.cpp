@@ -16,6 +16,9 @@ namespace {
 /// Of a monitor's neutrons.
 constexpr double kNegligiblePart = 0.001;
 constexpr double kMostLacking = 0.1;
+/// A reference with a mean of 6 counts has under 5 in so many cells, and a bias of 1.5%.
+constexpr uint64_t kTooFewCounts = 5;
+constexpr double kMostOverFewCounts = 0.28;
 constexpr ptrdiff_t kMaxListedParts = 8;
 
 std::string listed(const std::set<std::string>& parts) {
@@ -54,7 +57,7 @@ class Noter {
         find_acceptance_(find_acceptance),
         own_(all.sample.front().detectors) {}
 
-  std::vector<std::string> notes() {
+  std::vector<std::string> notes(PixelNotes& pixel_notes) {
     for (const auto& [run, late] : all_.late_left_out) {
       if (late) {
         add("Run {} has late events that this leaves out ({}). The part 'all' has them.", run,
@@ -67,12 +70,24 @@ class Noter {
     for (const auto* term :
          {&all_.sample, &all_.background, &all_.reference, &all_.reference_background}) {
       for (const Measurement& one : *term) {
+        const auto [tzero, masked] = pixel_notes(one.detectors);
+        if (tzero) add("{}", *tzero);
+        // In a ratio such cells have no value.
+        if (masked && &one.detectors == &own_ && !one.flux && all_.reference.empty())
+          add("{}", *masked);
         note_geometry(one.detectors);
         note_shared_events(one.detectors);
         note_no_divisor(one.detectors);
         if (one.flux) note_monitors(one, *one.flux);
       }
     }
+    if (const std::optional<double> ratio = all_.pixels_over_backgrounds) {
+      add("The background is of other pixels, and is taken {:.4g} times, for the sample's number "
+          "of "
+          "them.",
+          *ratio);
+    }
+    note_few_counts();
     return std::move(notes_);
   }
 
@@ -99,11 +114,30 @@ class Noter {
         when(counted));
   }
 
+  /// Each cell is weighed by the sample's counts, so that a few at the ends of an axis get no note.
+  void note_few_counts() {
+    if (all_.reference.empty()) return;
+    std::vector<uint64_t> counts(all_.reference.front().detectors.counts.size());
+    for (const Measurement& one : all_.reference)
+      std::ranges::transform(one.detectors.counts, counts, counts.begin(), std::plus());
+    double over_few = 0;
+    for (size_t cell = 0; cell < own_.counts.size(); ++cell) {
+      const uint64_t below = counts[cell % counts.size()];
+      if (below > 0 && below < kTooFewCounts) over_few += static_cast<double>(own_.counts[cell]);
+    }
+    if (over_few <= kMostOverFewCounts * total_of(own_)) return;
+    add("The reference has under {} counts in the cells of {:.0f}% of the sample's. A ratio by so "
+        "few "
+        "is too low on average, so ask for fewer columns or rows.",
+        kTooFewCounts, 100 * over_few / total_of(own_));
+  }
+
   void note_shared_events(const Counted& counted) {
     const std::string events = events_of(counted);
     for (const auto& [other, its_events] : seen_) {
       if (its_events == events || other->spec.monitor != counted.spec.monitor ||
-          !other->extent.overlaps(counted.extent)) {
+          !other->extent.overlaps(counted.extent) ||
+          (counted.spec.monitor.empty() && !share_pixels(first_, *other, counted))) {
         continue;
       }
       add("Two of its sums of {} may share events, which its errors take to be independent.",
@@ -157,9 +191,10 @@ class Noter {
     }
     note_wrapping(one, all_.empty_beam ? all_.empty_beam->before : flux);
     if (!all_.empty_beam) return;
-    note_unmeasured(flux, all_.empty_beam->after);
-    if (one.transmission) return note_unmeasured(flux, one.transmission->before);
-    note_unmeasured(all_.empty_beam->before, all_.empty_beam->after);
+    const std::vector<Stretch> stretches = stretches_of(one, *all_.empty_beam);
+    note_unmeasured(stretches, flux, all_.empty_beam->after);
+    if (one.transmission) return note_unmeasured(stretches, flux, one.transmission->before);
+    note_unmeasured(stretches, all_.empty_beam->before, all_.empty_beam->after);
     if (has_pulse_axis(detectors.spec) || detectors.monitor_total() != flux.monitor_total()) {
       add("In {}, each cell has the transmission of its own pulses, but how that depends on the "
           "wavelength is taken from all pulses of '{}'.",
@@ -168,10 +203,11 @@ class Noter {
   }
 
   /// `below` is the monitor that a transmission divides by.
-  void note_unmeasured(const Counted& flux, const Counted& below) {
+  void note_unmeasured(const std::vector<Stretch>& stretches, const Counted& flux,
+                       const Counted& below) {
     double unmeasured = 0;
-    for (size_t bin = 0; bin < flux.counts.size(); ++bin) {
-      if (below.counts[bin] == 0) unmeasured += static_cast<double>(flux.counts[bin]);
+    for (const Stretch& bins : stretches) {
+      if (bins.counts_of(below) == 0) unmeasured += bins.counts_of(flux);
     }
     if (unmeasured <= kNegligiblePart * total_of(flux)) return;
     add("'{}' of {} has no counts at the wavelengths of {:.1f}% of the neutrons of {}, so its mean "
@@ -190,8 +226,8 @@ class Noter {
 }  // namespace
 
 std::vector<std::string> notes_on(const Instrument& first, const Ingredients& all,
-                                  const FindAcceptance& find_acceptance) {
-  return Noter(first, all, find_acceptance).notes();
+                                  const FindAcceptance& find_acceptance, PixelNotes& pixel_notes) {
+  return Noter(first, all, find_acceptance).notes(pixel_notes);
 }
 
 }  // namespace halvard::gateway

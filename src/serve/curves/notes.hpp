@@ -9,6 +9,6 @@ namespace halvard::gateway {
 /// Sentences for users, none twice. `first` is the first description. Throws a `Refusal` if a
 /// monitor lacks too many of the detectors' wavelengths for a note to do.
 std::vector<std::string> notes_on(const Instrument& first, const Ingredients& all,
-                                  const FindAcceptance& find_acceptance);
+                                  const FindAcceptance& find_acceptance, PixelNotes& pixel_notes);
 
 }  // namespace halvard::gateway

@@ -1,11 +1,13 @@
 #include "serve/curves/rates.hpp"
 
-#include <numeric>
-
 #include "model/instrument/revision.hpp"
 
 namespace halvard::gateway {
 namespace {
+
+/// Over more counts than this, a plain quotient is off by under 0.1%, and under a thirtieth of its
+/// error. It is then left as other programs give it.
+constexpr double kFewCounts = 1000;
 
 Live monitor_live(const Counted& counted) {
   return counted.extent.exposure.of(counted.monitor.value());
@@ -17,40 +19,32 @@ double monitor_beam(const Counted& counted) {
   return live.charge_uah > 0 ? live.charge_uah : static_cast<double>(live.good_pulses);
 }
 
-Uncertain total_of(const Counted& one, Inputs& inputs) {
-  return Uncertain::counted(static_cast<double>(std::reduce(one.counts.begin(), one.counts.end())),
-                            inputs.of_total(one));
-}
-
 Uncertain needed_total_of(const Counted& one, Inputs& inputs) {
-  Uncertain sum = total_of(one, inputs);
-  if (sum.value == 0) throw Error("'{}' has no counts in {}", one.spec.name, one.extent.name());
-  return sum;
+  const double sum = Stretch{0, one.counts.size()}.counts_of(one);
+  if (sum == 0) throw Error("'{}' has no counts in {}", one.spec.name, one.extent.name());
+  return Uncertain::counted(sum, inputs.of_total(one));
 }
 
-/// `flux` is that of `after`, a monitor behind the sample. Where that monitor had nothing of the
-/// empty beam, as when frames overlap there, the incident spectrum stands in for its own.
-void fill_in_untold(const Counted& after, const MonitorPair& empty_beam, Inputs& inputs,
-                    std::vector<Uncertain>& flux) {
-  const Counted& before = empty_beam.before;
-  Uncertain share = total_of(after, inputs);
-  share.divide(needed_total_of(before, inputs));
-  const size_t first = inputs.of_counts(before);
-  for (size_t bin = 0; bin < flux.size(); ++bin) {
-    if (empty_beam.after.counts[bin] > 0 || before.counts[bin] == 0) continue;
-    flux[bin] = Uncertain::counted(static_cast<double>(before.counts[bin]), first + bin);
-    flux[bin].multiply(share);
+/// A monitor's counts, as inputs.
+struct Spectrum {
+  Spectrum(const Counted& its_counts, Inputs& inputs)
+      : counted(its_counts), first(inputs.of_counts(counted)) {}
+
+  Uncertain within(Stretch bins) const {
+    Uncertain sum;
+    for (size_t bin = bins.begin; bin < bins.end; ++bin) {
+      if (counted.counts[bin] > 0)
+        sum.add(Uncertain::counted(static_cast<double>(counted.counts[bin]), first + bin));
+    }
+    return sum;
   }
-}
 
-/// Multiplies each bin of the flux by one monitor's rate over the other's. The ratio over all
-/// wavelengths stands in where the other has no count, or `also_below`, which the result goes over.
-void apply_ratio(const Counted& above, const Counted& below, const Counted& also_below,
-                 Inputs& inputs, std::vector<Uncertain>& flux) {
-  Uncertain overall = needed_total_of(above, inputs);
-  overall.divide(needed_total_of(below, inputs));
-  const size_t first_above = inputs.of_counts(above);
-  const size_t first_below = inputs.of_counts(below);
+  const Counted& counted;
+  size_t first;
+};
+
+/// What makes a ratio of two monitors' counts one of their rates.
+Uncertain ratio_of_beams(const Counted& above, const Counted& below, Inputs& inputs) {
   const double doubt = monitor_live(above).doubt_by(monitor_live(below));
   if (doubt > kMostBeamDoubt) {
     throw Error("'{}' and '{}' may have seen too different a beam in {} for a transmission",
@@ -59,16 +53,78 @@ void apply_ratio(const Counted& above, const Counted& below, const Counted& also
   Uncertain beams{1};
   if (doubt > 0) beams.terms.push_back({inputs.of_doubts(above), doubt});
   beams.scale(monitor_beam(below) / monitor_beam(above));
-  for (size_t bin = 0; bin < flux.size(); ++bin) {
-    flux[bin].multiply(beams);
-    if (below.counts[bin] == 0 || also_below.counts[bin] == 0) {
-      flux[bin].multiply(overall);
-      continue;
+  return beams;
+}
+
+/// The run's `flux` is of the monitor behind the sample. Within a stretch, the empty beam's
+/// incident spectrum says how that divides among the bins. Where the empty beam's other monitor has
+/// nothing, as when frames overlap there, the mean over all wavelengths stands in.
+std::vector<Flux> by_own_transmission(const Measurement& one, const MonitorPair& empty_beam,
+                                      Inputs& inputs) {
+  const Spectrum after(one.flux.value(), inputs);
+  const Spectrum empty_before(empty_beam.before, inputs);
+  const Spectrum empty_after(empty_beam.after, inputs);
+  const Uncertain before_total = needed_total_of(empty_beam.before, inputs);
+  const Uncertain empty_total = needed_total_of(empty_beam.after, inputs);
+  const Uncertain own_total =
+      Uncertain::counted(Stretch{0, after.counted.counts.size()}.counts_of(after.counted),
+                         inputs.of_total(after.counted));
+  const Uncertain beams = ratio_of_beams(empty_beam.before, empty_beam.after, inputs);
+  std::vector<Flux> all;
+  for (const Stretch bins : stretches_of(one, empty_beam)) {
+    Flux& flux = all.emplace_back(Flux{bins, &empty_beam.before, empty_before.first});
+    if (const Uncertain below = empty_after.within(bins); below.value > 0) {
+      flux.factor = inputs.quotient(after.within(bins), below);
+    } else if (bins.counts_of(empty_beam.before) > 0) {
+      flux.factor = inputs.quotient(own_total, empty_total);
+    } else {
+      flux = {bins, &after.counted, after.first, inputs.quotient(before_total, empty_total)};
     }
-    flux[bin].multiply(
-        Uncertain::counted(static_cast<double>(above.counts[bin]), first_above + bin));
-    flux[bin].divide(Uncertain::counted(static_cast<double>(below.counts[bin]), first_below + bin));
+    flux.factor.multiply(beams);
   }
+  return all;
+}
+
+/// The run's `flux` is of the incident monitor. The means over all wavelengths stand in where a
+/// monitor that is divided by has nothing.
+std::vector<Flux> by_other_runs_transmission(const Measurement& one, const MonitorPair& empty_beam,
+                                             Inputs& inputs) {
+  const MonitorPair& measured = one.transmission.value();
+  const std::array<Spectrum, 4> spectra{{{measured.after, inputs},
+                                         {measured.before, inputs},
+                                         {empty_beam.before, inputs},
+                                         {empty_beam.after, inputs}}};
+  std::array<Uncertain, 4> totals;
+  std::ranges::transform(spectra, totals.begin(), [&](const Spectrum& spectrum) {
+    return needed_total_of(spectrum.counted, inputs);
+  });
+  Uncertain beams = ratio_of_beams(measured.after, measured.before, inputs);
+  beams.multiply(ratio_of_beams(empty_beam.before, empty_beam.after, inputs));
+  const Spectrum own(one.flux.value(), inputs);
+  std::vector<Flux> all;
+  for (const Stretch bins : stretches_of(one, empty_beam)) {
+    std::array<Uncertain, 4> counts;
+    std::ranges::transform(spectra, counts.begin(),
+                           [&](const Spectrum& spectrum) { return spectrum.within(bins); });
+    auto& [after, before, empty_before, empty_after] = counts;
+    if (empty_after.value == 0) {
+      counts = totals;
+    } else if (before.value == 0) {
+      std::tie(after, before) = std::tie(totals[0], totals[1]);
+    }
+    Flux& flux = all.emplace_back(Flux{bins, &own.counted, own.first, beams});
+    flux.factor.multiply(inputs.quotient(after, empty_after));
+    flux.factor.multiply(inputs.quotient(empty_before, before));
+  }
+  return all;
+}
+
+std::vector<Flux> flux_of(const Measurement& one, const std::optional<MonitorPair>& empty_beam,
+                          Inputs& inputs) {
+  const Counted& own = one.flux.value();
+  if (!empty_beam) return {{{0, own.counts.size()}, &own, inputs.of_counts(own)}};
+  return one.transmission ? by_other_runs_transmission(one, *empty_beam, inputs)
+                          : by_own_transmission(one, *empty_beam, inputs);
 }
 
 }  // namespace
@@ -84,9 +140,52 @@ std::string events_of(const Counted& counted) {
 
 size_t Inputs::take(const std::string& what, const Counted& counted) {
   const auto [found, is_new] = firsts_.try_emplace(
-      fmt::format("{} {} {}", what, counted.extent.name(), counted.counts.size()), size_);
-  if (is_new) size_ += counted.counts.size();
+      fmt::format("{} {} {}", what, counted.extent.name(), counted.counts.size()), scratch_.size());
+  if (is_new) {
+    scratch_.resize(scratch_.size() + counted.counts.size());
+    is_doubt_.resize(scratch_.size(), what.starts_with("doubt"));
+  }
   return found->second;
+}
+
+double Inputs::covariance(const Uncertain& one, const Uncertain& other, bool with_doubts) const {
+  for (const auto& [input, shift] : one.terms) scratch_[input] += shift;
+  double sum = 0;
+  if (&one == &other) {
+    // Squares of sums, so that what cancels gives exactly 0.
+    for (const auto& [input, shift] : one.terms) {
+      const double whole = std::exchange(scratch_[input], 0);
+      if (with_doubts || !is_doubt_[input]) sum += whole * whole;
+    }
+    return sum;
+  }
+  for (const auto& [input, shift] : other.terms) {
+    if (with_doubts || !is_doubt_[input]) sum += shift * scratch_[input];
+  }
+  for (const auto& [input, shift] : one.terms) scratch_[input] = 0;
+  return sum;
+}
+
+double Inputs::error_of(const Uncertain& value) const {
+  return std::sqrt(covariance(value, value, /*with_doubts=*/true));
+}
+
+// Beale's estimator of a ratio. It leaves a part of a whole, and a number over itself, as they are.
+Uncertain Inputs::quotient(Uncertain above, const Uncertain& below) const {
+  const double squared = below.value * below.value;
+  const double variance = covariance(below, below, /*with_doubts=*/false);
+  // No whole number of counts is on this limit, so rounding decides nothing.
+  const bool is_few = variance * (kFewCounts + 0.5) > squared;
+  const double shared = is_few ? covariance(above, below, /*with_doubts=*/false) : 0;
+  above.divide(below);
+  if (!is_few) return above;
+  const double least = squared / (squared + variance);
+  const double value = above.value * least + shared / (squared + variance);
+  // The first-order error is too large by the square of what the value was.
+  const double shrunk = above.value != 0 ? std::clamp(value / above.value, least, 1.0) : least;
+  above.scale(shrunk * shrunk);
+  above.value = value;
+  return above;
 }
 
 size_t Inputs::of_counts(const Counted& counted) {
@@ -108,7 +207,8 @@ size_t Inputs::of_divisors(const Counted& counted) {
 
 Rates::Rates(const Instrument& first, const Ingredients::Term& term,
              const std::optional<MonitorPair>& empty_beam, Inputs& inputs,
-             const FindAcceptance& find_acceptance) {
+             const FindAcceptance& find_acceptance)
+    : inputs_(inputs) {
   for (const Measurement& one : term) {
     Run& run = runs_.emplace_back(Run{&one.detectors, inputs.of_counts(one.detectors)});
     if (one.detectors.monitor) run.divisors_input = inputs.of_divisors(one.detectors);
@@ -122,17 +222,7 @@ Rates::Rates(const Instrument& first, const Ingredients::Term& term,
     run.acceptance = find_acceptance(one);
     run.flux_counts = one.flux->monitor_total();
     run.flux_doubt = monitor_live(*one.flux).doubt_by(monitor_live(*one.flux));
-    size_t input = inputs.of_counts(*one.flux);
-    for (const uint64_t counts : one.flux->counts)
-      run.flux.push_back(Uncertain::counted(static_cast<double>(counts), input++));
-    if (!empty_beam) continue;
-    const Counted& empty = empty_beam->after;
-    if (one.transmission) {
-      apply_ratio(one.transmission->after, one.transmission->before, empty, inputs, run.flux);
-    } else {
-      fill_in_untold(*one.flux, *empty_beam, inputs, run.flux);
-    }
-    apply_ratio(empty_beam->before, empty, empty, inputs, run.flux);
+    run.flux = flux_of(one, empty_beam, inputs);
   }
 }
 
@@ -167,10 +257,17 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
     if (share != 1) doubt += flux_doubt * (1 + doubt);
     const std::span<const double> solid_angles = acceptance->of(row, column);
     amount = 0;
-    for (size_t bin = 0; bin < flux.size(); ++bin) {
-      if (solid_angles[bin] == 0) continue;
-      exposure.add(flux[bin], share * solid_angles[bin]);
-      amount += flux[bin].value * share * solid_angles[bin];
+    for (const auto& [bins, spectrum, first_input, factor] : flux) {
+      double sum = 0;
+      for (size_t bin = bins.begin; bin < bins.end; ++bin) {
+        if (solid_angles[bin] == 0 || spectrum->counts[bin] == 0) continue;
+        const auto counts = static_cast<double>(spectrum->counts[bin]);
+        sum += share * solid_angles[bin] * counts;
+        exposure.terms.push_back(
+            {first_input + bin, share * solid_angles[bin] * factor.value * std::sqrt(counts)});
+      }
+      if (sum > 0) exposure.add(factor, sum);
+      amount += sum * factor.value;
     }
     relative_variance = std::max(0.0, relative_variance - 1 / flux_counts);
   } else {
@@ -189,8 +286,7 @@ Uncertain Rates::at(uint32_t row, uint32_t column) const {
     counts.add(run.counts_in(size_t{own_row} * tile.columns + column));
     run.add_exposure(own_row, column, exposure);
   }
-  if (!runs_.empty()) counts.divide(exposure);
-  return counts;
+  return runs_.empty() ? counts : inputs_.quotient(std::move(counts), exposure);
 }
 
 }  // namespace halvard::gateway

@@ -2,6 +2,7 @@
 
 #include "serve/curves/curve_maker.hpp"
 #include "serve/curves/ki_over_kf.hpp"
+#include "serve/curves/transmission.hpp"
 #include "serve/curves/uncertain.hpp"
 
 namespace halvard::gateway {
@@ -17,19 +18,35 @@ class Inputs {
   size_t of_total(const Counted& counted);
   size_t of_divisors(const Counted& counted);
   size_t of_doubts(const Counted& counted);
-  size_t size() const { return size_; }
+
+  double error_of(const Uncertain& value) const;
+  /// It is NaN unless `below` is above 0. The mean of 1 / n is more than 1 over the mean of n, and
+  /// this takes that bias off: over independent counts, it divides by n + 1.
+  Uncertain quotient(Uncertain above, const Uncertain& below) const;
 
  private:
   size_t take(const std::string& what, const Counted& counted);
+  /// Doubts are bounds, and bias nothing.
+  double covariance(const Uncertain& one, const Uncertain& other, bool with_doubts) const;
 
   std::map<std::string, size_t> firsts_;
-  size_t size_ = 0;
+  std::vector<bool> is_doubt_;
+  /// It has a 0 for each input, between calls.
+  mutable std::vector<double> scratch_;
+};
+
+/// What the beam had at some wavelengths: a monitor's counts in each bin, times one factor.
+struct Flux {
+  Stretch bins;
+  const Counted* spectrum = nullptr;
+  size_t first_input = 0;
+  Uncertain factor{1};
 };
 
 /// One term of a curve: its runs' counts added, over their exposures added.
 class Rates {
  public:
-  /// `term` outlives it.
+  /// `term`, `empty_beam` and `inputs` outlive it.
   Rates(const Instrument& first, const Ingredients::Term& term,
         const std::optional<MonitorPair>& empty_beam, Inputs& inputs,
         const FindAcceptance& find_acceptance);
@@ -48,8 +65,8 @@ class Rates {
     std::shared_ptr<const Acceptance> acceptance;
     /// By cell, if the counts are weighed.
     std::vector<Weighed> weighed;
-    /// By wavelength, the monitor's counts times what they lack of the transmission.
-    std::vector<Uncertain> flux;
+    /// That behind the sample, if there is a transmission.
+    std::vector<Flux> flux;
     /// That monitor's counts of any wavelength, in the pulses of its histogram.
     double flux_counts = 0;
     /// By what fraction one wavelength's part of those may be off.
@@ -59,6 +76,7 @@ class Rates {
     void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure) const;
   };
 
+  const Inputs& inputs_;
   std::vector<Run> runs_;
 };
 

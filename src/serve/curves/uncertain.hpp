@@ -5,7 +5,6 @@
 
 #include <cmath>
 #include <cstdint>
-#include <utility>
 #include <vector>
 
 namespace halvard::gateway {
@@ -38,21 +37,10 @@ struct Uncertain {
     scale(other.value);
     depend_on(other, before);
   }
-  /// It is NaN unless the other is above 0.
+  /// It is NaN unless the other is above 0. Curves use `Inputs::quotient`, which has no bias.
   void divide(const Uncertain& other) {
     scale(other.value > 0 ? 1 / other.value : NAN);
     depend_on(other, -value / other.value);
-  }
-
-  /// `scratch` has a 0 for each input, and is left so.
-  double error(std::vector<double>& scratch) const {
-    double variance = 0;
-    for (const Term& term : terms) scratch[term.input] += term.shift;
-    for (const Term& term : terms) {
-      const double shift = std::exchange(scratch[term.input], 0);
-      variance += shift * shift;
-    }
-    return std::sqrt(variance);
   }
 
  private:

@@ -51,8 +51,9 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
       [shared, acceptances = acceptances_, coarse = view.coarse,
        counted = view.download ? turn->held : nullptr, number = follower_.frame_state().number()] {
         finish_gathering(acceptances->instrument(), *shared);
-        const auto curve = std::make_shared<const Curve>(
-            make_curve(acceptances->instrument(), *shared, std::ref(*acceptances)));
+        const auto curve = std::make_shared<const Curve>(make_curve(acceptances->instrument(),
+                                                                    *shared, std::ref(*acceptances),
+                                                                    acceptances->pixel_notes()));
         Answer answer{.body = encode_curve(*curve, coarse, number)};
         if (counted) answer.curve = {curve.get(), [curve, counted](const Curve* /*own*/) {}};
         return answer;

@@ -1,0 +1,59 @@
+# Dividing by few counts
+
+**Problem.** With 16,000 counts in the 1,600 bins of the empty beam's transmission monitor, I(Q) of an even scatterer was 11% low in every cell, with errors of 2.2% and no note.
+The same events in 16 bins were right. The mean of 1/n is about (1 + 1/μ)/μ. In one cell that is a small part of the error, 1/√μ, so it had seemed harmless. But a cell of
+I(Q) adds up a quotient from every bin of the monitor, and so does anyone's fit of a pattern: the errors average out, and the bias does not.
+
+A curve divided by counts in five places: a transmission's two monitors, a monitor as exposure, a reference, and the sum in an asymmetry.
+
+## One quotient
+
+a / n, where a has a mean of 500 and n of μ. Draws with n = 0 have no value, as in a curve. Each entry is the bias, and then the stated error over the true root mean square error. There were 2 million draws for each.
+
+| μ | a / n | a / (n + ½) | a (1 − 1/n) / n | a / (n + 1) | the same, with the chosen error |
+| --- | --- | --- | --- | --- | --- |
+| 2 | +15.3% (1.93) | −14.6% (2.17) | −69.3% (0.33) | −31.3% (1.63) | (0.89) |
+| 3 | +29.8% (1.55) | +1.3% (1.91) | −48.1% (0.65) | −15.7% (1.95) | (1.13) |
+| 5 | +28.8% (1.28) | +9.7% (1.47) | −19.6% (1.36) | −3.4% (1.62) | (1.05) |
+| 10 | +13.1% (1.03) | +6.0% (1.12) | −2.3% (1.26) | 0.0% (1.19) | (0.99) |
+| 20 | +5.6% (0.98) | +2.7% (1.03) | −0.3% (1.07) | 0.0% (1.06) | (1.00) |
+| 100 | +1.0% (1.00) | +0.5% (1.00) | 0.0% (1.01) | 0.0% (1.01) | (1.00) |
+| 1,000 | +0.1% (1.00) | 0.0% (1.00) | 0.0% (1.00) | 0.0% (1.00) | (1.00) |
+
+n + 1 wins, but adding 1 is wrong for most of a curve's divisors. They are sums of runs with weights, less a background, or they share counts with what they divide, and a run over itself would be n / (n + 1).
+Beale's estimator, (a b + cov(a, b)) / (b² + var b), is the general form. It is a / (n + 1) for independent counts, and exactly a / b for a part of a whole and for a number over itself.
+Every value already carried its dependence on each count, so one function, `Inputs::quotient`, serves all five places. Doubts of the beam are bounds and not noise, so they stay out of its variance.
+
+My first error was the first-order one, scaled as the value is. That is 19% too large at μ = 10. Scaling it twice is right to 5% from μ = 5 on.
+
+Nothing is unbiased for 1/μ as μ goes to 0, so a reference that has under 5 counts in many cells gets a note.
+
+**Above 1,000 counts the quotient is left plain.** The bias is then under 0.1%, and people compare such curves digit by digit with those of other programs. The test against esssans still agrees to 1e-9.
+The step at the limit is a thirtieth of the error there.
+
+**Cost.** Made-up counts without noise no longer give round quotients: 100 over 100 is 0.99. Tests with such counts now state that factor, or have more counts.
+A run that is stopped by a preset of under 1,000 monitor counts has no noise in that divisor, so the correction makes it 1/n too low. That is within its stated error, which has the monitor's too.
+
+## A transmission
+
+1,600 bins, a spectrum that falls evenly to 0, and μ counts in a mean bin of the monitor behind the sample. The transmission falls from 0.9 to 0.6, and the cell takes all wavelengths.
+There were 1,500 draws, and 400 for the pooled estimators from μ = 20 on.
+
+| μ | each bin, plain | each bin, n + 1 | pools of 20 seen, plain | pools of 20 expected, plain | of 5 expected, n + 1 | **of 20 expected, n + 1** | its spread |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5 | +22.2% (0.19) | +107.6% (0.14) | −4.1% (0.80) | −5.4% (0.73) | +3.2% (1.14) | +0.6% (1.02) | 5.7% |
+| 2 | −17.8% (0.20) | +11.6% (0.41) | −4.4% (0.53) | −5.6% (0.45) | +1.3% (1.18) | 0.0% (1.06) | 2.8% |
+| 5 | −16.7% (0.13) | +1.7% (0.94) | −4.1% (0.39) | −5.0% (0.33) | +0.3% (1.19) | 0.0% (1.02) | 1.8% |
+| 10 | −9.5% (0.14) | +0.4% (1.06) | −3.7% (0.31) | −4.3% (0.28) | +0.1% (1.10) | 0.0% (1.02) | 1.3% |
+| 20 | −4.9% (0.18) | +0.1% (1.03) | −3.0% (0.27) | −3.5% (0.24) | +0.1% (1.05) | +0.1% (1.03) | 0.9% |
+| 100 | −1.0% (0.36) | 0.0% (0.90) | −0.9% (0.37) | −0.9% (0.37) | 0.0% (0.89) | 0.0% (0.89) | 0.4% |
+
+Pooling alone only moves the bias to 1/20, and n + 1 alone fails where bins are often empty. One mean transmission for all wavelengths is unbiased in this table, but not for a cell that takes only some:
+beside a Bragg edge from 0.3 to 0.9 it was 51% off, where the chosen estimator was 0.5% off at μ = 5 and 3.8% at μ = 0.5. A fitted polynomial, as Mantid offers, would miss such an edge too, and was not tried.
+
+Pools are cut by what the *other* monitors' spectra lead one to expect, so the counts that a pool is divided by do not choose it. That also tells chance from cause: a pool that should have 20 counts and has none was not measured,
+as where frames overlap at that monitor. Before, every empty bin was taken to be such, and got the mean and a note.
+
+Within a pool, the incident spectrum shares the flux among the bins. A cell's terms are added up pool by pool, since giving each bin its pool's terms would cost the square of the pool's size.
+
+**Tests.** `few_counts_test.cpp`.

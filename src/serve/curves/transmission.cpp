@@ -1,0 +1,45 @@
+#include "serve/curves/transmission.hpp"
+
+#include <numeric>
+
+namespace halvard::gateway {
+namespace {
+
+/// That a stretch should have in each monitor that is divided by. journal/dividing-by-few-counts.md
+/// has the bias of fewer.
+constexpr double kLeastExpectedCounts = 20;
+
+}  // namespace
+
+double Stretch::counts_of(const Counted& monitor) const {
+  const auto own = std::span(monitor.counts).subspan(begin, end - begin);
+  return static_cast<double>(std::reduce(own.begin(), own.end()));
+}
+
+// The other monitors' spectra tell what to expect. Ending a stretch by the counts that it is then
+// divided by would bias it.
+std::vector<Stretch> stretches_of(const Measurement& one, const MonitorPair& empty_beam) {
+  const std::array guides{&one.flux.value(), &empty_beam.before};
+  const Stretch all{0, guides[0]->counts.size()};
+  double fewest = all.counts_of(empty_beam.after);
+  if (one.transmission) fewest = std::min(fewest, all.counts_of(one.transmission->before));
+  const std::array totals{all.counts_of(*guides[0]), all.counts_of(*guides[1])};
+  std::vector<Stretch> stretches;
+  std::array<double, 2> seen{};
+  size_t begin = 0;
+  for (size_t bin = 0; bin < all.end; ++bin) {
+    bool is_enough = false;
+    for (size_t guide = 0; guide < guides.size(); ++guide) {
+      seen[guide] += static_cast<double>(guides[guide]->counts[bin]);
+      is_enough = is_enough || seen[guide] / totals[guide] * fewest >= kLeastExpectedCounts;
+    }
+    if (!is_enough) continue;
+    stretches.push_back({std::exchange(begin, bin + 1), bin + 1});
+    seen = {};
+  }
+  if (stretches.empty()) return {all};
+  stretches.back().end = all.end;
+  return stretches;
+}
+
+}  // namespace halvard::gateway
