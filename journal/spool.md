@@ -60,9 +60,8 @@ At 2191c91, on one machine of 32 cores that other work kept at a load of 45 to 9
 
 ## Known limits
 
-- A missing packet goes undeclared if it was further ahead of the packets after it than any had been before, and no later pulse is
-  told of by the next watermark. That needs damage, or a restart within the packets' delay.
-  Only syncing each packet's pulse before taking it would close that, which no readout can afford.
+- A missing packet went undeclared if it was further ahead of the packets after it than any had been before. We thought that only syncing each packet's pulse would close that.
+  [The clock does](bugs/killed-lifes-packet-from-far-ahead.md), if pulses come in real time.
 - A batch that was refused just before a crash used to be judged again, and tallied twice as `left_out`. Its refusal now moves the cursor (`Spooling.ABatchThatWasRefusedIsNeverSentAgain`).
 - Readings that a full spool drops are not counted. Each gets the outcome `lost`, and the run has the gap and an omission, so no answer is wrong.
 - What it cannot send, it [sets aside](setting-aside.md).

@@ -15,7 +15,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   SpoolLosses losses({.kind = SpoolOptions::kEvents}, {.cursor = input}, 0, {});
   for (SpoolRecord& record : records) {
-    HALVARD_CHECK(losses.prepare(record));
+    HALVARD_CHECK(losses.prepare(record, {}));
     losses.settle(size % 2 == 0);
   }
   for (const Bytes& identity : {input, framed}) {

@@ -1,7 +1,5 @@
 #include "source/spooling.hpp"
 
-#include <gtest/gtest-spi.h>
-
 namespace halvard::sim {
 namespace {
 
@@ -355,20 +353,83 @@ TEST_P(Spooling, ADamagedPulseIsDeclaredThoughItsWatermarkLags) {
   EXPECT_FALSE(saved.contains(45));
 }
 
-TEST_P(Spooling, OpenBugAKilledLifesOnePacketFromFarAheadIsDeclared) {
-  start();
-  play(30);
-  settle();
-  set_away(true);
-  core()->send(tagged_batch(30, 1000, kEvents));
-  rig.world.kill("readout", true);
-  for (const Address& ingest : rig.ingests) rig.world.reset_links(ingest);
+/// The readout is 20 pulses behind the beam, but for one packet.
+class ALaggingReadout : public Spooling {
+ protected:
+  void SetUp() override {
+    // With even seeds, the pulses' times are 37 s ahead of their machine's clock.
+    rig.world.set_clocks("timing-0", {.name = 2, .wall_error = GetParam() % 2 == 0 ? -37s : 0s});
+    Life& timing = rig.connect("timing");
+    start();
+    rig.world.run_for(1s);
+    declare(timing, 0);
+    rig.world.run_for(20 * kPeriod);
+    play(30);
+    settle();
+  }
+
+  void declare(Life& timing, uint64_t pulse) {
+    const Duration now = rig.world.now().time_since_epoch() + World::kWallOffset;
+    timing.core->send({.pulses = {{{pulse}, now.count()}}, .closed = {pulse + 1}});
+    under_way = pulse;
+    rig.world.after(kPeriod, [this, &timing, pulse] { declare(timing, pulse + 1); });
+  }
+
+  /// Returns the packet's pulse.
+  Pulse die_with_a_packet_from_far_ahead() {
+    set_away(true);
+    core()->send(tagged_batch(under_way, 1000, kEvents));
+    rig.world.kill("readout", true);
+    for (const Address& ingest : rig.ingests) rig.world.reset_links(ingest);
+    return {under_way};
+  }
+
+  void expect_only_lost_through(Pulse far) {
+    const PulseRanges lost = finish();
+    EXPECT_FALSE(saved.contains(1000));
+    ASSERT_FALSE(lost.empty());
+    EXPECT_TRUE(lost.back().contains(far));
+    EXPECT_LE(lost.back().end, far + 4);
+  }
+
+  static constexpr Duration kPeriod = 16667us;
+  uint64_t under_way = 0;
+};
+
+TEST_P(ALaggingReadout, DeclaresAKilledLifesOnePacketFromFarAhead) {
+  const Pulse far = die_with_a_packet_from_far_ahead();
+  ASSERT_GE(far.value, tag / 3 + 18);
   set_away(false);
   start();
   play(90);
-  const bool is_missed = contains(finish(), {30}) || saved.contains(1000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_missed), "is_missed");
+  expect_only_lost_through(far);
 }
+
+TEST_P(ALaggingReadout, LosesNoMoreThoughItsNextLifeStaysCutOffForLong) {
+  const Pulse far = die_with_a_packet_from_far_ahead();
+  start();
+  play(90);
+  // Ingest then has that time's dates only in the log.
+  rig.world.run_for(75s);
+  set_away(false);
+  expect_only_lost_through(far);
+}
+
+TEST_P(ALaggingReadout, DeclaresThatPacketWhileTimingIsCutOff) {
+  rig.world.run_for(1s);
+  rig.world.cut("timing-0", "*");
+  rig.world.run_for(500ms);
+  const Pulse far = die_with_a_packet_from_far_ahead();
+  set_away(false);
+  start();
+  play(90);
+  settle();
+  rig.world.mend("timing-0", "*");
+  play(300);
+  expect_only_lost_through(far);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ALaggingReadout, testing::Values(1, 2));
 
 TEST_P(Spooling, ASpoolOfTheLastReleaseIsSentWhole) {
   write_as_the_last_release();

@@ -49,8 +49,10 @@ class Ingest final : public Role {
         context_{env,
                  instrument_,
                  roster_,
+                 *log_,
                  writer_finder_,
                  timing_,
+                 dates_,
                  sensors_,
                  std::move(objection),
                  std::bind_front(&Ingest::must_yield, this)} {

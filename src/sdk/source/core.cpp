@@ -79,7 +79,7 @@ class Core final : public SourceCore {
 
   uint64_t send(Batch batch) override {
     if (!clocks_) {
-      batch.taken.reset();
+      if (batch.lost.empty() || !batch.readings.empty()) batch.taken.reset();
     } else if (!batch.taken && (!batch.readings.empty() || options_.name == kTimingName)) {
       batch.taken = moment_at(env_);
     }
@@ -400,7 +400,7 @@ class Core final : public SourceCore {
       std::optional<Parcel> parcel = parcel_for(sequence, next.batch);
       if (!parcel) break;
       if (clocks_) parcel->meetings = clocks_->take_news(next.clocks);
-      if (next.batch.taken && !next.batch.readings.empty()) {
+      if (next.batch.taken && (!next.batch.readings.empty() || !next.batch.lost.empty())) {
         parcel->given_age_ns = age_of(*next.batch.taken);
       }
       ++in_flight_;

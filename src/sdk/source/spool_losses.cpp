@@ -103,7 +103,7 @@ size_t SpoolLosses::threats_to(const Batch& batch) const {
       std::distance(watermarks_.upper_bound(batch.pulse), watermarks_.end()));
 }
 
-bool SpoolLosses::prepare(SpoolRecord& record) {
+bool SpoolLosses::prepare(SpoolRecord& record, const Moment& taken) {
   Batch& batch = record.batch;
   // A stream may begin with any life's first batch, but with no later one.
   const bool broken = broken_ || !record.follows(last_.value_or(SpoolPlace{record.place.life, 0}));
@@ -132,6 +132,9 @@ bool SpoolLosses::prepare(SpoolRecord& record) {
   // The spool resumes between the parts of a split call.
   batch.continued = false;
   if (mends) declare_break(batch);
+  // A sign-off closes no pulse that has not been told about.
+  if (mends && kind_ == SpoolOptions::kEvents && !batch.sign_off && record.taken_ns != 0)
+    batch.taken = taken;
   if (skips && !mends && batch.closed > closed_) batch.lost.push_back({closed_, batch.closed});
   has_begun_ = has_begun_ || begins;
   // Within one life, only the spool can have made timing's IDs leap.

@@ -23,8 +23,9 @@ bool leaps_from(const Batch& declaration, const Batch& dropped);
 /// Where a record does not follow the one before, as after a crash or damage, nobody knows what lay
 /// between. The next watermark then declares lost every pulse from the saved watermark up to the
 /// highest that has been told about, or that a missing batch can have had, given how far out of
-/// order this source has been, and how far ahead of its watermark. Such a batch travels alone,
-/// since it needs the true watermark and may be refused.
+/// order this source has been, and how far ahead of its watermark. It says when it was taken, so
+/// that ingest can add the pulses that had begun by then. Such a batch travels alone, since it
+/// needs the true watermark and may be refused.
 class SpoolLosses {
  public:
   /// `now` is by the spool's clock.
@@ -38,7 +39,7 @@ class SpoolLosses {
   AsideRecord label(SpoolRecord record);
   /// Gives the next record's batch its cursor, and any loss that it must declare. Returns false,
   /// and changes nothing, if it must wait for earlier outcomes.
-  [[nodiscard]] bool prepare(SpoolRecord& record);
+  [[nodiscard]] bool prepare(SpoolRecord& record, const Moment& taken);
   /// Whether every batch up to `place` has been prepared, or is declared missing.
   bool is_whole_through(SpoolPlace place) const {
     return !broken_ && last_.value_or(SpoolPlace{place.life, 0}) == place;

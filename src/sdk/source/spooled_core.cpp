@@ -351,7 +351,7 @@ class Spooled final : public SpooledCore {
 
   bool pass_on(SpoolRecord& record) {
     const bool has_omission = !record.batch.omission.empty();
-    if (!losses_->prepare(record)) return false;
+    if (!losses_->prepare(record, moment_of(record))) return false;
     sent_.push_back({record.place, record.dropped, record.batch.left_out, record.batch.sign_off});
     const uint64_t programs_own = record.dropped > 0 ? 0 : record.batch.left_out;
     if (record.batch.kept_if_refused) {
@@ -407,7 +407,7 @@ class Spooled final : public SpooledCore {
     SpoolRecord record{.place = {identity_.life, last_number_}};
     if (is_timed_) record.batch.taken = now;
     losses_->note_break();
-    HALVARD_CHECK(losses_->prepare(record));
+    HALVARD_CHECK(losses_->prepare(record, now));
     sent_.push_back({.place = record.place, .damaged = true});
     core_->send(std::move(record.batch));
   }

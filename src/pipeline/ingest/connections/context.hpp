@@ -10,8 +10,10 @@ struct Context {
   Env& env;
   const Instrument& instrument;
   const log::Roster& roster;
+  log::Client& log;
   WriterFinder& writer_finder;
   const TimingView& timing;
+  const PulseDates& dates;
   KnownSensors& sensors;
   /// As for `make_ingest`. It may be empty.
   std::function<std::string(Pulse)> objection;

@@ -33,6 +33,7 @@ Intake::Intake(const Context& context, Link& link, Stream& stream, SourceIndex s
       source_(source),
       ends_(std::move(ends)),
       doubts_(context.instrument, source, context.timing, context.env.now()),
+      crash_losses_(context.env, context.log, context.instrument, context.dates),
       last_sequence_(stream.entry_composer()->state().session.settled.through) {}
 
 void Intake::take(source::Parcel parcel) {
@@ -64,7 +65,7 @@ void Intake::drain() {
                                             source_, stream_.entry_composer()->state().sensors,
                                             next.parcel.batch.readings, next.at);
     if (!early && !next.verdict && !judge_arrival(next)) return;
-    if (early || (next.verdict->refusal.empty() && hold(next))) {
+    if (early || (next.verdict->refusal.empty() && (hold(next) || !extend_loss(next)))) {
       if (!retrying_.waiting()) retrying_ = context_.env.after(kHoldPoll, [this] { drain(); });
       return;
     }
@@ -122,6 +123,12 @@ bool Intake::hold(Arrival& arrival) {
     holding_ = "The disks are full, and what is being freed goes to a stopped run first.";
   }
   return !holding_.empty();
+}
+
+bool Intake::extend_loss(Arrival& arrival) {
+  const StreamState& state = stream_.entry_composer()->state();
+  return !arrival.verdict->refusal.empty() || !context_.instrument.sources[source_].has_events() ||
+         crash_losses_.extend(arrival.parcel, arrival.at, state.era, state.closed);
 }
 
 void Intake::write(Arrival arrival) {

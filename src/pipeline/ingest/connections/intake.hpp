@@ -7,6 +7,7 @@
 #include "formats/source_messages.hpp"
 #include "pipeline/ingest/checks/watermark_doubts.hpp"
 #include "pipeline/ingest/connections/context.hpp"
+#include "pipeline/ingest/placing/crash_losses.hpp"
 #include "pipeline/ingest/stream/stream.hpp"
 
 namespace halvard::ingest {
@@ -46,6 +47,8 @@ class Intake {
   bool judge_arrival(Arrival& arrival);
   /// Whether the parcel has to wait. If it has waited long enough, its verdict becomes a refusal.
   bool hold(Arrival& arrival);
+  /// Returns false while the parcel has to wait for that.
+  bool extend_loss(Arrival& arrival);
   void write(Arrival arrival);
 
   const Context& context_;
@@ -54,6 +57,7 @@ class Intake {
   SourceIndex source_;
   Ends ends_;
   WatermarkDoubts doubts_;
+  CrashLosses crash_losses_;
   std::deque<Arrival> arrivals_;
   std::deque<Written> written_;
   uint64_t last_sequence_;

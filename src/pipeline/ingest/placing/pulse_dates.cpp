@@ -6,6 +6,12 @@
 #include "base/find_pulse.hpp"
 
 namespace halvard::ingest {
+namespace {
+
+/// How much faster than their nominal rate pulses may come.
+constexpr double kRateMargin = 1.01;
+
+}  // namespace
 
 void PulseDates::follow(const Record& record) {
   const auto add = [this](const PulseDate& date) {
@@ -94,14 +100,18 @@ Position PulseDates::find(const ReadingTime& time, Bound bound) const {
   Pulse pulse = last->pulse + (periods > 0 ? 1 : 0);
   if (next != nullptr) pulse = std::max(pulse, std::min(last->pulse + periods, next->pulse - 1));
   const bool sure = is_sure(last) && (bound == Bound::kEarliest || is_sure(next));
-  return dated(periods > 0 ? among_skipped(pulse, sure) : at(pulse, sure));
+  Position position = dated(periods > 0 ? among_skipped(pulse, sure) : at(pulse, sure));
+  if (bound == Bound::kLatest && next == nullptr) {
+    position.counted_on =
+        last->pulse + static_cast<uint64_t>(static_cast<double>(periods) * kRateMargin);
+  }
+  return position;
 }
 
 Pulse PulseDates::count_back(const ReadingTime& time, Bound bound) const {
-  constexpr double kMargin = 1.01;
   const double since_ns =
       dates_.empty() ? 0 : static_cast<double>(time.since(dates_.front(), bound).ns);
-  const double pulses = 1 + std::max(-since_ns / period_ns_ * kMargin, 0.0);
+  const double pulses = 1 + std::max(-since_ns / period_ns_ * kRateMargin, 0.0);
   return origin() - static_cast<uint64_t>(std::min(pulses, static_cast<double>(origin().value)));
 }
 
@@ -111,6 +121,17 @@ Duration PulseDates::shortfall(const ReadingTime& time) const {
   if (date == dates_.end()) return {};
   const int64_t needed_ns = date->pulse < horizon_ ? static_cast<int64_t>(period_ns_) + 1 : 0;
   return std::max(Duration(time_between(time.since(*date, Bound::kClosing).ns, needed_ns)), {});
+}
+
+bool PulseDates::keeps_pace() const {
+  constexpr size_t kDates = 64;
+  constexpr double kMostError = 0.25;
+  if (dates_.size() < 2) return false;
+  const PulseDate& first = dates_[dates_.size() - std::min(dates_.size(), kDates)];
+  const PulseDate& last = dates_.back();
+  const double due_ns = static_cast<double>(last.pulse - first.pulse) * period_ns_;
+  const auto took_ns = static_cast<double>(time_between(first.earliest_ns, last.earliest_ns));
+  return first.clock == last.clock && std::abs(took_ns - due_ns) <= kMostError * due_ns;
 }
 
 bool PulseDates::can_date(const ReadingTime& time) const {

@@ -29,6 +29,9 @@ struct Position {
   Pulse last_skipped;
   /// For `Bound::kEarliest`: the moment by timing's own clock, or 0 if that is not known.
   int64_t time_ns = 0;
+  /// For `Bound::kLatest` and a moment beyond the last date: how far a steady beam has come by
+  /// then.
+  Pulse counted_on;
 };
 
 /// The dates of a stretch of one era's pulses, as the timing stream records them.
@@ -60,6 +63,8 @@ class PulseDates {
   Duration shortfall(const ReadingTime& time) const;
   /// Whether waiting for more pulses can tell where the moment lies.
   bool can_date(const ReadingTime& time) const;
+  /// Whether its last pulses were given at the beam's pace, whatever times they state.
+  bool keeps_pace() const;
   Position at(Pulse pulse, bool is_sure) const;
 
  private:
