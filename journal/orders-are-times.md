@@ -33,6 +33,26 @@ The made-up pulses are held, so that they count towards no preset. Otherwise a r
 - **A change of banks is never timed.** Hosts restart on its answer, so it must not be dropped later.
 - **Processes read their host's level every second, not every ten.** The new bridge is refused at level 3, and whoever raises the level starts it next.
 
+## A scan through the bridge
+
+Eleven points of 0.5 s with Python's `count`, on mock brokers. A detector and a monitor each have the stated rate, and send nothing for an empty pulse. The figures are the seconds of beam between two points,
+as median and worst of ten. The two programs ran side by side, once, on a machine with a load of 150, so they are rough.
+
+| events a second | `disorder_ms` | asking for the present | orders as times |
+| --- | --- | --- | --- |
+| 600 | 1000 | 1.6, 6.5 | 1.6, 2.1 |
+| 5 | 1000 | 2.0, 7.4 | 1.7, 2.3 |
+| 5 | 200 | 1.5, 7.3 | 1.2, 2.0 |
+| 1 | 1000 | 5.0, 7.6 | 4.2, 7.0 |
+
+The wait for a start's pulse costs nothing here, since the point is counting meanwhile. What is left is the wait until each producer has sent past the point's end.
+
+## What went wrong while building it
+
+The code that serves an older bridge takes any watermark of a source that is asked nothing for an answer about the present. So after a reconnection it released the waiting starts, and runs began up to 5 s early. The test with new ingests and the random one both showed it.
+
+The session's lead added one byte to every entry of every source, which a test of the state's size caught. It is now written only where it is set.
+
 ## What it rests on
 
 The ingest's wall clock and the declared lead. If the pulses' clock is behind its declaration, orders act that much late, and `status` says so once one has waited for 10 s. If it is ahead by more than the bridge's lag, they act at the first open pulse.

@@ -16,6 +16,9 @@ Runs that are queued already still begin, which is 32 at most. So do those that 
 The test that pinned the bug asked for 256 MiB, the size of a message, which stopped mattering when checkpoints went in parts. That is about 80 full runs of a million bins, so a dead monitor would have ended a night's scan
 to save less than a gateway's pictures may take.
 
+**Measured.** On a running cluster with a silent monitor, runs of 9 pulses were started until the 4,114th was refused. That is ten minutes of pulses. Frames of the other source kept coming, at most 67 pulses behind on a busy machine.
+Each root grew from 20 to 330 MiB, and each gateway from 20 to 114. After the monitor was closed, a start was accepted 32 s later.
+
 **Not built.** Leaving the totals in the frame stream, and summing them again when a run ends, would need no refusal. But every gateway answers from them, and each would need that read. Each checkpoint still sends all the totals again.
 
 **Test.** `RunTotals.OfRunsThatWaitAreFullAtTheStatedLimitUntilOneFinishes` and `LiveStateTest.NoRunMayStartWhileThoseThatWaitHoldAllThatTheyMay`.

@@ -356,6 +356,7 @@ TEST_F(TimedStop, GivenAgainSparesTheQueuedRun) {
   EXPECT_EQ(give({.kind = Kind::kStopRun}).reply.run, 1);
   expect_the_queued_run_to_have_its_own_pulses();
   EXPECT_EQ(plan_of(1).end, Pulse{stop});
+  EXPECT_EQ(history().size(), 3) << "two starts and one stop";
 }
 
 TEST_F(TimedStop, GivenAgainOnceTimingHasLeftEndsTheRunWhereItStands) {
@@ -396,7 +397,8 @@ TEST_F(TimedStop, IsAProblemInTheReportOnceItHasWaitedLong) {
   };
   EXPECT_THAT(problems(), testing::IsEmpty());
   rig.world.run_for(10s);
-  EXPECT_THAT(problems(), testing::ElementsAre(testing::HasSubstr("An order has waited 15 s")));
+  EXPECT_THAT(problems(),
+              testing::ElementsAre(testing::HasSubstr("An order has waited over 10 s")));
 }
 
 TEST_F(TimedOrders, AStartThatWaitedForAnOlderBridgeWaitsForTheTimeOfTheNewOne) {

@@ -124,7 +124,9 @@ CommandReply OrderDesk::answer(const Command& command) {
     state_.answers.push_back({reply, book_.next()});
     if (timeline_ != nullptr && find_timed(command.id, *state_.timing) != nullptr) {
       if (changes_settings(command)) given = set_apart(state_.timing->timed.back(), book_.next());
-    } else if (timeline_ != nullptr && reply.error.empty()) {
+    } else if (timeline_ != nullptr && reply.error.empty() &&
+               (!reply.awaits_pulse || command.lasting)) {
+      // A stop that repeats a waiting one has no effect, and is noted only to keep its answer.
       given = add_to_history(command, reply, book_.label_ns());
     }
   }
@@ -228,6 +230,7 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
 /// Once timing has left, whoever stops a run again, or has closed timing, gives the wait up.
 CommandReply OrderDesk::save_timed(Command command, Record& record) {
   TimingState& timing = *state_.timing;
+  const int64_t now_ns = utc_ns_();
   const bool has_left = !state_.session.ended.empty();
   const auto is_stop = [](const Command& one) { return one.kind == Command::Kind::kStopRun; };
   const bool stops_again =
@@ -240,8 +243,8 @@ CommandReply OrderDesk::save_timed(Command command, Record& record) {
           ? repeated->foreseen
           : accept_timed(instrument_, timeline_->settings(), state_.closed,
                          {.command = std::move(command),
-                          .time_ns = time_after(utc_ns_(), *state_.session.pulse_clock_lead_ns),
-                          .given_ns = book_.label_ns()},
+                          .time_ns = time_after(now_ns, *state_.session.pulse_clock_lead_ns),
+                          .given_ns = now_ns},
                          timing, record);
   if (!gives_up || !reply.error.empty()) return reply;
   give_up_timed_stops(state_.closed, timing);

@@ -330,10 +330,10 @@ std::optional<std::string> Stream::problem_of_timed_orders() const {
       -measure_lead(env_, time_after(time_ns, -*state.session.pulse_clock_lead_ns));
   if (waited < kUsualOrderWait) return std::nullopt;
   return fmt::format(
-      "An order has waited {:.0f} s for the pulses to reach its time. The bridge is away or "
+      "An order has waited over {:.0f} s for the pulses to reach its time. The bridge is away or "
       "behind, "
       "its producers are silent, or their clock is behind the declared one.",
-      to_seconds(waited));
+      to_seconds(kUsualOrderWait));
 }
 
 CommandReply Stream::obey(const WriterTask& order) {
