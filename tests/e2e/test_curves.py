@@ -192,7 +192,7 @@ def test_an_orso_file_claims_no_polarization(lab, tmp_path):
     lab.run("curve", "x", "wavelength", *options, "--output", tmp_path / "r.ort")
     assert '"polarization":null' in (tmp_path / "r.ort").read_text()
     polarization, reflectivity = run_with_scipp(lab, READ_BY_ORSOPY, tmp_path / "r.ort").split()
-    assert (polarization, float(reflectivity)) == (b"None", approx(0.3))
+    assert (polarization, float(reflectivity)) == (b"None", approx(0.3 * fair(400)))
 
 
 def test_patterns_are_saved_as_xye_gsas_and_csv(lab, tmp_path):
