@@ -58,3 +58,14 @@ Absorption, multiple scattering, smoothing vanadium, fitted transmissions, resol
 It stays refused on an axis that goes by direction, since the strip's Qz is not the peak's.
 
 **A wholly masked group** was 0 ± 0, like any empty cell. That is its true count, and sums over groups need it, so it keeps that value and gets a note.
+
+**The last cell of an I(Q) was 30% low.** It has only the shortest wavelengths, which are one end of a bin of the monitor, and the spectrum rose steeply there but was taken to be even. For a cell with the first half of a bin, by numpy:
+
+| spectrum, bin of 0.25 Å | even | with a slope |
+| --- | --- | --- |
+| A cold Maxwellian at 2 Å | −17.6% | −1.4% |
+| A ramp from the bin's edge | −50% | −20% |
+| A chopper's edge, 0.08 Å soft | −48% | −22% |
+
+So the acceptance also keeps each weight's first moment, which takes half as much memory again, and a bin has the limited mean of the slopes to its neighbours. Half the difference of those two goes into the error, since no coarse histogram can tell where in a bin an edge is.
+An edge in the very middle of a bin looks like a ramp, and is still missed.

@@ -4,6 +4,7 @@
 
 #include <numbers>
 
+#include "model/instrument/histogram.hpp"
 #include "model/instrument/load.hpp"
 #include "serve/curves/curve_maker.hpp"
 
@@ -114,6 +115,44 @@ TEST(AnAcceptance, OfACubesFaceIsASixthOfTheSphereWithinTheBand) {
   const std::array in_band{0.5, 1.0, 1.0, 0.0};
   for (size_t bin = 0; bin < in_band.size(); ++bin)
     EXPECT_NEAR(total_of(acceptance, tile, bin), in_band[bin] * std::numbers::pi / 3, 1e-4) << bin;
+}
+
+TEST(ACurve, IsLevelInCellsThatHaveOnlyOneEndOfABinOfASteepSpectrum) {
+  const Instrument instrument = flat_panel();
+  const auto neutrons_below = [](double wavelength) {
+    return 1e9 * std::pow(std::max(wavelength - 2, 0.0), 2);
+  };
+  const auto counted_in = [&](const Axis& axis) {
+    Counted made{.spec = {1, "h", axis},
+                 .extent = {Pulse{1}, Pulse{2}, 1, true, {1, 1, 1, std::vector<Tallies>(4)}},
+                 .monitor = 2};
+    made.tile = whole_of(instrument, made.spec);
+    const std::vector<double> edges = bin_edges(axis);
+    for (uint32_t bin = 0; bin < axis.bins; ++bin)
+      made.counts.push_back(
+          std::llround(neutrons_below(edges[bin + 1]) - neutrons_below(edges[bin])));
+    made.divisors.assign(
+        axis.bins, static_cast<double>(made.extent.exposure.tallies[2].saved = 4'000'000'000));
+    return made;
+  };
+  Acceptances acceptances(instrument);
+  const Measurement one{counted_in({Quantity::kWavelength, 2, 4, 12}),
+                        counted_in({Quantity::kWavelength, 2, 4, 4}),
+                        {},
+                        2};
+  const Curve curve = make_curve(instrument, {parse_recipe({{"incident", "m"}}), {one}},
+                                 std::ref(acceptances), acceptances.pixel_notes());
+  for (const double value : curve.values) EXPECT_NEAR(value * 2 * std::numbers::pi / 3, 1, 1e-3);
+
+  // Beside an empty bin, the slope is in doubt.
+  const Measurement edge{counted_in({Quantity::kWavelength, 2, 2.25, 1}),
+                         counted_in({Quantity::kWavelength, 1.5, 4, 5}),
+                         {},
+                         2};
+  const Curve first = make_curve(instrument, {parse_recipe({{"incident", "m"}}), {edge}},
+                                 std::ref(acceptances), acceptances.pixel_notes());
+  EXPECT_NEAR(first.values.at(0), 3 / (2 * std::numbers::pi), 1.3 * first.errors.at(0));
+  EXPECT_LT(first.errors.at(0), 0.25 * first.values.at(0));
 }
 
 TEST(ACurve, ThatIsTooLargeIsRefusedWithItsSizeBeforeAnyWork) {

@@ -81,10 +81,13 @@ Acceptance::Acceptance(const Instrument& described, const HistogramSpec& spec, c
       edges_(bin_edges(wavelengths)) {
   for (size_t bin = 0; bin < bins(); ++bin) {
     double& width = widths_.emplace_back(edges_[bin + 1] - edges_[bin]);
+    double& middle = middles_.emplace_back(edges_[bin] + width / 2);
     if (!monitor_path_m) continue;
     const auto [least, most] = told_after(*monitor_path_m);
     const double told = std::min(edges_[bin + 1], most) - std::max(edges_[bin], least);
-    if (told > kLeastPartOfBin * width) width = told;
+    const bool is_told = told > kLeastPartOfBin * width;
+    middle = is_told ? std::max(edges_[bin], least) + told / 2 : NAN;
+    if (is_told) width = told;
   }
   LastingTables tables(described);
   std::vector<Axis> axes = spec.axes();
@@ -108,6 +111,7 @@ Acceptance::Acceptance(const Instrument& described, const HistogramSpec& spec, c
     take_last_axis(tile.origin % tile.group_bins / layer_bins, tile.layers, tile.layers);
   if (!tile.is_map) row_stride_ = std::exchange(size, size * tile.rows);
   weights_.resize(size);
+  leanings_.resize(size);
 }
 
 void Acceptance::add_pixels(const HistogramSpec& spec, const Tile& tile,
@@ -156,13 +160,34 @@ void Acceptance::add(std::span<const Pixel> pixels) {
     for (const double wavelength : steps_through(edges_[bin], edges_[bin + 1])) {
       move_to(wavelength, pixels);
       for (size_t at = 0; at < pixels.size(); ++at) {
-        if (steps_[at] > 0) {
-          spread(at, pixels[at].row * row_stride_ + bin,
-                 pixels[at].solid_angle * steps_[at] / widths_[bin]);
-        }
+        if (steps_[at] > 0) spread(pixels[at], at, bin);
       }
     }
   }
+}
+
+// The mean of the slopes to the two sides, but at most twice the lesser, so that no bin's line goes
+// past its neighbour.
+std::vector<Slope> Acceptance::slopes_of(std::span<const uint64_t> counts) const {
+  const auto density = [&](size_t bin) { return static_cast<double>(counts[bin]) / widths_[bin]; };
+  std::vector<Slope> slopes(bins());
+  for (size_t bin = 0; bin < bins(); ++bin) {
+    const auto slope_to = [&](size_t other) {
+      if (other >= bins()) return std::nan("");
+      return (density(other) - density(bin)) / (middles_[other] - middles_[bin]) * widths_[bin] *
+             widths_[bin];
+    };
+    double left = slope_to(bin - 1);
+    double right = slope_to(bin + 1);
+    if (std::isnan(left)) left = right;
+    if (std::isnan(right)) right = left;
+    if (!(left * right > 0)) continue;
+    const double most =
+        2 * std::min({std::abs(left), std::abs(right), static_cast<double>(counts[bin])});
+    slopes[bin] = {std::clamp((left + right) / 2, -most, most),
+                   std::min(std::abs(right - left) / 2, most)};
+  }
+  return slopes;
 }
 
 std::ranges::minmax_result<double> Acceptance::told_after(double path_m) const {
@@ -215,12 +240,15 @@ void Acceptance::move_to(double wavelength, std::span<const Pixel> pixels) {
 }
 
 // The step is a straight line through the cells, and each gets the part of it that lies within.
-void Acceptance::spread(size_t pixel, size_t first, double weight) {
+void Acceptance::spread(const Pixel& pixel, size_t at, size_t bin) {
+  // These two are in widths of the bin, and the second counts from its middle.
+  const double length = steps_[at] / widths_[bin];
+  const double start = (reached_[at] - middles_[bin]) / widths_[bin] - length;
   double done = 0;
   double last = 1;
   for (const Side& side : sides_) {
-    const double from = side.from[pixel];
-    const double way = side.to[pixel] - from;
+    const double from = side.from[at];
+    const double way = side.to[at] - from;
     if (!std::isfinite(way) || (way == 0 && (from < 0 || from >= side.end))) return;
     if (std::min(from, from + way) >= 0 && std::max(from, from + way) < side.end) continue;
     done = std::max(done, std::min(-from / way, (side.end - from) / way));
@@ -228,11 +256,11 @@ void Acceptance::spread(size_t pixel, size_t first, double weight) {
   }
   constexpr double kJustAfter = 1e-9;
   while (done + kJustAfter < last) {
-    size_t index = first;
+    size_t index = pixel.row * row_stride_ + bin;
     double until = last;
     for (const Side& side : sides_) {
-      const double from = side.from[pixel];
-      const double way = side.to[pixel] - from;
+      const double from = side.from[at];
+      const double way = side.to[at] - from;
       const double cell =
           std::floor(std::clamp(from + way * (done + kJustAfter), 0.0, side.end * (1 - 1e-15)));
       index += static_cast<size_t>(cell) * side.stride;
@@ -240,7 +268,11 @@ void Acceptance::spread(size_t pixel, size_t first, double weight) {
     }
     // Only rounding on an edge can keep it from getting on.
     if (until <= done) until = last;
-    weights_[index] += weight * (until - std::exchange(done, until));
+    const double weight = pixel.solid_angle * length * (until - done);
+    const double offset = start + length * (done + until) / 2;
+    weights_[index] += weight;
+    if (std::abs(offset) <= 0.5) leanings_[index] += static_cast<float>(weight * offset);
+    done = until;
   }
 }
 

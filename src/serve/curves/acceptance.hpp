@@ -21,8 +21,16 @@ struct AcceptanceSize {
 AcceptanceSize size_of_acceptance(const Instrument& described, const HistogramSpec& spec,
                                   const Tile& tile, const Axis& wavelengths);
 
+/// How much a spectrum rises across one bin, in counts, and by how much that may be off.
+struct Slope {
+  double rise = 0;
+  double doubt = 0;
+};
+
 class Acceptance {
  public:
+  static constexpr size_t kWeightBytes = sizeof(double) + sizeof(float);
+
   struct Pixel {
     PixelGeometry geometry;
     double solid_angle = 0;
@@ -40,17 +48,23 @@ class Acceptance {
   /// Adds all that the tile counts, but for the masked. Throws `Error`.
   void add_pixels(const HistogramSpec& spec, const Tile& tile, const std::vector<PixelRange>& mask);
 
-  /// In steradians, by bin of wavelength. A bin's neutrons are spread evenly over the part of it
+  /// In steradians, by bin of wavelength, for neutrons that are spread evenly over the part of it
   /// that the monitor counts.
   std::span<const double> of(uint32_t row, uint32_t column) const {
     return std::span(weights_).subspan(row * row_stride_ + column * column_stride_, bins());
   }
+  /// What to add to those for each unit of the bin's slope. A cell may have only one end of a bin.
+  std::span<const float> leaning_of(uint32_t row, uint32_t column) const {
+    return std::span(leanings_).subspan(row * row_stride_ + column * column_stride_, bins());
+  }
+  /// By bin. It takes them from the neighbours, and they are 0 at a peak or a dip.
+  std::vector<Slope> slopes_of(std::span<const uint64_t> counts) const;
   /// Of the wavelengths at which frames overlap after that path, the part that a pixel counts.
   double counted_part_of_overlap(double path_m) const;
   /// Under a band with no end, the wavelength from which the incident monitor takes neutrons for
   /// the next pulse's, if a pixel still tells them.
   std::optional<double> monitor_wraps_from() const;
-  size_t bytes() const { return weights_.size() * sizeof(double); }
+  size_t bytes() const { return weights_.size() * kWeightBytes; }
 
  private:
   /// One of the axes that a pixel and a wavelength decide. Places along it count in cells.
@@ -68,8 +82,8 @@ class Acceptance {
   std::ranges::minmax_result<double> told_after(double path_m) const;
   size_t bins() const { return edges_.size() - 1; }
   void move_to(double wavelength, std::span<const Pixel> pixels);
-  /// `first` is the index of the weight that it would add to in the first cell of each side.
-  void spread(size_t pixel, size_t first, double weight);
+  /// Shares the pixel's last step, which is in that bin, among the cells.
+  void spread(const Pixel& pixel, size_t at, size_t bin);
 
   const Instrument* described_;
   std::optional<Band> band_;
@@ -79,11 +93,14 @@ class Acceptance {
   std::vector<double> edges_;
   /// By bin, of its part that the monitor counts.
   std::vector<double> widths_;
+  /// The middles of those parts, or NaN where it counts none.
+  std::vector<double> middles_;
   std::vector<Side> sides_;
   /// They are 0 for an axis of the pulse.
   size_t row_stride_ = 0;
   size_t column_stride_ = 0;
   std::vector<double> weights_;
+  std::vector<float> leanings_;
   std::unique_ptr<EventColumns> columns_ = std::make_unique<EventColumns>();
   /// By pixel, the wavelength that it has come to within its band, and the last step.
   std::vector<double> reached_;

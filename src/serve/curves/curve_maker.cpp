@@ -17,7 +17,7 @@ namespace {
 constexpr uint64_t kMaxPixelSteps = 500'000'000;
 constexpr uint64_t kMaxWeights = uint64_t{1} << 26;
 /// All of one curve's fit, so that asking for it again costs nothing.
-constexpr size_t kKeptAcceptanceBytes = kMaxWeights * sizeof(double) + (size_t{16} << 20);
+constexpr size_t kKeptAcceptanceBytes = kMaxWeights * Acceptance::kWeightBytes + (size_t{16} << 20);
 
 /// A checksum of all that the measurement's acceptance depends on.
 uint64_t acceptance_key(const Measurement& measurement) {

@@ -223,6 +223,13 @@ Rates::Rates(const Instrument& first, const Ingredients::Term& term,
     run.flux_counts = one.flux->monitor_total();
     run.flux_doubt = monitor_live(*one.flux).doubt_by(monitor_live(*one.flux));
     run.flux = flux_of(one, empty_beam, inputs);
+    std::vector<uint64_t> spectrum;
+    for (const Flux& flux : run.flux) {
+      std::ranges::copy(
+          std::span(flux.spectrum->counts).first(flux.bins.end).subspan(flux.bins.begin),
+          std::back_inserter(spectrum));
+    }
+    run.slopes = run.acceptance->slopes_of(spectrum);
   }
 }
 
@@ -251,20 +258,24 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
   }
   double amount = divisor;
   double relative_variance = 1 / std::min(divisor, detectors->monitor_total());
+  double of_slopes = 0;
   if (acceptance) {
     // The cell may have had only some of the pulses that the spectrum is of.
     const double share = divisor / flux_counts;
     if (share != 1) doubt += flux_doubt * (1 + doubt);
     const std::span<const double> solid_angles = acceptance->of(row, column);
+    const std::span<const float> leanings = acceptance->leaning_of(row, column);
     amount = 0;
     for (const auto& [bins, spectrum, first_input, factor] : flux) {
       double sum = 0;
       for (size_t bin = bins.begin; bin < bins.end; ++bin) {
         if (solid_angles[bin] == 0 || spectrum->counts[bin] == 0) continue;
         const auto counts = static_cast<double>(spectrum->counts[bin]);
-        sum += share * solid_angles[bin] * counts;
-        exposure.terms.push_back(
-            {first_input + bin, share * solid_angles[bin] * factor.value * std::sqrt(counts)});
+        const double neutrons =
+            share * (solid_angles[bin] * counts + leanings[bin] * slopes[bin].rise);
+        of_slopes += share * factor.value * std::abs(leanings[bin]) * slopes[bin].doubt;
+        sum += neutrons;
+        exposure.terms.push_back({first_input + bin, neutrons * factor.value / std::sqrt(counts)});
       }
       if (sum > 0) exposure.add(factor, sum);
       amount += sum * factor.value;
@@ -274,7 +285,8 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
     exposure.value += divisor;
   }
   exposure.terms.push_back({divisors_input + cell, amount * std::sqrt(relative_variance)});
-  if (doubt > 0) exposure.terms.push_back({doubts_input + cell, amount * doubt});
+  if (const double off = amount * doubt + of_slopes; off > 0)
+    exposure.terms.push_back({doubts_input + cell, off});
 }
 
 Uncertain Rates::at(uint32_t row, uint32_t column) const {

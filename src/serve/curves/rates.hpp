@@ -67,6 +67,8 @@ class Rates {
     std::vector<Weighed> weighed;
     /// That behind the sample, if there is a transmission.
     std::vector<Flux> flux;
+    /// By bin, that of the spectrum which its flux has.
+    std::vector<Slope> slopes;
     /// That monitor's counts of any wavelength, in the pulses of its histogram.
     double flux_counts = 0;
     /// By what fraction one wavelength's part of those may be off.
