@@ -19,6 +19,9 @@ to save less than a gateway's pictures may take.
 **Measured.** On a running cluster with a silent monitor, runs of 9 pulses were started until the 4,114th was refused. That is ten minutes of pulses. Frames of the other source kept coming, at most 67 pulses behind on a busy machine.
 Each root grew from 20 to 330 MiB, and each gateway from 20 to 114. After the monitor was closed, a start was accepted 32 s later.
 
+Through the Kafka bridge, a monitor's producer held its messages for ten minutes of real time while 19 runs of 25 s were taken, at only 360 events a second. The newest frame was under 3.5 s old whenever it was looked at, but for a stall of the machine's disk.
+The leading root grew from 21 to 61 MiB, and the bridge from 26 to 31. All runs finished 4.5 s after the producer came back, with exact counts and no gap. This was not done at the full rate.
+
 **Not built.** Leaving the totals in the frame stream, and summing them again when a run ends, would need no refusal. But every gateway answers from them, and each would need that read. Each checkpoint still sends all the totals again.
 
 **Test.** `RunTotals.OfRunsThatWaitAreFullAtTheStatedLimitUntilOneFinishes` and `LiveStateTest.NoRunMayStartWhileThoseThatWaitHoldAllThatTheyMay`.
