@@ -33,3 +33,16 @@ On 1,500 random packs, with stagger, gaps, lean, curvature, four ways of numberi
 Pixels are taken to tile a surface. Staggered tubes share their bank's width equally, though a real front tube shades the one behind, and a tube is taken for a flat strip. Both are a pixel's efficiency, which a reference corrects.
 
 **Tests.** `solid_angles_test.cpp`.
+
+## What an independent test found
+
+A model that had not seen the code tried 30 banks. Three kinds were worse than under the old rule, and one no better.
+
+| bank | was | cause | is |
+| --- | --- | --- | --- |
+| Tubes calibrated one by one, each slid 4 mm or stretched 2% | Refused | Steps across the tubes were judged with their part along them, which spans no area. | 1.000 |
+| Pairs of tubes in one plane, with gaps | 2.18 | They passed for two layers. | 1.000 |
+| Rings of 24 sectors | 0.955 | A chord over several steps cuts the bend. | 0.988 |
+| Places rounded to 1 mm, with a pitch of 4.1 mm | 0.964 over the bank | Most steps are exactly 4 mm, so each of 5 passed for a gap. The table's decimals now set the least tolerance. | 0.998 |
+
+Still refused: three or four tubes with a gap among them, a lone tube beyond a gap, rings of 8 sectors, and depths that scatter by 40% of a pixel. Where stretches of two pixel sizes meet, the pixel between takes one size or the other.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <random>
 
 #include "instrument/tube_packs.hpp"
@@ -79,20 +80,61 @@ TEST(SolidAngles, OfAnyPacksOfTubesAreRightHoweverTheyAreNumbered) {
   }
 }
 
+/// Sixteen upright tubes of 64 pixels in a plane. Returns the greatest part by which one is off.
+double worst_in_plane(const std::function<double(int)>& x_of,
+                      const std::function<double(int, int)>& y_of,
+                      const std::function<double(int)>& area_of) {
+  std::vector<Position> places;
+  for (int id = 0; id < 1024; ++id) places.push_back({x_of(id / 64), y_of(id / 64, id % 64), 2});
+  const std::vector<double> found = solid_angles_in(places, 16, kUpright);
+  double worst = 0;
+  for (int id = 0; id < 1024; ++id) {
+    const double right =
+        area_of(id / 64) * 2 / std::pow(std::hypot(places[id][0], places[id][1], 2), 3);
+    worst = std::max(worst, std::isnan(found[id]) ? HUGE_VAL : std::abs(found[id] / right - 1));
+  }
+  return worst;
+}
+
+TEST(SolidAngles, OfTubesThatAreCalibratedOneByOneHaveTheirOwnHeights) {
+  const auto height = [](int tube) { return 0.004 * (1 + 0.03 * std::sin(tube * tube)); };
+  EXPECT_LT(worst_in_plane([](int tube) { return 0.008 * tube; },
+                           [&](int tube, int row) {
+                             return height(tube) * row + 0.006 * std::cos(7 * tube * tube);
+                           },
+                           [&](int tube) { return 0.008 * height(tube); }),
+            1e-6);
+}
+
+TEST(SolidAngles, LeaveOutTheGapsBetweenPairsOfTubes) {
+  for (const double gap : {0.002, 0.03}) {
+    const auto x_of = [&](int tube) { return 0.0127 * tube + gap * std::floor(tube / 2.0); };
+    EXPECT_LT(worst_in_plane(
+                  x_of, [](int /*tube*/, int row) { return 0.008 * row; },
+                  [](int /*tube*/) { return 0.0127 * 0.008; }),
+              1e-6)
+        << gap;
+  }
+}
+
+TEST(SolidAngles, TakeNoRoundingToMillimetresForGaps) {
+  EXPECT_LT(worst_of({.rounding = 1e-3}, 48, kUpright), 0.04);
+}
+
 TEST(SolidAngles, FollowPixelsThatGrowAlongTheirLines) {
   std::vector<Position> places;
   for (int ring = 0; ring < 30; ++ring) {
-    for (int sector = 0; sector < 90; ++sector) {
-      const double angle = sector * std::numbers::pi / 45;
+    for (int sector = 0; sector < 30; ++sector) {
+      const double angle = sector * std::numbers::pi / 15;
       const double radius = 0.1 + 0.01 * ring;
       places.push_back({radius * std::cos(angle), radius * std::sin(angle), 2});
     }
   }
-  const std::vector<double> found = solid_angles_in(places, 90);
+  const std::vector<double> found = solid_angles_in(places, 30);
   for (size_t at = 0; at < places.size(); ++at) {
     const double radius = std::hypot(places[at][0], places[at][1]);
     const double right =
-        radius * std::numbers::pi / 45 * 0.01 * 2 / std::pow(std::hypot(radius, 2), 3);
+        radius * std::numbers::pi / 15 * 0.01 * 2 / std::pow(std::hypot(radius, 2), 3);
     ASSERT_NEAR(found[at] / right, 1, 0.01) << at;
   }
 }

@@ -75,7 +75,12 @@ std::optional<uint32_t> length_of_lines(const std::vector<Position>& places) {
 struct SolidAngles::Line {
   bool has(int offset) const { return offset >= -before && offset <= after; }
   const Position& at(int offset) const { return own[offset * spacing]; }
-  Position step(int from, int to) const { return minus(at(to), at(from)); }
+  Position chord(int from, int to) const { return minus(at(to), at(from)); }
+  Position step(int from, int to) const { return without_slide(chord(from, to)); }
+  Position without_slide(const Position& way) const {
+    const double along = dot(way, tube);
+    return {way[0] - along * tube[0], way[1] - along * tube[1], way[2] - along * tube[2]};
+  }
 
   /// How much the steps to either side of that place differ.
   double unevenness(int middle, int stride) const {
@@ -99,28 +104,56 @@ struct SolidAngles::Line {
                             [&](int middle) { return unevenness(middle, stride); });
   }
 
+  /// The nearer of the two neighbours.
+  int nearer() const {
+    return !has(-1) || (has(1) && norm(step(0, 1)) < norm(step(-1, 0))) ? 1 : -1;
+  }
+
+  /// By how much a step of that length may differ from the next, and yet be no gap.
+  double slack_of(const Pattern& pattern, double length) const {
+    return std::max(pattern.tolerance * length, std::min(1.5 * rounding, length / 3));
+  }
+
+  /// If pairs of pixels lie in one plane with gaps between them, how many would fill that step.
+  double pairs_in(const Position& pitch, double unevenness) const {
+    const Position whole = without_slide(pitch);
+    const Position own = step(0, nearer());
+    const bool is_flat = norm(cross(own, whole)) < 0.1 * norm(own) * norm(whole);
+    const double gap = norm(whole) - 2 * norm(own);
+    const bool has_gap =
+        gap > std::max(1.5 * rounding, (kLeastTolerance + 4 * unevenness) * norm(whole));
+    return is_flat && has_gap && norm(own) > 0.1 * norm(whole) ? norm(whole) / norm(own) : 0;
+  }
+
   /// The mean step of the even stretch around the pixel.
   Position pitch(const Pattern& pattern) const {
     const int stride = pattern.stride;
-    if (before + after == 1) return step(-before, after);
-    const int middle = unevenness(0, stride) <= pattern.tolerance ? 0 : evenest(stride);
+    if (before + after == 1) return chord(-before, after);
+    if (pattern.bend > 0) {
+      return unevenness(0, 1) <= 2 * pattern.bend ? over(chord(-1, 1), 2) : chord(0, nearer());
+    }
+    const double around = has(-stride) && has(stride) ? norm(step(-stride, stride)) / 2 : 0;
+    const int middle = unevenness(0, stride) * around <= slack_of(pattern, around) && around > 0
+                           ? 0
+                           : evenest(stride);
     if (unevenness(middle, stride) > kMostUneven) return kNoStep;
     int first = middle - stride;
     int last = middle + stride;
     const Position seed = over(step(first, last), 2);
-    const double slack = pattern.tolerance * pattern.tolerance * dot(seed, seed);
+    const double slack = slack_of(pattern, norm(seed));
     const auto goes_on = [&](int from) {
       if (!has(from) || !has(from + stride)) return false;
       const Position change = minus(step(from, from + stride), seed);
-      return dot(change, change) <= slack;
+      return dot(change, change) <= slack * slack;
     };
     while (first > -kStepsEachSide * stride && goes_on(first - stride)) first -= stride;
     while (last < kStepsEachSide * stride && goes_on(last)) last += stride;
-    return over(step(first, last), static_cast<double>(last - first) / stride);
+    return over(chord(first, last), static_cast<double>(last - first) / stride);
   }
 
   /// How many places lie within that step of the pixel's, at any small depth.
-  double sharing(const Position& whole) const {
+  double sharing(const Position& pitch) const {
+    const Position whole = without_slide(pitch);
     // The sides of the step are drawn in, so that the place at its other end is not counted.
     constexpr double kMargin = 0.125;
     const double squares = dot(whole, whole);
@@ -129,7 +162,7 @@ struct SolidAngles::Line {
     for (int other = -std::min(before, kLayersReach); other <= std::min(after, kLayersReach);
          ++other) {
       const double along = dot(step(0, other), whole) / squares;
-      if (!(norm(cross(step(0, other), whole)) <= kDeepestLayer * squares)) continue;
+      if (!(norm(cross(chord(0, other), whole)) <= kDeepestLayer * squares)) continue;
       ahead += along > -kMargin && along < 1 - kMargin ? 1 : 0;
       behind += along < kMargin && along > kMargin - 1 ? 1 : 0;
     }
@@ -140,6 +173,9 @@ struct SolidAngles::Line {
   ptrdiff_t spacing = 1;
   int before = 0;
   int after = 0;
+  double rounding = 0;
+  /// The direction that its steps leave out, if any.
+  Position tube{};
 };
 
 SolidAngles::SolidAngles(const Bank& bank, const BankGeometry& geometry)
@@ -151,6 +187,14 @@ SolidAngles::SolidAngles(const Bank& bank, const BankGeometry& geometry)
   };
   read_places();
   const uint32_t stated = length_;
+  for (const double unit : {1e-4, 1e-3}) {
+    const auto is_rounded = [&](size_t at) {
+      return std::ranges::all_of(
+          geometry.position_of(static_cast<uint32_t>(at)),
+          [&](double metres) { return std::abs(std::remainder(metres, unit)) < 1e-3 * unit; });
+    };
+    if (std::ranges::all_of(sample(), is_rounded)) rounding_ = unit;
+  }
   // The places may show other lines than the bank states, as when 'id_order' is forgotten.
   if (const std::optional<uint32_t> found = length_of_lines(places_); found && *found != stated) {
     lay_out(*found);
@@ -163,8 +207,8 @@ SolidAngles::SolidAngles(const Bank& bank, const BankGeometry& geometry)
 bool SolidAngles::has_lines_side_by_side() const {
   std::vector<double> moves;
   for (const size_t index : sample()) {
-    const Line line = line_at(index, /*across=*/true);
-    const Position side = over(line.pitch(patterns_[1]), patterns_[1].layers);
+    const Line line = judged_line_at(index, /*across=*/true);
+    const Position side = over(line.without_slide(line.pitch(patterns_[1])), patterns_[1].layers);
     if (std::isnan(of(static_cast<uint32_t>(index)) + side[0])) return false;
     if (line.has(1)) moves.push_back(std::abs(dot(line.step(0, 1), side)) / dot(side, side));
   }
@@ -184,13 +228,27 @@ void SolidAngles::lay_out(uint32_t length) {
     is_reversed_[line] = apart(own.back(), own.front()) < apart(own.front(), own.back());
     if (is_reversed_[line]) std::ranges::reverse(own);
   }
+  tubes_across_.reset();
   patterns_ = {pattern_of(false), pattern_of(true)};
+  const bool across = patterns_[1].unevenness + kLeastTolerance < patterns_[0].unevenness;
+  // A ring bends along the lines that cross it, which is no slide.
+  if (patterns_[across ? 0 : 1].bend > 0) return;
+  tubes_across_ = across;
+  patterns_[across ? 0 : 1] = pattern_of(!across);
 }
 
 SolidAngles::Line SolidAngles::line_at(size_t index, bool across) const {
   const auto count = static_cast<int>(across ? places_.size() / length_ : length_);
   const auto before = static_cast<int>(across ? index / length_ : index % length_);
-  return {&places_[index], across ? length_ : 1, before, count - 1 - before};
+  return {&places_[index], across ? length_ : 1, before, count - 1 - before, rounding_};
+}
+
+SolidAngles::Line SolidAngles::judged_line_at(size_t index, bool across) const {
+  Line line = line_at(index, across);
+  if (tubes_across_ != !across) return line;
+  const Position along = line_at(index, !across).pitch(patterns_[across ? 0 : 1]);
+  if (norm(along) > 0) line.tube = over(along, norm(along));
+  return line;
 }
 
 std::vector<size_t> SolidAngles::sample() const {
@@ -205,7 +263,7 @@ SolidAngles::Pattern SolidAngles::pattern_of(bool across) const {
   const auto usual = [&, picks = sample()](double part, const auto& measure) {
     std::vector<double> values;
     values.reserve(picks.size());
-    for (const size_t index : picks) values.push_back(measure(line_at(index, across)));
+    for (const size_t index : picks) values.push_back(measure(judged_line_at(index, across)));
     return quantile(std::move(values), part);
   };
   Pattern pattern;
@@ -216,12 +274,20 @@ SolidAngles::Pattern SolidAngles::pattern_of(bool across) const {
     if (uneven < least) std::tie(least, pattern.stride) = std::pair(uneven, stride);
   }
   // Up to half of the places are beside a gap or an end.
-  const double noise =
-      std::min(usual(0.4, [&](const Line& line) { return line.unevenness(0, pattern.stride); }),
-               usual(0.4, [&](const Line& line) { return line.roughness(pattern.stride); }));
-  pattern.tolerance = std::min(kLeastTolerance + 4 * noise, kMostTolerance);
-  pattern.layers = static_cast<int>(
-      usual(0.5, [&](const Line& line) { return line.sharing(line.pitch(pattern)); }));
+  const int stride = pattern.stride;
+  const double bent = usual(0.4, [&](const Line& line) { return line.unevenness(0, stride); });
+  const double rough = usual(0.4, [&](const Line& line) { return line.roughness(stride); });
+  pattern.tolerance = std::min(kLeastTolerance + 4 * std::min(bent, rough), kMostTolerance);
+  pattern.unevenness =
+      usual(0.75, [](const Line& line) { return line.unevenness(line.evenest(1), 1); });
+  if (stride == 1 && bent > kPlainlyEven && bent < 1 && rough < 0.8 * bent) pattern.bend = bent;
+  if (pattern.bend > 0) return pattern;
+  pattern.layers = usual(0.5, [&](const Line& line) { return line.sharing(line.pitch(pattern)); });
+  if (stride == 2) {
+    pattern.layers = std::max(pattern.layers, usual(0.5, [&](const Line& line) {
+                                return line.pairs_in(line.pitch(pattern), least);
+                              }));
+  }
   return pattern;
 }
 
@@ -239,7 +305,7 @@ std::array<Position, 2> SolidAngles::sides_of(uint32_t position) const {
       is_reversed_[position / length_] ? position - along + (length_ - 1 - along) : position;
   const auto side = [&](bool across) {
     const Pattern& pattern = patterns_[across ? 1 : 0];
-    return over(line_at(index, across).pitch(pattern), pattern.layers);
+    return over(judged_line_at(index, across).pitch(pattern), pattern.layers);
   };
   const std::array sides{side(false), side(true)};
   if (norm(cross(sides[0], sides[1])) < kLeastSine * norm(sides[0]) * norm(sides[1]))

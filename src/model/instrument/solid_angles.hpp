@@ -29,9 +29,13 @@ class SolidAngles {
     /// Places this many apart in the list are evenly spaced.
     int stride = 1;
     /// How many pixels share such a step.
-    int layers = 1;
+    double layers = 1;
     /// The part of a step by which the next may differ, and yet be no gap.
     double tolerance = 0;
+    /// By what part most steps differ from the next.
+    double unevenness = 0;
+    /// The same, if that is because the line bends steadily, and otherwise 0.
+    double bend = 0;
   };
   struct Line;
 
@@ -41,6 +45,8 @@ class SolidAngles {
   bool has_lines_side_by_side() const;
   /// The line of ids through that index of `places_`, or the one across those.
   Line line_at(size_t index, bool across) const;
+  /// The same. Across the tubes, it passes over how far each is slid along itself.
+  Line judged_line_at(size_t index, bool across) const;
   Pattern pattern_of(bool across) const;
   std::vector<size_t> sample() const;
   /// The two sides of a pixel.
@@ -53,6 +59,10 @@ class SolidAngles {
   std::vector<Position> places_;
   std::vector<bool> is_reversed_;
   std::array<Pattern, 2> patterns_;
+  /// Whether the tubes, which are the more even lines, run across the ids.
+  std::optional<bool> tubes_across_;
+  /// What its places may have been rounded to, in metres.
+  double rounding_ = 0;
 };
 
 }  // namespace halvard
