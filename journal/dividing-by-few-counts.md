@@ -57,3 +57,9 @@ as where frames overlap at that monitor. Before, every empty bin was taken to be
 Within a pool, the incident spectrum shares the flux among the bins. A cell's terms are added up pool by pool, since giving each bin its pool's terms would cost the square of the pool's size.
 
 **Tests.** `few_counts_test.cpp`.
+
+## What an independent test found
+
+- A reference of 40 counts less a background of 30 gave 0.49 of the truth, with 43% of cells within two errors, and no note. The note went by raw counts, and now goes by the net divisor's error. Scaling the error twice took it to 0
+  as the divisor became all noise, so the second factor stops at 0.8, and 66% are within two errors. That ratio is still low, as the note says.
+- With 400 counts over a Maxwellian, the last pool reached from 5.7 to 10 Å, and cells at its end had half their true value. A pool that spans over a quarter of its wavelength now gets a note that names it.

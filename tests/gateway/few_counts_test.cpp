@@ -104,6 +104,33 @@ TEST_F(FewCounts, ThatAreTooFewForAnyFairRatioGetANote) {
   }
 }
 
+TEST_F(FewCounts, ThatABackgroundLeavesOfAReferenceGetANoteAndALargeError) {
+  Ingredients all{.recipe = parse_recipe({{"reference", "2"}}),
+                  .sample = {{bank(1, 500)}},
+                  .reference = {{bank(2, 1)}},
+                  .reference_background = {{bank(3, 1)}}};
+  all.reference[0].detectors.counts = {37};
+  all.reference_background[0].detectors.counts = {33};
+  const Curve curve = curve_of(all);
+  EXPECT_EQ(curve.origin.at("notes").size(), 1);
+  EXPECT_GT(curve.errors.at(0), curve.values.at(0));
+}
+
+TEST_F(FewCounts, ThatLeaveOneTransmissionForManyWavelengthsGetANote) {
+  for (const double in_bin : {0.2, 20.0}) {
+    const auto monitors = [&](RunId run) {
+      return MonitorPair{monitor(run, kBefore, [](double /*any*/) { return 500; }),
+                         monitor(run, kAfter, [&](double /*any*/) { return in_bin; })};
+    };
+    const Counted flux = monitors(1).after;
+    const Curve curve = curve_of({.recipe = parse_recipe({{"incident", "before"}}),
+                                  .sample = {{per(flux, bank(1, 100)), flux, {}, kBefore}},
+                                  .empty_beam = monitors(2)});
+    EXPECT_EQ(curve.origin.at("notes").dump().find("has one transmission") != std::string::npos,
+              in_bin < 1);
+  }
+}
+
 TEST_F(FewCounts, OfAMonitorBiasNoRate) {
   const auto weak = [](double /*any*/) { return 10.0 / kMonitorBins; };
   expect_fair(50, 3000, [&] {

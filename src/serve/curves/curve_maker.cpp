@@ -152,13 +152,15 @@ class CurveMaker {
     }
   }
 
-  Uncertain at(uint32_t row, uint32_t column) const {
+  Uncertain at(uint32_t row, uint32_t column) {
     Uncertain value = sample_.at(row, column);
     value.add(background_.at(row, column),
               -recipe_.background_scale * all_.pixels_over_backgrounds.value_or(1));
     if (!all_.reference.empty()) {
       Uncertain reference = reference_.at(row, column);
       reference.add(reference_background_.at(row, column), -1);
+      if (reference.value > 0 && inputs_.counts_in(reference) < kTooFewCounts - 0.5)
+        over_few_ += static_cast<double>(own_.counts[size_t{row} * own_.tile.columns + column]);
       value = inputs_.quotient(std::move(value), reference);
     }
     value.scale(recipe_.scale / recipe_.thickness_cm.value_or(1));
@@ -245,8 +247,9 @@ class CurveMaker {
         extent.name(std::ranges::any_of(all_.late_left_out,
                                         [](const auto& run) { return run.second.has_value(); })));
     curve_.origin = describe(first_, own_.spec, extent, 0);
-    curve_.origin.update({{"recipe", Json::parse(recipe_.text)},
-                          {"notes", notes_on(first_, all_, find_acceptance_, pixel_notes)}});
+    curve_.origin.update(
+        {{"recipe", Json::parse(recipe_.text)},
+         {"notes", notes_on(first_, all_, find_acceptance_, pixel_notes, over_few_)}});
   }
 
   const Instrument& first_;
@@ -260,6 +263,8 @@ class CurveMaker {
   Rates reference_;
   Rates reference_background_;
   Curve curve_;
+  /// The sample's counts in the cells whose reference has too few.
+  double over_few_ = 0;
 };
 
 }  // namespace

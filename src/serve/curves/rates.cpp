@@ -170,6 +170,10 @@ double Inputs::error_of(const Uncertain& value) const {
   return std::sqrt(covariance(value, value, /*with_doubts=*/true));
 }
 
+double Inputs::counts_in(const Uncertain& value) const {
+  return value.value * value.value / covariance(value, value, /*with_doubts=*/false);
+}
+
 // Beale's estimator of a ratio. It leaves a part of a whole, and a number over itself, as they are.
 Uncertain Inputs::quotient(Uncertain above, const Uncertain& below) const {
   const double squared = below.value * below.value;
@@ -181,9 +185,11 @@ Uncertain Inputs::quotient(Uncertain above, const Uncertain& below) const {
   if (!is_few) return above;
   const double least = squared / (squared + variance);
   const double value = above.value * least + shared / (squared + variance);
-  // The first-order error is too large by the square of what the value was.
+  // The first-order error is too large by the square of what the value was. That ends at about 4
+  // counts, or a divisor that is all noise would give no error.
+  constexpr double kLeastShrunk = 0.8;
   const double shrunk = above.value != 0 ? std::clamp(value / above.value, least, 1.0) : least;
-  above.scale(shrunk * shrunk);
+  above.scale(shrunk * std::max(shrunk, kLeastShrunk));
   above.value = value;
   return above;
 }

@@ -20,6 +20,8 @@ class Inputs {
   size_t of_doubts(const Counted& counted);
 
   double error_of(const Uncertain& value) const;
+  /// How many counts would have its relative error.
+  double counts_in(const Uncertain& value) const;
   /// It is NaN unless `below` is above 0. The mean of 1 / n is more than 1 over the mean of n, and
   /// this takes that bias off: over independent counts, it divides by n + 1.
   Uncertain quotient(Uncertain above, const Uncertain& below) const;
