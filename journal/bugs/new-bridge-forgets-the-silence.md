@@ -17,3 +17,5 @@
 **Cost.** One appended field in the cursor. A successor on a host with a wrong clock misplaces an order by that error, until a message comes.
 
 **Test.** `Pacing.ASuccessorCountsTheSilenceBeforeItUntilANewMessageTellsTheTime`. It does not reach the saving of the lead, which only the finders' scripts have shown.
+
+**Since then.** The bridge no longer estimates the present. Its cursor says when [each producer](../kafka-producers.md) last moved, so a restart does not prolong a wait. `Producing.AStopInASilenceIsReachedAtTheTimeoutThoughTheBridgeRestarts` is its test.

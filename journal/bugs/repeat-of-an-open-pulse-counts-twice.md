@@ -26,3 +26,5 @@ A producer's highest `message_id` would fit, but a message that is delivered out
 **Cost** Cursor format 5, which an older bridge refuses. A bridge that starts during a stall first reads the other partitions from where the stall began.
 
 **Test** `Dialects.ANewProcess*`, `Dialects.AnUpgradedBridgeCountsARepeatOfAnOpenPulseOnce`, `Twins.*` and `test_messages_that_are_sent_again_across_a_stall_and_a_restart_count_once`.
+
+**Since then** The checksums are gone. The cursor holds [each producer's ids](../kafka-producers.md), so a repeat counts once on any partition and after any crash, whatever Kafka has deleted. `Repeats.*` are its tests.

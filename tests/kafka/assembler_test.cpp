@@ -150,7 +150,8 @@ TEST(Assembler, AddsAHeldPartitionsEventsToTheirOwnPulsesWhileThoseAreOpen) {
   for (int pulse = 0; pulse < 300; ++pulse) rig.event(kEventsA, at(pulse * 1.01));
   const Yield shown = rig.close({.horizon_ns = at(400), .complete_ns = {at(10), kNeverNs}});
   EXPECT_EQ(shown.pulses.size(), 300);
-  EXPECT_EQ(shown.open, (ByKind<Pulse>{Pulse{11}, Pulse{301}}));
+  EXPECT_EQ(shown.closings.at(1).open, Pulse{11});
+  EXPECT_EQ(shown.closings.at(3).open, Pulse{301});
   rig.restart();
   for (int pulse = 0; pulse < 300; ++pulse) rig.event(kEventsB, at(pulse * 1.01) + 50);
   const Yield added = rig.close(at(400));
@@ -159,7 +160,7 @@ TEST(Assembler, AddsAHeldPartitionsEventsToTheirOwnPulsesWhileThoseAreOpen) {
     EXPECT_EQ(added.additions[pulse].pulse, Pulse{pulse + 1});
     EXPECT_EQ(added.additions[pulse].late, pulse < 10);
   }
-  EXPECT_EQ(added.open.detectors, Pulse{301});
+  EXPECT_EQ(added.closings.at(1).open, Pulse{301});
 }
 
 TEST(Assembler, RemembersEveryOpenPulseHoweverTheirTimesJitter) {
@@ -249,12 +250,16 @@ TEST(Assembler, CountsAPulsesChargeOnceBesideOneThatAProducerMissed) {
   }
 }
 
-TEST(Assembler, NumbersNoMorePulsesThanASourceMayHaveOpen) {
+TEST(Assembler, ASourceWithTooManyOpenPulsesIsNotLiveForTheOldest) {
   Rig rig;
   rig.events(0, 5000);
-  const Step step{.now_ns = kNowNs, .horizon_ns = kNowNs, .complete_ns = {at(0), kNeverNs}};
-  EXPECT_EQ(rig.close(step).pulses.size(), kMaxOpenPulses);
-  EXPECT_EQ(rig.close(kNowNs).pulses.size(), 5000 - kMaxOpenPulses);
+  const Yield yield =
+      rig.close({.now_ns = kNowNs, .horizon_ns = kNowNs, .complete_ns = {at(0), kNeverNs}});
+  EXPECT_EQ(yield.pulses.size(), 5000);
+  const Closing& closing = yield.closings.at(1);
+  EXPECT_LE(Pulse{5001} - closing.open, kMaxOpenPulses);
+  EXPECT_THAT(closing.lost, ElementsAre(PulseRange{Pulse{1}, closing.open}));
+  EXPECT_EQ(yield.closings.at(2).open, Pulse{1}) << "it has told of none";
 }
 
 TEST(Place, HoldsAStretchApartFromWhatIsSkipped) {

@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <msgpack.hpp>
 
 #include <random>
 #include <set>
@@ -41,9 +40,8 @@ class Trial {
   /// How many were saved as late, and how many were added to a pulse that was still open.
   size_t late = 0;
   size_t added = 0;
-  /// The events that were reported as left out, and how many the sources were told of.
-  std::set<int32_t> left_out;
-  uint64_t told_left_out = 0;
+  /// The events that were reported to have no pulse. They are saved with the time 0.
+  std::set<int32_t> told_unplaced;
   /// Of the readings that took effect, and of all that were sent and are not saved.
   std::vector<int64_t> reading_times;
   std::multiset<int64_t> unsaved_readings;
@@ -73,7 +71,7 @@ class Trial {
             sent[burst.tofs_ns.back()] = burst.time_ns;
           }
         }
-        topics_[below(2)].push_back({ev44("detector", bursts, std::ssize(sent)), bursts});
+        topics_[below(2)].push_back({ev44("detector", bursts), bursts});
       }
       const auto value = static_cast<double>(below(2));
       const int64_t taken_ns = *unsaved_readings.insert(time_ns - (below(3) * kPeriodNs));
@@ -136,7 +134,6 @@ class Trial {
     }
     if (step.horizon_ns < kNowNs)
       step.complete_ns.detectors = step.horizon_ns - (below(9) * kPeriodNs);
-    step.silent_ns = step.horizon_ns - (below(3) * kPeriodNs);
     step.id = random_() | 1U;
     return step;
   }
@@ -154,8 +151,9 @@ class Trial {
   bool deliver(const Step& step, const Yield& yield, const std::vector<Standing>& joined) {
     for (const Incident& incident : yield.incidents) {
       for (const Burst& burst : topics_[incident.origin.partition][incident.origin.offset].bursts) {
-        if (!incident.omitted_from || burst.time_ns != incident.time_ns) continue;
-        left_out.insert(burst.tofs_ns.begin(), burst.tofs_ns.end());
+        if (!incident.cause.ends_with("has no pulse") || burst.time_ns != incident.time_ns)
+          continue;
+        told_unplaced.insert(burst.tofs_ns.begin(), burst.tofs_ns.end());
       }
     }
     for (const auto& [origin, command] : yield.orders) {
@@ -189,10 +187,11 @@ class Trial {
     std::vector<uint32_t> pixels;
     std::vector<int32_t> tofs_ns;
     EXPECT_TRUE(events::unpack(batch.blocks.span(), pixels, tofs_ns));
-    EXPECT_TRUE(tofs_ns.empty() || batch.late == (batch.pulse < standing.closed));
+    EXPECT_TRUE(tofs_ns.empty() || batch.late == (batch.unplaced || batch.pulse < standing.closed));
     late += batch.late ? tofs_ns.size() : 0;
-    told_left_out += batch.left_out;
-    for (const int32_t event : tofs_ns) saved.emplace(event, times_.at(batch.pulse));
+    EXPECT_EQ(batch.left_out, 0);
+    for (const int32_t event : tofs_ns)
+      saved.emplace(event, batch.unplaced ? 0 : times_.at(batch.pulse));
     for (const Reading& reading : batch.readings) save_reading(reading);
     standing.closed = std::max(standing.closed, batch.closed);
     if (batch.cursor) standing.cursor = *batch.cursor;
@@ -229,8 +228,7 @@ TEST(Crashes, EachEventIsSavedOnceInItsOwnPulseOrElseReported) {
     Trial trial(seed);
     trial.run();
     std::multimap<int32_t, int64_t> expected(trial.sent.begin(), trial.sent.end());
-    for (const int32_t event : trial.left_out) expected.erase(event);
-    ASSERT_EQ(trial.told_left_out, trial.left_out.size());
+    for (const int32_t event : trial.told_unplaced) expected.find(event)->second = 0;
     ASSERT_EQ(trial.saved, expected);
     ASSERT_GT(trial.reading_times.size(), kPulses / 4);
     ASSERT_EQ(std::ranges::adjacent_find(trial.reading_times, std::greater_equal()),
@@ -250,7 +248,7 @@ TEST(Crashes, APulseOfSeveralBatchesGoesOnAfterThoseThatWereSaved) {
   for (const char* name : {"a", "b", "c"}) {
     pulse.pieces.push_back({1, Bytes::copy_of(name), kMaxBatchEvents - 1});
   }
-  const Yield yield{.pulses = {pulse}, .open = {Pulse{8}, Pulse{8}}};
+  const Yield yield{.pulses = {pulse}, .closings = {{1, {Pulse{7}, Pulse{8}}}}};
   const Standing standing{.closed = Pulse{7}, .cursor = encode(SourceCursor{5, 1})};
   const std::vector<Batch> batches = batches_for(test_instrument(), 1, standing, {.id = 5}, yield);
   ASSERT_EQ(batches.size(), 2);
@@ -260,7 +258,8 @@ TEST(Crashes, APulseOfSeveralBatchesGoesOnAfterThoseThatWereSaved) {
 }
 
 TEST(Resume, ADoubtOfOpenPulsesIsSentBeforeTheyAreClosed) {
-  const Yield yield{.open = {Pulse{8}, Pulse{8}}, .omissions = {{1, Pulse{7}, 0, "a doubt"}}};
+  const Yield yield{.closings = {{1, {Pulse{7}, Pulse{8}}}},
+                    .omissions = {{1, Pulse{7}, 0, "a doubt"}}};
   const std::vector<Batch> batches = batches_for(test_instrument(), 1, {}, {}, yield);
   EXPECT_EQ(batches.at(0).omission, "a doubt");
   EXPECT_EQ(batches.back().closed, Pulse{8});
@@ -269,7 +268,7 @@ TEST(Resume, ADoubtOfOpenPulsesIsSentBeforeTheyAreClosed) {
 TEST(Resume, ASourceWhoseShareOfAStepHasChangedNeitherRepeatsNorHidesEvents) {
   const Instrument instrument = test_instrument();
   const auto yield_of = [](size_t events) {
-    Yield yield{.open = {Pulse{3}, Pulse{3}}};
+    Yield yield{.closings = {{1, {Pulse{1}, Pulse{3}}}}};
     for (const uint64_t id : {1, 2}) {
       yield.pulses.push_back({.info = {Pulse{id}}});
       pack_pieces(1, std::vector<uint32_t>(events, 1), std::vector<int32_t>(events, 5),
@@ -332,6 +331,7 @@ TEST(Resume, RefusesWhatCouldLoseOrRepeatEvents) {
   cursor.checkpoint.places[0].next = 50;
   cursor.checkpoint.places[0].hold(40, {41, 42, 43, 44});
   cursor.step = Step{{60}, kNowNs, kStartNs};
+  cursor.step->result = {.digest = 1, .closed_ns = kStartNs + 1};
   const Cursor saved = read_cursor(instrument, encode(cursor));
 
   const Cursor grown =
@@ -352,39 +352,9 @@ TEST(Resume, RefusesWhatCouldLoseOrRepeatEvents) {
   EXPECT_THAT(skipped.checkpoint.places.at(0).skipped(), testing::ElementsAre(41, 42, 43, 44));
   EXPECT_EQ(skipped.checkpoint.progress.closed_ns, kStartNs + 1) << "all that the step took";
   config.names.clear();
-  EXPECT_THROW(resume(instrument, config, {{{"events", 0}, 5, 70}}, {saved}), Error);
-}
-
-TEST(Resume, FinishesTheStepAndTheRunOfAFormat1Cursor) {
-  using Readings1 = std::map<std::string, std::pair<int64_t, double>>;
-  using Place1 = msgpack::type::tuple<Partition, int64_t, std::vector<int64_t>>;
-  const std::vector<Place1> places{{Partition{"events", 0}, 0, std::vector<int64_t>{}},
-                                   {Partition{"motion", 0}, 0, std::vector<int64_t>{}},
-                                   {Partition{"runs", 0}, 1, std::vector<int64_t>{0, 1}}};
-  const auto progress = msgpack::type::make_tuple(Pulse{8}, kStartNs, kStartNs + (kPeriodNs / 2),
-                                                  Readings1{{"temperature", {kStartNs, 80}}},
-                                                  std::pair<std::string, std::string>("a", "a"));
-  const auto step = msgpack::type::make_tuple(std::vector<int64_t>{2, 1, 1}, kNowNs, kNowNs);
-  const Instrument instrument = test_instrument();
-  const Cursor cursor = read_cursor(
-      instrument, encode(msgpack::type::make_tuple(1, 0, std::pair(places, progress), step)));
-  const Config config = test_config(true);
-  Assembler assembler(instrument, config, cursor.checkpoint);
-  assembler.restore({{2, 0}, 0, pl72("a", kStartMs, kStartMs + 900).span()});
-  assembler.take({{1, 0}, 0, f144("temperature", kStartNs, 80).span()});
-  for (const int64_t offset : {0, 1}) {
-    const int64_t time_ns = kStartNs + ((offset + 1) * 3 * kPeriodNs);
-    assembler.take({{0, offset}, 0, ev44("detector", {{time_ns, {1}, {5}}}).span()});
-  }
-  const Step repeated = cursor.step.value_or(Step{});
-  const Yield yield = assembler.close(repeated);
-  ASSERT_EQ(yield.pulses.size(), 2) << "it skipped no IDs";
-  EXPECT_TRUE(yield.pulses[0].readings.empty());
-  EXPECT_EQ(yield.orders.at(0).command.at, Pulse{10});
-  const auto batches = batches_for(instrument, 1, {.closed = Pulse{9}}, repeated, yield);
-  ASSERT_EQ(batches.size(), 1);
-  EXPECT_EQ(batches[0].pulse, Pulse{9});
-  EXPECT_FALSE(batches[0].late);
+  const Resumed other = resume(instrument, config, {{{"events", 0}, 5, 70}}, {saved});
+  EXPECT_TRUE(other.other_settings);
+  EXPECT_FALSE(is_repeated(config, other, {}));
 }
 
 }  // namespace

@@ -122,7 +122,7 @@ TEST(Repetition, AfterARestartOfTimingOnlyWhatWasNotSavedIsTallied) {
 }
 
 TEST(Repetition, AStepThatIsGivenUpKeepsItsRunAndClosesNoMoreThanItDid) {
-  const Step step{.horizon_ns = at(5.9), .result = {{1, 1, at(5), at(5.5), Job{"begun"}}}};
+  const Step step{.horizon_ns = at(5.9), .result = {1, 1, at(5), at(5.5), Job{"begun"}}};
   Yield yield;
   Progress after{.next_pulse = Pulse{4}, .last_pulse_ns = at(2), .closed_ns = at(2.5)};
   give_up_step(step, Pulse{7}, yield, after);

@@ -17,10 +17,13 @@ BANKS, BANK_PIXELS = 8, 65536
 # A mock partition keeps only 5 MB, so the bridge's slack is spread over many.
 PARTITIONS = 64
 STAMP = struct.pack("<q", 0x1122334455667788)
+NUMBER = 0x0102030405060708
+# Only later pulses close the run's last ones.
+LATER_PULSES = 90
 
 
 def one_pulse(events, style):
-    """Each of a pulse's messages, as the bytes before and after its time."""
+    """Each of a pulse's messages, as the bytes before, between and after its id and its time."""
     random = np.random.default_rng(1)
     size = 12_400 if style == "efu" else 100_000
     for index, first in enumerate(range(0, events, size)):
@@ -31,19 +34,22 @@ def one_pulse(events, style):
             pixels += index % BANKS * BANK_PIXELS
         else:
             tofs.sort()
-        yield ev44("detector", struct.unpack("<q", STAMP), [0], tofs, pixels).split(STAMP)
+        message = ev44("detector", struct.unpack("<q", STAMP), [0], tofs, pixels, NUMBER)
+        before, rest = message.split(struct.pack("<q", NUMBER))
+        yield before, *rest.split(STAMP)
 
 
 def play(kafka, messages, pulses):
     start_ns = time.time_ns()
     kafka.send("runs", pl72("measured", start_ns))
     kafka.send("runs", run_stop("measured", start_ns + pulses * PERIOD_NS - PERIOD_NS // 2))
-    for pulse in range(pulses):
+    for pulse in range(pulses + LATER_PULSES):
         time_ns = start_ns + pulse * PERIOD_NS
         time.sleep(max(time_ns + PERIOD_NS - time.time_ns(), 0) / 1e9)
-        for index, parts in enumerate(messages):
-            partition = (pulse * len(messages) + index) % PARTITIONS
-            kafka.send("events", struct.pack("<q", time_ns).join(parts), partition)
+        for index, (before, between, after) in enumerate(messages):
+            number = pulse * len(messages) + index
+            parts = before, struct.pack("<q", number), between, struct.pack("<q", time_ns), after
+            kafka.send("events", b"".join(parts), number % PARTITIONS)
     kafka.flush()
     return (time.time_ns() - start_ns) / 1e9
 
@@ -63,9 +69,10 @@ def measure(cluster, kafka, options):
     frames = [frame for frame in watch.records() if frame["complete"] and frame["close_ns"]]
     delays = [(frame["received_ns"] - frame["close_ns"]) / 1e6 for frame in frames]
     saved = cluster.audited_run(1)["exposure"]["events"]
-    print(f"sent {events * pulses:,} events at {events * pulses / seconds / 1e6:.1f} M/s")
+    rate = events * (pulses + LATER_PULSES) / seconds
+    print(f"sent {events * pulses:,} events in the run, at {rate / 1e6:.1f} M/s")
     print(f"saved {saved:,}; {len(bridge.records()) - 1} incidents")
-    print(f"bridge: {cores:.2f} cores, {memory >> 20} MiB")
+    print(f"bridge: {cores:.2f} cores, {cores * seconds:.1f} s of processor, {memory >> 20} MiB")
     print(f"window to frame: median {np.median(delays):.0f} ms, most {max(delays):.0f} ms")
 
 

@@ -67,11 +67,12 @@ Bytes vc00(int64_t time_ns, uint32_t mask) {
   return finish(builder, wire::CreateVetoMask(builder, time_ns, mask), "vc00");
 }
 
-Bytes pu00(int64_t time_ns, std::optional<float> charge_uah, uint32_t veto_bits) {
+Bytes pu00(int64_t time_ns, std::optional<float> charge_uah, uint32_t veto_bits,
+           const std::string& source, int64_t id) {
   flatbuffers::FlatBufferBuilder builder;
   return finish(
       builder,
-      wire::CreatePulseHeaderDirect(builder, "timing", 1, time_ns, veto_bits, 0, charge_uah),
+      wire::CreatePulseHeaderDirect(builder, source.c_str(), id, time_ns, veto_bits, 0, charge_uah),
       "pu00");
 }
 

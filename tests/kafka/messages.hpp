@@ -23,7 +23,8 @@ Bytes al00(const std::string& source, int64_t time_ns, int severity);
 Bytes ep01(const std::string& source, int64_t time_ns, bool connected);
 Bytes un00(const std::string& source, int64_t time_ns, const std::string& unit);
 Bytes vc00(int64_t time_ns, uint32_t mask);
-Bytes pu00(int64_t time_ns, std::optional<float> charge_uah, uint32_t veto_bits = 0);
+Bytes pu00(int64_t time_ns, std::optional<float> charge_uah, uint32_t veto_bits = 0,
+           const std::string& source = "timing", int64_t id = 1);
 Bytes pl72(const std::string& name, uint64_t start_ms, uint64_t stop_ms = 0);
 /// As ESS sends it to the topic of all instruments: with no run's name, and a stop ten years ahead.
 Bytes pooled_pl72(const std::string& instrument, const std::string& job, uint64_t start_ms);

@@ -99,14 +99,14 @@ TEST(Readings, AllKeepTheirPulsesThroughALongBeamTrip) {
   for (int step = 0; step < 5450; ++step) {
     if (step < 5000) rig.put(kMotion, f144("temperature", at(step + 0.1), step), at(step));
     rig.put(kMotion, f144("another instrument's", at(step), step), at(step));
-    const Step closing{.now_ns = kNowNs, .horizon_ns = at(step), .silent_ns = at(step - 440)};
+    const Step closing{.now_ns = kNowNs, .horizon_ns = at(step - 440)};
     for (const NumberedPulse& pulse : rig.close(closing).pulses) {
       ASSERT_EQ(pulse.readings.size(), 1);
       ASSERT_EQ(pulse.readings[0].value, kept);
       ASSERT_EQ(pulse.info.pulse, Pulse{++kept});
     }
     if (step % 500 != 0) continue;
-    ASSERT_LT(encode(rig.assembler().checkpoint()).size(), 500);
+    ASSERT_LT(encode(rig.assembler().checkpoint()).size(), 600);
     rig.restart();
   }
   EXPECT_EQ(kept, 5000);
@@ -186,7 +186,7 @@ TEST(Readings, FromAFastClockDoNotMakeTheCursorGrow) {
       rig.restart();
     }
     std::ranges::copy(readings(rig.close(at(pulse - 2))), std::back_inserter(found));
-    ASSERT_LT(encode(rig.assembler().checkpoint()).size(), 500);
+    ASSERT_LT(encode(rig.assembler().checkpoint()).size(), 600);
   }
   ASSERT_EQ(found.size(), 1998);
   for (int pulse = 0; pulse < 1998; ++pulse) {

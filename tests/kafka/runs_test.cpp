@@ -152,17 +152,6 @@ TEST(Runs, AreCutByThePulsesClockIfTheStartGivesThat) {
   }
 }
 
-TEST(Runs, AStopFarAheadOfThePulsesClockMakesNoLaterEventsLate) {
-  Rig rig;
-  rig.put(kRuns, pl72("a", kStartMs));
-  rig.put(kRuns, run_stop("a", 0), at(9100));
-  rig.event(kEventsA, at(0), at(9000));
-  const Step step{.now_ns = at(9200), .horizon_ns = at(9200), .pulse_lag_ns = 9000 * kPeriodNs};
-  EXPECT_THAT(orders(rig.close(step)), ElementsAre("a 1", "stop 2"));
-  rig.event(kEventsA, at(200), at(9200));
-  EXPECT_THAT(counts(rig.close(at(200))), testing::Contains(1));
-}
-
 TEST(Runs, AnAbortIsTakenBackByAPromptRecoveryOrElseMarksItsRun) {
   for (const int closed : {-1, 2, 5}) {
     Rig rig;

@@ -43,25 +43,27 @@ def test_kills_of_the_bridge_neither_lose_nor_repeat(cluster, kafka):
     assert bridges[-1].stop() == 0
 
 
-def test_a_run_stops_while_producers_are_idle_though_a_message_was_unreadable(cluster, kafka):
-    file = bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200\ndisorder_ms = 100")
+def test_a_run_stops_once_producers_are_given_up_though_a_message_was_unreadable(cluster, kafka):
+    settings = "from_beginning = true\ngive_up_ms = 1000\ndisorder_ms = 100"
     beam = Beam(kafka)
     kafka.send("events", b"not a FlatBuffer", 1)
     plan(kafka, "run", 0, 60)
-    beam.play(40)
-    bridge = start(cluster, file)
+    beam.play(38)
+    bridge = start(cluster, bridge_file(cluster, kafka, settings))
     run = cluster.audited_run(1)
     assert (run["audit"], run["exposure"]["pulses"]) == ("equal", 60)
     assert [(i["partition"], i["offset"]) for i in said(bridge, "unknown_schema")] == [(1, 0)]
-    # The banks are not live until `disorder_ms` after the partition's next pulse.
-    spoilt = {"first_pulse": run["first_pulse"], "last_pulse": run["first_pulse"] + 6}
-    assert run["gaps"] == [{"source": bank} | spoilt for bank in ("bank1", "bank2")]
-    live = np.bincount(np.concatenate(beam.pulses[7:]), minlength=IDS[-1] + 1)[IDS]
+    # The banks are not live until `disorder_ms` after the partition's next pulse, or from as long
+    # before their producer's last pulse but one.
+    gaps = {(gap["source"], gap["first_pulse"], gap["last_pulse"]) for gap in run["gaps"]}
+    spoilt = {(bank, 1, 7) for bank in ("bank1", "bank2")}
+    assert gaps == spoilt | {(source, 31, 60) for source in ("bank1", "bank2", "monitor")}
+    live = np.bincount(np.concatenate(beam.pulses[7:30]), minlength=IDS[-1] + 1)[IDS]
     assert np.array_equal(cluster.bins("image", "run:1")[0], live)
 
 
-def test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported(cluster, kafka):
-    file = bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200")
+def test_a_late_event_is_reported_across_a_clean_stop(cluster, kafka):
+    file = bridge_file(cluster, kafka, "from_beginning = true\ndisorder_ms = 200")
     beam, watch = Beam(kafka), cluster.watch("--after", 0)
     for reading in [(-(10**6), 280.5), (20, 290), (12, 285.0), (20, 290), (20, 1.0)]:
         kafka.send("motion", f144("SIM:TEMP.RBV", time_of(reading[0]) + 1000, reading[1]))
@@ -69,14 +71,14 @@ def test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported(clust
     kafka.send("events", b'["not a FlatBuffer"]', 1)
     kafka.send("runs", pl72("run", time_of(0)))
     kafka.send("runs", run_stop("run", time_of(60)))
-    beam.play(40)
+    beam.play(80)
     bridge = start(cluster, file)
 
     first = beam.check(cluster, 1, 0, 60)["first_pulse"]
 
     def frames_to_the_last():
-        seen = [frame for frame in watch.records() if not frame["provisional"]]
-        return seen and seen[-1]["last_pulse"] == first + 59 and seen
+        seen = [frame for frame in watch.records() if frame["complete"]]
+        return seen and seen[-1]["last_pulse"] >= first + 59 and seen
 
     frames = wait_for(frames_to_the_last, "the last frame")
     readings = {(r["pulse"] - first, r["value"]) for frame in frames for r in frame["readings"]}
@@ -87,19 +89,12 @@ def test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported(clust
     # A clean stop and a new start keep what is closed.
     assert bridge.stop() == 0
     kafka.send("events", ev44("efu", [time_of(39)], [0], [1, 2], [1, 2]), 0)
-    kafka.send("runs", pl72("next", time_of(60)))
-    kafka.send("runs", run_stop("next", time_of(90)))
-    beam.pulses += [np.array([], int)] * 20
-    beam.play(30)
+    plan(kafka, "next", 80, 110)
+    beam.play(50)
     bridge = start(cluster, file)
-    beam.check(cluster, 2, 60, 90)
+    beam.check(cluster, 2, 80, 110)
     (late,) = said(bridge, "late")
-    assert (late["topic"], late["partition"], late["offset"], late["events"]) == (
-        "events",
-        0,
-        34,
-        2,
-    )
+    assert [late[key] for key in ("topic", "partition", "offset", "events")] == ["events", 0, 69, 2]
 
 
 def test_a_broker_outage_costs_time_and_no_events(cluster, kafka):
@@ -149,7 +144,7 @@ def test_a_partition_without_a_leader_is_waited_for_and_not_skipped(cluster, kaf
     kafka.send("runs", run_stop("run", time_of(50)))
     beam.play(60)
     kafka.set_leader("events", 1, -1)
-    file = bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200")
+    file = bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200\ndisorder_ms = 100")
     bridge = cluster.spawn("bridge", "small", file)
     wait_for(lambda: "Waiting for Kafka" in bridge.errors(), "the bridge to notice")
     time.sleep(1)
@@ -195,7 +190,7 @@ def test_recorded_messages_pass_through_kcat(cluster, kafka):
     kafka.send("runs", pl72("recorded", 10**18))
     kafka.send("runs", run_stop("recorded", time.time_ns()))
     kafka.flush()
-    bridge = start(cluster, bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200"))
+    bridge = start(cluster, bridge_file(cluster, kafka, "from_beginning = true\ngive_up_ms = 500"))
     assert cluster.audited_run(1)["exposure"]["events"] == 1577
     (reading,) = cluster.frames()[-1]["readings"]
     assert (reading["name"], reading["value"]) == ("field", 19.0)
@@ -368,6 +363,8 @@ def test_a_wrong_file_is_refused_with_its_line(cluster, kafka):
     for change, cause in [
         ({"more": 'x = "temperatur"'}, "bridge.toml:14: small has no monitor or sensor"),
         ({"settings": "disorder = 5"}, "did you mean 'disorder_ms'"),
+        ({"more": '[[producer]]\nname = "efu"\nbanks = ["bank3"]'}, "small has no bank 'bank3'"),
+        ({"more": '[[producer]]\nname = "efu"\ntopic = "motion"'}, "not among the topics of"),
         ({"more": "[librdkafka]\nno.such = 1"}, "no.such"),
     ]:
         refused = cluster.run("bridge", "small", bridge_file(cluster, kafka, **change), check=False)

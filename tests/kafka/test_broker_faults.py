@@ -44,7 +44,7 @@ def test_a_dead_follower_keeps_silence_from_being_taken_for_the_end(cluster):
         beam.play(50)
         wait_for_pulse(cluster, 30)
         kafka.set_brokers("down", [3])
-        wait_for(lambda: "replica" in bridge.errors(), "the bridge to notice")
+        wait_for(lambda: said(bridge, "waiting"), "the bridge to notice")
         time.sleep(11)
         kafka.set_brokers("up", [3])
         beam.play(70)

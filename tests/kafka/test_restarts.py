@@ -48,7 +48,7 @@ def test_readings_of_sensors_that_are_not_in_force_cost_only_themselves(cluster,
 
     expected = play("field") | {("field", 5)}
     cluster.config.write_text(text.replace(FIELD, ""))
-    cluster.run("reload")
+    cluster.run("reload", "--at", len(beam.pulses) + 1)
     expected |= play() | play("t_julabo")
     (refused,) = wait_for(lambda: said(bridge, "unknown_source"), "the report")
     assert (refused["topic"], refused["offset"]) == ("motion", 4)
@@ -127,7 +127,7 @@ def test_after_a_kill_only_what_kafka_lost_is_left_out(cluster, kafka, topic):
 
 
 def test_a_quiet_bridge_needs_none_of_the_messages_that_it_has_saved(cluster, kafka):
-    file = bridge_file(cluster, kafka, "idle_ms = 200")
+    file = bridge_file(cluster, kafka, "give_up_ms = 200")
     bridge = start(cluster, file)
     kafka.send("events", ev44("efu", [time_of(0)], [0], [1] * 112_000, [1] * 112_000))
     kafka.flush()
@@ -159,7 +159,7 @@ def test_a_bridge_that_starts_in_an_outage_takes_over_and_waits_for_the_runs(clu
 def test_the_step_before_a_restart_of_timing_is_not_counted_again(cluster, kafka):
     file = bridge_file(cluster, kafka, PATIENT, timing=True)
     bridge, beam = start(cluster, file), Beam(kafka, timing=True)
-    runs = [cluster.api("commands", {"command": "start_run"})["run"]]
+    runs = [cluster.api("commands", {"command": "start_run", "at": 1})["run"]]
     # A bridge that is left alone for a second lets go of its last step, so it may take some tries.
     while not re.search("step of [1-9]", bridge.errors()):
         assert len(runs) < 20, "no bridge was killed with a step of pulses"
@@ -308,7 +308,8 @@ def test_readings_are_converted_to_the_unit_that_is_in_force(cluster, kafka, is_
         start(cluster, file)
         assert play(500.0) == 0.5
     instrument = halvard.connect("small", cluster.client_file, patience=PATIENCE)
-    instrument.set_description({"sensor/temperature": {"unit": "mK"}})
+    at = len(beam.pulses) + 1 if is_running else None
+    instrument.set_description({"sensor/temperature": {"unit": "mK"}}, at=at)
     if not is_running:
         start(cluster, file)
     beam.play(60)
@@ -346,7 +347,8 @@ def test_messages_that_are_sent_again_across_a_stall_and_a_restart_count_once(cl
 
     def send(pulses, partition):
         for pulse in pulses:
-            message = ev44("efu", [time_of(pulse)], [0], [5_000_000], [1 + partition], pulse + 2)
+            times, pixels = [time_of(pulse)], [1 + partition]
+            message = ev44(f"efu{partition}", times, [0], [5_000_000], pixels, pulse + 2)
             kafka.send("events", message, partition)
         kafka.flush()
 

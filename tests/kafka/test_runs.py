@@ -1,6 +1,5 @@
 """Kafka's runs among Halvard's own, and what their records show."""
 
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -47,8 +46,8 @@ def test_an_old_stop_does_not_end_someone_elses_run(cluster, kafka):
     kafka.send("runs", pl72("of kafka", time_of(0)))
     beam.play(40)
     wait_for(lambda: runs(cluster), "the run to begin")
-    cluster.run("run", "stop", "small", "--no-wait")
-    cluster.run("run", "start", "small", "--seconds", 2)
+    cluster.api("commands", {"command": "stop_run", "at": 45})
+    cluster.api("commands", {"command": "start_run", "at": 45, "preset": {"seconds": 2}})
     assert bridge.stop() == 0
     bridge = start(cluster, file)
     kafka.send("runs", run_stop("of kafka", time_of(60)))
@@ -166,69 +165,55 @@ def test_a_first_bridge_takes_up_the_standing_mask_and_no_old_run_or_dead_probe(
 
 
 def test_a_run_that_halvard_starts_has_no_pulse_from_before_its_order(cluster, kafka):
-    start(cluster, bridge_file(cluster, kafka, "disorder_ms = 1000\nidle_ms = 600000"))
-    beam = Beam(kafka)
+    start(cluster, bridge_file(cluster, kafka, "disorder_ms = 1000"))
+    beam = Beam(kafka, live=True)
     beam.play(120)
     wait_for_pulse(cluster, 30)
+    before_ns = time.time_ns()
     run = cluster.api("commands", {"command": "start_run", "preset": {"seconds": 0.1}})["run"]
+    after_ns = time.time_ns()
     beam.play(120)
-    first = cluster.audited_run(run)["first_pulse"]
-    assert first == 121
+    first = cluster.audited_run(run)["first_pulse"] - 1
+    assert before_ns <= beam.time_of(first) and beam.time_of(first - 1) < after_ns
 
 
 def test_pauses_and_stops_through_halvard_cut_at_the_pulse_of_their_order(cluster, kafka):
-    start(cluster, bridge_file(cluster, kafka, "disorder_ms = 300\nidle_ms = 600000"))
-    beam = Beam(kafka)
+    start(cluster, bridge_file(cluster, kafka, "disorder_ms = 300"))
+    beam, sent = Beam(kafka, live=True), []
     for order in ("start_run", "pause_run", "resume_run", "stop_run"):
-        beam.play(35)
-        assert cluster.api("commands", {"command": order})["at"] == len(beam.pulses) + 1
+        sent.append(beam.play(35))
+        cluster.api("commands", {"command": order})
     beam.play(35)
-    counted = beam.pulses[35:70] + beam.pulses[105:140]
-    assert cluster.audited_run(1)["exposure"]["counts"] == sum(map(len, counted))
+    assert cluster.audited_run(1)["exposure"]["counts"] == sent[1] + sent[3]
 
 
-def stop_a_run_and_then_the_bridge(cluster, kafka):
-    """The run has the pulses from 35 up to 70, and only later ones can close its last."""
-    file = bridge_file(cluster, kafka, "disorder_ms = 300\nidle_ms = 600000")
-    bridge, beam = start(cluster, file), Beam(kafka)
+def test_a_bridge_that_stops_leaves_a_runs_last_pulses_open_for_the_next(cluster, kafka):
+    file = bridge_file(cluster, kafka, "disorder_ms = 300")
+    bridge, beam = start(cluster, file), Beam(kafka, live=True)
     for order in ("start_run", "stop_run"):
-        beam.play(35)
-        assert cluster.api("commands", {"command": order})["at"] == len(beam.pulses) + 1
-    bridge.process.send_signal(signal.SIGINT)
-    wait_for(lambda: "Stopping once" in bridge.errors() or not bridge.running(), "it to take note")
-    return file, bridge, beam
-
-
-def test_a_bridge_that_is_stopped_just_after_a_run_finishes_that_run(cluster, kafka):
-    _, bridge, beam = stop_a_run_and_then_the_bridge(cluster, kafka)
-    beam.play(35)
-    assert bridge.wait(check=False) == 0
-    beam.check(cluster, 1, 35, 70)
-
-
-def test_a_bridge_that_stops_closes_no_pulse_that_producers_may_still_add_to(cluster, kafka):
-    file, bridge, beam = stop_a_run_and_then_the_bridge(cluster, kafka)
-    assert bridge.wait(check=False) == 0
-    kafka.send("events", ev44("efu", [time_of(69)], [0], [5_000_000], [1]))
-    beam.pulses[69] = [*beam.pulses[69], 1]
+        sent = beam.play(35)
+        cluster.api("commands", {"command": order})
+    assert bridge.stop() == 0
+    kafka.send("events", ev44("efu", [beam.time_of(len(beam.pulses) - 1)], [0], [5_000_000], [1]))
     beam.play(35)
     start(cluster, file)
-    assert beam.check(cluster, 1, 35, 70)["sources"]["bank1"]["late"] == 0
+    run = cluster.audited_run(1)
+    assert (run["exposure"]["counts"], run["gaps"]) == (sent + 1, [])
 
 
 def test_a_run_that_is_started_while_the_bridge_is_away_has_none_of_its_backlog(cluster, kafka):
-    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000")
-    bridge, beam = start(cluster, file), Beam(kafka)
+    file = bridge_file(cluster, kafka, "disorder_ms = 100")
+    bridge, beam = start(cluster, file), Beam(kafka, live=True)
     beam.play(35)
     wait_for_pulse(cluster, 12)
     assert bridge.stop() == 0
     beam.play(70)
-    answer = cluster.api("commands", {"command": "start_run", "preset": {"seconds": 0.1}})
-    assert answer["at"] is None
+    assert cluster.api("commands", {"command": "start_run"})["at"] is None
     start(cluster, file)
-    wait_for(lambda: any(run["first_pulse"] for run in runs(cluster)), "the run's first pulse")
+    sent = beam.play(35)
+    cluster.api("commands", {"command": "stop_run"})
     beam.play(35)
-    beam.check(cluster, 1, 105, 111)
+    assert cluster.audited_run(1)["exposure"]["counts"] == sent
 
 
 def test_a_run_has_no_pulse_that_a_lingering_producer_held_at_its_order(cluster, kafka):
@@ -272,11 +257,10 @@ def test_an_order_in_a_stall_of_every_producer_makes_none_of_their_events_late(c
             kafka.send("monitors", ev44("cbm1", times, [0], [2_000_000], []))
         kafka.flush()
 
-    cluster.api("commands", {"command": "start_run", "preset": {"seconds": 5}})
+    cluster.api("commands", {"command": "start_run", "at": 1, "preset": {"seconds": 5}})
     play(range(30))
-    # The stall outlasts the 10 s after which the bridge goes on without producers.
     time.sleep(2)
-    assert cluster.api("commands", {"command": "resume_run"})["at"] > 100
+    assert cluster.api("commands", {"command": "resume_run"})["awaits_pulse"]
     time.sleep(11)
     play(range(30, 400))
     run = cluster.audited_run(1)

@@ -87,12 +87,14 @@ def test_a_sensor_keeps_its_pulses_while_the_bridge_is_cleanly_stopped(cluster, 
 
 def test_a_run_can_be_stopped_while_the_bridge_is_cleanly_stopped(cluster, kafka):
     bridge = start(cluster, detectors_file(cluster, kafka, 100))
-    run = cluster.api("commands", {"command": "start_run"})["run"]
+    run = cluster.api("commands", {"command": "start_run", "at": 1})["run"]
     for pulse in range(100):
         send_pulse(kafka, time_of(pulse))
     wait_for(lambda: any(frame["time_ns"] for frame in cluster.frames()), "a frame")
     assert bridge.stop() == 0
-    cluster.run("run", "stop", "small")
+    cluster.run("run", "stop", "small", "--no-wait")
+    for source in ("timing", "bank1", "bank2"):
+        cluster.run("source", "close", "small", source)
     assert cluster.audited_run(run)["audit"] == "equal"
 
 

@@ -16,8 +16,6 @@ struct Story {
   struct Turn {
     Step step;
     uint32_t makeup = 0;
-    /// An order asks for the present before the step.
-    std::optional<int64_t> asked_ns;
   };
 
   explicit Story(uint64_t seed) : random(seed) {
@@ -37,7 +35,7 @@ struct Story {
       step.complete_ns = {at(complete), at(complete)};
       if (pulse == kLast) step.complete_ns = {step.horizon_ns = at(kLast + 1), kNeverNs};
       step.id = pulse + 1;
-      turns.push_back({step, makeup, below(8) == 0 ? std::optional(at(pulse)) : std::nullopt});
+      turns.push_back({step, makeup});
     }
   }
 
@@ -47,7 +45,8 @@ struct Story {
   void produce(size_t lane, int last) {
     for (int& pulse = unsent[lane]; pulse <= last; ++pulse) {
       const Burst burst{at(pulse), {below(520), below(520)}, {events++, events++}};
-      topics[lane].push_back(sent[lane].emplace_back(ev44("efu", {burst}, pulse + 2)));
+      topics[lane].push_back(
+          sent[lane].emplace_back(ev44(fmt::format("efu{}", lane), {burst}, pulse + 2)));
     }
     const int again = last - below(30);
     if (again > std::max(complete, 0)) topics[lane].push_back(sent[lane][again]);
@@ -93,14 +92,13 @@ class Twin {
   bool crashes() { return random_ && (*random_)() % 20 == 0; }
 
   void live() {
-    if (random_) old_ = std::make_shared<OldMessages>();
     Cursor cursor = read_cursor(story_.first, saved_);
     const size_t next = std::min(turn_ + (cursor.step ? 1 : 0), story_.turns.size() - 1);
     const uint32_t makeup = story_.turns[next].makeup;
     const auto former = played_[makeup].formerly(cursor.step ? cursor.makeup : std::nullopt);
     const Instrument& instrument = former ? *former : played_[makeup].now;
     steps_of_former_banks += former ? 1 : 0;
-    Assembler assembler(instrument, config_, cursor.checkpoint, old_);
+    Assembler assembler(instrument, config_, cursor.checkpoint);
     for (size_t lane = 0; lane < story_.topics.size(); ++lane) {
       const Place& place = cursor.checkpoint.places[lane];
       for (int64_t offset = place.first_to_read(); offset < place.next; ++offset)
@@ -115,15 +113,8 @@ class Twin {
   }
 
   bool take_turn(const Instrument& instrument, Assembler& assembler, Cursor& cursor) {
-    const auto& [planned, makeup, asked_ns] = story_.turns[turn_];
+    const auto& [planned, makeup] = story_.turns[turn_];
     Step step = cursor.step.value_or(planned);
-    if (cursor.step) {
-      assembler.expect(step);
-    } else if (asked_ns) {
-      assembler.promise_present(*asked_ns, *asked_ns);
-      if (turn_ % 2 == 0) assembler.hasten_promises();
-      cursor.checkpoint = assembler.checkpoint();
-    }
     for (size_t lane = 0; lane < story_.topics.size(); ++lane) {
       for (int64_t offset = cursor.checkpoint.places[lane].next; offset < step.ends[lane]; ++offset)
         assembler.take(record(lane, offset));
@@ -168,7 +159,6 @@ class Twin {
   std::optional<std::mt19937_64> random_;
   Config config_ = test_config(false);
   std::vector<Played> played_;
-  std::shared_ptr<OldMessages> old_ = std::make_shared<OldMessages>();
   Bytes saved_ = encode(Cursor{.checkpoint = {test_places(), {.next_pulse = Pulse{1}}}});
   std::map<std::string, Standing> standings_;
   size_t turn_ = 0;

@@ -14,10 +14,6 @@ namespace {
 
 /// Roughly what a held part, reading or boundary costs apart from its events.
 constexpr size_t kEntryBytes = 256;
-constexpr size_t kMostOldRepeats = 256;
-/// This leaves room for a step.
-constexpr size_t kMostCheckpointBytes = kMaxCursorBytes * 3 / 4;
-constexpr size_t kEncodedChecksumBytes = 9;
 
 /// Whether what it tells holds until another message says otherwise.
 bool is_state(const Decoded& decoded) {
@@ -28,8 +24,7 @@ bool is_state(const Decoded& decoded) {
 
 }  // namespace
 
-Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint,
-                     std::shared_ptr<OldMessages> old)
+Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint)
     : instrument_(instrument),
       config_(config),
       period_ns_(std::llround(1e9 / instrument.pulse_hz)),
@@ -41,25 +36,14 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
       times_(progress_, period_ns_),
       readings_(instrument, config, state_, held_, times_, clocks_),
       runs_(instrument, config, state_, held_),
-      repeats_(state_, times_, std::move(old)),
       splitter_(instrument, config) {}
-
-bool Assembler::is_step_full() const {
-  return repeats_.old_repeats().size() >= kMostOldRepeats;
-}
-
-void Assembler::complete(Step& step) const {
-  step.old_repeats = repeats_.old_repeats();
-  step.remembered_from_ns = repeats_.remembered_from_ns();
-}
 
 std::optional<int64_t> Assembler::restore(const Record& record) {
   const Place& place = state_.places[record.origin.partition];
   if (record.origin.offset == place.last_passed) return {};
-  if (record.origin.offset < place.first()) {
-    const Decoded decoded = decoder_.decode(record.value);
-    if (const auto* events = std::get_if<EventMessage>(&decoded)) repeats_.recall(record, *events);
-    return {};
+  if (record.origin.offset < place.first() &&
+      !std::holds_alternative<EventMessage>(decoder_.decode(record.value))) {
+    return std::nullopt;
   }
   // Of those that are skipped, `Readings` wants to know which are alarms.
   if (held_.is_skipped(record.origin) &&
@@ -76,8 +60,6 @@ std::optional<int64_t> Assembler::take(const Record& record) {
   Place& place = state_.places[record.origin.partition];
   place.last = {record.origin.offset, record.digest()};
   place.written_ns = std::max(place.written_ns, record.written_ns);
-  if (record.written_ns < place.replaced_ns) return std::nullopt;
-  place.replaced_ns = 0;
   if (record.origin.offset == place.last_passed) {
     place.lost_until_ns = end_of_loss(record).value_or(place.lost_until_ns);
     return std::nullopt;
@@ -133,7 +115,7 @@ std::optional<int64_t> Assembler::end_of_loss(const Record& record) {
 /// Topics are shared, by kinds of messages and by instruments' sensors.
 bool Assembler::is_wanted(const Decoded& decoded, const TopicUse& use) const {
   const auto is_sensor = [&](const std::string& source) {
-    return use.readings && readings_.has(name_of(source));
+    return use.readings && readings_.has(config_.name_of(source));
   };
   const bool has_events = use.detectors || use.monitors;
   if (std::holds_alternative<EventMessage>(decoded)) return has_events;
@@ -156,8 +138,14 @@ std::optional<int64_t> Assembler::dispatch(const Record& record) {
   const TopicUse& use = use_of(record.origin);
   const Decoded decoded = decoder_.decode(record.value);
   if (!is_wanted(decoded, use)) return std::nullopt;
-  const bool is_past =
-      record.origin.offset < state_.places[record.origin.partition].looked_back_end;
+  const Place& place = state_.places[record.origin.partition];
+  const bool is_of_pulse = std::holds_alternative<EventMessage>(decoded) ||
+                           std::holds_alternative<PulseMessage>(decoded);
+  if (!is_of_pulse && record.origin.offset < place.replaced_end &&
+      record.written_ns <= place.replaced_ns) {
+    return std::nullopt;
+  }
+  const bool is_past = record.origin.offset < place.looked_back_end;
   if (is_past && use.runs && !is_state(decoded)) return std::nullopt;
   if (const std::string& schema = decoder_.outgrown_schema(); !schema.empty()) {
     const auto cause =
@@ -168,7 +156,7 @@ std::optional<int64_t> Assembler::dispatch(const Record& record) {
   if (const auto* one = std::get_if<PulseMessage>(&decoded)) return take_header(record, *one);
   if (const auto* one = std::get_if<ReadingMessage>(&decoded)) return take_reading(record, *one);
   if (const auto* validity = std::get_if<ValidityMessage>(&decoded)) {
-    readings_.take(record, name_of(validity->source), *validity);
+    readings_.take(record, config_.name_of(validity->source), *validity);
   } else if (const auto* run = std::get_if<RunMessage>(&decoded)) {
     report(runs_.take(record, *run, restoring_));
   } else if (const auto* mask = std::get_if<VetoMaskMessage>(&decoded);
@@ -206,7 +194,7 @@ void Assembler::report_unread(const Record& record, const UnreadMessage& message
 std::optional<int64_t> Assembler::take_events(const Record& record, const EventMessage& message) {
   const TopicUse& use = use_of(record.origin);
   const auto monitor =
-      use.monitors ? find_monitor(instrument_, name_of(message.source)) : std::nullopt;
+      use.monitors ? find_monitor(instrument_, config_.name_of(message.source)) : std::nullopt;
   uint64_t events = 0;
   bool has_pixels = !instrument_.banks.empty();
   for (const EventMessage::Part& part : message.parts) {
@@ -220,55 +208,110 @@ std::optional<int64_t> Assembler::take_events(const Record& record, const EventM
     report(Incident{record.origin, "unknown_source", cause, time_ns, events, kTimingSource});
     return std::nullopt;
   }
-  if (events > 0 && repeats_.is_repeat(record, message)) {
-    const auto cause = fmt::format("'{}' sent its message {} again", message.source, message.id);
-    report(Incident{record.origin, "repeated", cause, message.parts.front().time_ns});
-    return std::nullopt;
-  }
   const SourceIndex source = monitor ? *monitor : source_of(record.origin);
-  std::optional<int64_t> latest;
+  std::vector<size_t> indices;
+  bool has_undated = false;
   for (size_t index = 0; index < message.parts.size(); ++index) {
-    const auto& [time_ns, pixels, tofs_ns] = message.parts[index];
-    if (!dated(record, time_ns, tofs_ns.size(), source)) continue;
-    latest = std::max(latest.value_or(0), time_ns);
-    if (time_ns < progress_.closed_ns && restoring_) continue;
-    Part part{.written_ns = record.written_ns, .is_counted = message.is_counted()};
-    if (monitor) {
-      pack_pieces(*monitor, {}, tofs_ns, part.pieces);
+    const EventMessage::Part& part = message.parts[index];
+    if (part.tofs_ns.empty() && !is_date(part.time_ns)) continue;
+    if (dated(record, part.time_ns, part.tofs_ns.size(), source)) {
+      indices.push_back(index);
     } else {
-      const std::string& topic = state_.places[record.origin.partition].partition.topic;
-      const size_t foreign = splitter_.split(topic, message.source, pixels, tofs_ns, part.pieces);
-      if (compares_topics_) part.sample = splitter_.sample();
-      if (foreign > 0) {
-        const auto cause = fmt::format(
-            "'{}' sends other banks' pixel ids, which are left out: give it an entry in "
-            "[pixel_offsets]",
-            message.source);
-        report(Incident{record.origin, "pixel_ids", cause, time_ns, foreign,
-                        source_named(record.origin, message.source)});
-      }
+      has_undated = true;
     }
-    if (time_ns < progress_.closed_ns && part.pieces.empty()) continue;
-    for (const Piece& piece : part.pieces) event_bytes_ += piece.blocks.size();
-    parts_[{time_ns, record.origin, index}] = std::move(part);
   }
-  return latest;
+  if (indices.empty()) return std::nullopt;
+  std::ranges::stable_sort(indices, {}, [&](size_t index) { return message.parts[index].time_ns; });
+  const Place& place = state_.places[record.origin.partition];
+  const bool is_recalled = restoring_ && progress_.takes_over;
+  Stamp stamp{.producer = roster_.find({topic_of(record.origin), message.source},
+                                       !restoring_ || is_recalled),
+              .id = message.id,
+              .first_ns = message.parts[indices.front()].time_ns};
+  roster_.compare(stamp, record.value);
+  const bool is_put_off = restoring_ && roster_.is_put_off(stamp);
+  for (const size_t index : indices) {
+    stamp.time_ns = message.parts[index].time_ns;
+    stamp.is_first = index == indices.front();
+    note_part(stamp, record.origin);
+    const bool is_saved = restoring_ && stamp.time_ns < progress_.closed_ns && !is_put_off;
+    if ((is_saved && !is_recalled) || (!is_saved && record.origin.offset < place.first())) continue;
+    Part part{.written_ns = record.written_ns,
+              .stamp = stamp,
+              .has_siblings = indices.size() > 1,
+              .may_be_reread = record.origin.offset < place.replaced_end &&
+                               stamp.time_ns < place.replaced_pulse_ns,
+              .is_recalled = is_saved};
+    split_part(record, message, index, monitor, part);
+    if (is_saved) part.pieces.clear();
+    for (const Piece& piece : part.pieces) event_bytes_ += piece.blocks.size();
+    parts_[{stamp.time_ns, stamp.id, record.origin, index}] = std::move(part);
+  }
+  const bool is_mixed = has_undated || stamp.time_ns - stamp.first_ns > kMaxEmptyNs;
+  if (is_mixed && !restoring_) roster_.spoil(stamp);
+  return stamp.time_ns;
+}
+
+void Assembler::note_part(const Stamp& stamp, Origin origin) {
+  if (!restoring_ || progress_.takes_over) roster_.note(stamp, origin.partition);
+  if (!restoring_ && stamp.time_ns < progress_.closed_ns)
+    added_periods_.insert(stamp.time_ns / period_ns_);
+}
+
+/// Those pulses stay open until the producers have been reviewed, and only so many can.
+bool Assembler::is_step_full() const {
+  return added_periods_.size() >= kMaxOpenPulses / 8;
+}
+
+/// It also learns which sources the producer feeds.
+void Assembler::split_part(const Record& record, const EventMessage& message, size_t index,
+                           std::optional<SourceIndex> monitor, Part& part) {
+  const auto& [time_ns, pixels, tofs_ns] = message.parts[index];
+  const auto learn = [&](SourceIndex source) {
+    if (part.stamp.producer == nullptr) return;
+    std::vector<std::string>& known = part.stamp.producer->second.sources;
+    const std::string& name = instrument_.sources[source].name;
+    const auto position = std::ranges::lower_bound(known, name);
+    if (position != known.end() && *position == name) return;
+    // The first detector also gets the ids that no bank has.
+    if (monitor || splitter_.has_pixel_of(source)) known.insert(position, name);
+  };
+  if (monitor) {
+    pack_pieces(*monitor, {}, tofs_ns, part.pieces);
+    return learn(*monitor);
+  }
+  const size_t foreign =
+      splitter_.split(topic_of(record.origin), message.source, pixels, tofs_ns, part.pieces);
+  for (const Piece& piece : part.pieces) learn(piece.source);
+  if (compares_topics_) part.sample = splitter_.sample();
+  if (foreign == 0) return;
+  const auto cause = fmt::format(
+      "'{}' sends other banks' pixel ids, which are left out: give it an entry in [pixel_offsets]",
+      message.source);
+  report(Incident{record.origin, "pixel_ids", cause, time_ns, foreign,
+                  source_named(record.origin, message.source)});
 }
 
 std::optional<int64_t> Assembler::take_header(const Record& record, const PulseMessage& message) {
-  if (!dated(record, message.time_ns, 0, kTimingSource)) return std::nullopt;
-  if (message.time_ns < progress_.closed_ns) {
-    report(Incident{record.origin, "late", "a pulse's charge and vetoes came after it was closed",
-                    message.time_ns, 0, kTimingSource});
-  } else {
-    parts_[{message.time_ns, record.origin, 0}] = {record.written_ns, message};
-  }
-  return message.time_ns;
+  const int64_t time_ns = message.time_ns;
+  if (!dated(record, time_ns, 0, kTimingSource)) return std::nullopt;
+  if (restoring_ && time_ns < progress_.closed_ns) return time_ns;
+  const Place& place = state_.places[record.origin.partition];
+  const ProducerKey key{topic_of(record.origin), message.source, true};
+  auto* producer = roster_.find(key, !restoring_ || progress_.takes_over);
+  parts_[{time_ns, message.id, record.origin, 0}] = {
+      .written_ns = record.written_ns,
+      .header = message,
+      .stamp = {producer, message.id, time_ns, time_ns},
+      .may_be_reread =
+          record.origin.offset < place.replaced_end && time_ns < place.replaced_pulse_ns};
+  note_part({producer, message.id, time_ns}, record.origin);
+  return time_ns;
 }
 
 std::optional<int64_t> Assembler::take_reading(const Record& record,
                                                const ReadingMessage& message) {
-  const std::string& sensor = name_of(message.source);
+  const std::string& sensor = config_.name_of(message.source);
   if (!readings_.has(sensor)) return std::nullopt;
   const SourceIndex source = readings_.source_of(sensor);
   if (!dated(record, message.time_ns, 0, source)) return std::nullopt;
@@ -293,7 +336,7 @@ void Assembler::report(std::optional<Incident> incident) {
 }
 
 const TopicUse& Assembler::use_of(Origin origin) const {
-  return config_.topics.at(state_.places[origin.partition].partition.topic);
+  return config_.topics.at(topic_of(origin));
 }
 
 SourceIndex Assembler::source_of(Origin origin) const {
@@ -302,7 +345,7 @@ SourceIndex Assembler::source_of(Origin origin) const {
 
 SourceIndex Assembler::source_named(Origin origin, const std::string& source) const {
   const TopicUse& use = use_of(origin);
-  const std::string& name = name_of(source);
+  const std::string& name = config_.name_of(source);
   const auto is_named = [&](uint32_t bank) { return instrument_.banks[bank].name == name; };
   for (SourceIndex index = 0; index < instrument_.sources.size(); ++index) {
     const SourceSpec& spec = instrument_.sources[index];
@@ -314,13 +357,13 @@ SourceIndex Assembler::source_named(Origin origin, const std::string& source) co
   return use.readings && readings_.has(name) ? readings_.source_of(name) : source_of(origin);
 }
 
-const std::string& Assembler::name_of(const std::string& source) const {
-  const auto renamed = config_.names.find(source);
-  return renamed == config_.names.end() ? source : renamed->second;
+const std::string& Assembler::topic_of(Origin origin) const {
+  return state_.places[origin.partition].partition.topic;
 }
 
 size_t Assembler::held_bytes() const {
-  return event_bytes_ + ((parts_.size() + runs_.size() + readings_.size()) * kEntryBytes);
+  return event_bytes_ +
+         ((parts_.size() + put_off_.size() + runs_.size() + readings_.size()) * kEntryBytes);
 }
 
 std::vector<HeldTime> Assembler::data_times() const {
@@ -335,7 +378,8 @@ std::vector<HeldTime> Assembler::data_times() const {
 std::vector<HeldTime> Assembler::held_times() const {
   std::vector<HeldTime> times = data_times();
   runs_.list(times);
-  repeats_.list(times);
+  for (const auto& [key, part] : put_off_)
+    times.push_back({std::get<Origin>(key), std::get<0>(key)});
   return times;
 }
 
@@ -355,11 +399,13 @@ Checkpoint Assembler::checkpoint() {
   return state_;
 }
 
-Checkpoint Assembler::last_checkpoint() {
-  Checkpoint last = checkpoint();
-  const size_t room = kMostCheckpointBytes - std::min(encode(last).size(), kMostCheckpointBytes);
-  last.progress.handed_on = repeats_.to_hand_on(room / kEncodedChecksumBytes);
-  return last;
+Review Assembler::review(const Reckoning& reckoning) {
+  std::vector<Stamp> held;
+  held.reserve(put_off_.size() + parts_.size());
+  for (const auto* parts : {&put_off_, &parts_}) {
+    for (const auto& [key, part] : *parts) held.push_back(part.stamp);
+  }
+  return roster_.review(reckoning, held);
 }
 
 }  // namespace halvard::kafka

@@ -12,7 +12,7 @@
 #include "adapters/kafka/phasing.hpp"
 #include "adapters/kafka/pulse_times.hpp"
 #include "adapters/kafka/readings.hpp"
-#include "adapters/kafka/repeats.hpp"
+#include "adapters/kafka/roster.hpp"
 #include "adapters/kafka/runs.hpp"
 #include "adapters/kafka/yield.hpp"
 
@@ -23,8 +23,7 @@ namespace halvard::kafka {
 class Assembler {
  public:
   /// Each place's messages from `first_to_read` up to `next` must then be given to `restore`.
-  Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint,
-            std::shared_ptr<OldMessages> old = std::make_shared<OldMessages>());
+  Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint);
   Assembler(const Assembler&) = delete;
   Assembler& operator=(const Assembler&) = delete;
   ~Assembler() = default;
@@ -34,14 +33,14 @@ class Assembler {
   std::optional<int64_t> take(const Record& record);
   /// The messages from here up to the next that is taken or restored are gone.
   void take_loss(Origin origin, const std::string& cause);
-  /// Its messages are about to be taken a second time.
-  void expect(const Step& step) { repeats_.expect(step); }
-  /// Whether a cursor could list no more about the messages that were taken.
+  /// Whether the step should take no more messages.
   bool is_step_full() const;
-  /// Adds to a new step what only this process knows of them.
-  void complete(Step& step) const;
+  /// Adds to a new step what only this process knows of its messages.
+  void complete(Step& step) const { step.shared = roster_.shared(); }
   /// Ends a step, all of whose messages have been taken.
   Yield close(const Step& step);
+  /// Decides what the next step may close. Only between steps.
+  Review review(const Reckoning& reckoning);
 
   void note_refused(const std::string& sensor) { readings_.note_refused(sensor); }
   void note_unit(const std::string& sensor, const std::string& unit) {
@@ -51,16 +50,6 @@ class Assembler {
 
   /// Only between steps.
   Checkpoint checkpoint();
-  /// The same for a bridge that ends. It is too large to save with every step.
-  Checkpoint last_checkpoint();
-  /// The last pulse that messages tell of, up to `limit_ns`, with the ID that it has or will get.
-  Anchor last_heard(int64_t limit_ns) const;
-  /// The ID after that pulse's, and those of the periods from there to `present_ns`. These stay
-  /// free for a stalled producer's pulses until `Step::silent_ns` or a later pulse has passed them,
-  /// and then go to empty ones. Only between steps.
-  Pulse promise_present(int64_t present_ns, int64_t limit_ns);
-  /// A run ends there, so they wait only for `Step::horizon_ns`, as for a stop through Kafka.
-  void hasten_promises();
   const Progress& progress() const { return progress_; }
   size_t held_bytes() const;
   /// The time up to which a step must go, to be done with this partition's messages so far. Times
@@ -75,17 +64,25 @@ class Assembler {
     std::vector<Piece> pieces;
     /// Some of its pixels, if several topics have detectors.
     std::vector<uint32_t> sample;
-    /// Whether its producer counts its messages, so that a repeat can be told.
-    bool is_counted = false;
+    Stamp stamp;
+    /// Whether its message has other parts.
+    bool has_siblings = false;
+    /// Whether it may have been read from a partition that this one has replaced.
+    bool may_be_reread = false;
+    /// The last bridge has saved it, and it is read only to learn its producer.
+    bool is_recalled = false;
   };
-  /// A time, a message, and a position in that message.
-  using Key = std::tuple<int64_t, Origin, size_t>;
+  /// A time, a message's id, the message, and a position in it.
+  using Key = std::tuple<int64_t, int64_t, Origin, size_t>;
 
   /// The time before which the pulses of all earlier messages lie.
   std::optional<int64_t> end_of_loss(const Record& record);
   bool is_wanted(const Decoded& decoded, const TopicUse& use) const;
   std::optional<int64_t> dispatch(const Record& record);
   std::optional<int64_t> take_events(const Record& record, const EventMessage& message);
+  void note_part(const Stamp& stamp, Origin origin);
+  void split_part(const Record& record, const EventMessage& message, size_t index,
+                  std::optional<SourceIndex> monitor, Part& part);
   std::optional<int64_t> take_header(const Record& record, const PulseMessage& message);
   std::optional<int64_t> take_reading(const Record& record, const ReadingMessage& message);
   void report_unread(const Record& record, const UnreadMessage& message);
@@ -95,23 +92,22 @@ class Assembler {
   SourceIndex source_of(Origin origin) const;
   /// The source that a name in Kafka stands for, or else that of the topic.
   SourceIndex source_named(Origin origin, const std::string& source) const;
-  const std::string& name_of(const std::string& source) const;
+  const std::string& topic_of(Origin origin) const;
   /// Of events, pulses and readings, and then of runs as well.
   std::vector<HeldTime> data_times() const;
   std::vector<HeldTime> held_times() const;
 
-  void note_losses(const Step& step);
+  void note_losses();
   /// For the pulses between these times that are numbered, but still open.
   void lose_open(const TopicUse& use, int64_t from_ns, int64_t until_ns);
-  bool may_be_repeat(const Step& step, Origin origin, int64_t time_ns, bool late) const;
-  void add_to_numbered_pulses(const Step& step);
-  int64_t promise_due_ns(const Step& step) const;
+  /// Takes the first part out of `parts_`. Returns nothing if it is not to be saved now.
+  std::optional<std::pair<Origin, Part>> release_part();
+  void leave_out_reread(Origin origin, const Part& part);
+  void add_to_numbered_pulses();
   std::optional<int64_t> next_pulse_time(const Step& step) const;
-  ByKind<Pulse> open_after(const Step& step) const;
-  bool has_room(const Step& step, int64_t time_ns) const;
   void number_pulse(const Step& step, int64_t time_ns);
   ByKind<bool> lost_at(int64_t time_ns, bool has_messages) const;
-  void check_rate(const Step& step, const PulseInfo& pulse, bool merged, Origin origin);
+  void check_rate(const PulseInfo& pulse, bool merged, Origin origin);
   void check_shared_pixels();
   void drop_wild_times(const Step& step);
   void unpin(const Step& step);
@@ -132,12 +128,18 @@ class Assembler {
   Phasing phasing_{instrument_, config_, progress_, times_};
   Readings readings_;
   Runs runs_;
-  Repeats repeats_;
+  Roster roster_{instrument_, config_, state_};
   Decoder decoder_;
   Splitter splitter_;
   bool restoring_ = false;
 
   std::map<Key, Part> parts_;
+  /// Parts of numbered pulses, whose producers have too many holes for the cursor just now.
+  std::map<Key, Part> put_off_;
+  /// Their messages.
+  std::set<Origin> put_off_messages_;
+  /// Those that the step has had messages for, though they were numbered before it.
+  std::set<int64_t> added_periods_;
   size_t event_bytes_ = 0;
   /// When the newest message of this step's pulses was written.
   int64_t numbered_written_ns_ = 0;

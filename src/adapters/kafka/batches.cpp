@@ -63,9 +63,9 @@ Batch batch_of(const Omission& omission) {
 }
 
 /// They follow from the step alone, so that a count of them says how much is saved.
-std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse from,
-                               const Step& step, const Yield& yield) {
+std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, const Yield& yield) {
   std::vector<Batch> batches;
+  const Closing closing = yield.closings.contains(source) ? yield.closings.at(source) : Closing{};
   // No omission is tallied before the source's watermark, so each goes just before its pulse.
   auto omission = yield.omissions.begin();
   const auto add_omissions = [&](Pulse last) {
@@ -73,27 +73,36 @@ std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse
       if (omission->source == source) batches.push_back(batch_of(*omission));
     }
   };
-  const PulseRange lost_open = for_kind(spec.kind, yield.lost_open, {});
-  if (!lost_open.empty()) batches.push_back({.lost = {lost_open}});
+  // Only so many pulses may be open, so each is closed as soon as it has all its events.
+  const auto close_through = [&](Pulse last) {
+    close_before(std::min(last + 1, closing.open), batches);
+    batches.back().presumed = closing.is_presumed;
+  };
+  PulseRanges lost = closing.lost;
+  add_range(lost, for_kind(spec.kind, yield.lost_open, {}));
+  if (!lost.empty()) batches.push_back({.lost = lost});
   std::map<std::pair<Pulse, bool>, std::vector<const Piece*>> additions;
   for (const auto& [pulse, piece, late] : yield.additions) {
     if (piece.source == source) additions[{pulse, late}].push_back(&piece);
   }
-  for (const auto& [key, pieces] : additions) add_events(key.first, pieces, key.second, batches);
-  const Pulse open = open_for(spec.kind, yield.open);
+  for (const auto& [key, pieces] : additions) {
+    const auto [pulse, late] = key;
+    if (!late) add_omissions(pulse);
+    add_events(pulse, pieces, late, batches);
+    if (!late) close_through(pulse);
+  }
   for (const NumberedPulse& pulse : yield.pulses) {
-    if (pulse.info.pulse < from) continue;
     add_omissions(pulse.info.pulse);
     if (for_kind(spec.kind, pulse.lost, false)) {
       batches.push_back({.lost = {{pulse.info.pulse, pulse.info.pulse + 1}}});
     }
     add_events(pulse.info.pulse, pieces_of(source, pulse.pieces), false, batches);
     add_readings(spec, pulse, batches);
-    close_before(std::min(pulse.info.pulse + 1, open), batches);
+    close_through(pulse.info.pulse);
   }
-  if (yield.pulses.empty() && open != open_for(spec.kind, yield.was_open)) {
-    if (step.format >= 5) add_omissions(open - 1);
-    close_before(open, batches);
+  if (yield.pulses.empty() && closing.open != closing.was_open) {
+    add_omissions(closing.open - 1);
+    close_through(closing.open - 1);
   }
   add_omissions(Pulse::max());
   const size_t placed = batches.size();
@@ -112,7 +121,8 @@ uint64_t digest_of(const std::vector<Batch>& batches) {
 /// Nothing tells which of these events an earlier bridge saved, in batches that it cut otherwise.
 void give_up_events(std::vector<Batch>& batches) {
   for (Batch& batch : batches) {
-    Batch bare{.closed = batch.closed, .jump = batch.jump, .lost = batch.lost};
+    Batch bare{
+        .closed = batch.closed, .jump = batch.jump, .lost = batch.lost, .presumed = batch.presumed};
     if (batch.late) {
       bare.omission = "the banks changed while late events were being saved, so some may not be";
     } else if (!batch.blocks.empty()) {
@@ -126,11 +136,9 @@ void give_up_events(std::vector<Batch>& batches) {
 
 std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
                                const Standing& standing, const Step& step, const Yield& yield) {
-  // In format 1, only its watermark tells what a source has saved.
-  const Pulse from = step.id == 0 ? standing.closed : Pulse{};
-  std::vector<Batch> batches = all_batches(instrument.sources[source], source, from, step, yield);
+  std::vector<Batch> batches = all_batches(instrument.sources[source], source, yield);
   const SourceCursor saved = decode<SourceCursor>(standing.cursor).value_or(SourceCursor());
-  const bool is_begun = saved.step == step.id && step.id != 0;
+  const bool is_begun = saved.step == step.id;
   std::optional<uint64_t> digest;
   if (instrument.sources[source].has_events()) digest = digest_of(batches);
   const bool differs = is_begun && saved.digest && saved.digest != digest;
@@ -160,8 +168,7 @@ std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
 std::optional<Batch> remainder_for(const Instrument& instrument, SourceIndex source,
                                    const Standing& standing, const Step& step, const Yield& yield,
                                    Pulse next) {
-  const std::vector<Batch> batches =
-      all_batches(instrument.sources[source], source, {}, step, yield);
+  const std::vector<Batch> batches = all_batches(instrument.sources[source], source, yield);
   const auto saved = decode<SourceCursor>(standing.cursor);
   const size_t sent = saved && saved->step == step.id ? saved->batches : 0;
   Batch rest{.cursor = encode(SourceCursor{step.id, batches.size()})};
@@ -186,6 +193,8 @@ std::vector<Batch> timing_batches(const Yield& yield, Pulse begin, Pulse end) {
     if (batches.empty() || batches.back().pulses.size() == kMaxBatchItems) batches.emplace_back();
     if (pulse.declared) batches.back().pulses.push_back(pulse.info);
     close_before(pulse.info.pulse + 1, batches);
+    const bool is_last = &pulse == &yield.pulses.back();
+    batches.back().closed_ns = is_last ? yield.passed_ns : std::next(&pulse)->info.time_ns;
   }
   return batches;
 }

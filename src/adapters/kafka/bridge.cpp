@@ -8,7 +8,6 @@
 #include "adapters/kafka/assembler.hpp"
 #include "adapters/kafka/bridge_sources.hpp"
 #include "adapters/kafka/pacer.hpp"
-#include "adapters/kafka/questions.hpp"
 #include "adapters/kafka/repetition.hpp"
 #include "adapters/kafka/reports.hpp"
 #include "adapters/kafka/survey.hpp"
@@ -23,12 +22,19 @@ constexpr Duration kReadWait = 100ms;
 constexpr Duration kSummaryPeriod = 60s;
 /// With no step for this long, the cursor lets go of the last one's messages.
 constexpr Duration kSettleAfter = 1s;
-/// Beyond `disorder_ms`, a stop waits this long for pulses. It outlasts a silence of all producers.
-constexpr Duration kLongestStop = kProducerBackoff + 5s;
+/// While every producer is given up, timing tells the time this often.
+constexpr Duration kTellTimePeriod = 250ms;
+/// After this long away from Kafka, a topic may have been recreated unseen.
+constexpr Duration kLongAbsence = 2s;
+/// By default librdkafka's producers wait up to this long between attempts to reconnect. After an
+/// outage, no pulse is numbered meanwhile, since its run's start or its readings may yet come.
+constexpr Duration kProducerBackoff = 10s;
 constexpr size_t kMaxStepBytes = size_t{64} << 20;
 constexpr size_t kMaxStepMessages = 20'000;
-/// Beyond the first, only the partition that keeps pulses open is read. The second is an error.
+/// Beyond the first, only partitions that keep pulses from being numbered are read. Beyond the
+/// second, producers that messages are held for are given up. The third is an error.
 constexpr size_t kCrowdedBytes = size_t{1} << 30;
+constexpr size_t kFullBytes = size_t{2} << 30;
 constexpr size_t kMaxHeldBytes = size_t{4} << 30;
 
 Instant now() {
@@ -43,35 +49,31 @@ struct Handover {
   /// Whether an earlier bridge of this process has read the topics.
   bool follows = false;
   bool after_outage = false;
-  std::shared_ptr<OldMessages> old_messages = std::make_shared<OldMessages>();
-  /// The latest that this process has called the present. Orders count on the pulses before it.
-  Pulse present;
+  /// The sources whose silent producers are still to be given up.
+  std::vector<std::string> closed_sources;
 };
 
 /// The bridge for as long as Kafka answers, and has the same partitions.
 class Bridge {
  public:
   Bridge(const Played& played, const Config& config, BridgeSources& bridge_sources,
-         const Handover& handover, const std::atomic<bool>& stop)
+         const Handover& handover, const std::atomic<bool>& stop, std::atomic<bool>& give_up)
       : makeup_(played.described.makeup),
         config_(config),
         stop_(stop),
+        give_up_(give_up),
         skip_lost_(handover.skip_lost),
         saw_outage_(handover.after_outage),
-        old_messages_(handover.old_messages),
-        present_(handover.present),
+        closed_sources_(handover.closed_sources),
         consumer_(config.properties, [&stop] { return !stop; }),
         bridge_sources_(bridge_sources),
         resumed_(load_cursor(played.now, handover)),
         former_(played.formerly(cursor_.makeup)),
         instrument_(former_ && cursor_.step ? *former_ : played.now),
-        assembler_(instrument_, config, cursor_.checkpoint, old_messages_),
-        pacer_(config, cursor_.checkpoint.places, now(),
-               now() + (saw_outage_ ? kProducerBackoff : Duration{}),
-               cursor_.checkpoint.progress.closed_ns, cursor_.pulse_lag_ns, cursor_.clock_lead_ns) {
+        assembler_(instrument_, config, cursor_.checkpoint),
+        pacer_(instrument_, config, cursor_.checkpoint, now(),
+               now() + (std::exchange(saw_outage_, false) ? kProducerBackoff : Duration{})) {
     for (const Place& place : cursor_.checkpoint.places) partitions_.push_back(place.partition);
-    pacer_.note_absence({}, now(), now() + first_grace());
-    note_grace();
   }
 
   /// Finishes what the last bridge began. Returns false if a partition went missing, messages were
@@ -85,7 +87,6 @@ class Bridge {
       places[loss.place].next = loss.replaced() ? cursor_.step->ends[loss.place] : loss.beginning;
     }
     consumer_.start(places);
-    if (cursor_.step) assembler_.expect(*cursor_.step);
     for (size_t partition = 0; partition < partitions_.size(); ++partition) {
       if (!reread(partition, places[partition].first_to_read())) return false;
     }
@@ -106,13 +107,16 @@ class Bridge {
     Reports::ready(partitions_.size(), cursor_.checkpoint.progress.next_pulse);
     Instant summary_at = now() + kSummaryPeriod;
     bool answered = true;
-    bool was_stalled = false;
-    while (!may_stop() && !consumer_.disturbed()) {
-      if (now() - asked_at_ > kLongAbsence && !come_back()) break;
-      const Asked asked = bridge_sources_.asked();
+    bool was_back = false;
+    while (!stop_ && !consumer_.disturbed()) {
+      const bool is_back = now() - asked_at_ > kLongAbsence;
+      if (is_back && !find_replaced().empty()) break;
+      // Brokers that are slow all the time must not hold pulses back for ever.
+      if (std::exchange(saw_outage_, false) && !was_back) pacer_.hold(now() + kProducerBackoff);
+      was_back = is_back;
+      bridge_sources_.check();
       const Instant began = asked_at_ = now();
       const int64_t now_ns = system_ns();
-      questions_.note(asked, began, now_ns);
       const auto ends = consumer_.ends(partitions_);
       // This comes second, so it has every partition with a message from before those ends.
       const auto layout = ends ? consumer_.layout(config_.topics, false) : std::nullopt;
@@ -121,27 +125,18 @@ class Bridge {
           !std::ranges::equal(pacer_.positions(), *ends, std::less_equal())) {
         break;
       }
-      cursor_.answered_ns = now_ns;
       pacer_.set_ends(*ends);
-      pacer_.set_stalled(layout->stalled, began);
-      const bool stalled = std::ranges::count(layout->stalled, true) > 0;
-      if (!std::exchange(was_stalled, stalled) && stalled) {
-        spdlog::warn("A replica is down, so its partitions may be hiding messages.");
-      }
       if (began >= summary_at) {
         summary_at = began + kSummaryPeriod;
         summarise();
       }
       const bool more = step(began, now_ns);
-      tell_present(began, now_ns);
+      review(began, now_ns);
       if (!more) std::this_thread::sleep_until(began + kStepPeriod);
     }
-    note_suspensions();
-    save(assembler_.last_checkpoint());
-    Handover handover{.follows = true,
-                      .after_outage = !answered,
-                      .old_messages = old_messages_,
-                      .present = present_};
+    settle();
+    Handover handover{
+        .follows = true, .after_outage = !answered, .closed_sources = closed_sources_};
     if (stop_) {
       bridge_sources_.sign_off(cursor_.checkpoint.progress);
     } else {
@@ -159,9 +154,6 @@ class Bridge {
     const Cursor saved = read_cursor(instrument, bridge_sources_.saved_cursor());
     const auto extents = ask_kafka(saved.checkpoint.places, !handover.follows);
     if (stop_) throw Interrupted{};
-    if (!saved.checkpoint.places.empty()) {
-      absence_ = Duration(std::abs(system_ns() - saved.answered_ns));
-    }
     return resume(instrument, config_, extents,
                   {saved, bridge_sources_.first_free(), skip_lost_, system_ns(), handover.follows,
                    bridge_sources_.era(), bridge_sources_.readings_displaced()});
@@ -176,37 +168,13 @@ class Bridge {
     });
   }
 
-  Duration next_grace(Duration absence) {
-    return std::exchange(saw_outage_, false) ? kProducerBackoff : grace_after(absence);
-  }
-
-  /// It goes on with what the last bridge was giving.
-  Duration first_grace() {
-    const Duration left(cursor_.grace_until_ns - system_ns());
-    return std::max(next_grace(absence_), std::min(left, kProducerBackoff));
-  }
-
-  void note_grace() {
-    cursor_.grace_until_ns = system_ns() + (pacer_.quiet_from() - now()).count();
-  }
-
-  /// After a while away from Kafka. Returns whether it still has the same partitions.
-  bool come_back() {
-    if (!find_replaced().empty()) return false;
-    const Duration absence = now() - asked_at_;
-    pacer_.note_absence(absence, now(), now() + next_grace(absence));
-    note_grace();
-    return true;
-  }
-
   /// Returns false, having saved the cursor, if that no longer fits this bridge's assembler.
   bool finish_step(const Step& step) {
     Yield yield = assembler_.close(step);
     const bool repeated = is_repeated(
         config_, resumed_, result_of(instrument_, config_, yield, assembler_.progress()));
     if (!repeated && resumed_.other_settings && !skip_lost_) refuse_other_settings();
-    const bool restarted =
-        was_restarted(cursor_, bridge_sources_.era(), bridge_sources_.declared());
+    const bool restarted = step.era != bridge_sources_.era();
     Checkpoint after = assembler_.checkpoint();
     // What follows levels the cursor and the sources, which hides that others have played them.
     const bool displaced = bridge_sources_.readings_displaced();
@@ -261,20 +229,19 @@ class Bridge {
     cursor_.checkpoint = assembler_.checkpoint();
     const std::vector<int64_t> before = pacer_.positions();
     const bool more = read();
-    cursor_.clock_lead_ns = pacer_.clock_lead_ns(began, now_ns);
-    Step step = pacer_.step(began, now_ns, assembler_.progress().promised_ns);
-    step.read_by_ns += std::max<int64_t>(system_ns() - now_ns, 0);
-    // Brokers are not asked at one instant. By the next step, all have been asked since these
-    // pulses were read, so a run's start that was written before them has been seen.
-    const int64_t allowed_ns = std::exchange(last_horizon_ns_, step.horizon_ns);
-    step.horizon_ns = std::min(step.horizon_ns, allowed_ns);
+    Step step = pacer_.step(began, now_ns);
+    step.read_by_ns = system_ns();
     assembler_.complete(step);
     const Yield yield = assembler_.close(step);
     if (step.ends == before && yield.empty()) {
-      if (cursor_.step && began - stepped_at_ > kSettleAfter) rest();
+      const bool has_time = yield.passed_ns - passed_ns_ >= kTellTimePeriod.count();
+      if (has_time) passed_ns_ = yield.passed_ns;
+      if (has_time) settle(passed_ns_);
+      if (began - stepped_at_ > kSettleAfter) rest();
       return false;
     }
     stepped_at_ = began;
+    passed_ns_ = yield.passed_ns;
     begin(std::move(step), yield);
     if (assembler_.held_bytes() > kMaxHeldBytes) {
       throw Error("open pulses hold over {} GiB: lower disorder_ms", kMaxHeldBytes >> 30U);
@@ -283,44 +250,30 @@ class Bridge {
   }
 
   /// The times are from before the brokers were last asked for their ends.
-  void tell_present(Instant began, int64_t now_ns) {
-    if (!pacer_.has_read_pulses(began)) return;
-    const auto asked = questions_.take_ripe(began, now_ns, pacer_.newest_ns());
-    if (!asked) return;
-    // One message with a time in the future must not put a stop off.
-    const int64_t limit_ns = pacer_.credible_ns(system_ns());
-    const bool ends_run = bridge_sources_.ends_run(*asked);
-    const Pulse pulse = assembler_.promise_present(pacer_.pulse_clock_ns(began, now_ns), limit_ns);
-    if (ends_run) assembler_.hasten_promises();
-    settle();
-    bridge_sources_.answer(*asked, pulse);
-    present_ = std::max(present_, ends_run ? pulse : assembler_.last_heard(limit_ns).pulse + 1);
+  void review(Instant began, int64_t now_ns) {
+    if (give_up_.exchange(false)) {
+      for (const SourceSpec& source : instrument_.sources) closed_sources_.push_back(source.name);
+    }
+    Reckoning reckoning = pacer_.reckon(began, now_ns, is_crowded());
+    reckoning.is_full = assembler_.held_bytes() > kFullBytes;
+    reckoning.closed_sources = closed_sources_;
+    if (reckoning.is_caught_up) closed_sources_.clear();
+    const Review review = assembler_.review(reckoning);
+    pacer_.allow(review, began, now_ns);
+    reports_.tell(review.incidents, partitions_);
+    if (!review.incidents.empty()) settle();
   }
 
-  /// Once told to stop, it goes on for the pulses that orders count on. They close by the usual
-  /// rules or are left to the next bridge, since closing them sooner would make events late.
-  bool may_stop() {
-    if (!stop_) return false;
-    const auto [detectors, monitors] = assembler_.progress().open;
-    if (std::min(detectors, monitors) >= present_) return true;
-    if (!stop_by_) {
-      spdlog::info("Stopping once the pulses before {} are closed, for an order.", present_);
-      stop_by_ = now() + config_.disorder + kLongestStop;
-    }
-    if (now() < *stop_by_) return false;
-    spdlog::warn("The order at pulse {} waits for the next bridge, as events may still come.",
-                 present_);
-    return true;
-  }
+  bool is_crowded() const { return assembler_.held_bytes() > kCrowdedBytes; }
 
   /// Takes one step's messages, and returns whether it stopped at a step's limit.
   bool read() {
-    const bool crowded = assembler_.held_bytes() > kCrowdedBytes;
+    const bool crowded = is_crowded();
     size_t bytes = 0;
     for (size_t count = 0; count < kMaxStepMessages && bytes < kMaxStepBytes; ++count) {
       if (assembler_.is_step_full()) break;
-      const auto partition = pacer_.next_to_read();
-      if (!partition || (crowded && !pacer_.holds_back(*partition, now()))) return false;
+      const auto partition = pacer_.next_to_read(now(), crowded);
+      if (!partition) return false;
       auto kept = overshoots_.extract(*partition);
       const auto message =
           kept ? std::optional(std::move(kept.mapped())) : consumer_.read(*partition, kReadWait);
@@ -337,8 +290,9 @@ class Bridge {
     const Record record{{partition, message.offset}, message.written_ns, message.value};
     if (!held) reports_.count_message();
     const auto time_ns = held ? assembler_.restore(record) : assembler_.take(record);
-    if (time_ns) bridge_sources_.note_read(*time_ns);
-    pacer_.note(partition, time_ns, message.written_ns, now(), system_ns(), message.value.size());
+    if (!time_ns) return;
+    bridge_sources_.note_read(*time_ns);
+    pacer_.note(partition, *time_ns, message.written_ns, now(), system_ns(), message.value.size());
   }
 
   /// The partitions that are gone, or that others have taken the place of.
@@ -360,9 +314,12 @@ class Bridge {
   bool finish_replaced() {
     const std::vector<size_t> replaced = find_replaced();
     if (replaced.empty()) return false;
+    cursor_.checkpoint = assembler_.checkpoint();
     Step step{.ends = pacer_.positions(), .now_ns = system_ns(), .complete_ns = {0, 0}};
     for (const size_t partition : replaced) {
-      step.horizon_ns = std::max(step.horizon_ns, assembler_.held_until(partition, step.now_ns));
+      step.horizon_ns = std::max(
+          step.horizon_ns,
+          assembler_.held_until(partition, step.now_ns + instrument_.pulse_clock_lead.count()));
     }
     begin(step, assembler_.close(step));
     settle();
@@ -373,7 +330,6 @@ class Bridge {
     step.result = result_of(instrument_, config_, yield, assembler_.progress());
     step.era = bridge_sources_.era();
     step.id = checksum(encode(step).span()) | 1U;
-    cursor_.pulse_lag_ns = step.pulse_lag_ns;
     cursor_.step = std::move(step);
     cursor_.orders_given = 0;
     deliver(yield, Delivery::kAll);
@@ -408,32 +364,29 @@ class Bridge {
 
   /// Kafka may delete the last step's messages while the topics are quiet.
   void rest() {
-    settle();
+    if (cursor_.step) settle();
     if (bridge_sources_.saved_events() != summarised_events_) summarise();
   }
 
   /// Saves a cursor with no step to finish.
-  void settle() {
+  void settle(int64_t passed_ns = 0) {
     note_suspensions();
-    save(assembler_.checkpoint());
+    save(assembler_.checkpoint(), passed_ns);
   }
-  void save(Checkpoint checkpoint) {
+  void save(Checkpoint checkpoint, int64_t passed_ns = 0) {
     cursor_.checkpoint = std::move(checkpoint);
     cursor_.step.reset();
-    bridge_sources_.save(cursor_);
+    bridge_sources_.save(cursor_, passed_ns);
   }
 
   const uint32_t makeup_;
   const Config& config_;
   const std::atomic<bool>& stop_;
+  std::atomic<bool>& give_up_;
   const bool skip_lost_;
   /// Whether the brokers have been seen to be away, since producers were last given time for that.
   bool saw_outage_;
-  /// How long no bridge had heard from the brokers when this one began.
-  Duration absence_{};
-  std::shared_ptr<OldMessages> old_messages_;
-  Pulse present_;
-  std::optional<Instant> stop_by_;
+  std::vector<std::string> closed_sources_;
   Consumer consumer_;
   BridgeSources& bridge_sources_;
   Resumed resumed_;
@@ -445,10 +398,10 @@ class Bridge {
   Instant stepped_at_;
   Assembler assembler_;
   Pacer pacer_;
-  Questions questions_{config_.disorder};
   std::vector<Partition> partitions_;
   std::map<size_t, Consumer::Message> overshoots_;
-  int64_t last_horizon_ns_ = 0;
+  /// What timing has last told as `Yield::passed_ns`.
+  int64_t passed_ns_ = 0;
   Reports reports_;
   const uint64_t saved_before_ = bridge_sources_.saved_events();
   uint64_t summarised_events_ = saved_before_;
@@ -457,16 +410,21 @@ class Bridge {
 }  // namespace
 
 void run_bridge(const cluster::Cluster& cluster, const Played& played, const Config& config,
-                bool skip_lost, const std::atomic<bool>& stop) {
-  try {
+                bool skip_lost, const std::atomic<bool>& stop, std::atomic<bool>& give_up) try {
+  for (Handover handover{skip_lost}; !stop;) {
     BridgeSources bridge_sources(cluster, played.now, config, stop);
-    for (Handover handover{skip_lost}; !stop;) {
-      Bridge bridge(played, config, bridge_sources, handover, stop);
-      if (bridge.recover()) handover = bridge.follow();
+    handover.closed_sources = bridge_sources.closed_sources();
+    try {
+      while (!stop) {
+        Bridge bridge(played, config, bridge_sources, handover, stop, give_up);
+        if (bridge.recover()) handover = bridge.follow();
+      }
+    } catch (const Error&) {
+      if (!bridge_sources.was_closed_by_order()) throw;
     }
-  } catch (const Interrupted&) {
-    spdlog::warn("Stopped while waiting. The next bridge goes on from what is saved.");
   }
+} catch (const Interrupted&) {
+  spdlog::warn("Stopped while waiting. The next bridge goes on from what is saved.");
 }
 
 }  // namespace halvard::kafka

@@ -16,7 +16,8 @@
 namespace halvard::kafka {
 namespace {
 
-std::atomic<bool> stop{false};  // NOLINT(*-avoid-non-const-global-variables)
+std::atomic<bool> stop{false};     // NOLINT(*-avoid-non-const-global-variables)
+std::atomic<bool> give_up{false};  // NOLINT(*-avoid-non-const-global-variables)
 
 /// Runs `work` on a thread of its own. Its end, for whatever reason, ends the other's too.
 std::future<void> start(const std::function<void()>& work) {
@@ -60,9 +61,10 @@ void run(const std::vector<std::string>& words) {
   for (const int signal : {SIGINT, SIGTERM}) {
     std::ignore = std::signal(signal, [](int) { stop = true; });
   }
+  std::ignore = std::signal(SIGUSR1, [](int) { give_up = true; });
   std::vector<std::future<void>> jobs;
   if (!config.topics.empty()) {
-    jobs.push_back(start([&] { run_bridge(cluster, played, config, skip_lost, stop); }));
+    jobs.push_back(start([&] { run_bridge(cluster, played, config, skip_lost, stop, give_up); }));
   }
   if (!config.publish_topic.empty()) {
     jobs.push_back(start([&] { run_publisher(cluster, played.now, config, stop); }));

@@ -8,7 +8,9 @@
 
 #include "adapters/kafka/batches.hpp"
 #include "adapters/kafka/decode.hpp"
+#include "adapters/kafka/resume.hpp"
 #include "base/error.hpp"
+#include "base/levels.hpp"
 #include "cluster/access/cluster_file.hpp"
 #include "model/instrument/joining.hpp"
 #include "model/instrument/unit_conversion.hpp"
@@ -88,18 +90,22 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
     const SourceSpec& spec = instrument.sources[index];
     if (!plays(config, spec.kind)) continue;
     Source::Options options{.follow_timing = false, .resumes = true};
-    if (index == kTimingSource) {
-      options.on_asked_present = [this](uint64_t question, bool for_stop) {
-        const std::scoped_lock lock(asked_mutex_);
-        asked_ = {question, asked_.stops + (for_stop ? 1 : 0)};
-      };
-    }
+    if (index == kTimingSource) options.pulse_clock_lead_ns = instrument.pulse_clock_lead.count();
     sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name, options);
     const Standing& standing = standings_[index] = sources_[index]->standing();
+    if (standing.level < kLevel4) {
+      throw Error(
+          "this bridge needs format level {}: finish the upgrade with 'halvard level --raise', and "
+          "run the last release's bridge until then",
+          kLevel4);
+    }
+    // An earlier release's bridge must find its sources as it left them.
+    if (index == kTimingSource) read_cursor(instrument, standing.cursor);
     if (spec.kind == SourceKind::kSensors && was_played_by_another(standing)) {
       readings_displaced_ = true;
     }
     if (!standing.closed_by.empty()) {
+      closed_sources_.push_back(spec.name);
       spdlog::warn("{} closed {}. What it had not saved of the pulses before {} is late.",
                    standing.closed_by, spec.name, standing.closed);
     }
@@ -123,20 +129,17 @@ Pulse BridgeSources::first_free() const {
   return first;
 }
 
-void BridgeSources::save(const Cursor& cursor) {
+void BridgeSources::save(const Cursor& cursor, int64_t passed_ns) {
   flush_all();
-  send_timing({{.cursor = encode(cursor)}});
+  Batch batch{.cursor = encode(cursor), .closed_ns = passed_ns};
+  if (passed_ns != 0) batch.closed = declared();
+  send_timing({std::move(batch)});
   readings_displaced_ = false;
 }
 
 void BridgeSources::deliver(const Instrument& dealt, Cursor& cursor, const Yield& yield,
                             Delivery delivery, const Tell& tell) {
-  const Pulse first = yield.pulses.empty() ? Pulse{} : yield.pulses.front().info.pulse;
   Pulse sent = delivery == Delivery::kOrders ? Pulse::max() : declared();
-  // Format 1 gave all of a step's orders before any of its pulses, and kept no count.
-  if (cursor.step->id == 0 && !yield.pulses.empty() && first < sent) {
-    cursor.orders_given = yield.orders.size();
-  }
   flush_all();
   // Each order goes between the pulses, so that a backlog's runs are not all planned at once.
   for (bool saved = delivery != Delivery::kAll;; saved = false) {
@@ -145,6 +148,10 @@ void BridgeSources::deliver(const Instrument& dealt, Cursor& cursor, const Yield
     std::vector<Batch> batches = timing_batches(yield, sent, end);
     if (batches.empty() && !saved) batches.emplace_back();
     if (!saved) batches.front().cursor = encode(cursor);
+    if (!ordering && yield.pulses.empty() && delivery == Delivery::kAll) {
+      batches.back().closed = declared();
+      batches.back().closed_ns = yield.passed_ns;
+    }
     send_timing(std::move(batches));
     if (!ordering) break;
     sent = std::max(sent, end);
@@ -269,7 +276,7 @@ void BridgeSources::declare_unsent(const Instrument& dealt, const Progress& prog
   bring_timing_to(progress.next_pulse);
   for (const auto& [index, standing] : standings_) {
     const Pulse closed = standing.closed;
-    const Pulse open = open_for(instrument_.sources[index].kind, progress.open);
+    const Pulse open = progress.open_of(instrument_.sources[index]);
     if (open == Pulse::max()) continue;
     const bool is_new =
         standing.cursor.empty() || !dealt.find_source(instrument_.sources[index].name);
@@ -288,7 +295,7 @@ void BridgeSources::sign_off(const Progress& progress) {
   // Timing is last, so that no window that it cuts waits for the others.
   for (auto entry = sources_.rbegin(); entry != sources_.rend(); ++entry) {
     const auto& [index, source] = *entry;
-    if (open_for(instrument_.sources[index].kind, progress.open) < progress.next_pulse) {
+    if (progress.open_of(instrument_.sources[index]) < progress.next_pulse) {
       continue;
     }
     send(index, {.sign_off = true});
@@ -298,6 +305,13 @@ void BridgeSources::sign_off(const Progress& progress) {
 
 void BridgeSources::check() {
   for (const auto& [index, source] : sources_) std::ignore = source->flush({});
+}
+
+bool BridgeSources::was_closed_by_order() const {
+  return !sources_.at(kTimingSource)->failed() &&
+         std::ranges::any_of(sources_ | std::views::values, [](const auto& source) {
+           return source->trouble().find("ordered this source closed") != std::string::npos;
+         });
 }
 
 uint64_t BridgeSources::saved_events() const {
@@ -331,16 +345,6 @@ void BridgeSources::send(SourceIndex index, Batch batch) {
     first_read_.erase(first_read_.begin(), first_read_.upper_bound(batch.pulses.back().time_ns));
   }
   while (source.try_send(batch, kLongWait, given_at) == 0) keep_waiting(source.trouble());
-}
-
-Asked BridgeSources::asked() const {
-  const std::scoped_lock lock(asked_mutex_);
-  return asked_;
-}
-
-void BridgeSources::answer(Asked asked, Pulse present) {
-  send_timing({{.present = Present{asked.newest, present}}});
-  answered_stops_ = asked.stops;
 }
 
 void BridgeSources::note_read(int64_t time_ns) {

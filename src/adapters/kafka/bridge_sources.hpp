@@ -4,10 +4,8 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 
 #include "adapters/kafka/config.hpp"
-#include "adapters/kafka/questions.hpp"
 #include "adapters/kafka/yield.hpp"
 #include "cluster/access/cluster.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
@@ -19,8 +17,8 @@ namespace halvard::kafka {
 /// Thrown out of a wait when the bridge is told to stop. The next bridge finishes what is left.
 struct Interrupted {};
 
-/// The bridge's sources, and its way of giving commands. A process joins only once, so that it can
-/// never displace its own successor.
+/// The bridge's sources, and its way of giving commands. A process joins again only while its
+/// timing stands, so that it does not displace its own successor.
 class BridgeSources {
  public:
   using Tell = std::function<void(const Incident&)>;
@@ -39,8 +37,9 @@ class BridgeSources {
   /// Whether another program has been a source of sensors. The cursor that `save` gets must say so.
   bool readings_displaced() const { return readings_displaced_; }
 
-  /// Waits until all that was sent is saved, and then until the cursor is.
-  void save(const Cursor& cursor);
+  /// Waits until all that was sent is saved, and then until the cursor is. Unless `passed_ns` is 0,
+  /// every pulse before that time has been declared.
+  void save(const Cursor& cursor, int64_t passed_ns = 0);
   /// Saves the cursor of a step, and sends what the step yields. `tell` gets what is refused.
   /// The yield counts sources as `dealt` does, and a source which that lacks gets nothing.
   void deliver(const Instrument& dealt, Cursor& cursor, const Yield& yield, Delivery delivery,
@@ -57,15 +56,14 @@ class BridgeSources {
 
   /// Throws `Error` if a source has failed, as when another bridge has taken over.
   void check();
+  /// Whether an operator has closed one of its sources, and timing is still its own.
+  bool was_closed_by_order() const;
   uint64_t saved_events() const;
   /// The sources whose values Halvard has ended since the last call.
   std::vector<SourceIndex> newly_suspended();
 
-  /// Ingest's questions for the present pulse.
-  Asked asked() const;
-  /// Whether one of these that has had no answer is for a stop.
-  bool ends_run(Asked asked) const { return asked.stops > answered_stops_; }
-  void answer(Asked asked, Pulse present);
+  /// The sources that an operator had closed when the bridge joined.
+  const std::vector<std::string>& closed_sources() const { return closed_sources_; }
 
   /// A message that tells of this time has just been read.
   void note_read(int64_t time_ns);
@@ -90,9 +88,7 @@ class BridgeSources {
   const Instrument& instrument_;
   const SourceIndex notes_in_;
   const std::atomic<bool>& stop_;
-  mutable std::mutex asked_mutex_;
-  Asked asked_;
-  uint64_t answered_stops_ = 0;
+  std::vector<std::string> closed_sources_;
   std::map<SourceIndex, std::unique_ptr<Source>> sources_;
   /// Where each will stand once all that was sent is saved.
   std::map<SourceIndex, Standing> standings_;

@@ -186,7 +186,7 @@ Consumer::Consumer(const Properties& properties, std::function<bool()> keep_wait
   // A full queue otherwise stops fetching for a second, and holds less than that of the full rate.
   constexpr int kFirstWithQueueBackoff = 0x020200ff;
   if (rd_kafka_version() >= kFirstWithQueueBackoff) defaults["fetch.queue.backoff.ms"] = "10";
-  // It connects to followers too, so as to know when one is down.
+  // It connects to every broker, so as to know when all are down.
   auto conf = configure(defaults, properties,
                         {{"auto.offset.reset", "error"},
                          {"enable.auto.commit", "false"},
@@ -259,7 +259,6 @@ std::optional<Consumer::Layout> Consumer::layout(const std::map<std::string, Top
   }
   broker_ = needed_broker(*answer->told);
   const std::span told(answer->told->topics, answer->told->topic_cnt);
-  const auto& up = client_->up;
   Layout layout{.ids = answer->ids};
   for (const auto& [name, use] : topics) {
     const auto found = std::ranges::find(told, name, &rd_kafka_metadata_topic_t::topic);
@@ -271,15 +270,8 @@ std::optional<Consumer::Layout> Consumer::layout(const std::map<std::string, Top
       if (refused && must_exist) throw Error("{}", trouble_);
       return std::nullopt;
     }
-    const std::span partitions(found->partitions, found->partition_cnt);
-    for (int32_t number = 0; number < found->partition_cnt; ++number) {
-      const auto one = std::ranges::find(partitions, number, &rd_kafka_metadata_partition_t::id);
+    for (int32_t number = 0; number < found->partition_cnt; ++number)
       layout.partitions.push_back({name, number});
-      layout.stalled.push_back(
-          one == partitions.end() ||
-          std::ranges::any_of(std::span(one->isrs, one->isr_cnt),
-                              [&](int32_t id) { return up && !up->contains(id); }));
-    }
   }
   return layout;
 }

@@ -50,8 +50,6 @@ class Consumer {
   struct Layout {
     /// Sorted.
     std::vector<Partition> partitions;
-    /// For each, whether an in-sync replica is down. Its end then stands still until Kafka notices.
-    std::vector<bool> stalled;
     TopicIds ids;
   };
 

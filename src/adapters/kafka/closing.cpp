@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "adapters/kafka/assembler.hpp"
+#include "adapters/kafka/sealing.hpp"
 #include "adapters/kafka/unreadable.hpp"
-#include "formats/batch.hpp"
 #include "pipeline/ingest/checks/admission.hpp"
 
 namespace halvard::kafka {
@@ -65,18 +65,28 @@ Yield Assembler::close(const Step& step) {
     const int64_t present_ns = std::max(step.now_ns, progress_.last_pulse_ns);
     if (place.written_ns - kMaxClockLeadNs > present_ns) place.written_ns = present_ns;
   }
-  note_losses(step);
+  note_losses();
   clocks_.begin(step);
   readings_.begin(yield_.incidents);
-  add_to_numbered_pulses(step);
-  runs_.begin(step);
+  for (const ProducerKey& key : step.shared) {
+    roster_.ignore_ids(key);
+    progress_.notes.push_back(fmt::format(
+        "several producers have the name '{}', so their missing or repeated messages go unseen",
+        key.name));
+    report(Incident{{0, -1}, "shared_name", progress_.notes.back()});
+  }
+  for (const std::string& note : std::exchange(progress_.notes, {}))
+    yield_.omissions.push_back(
+        {kTimingSource, progress_.next_pulse, 0, note, progress_.next_pulse - 1});
+  add_to_numbered_pulses();
+  runs_.match_stops();
   numbered_written_ns_ = 0;
   while (true) {
     const auto pulse_ns = next_pulse_time(step);
     const int64_t due_ns = std::min(step.horizon_ns, pulse_ns.value_or(step.horizon_ns));
     if (runs_.next_ns() <= std::max(due_ns, progress_.closed_ns)) {
       runs_.pass(yield_);
-    } else if (pulse_ns && *pulse_ns <= step.horizon_ns && has_room(step, *pulse_ns)) {
+    } else if (pulse_ns && *pulse_ns <= step.horizon_ns) {
       number_pulse(step, *pulse_ns);
     } else {
       break;
@@ -84,22 +94,29 @@ Yield Assembler::close(const Step& step) {
   }
   runs_.expire_stops(step.horizon_ns, yield_);
   drop_wild_times(step);
-  if (step.format >= 3) unpin(step);
-  yield_.open = open_after(step);
-  yield_.was_open = std::exchange(progress_.open, yield_.open);
-  repeats_.end_step(config_.disorder);
+  unpin(step);
+  progress_.takes_over = false;
+  for (Place& place : state_.places) place.recall_from = kNoOffset;
   for (Place& place : state_.places) forget_unreadable(place, progress_.closed_ns);
   drop_repeated_reports();
   sum_up_omissions();
+  // No pulse is closed for a part that is put off.
+  const int64_t held_ns = first_time(put_off_) - period_ns_;
+  std::vector<int64_t> limits_ns(instrument_.sources.size(), kNeverNs);
+  for (const auto& [key, part] : put_off_) {
+    for (const Piece& piece : part.pieces) limits_ns[piece.source] = held_ns;
+  }
+  seal({instrument_, config_, times_, step, limits_ns}, progress_, yield_);
+  yield_.passed_ns = std::max(progress_.closed_ns, step.horizon_ns);
   times_.save();
   return std::exchange(yield_, {});
 }
 
-void Assembler::note_losses(const Step& step) {
+void Assembler::note_losses() {
   for (size_t partition = 0; partition < state_.places.size(); ++partition) {
     Place& place = state_.places[partition];
     const Origin origin{partition, -1};
-    if (const auto times = settle_unreadable(place, step, config_.disorder))
+    if (const auto times = settle_unreadable(place, config_.disorder))
       lose_open(use_of(origin), times->from_ns, times->until_ns);
     if (!std::exchange(place.newly_lost, false)) continue;
     const auto cause = fmt::format("Kafka lost messages of '{}' that may not have been read",
@@ -115,7 +132,7 @@ void Assembler::note_losses(const Step& step) {
 void Assembler::lose_open(const TopicUse& use, int64_t from_ns, int64_t until_ns) {
   if (from_ns > progress_.closed_ns) return;
   const auto first = times_.find_or_earlier(from_ns);
-  const auto last = times_.find_or_earlier(until_ns);
+  const auto last = times_.find_or_earlier(std::min(until_ns, progress_.closed_ns));
   const auto lose = [&](Pulse open, PulseRange& lost) {
     const Pulse begin = std::max(open, first.value_or(open));
     lost = {lost.empty() ? begin : std::min(lost.begin, begin),
@@ -131,33 +148,91 @@ Assembler::Part Assembler::extract_part(std::map<Key, Part>::iterator entry) {
   return part;
 }
 
-/// Whether the message is neither held nor surely remembered, if it has come before.
-bool Assembler::may_be_repeat(const Step& step, Origin origin, int64_t time_ns, bool late) const {
-  if (time_ns >= step.remembered_from_ns) return false;
-  return late || (step.format >= 5 && time_ns < state_.places[origin.partition].repeats_from_ns);
+std::optional<std::pair<Origin, Assembler::Part>> Assembler::release_part() {
+  const Origin origin = std::get<Origin>(parts_.begin()->first);
+  const Stamp stamp = parts_.begin()->second.stamp;
+  Tally::Verdict verdict = Tally::kRepeat;
+  if (put_off_messages_.contains(origin)) {
+    verdict = Tally::kNoRoom;
+  } else if (parts_.begin()->second.may_be_reread && stamp.producer != nullptr &&
+             !stamp.producer->second.tally.has_heard_before(stamp.time_ns)) {
+    verdict = Tally::kInDoubt;
+  } else if (!held_.is_skipped(origin)) {
+    verdict = roster_.admit(stamp);
+  }
+  if (verdict == Tally::kNoRoom) {
+    put_off_.insert(parts_.extract(parts_.begin()));
+    put_off_messages_.insert(origin);
+    return std::nullopt;
+  }
+  Part part = extract_part(parts_.begin());
+  if (part.is_recalled) return std::nullopt;
+  if (verdict == Tally::kRepeat) {
+    // Its later pulses go with it, also for a new bridge.
+    if (part.has_siblings) held_.skip(origin);
+    if (!stamp.is_first || part.may_be_reread || stamp.producer == nullptr) return std::nullopt;
+    const auto cause =
+        fmt::format("'{}' sent its message {} again", stamp.producer->first.name, stamp.id);
+    report(Incident{origin, "repeated", cause, stamp.time_ns});
+    return std::nullopt;
+  }
+  const bool is_counted = stamp.producer != nullptr && stamp.producer->second.tally.counts();
+  if (part.may_be_reread && (!is_counted || verdict == Tally::kInDoubt)) {
+    if (is_counted && part.has_siblings) held_.skip(origin);
+    leave_out_reread(origin, part);
+    return std::nullopt;
+  }
+  if (verdict == Tally::kInDoubt && !part.pieces.empty()) {
+    // The events are saved, so none are left out.
+    report(Incident{origin, "maybe_repeated",
+                    "events are older than the bridge's memory, and may repeat counted ones",
+                    stamp.time_ns, 0, part.pieces.front().source});
+  }
+  return std::pair(origin, std::move(part));
 }
 
-void Assembler::add_to_numbered_pulses(const Step& step) {
+/// Nothing tells whether it was saved before, so its pulse is not live if that is still open.
+void Assembler::leave_out_reread(Origin origin, const Part& part) {
+  const int64_t time_ns = part.stamp.time_ns;
+  const auto pulse = times_.find(time_ns);
+  for (const Piece& piece : part.pieces) {
+    if (pulse && *pulse >= progress_.open_of(instrument_.sources[piece.source]))
+      return lose_open(use_of(origin), time_ns, time_ns);
+  }
+}
+
+void Assembler::add_to_numbered_pulses() {
+  parts_.merge(put_off_);
+  put_off_messages_.clear();
+  added_periods_.clear();
+  for (auto& [key, producer] : progress_.producers) producer.put_off_ns = kNeverNs;
   while (first_time(parts_) < progress_.closed_ns) {
-    const auto [time_ns, origin, index] = parts_.begin()->first;
-    Part part = extract_part(parts_.begin());
-    const uint64_t events = events_in(part.pieces);
-    const SourceIndex source = part.pieces.front().source;
+    auto released = release_part();
+    if (!released) continue;
+    auto& [origin, part] = *released;
+    const int64_t time_ns = part.stamp.time_ns;
+    if (part.header) {
+      const auto cause = fmt::format(
+          "a pu00 came after its pulse at {} ns was closed, with {} uAh and the vetoes {:#x}",
+          time_ns, part.header->charge_uah.value_or(0), part.header->veto_bits);
+      report(Incident{origin, "late", cause, time_ns, 0, kTimingSource});
+    }
+    if (part.pieces.empty()) continue;
     const auto pulse = times_.find(time_ns);
     if (!pulse) {
       report(Incident{origin, "late", "events came late, for a time that has no pulse", time_ns,
-                      events, source});
+                      events_in(part.pieces)});
+      std::ranges::move(part.pieces, std::back_inserter(yield_.unplaced));
       continue;
     }
-    const bool late = *pulse < open_for(instrument_.sources[source].kind, progress_.open);
-    if (part.is_counted && may_be_repeat(step, origin, time_ns, late)) {
-      // The events are saved, so none are left out.
-      report(Incident{origin, "maybe_repeated",
-                      "events are older than the bridge's memory, and may repeat counted ones",
-                      time_ns, 0, source});
+    uint64_t late_events = 0;
+    for (Piece& piece : part.pieces) {
+      const bool late = *pulse < progress_.open_of(instrument_.sources[piece.source]);
+      late_events += late ? piece.events : 0;
+      yield_.additions.push_back({*pulse, std::move(piece), late});
     }
-    if (late) report(Incident{origin, "late", "its pulse was already closed", time_ns, events});
-    for (Piece& piece : part.pieces) yield_.additions.push_back({*pulse, std::move(piece), late});
+    if (late_events > 0)
+      report(Incident{origin, "late", "its pulse was already closed", time_ns, late_events});
   }
 }
 
@@ -165,7 +240,7 @@ void Assembler::add_to_numbered_pulses(const Step& step) {
 /// are made only on the way to something that a message tells of.
 std::optional<int64_t> Assembler::next_pulse_time(const Step& step) const {
   const int64_t last_ns = progress_.last_pulse_ns;
-  const bool fills = last_ns != 0 && (step.id != 0 || !config_.uses(&TopicUse::timing));
+  const bool fills = last_ns != 0;
   const int64_t real_ns = first_time(parts_);
   if (fills && real_ns - last_ns <= kMaxEmptyNs) {
     const int64_t periods = (real_ns - last_ns + (period_ns_ / 2)) / period_ns_;
@@ -175,70 +250,13 @@ std::optional<int64_t> Assembler::next_pulse_time(const Step& step) const {
   if (fills && boundary_ns <= step.horizon_ns && boundary_ns - last_ns <= kMaxEmptyNs) {
     return last_ns + period_ns_;
   }
-  const int64_t promised_ns = promise_due_ns(step);
-  if (fills && last_ns + period_ns_ <= promised_ns && promised_ns - last_ns <= kMaxEmptyNs) {
-    return last_ns + period_ns_;
-  }
   // Before the first pulse, readings wait for it unless they are too many.
   const int64_t reading_ns = std::max(readings_.first_ns(), progress_.closed_ns);
   if ((fills || readings_.size() > ingest::kMaxPulseReadings) &&
-      reading_ns <= std::min(step.silent_ns, real_ns - period_ns_)) {
+      reading_ns <= std::min(step.horizon_ns, real_ns - period_ns_)) {
     return fills && reading_ns - last_ns <= kMaxEmptyNs ? last_ns + period_ns_ : reading_ns;
   }
   return parts_.empty() ? std::nullopt : std::optional(real_ns);
-}
-
-int64_t Assembler::promise_due_ns(const Step& step) const {
-  const bool is_passed = std::min(first_time(parts_), runs_.next_ns()) <= step.horizon_ns;
-  const int64_t silent_ns = is_passed ? step.horizon_ns : step.silent_ns;
-  return std::max(progress_.hastened_ns, std::min(progress_.promised_ns, silent_ns));
-}
-
-void Assembler::hasten_promises() {
-  progress_.hastened_ns = std::max(progress_.hastened_ns, progress_.promised_ns);
-}
-
-Anchor Assembler::last_heard(int64_t limit_ns) const {
-  Pulse next = progress_.next_pulse;
-  int64_t last_ns = progress_.last_pulse_ns;
-  for (const auto& [key, part] : parts_) {
-    const int64_t time_ns = std::get<0>(key);
-    if (time_ns > limit_ns) break;
-    const int64_t periods = (time_ns - last_ns + (period_ns_ / 2)) / period_ns_;
-    if (periods < 1) continue;
-    // A leap skips up to a stride's IDs.
-    const int64_t leap = instrument_.band ? instrument_.band->stride : 1;
-    next = next + (time_ns - last_ns <= kMaxEmptyNs ? periods : leap);
-    last_ns = time_ns;
-  }
-  return {next - 1, last_ns};
-}
-
-Pulse Assembler::promise_present(int64_t present_ns, int64_t limit_ns) {
-  const auto [last, last_ns] = last_heard(limit_ns);
-  const Pulse next = last + 1;
-  const int64_t silent_ns = present_ns - last_ns;
-  if (silent_ns < 0 || silent_ns > kMaxEmptyNs) return next;
-  progress_.promised_ns = std::max(progress_.promised_ns, present_ns);
-  return next + silent_ns / period_ns_;
-}
-
-ByKind<Pulse> Assembler::open_after(const Step& step) const {
-  const auto after = [&](Pulse open, int64_t complete_ns) {
-    if (complete_ns >= std::max(step.horizon_ns, progress_.last_pulse_ns)) {
-      return progress_.next_pulse;
-    }
-    return std::max(open, times_.find_or_earlier(complete_ns).value_or(open));
-  };
-  return {after(progress_.open.detectors, step.complete_ns.detectors),
-          after(progress_.open.monitors, step.complete_ns.monitors)};
-}
-
-/// A source can have only so many open pulses. Beyond that, numbering waits for it.
-bool Assembler::has_room(const Step& step, int64_t time_ns) const {
-  if (time_ns <= std::min(step.complete_ns.detectors, step.complete_ns.monitors)) return true;
-  const auto [detectors, monitors] = open_after(step);
-  return progress_.next_pulse - std::min(detectors, monitors) < kMaxOpenPulses;
 }
 
 /// Producers' times for one pulse may differ, so it takes all within half a period.
@@ -248,17 +266,19 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
   // Across a leap, IDs do not stand for periods.
   const bool leaps =
       time_ns - previous.time_ns > kMaxEmptyNs || progress_.next_pulse != previous.pulse + 1;
-  if (leaps && step.format >= 4) progress_.rate_from = {};
+  if (leaps) progress_.rate_from = {};
   NumberedPulse pulse{.info = {.pulse = times_.number(time_ns), .time_ns = time_ns},
-                      .declared = step.id == 0 || !config_.uses(&TopicUse::timing)};
+                      .declared = !config_.uses(&TopicUse::timing)};
   progress_.closed_ns = std::max(progress_.closed_ns, time_ns + (period_ns_ / 2));
   if (compares_topics_) check_shared_pixels();
   std::optional<Origin> first;
   Charges charges;
-  const int64_t repeat_ns = step.format >= 3 ? std::min(kMaxRepeatNs, period_ns_ / 8) : kNeverNs;
+  const int64_t repeat_ns = std::min(kMaxRepeatNs, period_ns_ / 8);
   while (first_time(parts_) < progress_.closed_ns) {
     if (!first) first = std::get<Origin>(parts_.begin()->first);
-    Part part = extract_part(parts_.begin());
+    auto released = release_part();
+    if (!released) continue;
+    Part& part = released->second;
     numbered_written_ns_ = std::max(numbered_written_ns_, part.written_ns);
     if (part.header) {
       pulse.info.veto_bits |= part.header->veto_bits;
@@ -276,13 +296,13 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
   }
   const bool merged = are_several_pulses(charges, progress_.last_header_ns,
                                          first_time(parts_) - time_ns, period_ns_) ||
-                      (step.format >= 4 && span_half_a_period(charges, period_ns_));
+                      span_half_a_period(charges, period_ns_);
   if (!charges.empty()) progress_.last_header_ns = charges.back().first;
   for (double& sum = pulse.info.charge_uah; const auto& [header_ns, charge_uah] : charges) {
     sum = merged ? sum + charge_uah : std::max(sum, charge_uah);
   }
   pulse.lost = lost_at(time_ns, first.has_value());
-  if (step.format >= 3) check_rate(step, pulse.info, merged, first.value_or(Origin{0, -1}));
+  check_rate(pulse.info, merged, first.value_or(Origin{0, -1}));
   if (first && !pulse.declared) {
     report(Incident{*first, "no_timing",
                     "its pulse has no pu00 with a charge, so it is tallied apart", time_ns});
@@ -311,15 +331,12 @@ ByKind<bool> Assembler::lost_at(int64_t time_ns, bool has_messages) const {
   return lost;
 }
 
-void Assembler::check_rate(const Step& step, const PulseInfo& pulse, bool merged, Origin origin) {
+void Assembler::check_rate(const PulseInfo& pulse, bool merged, Origin origin) {
   Anchor& from = progress_.rate_from;
   const auto pulses = static_cast<int64_t>(pulse.pulse - from.pulse);
   bool too_fast = merged;
   bool too_slow = false;
   if (from.time_ns == 0) {
-    from = {pulse.pulse, pulse.time_ns};
-  } else if (step.format < 4 && pulses >= kRatePulses) {
-    too_fast = too_fast || pulse.time_ns - from.time_ns < (kRatePulses - 1) * period_ns_;
     from = {pulse.pulse, pulse.time_ns};
   } else if (pulses % kRatePulses == 0) {
     const int64_t excess_ns = pulse.time_ns - from.time_ns - (pulses * period_ns_);
@@ -340,7 +357,7 @@ void Assembler::check_rate(const Step& step, const PulseInfo& pulse, bool merged
 void Assembler::check_shared_pixels() {
   std::map<std::string_view, const Part*> firsts;
   for (const auto& [key, part] : parts_) {
-    const auto& [time_ns, origin, index] = key;
+    const auto& [time_ns, id, origin, index] = key;
     if (time_ns >= progress_.closed_ns) return;
     const std::string& topic = state_.places[origin.partition].partition.topic;
     if (part.sample.empty() || firsts.contains(topic)) continue;
@@ -391,17 +408,24 @@ void Assembler::unpin(const Step& step) {
 void Assembler::drop(const HeldTime& held, const std::string& cause) {
   if (held_.is_skipped(held.origin)) return;
   held_.skip(held.origin);
-  for (const Origin repeat : repeats_.forget(held.origin)) held_.skip(repeat);
   const SourceIndex source = readings_.drop(held).value_or(source_of(held.origin));
   Incident incident{held.origin, "bad_time", cause, held.time_ns};
+  std::optional<bool> is_repeat;
   for (auto entry = parts_.begin(); entry != parts_.end();) {
-    const auto next = std::next(entry);
-    if (std::get<Origin>(entry->first) == held.origin) {
-      Part part = extract_part(entry);
-      incident.events += events_in(part.pieces);
-      std::ranges::move(part.pieces, std::back_inserter(yield_.unplaced));
-    }
-    entry = next;
+    const auto one = entry++;
+    if (std::get<Origin>(one->first) != held.origin) continue;
+    Part part = extract_part(one);
+    if (!is_repeat) is_repeat = roster_.note_dropped(part.stamp);
+    if (*is_repeat) continue;
+    incident.events += events_in(part.pieces);
+    std::ranges::move(part.pieces, std::back_inserter(yield_.unplaced));
+  }
+  if (is_repeat == true) return;
+  if (incident.events > 0 &&
+      held.origin.offset < state_.places[held.origin.partition].replaced_end) {
+    report(Incident{held.origin, "maybe_repeated",
+                    "events with no pulse may repeat ones from before their partition was replaced",
+                    0, 0, source});
   }
   if (incident.events == 0) incident.omitted_from = source;
   report(incident);

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kMaxDisorderMs = 60'000;
 constexpr int64_t kMaxIdleMs = 600'000;
+constexpr int64_t kMaxGiveUpMs = 86'400'000;
 
 Duration milliseconds(const StrictTable& table, std::string_view key, int64_t most,
                       Duration fallback) {
@@ -71,6 +72,61 @@ void read_pixel_offsets(const StrictTable& file, Config& config) {
   }
 }
 
+std::string topic_of(const StrictTable& producer, bool TopicUse::*kind, const Config& config) {
+  const char* key = kind == &TopicUse::monitors ? "monitors" : "detectors";
+  std::vector<std::string> topics;
+  for (const auto& [topic, use] : config.topics) {
+    if (use.*kind) topics.push_back(topic);
+  }
+  if (topics.empty()) producer.fail("name", fmt::format("[topics] has no {} for it", key));
+  if (topics.size() == 1 && !producer.has("topic")) return topics[0];
+  const std::string topic = producer.text("topic");
+  if (std::ranges::count(topics, topic) == 0)
+    producer.fail("topic", fmt::format("'{}' is not among the topics of {}", topic, key));
+  return topic;
+}
+
+/// With no banks stated, those of all detectors.
+std::vector<std::string> detectors_of(const StrictTable& producer, const Instrument& instrument) {
+  std::map<std::string_view, std::string> by_bank;
+  std::vector<std::string_view> known;
+  for (const SourceSpec& source : instrument.sources) {
+    for (const uint32_t bank : source.banks)
+      by_bank[known.emplace_back(instrument.banks[bank].name)] = source.name;
+  }
+  std::vector<std::string> banks = producer.texts("banks");
+  if (producer.has("banks") && banks.empty()) producer.fail("banks", "name a bank or more");
+  if (banks.empty()) banks.assign(known.begin(), known.end());
+  std::set<std::string> sources;
+  for (const std::string& bank : banks) {
+    if (!by_bank.contains(bank)) {
+      producer.fail("banks", fmt::format("{} has no bank '{}'; {}", instrument.name, bank,
+                                         suggest(bank, known)));
+    }
+    sources.insert(by_bank.at(bank));
+  }
+  return {sources.begin(), sources.end()};
+}
+
+void read_producers(const StrictTable& file, const Instrument& instrument, Config& config) {
+  for (const toml::table* table : file.tables("producer")) {
+    const StrictTable producer(*table, {"name", "topic", "banks", "numbered"});
+    const std::string name = producer.text("name");
+    const bool is_monitor = find_monitor(instrument, config.name_of(name)).has_value();
+    if (is_monitor && producer.has("banks"))
+      producer.fail("banks", fmt::format("'{}' is a monitor, which has no banks", name));
+    const ProducerKey key{
+        topic_of(producer, is_monitor ? &TopicUse::monitors : &TopicUse::detectors, config), name};
+    const ListedProducer listed{
+        is_monitor ? std::vector{config.name_of(name)} : detectors_of(producer, instrument),
+        producer.flag("numbered", true)};
+    if (!config.producers.emplace(key, listed).second)
+      producer.fail("name", fmt::format("'{}' is listed twice for its topic", name));
+    if (config.producers.size() > kMaxProducers / 2)
+      producer.fail("name", fmt::format("at most {} producers may be listed", kMaxProducers / 2));
+  }
+}
+
 void check_sensors(const StrictTable& file, const Instrument& instrument) {
   size_t sensors = 0;
   for (const SourceSpec& source : instrument.sources) sensors += source.sensors.size();
@@ -109,6 +165,11 @@ bool Config::uses(bool TopicUse::*kind) const {
   return std::ranges::any_of(topics, [&](const auto& topic) { return topic.second.*kind; });
 }
 
+const std::string& Config::name_of(const std::string& source) const {
+  const auto renamed = names.find(source);
+  return renamed == names.end() ? source : renamed->second;
+}
+
 uint64_t phasing_of(const Instrument& instrument, const Config& config) {
   const std::optional<Band>& band = instrument.band;
   if (!band || band->stride == 1) return 0;
@@ -119,13 +180,13 @@ uint64_t phasing_of(const Instrument& instrument, const Config& config) {
 Config load_config(const std::filesystem::path& file, const Instrument& instrument,
                    const Instrument& first) {
   const toml::table document = parse_toml_file(file);
-  const StrictTable top(
-      document, {"brokers", "disorder_ms", "idle_ms", "from_beginning", "instrument_name",
-                 "used_pulse_ns", "topics", "names", "pixel_offsets", "publish", "librdkafka"});
+  const StrictTable top(document, {"brokers", "disorder_ms", "idle_ms", "give_up_ms", "producer",
+                                   "from_beginning", "instrument_name", "used_pulse_ns", "topics",
+                                   "names", "pixel_offsets", "publish", "librdkafka"});
   Config config;
   config.disorder = milliseconds(top, "disorder_ms", kMaxDisorderMs, config.disorder);
   config.idle = milliseconds(top, "idle_ms", kMaxIdleMs, config.idle);
-  if (top.has("idle_ms")) config.partial_after = config.shared_idle = config.idle;
+  config.give_up = milliseconds(top, "give_up_ms", kMaxGiveUpMs, config.give_up);
   if (top.has("instrument_name")) config.instrument_name = top.text("instrument_name");
   config.from_beginning = top.flag("from_beginning", false);
   if (phasing_of(instrument, config) != 0 && !top.has("used_pulse_ns")) {
@@ -138,6 +199,7 @@ Config load_config(const std::filesystem::path& file, const Instrument& instrume
   read_topics(top, config);
   read_names(top, instrument, first, config);
   read_pixel_offsets(top, config);
+  read_producers(top, instrument, config);
   if (config.uses(&TopicUse::readings)) check_sensors(top, instrument);
   read_properties(top.table("librdkafka"), "", config.properties);
   config.properties["bootstrap.servers"] = top.text("brokers");

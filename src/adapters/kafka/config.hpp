@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "adapters/kafka/cursor.hpp"
 #include "base/codec.hpp"
 #include "base/time.hpp"
 #include "model/instrument/instrument.hpp"
@@ -26,6 +27,13 @@ struct TopicUse {
   MSGPACK_DEFINE(detectors, monitors, timing, readings, runs)
 };
 
+struct ListedProducer {
+  /// The sources that it has events for, sorted.
+  std::vector<std::string> sources;
+  /// Whether its `message_id` rises by one with each message.
+  bool is_numbered = true;
+};
+
 using Properties = std::map<std::string, std::string>;
 
 /// A bridge file, as docs/reference/kafka.md describes it.
@@ -35,16 +43,14 @@ struct Config {
   std::map<std::string, std::string> names;
   /// What is added to the pixel ids of a Kafka source name, or else of a topic.
   std::map<std::string, int64_t> pixel_offsets;
-  /// How much older a pulse may be than one that came before it on the same partition.
+  std::map<ProducerKey, ListedProducer> producers;
+  /// How much older a pulse may be than one that came before it on the same partition, or from the
+  /// same producer.
   Duration disorder = 1s;
-  /// How long a partition must be empty before pulses are closed without it. A failed replica can
-  /// hide a partition's new messages for 1.5 times Kafka's `replica.lag.time.max.ms` of 30 s.
-  Duration idle = 45s;
-  /// The same, if it has never had a pulse, or if it fell silent together with all the others. It
-  /// is as long as producers may take to reconnect, and Kafka to notice a dead broker.
-  Duration shared_idle = 10s;
-  /// How long a partition of events must be empty before frames go on as partial.
-  Duration partial_after = 2s;
+  /// How long a partition must be empty before frames go on as partial.
+  Duration idle = 2s;
+  /// How long a producer is waited for. It is as long as real ones try to deliver a message.
+  Duration give_up = 600s;
   /// If set, a run's start that names another instrument is passed over.
   std::optional<std::string> instrument_name;
   /// With pulse skipping, the time of any one pulse that the choppers let through.
@@ -57,6 +63,8 @@ struct Config {
   Properties properties;
 
   bool uses(bool TopicUse::*kind) const;
+  /// The monitor or sensor that a Kafka source name stands for, or else that name.
+  const std::string& name_of(const std::string& source) const;
 };
 
 /// Throws `Error`, naming the line. It may still name a sensor that only the `first` description

@@ -34,8 +34,20 @@ std::set<int64_t> Place::skipped() const {
   return offsets;
 }
 
+SourceProgress& Progress::of(const SourceSpec& source) {
+  return sources.try_emplace(source.name, SourceProgress{open_of(source)}).first->second;
+}
+
+Pulse Progress::open_of(const SourceSpec& source) const {
+  if (!source.has_events()) return Pulse::max();
+  if (const auto known = sources.find(source.name); known != sources.end())
+    return known->second.open;
+  return source.kind == SourceKind::kDetector ? open.detectors : open.monitors;
+}
+
 void Progress::close_all() {
   open = {next_pulse, next_pulse};
+  for (auto& [name, source] : sources) source.open = next_pulse;
   anchors.clear();
   earlier_anchors.clear();
   rate_from = {};

@@ -5,7 +5,8 @@
 // The bridge works in steps. A step reads each partition up to some offset, and then numbers and
 // closes the pulses up to some times. Those choices depend on clocks and on the network, so they
 // are saved before any of the step's events. What the step yields then follows from the cursor and
-// Kafka's messages alone, and a new bridge can finish it.
+// Kafka's messages alone, and a new bridge can finish it. What is decided between two steps, such
+// as giving a producer up, is part of the next step's checkpoint.
 
 #include <algorithm>
 #include <compare>
@@ -17,13 +18,27 @@
 #include <string>
 #include <vector>
 
+#include "adapters/kafka/tally.hpp"
 #include "base/codec.hpp"
+#include "model/instrument/instrument.hpp"
 
 namespace halvard::kafka {
 
-inline constexpr uint32_t kCursorFormat = 5;
+inline constexpr uint32_t kCursorFormat = 6;
 inline constexpr int64_t kNoOffset = std::numeric_limits<int64_t>::max();
 inline constexpr int64_t kNeverNs = std::numeric_limits<int64_t>::max();
+
+/// The cursor has room for so many.
+inline constexpr size_t kMaxProducers = 128;
+
+/// Keeps the place of a field that only earlier formats have.
+struct Unused {
+  template <class Packer>
+  void msgpack_pack(Packer& out) const {
+    out.pack_nil();
+  }
+  static void msgpack_unpack(const msgpack::object& /*from*/) {}
+};
 
 struct Partition {
   std::string topic;
@@ -69,7 +84,7 @@ struct Place {
   int64_t written_ns = 0;
   /// The time of the last pulse that it told of, or 0.
   int64_t pulse_ns = 0;
-  /// If it has been replaced, messages written before this were read from its predecessor.
+  /// See `replaced_end`.
   int64_t replaced_ns = 0;
   /// If messages were lost, pulses before this time may lack them.
   int64_t lost_until_ns = 0;
@@ -89,14 +104,18 @@ struct Place {
   int64_t left_end = 0;
   /// Messages before this offset are older than the place. Only the state that they left is read.
   int64_t looked_back_end = 0;
-  /// `Repeats` holds its messages of this time and later.
-  int64_t repeats_from_ns = 0;
   std::vector<UnreadableTimes> unreadable;
-  /// The first of its earlier messages whose pulses are still open. A new bridge reads from there
-  /// to tell their repeats, but can go on without them.
+  /// After a bridge of format 5: the first of its earlier messages whose pulses are still open. The
+  /// first step reads from there to learn their producers, but can go on without them.
   int64_t recall_from = kNoOffset;
-  /// Empty if Kafka does not tell it.
+  /// Empty if the brokers have not told it.
   std::string topic_id;
+  /// If it has been replaced, messages before this offset may have been read from its predecessor.
+  /// For want of an id, that is taken to be so if they were written by `replaced_ns`, or are of a
+  /// pulse before `replaced_pulse_ns`.
+  int64_t replaced_end = 0;
+  int64_t replaced_pulse_ns = 0;
+  Unused unused;
 
   /// Holds the offsets from `first` up to `next`, apart from `skipped`.
   void hold(int64_t first, const std::set<int64_t>& skipped);
@@ -107,7 +126,8 @@ struct Place {
   std::set<int64_t> skipped() const;
   MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
                  surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end, last_passed,
-                 left_end, looked_back_end, repeats_from_ns, unreadable, recall_from, topic_id)
+                 left_end, looked_back_end, unused, unreadable, recall_from, topic_id, replaced_end,
+                 replaced_pulse_ns)
 };
 
 struct LastReading {
@@ -162,6 +182,67 @@ struct PhaseState {
   MSGPACK_DEFINE(heard_ns, unbroken_from_ns, longest_unheard_ns, has_drifted)
 };
 
+struct ProducerKey {
+  std::string topic;
+  /// Its messages' `source_name`.
+  std::string name;
+  /// Its pu00s are followed apart from its ev44s.
+  bool of_timing = false;
+  auto operator<=>(const ProducerKey&) const = default;
+  MSGPACK_DEFINE(topic, name, of_timing)
+};
+
+struct ProducerState {
+  /// Of the messages that have been passed on. Those that are still held are not in it.
+  Tally tally;
+  /// How far it has come on each of its partitions, by their numbers.
+  std::map<int32_t, Reach> partitions;
+  /// The sources that it has had events for, sorted.
+  std::vector<std::string> sources;
+  /// The time of the first message that is held until `tally` has room.
+  int64_t put_off_ns = kNeverNs;
+  /// The ids and times of the last few that were given up for their times.
+  std::vector<std::pair<int64_t, int64_t>> dropped;
+  /// How far it has come, and the bridge's clock and the others' pulses when that last moved.
+  int64_t reached_ns = 0;
+  int64_t moved_at_ns = 0;
+  int64_t moved_horizon_ns = 0;
+  /// Whether its silence has been reported.
+  bool is_noticed = false;
+  /// Until it moves, nothing waits for it, and its sources are not live unless it `is_retired`.
+  bool is_given_up = false;
+  bool is_retired = false;
+  MSGPACK_DEFINE(tally, partitions, sources, put_off_ns, dropped, reached_ns, moved_at_ns,
+                 moved_horizon_ns, is_noticed, is_given_up, is_retired)
+};
+
+using Producers = std::map<ProducerKey, ProducerState>;
+
+struct TimeRange {
+  int64_t from_ns = 0;
+  int64_t until_ns = 0;
+  MSGPACK_DEFINE(from_ns, until_ns)
+};
+
+/// How far a detector's or monitor's pulses are closed, and what the next step may close.
+struct SourceProgress {
+  /// The first pulse that still takes events.
+  Pulse open;
+  /// Its producers have nothing more for the pulses up to this time.
+  int64_t complete_ns = kNeverNs;
+  /// Whether it has a producer, and none is given up. If not, no pulse that it closes is live.
+  bool is_fed = true;
+  /// Whether one of them is not listed, or does not count its messages.
+  bool is_presumed = false;
+  /// They are also presumed up to this time, for being near a hole.
+  int64_t presumed_until_ns = 0;
+  /// Pulses that lack messages, in order.
+  std::vector<TimeRange> lost;
+  /// For each block of open pulses, at most how many it has told Halvard of.
+  std::map<uint64_t, uint64_t> told;
+  MSGPACK_DEFINE(open, complete_ns, is_fed, is_presumed, presumed_until_ns, lost, told)
+};
+
 /// How far pulses have been numbered and closed.
 struct Progress {
   Pulse next_pulse;
@@ -169,14 +250,12 @@ struct Progress {
   int64_t last_pulse_ns = 0;
   /// Pulses before this time are numbered. A run's start or stop up to it has been ordered.
   int64_t closed_ns = 0;
-  /// What format 1 has in place of `sensors`.
-  std::map<std::string, LastReading> readings_by_name;
   /// The run that the bridge has started and not stopped.
   std::optional<Job> run;
   /// As `Readings` packs them.
   Bytes sensors;
   std::vector<Anchor> anchors;
-  /// The first pulse that still takes events.
+  /// The first pulse that any source still takes events of.
   ByKind<Pulse> open;
   /// Whether a run's start has ever named this instrument.
   bool named = false;
@@ -205,15 +284,8 @@ struct Progress {
   bool run_aborted = false;
   /// The `phasing_of` that the last pulse's ID keeps to, or 0.
   uint64_t phasing = 0;
-  /// A stop waits for the promised pulses up to this time.
-  int64_t hastened_ns = 0;
-  /// A new bridge cannot recall every message from before this time.
+  /// Messages up to this time may have been passed on without a record in `producers`.
   int64_t forgotten_ns = 0;
-  /// An order counts on there being pulses up to this time, if only empty ones.
-  int64_t promised_ns = 0;
-  /// Only in a bridge's last cursor: checksums of the messages that its successor is to recall, as
-  /// far as they fit. Kafka may delete those before it starts.
-  std::vector<uint64_t> handed_on;
   PhaseState phase;
   /// The times of the `INVALID` alarms that stand, as `Readings` packs them.
   std::map<uint64_t, int64_t> invalid_since;
@@ -221,16 +293,27 @@ struct Progress {
   int64_t unwatched_until_ns = 0;
   /// A hash of each reading that waits, although a newer one of its sensor has taken effect.
   std::vector<uint64_t> strays;
+  Producers producers;
+  /// By name.
+  std::map<std::string, SourceProgress> sources;
+  /// Omissions that the next step is to record.
+  std::vector<std::string> notes;
+  /// The last bridge had format 5 or lower, and no step has been made since.
+  bool takes_over = false;
+  Unused unused;
 
+  SourceProgress& of(const SourceSpec& source);
+  /// The first pulse that the source keeps open for events.
+  Pulse open_of(const SourceSpec& source) const;
   /// Whether any numbered pulse still takes events.
   bool has_open_pulses() const { return std::min(open.detectors, open.monitors) < next_pulse; }
   /// No pulse so far takes more events, and when they were is forgotten.
   void close_all();
-  MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
-                 open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced,
-                 described, last_header_ns, units, unit_of, run_clock_lead_ns, run_aborted, phasing,
-                 hastened_ns, forgotten_ns, promised_ns, handed_on, phase, invalid_since,
-                 unwatched_until_ns, strays)
+  MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, unused, run, sensors, anchors, open, named,
+                 earlier_anchors, validity_ns, rate_from, begun, readings_displaced, described,
+                 last_header_ns, units, unit_of, run_clock_lead_ns, run_aborted, phasing, unused,
+                 forgotten_ns, unused, unused, phase, invalid_since, unwatched_until_ns, strays,
+                 producers, sources, notes, takes_over)
 };
 
 /// The state between two steps.
@@ -250,8 +333,8 @@ struct StepResult {
   int64_t last_pulse_ns = 0;
   int64_t closed_ns = 0;
   std::optional<Job> run;
-  /// Of only its pulses and orders, which do not depend on the banks. Format 3 has none.
-  std::optional<uint64_t> numbering;
+  /// Of only its pulses and orders, which do not depend on the banks.
+  uint64_t numbering = 0;
   MSGPACK_DEFINE(digest, orders, last_pulse_ns, closed_ns, run, numbering)
 };
 
@@ -262,29 +345,18 @@ struct Step {
   int64_t now_ns = 0;
   /// Pulses up to this time are numbered.
   int64_t horizon_ns = 0;
-  /// Those of them up to this time take no more events.
+  /// None after this time is closed, whatever `SourceProgress` allows.
   ByKind<int64_t> complete_ns{kNeverNs, kNeverNs};
-  /// Up to this time, readings get empty pulses where there are no others.
-  int64_t silent_ns = 0;
-  /// Tells it from other steps in the sources' own cursors. It is 0 in format 1.
+  /// Tells it from other steps in the sources' own cursors.
   uint64_t id = 1;
-  /// The format whose rules it was made by, and is to be finished by.
-  uint32_t format = kCursorFormat;
-  /// Before format 3 there is none.
-  std::optional<StepResult> result;
-  /// That of its pulses. Before format 3 it is not known.
-  std::optional<Era> era;
-  /// How far pulses' times are behind Kafka's timestamps.
-  int64_t pulse_lag_ns = 0;
+  StepResult result;
+  /// That of its pulses.
+  Era era = 0;
   /// Its messages were read before this time, by the bridge's clock.
   int64_t read_by_ns = kNeverNs;
-  /// Its messages that repeat ones which are not held. That can be told from this time on.
-  std::vector<uint64_t> old_repeats;
-  int64_t remembered_from_ns = 0;
-  /// The least `pulse_lag_ns` of late, or 0 if producers' usual delays explain that.
-  int64_t steady_lag_ns = 0;
-  MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id, format, result, era,
-                 pulse_lag_ns, read_by_ns, old_repeats, remembered_from_ns, steady_lag_ns)
+  /// The names that it has shown to be several producers', so that their ids mean nothing.
+  std::vector<ProducerKey> shared;
+  MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, id, result, era, read_by_ns, shared)
 };
 
 struct Cursor {
@@ -296,21 +368,14 @@ struct Cursor {
   std::optional<Step> step;
   /// How many of its orders have been answered.
   size_t orders_given = 0;
-  /// The run that the last start began: nothing if it was refused, and `kNoRun` in format 1.
+  /// The run that the last start began: nothing if it was refused, and `kNoRun` if it is not known.
   std::optional<RunId> started = kNoRun;
-  /// By the bridge's clock: when the brokers last answered, and until when producers were being
-  /// given time to reconnect.
-  int64_t answered_ns = 0;
-  int64_t grace_until_ns = 0;
-  /// That of the last step.
-  int64_t pulse_lag_ns = 0;
   /// That of the banks and monitors which the events of the step, and of the last pulses before it,
-  /// were dealt to. Before format 5 there is none.
+  /// were dealt to.
   std::optional<uint32_t> makeup;
-  /// As `Pacer::clock_lead_ns`.
-  std::optional<int64_t> clock_lead_ns;
-  MSGPACK_DEFINE(format, fingerprint, checkpoint, step, orders_given, started, answered_ns,
-                 grace_until_ns, pulse_lag_ns, makeup, clock_lead_ns)
+  Unused unused;
+  MSGPACK_DEFINE(format, fingerprint, checkpoint, step, orders_given, started, unused, unused,
+                 unused, makeup)
 };
 
 /// The cursor of each other source: how much of a step it has saved.

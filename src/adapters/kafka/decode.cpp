@@ -115,8 +115,12 @@ Decoded convert(const wire::PulseHeader& header) {
   if (charge && (!std::isfinite(*charge) || *charge < 0)) {
     return Malformed{fmt::format("its proton charge is {}", *charge)};
   }
-  return PulseMessage{header.time_ns(), header.veto_bits().value_or(0), charge,
-                      header.period().value_or(0)};
+  return PulseMessage{header.time_ns(),
+                      header.veto_bits().value_or(0),
+                      charge,
+                      header.period().value_or(0),
+                      text_of(header.source_name()),
+                      header.message_id()};
 }
 
 Decoded convert(const wire::VetoMask& vetoes) {

@@ -23,10 +23,6 @@ struct EventMessage {
   std::vector<Part> parts;
   /// Its producer's count of messages.
   int64_t id = 0;
-
-  /// A producer that does not count its messages gives them all 0 or 1, and two of those may well
-  /// be alike.
-  bool is_counted() const { return id > 1; }
 };
 
 /// An f144 message. It has no value if that is an array.
@@ -61,6 +57,8 @@ struct PulseMessage {
   /// Only one of a pulse's producers may know it.
   std::optional<double> charge_uah;
   uint32_t period = 0;
+  std::string source;
+  int64_t id = 0;
 };
 
 /// A vc00 message.

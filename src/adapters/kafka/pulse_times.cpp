@@ -71,15 +71,6 @@ std::optional<std::pair<Pulse, Pulse>> PulseTimes::locate(int64_t time_ns) const
   return std::pair(last->pulse + periods, next == nullptr ? progress_.next_pulse : next->pulse);
 }
 
-int64_t PulseTimes::open_from_ns() const {
-  const Pulse open = std::min(progress_.open.detectors, progress_.open.monitors);
-  if (open >= progress_.next_pulse || anchors_.empty()) return progress_.closed_ns;
-  const auto after = std::ranges::upper_bound(anchors_, open, {}, &Anchor::pulse);
-  const Anchor& anchor = after == anchors_.begin() ? *after : *std::prev(after);
-  const auto periods = static_cast<int64_t>(std::max(open, anchor.pulse) - anchor.pulse);
-  return anchor.time_ns + (periods * period_ns_) - (period_ns_ / 2);
-}
-
 std::optional<Pulse> PulseTimes::find(int64_t time_ns) const {
   const auto found = locate(time_ns);
   return found && found->first < found->second ? std::optional(found->first) : std::nullopt;

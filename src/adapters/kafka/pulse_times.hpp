@@ -20,8 +20,6 @@ class PulseTimes {
   std::optional<Pulse> find(int64_t time_ns) const;
   /// That pulse, or else the last before the time. Nothing if it is before all that are remembered.
   std::optional<Pulse> find_or_earlier(int64_t time_ns) const;
-  /// The time from which events are not late.
-  int64_t open_from_ns() const;
   /// Forgets the oldest pulses, but none that is open. Call it at the end of each step.
   void save();
 

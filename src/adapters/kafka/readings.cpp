@@ -117,9 +117,7 @@ Readings::Readings(const Instrument& instrument, const Config& config, Checkpoin
       // Earlier bridges saved no tag.
       if (had != 0 && had != bare && had != hash) packed = {.hash_and_faults = kDisplacedBit};
       const auto& [flags, time_ns, value] = packed;
-      const auto named = progress.readings_by_name.find(sensor.name);
-      const LastReading last =
-          named == progress.readings_by_name.end() ? LastReading{time_ns, value} : named->second;
+      const LastReading last{time_ns, value};
       State& state = sensors_[sensor.name] = {
           source,
           hash,
@@ -316,7 +314,7 @@ void Readings::apply(int64_t time_ns, const std::string& sensor, const Change& c
       continue;
     }
     if (message.cause == ValidityMessage::kUnit) {
-      if (turn.step.format >= 5 && state.last.time_ns != 0 && state.kafka_unit.empty() &&
+      if (state.last.time_ns != 0 && state.kafka_unit.empty() &&
           conversion(message.unit, state.unit) != Conversion()) {
         const auto cause = fmt::format(
             "Kafka has '{}' in {:?}, but its values so far had no unit and were taken to be in "
@@ -482,7 +480,6 @@ void Readings::save() const {
     progress.unit_of.push_back(static_cast<uint8_t>(position));
   }
   if (std::ranges::count(progress.unit_of, 0) == std::ssize(packed)) progress.unit_of.clear();
-  progress.readings_by_name.clear();
   progress.sensors = Bytes::copy_of(std::span(reinterpret_cast<const uint8_t*>(packed.data()),
                                               packed.size() * sizeof(PackedSensor)));
 }

@@ -6,7 +6,7 @@ namespace halvard::kafka {
 namespace {
 
 uint64_t numbering_of(const Yield& yield) {
-  std::vector<uint64_t> facts{yield.open.detectors.value, yield.open.monitors.value};
+  std::vector<uint64_t> facts;
   for (const NumberedPulse& pulse : yield.pulses)
     facts.insert(facts.end(), {pulse.info.pulse.value, pulse.declared ? 1U : 0U});
   for (const RunOrder& order : yield.orders) facts.push_back(order.command.id);
@@ -17,7 +17,7 @@ uint64_t numbering_of(const Yield& yield) {
 
 StepResult result_of(const Instrument& instrument, const Config& config, const Yield& yield,
                      const Progress& after) {
-  std::vector<uint64_t> facts{yield.open.detectors.value, yield.open.monitors.value};
+  std::vector<uint64_t> facts;
   const auto add = [&](auto... numbers) { (facts.push_back(static_cast<uint64_t>(numbers)), ...); };
   for (const NumberedPulse& pulse : yield.pulses) {
     add(pulse.info.pulse.value, pulse.info.time_ns, pulse.declared, pulse.lost.detectors,
@@ -26,6 +26,10 @@ StepResult result_of(const Instrument& instrument, const Config& config, const Y
   }
   for (const auto& [pulse, piece, late] : yield.additions) {
     add(pulse.value, piece.source, piece.events, late);
+  }
+  for (const auto& [source, closing] : yield.closings) {
+    add(source, closing.open.value);
+    for (const PulseRange& lost : closing.lost) add(lost.begin.value, lost.end.value);
   }
   for (const Piece& piece : yield.unplaced) add(piece.source, piece.events);
   add(yield.lost_open.detectors.end.value, yield.lost_open.monitors.end.value);
@@ -41,9 +45,8 @@ StepResult result_of(const Instrument& instrument, const Config& config, const Y
 
 bool is_repeated(const Config& config, const Resumed& resumed, const StepResult& result) {
   const Step step = resumed.cursor.step.value_or(Step{});
-  if (step.result && step.result->digest == result.digest) return true;
-  if (step.result && (!step.result->numbering || step.result->numbering != result.numbering))
-    return false;
+  if (step.result.digest == result.digest) return true;
+  if (step.result.numbering != result.numbering) return false;
   return !resumed.other_settings && std::ranges::none_of(resumed.losses, [&](const Loss& loss) {
     const Place& place = resumed.cursor.checkpoint.places[loss.place];
     const TopicUse& use = config.topics.at(place.partition.topic);
@@ -51,14 +54,8 @@ bool is_repeated(const Config& config, const Resumed& resumed, const StepResult&
   });
 }
 
-bool was_restarted(const Cursor& cursor, Era era, Pulse declared) {
-  if (cursor.step && cursor.step->era) return *cursor.step->era != era;
-  return cursor.checkpoint.progress.last_pulse_ns != 0 && declared == Pulse{};
-}
-
 void give_up_step(const Step& step, Pulse declared, Yield& yield, Progress& after) {
-  const StepResult first = step.result.value_or(StepResult{
-      .orders = yield.orders.size(), .closed_ns = step.horizon_ns + 1, .run = after.run});
+  const StepResult& first = step.result;
   // They are known by their places in the list.
   if (first.orders != yield.orders.size()) yield.orders.clear();
   for (auto& [origin, command] : yield.orders) {
@@ -68,6 +65,8 @@ void give_up_step(const Step& step, Pulse declared, Yield& yield, Progress& afte
   after.last_pulse_ns = first.last_pulse_ns;
   after.closed_ns = std::max(after.closed_ns, first.closed_ns);
   after.next_pulse = std::max(after.next_pulse, declared);
+  after.forgotten_ns = after.closed_ns;
+  for (auto& [key, producer] : after.producers) producer.tally.doubt_through(after.closed_ns);
   after.close_all();
 }
 

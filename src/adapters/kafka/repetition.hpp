@@ -17,10 +17,6 @@ StepResult result_of(const Instrument& instrument, const Config& config, const Y
 /// messages to other sources, as after a bank was added.
 bool is_repeated(const Config& config, const Resumed& resumed, const StepResult& result);
 
-/// Whether timing has been restarted since the cursor's step began, so that no watermark tells of
-/// it. Timing is now in `era`, and has closed the pulses before `declared`.
-bool was_restarted(const Cursor& cursor, Era era, Pulse declared);
-
 /// For a step that is not repeated, or is of an earlier era. It leaves in `yield` the orders that
 /// can still be given, and moves `after` past all that the step first took. Timing has closed the
 /// pulses before `declared`.

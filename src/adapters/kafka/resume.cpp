@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "base/error.hpp"
@@ -12,12 +13,10 @@ namespace {
 
 /// A sensor may last have changed long ago, so a new bridge reads this many earlier messages.
 constexpr int64_t kReadingsLookBack = 10'000;
-/// The same for the messages of open pulses, if a cursor does not say where those begin.
-constexpr int64_t kRecallLookBack = 10'000;
 
 uint64_t fingerprint(const Instrument& instrument, const Config& config) {
-  const Bytes settings =
-      encode(std::pair(std::pair(config.topics, config.names), instrument.pulse_hz));
+  const Bytes settings = encode(std::pair(std::pair(config.topics, config.names),
+                                          std::pair(instrument.pulse_hz, config.disorder.count())));
   const uint64_t plain = checksum(settings.span()) ^ phasing_of(instrument, config) ^
                          static_cast<uint64_t>(instrument.pulse_clock_lead.count());
   return config.pixel_offsets.empty() ? plain
@@ -79,16 +78,38 @@ std::optional<std::string> find_loss(const Extent& extent, const Cursor& cursor,
       number, name, extent.beginning, extent.end, first, read_end(cursor, index));
 }
 
-/// Before format 5 a cursor had no `recall_from`. The guess may fall short, so the doubt stays.
-void guess_recall(Checkpoint& checkpoint) {
-  Progress& progress = checkpoint.progress;
-  progress.forgotten_ns = progress.closed_ns;
-  if (!progress.has_open_pulses()) return;
-  for (Place& place : checkpoint.places) {
-    if (place.pulse_ns != 0)
-      place.recall_from = std::max<int64_t>(place.first() - kRecallLookBack, 0);
+/// Earlier formats knew no producers. Those of the open pulses are learnt from their messages.
+void take_over(const Instrument& instrument, Cursor& cursor) {
+  auto& [places, progress] = cursor.checkpoint;
+  const uint32_t format = std::exchange(cursor.format, kCursorFormat);
+  if (format == 1) {
+    progress.close_all();
+    if (progress.last_pulse_ns != 0)
+      progress.anchors = {{progress.next_pulse - 1, progress.last_pulse_ns}};
+    progress.readings_displaced = true;
+  }
+  progress.takes_over = true;
+  const Pulse open =
+      std::min({progress.open.detectors, progress.open.monitors, progress.next_pulse});
+  const double open_s =
+      format < 5 ? 0 : static_cast<double>(progress.next_pulse - open) / instrument.pulse_hz;
+  progress.forgotten_ns =
+      std::max<int64_t>(progress.forgotten_ns, progress.closed_ns - std::llround(open_s * 1e9) - 1);
+  for (Place& place : places) {
+    if (place.replaced_ns != 0) {
+      place.replaced_end = kNoOffset;
+      place.replaced_pulse_ns = progress.closed_ns;
+    }
   }
 }
+
+/// The beginning of a cursor of any format.
+struct Opening {
+  uint32_t format = 0;
+  Unused unused;
+  std::optional<Unused> step;
+  MSGPACK_DEFINE(format, unused, unused, step)
+};
 
 /// No event is lost with the messages that were only to be recalled.
 void limit_recall(const Extent& extent, Cursor& cursor, size_t index) {
@@ -102,25 +123,21 @@ void limit_recall(const Extent& extent, Cursor& cursor, size_t index) {
 }  // namespace
 
 Cursor read_cursor(const Instrument& instrument, const Bytes& saved) {
-  auto cursor = saved.empty() ? Cursor{} : decode<Cursor>(saved);
-  if (!cursor || cursor->format == 0 || cursor->format > kCursorFormat) {
+  if (saved.empty()) return {};
+  const Opening opening = decode<Opening>(saved).value_or(Opening{});
+  const bool is_former = opening.format != 0 && opening.format < kCursorFormat;
+  if (is_former && opening.step) {
+    throw Error(
+        "the last bridge of {} was of an earlier release, and did not stop cleanly: start that one "
+        "again, stop it with SIGINT, and then start this one. Nothing is lost meanwhile",
+        instrument.name);
+  }
+  auto cursor = is_former || opening.format == kCursorFormat ? decode<Cursor>(saved) : std::nullopt;
+  if (!cursor) {
     throw Error("the cursor of {}'s timing source was saved by another program, or a later bridge",
                 instrument.name);
   }
-  if (cursor->step) cursor->step->format = std::min(cursor->step->format, cursor->format);
-  if (cursor->format < 5) guess_recall(cursor->checkpoint);
-  // Before format 4 no message was held for the sake of its repeats.
-  for (Place& place : cursor->checkpoint.places) {
-    if (cursor->format < 4) place.repeats_from_ns = cursor->checkpoint.progress.closed_ns;
-  }
-  if (std::exchange(cursor->format, kCursorFormat) == 1) {
-    Progress& progress = cursor->checkpoint.progress;
-    progress.open = {progress.next_pulse, progress.next_pulse};
-    if (progress.last_pulse_ns != 0) {
-      progress.anchors = {{progress.next_pulse - 1, progress.last_pulse_ns}};
-    }
-    if (cursor->step) cursor->step->id = 0;
-  }
+  if (is_former) take_over(instrument, *cursor);
   return *cursor;
 }
 
@@ -130,7 +147,6 @@ Resumed resume(const Instrument& instrument, const Config& config,
   auto& [cursor, losses, other_settings] = resumed;
   const uint64_t present = fingerprint(instrument, config);
   other_settings = cursor.step && cursor.fingerprint != present;
-  if (other_settings && !cursor.step->result && !from.skip_lost) refuse_other_settings();
   cursor.fingerprint = present;
   losses = match_places(config, extents, from.now_ns, cursor);
   for (size_t index = 0; index < extents.size(); ++index) {
@@ -164,7 +180,7 @@ Resumed resume(const Instrument& instrument, const Config& config,
 
 void refuse_other_settings() {
   throw Error(
-      "the last bridge did not stop cleanly, and had other topics or names: start it as it was, "
+      "the last bridge did not stop cleanly, and had other settings: start it as it was, "
       "stop it with SIGINT, and then change them. To go on without what it had not saved, use "
       "--skip-lost");
 }
@@ -187,6 +203,8 @@ void note_loss(const Instrument& instrument, const Config& config, const Loss& l
   const std::set<int64_t> skipped = place.skipped();
   if (loss.replaced()) {
     place.replaced_ns = place.written_ns;
+    place.replaced_end = std::max(place.replaced_end, place.next);
+    place.replaced_pulse_ns = checkpoint.progress.closed_ns;
     place.topic_id = loss.topic_id;
     place.validity_end = place.looked_back_end = 0;
     place.last_passed = -1;

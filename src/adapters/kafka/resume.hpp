@@ -71,7 +71,8 @@ struct Resumed {
   bool other_settings = false;
 };
 
-/// Throws `Error` if it is not a bridge's. It is given the present format.
+/// It is given the present format. Throws `Error` if it is not a bridge's, or has a step of an
+/// earlier format.
 Cursor read_cursor(const Instrument& instrument, const Bytes& saved);
 
 /// Where to go on from, with one place for each extent. Throws `Error` if going on could lose or

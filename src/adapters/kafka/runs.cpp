@@ -71,9 +71,6 @@ std::optional<Incident> Runs::take(const Record& record, const RunMessage& messa
                                          names_this,
                                          message.clock_lead_ns,
                                          message.periods};
-  } else if (auto& open = progress_.run; open && open->start_ns == 0 && stops(job, *open)) {
-    // Format 1 kept the open run's times in its message.
-    open = job;
   }
   return std::nullopt;
 }
@@ -101,17 +98,17 @@ bool Runs::is_awaited(const Job& stop) const {
 }
 
 bool Runs::is_a_successors(const Job& stop) const {
-  return step_.format >= 3 && std::ranges::any_of(starts_, [&](const auto& start) {
-           const Job& run = start.second.job;
-           return stops(stop, run) && run.start_ns < stop.stop.time_ns &&
-                  run.stop.written_ns <= stop.stop.written_ns;
-         });
+  return std::ranges::any_of(starts_, [&](const auto& start) {
+    const Job& run = start.second.job;
+    return stops(stop, run) && run.start_ns < stop.stop.time_ns &&
+           run.stop.written_ns <= stop.stop.written_ns;
+  });
 }
 
 bool Runs::is_repeat(const Job& job) {
   std::vector<uint64_t>& begun = progress_.begun;
   const uint64_t hash = hash_of(job);
-  if (std::ranges::count(begun, hash) > 0) return step_.format >= 3;
+  if (std::ranges::count(begun, hash) > 0) return true;
   if (begun.size() == kRememberedStarts) begun.erase(begun.begin());
   begun.push_back(hash);
   return false;
@@ -125,11 +122,6 @@ void Runs::cancel(const Job& run, int64_t written_ns) {
     if (cancelled) held_.skip(start.first.second);
     return cancelled;
   });
-}
-
-void Runs::begin(const Step& step) {
-  step_ = step;
-  match_stops();
 }
 
 void Runs::match_stops() {
@@ -146,8 +138,7 @@ void Runs::match_stops() {
       open->stop = stop.stop;
       progress_.run_aborted = aborts;
     }
-    if (step_.format >= 3 && stop.stop.time_ns <= open->start_ns)
-      cancel(*open, stop.stop.written_ns);
+    if (stop.stop.time_ns <= open->start_ns) cancel(*open, stop.stop.written_ns);
     held_.skip(entry->first.second);
     entry = stops_.erase(entry);
   }
@@ -189,8 +180,6 @@ void Runs::pass(Yield& yield) {
   } else if (!going_on && !is_repeat(job)) {
     if (open) stop(origin, time_ns, yield);
     start(origin, entry.mapped(), yield);
-  } else if (step_.format < 3) {
-    return;
   }
   match_stops();
 }
@@ -240,11 +229,7 @@ void Runs::stop(Origin origin, int64_t time_ns, Yield& yield) {
 /// The id follows from the step, so an order that is given again has no second effect.
 void Runs::order(Command::Kind kind, Origin origin, int64_t time_ns, const std::string& title,
                  Yield& yield) {
-  // Pulses whose clock is too far behind to be waited for may yet come with earlier times.
-  const int64_t lag_ns = step_.pulse_lag_ns;
-  const int64_t reached_ns =
-      lag_ns > kMaxEmptyNs ? step_.now_ns - lag_ns - config_.disorder.count() : time_ns;
-  progress_.closed_ns = std::max(progress_.closed_ns, std::min(time_ns, reached_ns));
+  progress_.closed_ns = std::max(progress_.closed_ns, time_ns);
   if (time_ns <= progress_.last_pulse_ns) {
     const auto cause = fmt::format("the run's {} came {:.1f} s too late to take effect at its time",
                                    kind == Command::Kind::kStartRun ? "start" : "stop",

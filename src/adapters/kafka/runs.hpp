@@ -27,8 +27,8 @@ class Runs {
   std::optional<Incident> take(const Record& record, const RunMessage& message, bool restoring);
   /// Of the masks that are older than the bridge, which `is_past` says, only the last is set.
   void take(const Record& record, const VetoMaskMessage& message, bool is_past);
-  /// Call it for each step, before `next_ns`.
-  void begin(const Step& step);
+  /// Gives the open run the stops that are its own. Call it for each step, before `next_ns`.
+  void match_stops();
   /// The time of the next order, or `kNeverNs`.
   int64_t next_ns() const;
   /// Gives that order at the next pulse.
@@ -60,8 +60,6 @@ class Runs {
 
   /// A computer's time is taken for UTC, and this brings it to the pulses' clock.
   int64_t lead_ns() const { return instrument_.pulse_clock_lead.count(); }
-  /// Gives the open run the stops that are its own.
-  void match_stops();
   bool is_awaited(const Job& stop) const;
   /// Whether a start that is still to come has taken over the stop's id.
   bool is_a_successors(const Job& stop) const;
@@ -82,8 +80,6 @@ class Runs {
   const std::vector<Place>& places_;
   Progress& progress_;
   HeldMessages& held_;
-  /// The step under way.
-  Step step_;
   /// By the time at which they start.
   std::map<Key, Start> starts_;
   /// By the time at which they were written.

@@ -60,6 +60,11 @@ std::vector<uint32_t> Splitter::sample() const {
   return ids;
 }
 
+bool Splitter::has_pixel_of(SourceIndex source) const {
+  return std::ranges::any_of(
+      last_pixels_, [&](uint32_t id) { return event_distributor_.source_of(id) == source; });
+}
+
 size_t Splitter::split(const std::string& topic, const std::string& producer,
                        std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns,
                        std::vector<Piece>& pieces) {

@@ -34,6 +34,8 @@ class Splitter {
                std::vector<Piece>& pieces);
   /// The instrument's ids of the first few events that were last split, sorted.
   std::vector<uint32_t> sample() const;
+  /// Whether one of the events that were last split has a pixel of this source.
+  bool has_pixel_of(SourceIndex source) const;
 
  private:
   /// Returns false, having done nothing, if all the events surely are this bank's.

@@ -34,16 +34,13 @@ void note_readable(Place& place, int64_t time_ns, Duration disorder) {
   }
 }
 
-std::optional<UnreadableTimes> settle_unreadable(Place& place, const Step& step,
-                                                 Duration disorder) {
-  // Earlier formats made their steps without them.
-  if (step.format < 4) place.unreadable.clear();
+std::optional<UnreadableTimes> settle_unreadable(Place& place, Duration disorder) {
   std::optional<UnreadableTimes> span;
   for (UnreadableTimes& times : place.unreadable) {
     const std::optional<int64_t> written_ns = std::exchange(times.first_written_ns, {});
     if (!written_ns) continue;
     // In a backlog, a quiet partition's last pulse may be hours earlier.
-    if (step.pulse_lag_ns <= kMaxClockLeadNs) {
+    if (times.until_ns - disorder.count() >= *written_ns - kMaxClockLeadNs) {
       const int64_t latest_ns = std::min(*written_ns, times.until_ns);
       times.from_ns = std::max(times.from_ns, latest_ns - kMaxEmptyNs - disorder.count());
     }

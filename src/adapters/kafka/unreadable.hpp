@@ -14,8 +14,8 @@ void note_lost(Place& place, Duration disorder);
 void note_lost_since_read(Place& place, int64_t from_ns, Duration disorder);
 /// It tells of a pulse at this time instead.
 void note_readable(Place& place, int64_t time_ns, Duration disorder);
-/// Narrows the step's new stretches by its clocks, and returns all that they span, if anything.
-std::optional<UnreadableTimes> settle_unreadable(Place& place, const Step& step, Duration disorder);
+/// Returns all that the step's new stretches span, if anything.
+std::optional<UnreadableTimes> settle_unreadable(Place& place, Duration disorder);
 /// Drops those that end before this time, and keeps the rest few enough for a cursor.
 void forget_unreadable(Place& place, int64_t closed_ns);
 

@@ -31,11 +31,6 @@ T for_kind(SourceKind kind, const ByKind<T>& values, T otherwise) {
   return kind == SourceKind::kMonitor ? values.monitors : otherwise;
 }
 
-/// The first pulse that such a source keeps open for events.
-inline Pulse open_for(SourceKind kind, const ByKind<Pulse>& open) {
-  return for_kind(kind, open, Pulse::max());
-}
-
 struct Record {
   Origin origin;
   /// Kafka's own timestamp.
@@ -95,6 +90,16 @@ struct Addition {
   bool late = false;
 };
 
+/// What a step closes of one source.
+struct Closing {
+  /// The first pulse that still takes events, before the step and after it.
+  Pulse was_open = Pulse::max();
+  Pulse open = Pulse::max();
+  /// Those between that lack messages of a producer.
+  PulseRanges lost;
+  bool is_presumed = false;
+};
+
 struct RunOrder {
   Origin origin;
   Command command;
@@ -106,9 +111,10 @@ struct Yield {
   std::vector<Addition> additions;
   /// Events whose times lie in the future, so that their pulse is not known.
   std::vector<Piece> unplaced;
-  /// The first pulse that still takes events, before the step and after it.
-  ByKind<Pulse> was_open;
-  ByKind<Pulse> open;
+  /// For each source that has events.
+  std::map<SourceIndex, Closing> closings;
+  /// Every pulse before this time has been numbered.
+  int64_t passed_ns = 0;
   /// Pulses that were numbered and open when it turned out that Kafka lost some of their events.
   ByKind<PulseRange> lost_open;
   std::vector<RunOrder> orders;
@@ -116,8 +122,9 @@ struct Yield {
   std::vector<Omission> omissions;
 
   bool empty() const {
-    return pulses.empty() && additions.empty() && open == was_open && orders.empty() &&
-           incidents.empty();
+    const auto moves = [](const auto& one) { return one.second.open != one.second.was_open; };
+    return pulses.empty() && additions.empty() && std::ranges::none_of(closings, moves) &&
+           orders.empty() && incidents.empty() && omissions.empty();
   }
 };
 

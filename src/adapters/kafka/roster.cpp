@@ -1,0 +1,426 @@
+#include "adapters/kafka/roster.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace halvard::kafka {
+namespace {
+
+/// All producers' tallies share so many stretches of the cursor.
+constexpr size_t kMostStretches = 256;
+/// And so many partitions. Any beyond those are not waited for.
+constexpr size_t kMostPartitions = 768;
+constexpr size_t kComparedMessages = size_t{1} << 16;
+/// An operator gives up only those that have been silent for this long, which is also reported.
+constexpr int64_t kNoticedSilenceNs = Duration(2s).count();
+constexpr size_t kMostLossesAhead = 8;
+/// A hole costs so many pulses on each side, and as many as its producer has been out of order. The
+/// rest of `disorder_ms` is only presumed live.
+constexpr double kHolePeriods = 2;
+constexpr size_t kRememberedDrops = 8;
+
+/// The least that it has reached on any partition that it has sent two messages to.
+int64_t partitions_ns(const ProducerState& producer) {
+  int64_t least_ns = kNeverNs;
+  for (const auto& [number, reach] : producer.partitions) {
+    if (reach.sure_ns != 0) least_ns = std::min(least_ns, reach.sure_ns);
+  }
+  return least_ns;
+}
+
+/// Whether it stands for the first producer, while none is known.
+bool is_stand_in(const ProducerKey& key) {
+  return key.topic.empty();
+}
+
+Tally::Verdict add_to(Tally& tally, const Stamp& stamp, const Tally::Terms& terms) {
+  if (stamp.is_first) return tally.add(stamp.id, stamp.time_ns, terms);
+  tally.extend(stamp.id, stamp.first_ns, stamp.time_ns);
+  return Tally::kNew;
+}
+
+void add_loss(std::vector<TimeRange>& all, TimeRange times) {
+  all.insert(std::ranges::upper_bound(all, times.from_ns, {}, &TimeRange::from_ns), times);
+  for (size_t index = all.size() - 1; index > 0; --index) {
+    if (all[index].from_ns > all[index - 1].until_ns && index < kMostLossesAhead) continue;
+    all[index - 1].until_ns = std::max(all[index - 1].until_ns, all[index].until_ns);
+    all.erase(all.begin() + static_cast<ptrdiff_t>(index));
+  }
+}
+
+ProducerKey events_beside(const ProducerKey& timing) {
+  return {timing.topic, timing.name};
+}
+
+}  // namespace
+
+Roster::Roster(const Instrument& instrument, const Config& config, Checkpoint& checkpoint)
+    : instrument_(instrument),
+      config_(config),
+      places_(checkpoint.places),
+      progress_(checkpoint.progress) {}
+
+Producers::value_type* Roster::find(const ProducerKey& key, bool is_new) {
+  auto found = producers_.find(key);
+  if (found == producers_.end()) {
+    if (!is_new || producers_.size() >= kMaxProducers) return nullptr;
+    found = producers_.emplace(key, ProducerState{Tally(progress_.forgotten_ns)}).first;
+  }
+  // Timing is followed by its times alone.
+  if (key.of_timing) found->second.tally.ignore_ids();
+  return &*found;
+}
+
+void Roster::note(const Stamp& stamp, size_t place) {
+  if (stamp.producer == nullptr) return;
+  std::map<int32_t, Reach>& partitions = stamp.producer->second.partitions;
+  const int32_t number = places_[place].partition.number;
+  if (!partitions.contains(number)) {
+    size_t all = 0;
+    for (const auto& [key, producer] : producers_) all += producer.partitions.size();
+    if (all >= kMostPartitions) return;
+  }
+  partitions[number].add(stamp.time_ns);
+}
+
+void Roster::compare(const Stamp& stamp, std::span<const uint8_t> message) {
+  if (stamp.producer == nullptr || stamp.id <= 1 || stamp.producer->second.tally.ignores_ids())
+    return;
+  const ProducerKey& key = stamp.producer->first;
+  const uint64_t name = checksum(encode(std::pair(key, stamp.id)).span(), stamp.first_ns);
+  const std::pair hashes(name, checksum(message));
+  compared_.resize(kComparedMessages);
+  const auto former = std::exchange(compared_[name % kComparedMessages], hashes);
+  if (former.first == name && former != hashes && std::ranges::count(shared_, key) == 0)
+    shared_.push_back(key);
+}
+
+void Roster::ignore_ids(const ProducerKey& key) {
+  std::erase(shared_, key);
+  if (const auto found = producers_.find(key); found != producers_.end())
+    found->second.tally.ignore_ids();
+}
+
+Tally::Terms Roster::terms_of(const ProducerKey& key) const {
+  const auto listed = config_.producers.find(key);
+  return {config_.disorder.count(), std::max<size_t>(kMostStretches / producers_.size(), 2),
+          listed != config_.producers.end() && listed->second.is_numbered};
+}
+
+Tally::Verdict Roster::admit(const Stamp& stamp) {
+  if (stamp.producer == nullptr) return Tally::kNew;
+  auto& [key, producer] = *stamp.producer;
+  const auto events = key.of_timing ? producers_.find(events_beside(key)) : producers_.end();
+  if (events != producers_.end())
+    events->second.tally.add_header(stamp.id, stamp.time_ns, terms_of(events->first));
+  const Tally::Verdict verdict = add_to(producer.tally, stamp, terms_of(key));
+  if (verdict == Tally::kNoRoom) producer.put_off_ns = std::min(producer.put_off_ns, stamp.time_ns);
+  return verdict;
+}
+
+bool Roster::note_dropped(const Stamp& stamp) {
+  if (stamp.producer == nullptr || stamp.producer->second.tally.ignores_ids()) return false;
+  ProducerState& producer = stamp.producer->second;
+  if (stamp.id <= 1 && !producer.tally.counts()) return false;
+  const std::pair name(stamp.id, stamp.time_ns);
+  if (std::ranges::count(producer.dropped, name) > 0) return true;
+  if (producer.dropped.size() == kRememberedDrops) producer.dropped.erase(producer.dropped.begin());
+  producer.dropped.push_back(name);
+  return false;
+}
+
+void Roster::spoil(const Stamp& stamp) {
+  if (stamp.producer == nullptr) return;
+  const int64_t disorder_ns = config_.disorder.count();
+  for (const std::string& name : stamp.producer->second.sources) {
+    const auto source = instrument_.find_source(name);
+    if (!source || !instrument_.sources[*source].has_events()) continue;
+    add_loss(progress_.of(instrument_.sources[*source]).lost,
+             {stamp.first_ns - disorder_ns, stamp.first_ns + disorder_ns});
+  }
+}
+
+bool Roster::is_put_off(const Stamp& stamp) const {
+  if (stamp.producer == nullptr || stamp.first_ns < stamp.producer->second.put_off_ns) return false;
+  Tally tally = stamp.producer->second.tally;
+  const Tally::Verdict verdict =
+      tally.add(stamp.id, stamp.first_ns, terms_of(stamp.producer->first));
+  return tally.counts() && (verdict == Tally::kNew || verdict == Tally::kNoRoom);
+}
+
+Review Roster::review(const Reckoning& reckoning, const std::vector<Stamp>& held) {
+  expect_producers();
+  std::vector<Outlook> outlooks = look_ahead(reckoning, held);
+  assign_sources(outlooks);
+  Review review{.is_all_given_up = true};
+  for (const Outlook& outlook : outlooks) follow(outlook, reckoning, review);
+  for (const Outlook& outlook : outlooks) {
+    ProducerState& producer = outlook.entry->second;
+    producer.is_retired = producer.is_given_up && outlook.listed == nullptr &&
+                          (producer.is_retired || has_successor(outlook, outlooks));
+  }
+  make_room(outlooks);
+  return review;
+}
+
+void Roster::expect_producers() {
+  for (const auto& [key, listed] : config_.producers) {
+    Tally& tally = producers_.try_emplace(key, ProducerState{Tally(progress_.forgotten_ns)})
+                       .first->second.tally;
+    if (!listed.is_numbered) tally.ignore_ids();
+  }
+  const ProducerKey stand_in{.of_timing = config_.uses(&TopicUse::timing)};
+  const bool is_needed = std::ranges::none_of(producers_, [&](const Entry& entry) {
+    const auto use = config_.topics.find(entry.first.topic);
+    return use != config_.topics.end() && entry.first.of_timing == stand_in.of_timing;
+  });
+  if (is_needed) producers_.try_emplace(stand_in);
+  // No message of a topic that is no longer read is held.
+  std::erase_if(producers_, [&](const Entry& entry) {
+    const ProducerKey& key = entry.first;
+    if (is_stand_in(key)) return !is_needed || key != stand_in;
+    const auto use = config_.topics.find(key.topic);
+    return use == config_.topics.end() ||
+           !(key.of_timing ? use->second.timing : use->second.detectors || use->second.monitors);
+  });
+}
+
+std::vector<Roster::Outlook> Roster::look_ahead(const Reckoning& reckoning,
+                                                const std::vector<Stamp>& held) {
+  std::vector<Outlook> outlooks;
+  std::map<const Entry*, std::pair<size_t, Tally::Terms>> positions;
+  for (Entry& entry : producers_) {
+    const auto listed = config_.producers.find(entry.first);
+    Tally::Terms terms = terms_of(entry.first);
+    terms.room = SIZE_MAX;
+    positions[&entry] = {outlooks.size(), terms};
+    outlooks.push_back({&entry, entry.second.tally,
+                        listed == config_.producers.end() ? nullptr : &listed->second});
+  }
+  for (const Stamp& stamp : held) {
+    if (stamp.producer == nullptr) continue;
+    const auto& [position, terms] = positions.at(stamp.producer);
+    outlooks[position].holds = true;
+    if (stamp.time_ns > reckoning.credible_ns) continue;
+    add_to(outlooks[position].tally, stamp, terms);
+    const ProducerKey& key = stamp.producer->first;
+    const auto events = key.of_timing ? producers_.find(events_beside(key)) : producers_.end();
+    if (events == producers_.end()) continue;
+    const auto& [beside, its_terms] = positions.at(&*events);
+    outlooks[beside].tally.add_header(stamp.id, stamp.time_ns, its_terms);
+  }
+  return outlooks;
+}
+
+bool Roster::feeds(const Outlook& outlook, const SourceSpec& source) const {
+  const auto has = [&](const std::vector<std::string>& names) {
+    return std::ranges::binary_search(names, source.name);
+  };
+  return has(outlook.entry->second.sources) ||
+         (outlook.listed != nullptr && has(outlook.listed->sources));
+}
+
+/// A source waits for the first of these groups that has anyone:
+///  1. those that feed it, if they are listed or have sent two messages;
+///  2. for a detector, all such producers of detectors, since its bank may just be quiet;
+///  3. those that have sent it one message.
+/// With none, it is not live.
+void Roster::assign_sources(std::vector<Outlook>& outlooks) {
+  const auto is_known = [](const Outlook& one) {
+    return one.listed != nullptr || one.entry->second.reached_ns != 0 ||
+           one.tally.reached_ns() != 0;
+  };
+  const auto has_detectors = [&](const Outlook& one) {
+    const auto& [key, producer] = *one.entry;
+    return !key.of_timing && !is_stand_in(key) && config_.topics.at(key.topic).detectors &&
+           !find_monitor(instrument_, config_.name_of(key.name));
+  };
+  const bool knows_timing = std::ranges::any_of(
+      outlooks, [&](const Outlook& one) { return one.entry->first.of_timing && is_known(one); });
+  for (Outlook& one : outlooks)
+    one.holds_timing = one.entry->first.of_timing && (is_known(one) || !knows_timing);
+  for (SourceIndex index = 0; index < instrument_.sources.size(); ++index) {
+    const SourceSpec& spec = instrument_.sources[index];
+    if (!spec.has_events() || !plays(config_, spec.kind)) continue;
+    SourceProgress& source = progress_.of(spec);
+    source.is_presumed =
+        std::min(source.complete_ns, progress_.last_pulse_ns) < source.presumed_until_ns &&
+        source.presumed_until_ns != 0;
+    source.complete_ns = kNeverNs;
+    const auto wait_for = [&](const auto& is_member) {
+      bool has_any = false;
+      for (Outlook& one : outlooks) {
+        const ProducerState& producer = one.entry->second;
+        const bool is_gone =
+            producer.is_retired && one.tally.heard().sure_ns <= producer.reached_ns;
+        if (is_gone || !is_member(one)) continue;
+        has_any = true;
+        one.sources.push_back(index);
+        source.is_presumed = source.is_presumed || one.listed == nullptr || !feeds(one, spec) ||
+                             !(one.tally.counts() || one.listed->is_numbered) ||
+                             one.tally.ignores_ids();
+      }
+      return has_any;
+    };
+    source.is_fed =
+        wait_for([&](const Outlook& one) { return is_known(one) && feeds(one, spec); }) ||
+        (spec.kind == SourceKind::kDetector &&
+         wait_for([&](const Outlook& one) { return is_known(one) && has_detectors(one); })) ||
+        wait_for([&](const Outlook& one) { return feeds(one, spec); });
+  }
+}
+
+/// A missing message may be on its way to any partition of its producer's, until that has sent
+/// later ones there. An earlier life sends nothing more.
+void Roster::settle(const Outlook& outlook, Review& review) {
+  auto& [key, producer] = *outlook.entry;
+  const int64_t numbered_ns = producer.is_given_up ? kNeverNs : progress_.closed_ns;
+  const int64_t passed_ns =
+      producer.is_given_up ? kNeverNs : std::min(numbered_ns, partitions_ns(producer));
+  for (const Hole& hole : producer.tally.settle(passed_ns, numbered_ns, terms_of(key))) {
+    const int64_t disorder_ns = config_.disorder.count();
+    const int64_t margin_ns =
+        std::min<int64_t>(disorder_ns, producer.tally.backstep_ns() +
+                                           std::llround(kHolePeriods * 1e9 / instrument_.pulse_hz));
+    lose(outlook, {hole.from_ns - margin_ns, hole.until_ns + margin_ns});
+    for (const SourceIndex index : outlook.sources) {
+      SourceProgress& source = progress_.of(instrument_.sources[index]);
+      source.is_presumed = true;
+      source.presumed_until_ns = std::max(source.presumed_until_ns, hole.until_ns + disorder_ns);
+    }
+    if (!hole.messages) producer.partitions.clear();
+    const int64_t time_ns = hole.from_ns;
+    review.incidents.push_back(
+        hole.messages
+            ? incident(key, "missing", fmt::format("lacks {} messages", *hole.messages), time_ns)
+            : incident(key, "restarted", "began its count of messages again", time_ns));
+  }
+}
+
+void Roster::note_progress(const Outlook& outlook, const Reckoning& reckoning) {
+  ProducerState& producer = outlook.entry->second;
+  const Tally& tally = outlook.tally;
+  const int64_t reached_ns =
+      tally.counts() ? tally.reached_ns() : std::min(tally.reached_ns(), partitions_ns(producer));
+  if (tally.counts()) producer.tally.note_that_it_counts();
+  // Nothing tells whether it was running before its first message.
+  if (outlook.listed != nullptr && tally.counts() && producer.reached_ns == 0 && reached_ns != 0) {
+    const int64_t margin_ns = tally.is_from_the_start() ? -std::llround(1e9 / instrument_.pulse_hz)
+                                                        : config_.disorder.count();
+    lose(outlook, {0, tally.first_ns() + margin_ns});
+  }
+  // One that is back may well have a hole before its new messages.
+  const bool has_moved =
+      (producer.is_given_up ? tally.heard().sure_ns : reached_ns) > producer.reached_ns;
+  if (has_moved || producer.moved_at_ns == 0) {
+    producer.moved_at_ns = reckoning.now_ns;
+    producer.moved_horizon_ns = 0;
+    producer.is_given_up = producer.is_retired = producer.is_noticed = false;
+  }
+  producer.reached_ns = std::max(producer.reached_ns, reached_ns);
+  if (!is_date(producer.moved_horizon_ns))
+    producer.moved_horizon_ns = std::max(producer.reached_ns, reckoning.horizon_ns);
+}
+
+std::optional<std::string> Roster::overdue(const Outlook& outlook,
+                                           const Reckoning& reckoning) const {
+  const auto& [key, producer] = *outlook.entry;
+  const int64_t silent_ns = std::max(
+      reckoning.is_caught_up ? reckoning.now_ns - producer.moved_at_ns : 0,
+      is_date(producer.moved_horizon_ns) ? reckoning.horizon_ns - producer.moved_horizon_ns : 0);
+  if (silent_ns > config_.give_up.count()) return "give_up_ms has passed";
+  const auto is_closed = [&](SourceIndex source) {
+    return std::ranges::count(reckoning.closed_sources, instrument_.sources[source].name) > 0;
+  };
+  const bool is_timing = key.of_timing || is_stand_in(key);
+  if (silent_ns > kNoticedSilenceNs && (std::ranges::any_of(outlook.sources, is_closed) ||
+                                        (is_timing && is_closed(kTimingSource)))) {
+    return "an operator has ended the wait";
+  }
+  const bool fills_memory =
+      key.of_timing ? producer.reached_ns < reckoning.horizon_ns : producer.put_off_ns != kNeverNs;
+  if (reckoning.is_full && fills_memory) return "no more messages can be held for it";
+  return std::nullopt;
+}
+
+void Roster::follow(const Outlook& outlook, const Reckoning& reckoning, Review& review) {
+  auto& [key, producer] = *outlook.entry;
+  const int64_t disorder_ns = config_.disorder.count();
+  note_progress(outlook, reckoning);
+  const bool matters = outlook.holds_timing || !outlook.sources.empty() || is_stand_in(key);
+  const auto why = producer.is_given_up ? std::nullopt : overdue(outlook, reckoning);
+  if (why) {
+    producer.is_given_up = true;
+    // Any of them may be the one that it is stuck on.
+    producer.partitions.clear();
+    lose(outlook, {producer.reached_ns - disorder_ns, outlook.tally.heard().sure_ns});
+    const Incident told = incident(key, "given_up", "is given up: " + *why, producer.reached_ns);
+    if (matters) review.incidents.push_back(told);
+    if (matters && key.of_timing) progress_.notes.push_back(told.cause);
+    producer.reached_ns = std::max(producer.reached_ns, outlook.tally.heard().sure_ns);
+  }
+  settle(outlook, review);
+  const int64_t silent_ns = reckoning.is_caught_up ? reckoning.now_ns - producer.moved_at_ns : 0;
+  if (producer.is_given_up) {
+    // The next step may number any pulse that the others have reached.
+    const int64_t until_ns =
+        std::max({reckoning.horizon_ns, progress_.last_pulse_ns, producer.reached_ns + silent_ns});
+    for (const SourceIndex source : outlook.sources)
+      progress_.of(instrument_.sources[source]).is_fed = false;
+    return lose(outlook, {producer.reached_ns - disorder_ns, until_ns});
+  }
+  review.is_all_given_up = false;
+  // A pulse exactly `disorder` behind may still come.
+  const int64_t complete_ns = producer.reached_ns - disorder_ns - 1;
+  if (outlook.holds_timing) review.timed_ns = std::min(review.timed_ns, complete_ns);
+  for (const SourceIndex index : outlook.sources) {
+    SourceProgress& source = progress_.of(instrument_.sources[index]);
+    source.complete_ns = std::min(source.complete_ns, complete_ns);
+  }
+  if (matters && silent_ns > kNoticedSilenceNs + disorder_ns &&
+      !std::exchange(producer.is_noticed, true))
+    review.incidents.push_back(incident(key, "waiting", "is waited for", producer.reached_ns));
+}
+
+/// A learnt producer may have been renamed, and a source with a listed one needs no other.
+bool Roster::has_successor(const Outlook& outlook, const std::vector<Outlook>& outlooks) const {
+  return std::ranges::all_of(outlook.sources, [&](SourceIndex source) {
+    return std::ranges::any_of(outlooks, [&](const Outlook& other) {
+      return &other != &outlook && std::ranges::count(other.sources, source) > 0 &&
+             (other.listed != nullptr || (!other.entry->second.is_given_up &&
+                                          other.tally.first_ns() > outlook.tally.heard().last_ns));
+    });
+  });
+}
+
+void Roster::make_room(const std::vector<Outlook>& outlooks) {
+  for (const Outlook& outlook : outlooks) {
+    if (producers_.size() < kMaxProducers) return;
+    if (!outlook.entry->second.is_retired || outlook.holds) continue;
+    progress_.forgotten_ns = std::max(progress_.forgotten_ns, outlook.tally.heard().last_ns);
+    producers_.erase(ProducerKey(outlook.entry->first));
+  }
+}
+
+void Roster::lose(const Outlook& outlook, TimeRange times) {
+  for (const SourceIndex source : outlook.sources) {
+    add_loss(progress_.of(instrument_.sources[source]).lost, times);
+  }
+}
+
+Incident Roster::incident(const ProducerKey& key, std::string kind, const std::string& what,
+                          int64_t time_ns) const {
+  const auto place = std::ranges::find_if(places_, [&](const Place& one) {
+    const TopicUse& use = config_.topics.at(one.partition.topic);
+    return is_stand_in(key) ? (key.of_timing ? use.timing : use.has_pulses())
+                            : one.partition.topic == key.topic;
+  });
+  const char* role = key.of_timing ? "producer of timing" : "producer";
+  return {{place == places_.end() ? 0 : static_cast<size_t>(place - places_.begin()), -1},
+          std::move(kind),
+          is_stand_in(key) ? fmt::format("the first {} {}", role, what)
+                           : fmt::format("the {} '{}' {}", role, key.name, what),
+          time_ns};
+}
+
+}  // namespace halvard::kafka

@@ -1,0 +1,268 @@
+// Producers, brokers and a bridge that fail at random, against what really happened in each pulse.
+
+#include "kafka/simulation.hpp"
+
+#include <deque>
+#include <random>
+
+#include "kafka/rig.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+constexpr int kPulses = 250;
+/// No fault begins in the first pulses, so that producers can be learnt, or in the last.
+constexpr int kCalmPulses = 8;
+constexpr int kTailPulses = 120;
+constexpr int kDisorderPulses = 3;
+constexpr int kGiveUpPulses = 80;
+constexpr size_t kEventPartitions = 2;
+
+enum Fault : uint16_t {
+  // These cost no pulse.
+  kRepeats = 1,
+  kWrongTimestamps = 2,
+  kCrashes = 4,
+  kStalls = 8,
+  kHiddenPartitions = 16,
+  // These may.
+  kDrops = 32,
+  kRetries = 64,
+  kRestarts = 128,
+  kLongStalls = 256,
+  kWildTimes = 512,
+  kCuts = 1024,
+};
+constexpr unsigned kPromptFaults = kRepeats | kWrongTimestamps;
+constexpr unsigned kHarmlessFaults = kPromptFaults | kCrashes | kStalls | kHiddenPartitions;
+
+class World {
+ public:
+  World(uint64_t seed, unsigned faults)
+      : random_(seed), faults_(faults), bridge_(test_instrument(), config(), kafka_) {
+    for (const Place& place : test_places()) kafka_.push_back({place.partition});
+    bridge_.crashes = [this] { return happens(kCrashes, 150); };
+    for (Producer& producer : producers_) {
+      if ((faults_ & kWrongTimestamps) != 0)
+        producer.clock_error_ns = std::array{0, 10, -10, 36'000, -36'000}[below(5)] * kPeriodNs;
+    }
+    for (; pulse_ < kPulses + kTailPulses; ++pulse_) tick();
+  }
+
+  const SimulatedBridge& bridge() const { return bridge_; }
+  bool is_listed() const { return is_listed_; }
+
+  /// The events of each source in each pulse, whether or not they were sent.
+  std::map<std::string, std::map<int, std::multiset<int32_t>>> truth;
+  /// The most pulses by which a source's watermark has trailed the beam.
+  int longest_lag = 0;
+  std::map<Fault, int> fired;
+
+ private:
+  struct Producer {
+    std::string name;
+    std::string source;
+    int32_t pixel = 0;
+    int64_t next_id = 1;
+    int64_t clock_error_ns = 0;
+    int stalled_until = 0;
+    int down_until = 0;
+    /// A pulse's events that go with a later message.
+    std::optional<Burst> lingering;
+    std::deque<Bytes> queue;
+    std::vector<Bytes> sent;
+  };
+
+  int below(size_t limit) { return static_cast<int>(random_() % limit); }
+  bool happens(Fault fault, int one_in) {
+    const bool does =
+        (faults_ & fault) != 0 && pulse_ >= kCalmPulses && pulse_ < kPulses && below(one_in) == 0;
+    fired[fault] += does ? 1 : 0;
+    return does;
+  }
+
+  Config config() const {
+    Config config = test_config(has_timing_);
+    config.give_up = Duration(kGiveUpPulses * kPeriodNs);
+    config.idle = Duration(5 * kPeriodNs);
+    for (const Producer& one : producers_) {
+      if (is_listed_) config.producers[{"events", one.name}] = {{one.source}};
+    }
+    return config;
+  }
+
+  void tick() {
+    for (Producer& producer : producers_) produce(producer);
+    if (has_timing_) produce_timing();
+    for (auto [due, end] = retries_.equal_range(pulse_); due != end; ++due) write(due->second, 0);
+    const size_t partition = below(kEventPartitions);
+    std::vector<std::pair<int64_t, Bytes>>& messages = kafka_[partition].messages;
+    if (pulse_ >= hidden_until_) {
+      for (SimulatedPartition& one : kafka_) one.hidden_from = kNoOffset;
+      if (happens(kHiddenPartitions, 100)) {
+        kafka_[partition].hidden_from = std::ssize(messages);
+        hidden_until_ = pulse_ + below(30);
+      } else if (happens(kCuts, 100)) {
+        messages.resize(messages.size() - std::min<size_t>(below(15), messages.size()));
+        bridge_.note_cut(partition, at(pulse_ + 1));
+      }
+    }
+    for (const double part : {1.0, 1.5}) bridge_.step(at(pulse_ + part));
+    for (const Producer& one : producers_) {
+      const auto closed = static_cast<int>(bridge_.source(one.source).standing.closed.value);
+      longest_lag = std::max(longest_lag, pulse_ + 1 - closed);
+    }
+  }
+
+  void produce(Producer& producer) {
+    if (happens(kRestarts, 150)) {
+      producer.down_until = pulse_ + below(20);
+      producer.next_id = producer.pixel % 2;
+      producer.queue.clear();
+      producer.lingering.reset();
+    }
+    const bool is_down = pulse_ < producer.down_until;
+    // It sends nothing for an empty pulse, but never two in a row.
+    const int messages = pulse_ % 2 == 1 && below(3) == 0 ? 0 : 1 + below(2);
+    for (int message = 0; message < messages; ++message) {
+      Burst burst{at(pulse_), {producer.pixel}, {next_event_++}};
+      truth[producer.source][pulse_].insert(burst.tofs_ns[0]);
+      if (is_down) continue;
+      if (pulse_ >= kCalmPulses && pulse_ % 2 == 1 && !producer.lingering && below(5) == 0) {
+        producer.lingering = burst;
+        continue;
+      }
+      if (happens(kWildTimes, 300)) burst.time_ns += 900'000 * kPeriodNs;
+      std::vector<Burst> bursts{burst};
+      const auto lingering = std::exchange(producer.lingering, std::nullopt);
+      const bool joins = lingering && below(2) == 0;
+      if (joins) bursts.insert(bursts.begin() + below(2), *lingering);
+      enqueue(producer, bursts);
+      if (lingering && !joins) enqueue(producer, {*lingering});
+    }
+    if (pulse_ >= producer.stalled_until + kCalmPulses) {
+      if (happens(kStalls, 80)) producer.stalled_until = pulse_ + below(35);
+      if (happens(kLongStalls, 300)) producer.stalled_until = pulse_ + kGiveUpPulses + below(20);
+    }
+    if (pulse_ >= producer.stalled_until) flush(producer);
+  }
+
+  void enqueue(Producer& producer, const std::vector<Burst>& bursts) {
+    const Bytes message = ev44(producer.name, bursts, producer.next_id++);
+    if (!happens(kDrops, 150)) producer.queue.push_back(message);
+  }
+
+  void flush(Producer& producer) {
+    for (const Bytes& message : std::exchange(producer.queue, {})) {
+      if (happens(kRetries, 100)) {
+        retries_.emplace(pulse_ + 1 + below(12), message);
+      } else {
+        write(producer.sent.emplace_back(message), producer.clock_error_ns);
+      }
+    }
+    if (!happens(kRepeats, 10)) return;
+    const size_t back = below(std::min<size_t>(producer.sent.size(), 40));
+    write(producer.sent[producer.sent.size() - 1 - back], producer.clock_error_ns);
+  }
+
+  void produce_timing() {
+    if (pulse_ >= timing_stalled_until_ + kCalmPulses && happens(kStalls, 80))
+      timing_stalled_until_ = pulse_ + below(35);
+    for (; pulse_ >= timing_stalled_until_ && next_header_ <= pulse_; ++next_header_)
+      kafka_[next_header_ % 2].messages.emplace_back(at(pulse_ + 1), pu00(at(next_header_), 1));
+  }
+
+  /// Messages have no keys.
+  void write(const Bytes& message, int64_t clock_error_ns) {
+    kafka_[below(kEventPartitions)].messages.emplace_back(at(pulse_ + 1) + clock_error_ns, message);
+  }
+
+  std::mt19937_64 random_;
+  const unsigned faults_;
+  std::vector<Producer> producers_{
+      {"efu1", "left", 1}, {"efu2", "left", 2}, {"efu3", "right", 201}, {"monitor", "monitor", 0}};
+  std::vector<SimulatedPartition> kafka_;
+  std::multimap<int, Bytes> retries_;
+  int pulse_ = 0;
+  int32_t next_event_ = 0;
+  int hidden_until_ = 0;
+  int timing_stalled_until_ = 0;
+  int next_header_ = 0;
+  const bool is_listed_ = below(2) == 0;
+  const bool has_timing_ = below(2) == 0;
+  SimulatedBridge bridge_;
+};
+
+/// Returns how many pulses of sources are not live.
+int check_against_the_truth(World& world) {
+  const SavedSource& timing = world.bridge().source("timing");
+  int marked = 0;
+  for (auto& [name, pulses] : world.truth) {
+    const SavedSource& saved = world.bridge().source(name);
+    EXPECT_GT(saved.standing.closed, Pulse{kPulses + kTailPulses - 15}) << name << " has recovered";
+    std::multiset<int32_t> all = saved.late;
+    for (const auto& [pulse, events] : saved.events) all.insert(events.begin(), events.end());
+    const bool is_doubted = std::ranges::any_of(saved.omissions, [](const std::string& omission) {
+      return omission.find("may repeat") != std::string::npos;
+    });
+    for (const auto& [number, events] : pulses) {
+      for (const int32_t event : events)
+        EXPECT_TRUE(all.count(event) <= 1 || is_doubted) << name << " repeats pulse " << number;
+    }
+    for (Pulse pulse{1}; pulse < saved.standing.closed; ++pulse) {
+      const auto declared = timing.pulses.find(pulse);
+      if (contains(saved.lost, pulse) || declared == timing.pulses.end()) {
+        ++marked;
+        continue;
+      }
+      const auto number = static_cast<int>((declared->second.time_ns - at(-0.5)) / kPeriodNs);
+      const auto events = saved.events.find(pulse);
+      EXPECT_EQ(events == saved.events.end() ? std::multiset<int32_t>() : events->second,
+                pulses[number])
+          << name << " is live for pulse " << number;
+      EXPECT_TRUE(contains(saved.presumed, pulse) || world.is_listed()) << name << " at " << number;
+    }
+  }
+  return marked;
+}
+
+TEST(Simulation, EveryCountIsTrueOrMarkedWhateverFails) {
+  std::map<Fault, int> fired;
+  int marked = 0;
+  constexpr uint64_t kSeeds = 120;
+  for (uint64_t seed = 0; seed < kSeeds && !HasFailure(); ++seed) {
+    const auto faults = static_cast<unsigned>(std::mt19937_64(seed)() % (2 * kCuts));
+    SCOPED_TRACE(fmt::format("seed {}, faults {:#b}", seed, faults));
+    World world(seed, faults);
+    marked += check_against_the_truth(world);
+    for (const auto& [fault, times] : world.fired) fired[fault] += times;
+  }
+  for (const auto& [fault, times] : fired) EXPECT_GT(times, 50) << fault;
+  EXPECT_GT(marked, 1000);
+  EXPECT_LT(marked, kSeeds * 3 * kPulses / 2) << "most pulses are still live";
+}
+
+TEST(Simulation, NothingIsMarkedOrLateIfEveryMessageComes) {
+  for (uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed, kHarmlessFaults);
+    EXPECT_EQ(check_against_the_truth(world), 0);
+    for (const auto& [name, pulses] : world.truth) {
+      EXPECT_EQ(world.bridge().source(name).presumed.empty(), world.is_listed());
+      EXPECT_THAT(world.bridge().source(name).late, IsEmpty());
+      EXPECT_THAT(world.bridge().source(name).omissions, IsEmpty());
+    }
+  }
+}
+
+TEST(Simulation, FramesOfAPromptStreamAreNotPartialForLong) {
+  for (uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed, kPromptFaults);
+    EXPECT_EQ(check_against_the_truth(world), 0);
+    EXPECT_LE(world.longest_lag, kDisorderPulses + 8);
+  }
+}
+
+}  // namespace
+}  // namespace halvard::kafka
