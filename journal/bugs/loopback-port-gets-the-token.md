@@ -34,6 +34,14 @@ headers before it hears anything, and any user may bind a free port over 1023. T
 The page alone could trade its token at once for one that ends with `halvard up`, and keep only that. It would protect an open tab, but
 neither `curl` nor an address with `#token=` that is opened while the cluster is stopped. It needs a new call in the API, and every restart would sign its users out.
 
+Three more were weighed later:
+
+| way | why not |
+| --- | --- |
+| Print and write `https://`, and still take `http://` | The test would pass. But `curl`, Prometheus and every script that reads `gateways` or the `ready` line would fail on the unknown authority. A browser's warning is the same for the cluster and for another user's listener, so whoever clicks through one clicks through both. |
+| A loopback address of its own for each cluster | Any user may bind any of them. |
+| A socket unit that holds the ports while the service is stopped | It helps only installed services with fixed ports, and callers of a stopped cluster would wait instead of being refused. |
+
 These were weighed, and not built. `https://` with the cluster's authority is safe on the same port.
 
 **A lead that did not hold** Neither the commands nor Python use a proxy that the environment names.

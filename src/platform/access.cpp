@@ -61,6 +61,7 @@ Access::Access(Env& env, std::string_view operator_token, std::filesystem::path 
     revoke_again();
     save_revocations(revocations_directory(), table_);
   }
+  suspended_ = finds_suspension();
   refresh();
 }
 
@@ -71,7 +72,7 @@ std::optional<Principal> Access::check(std::string_view token) const {
   if (digest == operator_digest_) return Principal{"operator", {{Right::kAdminister, "*"}}};
   const std::scoped_lock lock(table_mutex_);
   const auto found = table_.by_digest.find(digest);
-  if (unreadable_ || found == table_.by_digest.end()) return std::nullopt;
+  if (unreadable_ || suspended_ || found == table_.by_digest.end()) return std::nullopt;
   return found->second;
 }
 
@@ -99,30 +100,49 @@ bool Access::is_revoked(std::string_view token) const {
   return table_.revoked.contains(digest);
 }
 
+bool Access::is_suspended(std::string_view token) const {
+  const std::string digest = token_digest(token);
+  const std::scoped_lock lock(table_mutex_);
+  return suspended_ && table_.by_digest.contains(digest);
+}
+
+bool Access::suspends_any() const {
+  const std::scoped_lock lock(table_mutex_);
+  return suspended_ && !table_.by_digest.empty();
+}
+
+bool Access::finds_suspension() const {
+  std::error_code absent;
+  return !cache_.empty() && std::filesystem::exists(suspension_file(cache_), absent);
+}
+
 void Access::refresh() {
   beat();
   const Clock::time_point began = Clock::now();
+  // Its end takes effect only with a list that was read later, and so has the last revocations.
+  const bool suspended = finds_suspension();
   refreshing_ =
       env_.meta().get_latest(kTokensKey, [=, this](const std::optional<MetaValue>& latest) {
         if (latest) {
           take(*latest);
-          return end_refresh(began, true);
+          return end_refresh(began, true, suspended);
         }
         // A member without a quorum may still know more than this process does.
         refreshing_ =
             env_.meta().get(kTokensKey, [=, this](const std::optional<MetaValue>& stored) {
               if (stored) take(*stored);
-              end_refresh(began, false);
+              end_refresh(began, false, suspended);
             });
       });
 }
 
-void Access::end_refresh(Clock::time_point began, bool vouched) {
+void Access::end_refresh(Clock::time_point began, bool vouched, bool suspended) {
   const Duration rest = std::max<Duration>(0s, kTokenRefresh - (Clock::now() - began));
   refreshing_ = env_.after(rest, [this] { refresh(); });
   const std::scoped_lock lock(table_mutex_);
   asked_at_ = began;
   vouched_ = vouched;
+  suspended_ = suspended;
 }
 
 void Access::take(const MetaValue& stored) {

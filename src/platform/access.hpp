@@ -15,6 +15,10 @@ namespace halvard::shell {
 /// A new or revoked token is known everywhere after about this long.
 inline constexpr Duration kTokenRefresh = 1s;
 
+inline constexpr const char* kSuspendedTokens =
+    "tokens are suspended, since the cluster's data has moved to machines that do not know which "
+    "were revoked. An operator must revoke those again, and run `halvard token confirm`";
+
 /// 192 random bits, as hexadecimal text.
 std::string make_token();
 std::string token_digest(std::string_view token);
@@ -25,8 +29,8 @@ class Access {
  public:
   Access(Env& env, std::string_view operator_token, std::filesystem::path cache);
 
-  /// Nothing if the token is empty, wrong or revoked. It costs a microsecond: a long-lived
-  /// connection should ask again about once a second. Any thread may call it.
+  /// Nothing if the token is empty, wrong, revoked or suspended. It costs a microsecond: a
+  /// long-lived connection should ask again about once a second. Any thread may call it.
   std::optional<Principal> check(std::string_view token) const;
   /// Whether etcd has vouched for its list just now. If not, a token that it lacks may be new.
   bool is_current() const;
@@ -34,6 +38,9 @@ class Access {
   /// from a pause.
   bool has_asked() const;
   bool is_revoked(std::string_view token) const;
+  /// Whether it is in the list, but may have been revoked since a backup.
+  bool is_suspended(std::string_view token) const;
+  bool suspends_any() const;
 
   /// Its list, for another process to `learn` from.
   Bytes known() const;
@@ -44,11 +51,12 @@ class Access {
 
   void beat();
   void refresh();
-  void end_refresh(Clock::time_point began, bool vouched);
+  void end_refresh(Clock::time_point began, bool vouched, bool suspended);
   void take(const MetaValue& stored);
   void merge(const TokenTable& theirs);
   void revoke_again();
   void save_copy();
+  bool finds_suspension() const;
 
   Env& env_;
   std::string operator_digest_;
@@ -58,6 +66,7 @@ class Access {
   mutable std::mutex table_mutex_;
   TokenTable table_;
   bool unreadable_ = false;
+  bool suspended_ = false;
   /// When the last refresh that has ended began, and whether a quorum of etcd answered it.
   std::optional<Clock::time_point> asked_at_;
   bool vouched_ = false;

@@ -118,7 +118,7 @@ void Listener::greet(uint64_t id, const Message& message) {
   if (!refusal.empty()) {
     // It stays a stranger, so that those who are refused count against the limit.
     spdlog::warn("refused a connection: {}", refusal);
-    return connection->refuse(refusal, refusal == kDoubtfulToken);
+    return connection->refuse(refusal, refusal == kDoubtfulToken || refusal == kSuspendedTokens);
   }
   strangers_.erase(id);
   connection->intercept = [this, &peer = *connection](const Message& later) {
@@ -140,6 +140,7 @@ std::string Listener::admit(const Hello& hello, Stranger& stranger) {
   }
   if (access == nullptr) return fmt::format("only the cluster's own processes may reach {}", own_);
   std::optional<Principal> principal = access->check(hello.token);
+  if (access->is_suspended(hello.token)) return kSuspendedTokens;
   if (!principal && !access->is_current() && !access->is_revoked(hello.token))
     return kDoubtfulToken;
   if (!principal) return "the token is wrong or has been revoked";

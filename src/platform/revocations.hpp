@@ -19,4 +19,9 @@ std::filesystem::path revocations_directory();
 std::set<std::string> load_revocations(const std::filesystem::path& directory);
 void save_revocations(const std::filesystem::path& directory, const TokenTable& table);
 
+/// While this file exists beside a host's copy of the tokens, only the operator's works there.
+inline std::filesystem::path suspension_file(std::filesystem::path token_cache) {
+  return token_cache += ".suspended";
+}
+
 }  // namespace halvard::shell

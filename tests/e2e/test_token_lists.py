@@ -9,7 +9,6 @@ from functools import partial
 import halvard
 import pytest
 from halvard._gateways import Gateways
-from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 
 
@@ -107,13 +106,65 @@ def revoke_and_restore(cluster):
     return token, kept
 
 
-@open_bug("revoked-tokens-return-with-a-restore")
 def test_a_revoked_token_stays_revoked_on_machines_that_are_all_new(cluster, monkeypatch):
     token, kept = revoke_and_restore(cluster)
     monkeypatch.setitem(cluster.env, "XDG_STATE_HOME", str(cluster.directory / "new-machine"))
-    cluster.start()
-    wait_for(lambda: status_for(cluster, kept) == 200, "the gateway to know the tokens")
-    expect(status_for(cluster, token) == 401, "the revoked token works again")
+    for _ in range(2):
+        cluster.start().says("halvard token confirm")
+        assert [status_for(cluster, one) for one in (token, kept)] == [503, 503]
+        cluster.stop()
+    cluster.start().run("token", "revoke", "ana")
+    cluster.run("token", "confirm")
+
+    def kept_works():
+        assert status_for(cluster, token) != 200
+        return status_for(cluster, kept) == 200
+
+    wait_for(kept_works, "the tokens to be confirmed")
+    assert status_for(cluster, token) == 401
+    cluster.stop()
+    assert status_for(cluster.start(), kept) == 200
+
+
+def test_a_source_keeps_its_batches_while_its_token_is_suspended(cluster, monkeypatch):
+    holder = cluster.directory / "daq.toml"
+    cluster.run("token", "create", "daq", "--send", "small", "--output", holder)
+    cluster.stop()
+    monkeypatch.setitem(cluster.env, "XDG_STATE_HOME", str(cluster.directory / "new-machine"))
+    generator = cluster.start().start_generator(0.5, "--cluster", holder, run=False)
+    logs = list((cluster.data / "logs").glob("*ingest*.log"))
+    wait_for(lambda: any("suspended" in log.read_text() for log in logs), "a refusal")
+    assert not generator.ledger()
+    cluster.run("token", "confirm")
+    generator.wait()
+    assert generator.ledger()
+
+
+def test_one_machine_that_has_stayed_vouches_for_the_tokens(loopback_hosts, monkeypatch):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3])
+    hosts.start_all(1, 2, 3)
+    token = create(cluster, "ana")
+    cluster.stop()
+    monkeypatch.setitem(cluster.env, "XDG_STATE_HOME", str(cluster.directory / "new-machine"))
+    cluster.start("--host", f"{hosts.stem}9")
+    wait_for(lambda: status_for(cluster, token) == 200, "the token to work")
+
+
+def test_an_empty_host_does_not_vouch_for_the_tokens(loopback_hosts, monkeypatch):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3])
+    hosts.start_all(1, 2, 3)
+    token = create(cluster, "ana")
+    for up in (cluster.up, *hosts.ups.values()):
+        up.stop()
+    shutil.rmtree(cluster.data)
+    monkeypatch.setitem(cluster.env, "XDG_STATE_HOME", str(cluster.directory / "new-machine"))
+    hosts.start_all(1, 2, 3)
+    hosts.says("halvard token confirm")
+    assert status_for(cluster, token) == 503
+    cluster.run("token", "confirm")
+    wait_for(lambda: status_for(cluster, token) == 200, "the token to work")
 
 
 def test_a_revoked_token_stays_revoked_through_a_restore(cluster):

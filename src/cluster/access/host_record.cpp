@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "cluster/access/label.hpp"
 #include "cluster/access/spare_files.hpp"
+#include "cluster/access/token_suspension.hpp"
 #include "platform/files.hpp"
 
 namespace halvard::cluster {
@@ -46,7 +47,8 @@ HostRecord record_of(const Cluster& cluster) {
           .hosts = cluster.facility.host_names(),
           .makeups = std::move(makeups),
           .level = read_level(cluster.data),
-          .keys = shared_keys(cluster.facility)};
+          .keys = shared_keys(cluster.facility),
+          .suspends_tokens = suspends_tokens(cluster.data)};
 }
 
 bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility) {

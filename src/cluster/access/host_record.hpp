@@ -49,8 +49,10 @@ struct HostRecord {
   SharedKeys keys;
   /// As in `pending_edits.hpp`. Only in an answer.
   std::vector<std::string> pending_edits;
+  /// As in `token_suspension.hpp`.
+  bool suspends_tokens = false;
   MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed, etcd_disks, former, hosts,
-                 makeups, level, keys, pending_edits)
+                 makeups, level, keys, pending_edits, suspends_tokens)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;

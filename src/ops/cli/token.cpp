@@ -4,9 +4,12 @@
 
 #include "base/error.hpp"
 #include "cluster/access/client_file.hpp"
+#include "cluster/access/token_suspension.hpp"
 #include "cluster/access/tokens.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
+#include "ops/supervisor/ask_each.hpp"
+#include "ops/supervisor/spreading.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -79,6 +82,16 @@ void revoke(const cluster::Cluster& cluster, const TokenArguments& options) {
   fmt::print("revoked {}\n", options.name);
 }
 
+void confirm_tokens(const cluster::Cluster& cluster, const TokenArguments& /*options*/) {
+  shell::RealEnv env("token", cluster.network());
+  const std::vector<std::string> hosts = cluster.facility.host_names();
+  const auto confirmed = cluster::ask_each<cluster::TokensConfirmed>(
+      env, hosts, cluster::ConfirmTokens{}, cluster::kHostPatience);
+  if (confirmed.empty()) throw Error("no `halvard up` takes the order; see `halvard status`");
+  fmt::print("confirmed on {} of {} hosts{}\n", confirmed.size(), hosts.size(),
+             confirmed.size() < hosts.size() ? ", from which the others learn of it" : "");
+}
+
 Action define_token(CLI::App& command) {
   auto options = std::make_shared<TokenArguments>();
   auto actions = std::make_shared<std::map<CLI::App*, std::function<void()>>>();
@@ -102,6 +115,7 @@ Action define_token(CLI::App& command) {
       ->add_option("--output", options->output,
                    "Write a client.toml for its holder, and do not print it")
       ->type_name("FILE");
+  add("confirm", "Let the listed tokens work again, after a move to new machines", confirm_tokens);
   add("list", "List the tokens and their rights", list_tokens);
   add("revoke", "Revoke a token, and close its connections", revoke)
       ->add_option("name", options->name, "The token's name")

@@ -16,6 +16,7 @@
 #include "cluster/access/label.hpp"
 #include "cluster/access/level_record.hpp"
 #include "cluster/access/spare_files.hpp"
+#include "cluster/access/token_suspension.hpp"
 #include "cluster/facility/archive_plan.hpp"
 #include "cluster/placement/placement.hpp"
 #include "model/instrument/filed_parts.hpp"
@@ -350,6 +351,9 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis),
                          earlier ? earlier->facility.logs : 0);
   if (guessing && settles_guess(cluster, others())) {
+    // Or else it would vouch for the tokens of a cluster that has just been restored.
+    const auto suspends = [](const auto& other) { return other.second.suspends_tokens; };
+    if (std::ranges::any_of(without_guesses(others()), suspends)) suspend_tokens(data);
     raise_level(data, first_level(cluster, identity, others()));
     end_guessing(cluster);
   }

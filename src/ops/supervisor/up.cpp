@@ -11,6 +11,7 @@
 #include "cluster/access/facility_file.hpp"
 #include "cluster/access/label.hpp"
 #include "cluster/access/presence.hpp"
+#include "cluster/access/token_suspension.hpp"
 #include "cluster/facility/exporter_settings.hpp"
 #include "cluster/healing/healer.hpp"
 #include "cluster/state/fill_forecast.hpp"
@@ -108,6 +109,10 @@ class Up {
       const auto asked = decode<retention::RuleRequest>(message.body);
       return Packet::of(retention::RuleReply{
           exporter_settings(cluster_.facility, asked ? asked->instrument : "")});
+    });
+    env_.answer(ConfirmTokens::kType, [this](const Message& /*order*/) {
+      end_suspension(cluster_.data);
+      return Packet::of(TokensConfirmed{});
     });
     take_orders(env_, std::bind_front(&Up::obey, this));
     offer_first_descriptions(env_, cluster_.data);
@@ -285,6 +290,8 @@ class Up {
     if (record.cluster == cluster_.identity) makeups_.compare(record.makeups);
     if (record.cluster == cluster_.identity && record.level.level > read_level(cluster_.data).level)
       take_level(record.level);
+    if (suspends_tokens(cluster_.data) && knows_revocations(cluster_, host, record))
+      end_suspension(cluster_.data);
     if (left_out_ && counts_on(record, cluster_)) {
       left_out_ = false;
       // That host's places are taken first.
@@ -548,6 +555,7 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
   const bool may_be_stray =
       fresh && label == read_label(options.data) && !is_guessing(prepared.cluster);
   shell::make_private_directory(options.data / "logs");
+  if (fresh) check_machine(options.data);
 
   // The workers of a node that dies then become this process's children, and leave no zombies.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);

@@ -79,6 +79,8 @@ class Gateway final : public Role, Site {
                               {"gateway_refused_total", traffic.refused.load()},
                               {"sent_to_viewer_bytes_total", traffic.sent_bytes.load()}}};
     for (const auto& service : services_) report.parts.push_back(service->report());
+    if (access_.suspends_any())
+      report.problems.push_back(fmt::format("Its {}.", shell::kSuspendedTokens));
     return report;
   }
 
@@ -108,6 +110,8 @@ class Gateway final : public Role, Site {
     const std::string& token = caller.token;
     if (token.empty() && caller.own_user) return {.grants = {{Right::kWatch, "*"}}};
     if (auto principal = access_.check(token)) return *principal;
+    if (access_.is_suspended(token))
+      throw Refusal(Status::kUnavailable, "{}", shell::kSuspendedTokens);
     if (!token.empty() && !access_.is_current() && !access_.is_revoked(token)) {
       throw Refusal(Status::kUnavailable,
                     "this gateway does not know the token, and cannot ask etcd whether it is new");
