@@ -34,6 +34,13 @@ One small instrument on 48 hosts, at a load average of about 85 on 32 cores. Eac
 
 The first row is what the hosts' reporting gains by itself, and the step from it to the second is what keeping links does.
 
+**480 hosts were not run.** Ten times the figures above gives 0.1 to 0.2 CPU s for a scrape, and 2.5 for a gateway's first. It gives 3 CPU s for `status`, which is under 1 s only where the command has four free cores or more.
+Twelve full instruments have more reports to decode, which was not measured.
+
+One run of 192 hosts was tried while other work had the machine, and the load average reached 690. Its status was not clean within the script's 240 s, so nothing was timed. Its last look named two hosts as slow, and no process as down or unknown.
+
+Six hosts were upgraded from 69582fe8 with the beam on, while both programs took the status in turn and the gateways were scraped. The upgrade finished, and each program read the other's hosts. In 107 looks, the old one called processes `unreachable` 65 times. The new one did 5 times, and `unknown` 64 times.
+
 ## Options that were not taken
 
 | option | why not |
