@@ -9,9 +9,11 @@ import test_reduction
 from halvard import Axis
 from harness.cluster import UNRAISED
 from harness.program import PATIENCE, wait_for
+from harness.program import halvard as run_halvard
 from harness.reduction import Reduction
 from pytest import approx
-from test_slices import open_lab
+from test_growing import reload
+from test_slices import FACILITY, open_lab
 
 SPECTROMETER = """
 incident_energy = 20
@@ -115,3 +117,23 @@ def test_every_bin_follows_the_documented_rule_under_a_band_and_in_its_file(
     words = ("replay", tmp_path / "run.nxs", "--instrument", "x", "--all-periods")
     refused = lab.cluster.run(*words, check=False)
     assert "emission_delay_us" in refused.stderr
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["edited", "new_instrument"])
+def test_a_files_delay_waits_for_the_level_too(start_cluster, is_new):
+    cluster = start_cluster(text=FACILITY, env=UNRAISED)
+    delayed = FACILITY + "emission_delay_us = 100\n"
+    text = FACILITY + delayed.replace('name = "x"', 'name = "y"') if is_new else delayed
+    assert "halvard level --raise" in reload(cluster, text).stderr
+    cluster.run("level", "--raise", "--yes")
+    wait_for(lambda: reload(cluster, text).returncode == 0, "the reload to be taken")
+
+
+def test_check_warns_of_a_tzero_that_an_axis_does_not_use(tmp_path):
+    (tmp_path / "table.csv").write_text("id,difc,tzero\n0,5000,100\n1,5000,100\n")
+    text = (
+        FACILITY.replace("first_id = 0,", 'first_id = 0, difc_file = "table.csv",') + SPECTROMETER
+    )
+    for more, warns in (("", True), ("emission_delay_us = 100", False)):
+        (tmp_path / "facility.toml").write_text(text + more)
+        assert ("TZERO" in run_halvard("check", tmp_path / "facility.toml").stdout) == warns
