@@ -15,3 +15,6 @@ The tests had tried `incident` only on Q, Qx, Qy, 2θ, d and wavelength. `even_s
 
 33 angles of 524,288 pixels got a 503 after 60 s, which blamed the log. Only each angle's own size had a limit, which counted bins and not steps. And the notes asked for every acceptance a second time, after the cache had dropped it.
 Now the whole curve's size is added up before any work, and each acceptance is asked for once.
+
+My first limit was 500 million steps, to leave a busy gateway slack. That refused one run of a million pixels with 500 bins, which had taken 11 s. It is 1,500 million now, about 35 s at that pace.
+A gateway that is much slower can still run out of time, but it keeps what it worked out: with a load of 140 on 32 cores, Python got a curve of 980 million steps after 117 s.

@@ -29,7 +29,7 @@ monitor = [{ name = "monitor", flight_path = 8 }]
 histogram = [
   { name = "q", axis = "q", range = [0.004, 0.3], bins = 4000, logarithmic = true, gravity = true },
   { name = "map", axes = [{ quantity = "two_theta", range = [0, 10], bins = 500 }, { quantity = "wavelength", range = [0, 4.5], bins = 500 }] },
-  { name = "monitor", axis = "wavelength", range = [1, 9], bins = 450, monitor = "monitor" },
+  { name = "monitor", axis = "wavelength", range = [0, 9], bins = 1000, monitor = "monitor" },
 ]
 """  # noqa: E501
 

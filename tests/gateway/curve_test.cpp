@@ -174,8 +174,8 @@ TEST(ACurve, ThatIsTooLargeIsRefusedWithItsSizeBeforeAnyWork) {
     }
     return "";
   };
-  EXPECT_TRUE(cause_for(10, 4000, 30)
-                  .starts_with("this curve is too large: 10000 pixels times 4000 steps of "
+  EXPECT_TRUE(cause_for(10, 6000, 30)
+                  .starts_with("this curve is too large: 10000 pixels times 6000 steps of "
                                "wavelength times 30 geometries"));
   EXPECT_TRUE(
       cause_for(4000, 1000, 20)

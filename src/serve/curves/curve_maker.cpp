@@ -12,9 +12,9 @@
 namespace halvard::gateway {
 namespace {
 
-/// Of all the acceptances of one curve. So many steps take about a quarter of the time that a
+/// Of all the acceptances of one curve. So many steps take about two thirds of the time that a
 /// request may wait.
-constexpr uint64_t kMaxPixelSteps = 500'000'000;
+constexpr uint64_t kMaxPixelSteps = 1'500'000'000;
 constexpr uint64_t kMaxWeights = uint64_t{1} << 26;
 /// All of one curve's fit, so that asking for it again costs nothing.
 constexpr size_t kKeptAcceptanceBytes = kMaxWeights * Acceptance::kWeightBytes + (size_t{16} << 20);
