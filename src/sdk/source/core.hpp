@@ -35,8 +35,9 @@ struct SourceOptions {
   std::optional<uint64_t> only_replaces;
   /// Takes the place of `Env::offload` for sorting events, and need not keep the order of calls.
   std::function<Pending(std::function<void()> work, std::function<void()> done)> sort_aside;
-  /// As in `Source::Options`.
+  /// For tests that play a Kafka bridge of format level 3, which answers with `Batch::present`.
   std::function<void(uint64_t question, bool ends_run)> on_asked_present;
+  /// As in `Source::Options`.
   std::optional<int64_t> pulse_clock_lead_ns;
 };
 

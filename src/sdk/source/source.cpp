@@ -73,7 +73,6 @@ struct Source::State {
                       .plays = options.plays,
                       .only_replaces = options.only_replaces,
                       .sort_aside = std::bind_front(&State::sort_aside, this),
-                      .on_asked_present = options.on_asked_present,
                       .pulse_clock_lead_ns = options.pulse_clock_lead_ns};
     SourceEvents events{[this](const Standing& given) { on_ready(given); },
                         [this](const Outcome& outcome) { on_outcome(outcome); },

@@ -71,9 +71,6 @@ class Source {
     /// For Halvard's own tools that play data.
     bool plays = false;
     std::optional<uint64_t> only_replaces;
-    /// For Halvard's own bridge, whose timing declares pulses late. Orders then wait for a batch
-    /// with the `present`. It is called on the source's thread.
-    std::function<void(uint64_t question, bool ends_run)> on_asked_present;
     /// For a timing source that declares pulses well after they happen, as the Kafka bridge does:
     /// how far their times are ahead of UTC. An order then takes effect at the first pulse after
     /// its own time, so each watermark must come with `Batch::closed_ns`.
