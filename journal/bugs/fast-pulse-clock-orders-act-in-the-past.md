@@ -10,7 +10,7 @@
 
 **What the fix broke.** At first it believed the last two messages of each partition. An independent test of it, by a model, dated the last two pulses before a trip 40 s ahead, and the run counted 38 s of beam after its stop. That is mended.
 
-**What that left open.** The first seconds of a stall are not counted, as many as the lead has. Adding the lead to the clock that counts a silence mended that. But a second independent test, by a model, made Kafka's timestamps 10 s slow. The lead then counted twice, and every order acted 10 s late. It was undone, and `Pacing.SlowTimestampsPutNoOrderOff` guards that case. `Pacing.OpenBugCountsAStallByAFastClockOfPulses` is expected to fail.
+**What that left open.** The first seconds of a stall are not counted, as many as the lead has. Adding the lead to the clock that counts a silence mended that. But a second independent test, by a model, made Kafka's timestamps 10 s slow. The lead then counted twice, and every order acted 10 s late. It was undone, and `Pacing.SlowTimestampsPutNoOrderOff` guarded that case.
 
 **Cost.** Such a run's frames and its end trail its orders by the lead, as all its pulses do. A glitch of over 2 s is taken for a step of the clock.
 
