@@ -255,6 +255,14 @@ TEST_F(Producing, ItsPu00sMayShareItsCountOrHaveTheirOwn) {
   EXPECT_EQ(saved("right").events.size(), closed("timing") - 1);
 }
 
+TEST_F(Producing, AQuietBankDoesNotWaitForALearntOneThatHasHadNoEvents) {
+  config.producers.clear();
+  for (int pulse = 0; pulse < 2; ++pulse) send("other", pulse, kEventsA, 0);
+  play(50, std::vector<std::string>{"left"});
+  EXPECT_GT(closed("right"), 40);
+  EXPECT_THAT(gaps("right"), IsEmpty());
+}
+
 TEST_F(Producing, AMonitorThatNothingFeedsIsNotLiveAndHoldsNothingUp) {
   config.topics["events"].monitors = true;
   play(50, both);

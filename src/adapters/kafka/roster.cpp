@@ -88,7 +88,10 @@ void Roster::compare(const Stamp& stamp, std::span<const uint8_t> message) {
     return;
   const ProducerKey& key = stamp.producer->first;
   const uint64_t name = checksum(encode(std::pair(key, stamp.id)).span(), stamp.first_ns);
-  const std::pair hashes(name, checksum(message));
+  // The arrays of pixels and of times lie at the two ends.
+  const size_t end_bytes = std::min<size_t>(message.size(), 2048);
+  const std::pair hashes(
+      name, checksum(message.first(end_bytes), checksum(message.last(end_bytes), message.size())));
   compared_.resize(kComparedMessages);
   const auto former = std::exchange(compared_[name % kComparedMessages], hashes);
   if (former.first == name && former != hashes && std::ranges::count(shared_, key) == 0)
@@ -222,8 +225,8 @@ bool Roster::feeds(const Outlook& outlook, const SourceSpec& source) const {
 
 /// A source waits for the first of these groups that has anyone:
 ///  1. those that feed it, if they are listed or have sent two messages;
-///  2. for a detector, all such producers of detectors, since its bank may just be quiet;
-///  3. those that have sent it one message.
+///  2. for a detector, all such producers of other detectors, since its bank may just be quiet;
+///  3. those that have sent it one message, or have sent only empty ones.
 /// With none, it is not live.
 void Roster::assign_sources(std::vector<Outlook>& outlooks) {
   const auto is_known = [](const Outlook& one) {
@@ -262,11 +265,16 @@ void Roster::assign_sources(std::vector<Outlook>& outlooks) {
       }
       return has_any;
     };
+    const auto may_feed = [&](const Outlook& one) {
+      return spec.kind == SourceKind::kDetector && is_known(one) && has_detectors(one);
+    };
+    const auto has_had_events = [](const Outlook& one) {
+      return one.listed != nullptr || !one.entry->second.sources.empty();
+    };
     source.is_fed =
         wait_for([&](const Outlook& one) { return is_known(one) && feeds(one, spec); }) ||
-        (spec.kind == SourceKind::kDetector &&
-         wait_for([&](const Outlook& one) { return is_known(one) && has_detectors(one); })) ||
-        wait_for([&](const Outlook& one) { return feeds(one, spec); });
+        wait_for([&](const Outlook& one) { return may_feed(one) && has_had_events(one); }) ||
+        wait_for([&](const Outlook& one) { return may_feed(one) || feeds(one, spec); });
   }
 }
 
