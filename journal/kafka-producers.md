@@ -63,11 +63,21 @@ and the name's ids are then ignored. Out of step they look like endless restarts
 - A wild message was saved again with each repeat. The last eight are remembered.
 - After a kill and a cut, the step that could not be repeated had saved events whose ids no tally had. Everything up to there is now in doubt.
 - The later pulses of a message that was passed over after a cut were saved again.
+- The good part of such a message was saved again after a cut, since its id was in no tally.
 - A producer that crashed after one message, twice, was taken for one that does not count. That now takes 16 lives.
+
+## What it costs
+
+`tests/kafka/measure_bridge.py --rate 80 --seconds 4`, with numbered messages on 64 partitions, took 8.8 and 8.4 s of processor, against 8.3 and 8.2 s before. The machine was busy, and the runs were alternated.
+The check for shared names then hashed whole messages, and now hashes their ends. That has not been measured.
+
+The adapter did not shrink. It has about 8,500 lines, against 7,035 before this and the declared clocks.
+
+A run whose producers fall silent at its stop now waits for the timeout, and loses its last `disorder_ms`.
 
 ## What stays
 
 - After an outage of the brokers, nothing is numbered for 10 s. Events no longer need that, but a run's start has no count, and would come too late.
-- A life that sends ids 0 to n, followed by one whose ids 0 to n are all dropped, looks like one life. No code can tell.
+- A life that sends ids 0 to n, followed by one whose ids 0 to n are all dropped or late, looks like one life. No code can tell. That is the one seed of 1,500 that still fails, 321, and the test plays the first 120.
 - A dropped pu00 leaves its pulse undeclared. If only a second producer's vetoes are dropped, that is not seen.
 - An ev44 with no pulse time at all leaves a hole, since it has no place in the order.

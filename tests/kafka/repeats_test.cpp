@@ -93,6 +93,18 @@ TEST(Repeats, OfAMessageThatWasGivenUpAreNotSavedAfterARestart) {
   EXPECT_THAT(rig.close(at(4)).unplaced, IsEmpty());
 }
 
+TEST(Repeats, OfAMessageThatWasGivenUpWithOneGoodPulseAreNotSaved) {
+  Rig rig;
+  const Bytes message = ev44("efu", {{at(4), {1}, {5}}, {at(900'000), {1}, {5}}}, 2);
+  rig.put(kEventsA, message);
+  rig.events(0, 2);
+  ASSERT_EQ(rig.close(at(1)).unplaced.size(), 2);
+  rig.put(kEventsA, message);
+  const Yield yield = rig.close(at(4));
+  EXPECT_THAT(counts(yield), testing::Each(0));
+  EXPECT_THAT(yield.unplaced, IsEmpty());
+}
+
 TEST(Repeats, AreNotSeenInProducersThatShareANameAndTheRunSaysSo) {
   Rig rig;
   for (int pulse = 0; pulse < 5; ++pulse) rig.put(kEventsA, numbered(pulse, 7 + pulse));

@@ -113,6 +113,10 @@ Tally::Terms Roster::terms_of(const ProducerKey& key) const {
 Tally::Verdict Roster::admit(const Stamp& stamp) {
   if (stamp.producer == nullptr) return Tally::kNew;
   auto& [key, producer] = *stamp.producer;
+  if (stamp.is_first &&
+      std::ranges::count(producer.dropped, std::pair(stamp.id, stamp.first_ns)) > 0) {
+    return Tally::kRepeat;
+  }
   const auto events = key.of_timing ? producers_.find(events_beside(key)) : producers_.end();
   if (events != producers_.end())
     events->second.tally.add_header(stamp.id, stamp.time_ns, terms_of(events->first));
@@ -125,7 +129,7 @@ bool Roster::note_dropped(const Stamp& stamp) {
   if (stamp.producer == nullptr || stamp.producer->second.tally.ignores_ids()) return false;
   ProducerState& producer = stamp.producer->second;
   if (stamp.id <= 1 && !producer.tally.counts()) return false;
-  const std::pair name(stamp.id, stamp.time_ns);
+  const std::pair name(stamp.id, stamp.first_ns);
   if (std::ranges::count(producer.dropped, name) > 0) return true;
   if (producer.dropped.size() == kRememberedDrops) producer.dropped.erase(producer.dropped.begin());
   producer.dropped.push_back(name);
