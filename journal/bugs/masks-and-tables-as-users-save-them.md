@@ -23,7 +23,7 @@ A quote that nothing closes at the end of a cell is refused, and so swallows no 
 ## Flags taken for ids
 
 `set_mask` took a 0 or 1 for each pixel as the ids 0 and 1, and so did `halvard mask set`. Refusing every repeat would break two lists that are joined, and refusing only 0s and 1s would miss NeXus's bit flags.
-Both now refuse over two numbers of which at least half are repeats, if 0 or 1 is among them. The API takes only pairs. A facility file's `mask` is not checked, since stored descriptions must still load.
+Both now refuse over two numbers of which at least half are repeats, if 0 or 1 is among them. The API takes only pairs. A facility file's `mask` is checked only for a new instrument, since stored descriptions must still load.
 
 ## Smaller ones
 

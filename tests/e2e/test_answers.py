@@ -4,6 +4,7 @@ import halvard
 import pytest
 from harness.by_hand import ByHand
 from harness.program import PATIENCE, wait_for
+from harness.program import halvard as run_program
 
 
 def cancel(cluster, run):
@@ -209,6 +210,17 @@ def test_a_list_of_pixels_is_masked_however_its_file_was_saved(stepped):
         (list("00100010"), "a flag for each pixel"),
     ):
         assert cause in stepped.cluster.run("mask", "set", "x", *words, check=False).stderr
+
+
+def test_a_facility_files_mask_of_flags_is_not_taken_for_ids(tmp_path):
+    file = tmp_path / "facility.toml"
+    bank = "bank = [{ name = 'a', width = 4, height = 2, first_id = 0 }]"
+    head = f"[[instrument]]\nname = 'x'\npulse_hz = 60\n{bank}\n"
+    file.write_text(head + "mask = [0, 1, 1, [2, 6]]")
+    run_program("check", file)
+    file.write_text(head + "mask = [0, 0, 1, 0, 0, 0, 1, 0]")
+    for words in (["check", file], ["up", file, "--data", tmp_path / "data"]):
+        assert "a flag for each pixel" in run_program(*words, check=False).stderr
 
 
 def test_a_pulse_that_is_too_high_is_told_the_limit(stepped):

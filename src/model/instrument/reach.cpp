@@ -9,6 +9,7 @@
 #include "model/instrument/band.hpp"
 #include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/mask_flags.hpp"
 #include "model/instrument/needs.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/validate.hpp"
@@ -269,6 +270,12 @@ std::optional<std::string> check_lags(const Instrument& instrument) {
 }
 
 std::optional<std::string> check_new_description(const Instrument& instrument) {
+  std::vector<std::string> masked;
+  masked.reserve(instrument.settings.mask.size());
+  for (const auto& [first, last] : instrument.settings.mask)
+    masked.push_back(first == last ? fmt::to_string(first) : fmt::format("{}-{}", first, last));
+  if (const auto cause = check_not_flags(masked))
+    return fmt::format("{}: in 'mask', {}", instrument.name, *cause);
   if (auto cause = check_each(instrument, check_reach)) return cause;
   if (auto cause = check_time_origin(instrument)) return cause;
   return check_lags(instrument);

@@ -1,8 +1,8 @@
 #include <regex>
-#include <set>
 
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
+#include "model/instrument/mask_flags.hpp"
 #include "model/instrument/spelling.hpp"
 #include "ops/cli/pending_changes.hpp"
 #include "ops/cli/shared_options.hpp"
@@ -40,18 +40,6 @@ std::vector<std::string> lines_in(const std::vector<std::string>& words) {
   return lines;
 }
 
-/// A flag for each pixel, as in a NeXus `pixel_mask`, would pass for the ids 0 and 1.
-void refuse_flags(const std::vector<std::string>& parts) {
-  const std::set<std::string> distinct(parts.begin(), parts.end());
-  if (parts.size() > 2 && parts.size() >= 2 * distinct.size() &&
-      (distinct.contains("0") || distinct.contains("1"))) {
-    throw Error(
-        "these {} numbers have only {} different values, so they seem to be a flag for each "
-        "pixel; give the ids of the pixels to mask, each once",
-        parts.size(), distinct.size());
-  }
-}
-
 /// Commas separate ids, so a word that could also be one id or range, as `10,894`, is refused.
 std::vector<std::string> split_at_commas(const std::vector<std::string>& words) {
   const std::regex thousands(
@@ -70,7 +58,7 @@ std::vector<std::string> split_at_commas(const std::vector<std::string>& words) 
     }
   }
   if (parts.empty() && !words.empty()) throw Error("give some pixels, or use `halvard mask clear`");
-  refuse_flags(parts);
+  if (const auto cause = check_not_flags(parts)) throw Error("{}", *cause);
   return parts;
 }
 
