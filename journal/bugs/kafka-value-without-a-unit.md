@@ -8,7 +8,7 @@
 
 **Fix** A first unit that is not the described one is reported, and noted in the run that is going on. Saved readings cannot be changed.
 
-**Still open** If no un00 comes, or a PV has no unit, 300 mK and 300 K are the same message, and only the description says which is meant.
+**Reclassified, not fixed.** It is one of the promises' assumptions. If no un00 comes, or a PV has no unit, 300 mK and 300 K are the same message, and only the description says which is meant.
 Giving such a sensor no value would shut out every forwarder that sends no un00.
 
-**Test** `Readings.WithoutAUnitAreDoubtedOnceKafkaStatesAnother`. `Readings.OpenBugAreRightThoughKafkaNeverStatesThatTheirUnitIsAnother` is expected to fail.
+**Test** `Readings.WithoutAUnitAreDoubtedOnceKafkaStatesAnother`. `Assumed.AValueInAnotherUnitIsIdenticalToOneInTheDescribedUnit` shows the rest.

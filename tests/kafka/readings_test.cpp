@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "formats/batch.hpp"
 #include "kafka/rig.hpp"
 
@@ -304,16 +302,15 @@ TEST(Readings, AreConvertedFromTheStatedUnitOrHaveNoValue) {
 }
 
 /// The sensor is described in K, and sends 300 with no unit.
-Yield after_a_bare_value(const std::optional<std::string>& later_unit) {
+Yield after_a_bare_value(const std::string& later_unit) {
   Rig rig;
   rig.instrument().sources.back().sensors.at(0).unit = "K";
   rig.restart();
   rig.events(0, 9);
   rig.put(kMotion, f144("temperature", at(1), 300));
-  Yield first = rig.close(at(4));
-  if (!later_unit) return first;
+  EXPECT_EQ(only_reading(rig.close(at(4))).value, 300);
   rig.restart();
-  for (const int pulse : {6, 7}) rig.put(kMotion, un00("temperature", at(pulse), *later_unit));
+  for (const int pulse : {6, 7}) rig.put(kMotion, un00("temperature", at(pulse), later_unit));
   return rig.close(at(9));
 }
 
@@ -322,12 +319,6 @@ TEST(Readings, WithoutAUnitAreDoubtedOnceKafkaStatesAnother) {
   const Yield yield = after_a_bare_value("mK");
   ASSERT_EQ(yield.omissions.size(), 1);
   EXPECT_THAT(yield.omissions[0].cause, testing::HasSubstr("had no unit"));
-}
-
-/// A sensor at 300 K sends the very same message as this one at 300 mK.
-TEST(Readings, OpenBugAreRightThoughKafkaNeverStatesThatTheirUnitIsAnother) {
-  const double kelvin = only_reading(after_a_bare_value(std::nullopt)).value;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kelvin, 0.3), "Which is: 300");
 }
 
 TEST(Readings, KeepTheirUnitThroughAStatementOfNone) {
