@@ -25,6 +25,12 @@ def links(page: Path) -> list[tuple[Path, str]]:
     return [((page.parent / path).resolve() if path else page, anchor) for path, _, anchor in parts]
 
 
+def test_the_journals_index_has_every_decision() -> None:
+    index = ROOT / "journal/README.md"
+    listed = {target for target, _ in links(index)}
+    assert set(index.parent.glob("*.md")) - listed == {index}
+
+
 def test_every_link_leads_to_a_file_and_a_heading() -> None:
     found = [(page, target, anchor) for page in PAGES for target, anchor in links(page)]
     assert len(found) > 100
