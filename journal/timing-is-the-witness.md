@@ -32,7 +32,7 @@ The timing stream already records all that matters, and it goes on whenever the 
 | --- | --- | --- |
 | A deletion | Come to its landmark, with no other entry there. | `deletions_for` |
 | A source's entries | Their join. A source saves nothing before its join is committed there. | `find_entries` |
-| What an archive holds beyond the log's end | Not gained an entry since the archiver started. After that it is set aside. | `HistoryCheck::has_gone_on` |
+| What an archive holds beyond the log's end | Not gone on: it has gained no entry since the archiver started, and no source's stream has forked. After that it is set aside. | `HistoryCheck::has_gone_on` |
 
 A run can finish without a stream going on only if its source had signed off or never joined. So the second row covers every stream that the log cannot contradict. None of the three needs a new record, and they hold for data of any release.
 The third also lets the status become clean though a source stays away for good.
@@ -41,6 +41,20 @@ At first the third had no exception, and three simulated restores lost new event
 A stream that was set aside on timing's word had none yet, so an undone order took its events. An archiver that has such an order still waits for each stream.
 
 While nothing has gone on, the history has not forked. An old run that is exported then may have late readings that came after the backup. They are true readings of its own pulses.
+
+## An archiver that comes too late to see timing grow
+
+At first "gone on" meant only that an entry came after the archiver's own survey. A test that paused the archivers over two short runs found the hole. They came back to an idle instrument whose timing stream
+ended short of an undone order's landmark, and waited for one more entry. Meanwhile they took none of the new events that the order covered, and a recount without a log node called the new run damaged.
+No count was wrong, and more pulses cured it. Each further undone landmark needed an entry of its own, too.
+
+The evidence was at hand, since they had just set timing's undone entries aside. Now an archiver that sets aside entries of any source's stream knows that the instrument has gone on (`Deleter::note_fork`).
+A landmark beyond the log's end is then absent, and silent sources' streams are set aside as well. Each landmark is still looked up in the log, so one that is there is never forgotten.
+
+- Timing's own stream was the first idea, but is too little. With three hosts, an archiver may hold a bank's stripes and no timing. A source saves nothing before its join is in the timing stream, so its stream is as good a witness.
+- The frame stream is no witness. A root can make frames from entries that the copy had, in a log that may be the wrong one.
+
+The finding is not saved. An archiver still waits for timing's next entry if none of its sources' streams has forked, or if it dies between setting them aside and saving its list of deletions. Both cases are known from reading only.
 
 ## Folding
 

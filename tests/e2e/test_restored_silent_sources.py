@@ -1,5 +1,7 @@
 """A run goes on after a restore, while the newer archives still hold what that has undone."""
 
+import signal
+
 import h5py
 import pytest
 from harness import wait_for
@@ -80,6 +82,43 @@ def test_a_deleted_run_that_is_stopped_without_archivers_gets_its_new_events(fil
     with h5py.File(wait_for(lambda: file_of(filing).get("path"), "the run's file")) as root:
         assert len(root["entry/bank2_events/event_id"]) >= 240
         assert root["entry/DASlogs/pulse_id/value"][-1] == 923
+
+
+def test_archivers_that_return_to_an_idle_instrument_go_on_from_the_restore(filing):
+    filing.run("run", "start", "small")
+    play(filing, 600, 660)
+    copy = copy_without_archives(filing)
+    # An entry for each pulse puts the deletion's landmark beyond all that follow the restore.
+    with ByHand(filing) as beam:
+        for pulse in range(660, 860):
+            beam.declare(pulse, pulse + 1)
+        beam.count(660, 860)
+    play(filing, 860, 866)
+    stop(filing)
+    file_of(filing)
+    filing.run("archive", "delete", "small", "--run", 1, "--yes")
+    restore_under_the_newer_archives(filing, copy)
+    archivers = filing.status("archiver")
+    with filing.paused(*archivers):
+        play(filing, 660, 666, with_bank2=False)
+        stop(filing)
+        filing.run("run", "start", "small")
+        play(filing, 666, 672, with_bank2=False)
+        filing.run("run", "stop", "small")
+        filing.audited_run(2)
+        # Those that take their places do not see timing grow.
+        for archiver in archivers:
+            filing.signal(archiver, signal.SIGKILL)
+    aside = "archiver-?/set-aside/*/streams/small/"
+    wait_for(lambda: list(filing.data.glob(aside + "timing")), "timing's undone entries to go")
+    waiting = "has not found its deletions"
+    wait_for(lambda: waiting not in filing.run("status", check=False).stdout, "both archivers")
+    wait_for(lambda: list(filing.data.glob(aside + "bank2")), "the silent source's to go")
+    with h5py.File(wait_for(lambda: file_of(filing).get("path"), "the run's file")) as root:
+        assert root["entry/DASlogs/pulse_id/value"][-1] == 665
+        assert len(root["entry/bank1_events/event_id"]) > 0
+        assert len(root["entry/bank2_events/event_id"]) == 0
+    filing.run("recount", "small", "--run", 2)
 
 
 def play_with_a_reading(cluster, first, kelvin):

@@ -157,8 +157,8 @@ void Deleter::check_next() {
   const log::Landmark latest = *unchecked_.rbegin();
   check_.emplace(log_, instrument_.stream_of(kTimingSource), latest,
                  [this, latest](Finding finding) {
-                   if (finding == Finding::kBeyondEnd) return check_before(latest);
-                   if (finding == Finding::kAbsent) {
+                   if (finding == Finding::kBeyondEnd && !forked_) return check_before(latest);
+                   if (finding == Finding::kAbsent || finding == Finding::kBeyondEnd) {
                      forget([&latest](const Deletion& one) { return one.landmark == latest; });
                    }
                    unchecked_.erase(latest);
@@ -206,6 +206,10 @@ void Deleter::add(const std::vector<Deletion>& deletions) {
 
 void Deleter::forget_after(Pulse pulse) {
   forget([pulse](const Deletion& one) { return !one.landmark && one.end > pulse; });
+}
+
+void Deleter::note_fork() {
+  if (!std::exchange(forked_, true) && !checked()) check_next();
 }
 
 void Deleter::forget(const std::function<bool(const Deletion&)>& undone) {

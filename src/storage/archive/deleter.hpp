@@ -29,6 +29,10 @@ class Deleter {
   void add(const std::vector<Deletion>& deletions);
   /// Of those without a landmark, forgets the ones that end after `pulse`, as another history's.
   void forget_after(Pulse pulse);
+  /// The timing stream has gone on from a restore, perhaps before this process could see it grow.
+  /// So the landmarks beyond its end are of the history that was undone.
+  void note_fork();
+  bool has_forked() const { return forked_; }
 
   /// Until then, nothing may be done because of `deletions`.
   bool checked() const { return unchecked_.empty(); }
@@ -73,6 +77,7 @@ class Deleter {
   std::optional<log::LandmarkCheck> check_;
   std::optional<log::LandmarkCheck> earlier_check_;
   std::optional<log::Landmark> present_;
+  bool forked_ = false;
   uint64_t freed_bytes_ = 0;
   std::string failure_;
   Pending working_;

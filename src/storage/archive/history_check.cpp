@@ -22,6 +22,15 @@ log::Entry mark_for_first_of(StreamFiles& files, OffsetRange offsets, Pulse reac
   return mark;
 }
 
+/// Whether the stream grows only after the timing stream has. A source saves nothing before its
+/// join is committed there, whereas frames can be made from entries that the copy had.
+bool follows_timing(const Stream& stream) {
+  for (SourceIndex source = 0; source < stream.instrument.sources.size(); ++source) {
+    if (stream.name == stream.instrument.stream_of(source)) return true;
+  }
+  return pieces::is_stripe(stream.name);
+}
+
 }  // namespace
 
 void HistoryCheck::advance(std::optional<Offset> log_end) {
@@ -107,6 +116,7 @@ void HistoryCheck::note_no_verdict(OffsetRange offsets) {
 }
 
 void HistoryCheck::watch_timing() {
+  timing_went_on_ = timing_went_on_ || stream_.deleter.has_forked();
   if (done_ || timing_went_on_) {
     timing_survey_.reset();
     timing_reader_.reset();
@@ -195,6 +205,7 @@ void HistoryCheck::set_aside(Offset from) {
   const auto first = reaches_.lower_bound(from);
   const Pulse reach = first == reaches_.end() ? Pulse::max() : first->second;
   stream_.deleter.forget_after(from == Offset{} ? Pulse{} : reach);
+  if (follows_timing(stream_)) stream_.deleter.note_fork();
   const Path aside = context.directory->set_aside() / std::to_string(context.started_ns);
   const OffsetRange unproven{from, pieces::is_stripe(stream_.name) ? differs_.value() : from};
   const auto mark = std::make_shared<log::Entry>();

@@ -50,7 +50,7 @@ class HistoryCheck {
   std::optional<log::Entry> last_;
   std::shared_ptr<void> timing_survey_;
   std::unique_ptr<log::Reader> timing_reader_;
-  /// Whether the instrument's timing stream has gained an entry since then.
+  /// Whether the instrument's timing stream has gone on from the restore.
   bool timing_went_on_ = false;
   /// The entry before this has been seen to agree, and that at `differs_` is of another history.
   Offset proven_;
