@@ -1,12 +1,8 @@
 # Open bugs in the bridge's handling of producers
 
-A facility in real time, with its own record of the truth, was played against the bridge of 0.5.0 ([its design](../kafka-producers.md)). None of these is mended. The causes are from reading the code. Eight have a test in `tests/kafka/test_open_bugs.py`, which fills the topics before the bridge starts. Seven of those were seen to pass with the trigger taken out; the late producer's was not tried so.
+A facility in real time, with its own record of the truth, was played against the bridge of 0.5.0 ([its design](../kafka-producers.md)). None of these is mended; [constant ids](kafka-listed-constant-id.md) and [a give-up that marked the future](kafka-give-up-marks-the-future.md) are. The causes are from reading the code. Seven have a test in `tests/kafka/test_open_bugs.py`, which fills the topics before the bridge starts. Six of those were seen to pass with the trigger taken out; the late producer's was not tried so.
 
 Unless a section says otherwise: 60 Hz, `disorder_ms = 300`, a run of pulses 120 to 359, one numbered producer for each of two banks and a monitor, and a producer of pu00s with 0.25 uAh a pulse. "Listed" means that the file has a `[[producer]]` for each. The numbers are from the first, real-time runs.
-
-## Constant ids
-
-**Events are lost for good. New in 0.5.0.** A listed producer leaves `message_id` at 0, and sends two different messages a pulse. Of 2,485 events only 1,275 are saved, the rest are reported as `repeated`, and no pulse is live. No report says that it does not number its messages. `numbered` defaults to true, `Roster::compare` skips ids up to 1, and a listed producer never stops counting. Unlisted, it is exact.
 
 ## A leap past a stall
 
@@ -43,10 +39,6 @@ Unless a section says otherwise: 60 Hz, `disorder_ms = 300`, a run of pulses 120
 ## An empty message
 
 **A regression: 0.4.0 has no gap**, though it gave the time of 0 an omission. An ev44 with no `reference_time`, or with no events and a time of 0, returns from `take_events` before its id is tallied. Each costs twice `disorder_ms` of healthy data, and a `missing` report. As a heartbeat every 2 s it leaves nothing live.
-
-## Giving up marks the future
-
-**New in 0.5.0.** A listed producer moves to another partition at pulse 60, drops one message at 200, and goes on. The hole waits for the old partition. SIGUSR1 at 680 gives its bank a gap from 181 to 1,153, so the next run, from 800, loses 354 healthy pulses. With the default `give_up_ms`, one message costs 20 minutes. `Roster::follow` raises `reached_ns` to `heard()`, and then adds `silent_ns` to it. It also happened by itself in a random run. Pulses 219 to 680 all came, and need no gap either.
 
 ## A quiet producer shares a bank
 

@@ -144,6 +144,30 @@ TEST_F(Producing, TheTimeoutLeavesAGapUntilItIsBack) {
   EXPECT_EQ(bridge->told("given_up"), 1);
 }
 
+TEST_F(Producing, GivingUpAHoleMarksNoLaterPulses) {
+  config.give_up = 10s;
+  play(20, both);
+  play(400, [&](int pulse) {
+    if (pulse == 50) ++ids["left"];
+    send("left", pulse, kEventsB);
+    send("right", pulse);
+  });
+  EXPECT_EQ(bridge->told("given_up"), 1);
+  EXPECT_THAT(gaps("left"), ElementsAre(Pair(testing::Le(49), testing::Le(160))));
+  EXPECT_GT(closed("left"), 390);
+}
+
+TEST_F(Producing, DifferentMessagesOfAListedOneWithAConstantIdAreAllSaved) {
+  play(50, [&](int pulse) {
+    for (const int tof : {pulse, 1000 + pulse}) write(ev44("left", {{at(pulse), {1}, {tof}}}, 0));
+    send("right", pulse);
+  });
+  EXPECT_GT(closed("left"), 40);
+  EXPECT_EQ(saved("left").events.size(), closed("timing"));
+  for (const auto& [pulse, tofs] : saved("left").events) EXPECT_EQ(tofs.size(), 2);
+  EXPECT_THAT(gaps("left"), IsEmpty());
+}
+
 TEST_F(Producing, AStopInASilenceIsReachedAtTheTimeoutThoughTheBridgeRestarts) {
   config.give_up = 10s;
   write(pl72("run", kStartMs, kStartMs + 6000), kRuns);

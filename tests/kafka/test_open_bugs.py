@@ -33,17 +33,6 @@ def expect_vetoed_or_marked(run):
 
 
 @open_bug(NOTE, race=True)
-def test_a_listed_producer_with_constant_ids_loses_no_events(rig):
-    def twice(pulse):
-        for tof_ns in (5_000_000, 6_000_000):
-            rig.events("bank1", pulse, number=0, tof_ns=tof_ns)
-
-    rig.play(twice, OTHERS)
-    saved = rig.run(LISTED)["sources"]["bank1"]["events"]
-    expect(saved == 2 * PULSES, f"{saved} of {2 * PULSES} events are saved")
-
-
-@open_bug(NOTE, race=True)
 def test_dropped_vetoes_are_marked(rig):
     rig.kafka.send("runs", vc00(time_of(30), 1))
     rig.play(lambda pulse: pulse in VETOED or rig.pulse("chopper", pulse))

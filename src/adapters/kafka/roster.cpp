@@ -84,9 +84,10 @@ void Roster::note(const Stamp& stamp, size_t place) {
 }
 
 void Roster::compare(const Stamp& stamp, std::span<const uint8_t> message) {
-  if (stamp.producer == nullptr || stamp.id <= 1 || stamp.producer->second.tally.ignores_ids())
-    return;
+  if (stamp.producer == nullptr || stamp.producer->second.tally.ignores_ids()) return;
   const ProducerKey& key = stamp.producer->first;
+  // Ids of 0 and 1 make a repeat only if the producer is taken to count.
+  if (stamp.id <= 1 && !stamp.producer->second.tally.counts() && !terms_of(key).is_stated) return;
   const uint64_t name = checksum(encode(std::pair(key, stamp.id)).span(), stamp.first_ns);
   // The arrays of pixels and of times lie at the two ends.
   const size_t end_bytes = std::min<size_t>(message.size(), 2048);
@@ -369,7 +370,12 @@ void Roster::follow(const Outlook& outlook, const Reckoning& reckoning, Review& 
     const Incident told = incident(key, "given_up", "is given up: " + *why, producer.reached_ns);
     if (matters) review.incidents.push_back(told);
     if (matters && key.of_timing) progress_.notes.push_back(told.cause);
-    producer.reached_ns = std::max(producer.reached_ns, outlook.tally.heard().sure_ns);
+    // What it has sent beyond a hole was no silence.
+    const int64_t beyond_ns =
+        std::max<int64_t>(outlook.tally.heard().sure_ns - producer.reached_ns, 0);
+    if (producer.reached_ns != 0)
+      producer.moved_at_ns = std::min(reckoning.now_ns, producer.moved_at_ns + beyond_ns);
+    producer.reached_ns += beyond_ns;
   }
   settle(outlook, review);
   const int64_t silent_ns = reckoning.is_caught_up ? reckoning.now_ns - producer.moved_at_ns : 0;
