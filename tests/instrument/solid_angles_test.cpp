@@ -1,5 +1,6 @@
 #include "model/instrument/solid_angles.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -115,6 +116,19 @@ TEST(SolidAngles, LeaveOutTheGapsBetweenPairsOfTubes) {
               1e-6)
         << gap;
   }
+}
+
+TEST(SolidAngles, OpenBugLeaveOutTheGapsBetweenStaggeredPacksOfFour) {
+  std::vector<Position> places;
+  for (int tube = 0; tube < 32; ++tube) {
+    const double x = 0.008 * tube + 0.03 * std::floor(tube / 4.0) - 0.25;
+    for (int row = 0; row < 48; ++row) places.push_back({x, 0.004 * row, 1 + 0.008 * (tube % 2)});
+  }
+  const size_t middle = 17 * 48;
+  const auto [x, y, z] = places[middle];
+  const double right = 0.008 * 0.004 * z / std::pow(std::hypot(x, y, z), 3);
+  const bool is_wrong = std::abs(solid_angles_in(places, 32, kUpright)[middle] / right - 1) > 0.1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_wrong), "is_wrong");
 }
 
 TEST(SolidAngles, TakeNoRoundingToMillimetresForGaps) {
