@@ -67,8 +67,20 @@ struct FlightPlan {
   /// The latest arrival if the band began there, and the furthest pixel were that much further.
   double periods(double band_start, double further_m) const;
   bool operator==(const FlightPlan&) const = default;
-  MSGPACK_DEFINE(most_lag, most_back, stride, phase, geometry, start, width, longest_path_m,
-                 pulse_hz, delay_periods)
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(it.most_lag, it.most_back, it.stride, it.phase,
+                                            it.geometry, it.start, it.width, it.longest_path_m,
+                                            it.pulse_hz, more...);
+  }
+  /// Every window has a plan, so it carries a delay only if there is one.
+  void msgpack_pack(auto& packer) const {
+    delay_periods == 0 ? fields(*this).msgpack_pack(packer)
+                       : fields(*this, delay_periods).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, delay_periods).msgpack_unpack(packed);
+  }
 };
 
 /// `parts` are those that the description has been revised by.

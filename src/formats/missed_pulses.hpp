@@ -30,7 +30,19 @@ struct Misses {
 
   Misses& operator+=(const Misses& more);
   bool operator==(const Misses&) const = default;
-  MSGPACK_DEFINE(pulses, longest, from, misplaced, unjudged, unjudged_misplaced)
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(it.pulses, it.longest, it.from, it.misplaced, more...);
+  }
+  /// Every frame has misses, so they carry the rare parts only if they have any.
+  void msgpack_pack(auto& packer) const {
+    unjudged == 0 && unjudged_misplaced == 0
+        ? fields(*this).msgpack_pack(packer)
+        : fields(*this, unjudged, unjudged_misplaced).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, unjudged, unjudged_misplaced).msgpack_unpack(packed);
+  }
 };
 
 /// Finds the misses of one source.
