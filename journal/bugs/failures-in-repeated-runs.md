@@ -62,3 +62,13 @@ The virtual machine's host stole 44% of the cores' time meanwhile.
 
 Three of the five expected failures passed: the two of `backlog-takes-the-freed-room`, and that of `full-disks-behind-a-silent-source`. They keep their marks, since their bugs are races that nothing has fixed.
 The tally names any that shows its bug in only some rounds. The two that compare real time with a limit now run alone, so that no other test decides them.
+
+## A crowded run of the first half of the process tests, at 87f265d3
+
+It ran 16 at once, beside the unit tests and compilers, at a load of 170 to 290. The host stole 25 to 50% of the cores' time. Three of about 750 failed.
+
+| test | what showed | cause |
+| --- | --- | --- |
+| `test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends` | Frames took 20 s, and the status was not clean within 90 s. | Probably starved, as above. |
+| `test_old_disks_are_their_cluster_only_if_most_hosts_have_them_or_by_order` | At its end, `halvard up` ignored SIGINT just after it had started. | Probably the run's own start: a shell's `&` has programs ignore that signal until they set a handler. |
+| `test_hosts_that_a_refused_file_adds_run_no_doubles[True]` | Entries 0 and 1 of timing were in no archive. | **Not proven.** The test adds two hosts, and then stops and drops both at once. If those entries were first archived after the two had come, both copies may have been on them, which no promise covers. The logs do not say where they lay. |
