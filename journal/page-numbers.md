@@ -31,3 +31,8 @@ A scan of 60 points was downloaded with 20. The gateway's numbers were right in 
 - The search box got `pattern` only for a run's number. Preact sets a property that becomes undefined to "", and an empty pattern refuses all text, so no search worked after one by number. The browser test found it.
 - The zoom was first turned into bins by the present binning. A past window has its own, so it goes by the one that is shown.
 - A run whose gate never opened showed 11,423 counts and no charge. That looked like a fault of the new column. It is the record's own figure, on an instrument whose neutrons arrive two or three pulses late, and about two pulses' worth.
+
+## A run that waits for workers blamed its sources
+
+The page joined the run's `waiting_for` to the names in its partial frames. The two were built apart, and first met in a full run of CI: with all workers paused, the page named three healthy sources before them.
+`waiting_for` has every source that is not counted to the run's end, whoever holds it up. So the page now goes by the frames where it has any. The API and `halvard run list` still name the sources.

@@ -125,3 +125,22 @@ A model that had made none of these changes read every line of a test that was c
 | `ASensor.IsDoubted*` | As strict. They ask another field for the same pulses. |
 | `test_a_range_of_pulses_gets_the_note_of_a_sweeping_arm`, `test_clients_find_the_gateways_after_all_have_moved` and `test_a_long_hold_by_half_of_a_bank_is_not_taken_for_its_habit` | Stricter. |
 | `end_chunks` in `test_saved_stays_saved.py` | The same steps, in two functions. |
+
+## Tests that changed with format level 4 and the new Kafka bridge
+
+Two models that had written none of the code compared old and new tests by reading. They found no changed seed. They judged the rest as strict or stricter, and these as weaker:
+
+| test | what was lost |
+| --- | --- |
+| Repeated messages across a stall, and `Twins` | Each partition now has a producer name of its own. That changes a fault test's workload, and hides [the bug of a shared name](bugs/kafka-producers-open-bugs.md#a-shared-name). It should be undone with that bug's fix. |
+| `Crashes` of the bridge | It no longer sends distinct ids. |
+| The partition without a leader | It gained `disorder_ms = 100`, with the same assertions. |
+| A quiet bridge | It passes with `give_up_ms = 200`, and does not check the default. |
+| `Resume.RefusesWhatCouldLose...` | The refusal of changed settings moved to the bridge's loop, and no test of it was looked for. |
+| Two bounds on the cursor's size | They rose from 500 to 600 bytes. |
+| The memory of runs that wait | It allows the stated 1 GiB, where the expected failure asked for 256 MiB. |
+| Edited banks | The edit is now in the ingests' hosts' file. One that is only in other hosts' files is not covered. |
+| `ALaggingReadout` | It asserts more, but has 2 seeds for 8. Its last set-up was not seen to fail without the fix. On a running cluster, 17 kills left no live pulse short, where 0.4.0 left 12. |
+| Three tests of processor time | Their loads and limits are the same, but they have left CI, and two now run alone. |
+
+One change came later, and nobody else has checked it. The page's test of a curve now expects 100/101 for 1, as the process tests of curves do.

@@ -153,10 +153,11 @@ test("a curve is made in a form, kept in the address, and downloaded", async (t)
   await press(first, "Show");
   await first.waitForURL(/recipe/);
   const curve = panel(await open(t, browser, first.url()), "Curve");
-  await plotReads(curve, 0.15, "1500: 1 ± 0.187");
+  // The reference has 100 counts, and a curve divides by one more.
+  await plotReads(curve, 0.15, "1500: 0.990099 ± 0.183");
   const { name, content } = await download(curve, "XYE");
   assert.equal(name, "known-tof-curve-run-2-pulses-200-209.xye");
-  assert.match(String(content), /^1.50*e\+03 1.0*e\+00 1.8708/);
+  assert.match(String(content), /^1.50*e\+03 9.90099\d*e-01 1.8339/);
 });
 
 test("a run that is laid over a curve does not get the sample's further runs", async (t) => {

@@ -232,10 +232,11 @@ export class Session {
     return this.slots.filter((slot) => slot.standing === "partial");
   }
 
-  /** For whom a run waits that has been ended. Only its windows name a late worker. */
+  /** For whom a run waits that has been ended. Only its windows tell a late worker from its sources. */
   awaitedBy({ id, state, waiting_for = [] }: Run): string[] {
     const open = state === "stopping" ? this.openWindows().filter(({ run }) => run === id) : [];
-    return [...new Set([...waiting_for, ...namesIn(open, (slot) => slot.missing)])];
+    const missing = namesIn(open, (slot) => slot.missing);
+    return missing.length > 0 && !waiting_for.includes("timing") ? missing : waiting_for;
   }
 
   may(right: "steer" | "administer"): boolean {
