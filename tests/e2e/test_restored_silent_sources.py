@@ -12,6 +12,7 @@ from test_restores import (
     mounts_of,
     restore_under_the_newer_archives,
 )
+from test_saved_stays_saved import entries_trimmed
 
 pytestmark = pytest.mark.needs(disk=4)
 
@@ -174,6 +175,8 @@ def test_the_archives_set_every_stream_aside_once_timing_goes_on(cluster):
 def test_a_run_that_goes_on_is_exported_though_its_deletion_has_been_folded(cluster, tmp_path):
     cluster.run("run", "start", "small")
     play(cluster, 600, 720)
+    # Otherwise the restored log has every event, and the export rightly lacks none.
+    wait_for(lambda: entries_trimmed(cluster, "bank2") > 100, "the log to give the events up")
     copy = copy_without_archives(cluster)
     play(cluster, 720, 780)
     stop(cluster)
