@@ -89,3 +89,23 @@ Two of them had [failed for the machine's sake](bugs/capacity-test-measures-its-
 
 One test failed with "crashed: Hangup" for every process of a paused host. pytest had been started in the background of a shell that ended just then.
 We take it that the kernel sent SIGHUP, as it does to an orphaned process group with a stopped member. The test passed under `setsid`.
+
+## The first whole run
+
+At ec9123e2, on 32 cores of which the host stole 14 to 43% whenever we looked under load. The sanitizers' builds and most of clang-tidy's verdicts were not cached. It took 3,418 s, against an aim of 1,500.
+
+| job | seconds | seconds of CPU |
+| --- | --- | --- |
+| ASan: build and unit tests | 2,126 | 21,442 |
+| TSan: the same | 1,872 | 8,713 |
+| Linters | 2,116 | 6,733 |
+| Release build and unit tests | 1,390 | 6,238 |
+| Fuzzers | 1,237 | 4,329 |
+| Then 1,562 process tests, beside the page and the sanitizers' processes | 1,144 | 5,582 |
+| Then those that run alone | 105 | 33 |
+
+The first five ran side by side, and their 47,000 s of CPU alone would take 25 minutes on 32 whole cores. So the aim needs less work, and ASan's simulations are the place to look.
+Four storms under ASan took 1,015 to 1,161 s each, where ctest gives them up at 1,200. Each runs several seeds in turn, and could be split by seed.
+The process tests took 1,144 s where they had taken 742. We do not know how much of that is the stolen time, and how much the allotments.
+
+Three tests failed, none from starvation: [a fault of the page](page-numbers.md#a-run-that-waits-for-workers-blamed-its-sources), an outdated value, and [a race in a test's set-up](bugs/restored-log-had-every-event.md).
