@@ -35,4 +35,5 @@ A scan of 60 points was downloaded with 20. The gateway's numbers were right in 
 ## A run that waits for workers blamed its sources
 
 The page joined the run's `waiting_for` to the names in its partial frames. The two were built apart, and first met in a full run of CI: with all workers paused, the page named three healthy sources before them.
-`waiting_for` has every source that is not counted to the run's end, whoever holds it up. So the page now goes by the frames where it has any. The API and `halvard run list` still name the sources.
+`waiting_for` has every source that is not counted to the run's end, whoever holds it up. So the page now goes by the frames where it has any. The API and `halvard run list` went on naming the sources.
+Now the gateway looks at the run's first window that lacks the source. If that frame does not name the source, it gives the frame's workers instead, as does the refusal of a start, which advised closing a healthy source.

@@ -20,6 +20,8 @@ The rule also holds for spectrum maps and Mantid's `.cal` files. The former rule
 A spreadsheet writes a comment of two lines so, and it was refused as a short row. Only a quote that begins a cell now joins lines, because `1" tube` is common in comments.
 A quote that nothing closes at the end of a cell is refused, and so swallows no rows.
 
+Release 0.4.0 cannot read such a table, so one that came during an upgrade would have barred the way back. It is now refused below level 4. The test is the name of its kept copy, which is that of the oldest rules that give the same values.
+
 ## Flags taken for ids
 
 `set_mask` took a 0 or 1 for each pixel as the ids 0 and 1, and so did `halvard mask set`. Refusing every repeat would break two lists that are joined, and refusing only 0s and 1s would miss NeXus's bit flags.

@@ -5,7 +5,10 @@ import shutil
 
 import h5py
 import pytest
+from harness.cluster import UNRAISED
 from harness.released import TABLES, unpack_release
+from test_growing import reload
+from test_slices import FACILITY
 
 pytestmark = pytest.mark.needs(disk=4)
 
@@ -48,3 +51,18 @@ def test_old_runs_that_an_emptied_etcd_has_forgotten_are_not_taken_for_no_run(st
     order = ("archive", "delete", "tables", "--outside-runs", "--yes")
     assert "nothing was deleted" in cluster.start().run(*order, check=False).stderr
     cluster.run("recount", "tables", "--run", 1)
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["edited", "new_instrument"])
+def test_a_table_that_the_last_release_cannot_read_waits_for_the_level(start_cluster, is_new):
+    cluster = start_cluster(text=FACILITY, env=UNRAISED)
+    table = cluster.config.parent / "difc.csv"
+    table.write_text('id,difc,comment\n0,5000,"two\nlines"\n1,5100,\n')
+    text = FACILITY.replace("first_id = 0,", 'first_id = 0, difc_file = "difc.csv",')
+    if is_new:
+        text = FACILITY + text.replace('name = "x"', 'name = "y"')
+    refusal = f"{table}: a line break within quotes needs format level 4"
+    for _ in range(2):
+        assert refusal in reload(cluster, text).stderr
+    cluster.run("level", "--raise", "--yes")
+    assert reload(cluster, text).returncode == 0

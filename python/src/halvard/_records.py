@@ -290,7 +290,7 @@ class Run:
     sensor_doubts: Sequence[Json] = ()
     """Like `sensor_gaps`, the pulses that a reading which is listed later may be of."""
     waiting_for: Sequence[str] = ()
-    """Once it has been stopped, the sources whose data has yet to reach its end."""
+    """Once it has been stopped, the late sources and workers that keep it from finishing."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:

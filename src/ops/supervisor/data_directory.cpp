@@ -187,6 +187,20 @@ void check_new_instruments(const Cluster& cluster, const toml::table& facility) 
   }
 }
 
+/// The program of level 3 may be gone back to until the level is raised, and must read every table.
+/// `kept` has the paths of the copies of the `filed` instrument's tables.
+void check_level_of_tables(const Instrument& filed, const Instrument& kept,
+                           const std::function<Level()>& level) {
+  const std::vector<std::string> copies = pixel_tables_of(kept);
+  for (size_t index = 0; index < copies.size(); ++index) {
+    if (rules_of(copies[index]) <= TableRules::kVersion3 || level() >= kLevel4) continue;
+    throw Error(
+        "{}: a line break within quotes needs format level {}; take it out, or run `halvard level "
+        "--raise`",
+        pixel_tables_of(filed).at(index), kLevel4);
+  }
+}
+
 /// So that a new host's archiver never says that it is complete without them.
 void learn_all_former(const Cluster& cluster, uint64_t identity, const HostRecords& others) {
   for (const auto& [host, record] : others) {
@@ -315,18 +329,24 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
     forget_guessed_descriptions(cluster);
     begin_guessing(cluster);
   }
-  std::vector<std::string> problems;
-  for (toml::node& instrument : *description["instrument"].as_array()) {
-    std::ranges::move(keep_pixel_tables(*instrument.as_table(), data / "pixels",
-                                        std::bind_front(has_data, std::cref(cluster))),
-                      std::back_inserter(problems));
-  }
   const auto others = [&]() -> const HostRecords& {
     if (records) return *records;
     // A host that guesses goes on asking. At a first start, each would otherwise ask all others.
     return records.emplace(is_guessing(cluster) ? ask_hosts(cluster, hosts_to_ask(cluster, {}))
                                                 : ask_other_hosts(cluster));
   };
+  // The level may have been raised while this host was off.
+  const auto level = [&] { return highest_level(*earlier, others()).level; };
+  std::vector<std::string> problems;
+  for (toml::node& node : *description["instrument"].as_array()) {
+    toml::table& table = *node.as_table();
+    std::ranges::move(
+        keep_pixel_tables(table, data / "pixels", std::bind_front(has_data, std::cref(cluster))),
+        std::back_inserter(problems));
+    if (!earlier || read_level(data).level >= kLevel4) continue;
+    const Instrument kept = load_instrument(table);
+    check_level_of_tables(cluster.facility.instrument(kept.name), kept, level);
+  }
   fetch_first_descriptions(cluster, description, others);
   check_new_instruments(cluster, description);
   std::vector<Edit> edits = keep_descriptions(description, data);

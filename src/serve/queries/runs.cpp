@@ -1,6 +1,7 @@
 #include "serve/queries/runs.hpp"
 
 #include <ranges>
+#include <set>
 
 #include "pipeline/frames/run_totals.hpp"
 #include "pipeline/ingest/orders/run_planning.hpp"
@@ -9,6 +10,17 @@ namespace halvard::gateway {
 namespace {
 
 constexpr size_t kMaxJustRetired = 16;
+
+/// The late workers of a window that lacks some of a source's counts, unless that source is late.
+std::vector<std::string> workers_holding(const Instrument& instrument, SourceIndex source,
+                                         const Frame* frame) {
+  if (frame == nullptr || std::ranges::count(frame->missing, instrument.sources[source].name) > 0)
+    return {};
+  std::vector<std::string> workers = frame->missing;
+  std::erase_if(workers,
+                [&](const std::string& name) { return instrument.find_source(name).has_value(); });
+  return workers;
+}
 
 }  // namespace
 
@@ -61,11 +73,17 @@ std::vector<std::string> Runs::awaited_by(const RunSummary& run) const {
     return {};
   }
   std::vector<std::string> names;
-  const std::vector<SourceSpec>& sources = run.counted_with(instrument_).sources;
-  for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
-    if (!sources[source].absent && frame_state_.counted_before(source) < *plan.end)
-      names.push_back(sources[source].name);
+  std::set<std::string> workers;
+  const Instrument& counted = run.counted_with(instrument_);
+  for (SourceIndex source = kTimingSource + 1; source < counted.sources.size(); ++source) {
+    const Pulse lacking = frame_state_.counted_before(source);
+    if (counted.sources[source].absent || lacking >= *plan.end) continue;
+    const std::vector<std::string> late =
+        workers_holding(counted, source, frame_state_.open.outline(std::max(lacking, plan.begin)));
+    if (late.empty()) names.push_back(counted.sources[source].name);
+    workers.insert(late.begin(), late.end());
   }
+  names.insert(names.end(), workers.begin(), workers.end());
   return names;
 }
 
@@ -73,11 +91,17 @@ std::string Runs::explain_crowding() const {
   for (const auto& [id, run] : frame_state_.runs) {
     const std::vector<std::string> names = awaited_by(run);
     if (names.empty()) continue;
+    const std::string advice =
+        instrument_.find_source(names.front())
+            ? fmt::format(
+                  "Bring that back, or give up what it has not sent with `halvard source close {} "
+                  "{}`",
+                  instrument_.name, names.front())
+            : "See `halvard status`";
     return fmt::format(
         "the runs from {} on still wait for {}, and their totals have reached the limit of {} MiB. "
-        "Bring that back, or give up what it has not sent with `halvard source close {} {}`",
-        id, fmt::join(names, " and "), RunTotals::kMaxPackedBytes >> 20, instrument_.name,
-        names.front());
+        "{}",
+        id, fmt::join(names, " and "), RunTotals::kMaxPackedBytes >> 20, advice);
   }
   return {};
 }
