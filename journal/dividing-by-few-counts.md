@@ -63,3 +63,24 @@ Within a pool, the incident spectrum shares the flux among the bins. A cell's te
 - A reference of 40 counts less a background of 30 gave 0.49 of the truth, with 43% of cells within two errors, and no note. The note went by raw counts, and now goes by the net divisor's error. Scaling the error twice took it to 0
   as the divisor became all noise, so the second factor stops at 0.8, and 66% are within two errors. That ratio is still low, as the note says.
 - With 400 counts over a Maxwellian, the last pool reached from 5.7 to 10 Å, and cells at its end had half their true value. A pool that spans over a quarter of its wavelength now gets a note that names it.
+
+## A sharp edge within a bin
+
+A cell at a spectrum's sharp edge was 20% off, with a small error and no note. [The slope's doubt](curves.md) is half the difference of the slopes to the two neighbours, and that is 0 just where it is most needed:
+for counts of 0, ½ and 1, which look like a ramp; at any peak, where the slope is taken as 0; and in the first and last bin.
+
+No estimator can place the edge, since a step and a ramp give the same counts. A larger error would be a bound and no standard deviation, and would spoil the weights of a fit. So the curve gets a note, which names the wavelengths and the remedy.
+
+| test of a bin | why not, or why |
+| --- | --- |
+| Its second difference | It is 0 for an edge in the middle |
+| The second differences of it and its neighbours | A smooth Maxwellian has those too, though a line fits it to a twelfth of them |
+| Third differences beyond 4 σ | Their noise hides a step from 0 up to 350 counts a bin |
+| **Third differences, if a second difference nearby is beyond 4 σ** | That step shows from 32 counts on |
+
+The last column is worked out by hand. The third difference, times how unevenly a cell takes the bin, bounds the cell's bias. The note comes if that is over 3% and over the cell's own counting error.
+Cells that have whole bins get none, however sharp the edge. A monitor with under three bins shows no shape, so any cell that has a part of one counts.
+An edge must stand out of the noise, which one from 0 does if the axis has an empty bin beyond it. In the outermost bin it may not: with 1,000 counts a bin, an edge that took a fifth of the first was 2.6 σ, and a cell had half its value with no note. The manual says so.
+A curve whose only cell is the exact middle of one bin is not noticed either.
+
+**Tests.** `AnEdge` in `curve_test.cpp` puts edges of three heights at eight places, and asks for the note whenever a cell is off by 3% and 4 σ.

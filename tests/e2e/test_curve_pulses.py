@@ -226,7 +226,9 @@ def test_a_monitor_that_lacks_some_wavelengths_is_noted_or_refused(lab):
     assert "'m' lacks the wavelengths of 2.0% of its monitor's neutrons" in note
     with pytest.raises(halvard.RefusedError, match="lacks the wavelengths of 40%"):
         lab.x.curve("q", run=lab.id["many strays"], incident="m")
-    assert lab.x.curve("rings", run=lab.id["many strays"], incident="m").notes == []
+    # Its cells keep to the monitor's wavelengths, but divide the bin that has them all.
+    (note,) = lab.x.curve("rings", run=lab.id["many strays"], incident="m").notes
+    assert "too wide to show the spectrum's shape between 4 and 6 angstrom" in note
     recipe = {"incident": "m", "transmitted": "t", "empty_beam": lab.id["empty"]}
     (note,) = lab.x.curve("q", run=lab.id["slow"], **recipe).notes
     assert "'t' of run 1 has no counts at the wavelengths of 100.0%" in note

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <numbers>
+#include <numeric>
+#include <random>
 
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/load.hpp"
@@ -153,6 +155,81 @@ TEST(ACurve, IsLevelInCellsThatHaveOnlyOneEndOfABinOfASteepSpectrum) {
                                  std::ref(acceptances), acceptances.pixel_notes());
   EXPECT_NEAR(first.values.at(0), 3 / (2 * std::numbers::pi), 1.3 * first.errors.at(0));
   EXPECT_LT(first.errors.at(0), 0.25 * first.values.at(0));
+}
+
+/// An even scatterer's curve along wavelength, from 2 to 6 angstrom, in which 1 is right.
+class AnEdge : public testing::Test {
+ protected:
+  Curve curve_of(const std::function<double(double)>& spectrum, uint32_t cells, uint32_t bins) {
+    const Measurement one{draw(spectrum, cells), draw(spectrum, bins), {}, 2};
+    const Json recipe{{"incident", "m"}, {"scale", 2 * std::numbers::pi / 3}};
+    return make_curve(instrument, {parse_recipe(recipe), {one}}, std::ref(acceptances),
+                      acceptances.pixel_notes());
+  }
+
+  static bool tells_of_an_edge(const Curve& curve) {
+    return curve.origin.at("notes").dump().find("narrower bins") != std::string::npos;
+  }
+
+  Counted draw(const std::function<double(double)>& spectrum, uint32_t bins) {
+    constexpr int kPoints = 4800;
+    Counted made{.spec = {1, "h", Axis{Quantity::kWavelength, 2, 6, bins}},
+                 .extent = {Pulse{1}, Pulse{2}, 1, true, {1, 1, 1, std::vector<Tallies>(4)}},
+                 .monitor = 2};
+    made.tile = whole_of(instrument, made.spec);
+    std::vector<double> means(bins, 1e-9);
+    for (int point = 0; point < kPoints; ++point)
+      means[point * bins / kPoints] += spectrum(2 + 4 * (point + 0.5) / kPoints) * 4 / kPoints;
+    for (const double mean : means)
+      made.counts.push_back(std::poisson_distribution<uint64_t>(mean)(random));
+    const uint64_t all = std::reduce(made.counts.begin(), made.counts.end());
+    made.extent.exposure.tallies[2].saved = all;
+    made.divisors.assign(bins, static_cast<double>(all));
+    return made;
+  }
+
+  const Instrument instrument = flat_panel();
+  Acceptances acceptances{instrument};
+  std::mt19937_64 random{1};
+};
+
+TEST_F(AnEdge, OfASpectrumLeavesACurveLevelOrGetsANote) {
+  int off = 0;
+  for (const double per_angstrom : {2e3, 1e8}) {
+    for (const double before : {0.0, 0.5, 3.0}) {
+      for (const double fading : {0.0, 1.0}) {
+        for (const double edge : {2.1, 2.25, 3.05, 3.125, 3.25, 3.4, 3.5, 5.8}) {
+          // In an outermost bin, noise hides an edge that takes little of it.
+          if (per_angstrom < 1e8 && (edge < 2.2 || edge > 5.7)) continue;
+          const auto spectrum = [&](double wavelength) {
+            return per_angstrom * (wavelength < edge ? before : 1) *
+                   std::exp(fading * (edge - wavelength));
+          };
+          const Curve curve = curve_of(spectrum, 24, 8);
+          for (size_t cell = 0; cell < curve.values.size(); ++cell) {
+            if (!(std::abs(curve.values[cell] - 1) > 0.03 + 4 * curve.errors[cell])) continue;
+            ++off;
+            EXPECT_TRUE(tells_of_an_edge(curve))
+                << curve.values[cell] << " in cell " << cell << ", from " << before << " to 1 at "
+                << edge << ", fading by " << fading << ", of " << per_angstrom;
+          }
+        }
+      }
+    }
+  }
+  EXPECT_GT(off, 50);
+}
+
+TEST_F(AnEdge, IsNotToldOfIfTheSpectrumIsSmoothOrCellsHaveWholeBins) {
+  for (const double scale : {1e4, 1e10}) {
+    const auto maxwellian = [&](double wavelength) {
+      return scale * std::pow(wavelength, -5) * std::exp(-25 / (wavelength * wavelength));
+    };
+    EXPECT_FALSE(tells_of_an_edge(curve_of(maxwellian, 300, 100)));
+    const auto chopped = [&](double wavelength) { return wavelength < 3.25 ? 0 : scale; };
+    EXPECT_FALSE(tells_of_an_edge(curve_of(chopped, 8, 8)));
+    EXPECT_FALSE(tells_of_an_edge(curve_of(chopped, 24, 480)));
+  }
 }
 
 TEST(ACurve, ThatIsTooLargeIsRefusedWithItsSizeBeforeAnyWork) {

@@ -18,6 +18,8 @@ constexpr double kShortestWay = 1e-7;
 /// Less than these comes only from rounding.
 constexpr double kLeastPartOfBin = 1e-9;
 constexpr double kLeastSolidAngle = 1e-15;
+/// In standard deviations. Noise alone bends a spectrum so much in one bin of 16,000.
+constexpr double kBendByChance = 4;
 
 bool holds_id(const std::vector<PixelRange>& sorted, uint32_t id) {
   const auto range = std::ranges::lower_bound(sorted, id, {}, &PixelRange::last);
@@ -166,12 +168,44 @@ void Acceptance::add(std::span<const Pixel> pixels) {
   }
 }
 
+std::vector<Acceptance::Bend> Acceptance::bends_of(std::span<const uint64_t> counts) const {
+  std::vector<Bend> bends(bins());
+  for (size_t bin = 1; bin + 1 < bins(); ++bin) {
+    const double left = widths_[bin] / (middles_[bin] - middles_[bin - 1]);
+    const double right = widths_[bin] / (middles_[bin + 1] - middles_[bin]);
+    double size = 0;
+    double variance = 0;
+    for (const auto& [other, factor] :
+         {std::pair{bin - 1, left}, {bin, -left - right}, {bin + 1, right}}) {
+      const double of_count = factor / widths_[other];
+      size += of_count * static_cast<double>(counts[other]);
+      variance += of_count * of_count * static_cast<double>(counts[other]);
+    }
+    bends[bin] = {size, std::abs(size) > kBendByChance * std::sqrt(variance)};
+  }
+  return bends;
+}
+
+// A smooth spectrum bends alike in neighbouring bins. An edge does not, even if its own bin lies on
+// a straight line between the next two.
+double Acceptance::roughness_at(size_t bin, std::span<const Bend> bends, double counts) const {
+  const std::array near{bin > 0 ? bends[bin - 1] : Bend{}, bends[bin],
+                        bin + 1 < bins() ? bends[bin + 1] : Bend{}};
+  // Under three bins tell nothing of the shape.
+  if (std::ranges::all_of(near, [](Bend one) { return std::isnan(one.size); })) return counts;
+  if (std::ranges::none_of(near, &Bend::is_beyond_chance)) return 0;
+  const auto size = [&](size_t at) { return std::isnan(near[at].size) ? 0 : near[at].size; };
+  return widths_[bin] * std::max(std::abs(size(1) - size(0)), std::abs(size(2) - size(1)));
+}
+
 // The mean of the slopes to the two sides, but at most twice the lesser, so that no bin's line goes
 // past its neighbour.
 std::vector<Slope> Acceptance::slopes_of(std::span<const uint64_t> counts) const {
   const auto density = [&](size_t bin) { return static_cast<double>(counts[bin]) / widths_[bin]; };
+  const std::vector<Bend> bends = bends_of(counts);
   std::vector<Slope> slopes(bins());
   for (size_t bin = 0; bin < bins(); ++bin) {
+    slopes[bin].roughness = roughness_at(bin, bends, static_cast<double>(counts[bin]));
     const auto slope_to = [&](size_t other) {
       if (other >= bins()) return std::nan("");
       return (density(other) - density(bin)) / (middles_[other] - middles_[bin]) * widths_[bin] *
@@ -184,8 +218,8 @@ std::vector<Slope> Acceptance::slopes_of(std::span<const uint64_t> counts) const
     if (!(left * right > 0)) continue;
     const double most =
         2 * std::min({std::abs(left), std::abs(right), static_cast<double>(counts[bin])});
-    slopes[bin] = {std::clamp((left + right) / 2, -most, most),
-                   std::min(std::abs(right - left) / 2, most)};
+    slopes[bin].rise = std::clamp((left + right) / 2, -most, most);
+    slopes[bin].doubt = std::min(std::abs(right - left) / 2, most);
   }
   return slopes;
 }

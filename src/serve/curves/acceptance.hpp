@@ -25,6 +25,8 @@ AcceptanceSize size_of_acceptance(const Instrument& described, const HistogramSp
 struct Slope {
   double rise = 0;
   double doubt = 0;
+  /// How far the spectrum may be from that line, if it has an edge or a peak in the bin.
+  double roughness = 0;
 };
 
 class Acceptance {
@@ -81,6 +83,13 @@ class Acceptance {
   /// The wavelengths that the band can tell after that path.
   std::ranges::minmax_result<double> told_after(double path_m) const;
   size_t bins() const { return edges_.size() - 1; }
+  /// By bin, how the spectrum's density bends there. It is NaN where a neighbour is not counted.
+  struct Bend {
+    double size = NAN;
+    bool is_beyond_chance = false;
+  };
+  std::vector<Bend> bends_of(std::span<const uint64_t> counts) const;
+  double roughness_at(size_t bin, std::span<const Bend> bends, double counts) const;
   void move_to(double wavelength, std::span<const Pixel> pixels);
   /// Shares the pixel's last step, which is in that bin, among the cells.
   void spread(const Pixel& pixel, size_t at, size_t bin);

@@ -247,9 +247,12 @@ class CurveMaker {
         extent.name(std::ranges::any_of(all_.late_left_out,
                                         [](const auto& run) { return run.second.has_value(); })));
     curve_.origin = describe(first_, own_.spec, extent, 0);
-    curve_.origin.update(
-        {{"recipe", Json::parse(recipe_.text)},
-         {"notes", notes_on(first_, all_, find_acceptance_, pixel_notes, over_few_)}});
+    std::vector<std::string> notes =
+        notes_on(first_, all_, find_acceptance_, pixel_notes, over_few_);
+    for (const Rates* term : {&sample_, &background_, &reference_, &reference_background_}) {
+      if (term->sharp_edges().cells > 0) notes.push_back(note_on(term->sharp_edges()));
+    }
+    curve_.origin.update({{"recipe", Json::parse(recipe_.text)}, {"notes", notes}});
   }
 
   const Instrument& first_;

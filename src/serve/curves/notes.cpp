@@ -242,4 +242,14 @@ std::vector<std::string> notes_on(const Instrument& first, const Ingredients& al
   return Noter(first, all, find_acceptance).notes(pixel_notes, over_few);
 }
 
+std::string note_on(const SharpEdges& sharp) {
+  const std::vector<double> edges = bin_edges(sharp.spectrum->spec.axis.value());
+  return fmt::format(
+      "In {}, the bins of '{}' are too wide to show the spectrum's shape between {:.3g} and {:.3g} "
+      "angstrom. Cells that have only a part of such a bin ({}) may be off by more than their "
+      "errors, so reduce the monitor again with narrower bins.",
+      when(*sharp.spectrum), sharp.spectrum->spec.name, edges.at(sharp.bins.begin),
+      edges.at(sharp.bins.end), sharp.cells);
+}
+
 }  // namespace halvard::gateway

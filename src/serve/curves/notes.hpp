@@ -16,4 +16,7 @@ std::vector<std::string> notes_on(const Instrument& first, const Ingredients& al
                                   const FindAcceptance& find_acceptance, PixelNotes& pixel_notes,
                                   double over_few);
 
+struct SharpEdges;
+std::string note_on(const SharpEdges& sharp);
+
 }  // namespace halvard::gateway

@@ -8,6 +8,8 @@ namespace {
 /// Over more counts than this, a plain quotient is off by under 0.1%, and under a thirtieth of its
 /// error. It is then left as other programs give it.
 constexpr double kFewCounts = 1000;
+/// Of a cell's exposure. The bound that is compared with this is seldom reached.
+constexpr double kMostUnresolved = 0.03;
 
 Live monitor_live(const Counted& counted) {
   return counted.extent.exposure.of(counted.monitor.value());
@@ -252,7 +254,13 @@ Uncertain Rates::Run::counts_in(size_t cell) const {
   return {weighed[cell].sum, {{counts_input + cell, std::sqrt(weighed[cell].variance)}}};
 }
 
-void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure) const {
+void Rates::Unresolved::add(double part, const Counted& its_spectrum, size_t its_bin) {
+  sum += part;
+  if (part > most) *this = {sum, part, &its_spectrum, its_bin};
+}
+
+void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure,
+                              Unresolved& unresolved) const {
   const size_t cell = size_t{row} * detectors->tile.columns + column;
   const double divisor = detectors->divisors[cell];
   // Counts that have no exposure must not pass for another run's.
@@ -279,7 +287,10 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
         const auto counts = static_cast<double>(spectrum->counts[bin]);
         const double neutrons =
             share * (solid_angles[bin] * counts + leanings[bin] * slopes[bin].rise);
-        of_slopes += share * factor.value * std::abs(leanings[bin]) * slopes[bin].doubt;
+        const double leaning = share * factor.value * std::abs(leanings[bin]);
+        of_slopes += leaning * slopes[bin].doubt;
+        // A cell that has one end of a bin is 4 times its leaning away from having all evenly.
+        unresolved.add(4 * leaning * slopes[bin].roughness, *spectrum, bin);
         sum += neutrons;
         exposure.terms.push_back({first_input + bin, neutrons * factor.value / std::sqrt(counts)});
       }
@@ -295,14 +306,23 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
     exposure.terms.push_back({doubts_input + cell, off});
 }
 
-Uncertain Rates::at(uint32_t row, uint32_t column) const {
+Uncertain Rates::at(uint32_t row, uint32_t column) {
   Uncertain counts;
   Uncertain exposure;
+  Unresolved unresolved;
   for (const Run& run : runs_) {
     const Tile& tile = run.detectors->tile;
     const uint32_t own_row = tile.rows > 1 ? row : 0;
     counts.add(run.counts_in(size_t{own_row} * tile.columns + column));
-    run.add_exposure(own_row, column, exposure);
+    run.add_exposure(own_row, column, exposure, unresolved);
+  }
+  if (const double part = unresolved.sum / exposure.value;
+      part > kMostUnresolved && part * part * counts.value > 1) {
+    auto& [spectrum, bins, cells] = sharp_edges_;
+    if (spectrum == nullptr) spectrum = unresolved.spectrum;
+    if (spectrum->spec.axis == unresolved.spectrum->spec.axis)
+      bins = {std::min(bins.begin, unresolved.bin), std::max(bins.end, unresolved.bin + 1)};
+    ++cells;
   }
   return runs_.empty() ? counts : inputs_.quotient(std::move(counts), exposure);
 }

@@ -45,6 +45,15 @@ struct Flux {
   Uncertain factor{1};
 };
 
+/// Where a spectrum changes so sharply within a bin that cells may be off by more than their
+/// errors.
+struct SharpEdges {
+  const Counted* spectrum = nullptr;
+  /// It has the bin that matters most to each such cell.
+  Stretch bins{SIZE_MAX, 0};
+  size_t cells = 0;
+};
+
 /// One term of a curve: its runs' counts added, over their exposures added.
 class Rates {
  public:
@@ -54,9 +63,22 @@ class Rates {
         const FindAcceptance& find_acceptance);
 
   /// It is 0 for a term without runs.
-  Uncertain at(uint32_t row, uint32_t column) const;
+  Uncertain at(uint32_t row, uint32_t column);
+  /// Those of the cells that `at` has given.
+  const SharpEdges& sharp_edges() const { return sharp_edges_; }
 
  private:
+  /// By how much a cell's exposure may be off for the spectrum's shape within bins.
+  struct Unresolved {
+    double sum = 0;
+    /// The largest part of that, and where it comes from.
+    double most = 0;
+    const Counted* spectrum = nullptr;
+    size_t bin = 0;
+
+    void add(double part, const Counted& its_spectrum, size_t its_bin);
+  };
+
   struct Run {
     const Counted* detectors = nullptr;
     size_t counts_input = 0;
@@ -77,11 +99,13 @@ class Rates {
     double flux_doubt = 0;
 
     Uncertain counts_in(size_t cell) const;
-    void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure) const;
+    void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure,
+                      Unresolved& unresolved) const;
   };
 
   const Inputs& inputs_;
   std::vector<Run> runs_;
+  SharpEdges sharp_edges_;
 };
 
 }  // namespace halvard::gateway
