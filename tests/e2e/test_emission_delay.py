@@ -2,6 +2,7 @@
 
 import tomllib
 
+import h5py
 import halvard
 import numpy as np
 import pytest
@@ -53,6 +54,41 @@ def test_the_delay_moves_the_elastic_line_that_tzero_only_gets_a_note_for(start_
         x.reduce("d", Axis("d_spacing", 1.022, 1.023, 1), run=run)
         assert x.histogram("d", run=run).counts.sum() == 6
         lab.finish(run)
+
+
+def test_a_raw_histogram_says_that_it_ignores_tzero(start_cluster, tmp_path):
+    with open_lab(start_cluster, SPECTROMETER, sources=()) as lab:
+        x = lab.view
+        x.load_calibration([0, 1], [5000, 5000], tzero=100, at=594)
+        ignoring = count_elastic_line(lab, 600)
+        x.set_description(DELAYED, at=612)
+        heeding = count_elastic_line(lab, 612)
+    notes = x.curve("transfer", run=ignoring).notes
+    assert len(notes) == 1
+    for span in ({"run": ignoring}, {"pulses": (600, 605)}, {"pulses": (600, 617)}):
+        assert x.histogram("transfer", **span).notes == notes
+    assert x.histogram("transfer", run=heeding).notes == []
+    axis = Axis("energy_transfer", -10.05, 10.05, 201)
+    x.reduce("tried", axis, run=ignoring, parts=DELAYED)
+    x.reduce("d", Axis("d_spacing", 1.022, 1.023, 1), run=ignoring)
+    x.reduce("again", axis, run=ignoring)
+    found = {name: x.histogram(name, run=ignoring).notes for name in ("tried", "d", "again")}
+    assert {name: len(its) for name, its in found.items()} == {"tried": 0, "d": 0, "again": 1}
+    csv = lab.cluster.run("histogram", "csv", "x", "transfer", "--run", ignoring)
+    assert notes[0] in csv.stderr
+
+    for run, wanted in ((ignoring, {"transfer", "again"}), (heeding, set())):
+        lab.finish(run)
+        lab.cluster.run("export", "x", "--run", run, "--output", tmp_path / f"{run}.nxs")
+        with h5py.File(tmp_path / f"{run}.nxs") as root:
+            names = []
+            root.visit(names.append)
+            noted = {
+                name.split("/")[-1].removesuffix("_histogram")
+                for name in names
+                if "TZERO" in str(root[name].attrs.get("note"))
+            }
+        assert noted == wanted
 
 
 def test_the_delay_waits_for_the_level_and_earlier_runs_still_recount(start_cluster):

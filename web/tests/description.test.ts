@@ -30,6 +30,23 @@ test("an open page says that a sum spans descriptions, and shows a new sensor", 
   await shows(coverageOf(page), "Run 1 · 1,050 counts · 1 s · 5 µAh · spans descriptions 0–1");
 });
 
+test("a spectrum says that its axis ignores a calibration's TZERO", async (t) => {
+  const cluster = await startKnownCluster();
+  t.after(() => cluster.close());
+  const sources = await KnownSources.join(cluster);
+  const table = Array.from({ length: 32 }, () => [5000, 0, 100]).flat();
+  const parts = { "calibration/north": { table } };
+  await cluster.command("known", { command: "set_description", at: 200, parts });
+  sources.play(200, 210);
+  await sources.signOff();
+
+  const browser = await launch();
+  const view = "instrument=known&sum=pulses:200-209&spectrum=wavelength";
+  const page = await open(t, browser, `${cluster.url}#${view}`);
+  t.after(() => browser.close());
+  await shows(panel(page, "Spectrum"), "Bank 'north' has a TZERO of as much as 100 us");
+});
+
 test("a new page gives no reading from before a change of unit in the new unit", async (t) => {
   const cluster = await startKnownCluster();
   t.after(() => cluster.close());

@@ -173,6 +173,8 @@ class Histogram:
     """For a run's sum, how many late events the run has. The part "on_time" lacks them."""
     sensor_doubts: Sequence[Json] | None = None
     """Its pulses that went by a sensor's value which a late reading doubts. None if not known."""
+    notes: Sequence[str] | None = None
+    """Sentences on what its axes ignore, such as a calibration's TZERO. None if not known."""
     _slice_pulses: Sequence[int] = field(default=(), repr=False)
     _context: Context | None = field(default=None, repr=False)
 

@@ -18,6 +18,8 @@
 #include "model/instrument/axis_unit.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
+#include "model/instrument/revision.hpp"
+#include "model/instrument/tzero.hpp"
 #include "pipeline/frames/late_events.hpp"
 #include "platform/files.hpp"
 #include "serve/pictures/unheeded_doubts.hpp"
@@ -149,7 +151,23 @@ void note_doubts(const Node& data, const recount::Run& run, const gateway::Summe
     data.set_texts("doubted_sensors", std::vector<std::string>(names.begin(), names.end()));
 }
 
-void write_histograms(const Node& entry, const Instrument& instrument, const recount::Run& run) {
+/// `trial` has a reduction's own parts.
+std::optional<std::string> note_on_axes(const Instrument& first, const recount::Run& run,
+                                        const HistogramSpan& span, const Parts& trial = {}) {
+  if (!may_pass_over_calibration(span.spec)) return std::nullopt;
+  const std::vector<Period> periods = periods_of(run);
+  std::optional<Parts> seen;
+  for (const auto& [begin, end, settings] : periods | std::views::reverse) {
+    if (end <= span.begin || begin >= span.end) continue;
+    const Parts parts = with_trial(first, settings->revision.parts, trial);
+    if (std::exchange(seen, at_rest(parts)) == at_rest(parts)) continue;
+    if (auto note = note_on_tzero(revised(first, parts), span.spec)) return note;
+  }
+  return std::nullopt;
+}
+
+void write_histograms(const Node& entry, const Instrument& first, const Instrument& instrument,
+                      const recount::Run& run) {
   const Node late = entry.child(kLatePart);
   if (run.late.at) {
     write_tallies(late.add_group("event_tallies", "NXcollection"), run.late_totals.tallies);
@@ -164,8 +182,12 @@ void write_histograms(const Node& entry, const Instrument& instrument, const rec
         write_ledger(entry, instrument, whole, run.totals, group_name(run, whole.spec));
     const std::string name = write_histogram(entry, instrument, run, span, run.totals);
     note_doubts(entry.child(name), run, {span.spec, gateway::DenseBins(), {span.begin, span.end}});
-    if (run.late.at && !awaits_sensors(span.spec) && late_lacking(whole, run.late) == 0)
+    const std::optional<std::string> note = note_on_axes(first, run, span);
+    if (note) entry.child(name).set("note", *note);
+    if (run.late.at && !awaits_sensors(span.spec) && late_lacking(whole, run.late) == 0) {
       write_histogram(late, instrument, run, span, run.late_totals);
+      if (note) late.child(name).set("note", *note);
+    }
     // scippnexus cannot load an NXdata that holds a group.
     if (!span.spec.monitor.empty()) continue;
     write_bank_exposures(entry.child(kBankExposures).add_group(name, "NXcollection"), instrument,
@@ -174,8 +196,9 @@ void write_histograms(const Node& entry, const Instrument& instrument, const rec
 }
 
 /// `group` gets the same layout as the entry has for its own histograms.
-void write_reduction(const Node& group, const Instrument& instrument, const recount::Run& run,
-                     const ReductionOrder& order, const ReductionResult& result) {
+void write_reduction(const Node& group, const Instrument& first, const Instrument& instrument,
+                     const recount::Run& run, const ReductionOrder& order,
+                     const ReductionResult& result) {
   for (const char* name : {kSources, kBankExposures, kSliceExposures, kLatePart})
     group.add_group(name, "NXcollection");
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
@@ -191,6 +214,8 @@ void write_reduction(const Node& group, const Instrument& instrument, const reco
                    {order.histogram, result.covered().begin, result.covered().end, result.exposure},
                    result.counts, group_name(run, order.histogram));
   const std::string name = write_histogram(group, instrument, run, span, result.counts, &order);
+  const std::optional<std::string> note = note_on_axes(first, run, span, order.parts);
+  if (note) group.child(name).set("note", *note);
   note_doubts(group.child(name), run,
               {.spec = span.spec,
                .bins = gateway::DenseBins(),
@@ -205,6 +230,7 @@ void write_reduction(const Node& group, const Instrument& instrument, const reco
   if (!result.late.at) return;
   const Node late = group.child(kLatePart);
   write_histogram(late, instrument, run, span, result.late_counts, &order);
+  if (note) late.child(name).set("note", *note);
   if (result.lacks_late || result.late.at != run.late.at)
     late.add_text("note", "it lacks some of the run's late events");
 }
@@ -230,7 +256,7 @@ void write_reductions(const Node& entry, const Instrument& instrument, recount::
       continue;
     }
     if (const Axis* axis = sensor_axis(reduction.spec)) fill_axis_unit(order.histogram, axis->unit);
-    write_reduction(group, instrument, run, order, result);
+    write_reduction(group, history.instrument(), instrument, run, order, result);
   }
 }
 
@@ -284,7 +310,7 @@ WrittenEvents write_file(recount::History& history, const recount::Run& run, con
        {kSources, kBankExposures, kSliceExposures, kRejectedEvents, kMaskedEvents,
         kUndeclaredEvents, kLateEvents, kUnplacedEvents, kMovedEvents, kLatePart})
     entry.add_group(name, "NXcollection");
-  write_histograms(entry, instrument, run);
+  write_histograms(entry, history.instrument(), instrument, run);
   write_reductions(entry, instrument, history, run);
   std::map<SourceIndex, Node> monitors;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {

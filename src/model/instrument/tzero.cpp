@@ -7,7 +7,9 @@
 #include <cstring>
 
 #include "model/instrument/geometry.hpp"
+#include "model/instrument/motors.hpp"
 #include "model/instrument/needs.hpp"
+#include "model/instrument/revision.hpp"
 #include "model/instrument/validate.hpp"
 
 namespace halvard {
@@ -17,6 +19,12 @@ namespace {
 constexpr double kNegligibleUs = 0.5;
 
 }  // namespace
+
+bool may_pass_over_calibration(const HistogramSpec& spec) {
+  return spec.monitor.empty() && std::ranges::any_of(spec.axes(), [](const Axis& axis) {
+           return (needs_of(axis) & kNeedPath) != 0 || axis.quantity == Quantity::kQ;
+         });
+}
 
 bool passes_over_calibration(const Instrument& instrument, const HistogramSpec& spec) {
   return std::ranges::any_of(spec.axes(), [&](const Axis& axis) {
@@ -46,6 +54,18 @@ std::optional<std::string> note_on_tzero(const Instrument& instrument, const His
         instrument.banks[bank].name, furthest, spec.name, delay_us);
   }
   return std::nullopt;
+}
+
+Parts with_trial(const Instrument& first, const Parts& own, const Parts& trial) {
+  Revision revision{.parts = own};
+  if (!trial.empty()) revise(revision, with_driven_values(first, own, trial), /*from_file=*/false);
+  return std::move(revision.parts);
+}
+
+Parts at_rest(const Parts& parts) {
+  Parts rest = without_values(parts);
+  std::erase_if(rest, [](const auto& part) { return part.first.starts_with("position/"); });
+  return rest;
 }
 
 }  // namespace halvard

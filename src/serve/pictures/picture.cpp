@@ -226,6 +226,7 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
        {"low", figures.low},
        {"high", figures.high},
        {"sensor_doubts", cells.sensor_doubts ? describe_sensor_gaps(*cells.sensor_doubts) : Json()},
+       {"notes", cells.notes ? Json(*cells.notes) : Json()},
        {"late_events", cells.late_events ? Json(*cells.late_events) : Json()}});
   std::string text = to_text(header);
   text.pop_back();

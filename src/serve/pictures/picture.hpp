@@ -48,6 +48,8 @@ struct Cells {
   std::optional<uint64_t> late_events;
   /// Those that the sum does not heed, if all are known.
   std::optional<SensorDoubts> sensor_doubts;
+  /// What its axes ignore of the description, if that is known.
+  std::optional<std::vector<std::string>> notes;
 };
 
 /// Throws a `Refusal` if the view is empty or too large.

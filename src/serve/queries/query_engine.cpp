@@ -47,7 +47,8 @@ QueryEngine::QueryEngine(Env& env, log::Client& log, blobs::Client& blobs,
       binnings_(env, log, instrument, follower_.frame_state(), orders_, [this] { make_all_due(); }),
       sums_(env, log, instrument, follower_, binnings_, window_bytes.value_or(0),
             [this] { make_all_due(); }),
-      geometry_(log, instrument, binnings_, [this] { make_all_due(); }) {
+      geometry_(log, instrument, binnings_, [this] { make_all_due(); }),
+      tzero_notes_(env, instrument, binnings_, geometry_, [this] { make_all_due(); }) {
   if (with_bins_) early_.emplace(env, log, instrument, follower_);
   ticking_ = env_.after(0ms, [this] { tick(); });
 }
@@ -255,7 +256,8 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   const Extent& extent = summed.extent;
   if (view.mask) return mask_of(open.question, summed);
   const std::optional<PartlyMasked> partly = find_partly_masked(open, view, summed);
-  if (!partly) return std::nullopt;
+  std::optional<TzeroNotes::Notes> notes;
+  if (!partly || !find_notes(open, summed, notes)) return std::nullopt;
   const std::optional<uint64_t> late_events = open.runs->late_events();
   std::optional<SensorDoubts> doubts;
   if (const KnownDoubts& known = open.runs->doubts(); known.are_all_for(summed))
@@ -263,9 +265,11 @@ std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed
   const uint64_t version =
       version_of({summed.spec.id, extent.run, summed.changed, extent.complete ? 1U : 0U,
                   *partly != nullptr ? 1U : 0U, late_events.value_or(UINT64_MAX),
-                  checksum(encode(doubts).span())});
+                  checksum(encode(doubts).span()),
+                  checksum(encode(notes.value_or(TzeroNotes::Notes())).span())});
   if (version == open.question.known_version) return std::nullopt;
   cells_.late_events = late_events;
+  cells_.notes = std::move(notes);
   cells_.sensor_doubts = std::move(doubts);
   cells_.mask = one_mask_of(summed, *partly);
   const Instrument& counted_with = instrument_.under(summed.spec.makeup);
@@ -307,10 +311,12 @@ void QueryEngine::write_csv(QuestionId id, Open& open, const Summed& summed, uin
         const auto text = std::make_shared<std::string>(encode_csv(
             instrument, copy->spec, cells, divisors, doubts_for(per, instrument, *copy, divisors)));
         const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
-        return Answer{
-            .body = body,
-            .extent = copy->extent.name(cells.late_events > 0U),
-            .notes = notes_from_run(instrument, *copy, span, per.by_monitor, doubts, shortfalls)};
+        std::vector<std::string> notes =
+            notes_from_run(instrument, *copy, span, per.by_monitor, doubts, shortfalls);
+        if (cells.notes) notes.insert(notes.end(), cells.notes->begin(), cells.notes->end());
+        return Answer{.body = body,
+                      .extent = copy->extent.name(cells.late_events > 0U),
+                      .notes = std::move(notes)};
       });
 }
 
@@ -325,14 +331,29 @@ std::optional<QueryEngine::PartlyMasked> QueryEngine::find_partly_masked(const O
   try {
     if (const Masked* masked = binnings_.masked_in(extent.begin, extent.end)) return masked;
     if (!view.download) return nullptr;
-    const bool log_works = !open.question.stale && open.question.doubt.empty();
-    if (log_works || env_.now() - open.asked_at < kRootPatience) return std::nullopt;
+    if (may_await_log(open)) return std::nullopt;
     throw Refusal(Status::kUnavailable, "the log does not give the masks of these pulses");
   } catch (const Refusal&) {
     // Raw counts do not depend on it.
     if (view.csv && (view.csv->by_charge || view.csv->by_monitor)) throw;
   }
   return nullptr;
+}
+
+bool QueryEngine::find_notes(const Open& open, const Summed& summed,
+                             std::optional<TzeroNotes::Notes>& notes) {
+  try {
+    notes = tzero_notes_.of(summed);
+  } catch (const Refusal&) {
+    // Raw counts do not depend on them.
+    return true;
+  }
+  return notes || !open.question.view.value().download || !may_await_log(open);
+}
+
+bool QueryEngine::may_await_log(const Open& open) const {
+  const bool log_works = !open.question.stale && open.question.doubt.empty();
+  return log_works || env_.now() - open.asked_at < kRootPatience;
 }
 
 std::optional<Answer> QueryEngine::mask_of(const Question& question, const Summed& summed) {
@@ -370,7 +391,8 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed, uint64_t v
   // The newest run is not known by its span alone: it may change when the catalogue is read.
   Span span = view.span;
   if (span.kind == Span::Kind::kRun) span.number = summed.extent.run;
-  Bytes& picture = pictures_[{version, span, view.coarse, cells_.tiles}];
+  // One whose notes are not known yet has the version of one that has none.
+  Bytes& picture = pictures_[{cells_.notes ? version : ~version, span, view.coarse, cells_.tiles}];
   if (picture.empty()) {
     reduce(summed, cells_);
     picture =

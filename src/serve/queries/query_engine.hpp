@@ -12,6 +12,7 @@
 #include "serve/pictures/sums.hpp"
 #include "serve/queries/run_query.hpp"
 #include "serve/queries/turns.hpp"
+#include "serve/queries/tzero_notes.hpp"
 
 namespace halvard::gateway {
 
@@ -72,6 +73,10 @@ class QueryEngine {
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
   std::optional<PartlyMasked> find_partly_masked(const Open& open, const View& view,
                                                  const Summed& summed);
+  /// Returns false if the question has to wait. `notes` stays empty if they are not known.
+  bool find_notes(const Open& open, const Summed& summed, std::optional<TzeroNotes::Notes>& notes);
+  /// Whether a download should go on waiting for what the log says of its settings.
+  bool may_await_log(const Open& open) const;
   std::optional<Answer> mask_of(const Question& question, const Summed& summed);
   /// Returns false if the question has to wait.
   bool add_rates(Open& open, Json& described);
@@ -101,6 +106,7 @@ class QueryEngine {
   Binnings binnings_;
   Sums sums_;
   PastGeometry geometry_;
+  TzeroNotes tzero_notes_;
   /// Null until a curve is asked for. Only the lane for solid angles changes it.
   std::shared_ptr<Acceptances> acceptances_;
   Instant curved_at_;

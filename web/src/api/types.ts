@@ -389,6 +389,8 @@ export interface PictureHeader extends Extent {
   } | null;
   /** The cells with a pixel that was masked for only some of the pulses. Null if not known. */
   partly_masked_cells: [first: number, last: number][] | null;
+  /** What its axes ignore of the description. Null if not known. */
+  notes?: string[] | null;
   dtype: "u8" | "u16" | "u32" | "u64" | "log8";
   total: number;
   low: number;

@@ -102,7 +102,7 @@ export function useCurves(session: Session, views: View[]): Loading<Reduced>[] {
   return useViews(
     session,
     views.map((view) => ({ ...view, coarse: true })),
-    ({ header, cells }) => ("notes" in header ? toReduced(header, cells) : null),
+    ({ header, cells }) => ("recipe" in header ? toReduced(header, cells) : null),
   );
 }
 

@@ -79,9 +79,22 @@ export function Coverage({ picture }: { picture: Picture | null }) {
   const text = picture ? coverage(picture, route.value.per) : "";
   const partial = / · partial$/.exec(text);
   return (
-    <output class="coverage" aria-label="Coverage" title={text}>
-      <span>{text.slice(0, partial?.index)}</span>
-      {partial && <span class="warn">{partial[0]}</span>}
-    </output>
+    <>
+      <output class="coverage" aria-label="Coverage" title={text}>
+        <span>{text.slice(0, partial?.index)}</span>
+        {partial && <span class="warn">{partial[0]}</span>}
+      </output>
+      <Notes picture={picture} />
+    </>
   );
+}
+
+/** What its axes ignore. */
+function Notes({ picture }: { picture: Picture | null }) {
+  const text = picture?.notes?.join(" ");
+  return text ? (
+    <span class="warn" title={text}>
+      {text}
+    </span>
+  ) : null;
 }
