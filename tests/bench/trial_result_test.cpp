@@ -89,6 +89,20 @@ TEST_F(BenchVerdict, AFrameWhosePictureIsSkippedWaitsForTheNext) {
   EXPECT_EQ(json["close_to_picture_ms"]["max"], 109);
 }
 
+TEST_F(BenchVerdict, BlamesEachLateWindowOnItsLongestStep) {
+  EXPECT_THAT(verdict().waits.late, testing::IsEmpty());
+  frame(2).complete = false;
+  for (const uint64_t window : {18, 19}) arrivals()[window].second = 2400 * kMs;
+  frame(18).stamps["read_ns"] = 2390 * kMs;
+  frame(19).stamps["ingested_ns"] = 2390 * kMs;
+  for (const auto& [seq, received_ns] : arrivals()) {
+    if (seq != seq_of(17)) records_.viewers[0].picture_arrivals.emplace_back(seq, received_ns);
+  }
+  const nlohmann::json shares = {
+      {"never complete", 0.05}, {"picture", 0.05}, {"log", 0.05}, {"source to ingest", 0.05}};
+  EXPECT_EQ(nlohmann::json::parse(verdict().json())["late_shares"], shares);
+}
+
 TEST_F(BenchVerdict, StartsTheClockAfterTheLongestFlight) {
   instrument_.close_delay = 2ms;
   EXPECT_EQ(verdict().waits.complete.max, 5);

@@ -11,6 +11,14 @@
 namespace halvard::bench {
 namespace {
 
+std::map<std::string, double> late_shares(const Waits& waits) {
+  std::map<std::string, double> shares;
+  for (const auto& [step, count] : waits.late) {
+    shares[step] = static_cast<double>(count) / static_cast<double>(waits.complete.count);
+  }
+  return shares;
+}
+
 using Json = nlohmann::ordered_json;
 
 constexpr size_t kMaxProblemsShown = 20;
@@ -66,6 +74,9 @@ std::string waits_text(const Waits& waits) {
   text += row("pulse end to acknowledgement", waits.acknowledged);
   text += fmt::format("\nlongest gap between frames: {:.0f} ms\npartial frames: {}\n",
                       waits.longest_gap_ms, waits.partial_frames);
+  for (const auto& [step, share] : late_shares(waits)) {
+    text += fmt::format("over 250 ms, and longest in \"{}\": {:.1f}%\n", step, 100 * share);
+  }
   if (waits.final_totals_ms) {
     text += fmt::format("run stop to final totals: {:.0f} ms\n", *waits.final_totals_ms);
   }
@@ -154,6 +165,7 @@ std::string TrialResult::json() const {
               {"acknowledgement_ms", json_of(waits.acknowledged)},
               {"longest_gap_ms", number(waits.longest_gap_ms)},
               {"partial_frames", waits.partial_frames},
+              {"late_shares", late_shares(waits)},
               {"final_totals_ms", waits.final_totals_ms ? number(*waits.final_totals_ms) : Json()},
               {"faults", Json::array()},
               {"cluster", json_of(costs.cluster)}};

@@ -13,6 +13,7 @@ namespace halvard::bench {
 namespace {
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
+constexpr double kLateMs = 250;
 
 /// Each stage's name, and the stamp that ends it. The last ends at the viewer.
 constexpr std::array<std::pair<const char*, const char*>, 6> kStages = {{
@@ -27,6 +28,12 @@ constexpr std::array<std::pair<const char*, const char*>, 6> kStages = {{
 double to_ms(int64_t nanoseconds) {
   return static_cast<double>(nanoseconds) / 1e6;
 }
+
+/// One part of a window's wait.
+struct Step {
+  double ms = 0;
+  const char* name = "";
+};
 
 /// A window as the ledger tells of it.
 struct DueWindow {
@@ -74,11 +81,16 @@ class Tally {
       const auto found = completed.lower_bound(window.last_pulse);
       if (found == completed.end() || found->second.first->first_pulse > window.last_pulse) {
         add_wait(window, kNever);
-      } else {
-        add_wait(window, to_ms(found->second.second - window.close_ns));
-        add_stages(window, *found->second.first, found->second.second);
-        add_picture(window, viewer, found->second.first->seq, found->second.second);
+        if (window.start_ns >= waits_.begin_ns) ++waits_.late["never complete"];
+        continue;
       }
+      const auto [frame, received_ns] = found->second;
+      const double wait = to_ms(received_ns - window.close_ns);
+      add_wait(window, wait);
+      if (window.start_ns < waits_.begin_ns) continue;
+      const Step stage = add_stages(window, *frame, received_ns);
+      const double picture = add_picture(window, viewer, frame->seq, received_ns);
+      if (wait + picture > kLateMs) ++waits_.late[picture > stage.ms ? "picture" : stage.name];
     }
   }
 
@@ -113,26 +125,31 @@ class Tally {
     if (FaultCost* cost = blame(exposed_ns)) cost->wait_ms = std::max(cost->wait_ms, wait);
   }
 
-  void add_picture(const DueWindow& window, const ViewerLog& viewer, uint64_t seq,
-                   int64_t frame_ns) {
+  /// Gives the wait from the frame to its picture.
+  double add_picture(const DueWindow& window, const ViewerLog& viewer, uint64_t seq,
+                     int64_t frame_ns) {
     const auto& pictures = viewer.picture_arrivals;
-    if (window.start_ns < waits_.begin_ns || pictures.empty()) return;
+    if (pictures.empty()) return 0;
     const auto first =
         std::ranges::lower_bound(pictures, seq, {}, &std::pair<uint64_t, int64_t>::first);
     pictures_.push_back(first == pictures.end() ? kNever : to_ms(first->second - frame_ns));
     pictured_.push_back(first == pictures.end() ? kNever : to_ms(first->second - window.close_ns));
+    return pictures_.back();
   }
 
-  void add_stages(const DueWindow& window, const SeenFrame& frame, int64_t received_ns) {
-    if (window.start_ns < waits_.begin_ns) return;
+  /// Gives the longest.
+  Step add_stages(const DueWindow& window, const SeenFrame& frame, int64_t received_ns) {
+    Step longest;
     int64_t reached_ns = window.close_ns;
     for (size_t stage = 0; stage < kStages.size(); ++stage) {
       const auto stamp = frame.stamps.find(kStages[stage].second);
       const int64_t next_ns =
           std::max(reached_ns, stamp == frame.stamps.end() ? received_ns : stamp->second);
-      stages_[stage].push_back(to_ms(next_ns - reached_ns));
+      const double took = stages_[stage].emplace_back(to_ms(next_ns - reached_ns));
+      if (took > longest.ms) longest = {took, kStages[stage].first};
       reached_ns = next_ns;
     }
+    return longest;
   }
 
   const Records& records_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,6 +42,8 @@ struct Waits {
   Spread warm_up;
   /// The steps that make up `complete`, in order.
   std::vector<std::pair<std::string, Spread>> stages;
+  /// How many of `complete` took over 250 ms, or their pictures did, by their longest step.
+  std::map<std::string, size_t> late;
   /// From a complete frame to the viewer's first picture that includes it.
   Spread picture;
   /// From when the window should have closed to that picture.
