@@ -7,6 +7,7 @@ import tarfile
 
 import pytest
 from harness import PROGRAM, ROOT
+from harness.network import network_of
 
 pytestmark = pytest.mark.needs(cores=3)
 
@@ -53,3 +54,18 @@ def test_a_run_with_a_pause_is_judged_and_a_wrong_count_is_found(tmp_path):
 
     file.unlink()
     assert f"no result file from {net}.6" in facility_test("report", test, results).stderr
+
+
+def test_the_rig_cuts_and_kills_hosts_and_finds_every_count_right(tmp_path):
+    with network_of([]):
+        pass
+    ran = facility_test(
+        *("rig", "--hosts=4", "--processes=workers=8, nodes=4, mergers=0", "--port=200"),
+        *("--data", tmp_path, "--seconds=11", "--warm-up=1", "--rate=200k", "--viewers=1"),
+        *("--faults=cut,kill", "--slow-source", "--seed=1", "--recount"),
+    )
+    assert ran.returncode == 0, ran.stdout + ran.stderr
+    assert "on 4 hosts for 11 s, with 2 faults" in ran.stdout
+    assert "over 250 ms to the picture: " in ran.stdout
+    assert "The recounts are equal in every bin" in ran.stdout
+    assert not list(tmp_path.iterdir())

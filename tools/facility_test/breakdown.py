@@ -7,13 +7,13 @@ from collections.abc import Iterable
 from pathlib import Path
 
 import host_load
-from machine import PAUSE_SECONDS
+from faults import FAULT_SECONDS
 from phases import GATHERED, PHASES, SEEN, STORED, Window, traced, windows_of
 from report import LIVE_NS, Run, gathered_runs
 
 START_SECONDS = 2
-# A pause delays windows that were on their way, and those that follow its end.
-BEFORE_PAUSE_SECONDS, AFTER_PAUSE_SECONDS = 0.15, 1
+# A fault delays windows that were on their way, and those that follow its end.
+BEFORE_FAULT_SECONDS, AFTER_FAULT_SECONDS = 0.15, 1
 
 
 def rank(values: Iterable[float], part: float) -> float:
@@ -89,9 +89,9 @@ def last_hosts(windows: list[Window], phase: str) -> Counter[str]:
 def occasion_of(run: Run, window: Window) -> str:
     if window.close < run.about["begin"] + START_SECONDS:
         return "the start"
-    for age in (window.close - moment for moment, _ in run.find_pauses()):
-        if -BEFORE_PAUSE_SECONDS <= age < PAUSE_SECONDS + AFTER_PAUSE_SECONDS:
-            return "a pause's beginning" if age < PAUSE_SECONDS / 2 else "a pause's end"
+    for age in (window.close - moment for moment, _ in run.own_faults()):
+        if -BEFORE_FAULT_SECONDS <= age < FAULT_SECONDS + AFTER_FAULT_SECONDS:
+            return "a fault's beginning" if age < FAULT_SECONDS / 2 else "a fault's end"
     return "no fault"
 
 

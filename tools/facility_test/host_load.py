@@ -71,13 +71,20 @@ def disk_use() -> tuple[int, float]:
     return max(((int(row[9]) * SECTOR_BYTES, int(row[12]) / 1e3) for row in rows), default=(0, nan))
 
 
+def traffic(interface: str) -> tuple[int, int]:
+    """Bytes sent and received. /sys would show another network namespace's."""
+    rows = (line.partition(":") for line in Path("/proc/net/dev").read_text().splitlines())
+    counts = next(row[2].split() for row in rows if row[0].strip() == interface)
+    return int(counts[8]), int(counts[0])
+
+
 def record(name: str, file: Path) -> None:
     """Adds samples to the file, for ever."""
-    counters = Path("/sys/class/net", interface_of(name), "statistics")
+    interface = interface_of(name)
     with file.open("a", buffering=1) as output:
         while True:
-            traffic = (int((counters / way).read_text()) for way in ("tx_bytes", "rx_bytes"))
-            sample = (time.time(), *traffic, *core_seconds(), core_wait_seconds(), *disk_use())
+            cores = (*core_seconds(), core_wait_seconds())
+            sample = (time.time(), *traffic(interface), *cores, *disk_use())
             print(json.dumps(sample), file=output)
             time.sleep(SAMPLE_SECONDS)
 

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import random
 import shutil
 import signal
 import subprocess
@@ -12,54 +11,28 @@ import tarfile
 import threading
 import time
 from argparse import Namespace
-from collections import defaultdict
-from collections.abc import Iterator
-from pathlib import Path
+from collections.abc import Callable
 
 import host_load
+from faults import (
+    FAULT_SECONDS,
+    KILL,
+    PAUSE,
+    crawl,
+    hold,
+    kill,
+    planned_faults,
+    sleep_until,
+    slow_hosts,
+)
 from setup import Failure, Machines, facility_of_run, name_in_run, sources_of
 
 # How far into --linger one run is recounted again, by itself.
 ALONE_AT = 2 / 3
 LONGEST_DELAY_SECONDS = 120
-PAUSE_SECONDS = 2
-# Not a whole number of windows, so that pauses begin at every phase of one.
-PAUSE_EVERY_SECONDS = 5.017
 SILENCE_AFTER_SECONDS = 5
 # The bytes of one pulse at this rate.
 PROBE_RATE, PROBE_PULSE_BYTES = 40e6, 2_070_000
-
-
-def sleep_until(moment: float) -> None:
-    time.sleep(max(moment - time.time(), 0))
-
-
-def with_descendants(pid: int) -> list[int]:
-    children = defaultdict(list)
-    for stat in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(OSError):
-            children[int(stat.read_text().rpartition(")")[2].split()[1])].append(stat.parent.name)
-    family = [pid]
-    for member in family:
-        family.extend(map(int, children[member]))
-    return family
-
-
-def signal_all(pids: list[int], number: int) -> None:
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
-
-
-def hold(child: subprocess.Popen[bytes], moment: float, seconds: float) -> None:
-    sleep_until(moment - 0.5)
-    pids = with_descendants(child.pid)
-    sleep_until(moment)
-    try:
-        signal_all(pids, signal.SIGSTOP)
-        sleep_until(moment + seconds)
-    finally:
-        signal_all(pids, signal.SIGCONT)
 
 
 class Machine:
@@ -113,7 +86,7 @@ class Machine:
             self.pack()
 
     def describe_run(self) -> None:
-        about = ("place", "start", "seconds", "probe", "rate", "recount")
+        about = ("place", "start", "seconds", "probe", "rate", "recount", "warm_up")
         about_run = {key: getattr(self.options, key) for key in about} | {"begin": self.begin}
         (self.records / "run.json").write_text(json.dumps(about_run))
 
@@ -124,7 +97,7 @@ class Machine:
             self.describe_run()
 
     def pack(self) -> None:
-        with tarfile.open(f"{self.records}.tar.xz", "w:xz") as archive:
+        with tarfile.open(f"{self.records}.tar.xz", "w:xz", preset=0) as archive:
             archive.add(self.records, ".")
             if (self.data / "logs").exists():
                 archive.add(self.data / "logs", "logs")
@@ -147,19 +120,24 @@ class Machine:
                 raise Failure(f"{self.name} did not get ready:\n{printed[-2000:]}")
             time.sleep(0.1)
 
-    def own_pauses(self) -> Iterator[float]:
-        victims = random.Random(self.options.pause)
-        moment = self.begin + PAUSE_EVERY_SECONDS / 2
-        while self.options.pause is not None and moment < self.end - PAUSE_SECONDS:
-            if victims.choice(self.machines.hosts) == self.name and moment > time.time():
-                yield moment
-            moment += PAUSE_EVERY_SECONDS
-
-    def take_pauses(self, child: subprocess.Popen[bytes]) -> None:
-        for moment in self.own_pauses() if self.is_host else ():
-            hold(child, moment, PAUSE_SECONDS)
-            with (self.records / "pauses").open("a") as pauses:
-                print(moment, file=pauses)
+    def take_faults(
+        self, child: subprocess.Popen[bytes], restart: Callable[[], subprocess.Popen[bytes]]
+    ) -> None:
+        """A cut is left to the rig, which has the network."""
+        hosts = self.machines.hosts
+        if self.name in slow_hosts(self.options, hosts):
+            crawl(child, self.begin, self.end)
+        for moment, kind, host in planned_faults(self.options, hosts, self.begin):
+            if host != self.name or moment < time.time():
+                continue
+            if kind == PAUSE:
+                hold(child, moment, FAULT_SECONDS)
+            elif kind == KILL:
+                kill(child, moment)
+                sleep_until(moment + FAULT_SECONDS)
+                child = restart()
+            with (self.records / "faults").open("a") as faults:
+                print(moment, file=faults)
 
     def run_probe(self) -> None:
         options = self.options
@@ -176,18 +154,21 @@ class Machine:
             *options.probe,
             *self.machines.names,
         )
-        self.take_pauses(probe)
+        self.take_faults(probe, lambda: probe)
         if probe.wait() != 0:
             raise Failure(f"the probe failed: {(self.records / 'probe.json').read_text()}")
 
+    def start_up(self) -> subprocess.Popen[bytes]:
+        return self.halvard("up.log", "up", self.facility, "--data", self.data, "--host", self.name)
+
     def run_host(self) -> None:
         (self.records / "up.log").unlink(missing_ok=True)
-        up = self.halvard("up.log", "up", self.facility, "--data", self.data, "--host", self.name)
+        up = self.start_up()
         self.until_ready(up, "up.log")
         cluster = f"--cluster={self.data / 'client.toml'}"
         self.halvard("meter.log", "bench", "meter", "--records", self.records, cluster)
         self.await_others()
-        self.take_pauses(up)
+        self.take_faults(up, self.start_up)
         sleep_until(self.end + self.options.linger)
         if self.options.await_others:
             sys.stdin.read()
@@ -238,6 +219,8 @@ class Machine:
         if options.silence:
             hold(generator, self.begin + SILENCE_AFTER_SECONDS, options.silence)
             (self.records / "resumed").write_text(str(time.time_ns()))
+        if options.slow_source and client == 0:
+            crawl(generator, self.begin, self.end)
         try:
             for child in (generator, viewers):
                 child.wait(self.seconds_left())

@@ -69,6 +69,7 @@ class Run:
         self.facility = directory / "facility.toml"
         self.halvard = halvard
         machines = Machines.load(directory)
+        self.shares_cores = machines.shares_cores
         if absent := [name for place, name in enumerate(machines.names) if place not in folders]:
             raise Failure(f"a run has no result file from {', '.join(absent)}")
         self.hosts = {name: folders[place] for place, name in enumerate(machines.hosts)}
@@ -99,17 +100,17 @@ class Run:
                 join_ledgers(list(self.senders.values()))
             self.judge()
 
-    def find_pauses(self) -> list[tuple[float, str]]:
+    def own_faults(self) -> list[tuple[float, str]]:
         return [
             (float(moment), name)
             for name, folder in self.hosts.items()
-            if (folder / "pauses").exists()
-            for moment in (folder / "pauses").read_text().split()
+            if (folder / "faults").exists()
+            for moment in (folder / "faults").read_text().split()
         ]
 
     def find_faults(self) -> list[tuple[float, str]]:
-        """The test's own pauses, or else what something else did to the hosts."""
-        return self.find_pauses() or [
+        """The test's own, or else what something else did to the hosts."""
+        return self.own_faults() or [
             (moment, name)
             for name, folder in self.hosts.items()
             for moment in host_load.outages(self.loads[folder])
@@ -138,7 +139,8 @@ class Run:
                 fault = {"time_ns": int(moment * 1e9), "kind": "out", "role": "host", "name": host}
                 print(json.dumps(fault), file=faults)
         command = [self.halvard, "bench", "judge", name, f"--cluster={self.facility}"]
-        command += [f"--records={folder}", "--warm-up=0", "--no-recount", "--json"]
+        command += [f"--records={folder}", f"--warm-up={self.about['warm_up']}"]
+        command += ["--no-recount", "--json"]
         judged = subprocess.run(command, capture_output=True, text=True, check=False)
         if not judged.stdout:
             self.problems.append(f"{name}: {judged.stderr.strip()}")
@@ -163,20 +165,39 @@ class Run:
         loads = (self.loads[folder] for folder in folders.values())
         return [host_load.rate(load[0], load[-1], figure) for load in loads]
 
+    def events_per_second(self) -> float:
+        rates = [verdict["events_per_s"] for verdict in self.verdicts.values()]
+        return float(sum(rates) or self.about["rate"] * len(self.clients))
+
+    def bytes_an_event(self) -> float:
+        return sum(self.rates(self.hosts | self.senders, "sent_bytes")) / self.events_per_second()
+
+    def cores_by_role(self) -> dict[str, float]:
+        roles = (each.get("roles", {}) for each in self.verdicts.values())
+        return {role: cost["cores"] for each in roles for role, cost in each.items()}
+
+    def late_shares(self) -> dict[str, float]:
+        """The part of all instruments' windows that took over 250 ms, by their longest stage."""
+        shares: dict[str, float] = defaultdict(float)
+        for verdict in self.verdicts.values():
+            for stage, share in verdict.get("late_shares", {}).items():
+                shares[stage] += share / len(self.verdicts)
+        return shares
+
     def text(self) -> str:
         about = self.about
         kind = " ".join(["probe", *about["probe"]]) if self.is_probe else "Halvard"
-        rates = [verdict["events_per_s"] for verdict in self.verdicts.values()]
-        events = sum(rates) or about["rate"] * len(self.clients)
-        sent = sum(self.rates(self.hosts, "sent_bytes") + self.rates(self.senders, "sent_bytes"))
-        cores = self.rates(self.hosts, "busy_seconds")
         lines = [
-            f"{kind}, at {about['start']}: {events / 1e6:.0f} M events/s on {len(self.hosts)} hosts"
-            f" for {about['seconds']} s, with {len(self.faults)} faults",
-            f"  {sent / events:.1f} bytes an event on the network; {sum(cores):.0f} cores on the"
-            f" hosts, {max(cores):.1f} on the busiest, and"
-            f" {max(self.rates(self.senders, 'busy_seconds')):.1f} on the busiest client",
+            f"{kind}, at {about['start']}: {self.events_per_second() / 1e6:.0f} M events/s on"
+            f" {len(self.hosts)} hosts for {about['seconds']} s, with {len(self.faults)} faults",
+            f"  {self.bytes_an_event():.1f} bytes an event on the network",
         ]
+        if not self.shares_cores:
+            cores = self.rates(self.hosts, "busy_seconds")
+            lines[-1] += (
+                f"; {sum(cores):.0f} cores on the hosts, {max(cores):.1f} on the busiest, and"
+                f" {max(self.rates(self.senders, 'busy_seconds')):.1f} on the busiest client"
+            )
         for figure in ("p50", "p99", "max"):
             row = self.stage(WHOLE, figure)
             lines.append(f"  {figure} by instrument:" + "".join(f" {ms:5.0f}" for ms in row))
@@ -188,8 +209,12 @@ class Run:
         verdicts = list(self.verdicts.values())
         pictures = "".join(f" {ms:5.0f}" for ms in self.stage(PICTURE, "p99"))
         lines = [f"  p99 to the picture:{pictures}"]
-        roles = {role: cost for each in verdicts for role, cost in each.get("roles", {}).items()}
-        lines.append("  cores: " + ", ".join(f"{r} {c['cores']:.1f}" for r, c in roles.items()))
+        late = self.late_shares()
+        stages = "".join(f"; {stage} {share:.1%}" for stage, share in late.items())
+        lines.append(f"  over 250 ms to the picture: {sum(late.values()):.1%}{stages}")
+        lines.append(
+            "  cores: " + ", ".join(f"{r} {c:.1f}" for r, c in self.cores_by_role().items())
+        )
         hops = {hop: rate for each in verdicts for hop, rate in each.get("mb_per_s", {}).items()}
         lines.append("  MB/s: " + ", ".join(f"{h} {r:.0f}" for h, r in hops.items() if r >= 5))
         costs = []

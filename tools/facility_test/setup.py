@@ -36,6 +36,8 @@ class Machines:
     hosts: list[str]
     clients: list[str]
     one_instrument: bool = False
+    # They are namespaces of one machine, whose kernel counts their cores and disks together.
+    shares_cores: bool = False
 
     @staticmethod
     def load(directory: Path) -> "Machines":
@@ -73,7 +75,9 @@ def prepare(directory: Path, machines: Machines, processes: str | None, halvard:
     directory.mkdir(parents=True)
     (directory / "machines.json").write_text(json.dumps(asdict(machines)))
     (directory / "facility.toml").write_text(facility_text(machines, processes))
-    subprocess.run([halvard, "init", directory / "facility.toml"], check=True)
+    subprocess.run(
+        [halvard, "init", directory / "facility.toml"], check=True, stdout=subprocess.DEVNULL
+    )
 
 
 def sources_of(facility: Path, client: int, clients: int) -> list[str]:

@@ -11,8 +11,7 @@ import os
 import signal
 import subprocess
 from pathlib import Path
-
-import pytest
+from unittest import SkipTest
 
 CLONE_NEWNET = 0x40000000
 SINK_TABLE = 9
@@ -140,5 +139,5 @@ def network_of(hosts):
         try:
             network.create(hosts)
         except OSError as error:
-            pytest.skip(f"it needs `ip`, and the right to make network namespaces: {error}")
+            raise SkipTest("it needs `ip`, and the right to make network namespaces") from error
         yield network
