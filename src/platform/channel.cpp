@@ -4,13 +4,20 @@
 
 #include <boost/asio/post.hpp>
 
+#include "platform/socket_gauge.hpp"
+
 namespace halvard::shell {
 
 Channel::Channel(Loop& loop, Descriptor socket, std::unique_ptr<TlsSession> tls)
     : loop_(loop),
       socket_(std::move(socket)),
       watch_(loop.poller, socket_.get()),
-      tls_(std::move(tls)) {}
+      tls_(std::move(tls)),
+      gauge_(tls_ ? std::make_shared<SocketGauge>(socket_.get()) : nullptr) {}
+
+Channel::~Channel() {
+  if (gauge_) gauge_->close();
+}
 
 void Channel::handshake(std::function<void()> done, boost::asio::thread_pool* aside) {
   if (!tls_ || aside == nullptr) {
@@ -74,6 +81,7 @@ size_t Channel::send(std::span<const iovec> from) {
   message.msg_iov = const_cast<iovec*>(from.data());  // NOLINT(*-const-cast): it is only read
   message.msg_iovlen = from.size();
   const ssize_t count = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (count > 0 && gauge_) gauge_->note_written(static_cast<size_t>(count), Loop::now());
   if (count >= 0) return static_cast<size_t>(count);
   if (errno != EAGAIN && errno != EINTR) write_failed_ = true;
   return 0;
@@ -98,6 +106,7 @@ bool Channel::peer_is_member() {
 std::shared_ptr<Channel> Channel::move_to(Loop& loop) {
   stop_waiting();
   auto moved = std::make_shared<Channel>(loop, std::move(socket_), std::move(tls_));
+  moved->gauge_ = std::move(gauge_);
   moved->failure_ = failure_;
   moved->write_failed_ = write_failed_;
   close({});
@@ -114,6 +123,7 @@ void Channel::close(std::string reason) {
   close_on_return_ = lent_;
   if (lent_) return;
   stop_waiting();
+  if (gauge_) gauge_->close();
   socket_ = Descriptor();
 }
 

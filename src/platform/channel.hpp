@@ -19,6 +19,9 @@ namespace halvard::shell {
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
   Channel(Loop& loop, Descriptor socket, std::unique_ptr<TlsSession> tls);
+  ~Channel();
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
 
   /// Finishes connecting, and calls back even if that fails. With `aside`, which is joined before
   /// the loop ends, the arithmetic is done there.
@@ -41,6 +44,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   /// Whether the peer has the cluster's certificate or, on a Unix socket, this process's user id.
   bool peer_is_member();
 
+  /// Null within a machine.
+  const std::shared_ptr<SocketGauge>& gauge() const { return gauge_; }
+
   /// Gives the socket to a new channel on another loop. No wait of this one calls back any more.
   std::shared_ptr<Channel> move_to(Loop& loop);
   void finish_writing();
@@ -56,6 +62,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   Descriptor socket_;
   Poller::Watch watch_;
   std::unique_ptr<TlsSession> tls_;
+  std::shared_ptr<SocketGauge> gauge_;
   std::string failure_;
   bool write_failed_ = false;
   /// Another thread has `tls_` and is reading the socket, so closing has to wait.

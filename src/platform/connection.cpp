@@ -70,6 +70,7 @@ bool Connection::awaits_machine(const Link& link) {
 }
 
 Connection::~Connection() {
+  if (listed_gauge_) loop_.gauges.erase(*listed_gauge_);
   release_moved(false);
   if (channel_) channel_->close({});
 }
@@ -83,6 +84,7 @@ std::unique_ptr<Link> Connection::make_link() {
 void Connection::attach(std::shared_ptr<Channel> channel) {
   channel_ = std::move(channel);
   if (phase_ == Phase::kClosed) return channel_->close({});
+  list_gauge();
   schedule_read();
   const bool had_backlog = outbox_.bytes() > 0;
   write();
@@ -95,12 +97,19 @@ void Connection::admit_member(const std::string& name) {
   traffic_ = &loop_.traffic[role_of(name)];
   inbox.max_message_bytes = kMaxMessageBytes;
   inbox.from_member = true;
+  list_gauge();
 }
 
 void Connection::admit_outsider(Principal principal) {
   peer_ = std::move(principal);
   traffic_ = &loop_.traffic["outsider"];
   inbox.max_message_bytes = kMaxOutsiderMessageBytes;
+  list_gauge();
+}
+
+void Connection::list_gauge() {
+  if (listed_gauge_ || traffic_ == nullptr || !channel_ || !channel_->gauge()) return;
+  listed_gauge_ = loop_.gauges.emplace(peer_.name, channel_->gauge());
 }
 
 void Connection::send(Packet packet) {

@@ -55,6 +55,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   friend class MovedSocket;
   enum class Phase { kOpen, kLingering, kClosed };
 
+  /// Once it has both a channel and a peer.
+  void list_gauge();
   void schedule_read();
   void read();
   bool read_once();
@@ -81,6 +83,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Phase phase_ = Phase::kOpen;
   Outbox outbox_;
   Traffic* traffic_ = nullptr;
+  std::optional<decltype(Loop::gauges)::iterator> listed_gauge_;
   std::atomic<uint64_t> received_bytes_ = 0;
   Principal peer_;
   bool member_ = false;

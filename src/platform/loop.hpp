@@ -19,6 +19,7 @@ class thread_pool;
 namespace halvard::shell {
 
 class LinkThreads;
+class SocketGauge;
 
 /// The bytes exchanged with the peers of one role.
 struct Traffic {
@@ -54,6 +55,8 @@ class Loop {
   boost::asio::thread_pool* dial_threads = nullptr;
   /// By the role of the peer.
   std::map<std::string, Traffic> traffic;
+  /// Of its links to other machines, by the peer's name.
+  std::multimap<std::string, std::shared_ptr<SocketGauge>> gauges;
 
  private:
   struct Timer {

@@ -21,7 +21,9 @@
 #include "platform/process_setup.hpp"
 #include "platform/route_watch.hpp"
 #include "platform/signal_watch.hpp"
+#include "platform/socket_gauge.hpp"
 #include "platform/sockets.hpp"
+#include "runtime/port.hpp"
 
 namespace halvard::shell {
 namespace {
@@ -62,6 +64,7 @@ struct RealEnv::State {
   EtcdClient etcd{loop, tls, network};
   EtcdStore meta{loop, etcd};
   RouteWatch routes{loop, network};
+  std::optional<Port> port;
   std::optional<MachineShelves> shelves;
   std::optional<Access> access;
   std::optional<Listener> listener;
@@ -70,6 +73,7 @@ struct RealEnv::State {
 
 RealEnv::RealEnv(Address address, Network network)
     : state_(std::make_unique<State>(std::move(address), std::move(network))) {
+  state_->port.emplace(*this, [&loop = state_->loop] { return read_gauges(loop.gauges); });
   state_->shelves.emplace(*this, state_->network);
 }
 
@@ -241,6 +245,10 @@ std::unique_ptr<Link> RealEnv::dial(const Address& peer) {
 
 void RealEnv::listen(std::function<void(std::unique_ptr<Link>)> accept) {
   state_->listening().accept = std::move(accept);
+}
+
+Port& RealEnv::port() {
+  return *state_->port;
 }
 
 MetaStore& RealEnv::meta() {

@@ -81,6 +81,7 @@ class RealEnv final : public Env {
                      std::function<void()> done) override;
   std::unique_ptr<Link> dial(const Address& peer) override;
   void listen(std::function<void(std::unique_ptr<Link>)> accept) override;
+  Port& port() override;
   MetaStore& meta() override;
   Shelf& shelf() override;
 

@@ -5,6 +5,18 @@
 
 #include "base/time.hpp"
 
+// Who gets a port.
+namespace halvard::port {
+
+/// A queue that costs a live window nothing that a user would see. Those from which each urgency
+/// stands back are multiples of it.
+inline constexpr Duration kShortQueue = 5ms;
+/// No step of work holds up the next for longer, and no rest lasts longer, so that all work ends
+/// even if the trouble does not. What a link has said of its queues lasts as long.
+inline constexpr Duration kLongestTurn = 250ms;
+
+}  // namespace halvard::port
+
 // When a source acts on a late ingest.
 namespace halvard::source {
 

@@ -12,6 +12,7 @@
 
 namespace halvard {
 
+class Port;
 class Shelf;
 
 /// A process's name in the cluster: `log-0`, or `powder/worker-041` within an instrument.
@@ -47,6 +48,9 @@ class Env {
   virtual std::unique_ptr<Link> dial(const Address& peer) = 0;
   /// Accepts links to this process's address, for the rest of its life.
   virtual void listen(std::function<void(std::unique_ptr<Link>)> accept) = 0;
+
+  /// Whether the network has room, and who gets it.
+  virtual Port& port() = 0;
 
   virtual MetaStore& meta() = 0;
   /// The memory that the processes of this machine share.

@@ -18,6 +18,44 @@ constexpr uint64_t kPacketBytes = 60'000;
 constexpr uint64_t kWindowBytes = uint64_t{512} << 10;
 constexpr Duration kHandshake = 8ms;
 constexpr Duration kWithinHost = 50us;
+/// Up to so many bytes, a real peer may put its acknowledgement off.
+constexpr size_t kSegmentBytes = 1448;
+
+/// What a sender's kernel knows of one direction of a link.
+class Acknowledgements {
+ public:
+  void note_written(size_t bytes, Instant now) {
+    if (now != written_at_) last_bytes_ = 0;
+    last_bytes_ += bytes;
+    written_at_ = now;
+    awaited_.emplace_back(written_ += bytes, now);
+  }
+  void note_acknowledged(size_t bytes, Duration took, Instant now) {
+    acknowledged_ += bytes;
+    while (!awaited_.empty() && awaited_.front().first <= acknowledged_) awaited_.pop_front();
+    round_trip_ += (took - round_trip_) / (acknowledged_at_ ? 8 : 1);
+    acknowledged_at_ = now;
+  }
+  std::optional<PathState> state(Instant now) const {
+    if (!acknowledged_at_) return std::nullopt;
+    return PathState{
+        .round_trip = round_trip_,
+        .acknowledged_ago = now - *acknowledged_at_,
+        .written_ago = now - (awaited_.empty() ? written_at_ : awaited_.front().second),
+        .awaits_acknowledgement = !awaited_.empty(),
+        .sparse = std::max<uint64_t>(last_bytes_, written_ - acknowledged_) <= kSegmentBytes};
+  }
+
+ private:
+  uint64_t written_ = 0;
+  uint64_t acknowledged_ = 0;
+  size_t last_bytes_ = 0;
+  Instant written_at_;
+  /// Where each write ends.
+  std::deque<std::pair<uint64_t, Instant>> awaited_;
+  std::optional<Instant> acknowledged_at_;
+  Duration round_trip_{};
+};
 
 }  // namespace
 
@@ -52,6 +90,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     uint64_t pushed = 0;
     uint64_t launched = 0;
     uint64_t arrived = 0;
+    /// Of what passes a port on its way to this end.
+    Acknowledgements acknowledgements;
+    Instant turn_began_at;
   };
 
   Connection(World::State& world, Process* from, Process* to) : world_(world) {
@@ -70,6 +111,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     end.inbound_bytes += message.body.size();
     const size_t unsent_bytes = limited(side) ? message.body.size() : 0;
     end.inbound.push_back({kind, std::move(message), due, unsent_bytes});
+    if (unsent_bytes > 0) end.acknowledgements.note_written(unsent_bytes, world_.now);
     pump_at(due, side);
   }
 
@@ -108,8 +150,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
                 if (!end.on_the_wire || ends_at(end) > self->world_.now) return;
                 end.on_the_wire = false;
                 end.received_bytes += end.turn_bytes;
+                end.acknowledgements.note_acknowledged(
+                    end.turn_bytes, self->world_.now - end.turn_began_at, self->world_.now);
                 self->pump(side);
               });
+  }
+
+  /// Acknowledgements take no time here, so only the queues on the way there are seen.
+  std::optional<PathState> path_from(size_t side) const {
+    const End& end = ends.at(1 - side);
+    if (end.closed || (!has_hosts() && (!limited(1 - side) || held(1 - side)))) return std::nullopt;
+    std::optional<PathState> path = end.acknowledgements.state(world_.now);
+    if (!path) return std::nullopt;
+    path->peer = end.process->address;
+    path->least_round_trip = world_.most_latency;
+    return path;
   }
 
   std::array<End, 2> ends;
@@ -142,6 +197,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       ++from.sent[item.message.type].messages;
       from.sent[item.message.type].bytes += bytes;
       item.ends_at = end.pushed += bytes;
+      end.acknowledgements.note_written(bytes, world_.now);
     }
     end.inbound_bytes += item.message.body.size();
     pump_at(end.inbound.emplace_back(std::move(item)).due, side);
@@ -154,8 +210,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
            !hosts_are_parted()) {
       const uint64_t bytes = std::min(end.pushed - end.launched, kPacketBytes);
       end.launched += bytes;
-      const auto arrive = [self = shared_from_this(), side, bytes] {
+      const auto arrive = [self = shared_from_this(), side, bytes, since = world_.now] {
+        const Instant now = self->world_.now;
         self->ends.at(side).arrived += bytes;
+        self->ends.at(side).acknowledgements.note_acknowledged(bytes, now - since, now);
         self->pump(side);
       };
       world_.at(host_at(1 - side).carry(world_.now, bytes) + world_.latency(),
@@ -193,6 +251,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     end.on_the_wire = true;
     end.turn_bytes = bytes;
+    end.turn_began_at = world_.now;
     end.sent_at = ends.at(1 - side).process->outward.carry(world_.now, bytes);
     end.received_at = end.process->inward.carry(world_.now, bytes);
     await_turn(side);
@@ -233,8 +292,12 @@ class SimLink : public Link {
   SimLink(World::State& world, std::shared_ptr<Connection> connection, size_t side)
       : world_(world), connection_(std::move(connection)), side_(side) {
     connection_->ends.at(side_).link = this;
+    listed_ = links().emplace(links().end(), connection_.get(), side_);
   }
-  ~SimLink() override { connection_->hang_up(side_); }
+  ~SimLink() override {
+    links().erase(listed_);
+    connection_->hang_up(side_);
+  }
 
   void send_packet(Packet packet) override {
     if (connection_->ends.at(side_).closed) return;
@@ -261,9 +324,12 @@ class SimLink : public Link {
   bool peer_may(Right /*right*/, std::string_view /*instrument*/) const override { return true; }
 
  private:
+  decltype(Process::links)& links() { return connection_->ends.at(side_).process->links; }
+
   World::State& world_;
   std::shared_ptr<Connection> connection_;
   size_t side_;
+  decltype(Process::links)::iterator listed_;
 };
 
 }  // namespace
@@ -299,6 +365,15 @@ std::unique_ptr<Link> dial(World::State& world, Process& from, const Address& to
   world.connections.push_back(connection);
   connection->push(1, Connection::Item::kOpen);
   return std::make_unique<SimLink>(world, connection, 0);
+}
+
+std::vector<PathState> read_paths(const Process& process) {
+  std::vector<PathState> paths;
+  for (const auto& [connection, side] : process.links) {
+    if (std::optional<PathState> path = connection->path_from(side))
+      paths.push_back(std::move(*path));
+  }
+  return paths;
 }
 
 void retry_connections(World::State& world) {

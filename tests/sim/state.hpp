@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 
+#include "runtime/path_state.hpp"
 #include "sim/world.hpp"
 
 namespace halvard::sim {
@@ -21,6 +22,8 @@ struct Wire {
   }
 };
 
+class Connection;
+
 struct Process {
   Address address;
   World::Boot boot;
@@ -34,14 +37,14 @@ struct Process {
   Wire inward;
   bool bypasses_port = false;
   std::function<void(Message&)> tamper;
+  /// Its open links, each with its own side.
+  std::list<std::pair<const Connection*, size_t>> links;
   std::unique_ptr<Env> env;
   std::shared_ptr<void> object;
   std::function<void(std::unique_ptr<Link>)> accept;
   /// What fell due during a pause.
   std::vector<std::function<void()>> deferred;
 };
-
-class Connection;
 
 struct World::State {
   explicit State(uint64_t seed) : random(seed) {}
@@ -97,6 +100,8 @@ struct World::State {
 };
 
 std::unique_ptr<Link> dial(World::State& world, Process& from, const Address& to);
+/// What a kernel would know of the process's links that pass a port.
+std::vector<PathState> read_paths(const Process& process);
 /// Delivers whatever a pause, a cut or a silent death has been holding up.
 void retry_connections(World::State& world);
 /// Gives the process's port another rate, also for what is already on its wires.

@@ -1,6 +1,7 @@
 #include "sim/world.hpp"
 
 #include "base/check.hpp"
+#include "runtime/port.hpp"
 #include "runtime/shelf.hpp"
 #include "sim/state.hpp"
 
@@ -61,6 +62,7 @@ class SimEnv : public Env {
   void listen(std::function<void(std::unique_ptr<Link>)> accept) override {
     process_.accept = std::move(accept);
   }
+  Port& port() override { return port_; }
   MetaStore& meta() override { return *etcd_; }
   Shelf& shelf() override { return *shelf_; }
 
@@ -70,6 +72,7 @@ class SimEnv : public Env {
   const std::optional<World::Clocks>& clocks_;
   std::unique_ptr<MetaStore> etcd_;
   std::unique_ptr<Shelf> shelf_;
+  Port port_{*this, [this] { return read_paths(process_); }};
   /// The wall clock of a process without a host is wrong, by its own amount.
   Duration clock_error_;
   Instant background_free_;
@@ -233,6 +236,11 @@ void World::set_bandwidth(const Address& address, double bytes_per_second) {
 
 void World::set_bandwidth_at_once(const Address& address, double bytes_per_second) {
   set_rate(*state_, state_->processes.at(address), bytes_per_second);
+}
+
+bool World::is_port_full(const Address& address) {
+  const std::unique_ptr<Env>& env = state_->processes.at(address).env;
+  return env && !env->port().has_room();
 }
 
 void World::bypass_port(const Address& address) {

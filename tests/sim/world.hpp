@@ -84,6 +84,8 @@ class World {
   /// Also for what is on its wires, which otherwise keeps the port for as long as the old rate
   /// says.
   void set_bandwidth_at_once(const Address& address, double bytes_per_second);
+  /// Whether the process lives, and finds that its port has no room.
+  bool is_port_full(const Address& address);
   /// Links among the processes of which this is said stay within a machine, and pass no port.
   void bypass_port(const Address& address);
   /// How much each process's shelf holds before the oldest bytes go.

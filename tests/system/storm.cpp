@@ -193,6 +193,23 @@ void narrow_ports(Cluster& cluster, StormOutcome& outcome) {
   }
 }
 
+/// Every port gets a new width of 10 to 320 kB/s, again and again until the storm ends.
+void fill_ports(Cluster& cluster, StormOutcome& outcome) {
+  sim::World& world = cluster.world();
+  for (const auto& [role, addresses] : cluster.processes()) {
+    for (const Address& address : addresses) {
+      uint64_t& found_full = outcome.faults["full port " + role];
+      for (Duration at{}; at < kStormLength; at += world.between(100ms, 1s)) {
+        world.after(at, [&world, &found_full, address] {
+          found_full += world.is_port_full(address) ? 1 : 0;
+          world.set_bandwidth_at_once(address, static_cast<double>(10'000U << world.below(6)));
+        });
+      }
+      world.after(kStormLength, [&world, address] { world.set_bandwidth_at_once(address, 0); });
+    }
+  }
+}
+
 /// Counts the answers with which log nodes tell background work to give way to a backlog.
 void count_giving_way(Cluster& cluster, StormOutcome& outcome) {
   for (const Address& node : cluster.logs().roster().logs) {
@@ -238,6 +255,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   if (restarting) cluster.restart_timing_in_time();
   if (meddling) meddle(cluster, kStormLength, outcome.faults);
   if (crowd == Crowd::kNarrow) narrow_ports(cluster, outcome);
+  if (crowd == Crowd::kFull) fill_ports(cluster, outcome);
   std::optional<Keeper> keeper;
   if (keeping) {
     // Its restarts end with the storms.

@@ -28,6 +28,8 @@ enum class Crowd {
   kLingering,
   /// As meddling, with ports so narrow during the storm that the network saturates.
   kNarrow,
+  /// As plain, while every port keeps changing its width, and is often full.
+  kFull,
   /// As plain, but timing restarts halfway at lower pulse IDs, and nodes take a few hundred bytes
   /// for a large window, so that they fold most in parts and often have to read again.
   kRestarting,

@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   if (option == "--meddling") crowd = Crowd::kMeddling;
   if (option == "--lingering") crowd = Crowd::kLingering;
   if (option == "--narrow") crowd = Crowd::kNarrow;
+  if (option == "--full") crowd = Crowd::kFull;
   if (option == "--restarting") crowd = Crowd::kRestarting;
   if (option == "--bursting") crowd = Crowd::kBursting;
   if (option == "--keeping") crowd = Crowd::kKeeping;
@@ -23,7 +24,7 @@ int main(int argc, char** argv) {
     fmt::print(
         stderr,
         "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting | "
-        "--bursting | --keeping | --racks | --lasting | --healing | --expiring]\n");
+        "--full | --bursting | --keeping | --racks | --lasting | --healing | --expiring]\n");
     return 2;
   }
   const bool trace = argc == 2;

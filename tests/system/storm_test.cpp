@@ -81,6 +81,20 @@ TEST(Storm, KeepsEveryPromiseThoughTheNetworkSaturates) {
   EXPECT_GT(narrowed, 0U);
 }
 
+TEST(Storm, KeepsEveryPromiseThoughPortsAreFull) {
+  spdlog::set_level(spdlog::level::off);
+  std::map<std::string, uint64_t> faults;
+  for (uint64_t seed = 0; seed < 15; ++seed) {
+    const StormOutcome outcome = run_storm(seed, Crowd::kFull);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --full`";
+    for (const auto& [kind, count] : outcome.faults) faults[kind] += count;
+  }
+  for (const std::string role : {"source", "ingest", "log", "node", "root", "archiver"}) {
+    EXPECT_GT(faults["full port " + role], 0U) << role << " never found its port full";
+  }
+}
+
 TEST(Storm, KeepsEveryPromiseThoughTimingRestartsAndWindowsAreHuge) {
   spdlog::set_level(spdlog::level::off);
   double parts = 0;
