@@ -46,6 +46,8 @@ using Places = std::map<std::string, std::vector<std::string>>;
 
 /// A key of `Places`, if any archiver's directory has another's name: `archiver-5 archiver-0`.
 inline constexpr const char* kDirectories = "directories";
+/// Another, with no hosts, for `Facility::has_two_copies`.
+inline constexpr const char* kTwoCopies = "two_copies";
 /// The name of a process's directory on its host.
 std::string directory_of(const Places& places, const Address& address);
 
@@ -79,6 +81,10 @@ struct Facility {
   /// At 60 Hz that is 73 minutes, and 3.3 GB of a stripe at full rate. Shorter terms even disks out
   /// more finely, and lengthen the lists of ranges that archivers send each other.
   uint32_t archive_term_entries = 1U << 18;
+  /// How many copies of each piece the file asks for.
+  uint32_t piece_copies = 2;
+  /// Whether the places are those for two copies. They become so only at level 4.
+  bool has_two_copies = true;
 
   /// The hosts over which a role's processes are dealt, by `role` or by `instrument/role`.
   std::map<std::string, std::vector<std::string>> hosts;

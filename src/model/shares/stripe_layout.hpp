@@ -8,7 +8,7 @@
 
 namespace halvard::pieces {
 
-/// A piece is sent to this many hosts, and may be listed once this many have synced it.
+/// A stripe has this many keepers, and a piece may be listed once this many hosts have synced it.
 inline constexpr size_t kCopies = 3;
 inline constexpr size_t kQuorum = 2;
 inline constexpr size_t kMaxStripes = 512;
@@ -17,7 +17,8 @@ inline constexpr size_t kMaxStripes = 512;
 struct Stripe {
   /// It ends where the next begins.
   Share first_share;
-  /// The log nodes that its pieces should go to. The nodes that fold them are beside these.
+  /// Its pieces should go to the first `Layout::copies` of these log nodes, beside which are the
+  /// nodes that fold them. The first two have its archives beside them too.
   std::vector<std::string> keepers;
   bool operator==(const Stripe&) const = default;
   MSGPACK_DEFINE(first_share, keepers)
@@ -50,9 +51,11 @@ struct Layout {
   uint64_t most_piece_bytes = UINT32_MAX;
   /// Empty if they are not known.
   std::vector<FoldingHost> folding;
+  /// How many a piece has while all is well: `kQuorum` or `kCopies`.
+  uint32_t copies = kCopies;
   bool operator==(const Layout&) const = default;
   MSGPACK_DEFINE(shares, stripes, hosts, least_piece_bytes, backlog_batches, racks,
-                 most_piece_bytes, folding)
+                 most_piece_bytes, folding, copies)
 
   /// A spare stripe has no shares. They follow the source's own.
   bool is_spare(const Stripe& stripe) const { return stripe.first_share.value == shares; }
