@@ -45,4 +45,6 @@ A model that had not seen the code tried 30 banks. Three kinds were worse than u
 | Rings of 24 sectors | 0.955 | A chord over several steps cuts the bend. | 0.988 |
 | Places rounded to 1 mm, with a pitch of 4.1 mm | 0.964 over the bank | Most steps are exactly 4 mm, so each of 5 passed for a gap. The table's decimals now set the least tolerance. | 0.998 |
 
-Still refused: three or four tubes with a gap among them, a lone tube beyond a gap, rings of 8 sectors, and depths that scatter by 40% of a pixel. Where stretches of two pixel sizes meet, the pixel between takes one size or the other.
+Still refused then: three or four tubes with a gap among them, a lone tube beyond a gap, rings of 8 sectors, and depths that scatter by 40% of a pixel. Where stretches of two pixel sizes meet, the pixel between takes one size or the other.
+
+A second test found that [small packs were given their gaps](bugs/gaps-of-small-packs-count-as-tubes.md), which brought the optional key `pixel_size`.

@@ -6,7 +6,10 @@ import re
 import halvard
 import numpy as np
 import pytest
+from harness.cluster import UNRAISED
+from harness.program import PATIENCE
 from pytest import approx
+from test_slices import FACILITY as SMALL
 from test_slices import Lab, open_lab
 
 FACILITY = """
@@ -182,3 +185,28 @@ def test_an_arm_that_has_only_been_read_for_the_first_time_gets_no_note(lab):
     assert lab.view.curve("tof", pulses=(600, 611)).notes == []
     (note,) = lab.view.curve("tof", pulses=(600, 623)).notes
     assert "a change of position/arm" in note
+
+
+def test_a_bank_whose_places_leave_its_pixels_size_open_is_refused_until_it_states_that(
+    start_cluster,
+):
+    one_tube = FACILITY.replace(
+        "width = 2, height = 2, first_id = 0", "width = 1, height = 4, first_id = 0"
+    )
+    view = measure(start_cluster, 3.5, 7, [[0] * 6], facility=one_tube).view
+    with pytest.raises(halvard.RefusedError, match=r"bank 'a' .* 'pixel_size'"):
+        view.curve("q", run=1, incident="m")
+    size = {"size/a": {"pixel_size": [0.004, 0.002]}}
+    view.reduce("sized", halvard.Axis("q", 0, 1, 1), run=1, banks=["a"], parts=size)
+    assert view.curve("sized", run=1, incident="m").values == approx([PER_STERADIAN / 2], rel=1e-4)
+
+    stated = one_tube.replace("first_id = 0", "first_id = 0, pixel_size = [0.001, 0.002]")
+    lab = measure(start_cluster, 3.5, 7, [[0] * 6], facility=stated)
+    assert lab.view.curve("q", run=1, incident="m").values == approx([PER_STERADIAN * 2], rel=1e-4)
+
+
+def test_a_pixel_size_waits_for_the_format_level(start_cluster):
+    cluster = start_cluster(text=SMALL, env=UNRAISED)
+    view = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+    with pytest.raises(halvard.RefusedError, match="'pixel_size' needs format level 4"):
+        view.set_description({"size/a": {"pixel_size": [0.001, 0.002]}})

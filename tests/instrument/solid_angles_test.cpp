@@ -1,6 +1,6 @@
 #include "model/instrument/solid_angles.hpp"
 
-#include <gtest/gtest-spi.h>
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -13,9 +13,10 @@ namespace halvard::instrument_testing {
 namespace {
 
 std::vector<double> solid_angles_in(const std::vector<Position>& places, uint32_t width,
-                                    IdOrder order = {}) {
+                                    IdOrder order = {}, double area = 0) {
   Bank bank{"tubes", width, static_cast<uint32_t>(places.size() / width)};
   bank.id_order = order;
+  bank.pixel_area_m2 = area;
   bank.placement.positions = {"table", make_table(places).values};
   const Instrument instrument{.moderator_distance_m = 10, .banks = {bank}};
   const BankGeometry geometry(instrument, 0);
@@ -26,8 +27,8 @@ std::vector<double> solid_angles_in(const std::vector<Position>& places, uint32_
 }
 
 /// The greatest part by which one is off. It is infinite if one is not known.
-double worst_of(const TubePacks& packs, uint32_t width, IdOrder order = {}) {
-  const std::vector<double> found = solid_angles_in(packs.places(), width, order);
+double worst_of(const TubePacks& packs, uint32_t width, IdOrder order = {}, double area = 0) {
+  const std::vector<double> found = solid_angles_in(packs.places(), width, order, area);
   const std::vector<double> right = packs.solid_angles();
   double worst = 0;
   for (size_t at = 0; at < right.size(); ++at)
@@ -118,17 +119,69 @@ TEST(SolidAngles, LeaveOutTheGapsBetweenPairsOfTubes) {
   }
 }
 
-TEST(SolidAngles, OpenBugLeaveOutTheGapsBetweenStaggeredPacksOfFour) {
-  std::vector<Position> places;
-  for (int tube = 0; tube < 32; ++tube) {
-    const double x = 0.008 * tube + 0.03 * std::floor(tube / 4.0) - 0.25;
-    for (int row = 0; row < 48; ++row) places.push_back({x, 0.004 * row, 1 + 0.008 * (tube % 2)});
+TEST(SolidAngles, LeaveOutTheGapsBetweenStaggeredPacksOfFour) {
+  for (const double gap : {0.002, 0.01, 0.03}) {
+    const TubePacks packs{
+        .tubes = 32, .pitch = 0.008, .gap = gap, .stagger = 0.008, .tubes_in_pack = 4};
+    EXPECT_LT(worst_of(packs, 32, kUpright), 1e-4) << gap;
   }
-  const size_t middle = 17 * 48;
-  const auto [x, y, z] = places[middle];
-  const double right = 0.008 * 0.004 * z / std::pow(std::hypot(x, y, z), 3);
-  const bool is_wrong = std::abs(solid_angles_in(places, 32, kUpright)[middle] / right - 1) > 0.1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_wrong), "is_wrong");
+}
+
+TEST(SolidAngles, LeaveOutTheGapsBetweenPairsOnACylinder) {
+  TubePacks pairs{.pitch = 0.025, .distance = 0.5, .gap = 0.03, .is_curved = true};
+  pairs.tubes_in_pack = 2;
+  EXPECT_LT(worst_of(pairs, 48, kUpright), 0.025);
+  pairs = {.pitch = 0.0127, .pixel_height = 0.008, .distance = 1, .gap = 0.003, .rounding = 1e-3};
+  std::tie(pairs.is_curved, pairs.tubes_in_pack) = std::pair(true, 2);
+  EXPECT_LT(worst_of(pairs, 48, kUpright), 0.025);
+}
+
+TEST(SolidAngles, OfJustTwoPairsLeaveOutTheirGap) {
+  EXPECT_LT(worst_of({.tubes = 4, .gap = 0.03, .tubes_in_pack = 2}, 4, kUpright), 1e-4);
+}
+
+TEST(SolidAngles, NeedAStatedSizeWhereAGapMayBeAWideTube) {
+  const TubePacks staggered_pairs{.gap = 0.01, .stagger = 0.008, .tubes_in_pack = 2};
+  const TubePacks lone_tube{.tubes = 9, .gap = 0.03};
+  for (const TubePacks& packs : {staggered_pairs, lone_tube}) {
+    EXPECT_EQ(worst_of(packs, packs.tubes, kUpright), HUGE_VAL);
+    EXPECT_LT(worst_of(packs, packs.tubes, kUpright, packs.pitch * packs.pixel_height), 1e-4);
+  }
+  const TubePacks one{.tubes = 1};
+  EXPECT_LT(worst_of(one, 1, kUpright, one.pitch * one.pixel_height), 1e-4);
+}
+
+TEST(SolidAngles, OfPacksOfAnySizeAreRightOrUnknownAndRightOnceStated) {
+  int unknown = 0;
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto between = [&](double low, double high) {
+      return low + (high - low) * static_cast<double>(random() % 1000) / 1000;
+    };
+    const auto often = [&] { return random() % 2 == 0; };
+    const auto in_pack = static_cast<uint32_t>(2 + random() % 6);
+    TubePacks packs{.tubes = in_pack * static_cast<uint32_t>(3 + random() % 6),
+                    .pitch = between(0.005, 0.03),
+                    .pixel_height = between(0.004, 0.02),
+                    .distance = between(1.3, 5),
+                    .gap = between(0.003, 0.04),
+                    .lean_degrees = often() ? between(-3, 3) : 0,
+                    .rounding = often() ? 1e-4 : 0,
+                    .is_curved = often(),
+                    .alternating = often(),
+                    .across = random() % 4 == 0,
+                    .tubes_in_pack = in_pack};
+    if (often()) packs.stagger = between(0.5, 2) * packs.pitch;
+    packs.front_first = packs.stagger > 0 && in_pack % 2 == 0 && often();
+    const IdOrder order = !packs.across && often() ? kUpright : IdOrder();
+    const double worst = worst_of(packs, packs.tubes, order);
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    unknown += worst == HUGE_VAL ? 1 : 0;
+    EXPECT_TRUE(worst < 0.05 || (worst == HUGE_VAL && packs.stagger > 0)) << worst;
+    const IdOrder right = packs.across ? IdOrder() : kUpright;
+    EXPECT_LT(worst_of(packs, packs.tubes, right, packs.pitch * packs.pixel_height), 0.05);
+  }
+  EXPECT_LT(unknown, 60);
 }
 
 TEST(SolidAngles, TakeNoRoundingToMillimetresForGaps) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Upright tubes in packs of eight, as tables of real detectors have them.
+// Upright tubes in packs, as tables of real detectors have them.
 
 #include <cmath>
 #include <numbers>
@@ -24,12 +24,14 @@ struct TubePacks {
   double rounding = 0;
   /// On a circle around the sample, and not in a plane.
   bool is_curved = false;
-  /// Each pack's ids go through its four front tubes first.
+  /// Each pack's ids go through its front tubes first.
   bool front_first = false;
   /// Every other tube is read from the top.
   bool alternating = false;
   /// The ids run across the tubes, and not along them.
   bool across = false;
+  /// With `front_first`, an even number.
+  uint32_t tubes_in_pack = 8;
 
   uint32_t pixels() const { return tubes * pixels_in_tube; }
 
@@ -61,8 +63,9 @@ struct TubePacks {
     uint32_t tube = across ? id % tubes : id / pixels_in_tube;
     uint32_t row = across ? id / tubes : id % pixels_in_tube;
     if (alternating && tube % 2 == 1 && !across) row = pixels_in_tube - 1 - row;
-    if (front_first) tube = tube / 8 * 8 + tube % 4 * 2 + tube % 8 / 4;
-    const uint32_t pack = tube / 8;
+    const uint32_t pack = tube / tubes_in_pack;
+    if (const uint32_t half = tubes_in_pack / 2; front_first)
+      tube = pack * tubes_in_pack + tube % half * 2 + tube % tubes_in_pack / half;
     const double lean = lean_degrees * std::numbers::pi / 180;
     const double height = (row + up - pixels_in_tube / 2.0) * pixel_height;
     const double x = (tube + aside - tubes / 3.0) * pitch + pack * gap + height * std::sin(lean);

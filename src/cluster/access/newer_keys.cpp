@@ -1,5 +1,7 @@
 #include "cluster/access/newer_keys.hpp"
 
+#include <fmt/core.h>
+
 #include <map>
 
 #include "model/instrument/makeup.hpp"
@@ -18,6 +20,8 @@ std::map<std::string, toml::table*> homes_of_keys(toml::table& file) {
     const std::string name = (*instrument)["name"].value_or("");
     homes["instrument " + name] = instrument;
     homes["parts of " + name] = file["client"]["sensors"][name].as_table();
+    for (size_t at = 0; toml::table* bank = (*instrument)["bank"][at].as_table(); ++at)
+      homes[fmt::format("bank {} {}", name, at)] = bank;
   }
   return homes;
 }
@@ -39,6 +43,9 @@ void set_newer_keys_apart(toml::table& file, const Facility& facility) {
     return true;
   };
   set_apart("cluster", "archive_term_entries");
+  for (const auto& [name, home] : homes) {
+    if (name.starts_with("bank ")) set_apart(name, "pixel_size");
+  }
   for (const Instrument& instrument : facility.instruments) {
     for (const char* key : {"pulse_clock_lead_s", "pulse_hz_tolerance_ppm", "emission_delay_us"})
       set_apart("instrument " + instrument.name, key);

@@ -87,6 +87,8 @@ struct Bank {
   /// How motors have moved it from its placement, in this order: metres along the beam, degrees
   /// upward about the sample, and degrees to the left about it.
   std::array<double, 3> arm{};
+  /// Of each pixel's face, or 0 if not stated. See `SolidAngles`.
+  double pixel_area_m2 = 0;
 
   uint32_t pixels() const { return width * height; }
   PixelGrid grid() const { return {width, height, id_order}; }

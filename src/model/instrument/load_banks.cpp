@@ -129,6 +129,12 @@ Calibration load_calibration(const StrictTable& table) {
   return calibration;
 }
 
+double load_pixel_area(const StrictTable& table) {
+  if (!table.has("pixel_size")) return 0;
+  const std::vector<double> sides = table.numbers("pixel_size", 2, 1e-7, 1);
+  return sides[0] * sides[1];
+}
+
 TableSource load_groups(const StrictTable& table) {
   return table.has("group_file") ? TableSource{table.path("group_file")} : TableSource();
 }
@@ -172,6 +178,7 @@ Bank load_bank(const StrictTable& table, const Instrument& instrument) {
   bank.placement = load_placement(table);
   bank.calibration = load_calibration(table);
   bank.groups = load_groups(table);
+  bank.pixel_area_m2 = load_pixel_area(table);
   return bank;
 }
 

@@ -17,6 +17,7 @@ inline constexpr const char* kDefaultSensorSource = "sample";
 double load_distance(const StrictTable& table, std::string_view key);
 Placement load_placement(const StrictTable& table);
 Calibration load_calibration(const StrictTable& table);
+double load_pixel_area(const StrictTable& table);
 TableSource load_groups(const StrictTable& table);
 
 /// A list whose items are single ids or [first, last] pairs.

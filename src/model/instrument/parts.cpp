@@ -125,6 +125,10 @@ void apply_place(Instrument& instrument, const PartInput& part) {
   placement.positions.values = part.table;
 }
 
+void apply_size(Instrument& instrument, const PartInput& part) {
+  instrument.banks[bank_named(instrument, part.name)].pixel_area_m2 = load_pixel_area(part.keys);
+}
+
 PixelTable read_positions(const Instrument& instrument, uint32_t bank) {
   const TableRules rules = rules_of(instrument.banks[bank].placement.positions.path);
   return make_table(read_position_file(instrument, bank, rules));
@@ -204,6 +208,12 @@ std::span<const PartKind> part_kinds() {
        .least_value = -kMaxDistanceM,
        .read_file = read_positions,
        .outdates = "calibration"},
+      {.name = "size",
+       .list = "bank",
+       .keys = {"pixel_size"},
+       .apply = apply_size,
+       .is_optional = true,
+       .level = kLevel4},
       {.name = "calibration",
        .list = "bank",
        .keys = {"difc", "difc_file"},

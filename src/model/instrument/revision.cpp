@@ -161,7 +161,10 @@ std::optional<std::string> check_parts(const Instrument& first, const Parts& par
 
 std::optional<std::string> check_level_for(const Parts& parts, Level level) {
   for (const PartKind& kind : part_kinds()) {
-    if (kind.level <= level || !parts.contains(std::string(kind.name))) continue;
+    const auto is_of_kind = [&](std::string_view name) {
+      return name.substr(0, name.find('/')) == kind.name;
+    };
+    if (kind.level <= level || std::ranges::none_of(parts | std::views::keys, is_of_kind)) continue;
     return fmt::format("'{}' needs format level {}; run `halvard level --raise`", kind.keys.front(),
                        kind.level);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <ranges>
 
 namespace halvard {
 namespace {
@@ -19,6 +21,11 @@ constexpr double kPlainlyEven = 0.05;
 constexpr double kLeastTolerance = 0.01;
 constexpr double kMostTolerance = 0.25;
 constexpr double kMostUneven = 0.5;
+
+/// Pixels are of one layer if their depths differ by less than this part of the shortest step.
+constexpr double kLayerDepth = 0.25;
+/// By what part of a step the layers may miss the places at which they share it equally.
+constexpr double kEqualShares = 0.025;
 
 /// Of the angle between a pixel's sides.
 constexpr double kLeastSine = 0.3;
@@ -43,6 +50,10 @@ Position cross(const Position& a, const Position& b) {
 
 double norm(const Position& a) {
   return std::sqrt(dot(a, a));
+}
+
+bool span_area(const Position& a, const Position& b) {
+  return norm(cross(a, b)) >= kLeastSine * norm(a) * norm(b);
 }
 
 /// The value that this part of them is below.
@@ -114,17 +125,6 @@ struct SolidAngles::Line {
     return std::max(pattern.tolerance * length, std::min(1.5 * rounding, length / 3));
   }
 
-  /// If pairs of pixels lie in one plane with gaps between them, how many would fill that step.
-  double pairs_in(const Position& pitch, double unevenness) const {
-    const Position whole = without_slide(pitch);
-    const Position own = step(0, nearer());
-    const bool is_flat = norm(cross(own, whole)) < 0.1 * norm(own) * norm(whole);
-    const double gap = norm(whole) - 2 * norm(own);
-    const bool has_gap =
-        gap > std::max(1.5 * rounding, (kLeastTolerance + 4 * unevenness) * norm(whole));
-    return is_flat && has_gap && norm(own) > 0.1 * norm(whole) ? norm(whole) / norm(own) : 0;
-  }
-
   /// The mean step of the even stretch around the pixel.
   Position pitch(const Pattern& pattern) const {
     const int stride = pattern.stride;
@@ -169,6 +169,78 @@ struct SolidAngles::Line {
     return std::max({ahead, behind, 1});
   }
 
+  /// The direction in which the line goes on past the pixel, with a length of 1. It is NaN if the
+  /// places lie neither evenly nor nearly straight.
+  Position course(const Pattern& pattern) const {
+    Position way = without_slide(pitch(pattern));
+    if (norm(way) > 0) return over(way, norm(way));
+    const int first = -std::min(before, kMostStride);
+    const int last = std::min(after, kMostStride);
+    way = step(first, last);
+    for (int other = first; other < last; ++other) {
+      if (!(dot(step(other, other + 1), way) > 0)) return kNoStep;
+    }
+    return over(way, norm(way));
+  }
+
+  /// The step to the nearest pixel of its own layer, shared among those that stand along it. No gap
+  /// is in that step unless they stand unequally, and it is then NaN.
+  Position step_in_pack(const Position& way) const {
+    const auto others =
+        std::views::iota(-std::min(before, kLayersReach), std::min(after, kLayersReach) + 1);
+    double nearest = HUGE_VAL;
+    for (const int other : others) {
+      if (other != 0) nearest = std::min(nearest, norm(step(0, other)));
+    }
+    Position whole{HUGE_VAL, 0, 0};
+    for (const int other : others) {
+      const Position to = step(0, other);
+      if (other != 0 && norm(cross(to, way)) < kLayerDepth * nearest && norm(to) < norm(whole))
+        whole = to;
+    }
+    const double length = norm(whole);
+    if (length == HUGE_VAL) return kNoStep;
+    const double slack = kEqualShares + rounding / length;
+    std::vector<double> parts;
+    for (const int other : others) {
+      const Position to = over(step(0, other), length);
+      const double part = dot(to, whole) / length;
+      if (part > -slack && part < 1 - slack && norm(cross(to, whole)) <= kDeepestLayer * length)
+        parts.push_back(part);
+    }
+    std::ranges::sort(parts);
+    const auto count = static_cast<double>(parts.size());
+    for (size_t at = 0; at < parts.size() && parts.back() > slack; ++at) {
+      if (std::abs(parts[at] - static_cast<double>(at) / count) > slack) return kNoStep;
+    }
+    return over(whole, count);
+  }
+
+  /// The pixel's side in this direction.
+  Position side(const Pattern& pattern) const {
+    const auto is_even = [&](int stride) {
+      const double length = norm(step(0, has(stride) ? stride : -stride));
+      return unevenness(evenest(stride), stride) * length <= slack_of(pattern, length);
+    };
+    const bool has_steps = has(pattern.stride) || has(-pattern.stride);
+    if (pattern.bend > 0 || before + after == 1 ||
+        (!pattern.spans_gaps && has_steps && is_even(pattern.stride)))
+      return over(pitch(pattern), pattern.layers);
+    const Position way = course(pattern);
+    const auto is_near_usual = [&](double width) {
+      return std::abs(width - pattern.width) <= kMostTolerance * pattern.width;
+    };
+    if (const Position inner = step_in_pack(way); is_near_usual(norm(inner))) {
+      const bool is_rounded = std::abs(norm(inner) - pattern.width) <= 1.5 * rounding;
+      return is_rounded || !pattern.spans_gaps ? over(inner, norm(inner) / pattern.width) : inner;
+    }
+    for (const int other : {-1, 1}) {
+      if (has(other) && is_near_usual(std::abs(dot(step(0, other), way))))
+        return over(way, 1 / pattern.width);
+    }
+    return kNoStep;
+  }
+
   const Position* own = nullptr;
   ptrdiff_t spacing = 1;
   int before = 0;
@@ -208,8 +280,11 @@ bool SolidAngles::has_lines_side_by_side() const {
   std::vector<double> moves;
   for (const size_t index : sample()) {
     const Line line = judged_line_at(index, /*across=*/true);
-    const Position side = over(line.without_slide(line.pitch(patterns_[1])), patterns_[1].layers);
-    if (std::isnan(of(static_cast<uint32_t>(index)) + side[0])) return false;
+    Position side = line.without_slide(line.side(patterns_[1]));
+    if (std::isnan(side[0]))
+      side = over(line.without_slide(line.pitch(patterns_[1])), patterns_[1].layers);
+    const Position along = judged_line_at(index, /*across=*/false).pitch(patterns_[0]);
+    if (!span_area(along, side)) return false;
     if (line.has(1)) moves.push_back(std::abs(dot(line.step(0, 1), side)) / dot(side, side));
   }
   return !moves.empty() && quantile(std::move(moves), 0.25) > 0.25;
@@ -217,7 +292,7 @@ bool SolidAngles::has_lines_side_by_side() const {
 
 void SolidAngles::lay_out(uint32_t length) {
   length_ = length;
-  if (!has_area()) return;
+  if (!has_lines()) return;
   is_reversed_.assign(places_.size() / length, false);
   for (size_t line = 1; line < is_reversed_.size(); ++line) {
     const std::span own = std::span(places_).subspan(line * length, length);
@@ -283,12 +358,33 @@ SolidAngles::Pattern SolidAngles::pattern_of(bool across) const {
   if (stride == 1 && bent > kPlainlyEven && bent < 1 && rough < 0.8 * bent) pattern.bend = bent;
   if (pattern.bend > 0) return pattern;
   pattern.layers = usual(0.5, [&](const Line& line) { return line.sharing(line.pitch(pattern)); });
-  if (stride == 2) {
-    pattern.layers = std::max(pattern.layers, usual(0.5, [&](const Line& line) {
-                                return line.pairs_in(line.pitch(pattern), least);
-                              }));
-  }
+  look_for_gaps(pattern, across);
   return pattern;
+}
+
+void SolidAngles::look_for_gaps(Pattern& pattern, bool across) const {
+  std::vector<double> widths;
+  std::vector<double> shortfalls;
+  const std::vector<size_t> picks = sample();
+  for (const size_t index : picks) {
+    const Line line = judged_line_at(index, across);
+    const double width = norm(line.step_in_pack(line.course(pattern)));
+    if (std::isnan(width)) continue;
+    widths.push_back(width);
+    const double share = norm(line.without_slide(line.pitch(pattern))) / pattern.layers;
+    shortfalls.push_back(std::isnan(share) ? HUGE_VAL : share - width);
+  }
+  if (widths.size() < picks.size() / 2 || widths.empty()) {
+    std::tie(pattern.width, pattern.spans_gaps) = std::pair(NAN, true);
+    return;
+  }
+  const double usual = quantile(widths, 0.5);
+  const double slack = std::max(1.5 * rounding_, kLeastTolerance * usual);
+  std::erase_if(widths, [&](double width) { return std::abs(width - usual) > slack; });
+  pattern.width = std::reduce(widths.begin(), widths.end()) / static_cast<double>(widths.size());
+  // The nearer of two neighbours is a little too near wherever places are rough.
+  const double noise = std::min(pattern.tolerance, kPlainlyEven) * usual;
+  pattern.spans_gaps = quantile(std::move(shortfalls), 0.5) > std::max(0.9 * rounding_, noise);
 }
 
 std::array<Position, 2> SolidAngles::sides_of(uint32_t position) const {
@@ -296,28 +392,40 @@ std::array<Position, 2> SolidAngles::sides_of(uint32_t position) const {
     const PixelGrid grid = bank_.grid();
     const auto [column, row] = grid.cell_of(position);
     const auto step_to = [&, own = geometry_.at(position).position](PixelGrid::Cell cell) {
+      if (cell.column >= bank_.width || cell.row >= bank_.height) return kNoStep;
       return minus(geometry_.at(grid.position_of(cell)).position, own);
     };
     return {step_to({column > 0 ? column - 1 : 1, row}), step_to({column, row > 0 ? row - 1 : 1})};
+  }
+  if (!has_lines()) {
+    const Line tube = line_at(position, /*across=*/length_ == 1);
+    return {tube.course({}), kNoStep};
   }
   const uint32_t along = position % length_;
   const size_t index =
       is_reversed_[position / length_] ? position - along + (length_ - 1 - along) : position;
   const auto side = [&](bool across) {
+    const Line line = judged_line_at(index, across);
     const Pattern& pattern = patterns_[across ? 1 : 0];
-    return over(judged_line_at(index, across).pitch(pattern), pattern.layers);
+    const Position found = line.side(pattern);
+    return bank_.pixel_area_m2 > 0 && std::isnan(found[0]) ? line.course(pattern) : found;
   };
   const std::array sides{side(false), side(true)};
-  if (norm(cross(sides[0], sides[1])) < kLeastSine * norm(sides[0]) * norm(sides[1]))
-    return {kNoStep, kNoStep};
-  return sides;
+  if (span_area(sides[0], sides[1])) return sides;
+  return {std::isnan(sides[0][0]) ? sides[1] : sides[0], kNoStep};
 }
 
 double SolidAngles::of(uint32_t position) const {
   const auto [along, across] = sides_of(position);
   const PixelGeometry pixel = geometry_.at(position);
-  return std::abs(dot(pixel.position, cross(along, across))) /
-         (pixel.l2_m * pixel.l2_m * pixel.l2_m);
+  const double cube = pixel.l2_m * pixel.l2_m * pixel.l2_m;
+  const Position face = cross(along, across);
+  if (bank_.pixel_area_m2 == 0) return std::abs(dot(pixel.position, face)) / cube;
+  if (norm(face) > 0)
+    return bank_.pixel_area_m2 * std::abs(dot(pixel.position, face)) / norm(face) / cube;
+  // A tube with no surface around it shows the sample its whole width.
+  const Position& tube = norm(along) > 0 ? along : across;
+  return bank_.pixel_area_m2 * norm(cross(pixel.position, tube)) / norm(tube) / cube;
 }
 
 }  // namespace halvard

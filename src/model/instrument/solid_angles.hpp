@@ -1,7 +1,7 @@
 #pragma once
 
-// A description gives only the centres of pixels. They are taken to tile their bank's surface, so
-// each is as large as the pitch of the rows and the columns around it.
+// Unless a bank states its pixels' size, those of a pack are taken to touch, so each is as large as
+// the pitch of the rows and the columns around it. Either way it lies in its neighbours' surface.
 
 #include <optional>
 #include <vector>
@@ -17,10 +17,10 @@ class SolidAngles {
   /// The bank has places. Both outlive this.
   SolidAngles(const Bank& bank, const BankGeometry& geometry);
 
-  /// Whether it has at least two lines of at least two pixels.
-  bool has_area() const { return length_ >= 2 && length_ < bank_.pixels(); }
-  /// In steradians, for a bank that `has_area`. It is NaN if the places around the pixel do not
-  /// lie in even rows and columns.
+  /// Whether it states its pixels' size, or has at least two lines of at least two pixels.
+  bool has_area() const { return bank_.pixel_area_m2 > 0 || has_lines(); }
+  /// In steradians, for a bank that `has_area`. It is NaN if the places around the pixel leave it
+  /// open.
   double of(uint32_t position) const;
 
  private:
@@ -36,20 +36,27 @@ class SolidAngles {
     double unevenness = 0;
     /// The same, if that is because the line bends steadily, and otherwise 0.
     double bend = 0;
+    /// The usual side of a pixel within a pack, in metres. It is NaN if the places do not tell.
+    double width = 0;
+    /// Whether packs are so small that even steps span their gaps.
+    bool spans_gaps = false;
   };
   struct Line;
 
+  bool has_lines() const { return length_ >= 2 && length_ < bank_.pixels(); }
   /// Takes the list of places to be lines of that length.
   void lay_out(uint32_t length);
-  /// Whether they are even, and not parts of rows that lie behind or beyond each other.
+  /// Whether they span an area, and are not parts of rows that lie behind or beyond each other.
   bool has_lines_side_by_side() const;
   /// The line of ids through that index of `places_`, or the one across those.
   Line line_at(size_t index, bool across) const;
   /// The same. Across the tubes, it passes over how far each is slid along itself.
   Line judged_line_at(size_t index, bool across) const;
   Pattern pattern_of(bool across) const;
+  void look_for_gaps(Pattern& pattern, bool across) const;
   std::vector<size_t> sample() const;
-  /// The two sides of a pixel.
+  /// The two sides of a pixel, of which either may be NaN. If the bank states their size, only
+  /// their directions hold.
   std::array<Position, 2> sides_of(uint32_t position) const;
 
   const Bank& bank_;

@@ -42,9 +42,8 @@ void check_size_of_pixel(const Bank& bank, uint32_t id, double solid_angle) {
   if (std::isnan(solid_angle)) {
     throw Error(
         "the size of pixel {} is not known, since the places around it do not lie in even rows and "
-        "columns; check the 'position_file', 'id_order', 'width' and 'height' of bank '{}', or "
-        "mask "
-        "such pixels",
+        "columns, or do not tell a gap from a wide tube; give bank '{}' a 'pixel_size', check its "
+        "'position_file', 'id_order', 'width' and 'height', or mask such pixels",
         id, bank.name);
   }
   if (solid_angle > kLeastSolidAngle) return;
@@ -129,7 +128,7 @@ void Acceptance::add_pixels(const HistogramSpec& spec, const Tile& tile,
     const BankGeometry geometry(*described_, number);
     const SolidAngles solid_angles(bank, geometry);
     if (!solid_angles.has_area())
-      throw Error("bank '{}' is a single line, so the size of its pixels is not known", bank.name);
+      throw Error("bank '{}' is a single line, so its pixels need a 'pixel_size'", bank.name);
     const std::vector<uint32_t> ids = pixel_ids(bank);
     for (uint32_t at = 0; at < ids.size(); ++at) {
       if (holds_id(mask, ids[at]) || !(region.empty() || holds_id(region, ids[at]))) continue;
