@@ -54,7 +54,23 @@ A landmark beyond the log's end is then absent, and silent sources' streams are 
 - Timing's own stream was the first idea, but is too little. With three hosts, an archiver may hold a bank's stripes and no timing. A source saves nothing before its join is in the timing stream, so its stream is as good a witness.
 - The frame stream is no witness. A root can make frames from entries that the copy had, in a log that may be the wrong one.
 
-The finding is not saved. An archiver still waits for timing's next entry if none of its sources' streams has forked, or if it dies between setting them aside and saving its list of deletions. Both cases are known from reading only.
+That finding is not saved. So an archiver still waited for timing's next entry if none of its sources' streams had forked, or if it died between setting them aside and saving its list of deletions.
+Both cases were known from reading only. `IdleAfterRestoreTest` then showed the wait, for a spare with an undone order and for keepers with a silent source's undone entry.
+
+| option | why, or why not |
+| --- | --- |
+| Archivers tell each other that they have seen a fork. | The finding must not outlive the next restore, so it could only be kept in memory. One more full stop would lose it. |
+| Go by `writer_from`: the log has passed the first entry of the landmark's writer. | It holds only for orders of level 4, and only if the new history has come that far. |
+| Each archiver saves landmarks of timing. | Every archiver would read every instrument's timing for good, and old archives have none. |
+| Compare times. **Chosen.** | All of a copy's entries are older than anything that came after it. It needs nobody else, and survives any restart. |
+
+So `TimingWatch` also reads timing's last entry. The instrument has gone on if ingest took that later than the archive's last entry of a source, or later than the list of deletions was last saved.
+Stripes already went by such a comparison. The list is never saved while it is unchecked, so its time is that of the history that gave the orders.
+
+No answer rests on the clocks. What the log lacks is not of its history whenever it is set aside, and each landmark is still looked up. A clock that is ahead brings the old wait back.
+One that is behind by more than the time from the backup to the undone thing takes away an operator's chance to notice a wrong log before anything is moved.
+
+The wait also stays for a list that 69582fe8 saved, which has no time. The status says what it waits for, and the log keeps the events meanwhile.
 
 ## Folding
 

@@ -234,6 +234,90 @@ TEST_F(RestoreTest, ADeletionThatARestoreUndidIsForgottenEvenIfItsPulsesRecur) {
   }
 }
 
+/// The archivers start after a restore, when timing has stopped, and none has an entry that
+/// the log contradicts.
+class IdleAfterRestoreTest : public RestoreTest {
+ protected:
+  static constexpr int64_t kDayNs = 86'400'000'000'000;
+
+  /// Appends a record to a source's stream, which ingest took so many days from now. Clocks here
+  /// differ by hours.
+  void add_record(Site& site, const std::string& stream, int64_t days) {
+    std::vector<log::Entry>& entries = site.story.streams[stream];
+    const Record last = decode<Record>(entries.back().head).value();
+    const Record record{.closed = last.closed,
+                        .signed_off = last.signed_off,
+                        .received_ns = archiver_envs[0]->wall_ns() + days * kDayNs};
+    entries.push_back({.reach = entries.back().reach, .head = encode(record)});
+    site.commit();
+  }
+
+  /// The spare knows an order that was given just now, in a history that went much further.
+  void return_with_an_undone_order(int64_t timing_days) {
+    ASSERT_TRUE(archive_runs({5}));
+    const Pulse next = order_to_delete(1).end;
+    ASSERT_TRUE(
+        give({.run = 2, .begin = next, .end = next + 99, .landmark = {{{1000}, 77}}}, 2).done);
+    for (const Address& archiver : archivers) world.kill(archiver);
+    world.restart(archivers[0]);
+    add_record(*this, timing, timing_days);
+    restart_all();
+  }
+
+  /// The keepers have one more entry of the bank than the log, which was taken just now.
+  void return_with_an_undone_entry(int64_t timing_days) {
+    ASSERT_TRUE(archive_runs({5}));
+    Site undone;
+    undone.story.run(5);
+    undone.story.streams = story.streams;
+    add_record(undone, kBank, 0);
+    ASSERT_TRUE(undone.trimmed());
+    add_record(*this, timing, timing_days);
+    for (const size_t keeper : {0, 1}) restart_with(keeper, undone.disks.at(keeper));
+    world.run_for(10s);
+  }
+
+  bool waits_for_timing(size_t archiver) {
+    return testing::Value(problems(archiver),
+                          testing::Contains(testing::HasSubstr("timing's next pulse")));
+  }
+
+  std::string timing = instrument.stream_of(kTimingSource);
+};
+
+TEST_F(IdleAfterRestoreTest, AnOrderThatIsOlderThanTimingsLastEntryIsForgotten) {
+  return_with_an_undone_order(1);
+  EXPECT_TRUE(calm());
+  for (const Disk& disk : disks) EXPECT_TRUE(load_deletions(*disk, "archive", "story").all.empty());
+}
+
+TEST_F(IdleAfterRestoreTest, AnOrderStaysWhileTheLogMayBeTheWrongOne) {
+  return_with_an_undone_order(-1);
+  EXPECT_FALSE(calm());
+  EXPECT_TRUE(waits_for_timing(2));
+  EXPECT_EQ(load_deletions(*disks[2], "archive", "story").all.size(), 1U);
+  add_record(*this, timing, -1);
+  EXPECT_TRUE(calm());
+}
+
+TEST_F(IdleAfterRestoreTest, ASilentSourcesEntryThatIsOlderThanTimingsLastIsSetAside) {
+  return_with_an_undone_entry(1);
+  for (const size_t keeper : {0, 1}) {
+    EXPECT_EQ(claimed(keeper), (log::Ranges{{{0}, {story.streams[kBank].size()}}}));
+    EXPECT_FALSE(waits_for_timing(keeper));
+  }
+  EXPECT_TRUE(recounts(1));
+}
+
+TEST_F(IdleAfterRestoreTest, ASilentSourcesEntryStaysWhileTheLogMayBeTheWrongOne) {
+  return_with_an_undone_entry(-1);
+  const Offset undone{story.streams[kBank].size()};
+  EXPECT_TRUE(waits_for_timing(0) && log::contains(claimed(0), undone));
+  add_record(*this, timing, -1);
+  world.run_for(10s);
+  EXPECT_FALSE(waits_for_timing(0) || log::contains(claimed(0), undone));
+}
+
 TEST_F(RestoreTest, AnotherHistoryThatEndsBeforeTheLogBeginsIsSetAside) {
   ASSERT_TRUE(archive_runs({10, 15}));
   Site other;

@@ -159,7 +159,9 @@ class Archiver : public Role {
     for (const auto& [instrument, deleter] : deleters_) {
       if (!deleter.checked()) {
         report.problems.push_back(fmt::format(
-            "It has not found its deletions of {} in the log's history yet.", instrument));
+            "It has not found its deletions of {} in the log's history yet. After a restore it "
+            "waits for timing's next pulse, and the log keeps the events that they cover.",
+            instrument));
       }
       const std::string& failure = deleter.failure();
       if (failure.empty()) continue;

@@ -7,6 +7,7 @@
 
 #include "formats/summary_stream.hpp"
 #include "model/shares/stripe_names.hpp"
+#include "runtime/wall_clock_uses.hpp"
 #include "storage/archive/deletion_summary.hpp"
 
 namespace halvard::archive {
@@ -153,18 +154,22 @@ void Deleter::check_next() {
   using Finding = log::LandmarkCheck::Finding;
   check_.reset();
   earlier_check_.reset();
+  timing_watch_.reset();
   if (checked()) return due_ ? start() : void();
   const log::Landmark latest = *unchecked_.rbegin();
-  check_.emplace(log_, instrument_.stream_of(kTimingSource), latest,
-                 [this, latest](Finding finding) {
-                   if (finding == Finding::kBeyondEnd && !forked_) return check_before(latest);
-                   if (finding == Finding::kAbsent || finding == Finding::kBeyondEnd) {
-                     forget([&latest](const Deletion& one) { return one.landmark == latest; });
-                   }
-                   unchecked_.erase(latest);
-                   if (finding == Finding::kPresent) unchecked_.clear();
-                   check_next();
-                 });
+  check_.emplace(
+      log_, instrument_.stream_of(kTimingSource), latest, [this, latest](Finding finding) {
+        if (finding == Finding::kBeyondEnd && !forked_) {
+          timing_watch_.emplace(log_, instrument_, deletions_.saved_ns, [this] { note_fork(); });
+          return check_before(latest);
+        }
+        if (finding == Finding::kAbsent || finding == Finding::kBeyondEnd) {
+          forget([&latest](const Deletion& one) { return one.landmark == latest; });
+        }
+        unchecked_.erase(latest);
+        if (finding == Finding::kPresent) unchecked_.clear();
+        check_next();
+      });
 }
 
 void Deleter::check_before(log::Landmark later) {
@@ -225,6 +230,7 @@ void Deleter::on_change() {
 
 void Deleter::start() {
   due_ = false;
+  deletions_.saved_ns = label_ns(env_);
   const auto job = std::make_shared<Job>(Job{directory_, grounds_, instrument_.name, deletions_});
   for (const Deletion& order : deletions_.pending) job->orders.insert(order.key());
   std::vector<Deletion> every;

@@ -5,6 +5,7 @@
 #include "storage/archive/deletion_walk.hpp"
 #include "storage/archive/directory.hpp"
 #include "storage/archive/messages.hpp"
+#include "storage/archive/timing_watch.hpp"
 
 namespace halvard::archive {
 
@@ -76,6 +77,7 @@ class Deleter {
   std::set<log::Landmark> unchecked_;
   std::optional<log::LandmarkCheck> check_;
   std::optional<log::LandmarkCheck> earlier_check_;
+  std::optional<TimingWatch> timing_watch_;
   std::optional<log::Landmark> present_;
   bool forked_ = false;
   uint64_t freed_bytes_ = 0;

@@ -150,7 +150,9 @@ struct Deletions {
   /// The `fingerprint` of each of the last batches of late events that this archive has deleted. A
   /// restore undoes their order, and the restored log may still have them.
   std::vector<uint64_t> late_batches;
-  MSGPACK_DEFINE(all, pending, walked, edges, removed, late_batches)
+  /// Every order had been given by this time. It is 0 if 69582fe8 saved the list.
+  int64_t saved_ns = 0;
+  MSGPACK_DEFINE(all, pending, walked, edges, removed, late_batches, saved_ns)
 
   /// Returns whether that changes the list. What it deletes beyond the others is then pending.
   bool add(const Deletion& deletion);

@@ -118,15 +118,11 @@ void HistoryCheck::note_no_verdict(OffsetRange offsets) {
 void HistoryCheck::watch_timing() {
   timing_went_on_ = timing_went_on_ || stream_.deleter.has_forked();
   if (done_ || timing_went_on_) {
-    timing_survey_.reset();
-    timing_reader_.reset();
-  } else if (log_end_ && *log_end_ < end_ && !timing_survey_) {
-    const std::string timing = stream_.instrument.stream_of(kTimingSource);
-    timing_survey_ = stream_.context.log.survey(timing, [this, timing](Offset end) {
-      timing_reader_ = stream_.context.log.read(
-          {.stream = timing, .from = end, .background = true},
-          [this](const log::Delivery& /*entry*/) { timing_went_on_ = true; });
-    });
+    timing_watch_.reset();
+  } else if (last_ && !timing_watch_) {
+    timing_watch_.emplace(stream_.context.log, stream_.instrument,
+                          follows_timing(stream_) ? received_ns_of(last_->head) : 0,
+                          [this] { timing_went_on_ = true; });
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/archive/timing_watch.hpp"
 #include "storage/archive/waymarks.hpp"
 
 namespace halvard::archive {
@@ -48,8 +49,7 @@ class HistoryCheck {
   std::optional<Offset> log_end_;
   /// The last of those entries, once it is known to lie beyond the log's.
   std::optional<log::Entry> last_;
-  std::shared_ptr<void> timing_survey_;
-  std::unique_ptr<log::Reader> timing_reader_;
+  std::optional<TimingWatch> timing_watch_;
   /// Whether the instrument's timing stream has gone on from the restore.
   bool timing_went_on_ = false;
   /// The entry before this has been seen to agree, and that at `differs_` is of another history.

@@ -290,7 +290,8 @@ void StreamKeeper::add_to(Report& report) const {
         name));
   } else if (!check_.done()) {
     problems.push_back(fmt::format(
-        "It has {} entries of {} and the log has {}. It shows them once they are found to agree.",
+        "It has {} entries of {} and the log has {}. It shows them once they are found to agree. "
+        "After a restore it waits for timing's next pulse, and then sets the newer ones aside.",
         stream_.files.end(), name, kept->end));
   }
   if (!follower_.failure().empty()) {
