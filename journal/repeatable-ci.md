@@ -76,6 +76,9 @@ It then reaches more than the 10 s from nothing did: 651 edges against 437 for `
 | The release build joins folders on every machine | [About two thirds](build-time.md) of the time to compile `src/`. What CI tests is what the scripts build, and clang-tidy still reads each file alone. |
 | ASan's chain gets 24 jobs instead of 16 | It ended 236 s after all others, on half of the cores. Not measured. |
 | 16 process tests at once instead of 12 | See above. Not measured. |
+| ASan keeps two frames of each allocation's stack in the unit tests | One storm took 9.0 and 10.1 s of CPU against 10.8 and 11.4, side by side. A planted leak and a use after free were still found. A smaller quarantine gained nothing more, and never giving memory back gained 6%. |
+
+A storm's profile is flat, with no function over 8%, so the simulator has no cheap gain either. Under ASan, 55% of the time is in the instrumented code itself, and 29% in the sanitizer's library.
 
 Clang for the sanitizers is still the largest saving in sight. It was not taken, since its UBSan has more checks and it may order arguments differently, so every simulation would have to be run under it first.
 Whether these changes reach 25 minutes from a cold cache is not known. CI now prints each job's processor time, which will say what to cut next.
