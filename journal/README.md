@@ -170,6 +170,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Playing real samples](samples.md)
 - [A file for every run](automatic-files.md)
 - [The Kafka bridge counts its producers' messages](kafka-producers.md)
+- [Kafka's odd producers](kafka-odd-producers.md)
 - [The Kafka bridge's clocks are declared](kafka-declared-clocks.md)
 - [Where the bridge's client and Kafka differed](kafka-client.md)
 

@@ -1,22 +1,30 @@
 # Open bugs in the bridge's handling of producers
 
-A facility in real time, with its own record of the truth, was played against the bridge of 0.5.0 ([its design](../kafka-producers.md)). None of these is mended; [constant ids](kafka-listed-constant-id.md) and [a give-up that marked the future](kafka-give-up-marks-the-future.md) are. The causes are from reading the code. Seven have a test in `tests/kafka/test_open_bugs.py`, which fills the topics before the bridge starts. Six of those were seen to pass with the trigger taken out; the late producer's was not tried so.
+A facility in real time, with its own record of the truth, was played against the bridge of 0.5.0 ([its design](../kafka-producers.md)). Each section says whether it is mended, and [another entry](../kafka-odd-producers.md) says how. [Constant ids](kafka-listed-constant-id.md) and [a give-up that marked the future](kafka-give-up-marks-the-future.md) have their own notes. The causes are from reading the code. Seven had a test that fills the topics before the bridge starts. Six of those were seen to pass with the trigger taken out; the late producer's was not tried so.
 
 Unless a section says otherwise: 60 Hz, `disorder_ms = 300`, a run of pulses 120 to 359, one numbered producer for each of two banks and a monitor, and a producer of pu00s with 0.25 uAh a pulse. "Listed" means that the file has a `[[producer]]` for each. The numbers are from the first, real-time runs.
 
 ## A leap past a stall
 
+Mended: a silence is filled with IDs for as long as producers are waited for.
+
 **Valid events are in no bin, though tallied as late.** There is no `timing` topic. Two listed producers hold their messages from pulse 300 to 4,500. The monitor is quiet until 4,300, and so speaks first. The leap is over a minute, too long to be filled with pulse IDs, though listed producers are still waited for in it. Their 39,593 events (89%) then come with no id missing, well within `give_up_ms`, and are late and `undeclared`. A run from 120 to 4,599 has 480 pulses for 4,480, and no gap. 0.4.0 also keeps these events out of the run, but gives it an omission.
 
 ## Dropped vetoes
+
+Mended: pu00s are counted, and a hole is a gap in timing.
 
 **A wrong answer with no mark. 0.4.0 has it too.** A second producer sends numbered pu00s with only vetoes. It drops those of pulses 200 to 259, which all had a veto, and its ids show the hole. The run has 1,245 counts and 60 uAh for 911 and 45, with no gap, omission, `presumed` or report. `Roster::find` ignores the ids of timing.
 
 ## A late producer of vetoes
 
+Mended: it can be listed, and timing is `presumed` unless all its producers are.
+
 **A wrong answer with no mark. 0.4.0 has it too.** The same producer drops nothing, but is first heard at pulse 400, after the run has finished. The run has 1,245 counts for 911, and only the bridge's output says `late`. `[[producer]]` cannot list a producer of pu00s, and timing is never in `presumed`, so a fully listed file gives a record that claims to presume nothing.
 
 ## A dropped straggler
+
+Mended: the gap has all of `disorder_ms` on each side.
 
 **A wrong count, marked only as `presumed`. 0.4.0 sees no drops at all, and was not run.** A listed producer's first message out of order, sent at pulse 240 with 500 events of pulse 228, is dropped. The gap is 238 to 243, so the run has 1,214 counts for 1,714. The margin around a hole is as much as the producer has ever been out of order, which is a guess. An earlier build took `disorder_ms`. With learnt producers every pulse is `presumed`, so there the mark says nothing.
 
@@ -25,6 +33,8 @@ Unless a section says otherwise: 60 Hz, `disorder_ms = 300`, a run of pulses 120
 **A regression: 0.4.0 is exact.** An unnumbered producer moves from partition 0 to 1 at pulse 60, as after a restart with a new key. It is waited for on each partition that it has used, so the run waits. That was watched for 18 s. By the code it lasts until `give_up_ms`, with pulses lost past the 4,096 open ones, and ends in a gap.
 
 ## A sparse producer of vetoes
+
+Mended: it is not waited for, and timing is `presumed`.
 
 **A regression: 0.4.0 is exact at once.** A producer sends a pu00 only when it vetoes, at pulses 50 to 52. It is then waited for as timing, so no pulse is numbered and the run does not begin. That was watched for 25 s. By the manual it lasts for `give_up_ms`, ten minutes, and again after each later veto. No key exempts it.
 
@@ -38,6 +48,8 @@ Unless a section says otherwise: 60 Hz, `disorder_ms = 300`, a run of pulses 120
 
 ## An empty message
 
+Mended: its id fills its hole.
+
 **A regression: 0.4.0 has no gap**, though it gave the time of 0 an omission. An ev44 with no `reference_time`, or with no events and a time of 0, returns from `take_events` before its id is tallied. Each costs twice `disorder_ms` of healthy data, and a `missing` report. As a heartbeat every 2 s it leaves nothing live.
 
 ## A quiet producer shares a bank
@@ -49,5 +61,7 @@ Unless a section says otherwise: 60 Hz, `disorder_ms = 300`, a run of pulses 120
 **New in 0.5.0.** At level 4, a new bridge is started while one of 0.4.0 runs. It connects first, so the old one exits ("another source has connected"). Then it refuses the old cursor, and exits too. No bridge is left, and the old program is needed again, which the package has replaced. No count was lost once the old one was started and stopped cleanly.
 
 ## A restart that ids cannot show
+
+Not mended, since it cannot be: the promises now assume it away, and `assumptions_test.cpp` shows the two identical inputs.
 
 Seed 321 of the simulation in `tests/kafka/simulation_test.cpp` is the one of 1,500 that fails, and the test plays the first 120. A producer sends ids 0 to n and restarts, and its new ids 0 to n are all dropped or late. That looks like one life, so the loss has no gap. No rule on ids can tell. 0.4.0 sees no drops at all.

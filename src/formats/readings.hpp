@@ -32,8 +32,20 @@ struct PulseInfo {
   uint32_t period = 0;
   /// Why its run does not count it, or its time.
   uint8_t held = 0;
+  /// Timing only presumes that it has heard of all its vetoes.
+  bool presumed = false;
   bool operator==(const PulseInfo&) const = default;
-  MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed, skipped, period, held)
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(it.pulse, it.time_ns, it.charge_uah, it.veto_bits,
+                                            it.vetoed, it.skipped, it.period, it.held, more...);
+  }
+  void msgpack_pack(auto& packer) const {
+    presumed ? fields(*this, presumed).msgpack_pack(packer) : fields(*this).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, presumed).msgpack_unpack(packed);
+  }
 };
 
 /// It cannot overflow, though a source may state any time at all.

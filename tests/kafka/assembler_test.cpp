@@ -28,8 +28,9 @@ TEST(Assembler, CountsEmptyPulsesRightWhileThePeriodDrifts) {
   for (size_t pulse = 0; pulse < found.size(); ++pulse) EXPECT_EQ(found[pulse], pulse % 4 == 0);
 }
 
-TEST(Assembler, InventsNoPulsesForALongSilence) {
+TEST(Assembler, InventsNoPulsesForASilenceThatNoProducerIsWaitedThrough) {
   Rig rig;
+  rig.config().give_up = 499s;
   rig.event(kEventsA, at(0));
   rig.event(kEventsA, at(5000));
   EXPECT_THAT(counts(rig.close(kNowNs)), ElementsAre(1, 1));
@@ -40,6 +41,7 @@ TEST(Assembler, GivesThePulsesInUseTheBandsPhaseWhereverItBeginsAndAfterASilence
     Rig rig;
     rig.instrument().band = Band{.stride = 3, .phase = 2};
     rig.config().used_pulse_ns = at(1);
+    rig.config().give_up = 499s;
     for (const int pulse : {first, 4, 5000 + first, 5005}) rig.event(kEventsA, at(pulse));
     size_t declared = 0;
     for (const NumberedPulse& pulse : rig.close(kNowNs).pulses) {

@@ -40,5 +40,22 @@ TEST(Assumed, TwoClosePulsesAreIdenticalToTwoProducersTimesForOne) {
   EXPECT_EQ(counts(rig.close(at(20))), std::vector<size_t>(20, 2));
 }
 
+TEST(Assumed, ARestartThatLosesAsManyMessagesAsWereSentIsIdenticalToAQuietSpell) {
+  // In the ten pulses from 10, it has no events, or begins again and drops all that it sends.
+  const auto sent = [](bool restarts) {
+    std::vector<std::string> messages;
+    int64_t id = 0;
+    for (int pulse = 0; pulse < 30; ++pulse) {
+      if (restarts && pulse == 10) id = 0;
+      const bool is_between = pulse >= 10 && pulse < 20;
+      if (is_between && !restarts) continue;
+      const Bytes message = ev44("efu", {{at(pulse), {1}, {5}}}, id++);
+      if (!is_between) messages.emplace_back(message.text());
+    }
+    return messages;
+  };
+  EXPECT_EQ(sent(true), sent(false));
+}
+
 }  // namespace
 }  // namespace halvard::kafka

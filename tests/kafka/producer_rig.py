@@ -5,7 +5,7 @@ import contextlib
 
 from harness import wait_for
 
-from .beam import plan, start, time_of
+from .beam import plan, said, start, time_of
 from .facility import _message, ev44
 
 FIRST, END, PLAYED = 120, 360, 420
@@ -67,6 +67,9 @@ class Rig:
         file = self.cluster.directory / "bridge.toml"
         file.write_text(BRIDGE.format(self.kafka.brokers) + producers)
         return start(self.cluster, file)
+
+    def wait_until_it_waits(self, bridge, name):
+        wait_for(lambda: any(name in one["cause"] for one in said(bridge, "waiting")), "its report")
 
     def run(self, producers=""):
         self.start_bridge(producers)

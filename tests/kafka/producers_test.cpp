@@ -65,12 +65,10 @@ TEST_F(Producing, DroppedMessagesLeaveAGapInTheirOwnSourceOnly) {
   ids["left"] += 10;
   play(60, {"right"});
   play(100, both);
-  EXPECT_THAT(gaps("left"), ElementsAre(Pair(49 - 2, 60 + 2)));
+  EXPECT_THAT(gaps("left"), ElementsAre(Pair(49 - 3, 60 + 3)));
   EXPECT_THAT(gaps("right"), IsEmpty());
   EXPECT_EQ(bridge->told("missing"), 1);
-  for (const uint64_t pulse : {49 - 3, 60 + 3})
-    EXPECT_TRUE(contains(saved("left").presumed, Pulse{pulse + 1}));
-  EXPECT_FALSE(contains(saved("left").presumed, Pulse{80}));
+  EXPECT_THAT(saved("left").presumed, IsEmpty());
   EXPECT_GT(closed("left"), 90);
 }
 
@@ -79,7 +77,7 @@ TEST_F(Producing, ThePulsesBetweenTwoLivesAreNotLive) {
   play(60, {"right"});
   ids["left"] = 0;
   play(100, both);
-  EXPECT_THAT(gaps("left"), ElementsAre(Pair(49 - 2, 60 + 2)));
+  EXPECT_THAT(gaps("left"), ElementsAre(Pair(49 - 3, 60 + 3)));
   EXPECT_EQ(saved("left").events.size(), closed("timing") - 10) << "none is taken for a repeat";
 }
 
@@ -275,8 +273,70 @@ TEST_F(Producing, ItsPu00sMayShareItsCountOrHaveTheirOwn) {
   EXPECT_GT(closed("left"), 90) << "its pu00s show that it has no events";
   play(150, frame);
   EXPECT_THAT(gaps("left"), IsEmpty());
-  EXPECT_THAT(gaps("right"), ElementsAre(Pair(119 - 2, 121 + 2)));
+  EXPECT_THAT(gaps("right"), ElementsAre(Pair(119 - 3, 121 + 3)));
   EXPECT_EQ(saved("right").events.size(), closed("timing") - 1);
+}
+
+TEST_F(Producing, ALeapOfAnotherLeavesPulsesForTheBacklogOfOneThatIsWaitedFor) {
+  play(30, both);
+  play(1000);
+  play(1050, {"right"});
+  for (int pulse = 30; pulse < 1050; ++pulse) send("left", pulse, kEventsB);
+  play(1100, both);
+  EXPECT_GT(closed("left"), 1090);
+  EXPECT_EQ(saved("left").events.size(), closed("timing"));
+  EXPECT_THAT(saved("left").late, IsEmpty());
+  EXPECT_THAT(gaps("left"), IsEmpty());
+}
+
+TEST_F(Producing, ALeapPastTheTimeoutLeavesAGapOnBothSidesOfIt) {
+  config.give_up = 70s;
+  play(30, both);
+  now = 1000;
+  play(1050, {"right"});
+  EXPECT_THAT(gaps("left"), ElementsAre(Pair(testing::Lt(29), testing::Gt(60))));
+}
+
+TEST_F(Producing, MessagesWithNoPulseFillTheirIdsAcrossCrashes) {
+  config.idle = 200ms;
+  play(100, [&](int pulse) {
+    for (const std::string& producer : both) send(producer, pulse);
+    if (pulse % 3 == 0) write(ev44("left", {}, ++ids["left"]), kEventsB);
+    if (pulse % 4 == 0) write(ev44("left", {{0, {}, {}}}, ++ids["left"]));
+    if (pulse % 7 == 6) bridge->crash();
+  });
+  EXPECT_GT(closed("left"), 90);
+  EXPECT_THAT(gaps("left"), IsEmpty());
+  EXPECT_EQ(bridge->told("missing"), 0);
+}
+
+TEST_F(Producing, PulsesAreNotDeclaredWhileAProducerOfVetoesIsGivenUp) {
+  config.topics["events"].timing = true;
+  config.give_up = 5s;
+  play(300, [&](int pulse) {
+    write(pu00(at(pulse), 1));
+    if (pulse < 50 || pulse >= 200) write(pu00(at(pulse), {}, 0, "chopper", pulse + 1));
+    for (const std::string& producer : both) send(producer, pulse);
+  });
+  for (const auto& [pulse, info] : saved("timing").pulses)
+    EXPECT_TRUE(pulse < Pulse{50} || pulse > Pulse{200}) << pulse.value;
+  EXPECT_TRUE(saved("timing").pulses.contains(Pulse{210}));
+}
+
+TEST_F(Producing, OneThatSpeaksOnlyToVetoIsNotWaitedForAndLeavesTimingPresumed) {
+  config.topics["events"].timing = true;
+  config.producers[{"events", "timing", true}] = {{"timing"}};
+  config.producers[{"events", "interlock", true}] = {};
+  play(300, [&](int pulse) {
+    write(pu00(at(pulse), 1, 0, "timing", pulse + 1));
+    if (pulse % 100 / 3 == 10 && ++ids["interlock"] != 5)
+      write(pu00(at(pulse), {}, 1, "interlock", ids["interlock"]));
+    for (const std::string& producer : both) send(producer, pulse);
+  });
+  EXPECT_GT(closed("timing"), 290);
+  EXPECT_EQ(saved("timing").pulses.at(Pulse{31}).veto_bits, 1);
+  for (const auto& [pulse, info] : saved("timing").pulses) EXPECT_TRUE(info.presumed);
+  EXPECT_THAT(saved("left").omissions, ElementsAre(testing::HasSubstr("lacks 1 messages")));
 }
 
 TEST_F(Producing, AQuietBankDoesNotWaitForALearntOneThatHasHadNoEvents) {

@@ -51,9 +51,11 @@ class World {
 
   const SimulatedBridge& bridge() const { return bridge_; }
   bool is_listed() const { return is_listed_; }
+  bool has_timing() const { return has_timing_; }
 
   /// The events of each source in each pulse, whether or not they were sent.
   std::map<std::string, std::map<int, std::multiset<int32_t>>> truth;
+  std::map<int, uint32_t> vetoes;
   /// The most pulses by which a source's watermark has trailed the beam.
   int longest_lag = 0;
   std::map<Fault, int> fired;
@@ -85,15 +87,18 @@ class World {
     Config config = test_config(has_timing_);
     config.give_up = Duration(kGiveUpPulses * kPeriodNs);
     config.idle = Duration(5 * kPeriodNs);
-    for (const Producer& one : producers_) {
-      if (is_listed_) config.producers[{"events", one.name}] = {{one.source}};
-    }
+    if (!is_listed_) return config;
+    for (const Producer& one : producers_) config.producers[{"events", one.name}] = {{one.source}};
+    if (!has_timing_) return config;
+    config.producers[{"events", "timing", true}] = {{"timing"}};
+    config.producers[{"events", "chopper", true}] = {{"timing"}};
     return config;
   }
 
   void tick() {
     for (Producer& producer : producers_) produce(producer);
     if (has_timing_) produce_timing();
+    if (has_timing_) produce_vetoes();
     for (auto [due, end] = retries_.equal_range(pulse_); due != end; ++due) write(due->second, 0);
     const size_t partition = below(kEventPartitions);
     std::vector<std::pair<int64_t, Bytes>>& messages = kafka_[partition].messages;
@@ -114,14 +119,19 @@ class World {
     }
   }
 
-  void produce(Producer& producer) {
+  /// Returns whether it is down.
+  bool restart(Producer& producer) {
     if (happens(kRestarts, 150)) {
       producer.down_until = pulse_ + below(20);
       producer.next_id = producer.pixel % 2;
       producer.queue.clear();
       producer.lingering.reset();
     }
-    const bool is_down = pulse_ < producer.down_until;
+    return pulse_ < producer.down_until;
+  }
+
+  void produce(Producer& producer) {
+    const bool is_down = restart(producer);
     // It sends nothing for an empty pulse, but never two in a row.
     const int messages = pulse_ % 2 == 1 && below(3) == 0 ? 0 : 1 + below(2);
     for (int message = 0; message < messages; ++message) {
@@ -140,6 +150,24 @@ class World {
       enqueue(producer, bursts);
       if (lingering && !joins) enqueue(producer, {*lingering});
     }
+    if (!is_down && below(20) == 0) enqueue(producer, {});
+    stall_or_flush(producer);
+  }
+
+  /// One producer tells of every pulse. Another, which never fails, speaks only to veto.
+  void produce_vetoes() {
+    const uint32_t bits = vetoes[pulse_] = pulse_ >= kCalmPulses && below(4) == 0 ? 1 : 0;
+    if (!restart(chopper_)) {
+      const Bytes message = pu00(at(pulse_), std::nullopt, bits, "chopper", chopper_.next_id++);
+      if (!happens(kDrops, 150)) chopper_.queue.push_back(message);
+    }
+    stall_or_flush(chopper_);
+    if (is_listed_ || (faults_ & (kHiddenPartitions | kCuts)) != 0 || below(40) != 0) return;
+    vetoes[pulse_] |= 2U;
+    write(pu00(at(pulse_), std::nullopt, 2, "interlock", ++interlocks_), 0);
+  }
+
+  void stall_or_flush(Producer& producer) {
     if (pulse_ >= producer.stalled_until + kCalmPulses) {
       if (happens(kStalls, 80)) producer.stalled_until = pulse_ + below(35);
       if (happens(kLongStalls, 300)) producer.stalled_until = pulse_ + kGiveUpPulses + below(20);
@@ -169,7 +197,8 @@ class World {
     if (pulse_ >= timing_stalled_until_ + kCalmPulses && happens(kStalls, 80))
       timing_stalled_until_ = pulse_ + below(35);
     for (; pulse_ >= timing_stalled_until_ && next_header_ <= pulse_; ++next_header_)
-      kafka_[next_header_ % 2].messages.emplace_back(at(pulse_ + 1), pu00(at(next_header_), 1));
+      kafka_[next_header_ % 2].messages.emplace_back(
+          at(pulse_ + 1), pu00(at(next_header_), 1, 0, "timing", next_header_));
   }
 
   /// Messages have no keys.
@@ -181,6 +210,8 @@ class World {
   const unsigned faults_;
   std::vector<Producer> producers_{
       {"efu1", "left", 1}, {"efu2", "left", 2}, {"efu3", "right", 201}, {"monitor", "monitor", 0}};
+  Producer chopper_{"chopper", "timing"};
+  int64_t interlocks_ = 0;
   std::vector<SimulatedPartition> kafka_;
   std::multimap<int, Bytes> retries_;
   int pulse_ = 0;
@@ -196,6 +227,12 @@ class World {
 /// Returns how many pulses of sources are not live.
 int check_against_the_truth(World& world) {
   const SavedSource& timing = world.bridge().source("timing");
+  for (const auto& [pulse, info] : timing.pulses) {
+    const auto number = static_cast<int>((info.time_ns - at(-0.5)) / kPeriodNs);
+    EXPECT_TRUE(info.veto_bits == world.vetoes[number] || (info.presumed && world.fired[kCuts] > 0))
+        << "pulse " << number << " is declared without its vetoes";
+    EXPECT_TRUE(info.presumed || world.is_listed() || !world.has_timing()) << number;
+  }
   int marked = 0;
   for (auto& [name, pulses] : world.truth) {
     const SavedSource& saved = world.bridge().source(name);

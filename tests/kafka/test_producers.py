@@ -64,10 +64,10 @@ def test_dropped_messages_are_a_gap_and_repeats_count_once(cluster, kafka, liste
     file.write_text("from_beginning = true" + file.read_text())
     bridge = start(cluster, file)
     run = cluster.audited_run(1)
-    assert gaps(run) == [("bank1", 39 - 2, 50 + 2)]
-    assert counts(run) == [90 - 16, 90]
+    assert gaps(run) == [("bank1", 39 - 6, 50 + 6)]
+    assert counts(run) == [90 - 24, 90]
     presumed = {one["source"] for one in run["presumed"]}
-    assert presumed == ({"bank1"} if listed else {"bank1", "bank2"})
+    assert presumed == (set() if listed else {"bank1", "bank2"})
     assert (len(said(bridge, "missing")), len(said(bridge, "repeated"))) == (1, 20)
 
 

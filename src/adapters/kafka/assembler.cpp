@@ -220,12 +220,18 @@ std::optional<int64_t> Assembler::take_events(const Record& record, const EventM
       has_undated = true;
     }
   }
-  if (indices.empty()) return std::nullopt;
-  std::ranges::stable_sort(indices, {}, [&](size_t index) { return message.parts[index].time_ns; });
+  const ProducerKey key{topic_of(record.origin), message.source};
   const Place& place = state_.places[record.origin.partition];
+  if (indices.empty()) {
+    const bool may_be_reread =
+        record.origin.offset < place.replaced_end && place.pulse_ns < place.replaced_pulse_ns;
+    auto* producer = has_undated || restoring_ || may_be_reread ? nullptr : roster_.find(key, true);
+    if (producer != nullptr) producer->second.tally.add_blank(message.id);
+    return std::nullopt;
+  }
+  std::ranges::stable_sort(indices, {}, [&](size_t index) { return message.parts[index].time_ns; });
   const bool is_recalled = restoring_ && progress_.takes_over;
-  Stamp stamp{.producer = roster_.find({topic_of(record.origin), message.source},
-                                       !restoring_ || is_recalled),
+  Stamp stamp{.producer = roster_.find(key, !restoring_ || is_recalled),
               .id = message.id,
               .first_ns = message.parts[indices.front()].time_ns};
   roster_.compare(stamp, record.value);
@@ -267,22 +273,16 @@ bool Assembler::is_step_full() const {
 void Assembler::split_part(const Record& record, const EventMessage& message, size_t index,
                            std::optional<SourceIndex> monitor, Part& part) {
   const auto& [time_ns, pixels, tofs_ns] = message.parts[index];
-  const auto learn = [&](SourceIndex source) {
-    if (part.stamp.producer == nullptr) return;
-    std::vector<std::string>& known = part.stamp.producer->second.sources;
-    const std::string& name = instrument_.sources[source].name;
-    const auto position = std::ranges::lower_bound(known, name);
-    if (position != known.end() && *position == name) return;
-    // The first detector also gets the ids that no bank has.
-    if (monitor || splitter_.has_pixel_of(source)) known.insert(position, name);
-  };
   if (monitor) {
     pack_pieces(*monitor, {}, tofs_ns, part.pieces);
-    return learn(*monitor);
+    return roster_.learn(part.stamp, *monitor);
   }
   const size_t foreign =
       splitter_.split(topic_of(record.origin), message.source, pixels, tofs_ns, part.pieces);
-  for (const Piece& piece : part.pieces) learn(piece.source);
+  for (const Piece& piece : part.pieces) {
+    // The first detector also gets the ids that no bank has.
+    if (splitter_.has_pixel_of(piece.source)) roster_.learn(part.stamp, piece.source);
+  }
   if (compares_topics_) part.sample = splitter_.sample();
   if (foreign == 0) return;
   const auto cause = fmt::format(
@@ -298,14 +298,17 @@ std::optional<int64_t> Assembler::take_header(const Record& record, const PulseM
   if (restoring_ && time_ns < progress_.closed_ns) return time_ns;
   const Place& place = state_.places[record.origin.partition];
   const ProducerKey key{topic_of(record.origin), message.source, true};
-  auto* producer = roster_.find(key, !restoring_ || progress_.takes_over);
+  const Stamp stamp{roster_.find(key, !restoring_ || progress_.takes_over), message.id, time_ns,
+                    time_ns};
+  roster_.compare(stamp, record.value);
+  if (message.charge_uah || message.veto_bits == 0) roster_.learn(stamp, kTimingSource);
   parts_[{time_ns, message.id, record.origin, 0}] = {
       .written_ns = record.written_ns,
       .header = message,
-      .stamp = {producer, message.id, time_ns, time_ns},
+      .stamp = stamp,
       .may_be_reread =
           record.origin.offset < place.replaced_end && time_ns < place.replaced_pulse_ns};
-  note_part({producer, message.id, time_ns}, record.origin);
+  note_part(stamp, record.origin);
   return time_ns;
 }
 

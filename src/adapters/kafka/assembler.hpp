@@ -38,7 +38,7 @@ class Assembler {
   /// Adds to a new step what only this process knows of its messages.
   void complete(Step& step) const { step.shared = roster_.shared(); }
   /// Ends a step, all of whose messages have been taken.
-  Yield close(const Step& step);
+  Yield close(Step step);
   /// Decides what the next step may close. Only between steps.
   Review review(const Reckoning& reckoning);
 

@@ -20,6 +20,8 @@ constexpr int64_t kRatePulses = 16;
 constexpr int64_t kMostRatePulses = 1024;
 /// A source that follows the mains strays by less than one part in so many. Jitter adds a period.
 constexpr int64_t kRateParts = 200;
+/// The rest of a long silence is filled by later steps.
+constexpr size_t kMostStepPulses = size_t{1} << 16;
 /// With more numbers than this in `Place::held`, the cursor is on its way to being too large.
 constexpr size_t kMaxHeldNumbers = 2000;
 
@@ -57,7 +59,7 @@ bool span_half_a_period(const Charges& charges, int64_t period_ns) {
 
 }  // namespace
 
-Yield Assembler::close(const Step& step) {
+Yield Assembler::close(Step step) {
   for (size_t partition = 0; partition < state_.places.size(); ++partition) {
     Place& place = state_.places[partition];
     place.next = step.ends[partition];
@@ -88,6 +90,7 @@ Yield Assembler::close(const Step& step) {
       runs_.pass(yield_);
     } else if (pulse_ns && *pulse_ns <= step.horizon_ns) {
       number_pulse(step, *pulse_ns);
+      if (yield_.pulses.size() >= kMostStepPulses) step.horizon_ns = *pulse_ns;
     } else {
       break;
     }
@@ -95,6 +98,7 @@ Yield Assembler::close(const Step& step) {
   runs_.expire_stops(step.horizon_ns, yield_);
   drop_wild_times(step);
   unpin(step);
+  roster_.end_step();
   progress_.takes_over = false;
   for (Place& place : state_.places) place.recall_from = kNoOffset;
   for (Place& place : state_.places) forget_unreadable(place, progress_.closed_ns);
@@ -242,7 +246,8 @@ std::optional<int64_t> Assembler::next_pulse_time(const Step& step) const {
   const int64_t last_ns = progress_.last_pulse_ns;
   const bool fills = last_ns != 0;
   const int64_t real_ns = first_time(parts_);
-  if (fills && real_ns - last_ns <= kMaxEmptyNs) {
+  // A producer that is still waited for may have events for any pulse of the silence.
+  if (fills && real_ns - last_ns <= std::max(kMaxEmptyNs, config_.give_up.count())) {
     const int64_t periods = (real_ns - last_ns + (period_ns_ / 2)) / period_ns_;
     return last_ns + ((real_ns - last_ns) / std::max<int64_t>(periods, 1));
   }

@@ -72,8 +72,8 @@ void read_pixel_offsets(const StrictTable& file, Config& config) {
   }
 }
 
-std::string topic_of(const StrictTable& producer, bool TopicUse::*kind, const Config& config) {
-  const char* key = kind == &TopicUse::monitors ? "monitors" : "detectors";
+std::string topic_of(const StrictTable& producer, const char* key, bool TopicUse::*kind,
+                     const Config& config) {
   std::vector<std::string> topics;
   for (const auto& [topic, use] : config.topics) {
     if (use.*kind) topics.push_back(topic);
@@ -110,16 +110,26 @@ std::vector<std::string> detectors_of(const StrictTable& producer, const Instrum
 
 void read_producers(const StrictTable& file, const Instrument& instrument, Config& config) {
   for (const toml::table* table : file.tables("producer")) {
-    const StrictTable producer(*table, {"name", "topic", "banks", "numbered"});
+    const StrictTable producer(*table, {"name", "sends", "topic", "banks", "numbered"});
     const std::string name = producer.text("name");
-    const bool is_monitor = find_monitor(instrument, config.name_of(name)).has_value();
-    if (is_monitor && producer.has("banks"))
-      producer.fail("banks", fmt::format("'{}' is a monitor, which has no banks", name));
-    const ProducerKey key{
-        topic_of(producer, is_monitor ? &TopicUse::monitors : &TopicUse::detectors, config), name};
-    const ListedProducer listed{
-        is_monitor ? std::vector{config.name_of(name)} : detectors_of(producer, instrument),
-        producer.flag("numbered", true)};
+    const std::string sends = producer.has("sends") ? producer.text("sends") : "events";
+    if (sends != "events" && sends != "pulses" && sends != "vetoes")
+      producer.fail("sends", R"(expected "events", "pulses" or "vetoes")");
+    ProducerKey key{.name = name, .of_timing = sends != "events"};
+    ListedProducer listed{.is_numbered = producer.flag("numbered", true)};
+    if (key.of_timing) {
+      if (producer.has("banks")) producer.fail("banks", "a producer of pu00s has no banks");
+      key.topic = topic_of(producer, "timing", &TopicUse::timing, config);
+      if (sends == "pulses") listed.sources = {instrument.sources[kTimingSource].name};
+    } else if (find_monitor(instrument, config.name_of(name))) {
+      if (producer.has("banks"))
+        producer.fail("banks", fmt::format("'{}' is a monitor, which has no banks", name));
+      key.topic = topic_of(producer, "monitors", &TopicUse::monitors, config);
+      listed.sources = {config.name_of(name)};
+    } else {
+      key.topic = topic_of(producer, "detectors", &TopicUse::detectors, config);
+      listed.sources = detectors_of(producer, instrument);
+    }
     if (!config.producers.emplace(key, listed).second)
       producer.fail("name", fmt::format("'{}' is listed twice for its topic", name));
     if (config.producers.size() > kMaxProducers / 2)
@@ -224,6 +234,11 @@ SourceIndex first_source_of(const Instrument& instrument, const TopicUse& use) {
 bool plays(const Config& config, SourceKind kind) {
   const auto feeds = [&](const auto& topic) { return topic.second.feeds(kind); };
   return kind == SourceKind::kTiming || std::ranges::any_of(config.topics, feeds);
+}
+
+bool has_producers(const Config& config, const SourceSpec& source) {
+  if (source.kind == SourceKind::kTiming) return config.uses(&TopicUse::timing);
+  return source.has_events() && plays(config, source.kind);
 }
 
 SourceIndex first_played(const Instrument& instrument, const Config& config) {

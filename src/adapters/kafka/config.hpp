@@ -28,7 +28,7 @@ struct TopicUse {
 };
 
 struct ListedProducer {
-  /// The sources that it has events for, sorted.
+  /// The sources that wait for it, sorted.
   std::vector<std::string> sources;
   /// Whether its `message_id` rises by one with each message.
   bool is_numbered = true;
@@ -78,6 +78,8 @@ SourceIndex first_source_of(const Instrument& instrument, const TopicUse& use);
 uint64_t phasing_of(const Instrument& instrument, const Config& config);
 /// Whether the bridge is this kind of source.
 bool plays(const Config& config, SourceKind kind);
+/// Whether ev44s or pu00s decide which of its pulses are live.
+bool has_producers(const Config& config, const SourceSpec& source);
 /// The first source other than timing that it plays, which notes what concerns no one source.
 SourceIndex first_played(const Instrument& instrument, const Config& config);
 std::optional<SourceIndex> find_monitor(const Instrument& instrument, const std::string& name);

@@ -197,7 +197,7 @@ struct ProducerState {
   Tally tally;
   /// How far it has come on each of its partitions, by their numbers.
   std::map<int32_t, Reach> partitions;
-  /// The sources that it has had events for, sorted.
+  /// The sources that it has had events for, sorted. Or timing, if it tells of more than vetoes.
   std::vector<std::string> sources;
   /// The time of the first message that is held until `tally` has room.
   int64_t put_off_ns = kNeverNs;
@@ -224,7 +224,8 @@ struct TimeRange {
   MSGPACK_DEFINE(from_ns, until_ns)
 };
 
-/// How far a detector's or monitor's pulses are closed, and what the next step may close.
+/// How far a source's pulses are closed, and what the next step may close. Timing closes a pulse as
+/// it is numbered, and is live for it if it declares it.
 struct SourceProgress {
   /// The first pulse that still takes events.
   Pulse open;
@@ -234,13 +235,11 @@ struct SourceProgress {
   bool is_fed = true;
   /// Whether one of them is not listed, or does not count its messages.
   bool is_presumed = false;
-  /// They are also presumed up to this time, for being near a hole.
-  int64_t presumed_until_ns = 0;
   /// Pulses that lack messages, in order.
   std::vector<TimeRange> lost;
   /// For each block of open pulses, at most how many it has told Halvard of.
   std::map<uint64_t, uint64_t> told;
-  MSGPACK_DEFINE(open, complete_ns, is_fed, is_presumed, presumed_until_ns, lost, told)
+  MSGPACK_DEFINE(open, complete_ns, is_fed, is_presumed, lost, told)
 };
 
 /// How far pulses have been numbered and closed.

@@ -29,6 +29,7 @@ void Phasing::prepare(int64_t time_ns, bool has_messages, Yield& yield) {
     const int64_t heard_ns = std::exchange(state.heard_ns, time_ns);
     const int64_t unheard_ns =
         std::abs(time_ns - (heard_ns == 0 ? config_.used_pulse_ns : heard_ns));
+    if (heard_ns != 0 && unheard_ns > kMaxEmptyNs) note_drift(unheard_ns);
     state.longest_unheard_ns = std::max(state.longest_unheard_ns, unheard_ns);
     if (heard_ns == 0 || is_too_long(unheard_ns)) state.unbroken_from_ns = time_ns;
   }
@@ -47,10 +48,8 @@ Anchor Phasing::adopt_stated(const Band& band) {
 }
 
 void Phasing::skip_ids(const Band& band, Anchor known, int64_t time_ns, Yield& yield) {
-  const double since = periods_in(time_ns - known.time_ns);
-  const int64_t periods = std::llround(since);
-  if (std::abs(since - static_cast<double>(periods)) > kMostDriftPeriods)
-    progress_.phase.has_drifted = true;
+  const int64_t periods = std::llround(periods_in(time_ns - known.time_ns));
+  note_drift(time_ns - known.time_ns);
   progress_.phase.unbroken_from_ns = time_ns;
   const uint64_t wanted =
       static_cast<uint64_t>((periods % band.stride) + band.stride) + id_of(known.pulse);
@@ -58,6 +57,11 @@ void Phasing::skip_ids(const Band& band, Anchor known, int64_t time_ns, Yield& y
        ++next) {
     yield.pulses.push_back({.info = {.pulse = next, .time_ns = time_ns}, .declared = false});
   }
+}
+
+void Phasing::note_drift(int64_t span_ns) {
+  if (std::abs(std::remainder(periods_in(span_ns), 1)) > kMostDriftPeriods)
+    progress_.phase.has_drifted = true;
 }
 
 double Phasing::periods_in(int64_t span_ns) const {

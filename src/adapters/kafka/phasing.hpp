@@ -24,6 +24,7 @@ class Phasing {
   /// The latest pulse that the stated one tells the phase of, with an ID of that phase.
   Anchor adopt_stated(const Band& band);
   void skip_ids(const Band& band, Anchor known, int64_t time_ns, Yield& yield);
+  void note_drift(int64_t span_ns);
   double periods_in(int64_t span_ns) const;
   bool is_too_long(int64_t span_ns) const;
   void mark(int64_t time_ns, Yield& yield);

@@ -18,7 +18,8 @@ uint64_t fingerprint(const Instrument& instrument, const Config& config) {
   const Bytes settings = encode(std::pair(std::pair(config.topics, config.names),
                                           std::pair(instrument.pulse_hz, config.disorder.count())));
   const uint64_t plain = checksum(settings.span()) ^ phasing_of(instrument, config) ^
-                         static_cast<uint64_t>(instrument.pulse_clock_lead.count());
+                         static_cast<uint64_t>(instrument.pulse_clock_lead.count()) ^
+                         checksum(encode(config.give_up.count()).span());
   return config.pixel_offsets.empty() ? plain
                                       : checksum(encode(config.pixel_offsets).span(), plain);
 }

@@ -14,9 +14,7 @@ constexpr size_t kComparedMessages = size_t{1} << 16;
 /// An operator gives up only those that have been silent for this long, which is also reported.
 constexpr int64_t kNoticedSilenceNs = Duration(2s).count();
 constexpr size_t kMostLossesAhead = 8;
-/// A hole costs so many pulses on each side, and as many as its producer has been out of order. The
-/// rest of `disorder_ms` is only presumed live.
-constexpr double kHolePeriods = 2;
+constexpr size_t kMostBlanks = 1024;
 constexpr size_t kRememberedDrops = 8;
 
 /// The least that it has reached on any partition that it has sent two messages to.
@@ -66,8 +64,6 @@ Producers::value_type* Roster::find(const ProducerKey& key, bool is_new) {
     if (!is_new || producers_.size() >= kMaxProducers) return nullptr;
     found = producers_.emplace(key, ProducerState{Tally(progress_.forgotten_ns)}).first;
   }
-  // Timing is followed by its times alone.
-  if (key.of_timing) found->second.tally.ignore_ids();
   return &*found;
 }
 
@@ -81,6 +77,14 @@ void Roster::note(const Stamp& stamp, size_t place) {
     if (all >= kMostPartitions) return;
   }
   partitions[number].add(stamp.time_ns);
+}
+
+void Roster::learn(const Stamp& stamp, SourceIndex source) const {
+  if (stamp.producer == nullptr) return;
+  std::vector<std::string>& known = stamp.producer->second.sources;
+  const std::string& name = instrument_.sources[source].name;
+  const auto position = std::ranges::lower_bound(known, name);
+  if (position == known.end() || *position != name) known.insert(position, name);
 }
 
 void Roster::compare(const Stamp& stamp, std::span<const uint8_t> message) {
@@ -121,9 +125,27 @@ Tally::Verdict Roster::admit(const Stamp& stamp) {
   const auto events = key.of_timing ? producers_.find(events_beside(key)) : producers_.end();
   if (events != producers_.end())
     events->second.tally.add_header(stamp.id, stamp.time_ns, terms_of(events->first));
-  const Tally::Verdict verdict = add_to(producer.tally, stamp, terms_of(key));
+  if (events != producers_.end() && events->second.tally.counts_headers())
+    producer.tally.ignore_ids();
+  Tally::Verdict verdict = add_to(producer.tally, stamp, terms_of(key));
+  if (verdict == Tally::kNoRoom && key.of_timing) {
+    // Its pulse is being numbered, so the holes before it have been marked.
+    producer.tally.settle(kNeverNs, kNeverNs, terms_of(key));
+    verdict = add_to(producer.tally, stamp, terms_of(key));
+  }
   if (verdict == Tally::kNoRoom) producer.put_off_ns = std::min(producer.put_off_ns, stamp.time_ns);
   return verdict;
+}
+
+void Roster::end_step() {
+  int64_t newest_ns = progress_.closed_ns;
+  for (const auto& [key, producer] : producers_) {
+    for (const auto& [number, reach] : producer.partitions)
+      newest_ns = std::max(newest_ns, reach.last_ns);
+  }
+  for (auto& [key, producer] : producers_)
+    producer.tally.keep_blanks(kMostBlanks / producers_.size(),
+                               newest_ns + config_.disorder.count());
 }
 
 bool Roster::note_dropped(const Stamp& stamp) {
@@ -161,7 +183,13 @@ Review Roster::review(const Reckoning& reckoning, const std::vector<Stamp>& held
   std::vector<Outlook> outlooks = look_ahead(reckoning, held);
   assign_sources(outlooks);
   Review review{.is_all_given_up = true};
-  for (const Outlook& outlook : outlooks) follow(outlook, reckoning, review);
+  for (Outlook& outlook : outlooks) {
+    // No pulse is numbered beyond a hole in timing, so that is judged among the held messages.
+    if (outlook.entry->first.of_timing) settle(outlook, outlook.tally, reckoning.horizon_ns);
+    follow(outlook, reckoning, review);
+  }
+  if (config_.uses(&TopicUse::timing))
+    review.timed_ns = progress_.of(instrument_.sources[kTimingSource]).complete_ns;
   for (const Outlook& outlook : outlooks) {
     ProducerState& producer = outlook.entry->second;
     producer.is_retired = producer.is_given_up && outlook.listed == nullptr &&
@@ -217,6 +245,12 @@ std::vector<Roster::Outlook> Roster::look_ahead(const Reckoning& reckoning,
     const auto& [beside, its_terms] = positions.at(&*events);
     outlooks[beside].tally.add_header(stamp.id, stamp.time_ns, its_terms);
   }
+  for (Outlook& one : outlooks) {
+    const auto events = producers_.find(events_beside(one.entry->first));
+    if (!one.entry->first.of_timing || events == producers_.end()) continue;
+    const Tally& both = outlooks[positions.at(&*events).first].tally;
+    if (both.counts_headers()) one.tally = both;
+  }
   return outlooks;
 }
 
@@ -224,6 +258,7 @@ bool Roster::feeds(const Outlook& outlook, const SourceSpec& source) const {
   const auto has = [&](const std::vector<std::string>& names) {
     return std::ranges::binary_search(names, source.name);
   };
+  if (outlook.listed != nullptr && outlook.listed->sources.empty()) return false;
   return has(outlook.entry->second.sources) ||
          (outlook.listed != nullptr && has(outlook.listed->sources));
 }
@@ -232,7 +267,8 @@ bool Roster::feeds(const Outlook& outlook, const SourceSpec& source) const {
 ///  1. those that feed it, if they are listed or have sent two messages;
 ///  2. for a detector, all such producers of other detectors, since its bank may just be quiet;
 ///  3. those that have sent it one message, or have sent only empty ones.
-/// With none, it is not live.
+/// With none, it is not live. One that speaks only to veto does not feed timing, since its silence
+/// never ends. Timing is then presumed.
 void Roster::assign_sources(std::vector<Outlook>& outlooks) {
   const auto is_known = [](const Outlook& one) {
     return one.listed != nullptr || one.entry->second.reached_ns != 0 ||
@@ -243,17 +279,13 @@ void Roster::assign_sources(std::vector<Outlook>& outlooks) {
     return !key.of_timing && !is_stand_in(key) && config_.topics.at(key.topic).detectors &&
            !find_monitor(instrument_, config_.name_of(key.name));
   };
-  const bool knows_timing = std::ranges::any_of(
-      outlooks, [&](const Outlook& one) { return one.entry->first.of_timing && is_known(one); });
-  for (Outlook& one : outlooks)
-    one.holds_timing = one.entry->first.of_timing && (is_known(one) || !knows_timing);
   for (SourceIndex index = 0; index < instrument_.sources.size(); ++index) {
     const SourceSpec& spec = instrument_.sources[index];
-    if (!spec.has_events() || !plays(config_, spec.kind)) continue;
+    if (!has_producers(config_, spec)) continue;
     SourceProgress& source = progress_.of(spec);
-    source.is_presumed =
-        std::min(source.complete_ns, progress_.last_pulse_ns) < source.presumed_until_ns &&
-        source.presumed_until_ns != 0;
+    source.is_presumed = index == kTimingSource && std::ranges::any_of(outlooks, [&](auto& one) {
+                           return one.entry->first.of_timing && !feeds(one, spec);
+                         });
     source.complete_ns = kNeverNs;
     const auto wait_for = [&](const auto& is_member) {
       bool has_any = false;
@@ -279,34 +311,41 @@ void Roster::assign_sources(std::vector<Outlook>& outlooks) {
     source.is_fed =
         wait_for([&](const Outlook& one) { return is_known(one) && feeds(one, spec); }) ||
         wait_for([&](const Outlook& one) { return may_feed(one) && has_had_events(one); }) ||
-        wait_for([&](const Outlook& one) { return may_feed(one) || feeds(one, spec); });
+        wait_for([&](const Outlook& one) { return may_feed(one) || feeds(one, spec); }) ||
+        (index == kTimingSource &&
+         wait_for([](const Outlook& one) { return one.entry->first.of_timing; }));
   }
 }
 
 /// A missing message may be on its way to any partition of its producer's, until that has sent
 /// later ones there. An earlier life sends nothing more.
-void Roster::settle(const Outlook& outlook, Review& review) {
-  auto& [key, producer] = *outlook.entry;
-  const int64_t numbered_ns = producer.is_given_up ? kNeverNs : progress_.closed_ns;
+std::vector<Hole> Roster::settle(const Outlook& outlook, Tally& tally, int64_t numbered_ns) {
+  const auto& [key, producer] = *outlook.entry;
+  const int64_t lives_ns = producer.is_given_up ? kNeverNs : numbered_ns;
   const int64_t passed_ns =
       producer.is_given_up ? kNeverNs : std::min(numbered_ns, partitions_ns(producer));
-  for (const Hole& hole : producer.tally.settle(passed_ns, numbered_ns, terms_of(key))) {
-    const int64_t disorder_ns = config_.disorder.count();
-    const int64_t margin_ns =
-        std::min<int64_t>(disorder_ns, producer.tally.backstep_ns() +
-                                           std::llround(kHolePeriods * 1e9 / instrument_.pulse_hz));
-    lose(outlook, {hole.from_ns - margin_ns, hole.until_ns + margin_ns});
-    for (const SourceIndex index : outlook.sources) {
-      SourceProgress& source = progress_.of(instrument_.sources[index]);
-      source.is_presumed = true;
-      source.presumed_until_ns = std::max(source.presumed_until_ns, hole.until_ns + disorder_ns);
-    }
+  std::vector<Hole> holes = tally.settle(passed_ns, lives_ns, terms_of(key));
+  for (const Hole& hole : holes) {
+    const TimeRange times{hole.from_ns - config_.disorder.count(),
+                          hole.until_ns + config_.disorder.count()};
+    lose(outlook, times);
+    if (key.of_timing) add_loss(progress_.of(instrument_.sources[kTimingSource]).lost, times);
+  }
+  return holes;
+}
+
+void Roster::report_holes(const Outlook& outlook, Review& review) {
+  auto& [key, producer] = *outlook.entry;
+  for (const Hole& hole : settle(outlook, producer.tally, progress_.closed_ns)) {
     if (!hole.messages) producer.partitions.clear();
     const int64_t time_ns = hole.from_ns;
     review.incidents.push_back(
         hole.messages
             ? incident(key, "missing", fmt::format("lacks {} messages", *hole.messages), time_ns)
             : incident(key, "restarted", "began its count of messages again", time_ns));
+    // Its pulses did not wait for it.
+    if (key.of_timing && outlook.sources.empty())
+      progress_.notes.push_back(review.incidents.back().cause);
   }
 }
 
@@ -345,9 +384,8 @@ std::optional<std::string> Roster::overdue(const Outlook& outlook,
   const auto is_closed = [&](SourceIndex source) {
     return std::ranges::count(reckoning.closed_sources, instrument_.sources[source].name) > 0;
   };
-  const bool is_timing = key.of_timing || is_stand_in(key);
   if (silent_ns > kNoticedSilenceNs && (std::ranges::any_of(outlook.sources, is_closed) ||
-                                        (is_timing && is_closed(kTimingSource)))) {
+                                        (is_stand_in(key) && is_closed(kTimingSource)))) {
     return "an operator has ended the wait";
   }
   const bool fills_memory =
@@ -360,7 +398,7 @@ void Roster::follow(const Outlook& outlook, const Reckoning& reckoning, Review& 
   auto& [key, producer] = *outlook.entry;
   const int64_t disorder_ns = config_.disorder.count();
   note_progress(outlook, reckoning);
-  const bool matters = outlook.holds_timing || !outlook.sources.empty() || is_stand_in(key);
+  const bool matters = !outlook.sources.empty() || is_stand_in(key);
   const auto why = producer.is_given_up ? std::nullopt : overdue(outlook, reckoning);
   if (why) {
     producer.is_given_up = true;
@@ -377,7 +415,7 @@ void Roster::follow(const Outlook& outlook, const Reckoning& reckoning, Review& 
       producer.moved_at_ns = std::min(reckoning.now_ns, producer.moved_at_ns + beyond_ns);
     producer.reached_ns += beyond_ns;
   }
-  settle(outlook, review);
+  report_holes(outlook, review);
   const int64_t silent_ns = reckoning.is_caught_up ? reckoning.now_ns - producer.moved_at_ns : 0;
   if (producer.is_given_up) {
     // The next step may number any pulse that the others have reached.
@@ -390,7 +428,6 @@ void Roster::follow(const Outlook& outlook, const Reckoning& reckoning, Review& 
   review.is_all_given_up = false;
   // A pulse exactly `disorder` behind may still come.
   const int64_t complete_ns = producer.reached_ns - disorder_ns - 1;
-  if (outlook.holds_timing) review.timed_ns = std::min(review.timed_ns, complete_ns);
   for (const SourceIndex index : outlook.sources) {
     SourceProgress& source = progress_.of(instrument_.sources[index]);
     source.complete_ns = std::min(source.complete_ns, complete_ns);
@@ -421,6 +458,7 @@ void Roster::make_room(const std::vector<Outlook>& outlooks) {
 }
 
 void Roster::lose(const Outlook& outlook, TimeRange times) {
+  if (is_stand_in(outlook.entry->first)) return;
   for (const SourceIndex source : outlook.sources) {
     add_loss(progress_.of(instrument_.sources[source]).lost, times);
   }

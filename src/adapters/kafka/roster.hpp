@@ -55,6 +55,8 @@ class Roster {
   Producers::value_type* find(const ProducerKey& key, bool is_new);
   /// The part has been read from this place.
   void note(const Stamp& stamp, size_t place);
+  /// The producer has sent something for this source.
+  void learn(const Stamp& stamp, SourceIndex source) const;
   /// Watches for two different messages with one id and time, which only two producers send.
   void compare(const Stamp& stamp, std::span<const uint8_t> message);
   /// The names that this has shown to be shared, and that no step has `ignore_ids` for yet.
@@ -63,6 +65,7 @@ class Roster {
 
   /// The part is about to be saved, unless this says otherwise.
   Tally::Verdict admit(const Stamp& stamp);
+  void end_step();
   /// The message is given up for its time. Returns whether it repeats one that was.
   static bool note_dropped(const Stamp& stamp);
   /// The message counts as come, but some of its events have no pulse.
@@ -84,8 +87,6 @@ class Roster {
     bool holds = false;
     /// The sources that wait for it.
     std::vector<SourceIndex> sources;
-    /// Whether the numbering of pulses waits for it.
-    bool holds_timing = false;
   };
 
   Tally::Terms terms_of(const ProducerKey& key) const;
@@ -93,7 +94,9 @@ class Roster {
   std::vector<Outlook> look_ahead(const Reckoning& reckoning, const std::vector<Stamp>& held);
   bool feeds(const Outlook& outlook, const SourceSpec& source) const;
   void assign_sources(std::vector<Outlook>& outlooks);
-  void settle(const Outlook& outlook, Review& review);
+  /// Marks the holes that are final once pulses are numbered up to this time.
+  std::vector<Hole> settle(const Outlook& outlook, Tally& tally, int64_t numbered_ns);
+  void report_holes(const Outlook& outlook, Review& review);
   void note_progress(const Outlook& outlook, const Reckoning& reckoning);
   /// Why it is to be given up, if it is.
   std::optional<std::string> overdue(const Outlook& outlook, const Reckoning& reckoning) const;

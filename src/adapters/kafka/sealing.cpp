@@ -63,6 +63,22 @@ PulseRanges take_lost(SourceProgress& source, PulseRange closing, const PulseTim
   return lost;
 }
 
+/// A pulse that may lack a veto is not declared.
+void seal_timing(SourceProgress& timing, const Progress& progress, int64_t period_ns,
+                 Yield& yield) {
+  for (NumberedPulse& pulse : yield.pulses) {
+    const auto covers = [&](const TimeRange& range) {
+      return range.from_ns - (period_ns / 2) < pulse.info.time_ns &&
+             pulse.info.time_ns <= range.until_ns + (period_ns / 2);
+    };
+    if (std::ranges::any_of(timing.lost, covers)) pulse.declared = false;
+    // A replaced partition's pulses cannot wait for the others' pu00s.
+    pulse.info.presumed = timing.is_presumed || pulse.info.time_ns > timing.complete_ns;
+  }
+  std::erase_if(timing.lost,
+                [&](const TimeRange& one) { return one.until_ns < progress.last_pulse_ns; });
+}
+
 }  // namespace
 
 void seal(const Sealing& sealing, Progress& progress, Yield& yield) {
@@ -75,8 +91,12 @@ void seal(const Sealing& sealing, Progress& progress, Yield& yield) {
   ByKind<Pulse> least{progress.next_pulse, progress.next_pulse};
   for (SourceIndex index = 0; index < instrument.sources.size(); ++index) {
     const SourceSpec& spec = instrument.sources[index];
-    if (!spec.has_events() || !plays(config, spec.kind)) continue;
+    if (!has_producers(config, spec)) continue;
     SourceProgress& source = sources[spec.name] = std::move(progress.of(spec));
+    if (index == kTimingSource) {
+      seal_timing(source, progress, times.period_ns(), yield);
+      continue;
+    }
     const int64_t complete_ns = std::min(
         {source.complete_ns, for_kind(spec.kind, step.complete_ns, kNeverNs), limits_ns[index]});
     const Pulse was_open = source.open;

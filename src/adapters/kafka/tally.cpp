@@ -34,6 +34,7 @@ Tally::Verdict Tally::add(int64_t id, int64_t time_ns, const Terms& terms) {
   if (!ignores_ids_ && headers_ == kUnknown) learn_from_headers(bounded(id));
   const Verdict verdict = ignores_ids_ ? kNew : judge(bounded(id), time_ns, terms);
   if (verdict != kNew) return verdict;
+  absorb_blanks();
   heard_.add(time_ns);
   first_ns_ = first_ns_ == 0 ? time_ns : std::min(first_ns_, time_ns);
   return kNew;
@@ -90,20 +91,17 @@ void Tally::add_uncounted(int64_t time_ns) {
   stretch.reach.add(time_ns);
 }
 
+void Tally::join(Stretch& one, const Stretch& other) {
+  one.first_id = std::min(one.first_id, other.first_id);
+  one.end_id = std::max(one.end_id, other.end_id);
+  one.first_ns = std::min(one.first_ns, other.first_ns);
+  one.reach.add(other.reach);
+  counts_ = true;
+}
+
 Tally::Verdict Tally::insert(Position next, Stretch stretch, const Terms& terms) {
   const auto touch = [](const Stretch& one, const Stretch& other) {
     return one.life_ns == other.life_ns && one.end_id == other.first_id;
-  };
-  const auto join = [&](Stretch& one, const Stretch& other) {
-    const auto& [lower, higher] = one.first_id < other.first_id
-                                      ? std::pair(&std::as_const(one), &other)
-                                      : std::pair(&other, &std::as_const(one));
-    backstep_ns_ = std::max(backstep_ns_, lower->reach.last_ns - higher->first_ns);
-    one.first_id = std::min(one.first_id, other.first_id);
-    one.end_id = std::max(one.end_id, other.end_id);
-    one.first_ns = std::min(one.first_ns, other.first_ns);
-    one.reach.add(other.reach);
-    counts_ = true;
   };
   const bool touches_next = next != stretches_.end() && touch(stretch, *next);
   if (next != stretches_.begin() && touch(*std::prev(next), stretch)) {
@@ -138,10 +136,51 @@ void Tally::forget(size_t room) {
 
 void Tally::extend(int64_t id, int64_t first_ns, int64_t time_ns) {
   heard_.add(time_ns);
-  backstep_ns_ = std::max(backstep_ns_, time_ns - first_ns);
   const auto [next, life_ns] = locate(bounded(id), first_ns);
   if (next != stretches_.begin() && bounded(id) < std::prev(next)->end_id)
     std::prev(next)->reach.add(time_ns);
+}
+
+void Tally::add_blank(int64_t id) {
+  id = bounded(id);
+  if (!ignores_ids_ && (counts_ || id > kMostUncountedId)) blanks_.try_emplace(id, Blanks{id + 1});
+}
+
+void Tally::keep_blanks(size_t ranges, int64_t until_ns) {
+  for (auto one = blanks_.begin(); one != blanks_.end(); ++one) {
+    Blanks& own = one->second;
+    for (auto next = std::next(one); next != blanks_.end() && next->first <= own.end_id;) {
+      own = {std::max(own.end_id, next->second.end_id), own.until_ns};
+      next = blanks_.erase(next);
+    }
+    if (own.until_ns == INT64_MAX) own.until_ns = until_ns;
+  }
+  absorb_blanks();
+  while (blanks_.size() > ranges) blanks_.erase(std::prev(blanks_.end()));
+}
+
+/// They only fill holes of the last life, so they never make a later message a repeat. One that
+/// came before a message with a lower id was sent is of another life.
+void Tally::absorb_blanks() {
+  for (auto blank = blanks_.begin(); blank != blanks_.end() && !stretches_.empty();) {
+    const auto next = locate(blank->first, INT64_MAX).first;
+    const bool has_own =
+        next != stretches_.begin() && std::prev(next)->life_ns == stretches_.back().life_ns;
+    if (has_own && std::prev(next)->reach.last_ns <= blank->second.until_ns) {
+      Stretch& own = *std::prev(next);
+      if (next == stretches_.end() && blank->first >= own.end_id) return;
+      if (blank->first > own.end_id) {
+        ++blank;
+        continue;
+      }
+      if (next != stretches_.end()) own.end_id = std::max(own.end_id, blank->second.end_id);
+      if (next != stretches_.end() && own.end_id >= next->first_id) {
+        join(own, *next);
+        stretches_.erase(next);
+      }
+    }
+    blank = blanks_.erase(blank);
+  }
 }
 
 /// They share the count if their ids exactly fill what the events' leave out, and if no id has been
@@ -158,6 +197,11 @@ void Tally::learn_from_headers(int64_t id) {
 
 void Tally::add_header(int64_t id, int64_t time_ns, const Terms& terms) {
   id = bounded(id);
+  // Or the events' ids exactly fill what theirs leave out.
+  if (headers_ == kUnknown && !stretches_.empty() && end_header_ > kMostUncountedId &&
+      stretches_.back().first_id == end_header_ && stretches_.back().end_id == id) {
+    headers_ = kShareTheCount;
+  }
   if (headers_ == kShareTheCount) {
     // It is saved whatever the verdict, so it cannot wait for room, and may leave a hole.
     std::ignore = add(id, time_ns, terms);
@@ -174,6 +218,7 @@ void Tally::ignore_ids() {
   ignores_ids_ = true;
   counts_ = false;
   stretches_.clear();
+  blanks_.clear();
 }
 
 std::vector<Hole> Tally::settle(int64_t passed_ns, int64_t lives_ns, const Terms& terms) {

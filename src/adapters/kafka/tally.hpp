@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -59,6 +60,11 @@ class Tally {
   void extend(int64_t id, int64_t first_ns, int64_t time_ns);
   /// For a pu00 of the same name, which may or may not take its id from the same count.
   void add_header(int64_t id, int64_t time_ns, const Terms& terms);
+  /// For an ev44 with no events and no time, which has no place in the order.
+  void add_blank(int64_t id);
+  /// Those so far were sent before the pulses after this time. The highest may be forgotten, and
+  /// then taken for missing.
+  void keep_blanks(size_t ranges, int64_t until_ns);
   /// From now on ids mean nothing.
   void ignore_ids();
   /// Messages up to this time may have been passed on unrecorded.
@@ -69,9 +75,8 @@ class Tally {
   /// the second. Returns them.
   std::vector<Hole> settle(int64_t passed_ns, int64_t lives_ns, const Terms& terms);
 
-  /// The most by which a message has been older than one with a lower id.
-  int64_t backstep_ns() const { return backstep_ns_; }
   bool counts() const { return counts_; }
+  bool counts_headers() const { return headers_ == kShareTheCount; }
   bool ignores_ids() const { return ignores_ids_; }
   /// The time that it has surely come to, with no hole that is still waited for.
   int64_t reached_ns() const;
@@ -82,7 +87,7 @@ class Tally {
   /// Whether its earliest remembered id is the first of a count.
   bool is_from_the_start() const { return !stretches_.empty() && stretches_[0].first_id <= 1; }
 
-  MSGPACK_DEFINE(stretches_, heard_, first_ns_, forgotten_ns_, backstep_ns_, counts_, same_ids_,
+  MSGPACK_DEFINE(stretches_, heard_, first_ns_, forgotten_ns_, blanks_, counts_, same_ids_,
                  ignores_ids_, headers_, first_header_, end_header_)
 
  private:
@@ -98,6 +103,12 @@ class Tally {
     bool is_settled = false;
     MSGPACK_DEFINE(life_ns, first_id, end_id, first_ns, reach, is_settled)
   };
+  /// Consecutive ids of messages that have no pulse.
+  struct Blanks {
+    int64_t end_id = 0;
+    int64_t until_ns = INT64_MAX;
+    MSGPACK_DEFINE(end_id, until_ns)
+  };
   using Position = std::vector<Stretch>::iterator;
   enum Headers : uint8_t { kUnknown, kShareTheCount, kCountApart };
 
@@ -106,6 +117,8 @@ class Tally {
   std::pair<Position, int64_t> locate(int64_t id, int64_t time_ns);
   void add_uncounted(int64_t time_ns);
   Verdict insert(Position next, Stretch stretch, const Terms& terms);
+  void join(Stretch& one, const Stretch& other);
+  void absorb_blanks();
   void learn_from_headers(int64_t id);
   void forget(size_t room);
 
@@ -114,7 +127,8 @@ class Tally {
   Reach heard_;
   int64_t first_ns_ = 0;
   int64_t forgotten_ns_;
-  int64_t backstep_ns_ = 0;
+  /// By their first ids.
+  std::map<int64_t, Blanks> blanks_;
   bool counts_ = false;
   /// How many messages in a row have had the id of the one before.
   int64_t same_ids_ = 0;

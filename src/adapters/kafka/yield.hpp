@@ -17,7 +17,8 @@ namespace halvard::kafka {
 /// How far a time may be ahead of a clock before that is worth a doubt.
 inline constexpr int64_t kMaxClockLeadNs = Duration(10s).count();
 
-/// A silence up to this long is taken for pulses with no events.
+/// A silence up to this long, or as long as producers are waited for, is taken for pulses with no
+/// events.
 inline constexpr int64_t kMaxEmptyNs = Duration(60s).count();
 
 /// From 1980 to 2100. A time in the wrong unit is not.
@@ -72,7 +73,7 @@ struct Omission {
 
 struct NumberedPulse {
   PulseInfo info;
-  /// False if there is a timing topic, and it did not tell of this pulse.
+  /// False if there is a timing topic, and it did not tell all of this pulse.
   bool declared = true;
   /// Whether Kafka may have lost some of its events.
   ByKind<bool> lost;

@@ -83,6 +83,10 @@ void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source, ptrdiff_
   std::vector<RunGap>& gaps = run.gaps;
   const Window& window = frame.window;
   const bool timing = source == kTimingSource;
+  for (const PulseInfo& info : window.pulses) {
+    if (timing && info.presumed)
+      list_range(run.presumed[source], {info.pulse - info.skipped, info.pulse + 1}, most);
+  }
   PulseRanges missed;
   if (const auto own = frame.gaps.find(source); own != frame.gaps.end()) {
     missed = own->second.not_live;
