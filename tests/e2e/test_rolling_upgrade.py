@@ -77,6 +77,28 @@ def test_racks_are_upgraded_in_turn_and_can_go_back_until_the_level_is_raised(st
         site.says("Nothing is wrong")
 
 
+def test_hosts_without_racks_go_together_and_one_may_die_in_its_turn(start_cluster):
+    with site_of(start_cluster, 12, "", program=PROGRAM) as site, beam_on(site.cluster):
+        cluster = site.cluster
+        cluster.install(NEXT_PROGRAM)
+        command = cluster.spawn("upgrade")
+
+        def turns():
+            lines = [line for _, line in command.lines if line.startswith("upgrading ")]
+            return [line.removeprefix("upgrading ").strip().split(", ") for line in lines]
+
+        victim = wait_for(lambda: [turn for turn in turns()[1:] if len(turn) > 1], "a turn")[0][-1]
+        wait_for(lambda: "becoming the program" in site.ups[victim].errors(), "its upgrade")
+        site.kill(victim)
+        so_far = turns()
+        wait_for(lambda: "waiting" in str(command.lines[-1]), "the command to wait")
+        assert turns() == so_far
+        site.start(victim)
+        command.wait()
+        assert sorted(host for turn in turns() for host in turn) == sorted(site.hosts)
+        assert programs_at_work(cluster) == {NEXT_PROGRAM.stat().st_size}
+
+
 def test_one_machine_is_upgraded_and_a_program_that_does_not_fit_is_refused(start_cluster):
     cluster = start_cluster(up=False)
     cluster.install(PROGRAM)

@@ -1,6 +1,6 @@
 """Times frames while hosts are upgraded, the level is raised, and hosts are rebooted.
 
-One host is a plain `halvard up`. More are network namespaces, in three racks. It prints each step's
+One host is a plain `halvard up`. More are network namespaces, dealt over racks. It prints each step's
 length and its frames' waits, and exits with 1 if any waited over 250 ms.
 """
 
@@ -62,6 +62,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("example")
     parser.add_argument("--hosts", type=int, default=6)
+    parser.add_argument("--racks", type=int, default=3)
     parser.add_argument("--rate", default="1M")
     parser.add_argument("--steps", default=STEPS, help="one host cannot reboot")
     given = parser.parse_args()
@@ -73,7 +74,7 @@ def main():
             cluster.install(PROGRAM)
             cluster.start()
         else:
-            racks = "".join(f"racks.{rack} = {hosts[n::3]}\n" for n, rack in enumerate("abc"))
+            racks = "".join(f"racks.r{n} = {hosts[n :: given.racks]}\n" for n in range(given.racks))
             site = stack.enter_context(
                 site_of(start, len(hosts), racks, program=PROGRAM, example=given.example)
             )

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -10,6 +11,82 @@ namespace halvard::cluster {
 namespace {
 
 constexpr size_t kRacksToSpareOne = 3;
+/// Those that stay take on the work, so a turn has at most one in so many of all hosts, and of a
+/// large group.
+constexpr size_t kHostsForEachAway = 4;
+constexpr size_t kMembersForEachAway = 3;
+
+/// Counts what a turn takes of each group.
+class Absences {
+ public:
+  explicit Absences(const HostGroups& groups) {
+    for (const HostGroup& group : groups) {
+      for (const std::string& host : group.hosts) groups_of_[host].push_back(&group);
+    }
+  }
+
+  /// Whether each group can do without these hosts, or else without none of them.
+  bool can_spare(const Turn& hosts) const {
+    return std::ranges::all_of(taken_by(hosts), [&](const auto& one) {
+      const auto& [group, taken] = one;
+      const auto is_member = [group](const std::string& host) {
+        return std::ranges::binary_search(group->hosts, host);
+      };
+      return taken + group->needed <= group->hosts.size() ||
+             std::ranges::count_if(hosts, is_member) == 1;
+    });
+  }
+
+  /// Adds the hosts, unless a group that lacks some already would then lack too many.
+  bool add(const Turn& hosts) {
+    const Counts more = taken_by(hosts);
+    for (const auto& [group, taken] : more) {
+      const auto before = away_.find(group);
+      if (before != away_.end() &&
+          before->second + taken > group->hosts.size() / kMembersForEachAway) {
+        return false;
+      }
+    }
+    for (const auto& [group, taken] : more) away_[group] += taken;
+    return true;
+  }
+
+ private:
+  using Counts = std::map<const HostGroup*, size_t>;
+
+  Counts taken_by(const Turn& hosts) const {
+    Counts taken;
+    for (const std::string& host : hosts) {
+      const auto found = groups_of_.find(host);
+      if (found == groups_of_.end()) continue;
+      for (const HostGroup* group : found->second) ++taken[group];
+    }
+    return taken;
+  }
+
+  std::map<std::string, std::vector<const HostGroup*>> groups_of_;
+  Counts away_;
+};
+
+/// The racks that can go as one, and the other racks' hosts.
+std::vector<Turn> parties_of(const Facility& facility, const Absences& absences,
+                             const std::function<bool(const std::string&)>& is_due) {
+  std::map<std::string, Turn> racks;
+  for (const std::string& host : facility.host_names()) {
+    Turn& rack = racks[facility.rack_of(host)];
+    if (is_due(host)) rack.push_back(host);
+  }
+  std::vector<Turn> parties;
+  for (auto& [name, rack] : racks) {
+    if (racks.size() >= kRacksToSpareOne && rack.size() > 1 && absences.can_spare(rack) &&
+        !why_indispensable(facility, rack)) {
+      parties.push_back(std::move(rack));
+    } else {
+      for (const std::string& host : rack) parties.push_back({host});
+    }
+  }
+  return parties;
+}
 
 std::vector<std::string> complaints_of(const Finding& finding) {
   const Report& report = finding.report;
@@ -60,21 +137,18 @@ std::optional<std::string> why_indispensable(const Facility& facility, const Tur
   return std::nullopt;
 }
 
-std::vector<Turn> plan_turns(const Facility& facility, const std::string& last) {
-  const std::vector<std::string> hosts = facility.host_names();
-  std::map<std::string, Turn> racks;
-  for (const std::string& host : hosts) racks[facility.rack_of(host)].push_back(host);
-  std::vector<Turn> turns;
-  for (auto [name, rack] : racks) {
-    std::erase(rack, last);
-    if (racks.size() >= kRacksToSpareOne && !rack.empty() && !why_indispensable(facility, rack)) {
-      turns.push_back(std::move(rack));
-    } else {
-      for (const std::string& host : rack) turns.push_back({host});
-    }
+Turn next_turn(const Facility& facility, const HostGroups& groups,
+               const std::set<std::string>& left, const std::string& last) {
+  const size_t most = (facility.host_names().size() - facility.drained.size()) / kHostsForEachAway;
+  const auto is_due = [&](const std::string& host) { return host != last && left.contains(host); };
+  Absences absences(groups);
+  Turn turn;
+  for (const Turn& party : parties_of(facility, absences, is_due)) {
+    if ((turn.empty() || turn.size() + party.size() <= most) && absences.add(party))
+      std::ranges::copy(party, std::back_inserter(turn));
   }
-  if (std::ranges::count(hosts, last) > 0) turns.push_back({last});
-  return turns;
+  if (turn.empty() && left.contains(last)) turn.push_back(last);
+  return turn;
 }
 
 std::optional<std::string> why_unclean(const Facility& facility, const Survey& found,

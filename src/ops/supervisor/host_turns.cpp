@@ -12,6 +12,7 @@
 #include "cluster/healing/turns.hpp"
 #include "cluster/placement/places.hpp"
 #include "cluster/state/survey_links.hpp"
+#include "ops/supervisor/archive_holders.hpp"
 #include "ops/supervisor/ask_each.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
@@ -23,6 +24,8 @@ constexpr Duration kTurnPoll = 250ms;
 constexpr Duration kHostReplyLimit = 2s;
 /// A host runs the installed program before it answers.
 constexpr Duration kTryingLimit = 25s;
+/// The command must give notice again within ten seconds.
+constexpr Duration kHoldingsLimit = 6s;
 /// A wait is not worth a line before this.
 constexpr Duration kQuietWait = 5s;
 /// A command may fail because the reboot has cut it off, so its host is given this long to go.
@@ -80,22 +83,18 @@ class TurnTaker {
     }
   }
 
-  void await_clean_status() {
-    await([this] {
-      const Cluster before = std::exchange(cluster_, load_cluster(cluster_.file));
-      // Healing does not rewrite a facility file, so routes that go by one do not follow it.
-      if (!lookout_ || places_of(before.facility) != places_of(facility()))
-        lookout_.emplace(cluster_);
-      const std::vector<Process> all = facility().processes();
-      const Duration limit = 1s + all.size() * 500us;
-      const Instant began = env_.now();
-      const Survey found = survey(lookout_->env, cluster_, all, limit, &lookout_->links);
-      Reason reason = why_unclean(facility(), found, options_.despite);
-      if (!reason) return reason;
-      // A survey costs every process a report.
-      env_.run_for(std::min(4 * (env_.now() - began), 1 * kHostReplyLimit));
-      return Reason(*reason + " (--despite passes a problem over)");
-    });
+  /// Once the status is clean, takes the next turn's hosts out of those that are `left`.
+  Turn await_turn(Programs& left, const std::string& last) {
+    const Survey found = await_clean_status();
+    if (left.empty()) return {};
+    HostGroups groups = planned_groups(facility());
+    groups.merge(committing_groups(found));
+    groups.merge(ask_holding_groups(lookout_->env, facility(), kHoldingsLimit));
+    give_notice();
+    const auto hosts = left | std::views::keys;
+    Turn turn = next_turn(facility(), groups, {hosts.begin(), hosts.end()}, last);
+    for (const std::string& host : turn) left.erase(host);
+    return turn;
   }
 
   /// Of all hosts but the drained or replaced ones that are off, if none objects.
@@ -131,6 +130,26 @@ class TurnTaker {
     SurveyLinks links{env};
   };
 
+  Survey await_clean_status() {
+    Survey found;
+    await([&] {
+      const Cluster before = std::exchange(cluster_, load_cluster(cluster_.file));
+      // Healing does not rewrite a facility file, so routes that go by one do not follow it.
+      if (!lookout_ || places_of(before.facility) != places_of(facility()))
+        lookout_.emplace(cluster_);
+      const std::vector<Process> all = facility().processes();
+      const Duration limit = 1s + all.size() * 500us;
+      const Instant began = env_.now();
+      found = survey(lookout_->env, cluster_, all, limit, &lookout_->links);
+      Reason reason = why_unclean(facility(), found, options_.despite);
+      if (!reason) return reason;
+      // A survey costs every process a report.
+      env_.run_for(std::min(4 * (env_.now() - began), 1 * kHostReplyLimit));
+      return Reason(*reason + " (--despite passes a problem over)");
+    });
+    return found;
+  }
+
   std::map<std::string, TurnReply> send_notice() {
     notice_.leave_ns = std::max(leave_end_ - env_.now(), Duration()).count();
     std::vector<std::string> hosts;
@@ -154,13 +173,14 @@ class TurnTaker {
   std::shared_ptr<bool> interrupted_ = std::make_shared<bool>(false);
 };
 
-/// The next turn, cut down to the hosts that are `left`, which it takes out of them.
-Turn take_turn(const Facility& facility, const std::string& last, Programs& left) {
-  for (Turn turn : plan_turns(facility, last)) {
-    std::erase_if(turn, [&](const std::string& host) { return left.erase(host) == 0; });
-    if (!turn.empty()) return turn;
+/// All at once, since a host may take a while to answer.
+void order_each(shell::RealEnv& env, const Turn& turn, const SupervisorOrder& order) {
+  const auto replies = ask_each<SupervisorReply>(env, turn, order, kTryingLimit);
+  for (const std::string& host : turn) {
+    if (!replies.contains(host)) TurnTaker::throw_silent(host);
+    if (const std::string& error = replies.at(host).error; !error.empty())
+      throw Error("{}: {}", supervisor_address(host), error);
   }
-  return {};
 }
 
 /// Why not all of these have another `halvard up` than `before`.
@@ -204,12 +224,10 @@ void reboot_turn(shell::RealEnv& env, TurnTaker& taker, const TurnOptions& optio
     if (!before.contains(host)) TurnTaker::throw_silent(host);
   }
   taker.give_leave(turn);
-  for (const std::string& host : turn) {
-    give_order(env, supervisor_address(host),
-               {.kind = SupervisorOrder::Kind::kStandDown,
-                .leaving = turn,
-                .limit_ns = options.limit.count()});
-  }
+  order_each(env, turn,
+             {.kind = SupervisorOrder::Kind::kStandDown,
+              .leaving = turn,
+              .limit_ns = options.limit.count()});
   taker.await([&]() -> Reason {
     const Programs now = ask_programs(env, turn);
     const auto busy = std::ranges::find_if(now, [&](const auto& one) {
@@ -248,12 +266,10 @@ void upgrade_hosts(shell::RealEnv& env, const Cluster& cluster, const TurnOption
   std::erase_if(left, [](const auto& one) { return !one.second.outdated; });
   if (left.empty()) return options.say("Every host already runs its installed program.");
   for (const Programs before = left;;) {
-    taker.await_clean_status();
-    const Turn turn = take_turn(taker.facility(), {}, left);
+    const Turn turn = taker.await_turn(left, {});
     if (turn.empty()) return;
     options.say(fmt::format("upgrading {}", fmt::join(turn, ", ")));
-    for (const std::string& host : turn)
-      give_order(env, supervisor_address(host), {SupervisorOrder::Kind::kUpgrade});
+    order_each(env, turn, {SupervisorOrder::Kind::kUpgrade});
     taker.await([&]() -> Reason {
       const Programs now = ask_programs(env, turn);
       if (Reason reason = why_not_restarted(turn, before, now)) return reason;
@@ -281,9 +297,8 @@ void reboot_hosts(shell::RealEnv& env, const Cluster& cluster, const TurnOptions
   };
   for (const std::string& host : hosts_in(left)) require_dispensable({host});
   for (;;) {
-    taker.await_clean_status();
     // This command may well end with its own host.
-    const Turn turn = take_turn(taker.facility(), cluster.host, left);
+    const Turn turn = taker.await_turn(left, cluster.host);
     if (turn.empty()) return;
     require_dispensable(turn);
     try {
