@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/access/facility_file.hpp"
+#include "cluster/healing/turns.hpp"
 #include "cluster/healing_hosts.hpp"
 #include "cluster/placement/placement.hpp"
 #include "cluster/placement/places.hpp"
@@ -173,13 +174,78 @@ TEST(Healing, HoldsBackWhileManyHostsAreSilent) {
   EXPECT_THAT(site.facility.replaced, ElementsAre(others[0], others[1]));
 }
 
-TEST(Healing, LeavesAWholeRackAlone) {
+TEST(Healing, LeavesOneOfThreeRacksAlone) {
   HealingSite site("hosts = 'h[1-8]'\nracks = { a = 'h[1-3]', b = 'h[4-6]', c = 'h[7-8]' }");
   site.lose("h7");
   site.lose("h8");
   site.world.run_for(300s);
   EXPECT_THAT(site.hosts.decisions(), IsEmpty());
   EXPECT_THAT(site.hosts.problems(), Contains(HasSubstr("the whole rack c is silent")));
+}
+
+constexpr const char* kFourRacks =
+    "hosts = 'h[1-9]'\nracks = { a = 'h[1-3]', b = 'h[4-5]', c = 'h[6-7]', d = 'h[8-9]' }";
+
+TEST(Healing, ReplacesARackSoThatAnotherCanBeLostAndTakesItBack) {
+  for (const Turn& rack : {Turn{"h1", "h2", "h3"}, {"h4", "h5"}, {"h6", "h7"}, {"h8", "h9"}}) {
+    SCOPED_TRACE(rack.front());
+    HealingSite site(kFourRacks);
+    const Facility before = site.facility;
+    for (const std::string& host : rack) site.lose(host);
+    site.world.run_for(58s);
+    EXPECT_THAT(site.hosts.decisions(), IsEmpty());
+    site.world.run_for(4s);
+    EXPECT_EQ(site.facility.replaced, rack);
+    EXPECT_EQ(site.facility.processes("log"), before.processes("log"));
+    EXPECT_EQ(site.facility.processes("archiver"), before.processes("archiver"));
+    EXPECT_EQ(misplacements(site.facility).size(), 0U);
+    for (const HostGroup& group : planned_groups(site.facility)) {
+      std::map<std::string, size_t> in_rack;
+      for (const std::string& host : group.hosts) ++in_rack[site.facility.rack_of(host)];
+      EXPECT_FALSE(in_rack.contains(site.facility.rack_of(rack.front())));
+      for (const auto& [name, count] : in_rack) EXPECT_GE(group.hosts.size() - count, group.needed);
+    }
+    site.world.heal();
+    site.world.run_for(60s);
+    EXPECT_THAT(site.facility.drained, IsEmpty());
+  }
+}
+
+TEST(Healing, ReplacesARackWhoseHostsFellSilentOneAfterAnother) {
+  HealingSite site(kFourRacks);
+  for (const char* host : {"h1", "h2", "h3"}) {
+    site.lose(host);
+    site.world.run_for(10s);
+  }
+  site.world.run_for(60s);
+  EXPECT_THAT(site.facility.replaced, ElementsAre("h1", "h2", "h3"));
+}
+
+TEST(Healing, ReplacesNoRackWhileAnyHostIsBeingRebooted) {
+  for (const Turn& leaving : {Turn{"h4", "h5"}, {"h9"}}) {
+    HealingSite site(kFourRacks);
+    for (size_t member = 0; member < 3; ++member)
+      site.hosts.healer(site.member(member)).give_leave({leaving.begin(), leaving.end()}, 200s);
+    site.lose("h4");
+    site.lose("h5");
+    site.world.run_for(195s);
+    EXPECT_THAT(site.hosts.decisions(), IsEmpty());
+    site.world.run_for(75s);
+    EXPECT_THAT(site.facility.replaced, ElementsAre("h4", "h5"));
+  }
+}
+
+TEST(Healing, ReplacesNoRackWithoutRoom) {
+  for (const auto& [racks, cause] :
+       {std::pair("a = 'h[1-4]', b = 'h[5-7]', c = 'h[8-9]', d = 'h[10-11]'", "4 of 11 hosts"),
+        {"a = 'h[1-4]', b = 'h[5-8]', c = 'h[9-12]', d = ['h13']", "the smaller racks"}}) {
+    const int hosts = std::string_view(racks).ends_with("'h13']") ? 13 : 11;
+    HealingSite site(fmt::format("hosts = 'h[1-{}]'\nracks = {{ {} }}", hosts, racks));
+    for (const char* host : {"h1", "h2", "h3", "h4"}) site.lose(host);
+    site.world.run_for(300s);
+    EXPECT_THAT(site.hosts.decisions(), IsEmpty());
+    EXPECT_THAT(site.hosts.problems(), Contains(HasSubstr(cause)));
+  }
 }
 
 TEST(Healing, SaysWhyItWaitsWhileHalfTheHostsAreSilent) {

@@ -11,7 +11,8 @@ import halvard
 import psutil
 import pytest
 from harness import wait_for
-from harness.site import site_of
+from harness.beam import beam_on
+from harness.site import host_names, site_of
 
 pytestmark = pytest.mark.needs(cores=3)
 
@@ -51,6 +52,30 @@ def test_dead_hosts_are_replaced_in_turn_and_taken_back(site):
     assert generator.stop() == 0
     cluster.check_run(2, generator.ledger())
     cluster.run("recount", "small", "--run", 1)
+
+
+def test_a_lost_rack_is_replaced_and_then_another_can_be_lost(start_cluster):
+    hosts = host_names(8)
+    racks = [hosts[first : first + 2] for first in range(0, 8, 2)]
+    keys = "".join(f"racks.r{number} = {rack}\n" for number, rack in enumerate(racks))
+    with site_of(start_cluster, 8, f"{keys}replace_after_s = 10") as site:
+        cluster = site.cluster
+        with beam_on(cluster) as beam:
+            members = {one["host"] for one in cluster.status("etcd")}
+            first = next(rack for rack in racks[1:] if members & set(rack))
+            for host in first:
+                site.kill(host)
+            site.says(f"Replaced, until they answer again: {', '.join(first)}")
+            site.says("Nothing is wrong")
+
+            (leader,) = cluster.status("root", state="leader")
+            others = [rack for rack in racks[1:] if rack != first]
+            second = max(others, key=lambda rack: leader["host"] in rack)
+            for host in second:
+                site.kill(host)
+            site.says("stays silent, and is not replaced")
+            beam.await_frames()
+        cluster.run("recount", "small", "--run", 1)
 
 
 def test_clients_find_the_gateways_after_all_have_moved(site):

@@ -152,7 +152,7 @@ RollCall Healer::next_call() const {
   if (sightings_.empty() || facility.replace_after == Duration()) return call;
   for (const std::string& host : working_hosts(facility)) {
     const Sighting& seen = sightings_.at(host);
-    // Nobody is troubled about a rack that is away.
+    // Nobody is troubled about hosts that would not be replaced anyway.
     if (seen.silent && seen.silent_for + kSuspectedAhead >= facility.replace_after &&
         !verdict_.spared.contains(host)) {
       call.suspects.insert(host);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <ranges>
 
 #include "storage/log/chain.hpp"
 
@@ -11,6 +13,11 @@ namespace {
 
 /// If more than one host in so many is silent, they have a common cause, which someone will mend.
 constexpr size_t kHostsForEachSilent = 4;
+/// A single rack may be this large a part.
+constexpr size_t kHostsForEachOfARack = 3;
+/// Each rack has at most one of three copies, so those beside the largest two take a third of the
+/// load. They must have at least this part of the hosts.
+constexpr size_t kHostsForEachInSmallRacks = 6;
 constexpr Duration kLongestProbation = 60s;
 constexpr size_t kRacksWanted = 3;
 
@@ -97,8 +104,13 @@ class HostsJudge {
   }
 
   std::optional<std::string> objection_to(const std::string& host) const {
+    const std::string& rack = facility_.rack_of(host);
     const size_t silent = count_working(&Sighting::silent);
-    if (silent > std::max<size_t>(1, working_.size() / kHostsForEachSilent))
+    const bool only_its_rack = std::ranges::all_of(working_, [&](const std::string& other) {
+      return sightings_.at(other).silent == (facility_.rack_of(other) == rack);
+    });
+    const size_t part = only_its_rack ? kHostsForEachOfARack : kHostsForEachSilent;
+    if (silent > std::max<size_t>(1, working_.size() / part))
       return fmt::format("{} of {} hosts are silent at once", silent, working_.size());
 
     std::vector<std::string> left = working_;
@@ -107,15 +119,34 @@ class HostsJudge {
     std::erase(left, host);
     if (left.size() < log::kCopies) return "too few hosts would be left for three copies";
 
-    // With a rack fewer, data would count as saved on weaker terms.
-    const std::string& rack = facility_.rack_of(host);
-    std::set<std::string> racks;
+    std::map<std::string, size_t> racks;
     for (const std::string& other : left) {
-      if (facility_.rack_of(other) == rack && !sightings_.at(other).silent) return std::nullopt;
-      racks.insert(facility_.rack_of(other));
+      const bool is_own = facility_.rack_of(other) == rack;
+      if (is_own && !sightings_.at(other).silent) return std::nullopt;
+      if (!is_own) ++racks[facility_.rack_of(other)];
     }
-    if (!racks.contains(rack) && racks.size() >= kRacksWanted) return std::nullopt;
-    return fmt::format("the whole rack {} is silent", rack);
+    return objection_to_rack(rack, racks);
+  }
+
+  /// `others` has the number of hosts of each rack that would be left.
+  std::optional<std::string> objection_to_rack(const std::string& rack,
+                                               const std::map<std::string, size_t>& others) const {
+    const std::string silent = fmt::format("the whole rack {} is silent", rack);
+    // Data would count as saved on weaker terms.
+    if (others.size() < kRacksWanted) return silent + ", and fewer than three would be left";
+    const auto is_in_rack = [&](const std::string& host) {
+      return facility_.rack_of(host) == rack;
+    };
+    if (std::ranges::count_if(working_, is_in_rack) == 1) return std::nullopt;
+
+    if (count_working(&Sighting::on_leave) > 0) return silent + ", and hosts are being rebooted";
+    std::vector<size_t> sizes;
+    std::ranges::copy(others | std::views::values, std::back_inserter(sizes));
+    std::ranges::sort(sizes);
+    const size_t in_small = std::reduce(sizes.begin(), sizes.end() - 2);
+    if (in_small * kHostsForEachInSmallRacks < std::reduce(sizes.begin(), sizes.end()))
+      return silent + ", and the smaller racks have too few hosts for the third copies";
+    return std::nullopt;
   }
 
   /// A host that would have to start or end a process, and would not learn of that.
