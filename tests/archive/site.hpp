@@ -70,11 +70,11 @@ class Site {
         for (size_t host = 0; host < racks.size(); ++host)
           roster.archiver_sites[archivers[host]] = {racks[host], host};
         const auto services = [roster](Env& own, const std::shared_ptr<Directory>& directory,
-                                       const std::vector<Instrument>& instruments) {
+                                       const FindInstrument& find) {
           return recount::make_services(
-              own, directory, instruments,
+              own, directory, find,
               reduction::make_service(own, roster, reduction::Threads::only_background_of(own),
-                                      directory, instruments));
+                                      directory, find));
         };
         return make_archiver(env,
                              {.directory = "archive",

@@ -196,6 +196,7 @@ def test_nodes_are_drained_and_added_and_an_instrument_is_added(cluster):
     assert len({worker["node"] for worker in cluster.status("worker")}) == 4
 
     own = {key: pid for key, pid in pids(cluster).items() if key[0] == cluster.name}
+    storage |= pids(cluster, "archiver")
     other = text[text.index("[[instrument]]") :].replace('name = "small"', 'name = "other"')
     cluster.config.write_text(text + other.replace("nodes = 4", "nodes = 2"))
     cluster.run("reload")

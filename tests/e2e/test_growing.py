@@ -15,8 +15,10 @@ import psutil
 import pytest
 from halvard.source import Source
 from harness import wait_for
+from harness.beam import beam_on
 from harness.program import PATIENCE
 from harness.released import PIECES, events_in, unpack_release
+from harness.site import site_of
 
 IDS = {
     "bank1": 1 + np.arange(128 * 64),
@@ -617,3 +619,32 @@ def test_no_run_starts_while_no_host_can_order_an_edit_that_was_made_at_rest(loo
     answer = cluster.api("commands", {"command": "start_run"})
     assert answer["run"] == 1
     assert "rear" in answer["absent"] + answer["perhaps_absent"]
+
+
+@pytest.mark.needs(cores=3)
+def test_an_instrument_is_added_and_archived_and_only_the_gateways_restart(start_cluster):
+    with site_of(start_cluster, 8, "") as site:
+        cluster = site.cluster
+
+        def pids():
+            all_but_gateways = (one for one in cluster.status() if one["role"] != "gateway")
+            return {(one["instrument"], one["name"], one["pid"]) for one in all_but_gateways}
+
+        with beam_on(cluster):
+            before = pids()
+            text = cluster.config.read_text()
+            other = text[text.index("[[instrument]]") :].replace('"small"', '"other"')
+            # This one finds the instrument in its file only when it wakes.
+            with cluster.paused(cluster.process("archiver", host=site.hosts[-1])):
+                assert reload(cluster, text + other, "--all").returncode == 0
+            cluster.check_run(1, cluster.generate(1, rate="600k", name="other"), name="other")
+            site.says("Nothing is wrong")
+            assert before <= pids()
+
+        def is_archived_twice():
+            return cluster.run("archive", "check", "other", check=False).returncode == 0
+
+        wait_for(is_archived_twice, "two copies")
+        cluster.run("reduce", "other", "again", "--run", 1)
+        site.kill(site.hosts[-1])
+        cluster.run("recount", "other", "--run", 1)

@@ -40,7 +40,7 @@ std::set<uint64_t> blocks_in_archive(sim::MemoryFileSystem& disk, const log::Ros
   const auto streams = std::views::keys(roster.keepers);
   const auto directory = archive::open_directory(disk.after_power_cut(0), "archive",
                                                  {streams.begin(), streams.end()}, {});
-  for (const auto& [name, files] : directory->streams) {
+  for (const auto& [name, files] : directory->streams.now()) {
     for (const store::OffsetRange& range : files->held()) {
       for (Offset next = range.begin; next < range.end;) {
         const std::vector<log::Entry> entries = files->read(next, size_t{1} << 20);

@@ -136,9 +136,9 @@ void Cluster::add_archivers() {
       disk = disk->after_power_cut(env.random());
       const auto fault = [&now = archive_fault(env.address())] { return now; };
       const auto reduce = [roster](Env& own, std::shared_ptr<archive::Directory> directory,
-                                   const std::vector<Instrument>& instruments) {
+                                   const archive::FindInstrument& find) {
         return reduction::make_service(own, roster, reduction::Threads::only_background_of(own),
-                                       std::move(directory), instruments);
+                                       std::move(directory), find);
       };
       return std::shared_ptr<Role>(
           archive::make_archiver(env, {.directory = "archive",

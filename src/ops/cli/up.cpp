@@ -9,11 +9,8 @@
 #include "cluster/access/presence.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
-#include "ops/supervisor/host_drain.hpp"
-#include "ops/supervisor/host_level.hpp"
-#include "ops/supervisor/rollout.hpp"
+#include "ops/supervisor/reloading.hpp"
 #include "ops/supervisor/spawn.hpp"
-#include "ops/supervisor/spreading.hpp"
 #include "platform/process_setup.hpp"
 
 namespace halvard::cli {
@@ -75,62 +72,19 @@ const Subcommand kDown("down", "Stop this host's processes, whether or not `up` 
 
 Action define_reload(CLI::App& command) {
   auto all = std::make_shared<bool>(false);
-  command.add_flag("--all", *all,
-                   "On every host in turn, each of which reads its own copy of the file");
+  command.add_flag("--all", *all, "On every host, in turns. Each reads its own copy of the file");
   auto at = std::make_shared<std::optional<uint64_t>>();
   command.add_option("--at", *at, "The first pulse under edited descriptions (default: the next)")
       ->type_name("PULSE");
   return [all, at, load = cluster_option(command)] {
-    const cluster::Cluster cluster = load();
-    shell::RealEnv env("reload", cluster.network());
-    cluster::require_level(env, cluster.facility.host_names());
-    const auto reload = [&env, &at](const std::string& host) {
-      // It may have been silent so far.
-      cluster::require_level(env, {host}, cluster::kHostPatience);
-      const auto pulse = *at ? std::optional(Pulse{**at}) : std::nullopt;
-      const std::string described = cluster::reload_host(env, host, pulse, [&host](size_t left) {
-        fmt::print("{}: {} processes left to replace\n", host, left);
-        std::fflush(stdout);
-      });
-      fmt::print("{}", described);
-    };
-    // Its own host goes first, whose file then says which others there are now.
-    if (!cluster.host.empty()) reload(cluster.host);
-    if (!*all && !cluster.host.empty()) return 0;
-    const cluster::Cluster now = load();
-    std::vector<std::string> reloaded;
-    std::vector<std::string> silent;
-    for (const std::string& host : now.facility.host_names()) {
-      if (host == cluster.host) {
-        reloaded.push_back(host);
-      } else if (now.facility.is_replaced(host) && cluster::ask_hosts(now, {host}).empty()) {
-        fmt::print("{} is away and replaced. It reads its file when it starts\n", host);
-      } else if (cluster::ask_hosts(now, {host}, cluster::kHostPatience).empty()) {
-        silent.push_back(host);
-      } else {
-        reload(host);
-        reloaded.push_back(host);
-      }
-    }
-    // A new host may have had its turn before any host that could admit it.
-    for (const auto& [host, record] : cluster::ask_hosts(now, reloaded, cluster::kHostPatience)) {
-      if (record.guessed) reload(host);
-    }
-    const auto [moved, differing] = cluster::spread_places(load(), reloaded);
-    for (const std::string& host : moved) cluster::await_replacements(env, host, [](size_t) {});
-    if (!silent.empty()) {
-      throw Error(
-          "these hosts do not answer, and were not reloaded: {}. Each reads its file when it "
-          "starts",
-          fmt::join(silent, ", "));
-    }
-    if (!differing.empty()) {
-      throw Error(
-          "these hosts do not take the others' places of the processes: {}. Give every host the "
-          "same facility file, or see what their `halvard up` prints",
-          fmt::join(differing, ", "));
-    }
-    cluster::part_etcd(env, cluster);
+    shell::RealEnv env("reload", load().network());
+    cluster::reload_hosts(env, load,
+                          {.all = *all,
+                           .at = *at ? std::optional(Pulse{**at}) : std::nullopt,
+                           .say = [](const std::string& lines) {
+                             fmt::print("{}", lines);
+                             std::fflush(stdout);
+                           }});
     return 0;
   };
 }

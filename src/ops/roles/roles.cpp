@@ -160,8 +160,19 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
   }
   for (const Instrument& instrument : options.instruments)
     archive_description(cluster.data, options.directory, instrument.name);
-  options.shares_disk = [file = std::make_shared<ClusterFile>(cluster),
-                         process](const Address& archiver) {
+  const auto file = std::make_shared<ClusterFile>(cluster);
+  options.grow = [file, process,
+                  directory = options.directory](const std::set<std::string>& names) {
+    const std::shared_ptr<const Cluster> now = file->current();
+    archive::Growth growth{.kept_in_log_bytes = kept_in_log(now->facility, process.address())};
+    for (const Instrument& instrument : now->facility.instruments) {
+      if (!names.contains(instrument.name)) continue;
+      archive_description(now->data, directory, instrument.name);
+      growth.instruments.push_back(instrument);
+    }
+    return growth;
+  };
+  options.shares_disk = [file, process](const Address& archiver) {
     const std::shared_ptr<const Cluster> now = file->current();
     const std::optional<Process> other = now->facility.find(archiver);
     return other && share_a_disk(*now, *other, process);
@@ -172,30 +183,32 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
   options.trim_heap = shell::trim_heap;
   options.make_offline_service =
       [&env, &cluster](Env& /*own*/, const std::shared_ptr<archive::Directory>& directory,
-                       const std::vector<Instrument>& instruments) {
+                       const archive::FindInstrument& find) {
         return recount::make_services(
-            env, directory, instruments,
+            env, directory, find,
             reduction::make_service(env, cluster.roster(), reducing_threads(env, cluster),
-                                    directory, instruments));
+                                    directory, find));
       };
   options.checkpoint_of = checkpoint_name;
   options.keep_checkpointing = keep_checkpointing;
   options.make_deletions_listener =
-      [&env, &cluster, &facility](Env& own, log::Client& log,
-                                  const Instrument& instrument) -> archive::DeletionsListener {
+      [&env, file](Env& own, log::Client& log,
+                   const Instrument& instrument) -> archive::DeletionsListener {
+    const std::shared_ptr<const Cluster> now = file->current();
     // Its catalogue and its ingests are told when it returns.
-    if (facility.former.contains(instrument.name)) return [](const auto& /*deletions*/) {};
-    const auto follow_runs = [&facility, &own, &log, &instrument] {
-      return follow_begun_runs(own, log, facility.roster(), instrument);
+    if (now->facility.former.contains(instrument.name)) return [](const auto& /*deletions*/) {};
+    const auto follow_runs = [now, &own, &log, &instrument] {
+      return follow_begun_runs(own, log, now->facility.roster(), instrument);
     };
-    return [notes = std::make_shared<catalogue::DeletionNotes>(own, log, instrument, follow_runs),
-            orders = std::make_shared<UnlistedOrders>(own, instrument),
-            standing = std::make_shared<StandingOrders>(env, cluster, log, instrument)](
-               const std::vector<archive::Deletion>& deletions) {
-      notes->take(deletions);
-      orders->take(deletions);
-      standing->take(deletions);
-    };
+    return
+        [now, notes = std::make_shared<catalogue::DeletionNotes>(own, log, instrument, follow_runs),
+         orders = std::make_shared<UnlistedOrders>(own, instrument),
+         standing = std::make_shared<StandingOrders>(env, *now, log, instrument)](
+            const std::vector<archive::Deletion>& deletions) {
+          notes->take(deletions);
+          orders->take(deletions);
+          standing->take(deletions);
+        };
   };
   return archive::make_archiver(env, std::move(options));
 }

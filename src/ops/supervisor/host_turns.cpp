@@ -173,16 +173,6 @@ class TurnTaker {
   std::shared_ptr<bool> interrupted_ = std::make_shared<bool>(false);
 };
 
-/// All at once, since a host may take a while to answer.
-void order_each(shell::RealEnv& env, const Turn& turn, const SupervisorOrder& order) {
-  const auto replies = ask_each<SupervisorReply>(env, turn, order, kTryingLimit);
-  for (const std::string& host : turn) {
-    if (!replies.contains(host)) TurnTaker::throw_silent(host);
-    if (const std::string& error = replies.at(host).error; !error.empty())
-      throw Error("{}: {}", supervisor_address(host), error);
-  }
-}
-
 /// Why not all of these have another `halvard up` than `before`.
 Reason why_not_restarted(const Turn& turn, const Programs& before, const Programs& now) {
   for (const std::string& host : turn) {
@@ -224,10 +214,10 @@ void reboot_turn(shell::RealEnv& env, TurnTaker& taker, const TurnOptions& optio
     if (!before.contains(host)) TurnTaker::throw_silent(host);
   }
   taker.give_leave(turn);
-  order_each(env, turn,
-             {.kind = SupervisorOrder::Kind::kStandDown,
-              .leaving = turn,
-              .limit_ns = options.limit.count()});
+  order_hosts(env, turn,
+              {.kind = SupervisorOrder::Kind::kStandDown,
+               .leaving = turn,
+               .limit_ns = options.limit.count()});
   taker.await([&]() -> Reason {
     const Programs now = ask_programs(env, turn);
     const auto busy = std::ranges::find_if(now, [&](const auto& one) {
@@ -269,7 +259,7 @@ void upgrade_hosts(shell::RealEnv& env, const Cluster& cluster, const TurnOption
     const Turn turn = taker.await_turn(left, {});
     if (turn.empty()) return;
     options.say(fmt::format("upgrading {}", fmt::join(turn, ", ")));
-    order_each(env, turn, {SupervisorOrder::Kind::kUpgrade});
+    order_hosts(env, turn, {SupervisorOrder::Kind::kUpgrade});
     taker.await([&]() -> Reason {
       const Programs now = ask_programs(env, turn);
       if (Reason reason = why_not_restarted(turn, before, now)) return reason;

@@ -96,17 +96,12 @@ void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instr
   }
 }
 
-std::string reload_host(shell::RealEnv& env, const std::string& host, std::optional<Pulse> at,
-                        const std::function<void(size_t left)>& progress) {
-  give_order(env, supervisor_address(host), {.kind = SupervisorOrder::Kind::kReload, .at = at});
-  return await_replacements(env, host, progress);
-}
-
 std::string await_replacements(shell::RealEnv& env, const std::string& host,
                                const std::function<void(size_t left)>& progress) {
   const Address up = supervisor_address(host);
   std::string described;
-  for (std::optional<size_t> said; said != 0; env.run_for(kPollPause)) {
+  for (std::optional<size_t> said; said != 0;) {
+    if (said) env.run_for(kPollPause);
     Report report = ask<Report>(env, up, ReportRequest{});
     if (!report.problems.empty()) throw Error("{}: {}", host, fmt::join(report.problems, " "));
     const auto left = static_cast<size_t>(report.metrics["replacements_left"]);

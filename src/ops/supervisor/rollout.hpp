@@ -28,11 +28,8 @@ void redeploy(shell::RealEnv& env, const Cluster& cluster, const Redeployment& p
 void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instrument,
            const std::vector<std::string>& nodes, bool draining);
 
-/// Has a host's `halvard up` read the facility file again, and waits for its replacements.
-/// Returns a line for each edited description that it has put in force, from `at` or at once.
-std::string reload_host(shell::RealEnv& env, const std::string& host, std::optional<Pulse> at,
-                        const std::function<void(size_t left)>& progress);
-/// The same, without the order.
+/// Waits for the replacements of a host that has been reloaded. Returns a line for each edited
+/// description that it has put in force.
 std::string await_replacements(shell::RealEnv& env, const std::string& host,
                                const std::function<void(size_t left)>& progress);
 

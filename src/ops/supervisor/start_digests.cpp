@@ -38,9 +38,11 @@ uint32_t StartDigests::of(const Process& process) const {
     if (instrument.pulse_clock_lead != Duration{})
       text += fmt::format(" leads by {}", instrument.pulse_clock_lead.count());
   }
+  // An archiver takes a new instrument on by itself.
+  if (process.role == "gateway") {
+    for (const auto& [name, recipe] : instruments_) text += recipe;
+  }
   if (process.role == "gateway" || process.role == "archiver") {
-    for (const auto& [name, recipe] : instruments_)
-      text += process.role == "gateway" ? recipe : name;
     for (const Instrument& instrument : cluster_.facility.instruments) {
       if (instrument.makeup > 0) text += fmt::format(" {} {}", instrument.name, instrument.makeup);
     }

@@ -1,6 +1,7 @@
 #include "ops/supervisor/supervisor_order.hpp"
 
 #include "base/error.hpp"
+#include "ops/supervisor/ask_each.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -33,6 +34,16 @@ Message exchange(shell::RealEnv& env, const Address& to, Packet request) {
   env.run_until([&] { return reply || failure; }, kAnswerLimit);
   if (!reply) throw Error("{}: {}", to, failure.value_or("it does not answer"));
   return *reply;
+}
+
+void order_hosts(shell::RealEnv& env, const std::vector<std::string>& hosts,
+                 const SupervisorOrder& order) {
+  const auto replies = ask_each<SupervisorReply>(env, hosts, order, kAnswerLimit);
+  for (const std::string& host : hosts) {
+    const std::string error =
+        replies.contains(host) ? replies.at(host).error : "it does not answer";
+    if (!error.empty()) throw Error("{}: {}", supervisor_address(host), error);
+  }
 }
 
 void give_order(shell::RealEnv& env, const Address& to, const SupervisorOrder& order) {

@@ -74,6 +74,9 @@ Reply ask(shell::RealEnv& env, const Address& to, const Request& request) {
 
 /// Runs `env` until the order is answered. Throws `Error` unless it was accepted.
 void give_order(shell::RealEnv& env, const Address& to, const SupervisorOrder& order);
+/// The same for the `halvard up` of each host, all at once.
+void order_hosts(shell::RealEnv& env, const std::vector<std::string>& hosts,
+                 const SupervisorOrder& order);
 
 }  // namespace halvard::cluster
 

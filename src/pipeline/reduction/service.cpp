@@ -17,12 +17,12 @@ constexpr size_t kMostAtOnce = 32;
 class Service final : public archive::OfflineService {
  public:
   Service(Env& env, log::Roster roster, Threads threads,
-          std::shared_ptr<archive::Directory> archive, std::span<const Instrument> instruments)
+          std::shared_ptr<archive::Directory> archive, archive::FindInstrument find)
       : env_(env),
         roster_(std::move(roster)),
         threads_(std::move(threads)),
         archive_(std::move(archive)),
-        instruments_(instruments) {}
+        find_(std::move(find)) {}
 
   bool serves(MessageType first) const override {
     return first == Request::kType || first == Hire::kType;
@@ -56,13 +56,8 @@ class Service final : public archive::OfflineService {
     Instant wanted_at;
   };
 
-  const Instrument* find(const std::string& name) const {
-    const auto found = std::ranges::find(instruments_, name, &Instrument::name);
-    return found == instruments_.end() ? nullptr : &*found;
-  }
-
   void coordinate(uint64_t key, Request request, std::unique_ptr<Link> link) {
-    const Instrument* const instrument = find(request.instrument);
+    const Instrument* const instrument = find_(request.instrument);
     if (instrument == nullptr || (!tasks_.contains(key) && tasks_.size() >= kMostAtOnce)) return;
     const auto [found, is_new] = tasks_.try_emplace(key);
     Task& task = found->second;
@@ -89,7 +84,7 @@ class Service final : public archive::OfflineService {
   }
 
   void open_workshop(Hire hire, std::unique_ptr<Link> link) {
-    const Instrument* const instrument = find(hire.instrument);
+    const Instrument* const instrument = find_(hire.instrument);
     if (instrument == nullptr || workshops_.size() >= kMostAtOnce) return;
     const auto place = workshops_.emplace(workshops_.end());
     place->emplace(*host_, *instrument, std::move(hire.order), std::move(link),
@@ -116,7 +111,7 @@ class Service final : public archive::OfflineService {
   log::RosterWatch roster_watch_{env_, roster_};
   Threads threads_;
   std::shared_ptr<archive::Directory> archive_;
-  std::span<const Instrument> instruments_;
+  archive::FindInstrument find_;
   /// Null while there is nothing to do.
   std::unique_ptr<Host> host_;
   /// By the checksum of their request.
@@ -129,9 +124,9 @@ class Service final : public archive::OfflineService {
 
 std::unique_ptr<archive::OfflineService> make_service(Env& env, log::Roster roster, Threads threads,
                                                       std::shared_ptr<archive::Directory> archive,
-                                                      std::span<const Instrument> instruments) {
+                                                      archive::FindInstrument find) {
   return std::make_unique<Service>(env, std::move(roster), std::move(threads), std::move(archive),
-                                   instruments);
+                                   std::move(find));
 }
 
 }  // namespace halvard::reduction

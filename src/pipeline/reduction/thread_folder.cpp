@@ -15,8 +15,8 @@ constexpr size_t kPileBytes = size_t{2} << 20;
 class OwnStripe {
  public:
   OwnStripe(const archive::Directory* archive, const std::string& stream) {
-    if (archive != nullptr && archive->streams.contains(stream))
-      files_ = archive->streams.at(stream)->reader();
+    if (archive != nullptr && archive->streams.now().contains(stream))
+      files_ = archive->streams.now().at(stream)->reader();
   }
 
   /// Empty unless the archive has exactly the listed piece.

@@ -62,7 +62,9 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
   bins_log_->prepare_to_write(instrument.frame_stream());
   if (roster.archivers.empty()) {
     reducer_ = reduction::make_service(env, roster, reduction::Threads::only_background_of(env),
-                                       nullptr, {&instrument, 1});
+                                       nullptr, [&instrument](std::string_view name) {
+                                         return name == instrument.name ? &instrument : nullptr;
+                                       });
   }
   stand_by();
 }

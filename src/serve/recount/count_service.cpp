@@ -34,7 +34,8 @@ struct CountService::Work {
 
   CountReply count(const archive::Directory& directory, const PieceList& list) {
     if (unlike) throw Error("it has another description of {}", instrument.name);
-    const std::unique_ptr<archive::StreamFiles> files = directory.streams.at(list.stripe)->reader();
+    const std::unique_ptr<archive::StreamFiles> files =
+        directory.streams.now().at(list.stripe)->reader();
     ParallelCount parallel(*counter, kMaxServedSumsBytes, [this] {
       if (unwanted) throw Error("nobody waits for it");
     });
@@ -62,8 +63,8 @@ CountService::~CountService() {
 void CountService::adopt(std::unique_ptr<Link> link, const Message& first) {
   CountRules rules;
   if (!dispatch(first, [&](CountRules given) { rules = std::move(given); })) return;
-  const auto instrument = std::ranges::find(instruments_, rules.instrument, &Instrument::name);
-  if (instrument == instruments_.end() || callers_.size() == kMaxSessions) return;
+  const Instrument* const instrument = find_(rules.instrument);
+  if (instrument == nullptr || callers_.size() == kMaxSessions) return;
   const auto caller = callers_.insert(
       callers_.begin(), {std::move(link), std::make_shared<Work>(*instrument, std::move(rules))});
   caller->link->on_close = [this, caller](const std::string& /*reason*/) { close(caller); };

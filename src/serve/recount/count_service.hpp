@@ -5,7 +5,7 @@
 #include <list>
 
 #include "serve/recount/messages.hpp"
-#include "storage/archive/directory.hpp"
+#include "storage/archive/offline_service.hpp"
 
 namespace halvard::recount {
 
@@ -16,10 +16,9 @@ class CountService {
   /// Further links are closed.
   static constexpr size_t kMaxSessions = 16;
 
-  /// `instruments` outlives it.
   CountService(Env& env, std::shared_ptr<archive::Directory> directory,
-               const std::vector<Instrument>& instruments)
-      : env_(env), directory_(std::move(directory)), instruments_(instruments) {}
+               archive::FindInstrument find)
+      : env_(env), directory_(std::move(directory)), find_(std::move(find)) {}
   ~CountService();
   CountService(const CountService&) = delete;
   CountService& operator=(const CountService&) = delete;
@@ -44,7 +43,7 @@ class CountService {
 
   Env& env_;
   std::shared_ptr<archive::Directory> directory_;
-  const std::vector<Instrument>& instruments_;
+  archive::FindInstrument find_;
   /// The one that was served last comes last.
   std::list<Caller> callers_;
   uint64_t counted_events_ = 0;

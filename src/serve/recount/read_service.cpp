@@ -14,7 +14,7 @@ struct ReadService::View {
 
   ArchiveSummary survey() {
     ArchiveSummary found;
-    for (const auto& [stream, files] : directory->streams) {
+    for (const auto& [stream, files] : directory->streams.now()) {
       if (!stream.starts_with(instrument + "/")) continue;
       if (pieces::is_stripe(stream) && files->bytes() == 0) continue;
       found.held[stream] = (streams[stream] = files->reader())->held();
@@ -45,8 +45,7 @@ struct ReadService::View {
 
 void ReadService::adopt(std::unique_ptr<Link> link, const Message& first) {
   const std::optional<SurveyRequest> opening = decode<SurveyRequest>(first.body);
-  if (!opening || std::ranges::count(instruments_, opening->instrument, &Instrument::name) == 0)
-    return;
+  if (!opening || find_(opening->instrument) == nullptr) return;
   const auto caller = callers_.insert(
       callers_.begin(),
       {std::move(link), std::make_shared<View>(View{directory_, opening->instrument})});

@@ -4,7 +4,7 @@
 #include <list>
 
 #include "serve/recount/read_messages.hpp"
-#include "storage/archive/directory.hpp"
+#include "storage/archive/offline_service.hpp"
 
 namespace halvard::recount {
 
@@ -12,10 +12,8 @@ namespace halvard::recount {
 /// many readers there are, archiving waits for only one.
 class ReadService {
  public:
-  /// `instruments` outlives it.
-  ReadService(Env& env, std::shared_ptr<archive::Directory> directory,
-              const std::vector<Instrument>& instruments)
-      : env_(env), directory_(std::move(directory)), instruments_(instruments) {}
+  ReadService(Env& env, std::shared_ptr<archive::Directory> directory, archive::FindInstrument find)
+      : env_(env), directory_(std::move(directory)), find_(std::move(find)) {}
 
   /// Takes a link whose first message is a `SurveyRequest`.
   void adopt(std::unique_ptr<Link> link, const Message& first);
@@ -33,7 +31,7 @@ class ReadService {
 
   Env& env_;
   std::shared_ptr<archive::Directory> directory_;
-  const std::vector<Instrument>& instruments_;
+  archive::FindInstrument find_;
   /// The one that was served last comes last.
   std::list<Caller> callers_;
   Pending serving_;

@@ -9,10 +9,9 @@ namespace {
 class Services final : public archive::OfflineService {
  public:
   Services(Env& env, std::shared_ptr<archive::Directory> directory,
-           const std::vector<Instrument>& instruments,
-           std::unique_ptr<archive::OfflineService> reducing)
-      : reading_(env, directory, instruments),
-        counting_(env, std::move(directory), instruments),
+           const archive::FindInstrument& find, std::unique_ptr<archive::OfflineService> reducing)
+      : reading_(env, directory, find),
+        counting_(env, std::move(directory), find),
         reducing_(std::move(reducing)) {}
 
   bool serves(MessageType first) const override {
@@ -40,9 +39,9 @@ class Services final : public archive::OfflineService {
 }  // namespace
 
 std::unique_ptr<archive::OfflineService> make_services(
-    Env& env, std::shared_ptr<archive::Directory> directory,
-    const std::vector<Instrument>& instruments, std::unique_ptr<archive::OfflineService> reducing) {
-  return std::make_unique<Services>(env, std::move(directory), instruments, std::move(reducing));
+    Env& env, std::shared_ptr<archive::Directory> directory, const archive::FindInstrument& find,
+    std::unique_ptr<archive::OfflineService> reducing) {
+  return std::make_unique<Services>(env, std::move(directory), find, std::move(reducing));
 }
 
 }  // namespace halvard::recount

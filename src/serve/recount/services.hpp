@@ -6,7 +6,7 @@ namespace halvard::recount {
 
 /// Lets other hosts read an archiver's entries, and have it count them.
 std::unique_ptr<archive::OfflineService> make_services(
-    Env& env, std::shared_ptr<archive::Directory> directory,
-    const std::vector<Instrument>& instruments, std::unique_ptr<archive::OfflineService> reducing);
+    Env& env, std::shared_ptr<archive::Directory> directory, const archive::FindInstrument& find,
+    std::unique_ptr<archive::OfflineService> reducing);
 
 }  // namespace halvard::recount

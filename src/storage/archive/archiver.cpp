@@ -1,6 +1,8 @@
 #include "storage/archive/archiver.hpp"
 
 #include <algorithm>
+#include <deque>
+#include <ranges>
 #include <set>
 
 #include "model/shares/stripe_names.hpp"
@@ -54,9 +56,9 @@ bool has_events(const Instrument& instrument, const std::string& stream) {
 }
 
 /// With every stripe that any number of hosts could give a source.
-std::set<std::string> possible_streams(const Options& options) {
+std::set<std::string> possible_streams(const log::Roster& roster) {
   std::set<std::string> streams;
-  for (const auto& [stream, keepers] : options.roster.keepers) {
+  for (const auto& [stream, keepers] : roster.keepers) {
     streams.insert(stream);
     if (!pieces::is_stripe(stream) || pieces::stripe_of(stream) != 0) continue;
     for (uint32_t stripe = 0; stripe < pieces::kStripesPerInstrument; ++stripe) {
@@ -66,7 +68,7 @@ std::set<std::string> possible_streams(const Options& options) {
   return streams;
 }
 
-std::set<std::string> catalogues_of(const std::vector<Instrument>& instruments) {
+std::set<std::string> catalogues_of(const std::deque<Instrument>& instruments) {
   std::set<std::string> streams;
   for (const Instrument& instrument : instruments) streams.insert(instrument.catalogue_stream());
   return streams;
@@ -86,17 +88,23 @@ class Archiver : public Role {
   Archiver(Env& env, Options options)
       : env_(env),
         options_(std::move(options)),
+        instruments_(std::make_move_iterator(options_.instruments.begin()),
+                     std::make_move_iterator(options_.instruments.end())),
         directory_(open_directory(options_.file_system, options_.directory,
-                                  possible_streams(options_), chunk_limits(env, options_))),
+                                  possible_streams(options_.roster), chunk_limits(env, options_))),
         served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this),
-                                  catalogues_of(options_.instruments))),
+                                  catalogues_of(instruments_))),
         port_(log::make_archive_port(env, *served_, options_.roster)),
         log_(log::make_client(env, options_.roster)),
         stripes_(env, options_.roster, *port_, *log_, *served_, neighbour_),
         new_links_(env, std::bind_front(&Archiver::admit, this)),
         context_{env, *port_, *log_, *blobs_, directory_, options_.chunk_limits.bytes} {
-    if (options_.make_offline_service)
-      offline_ = options_.make_offline_service(env, directory_, options_.instruments);
+    if (options_.make_offline_service) {
+      offline_ = options_.make_offline_service(env, directory_, [this](std::string_view name) {
+        const auto found = std::ranges::find(instruments_, name, &Instrument::name);
+        return found == instruments_.end() ? nullptr : &*found;
+      });
+    }
     set_room(directory_->files->free_bytes(directory_->path));
     open_own_streams();
     stripes_.on_call = [this](const std::string& stripe) { open(stripe); };
@@ -105,7 +113,7 @@ class Archiver : public Role {
       const auto keeper = keepers_.find(stream);
       return keeper != keepers_.end() && (keeper->second.filling() || served_->stalled());
     };
-    note_streams_it_may_have_lost();
+    for (const Instrument& instrument : instruments_) note_streams_it_may_have_lost(instrument);
     ask_for_receipts();
     take_turn(0);
     try_disk_later();
@@ -144,6 +152,10 @@ class Archiver : public Role {
     if (const std::string fault = disk_fault(); !fault.empty()) {
       report.problems.push_back(
           fmt::format("The archive's disk fails, so it counts as no copy: {}.", fault));
+    }
+    if (!opening_fault_.empty()) {
+      report.problems.push_back(fmt::format(
+          "It cannot open a new instrument's streams, and tries again: {}.", opening_fault_));
     }
     if (damage_check_.has_notes()) {
       report.problems.emplace_back(
@@ -186,8 +198,8 @@ class Archiver : public Role {
 
   const Instrument* instrument_of(const std::string& stream) const {
     const auto found = std::ranges::find_if(
-        options_.instruments, [&](const Instrument& one) { return is_within(stream, one.name); });
-    return found == options_.instruments.end() ? nullptr : &*found;
+        instruments_, [&](const Instrument& one) { return is_within(stream, one.name); });
+    return found == instruments_.end() ? nullptr : &*found;
   }
 
   bool is_planned_here(const std::string& stream) const {
@@ -201,17 +213,16 @@ class Archiver : public Role {
   }
 
   void open_own_streams() {
-    for (const auto& [name, files] : directory_->streams) {
+    for (const auto& [name, files] : directory_->streams.now()) {
       const bool planned = options_.roster.keepers.contains(name) && is_planned_here(name);
       if (planned || files->bytes() > 0) open(name);
     }
   }
 
-  void note_streams_it_may_have_lost() {
+  void note_streams_it_may_have_lost(const Instrument& instrument) {
     for (const auto& [name, planned] : options_.roster.keepers) {
-      const Instrument* const instrument = instrument_of(name);
-      if (instrument == nullptr || keepers_.contains(name)) continue;
-      const Succession order = succession_of(*instrument, name);
+      if (!is_within(name, instrument.name) || keepers_.contains(name)) continue;
+      const Succession order = succession_of(instrument, name);
       const std::optional<size_t> rank = order.rank_of(env_.address());
       if (rank && order.is_heir(*rank)) empty_heir_.add(name, order);
     }
@@ -230,7 +241,8 @@ class Archiver : public Role {
   /// Takes part in the stream from now on, unless it does already or does not know it.
   void open(const std::string& name) {
     const Instrument* const instrument = instrument_of(name);
-    if (instrument == nullptr || keepers_.contains(name) || !directory_->streams.contains(name))
+    if (instrument == nullptr || keepers_.contains(name) ||
+        !directory_->streams.now().contains(name))
       return;
     Succession succession = succession_of(*instrument, name);
     if (!succession.rank_of(env_.address())) return;
@@ -238,7 +250,7 @@ class Archiver : public Role {
       listeners_[instrument->name] = {options_.make_deletions_listener(env_, *log_, *instrument)};
     }
     keepers_.try_emplace(name, Stream{context_, name, *instrument, has_events(*instrument, name),
-                                      *directory_->streams.at(name), deleter_of(*instrument),
+                                      *directory_->streams.now().at(name), deleter_of(*instrument),
                                       make_feed(*instrument, name),
                                       Partners(env_.address(), std::move(succession), env_.now())});
   }
@@ -258,7 +270,7 @@ class Archiver : public Role {
   Deleter& deleter_of(const Instrument& instrument) {
     if (deleters_.contains(instrument.name)) return deleters_.at(instrument.name);
     std::vector<std::string> with_events;
-    for (const auto& [name, files] : directory_->streams) {
+    for (const auto& [name, files] : directory_->streams.now()) {
       if (is_within(name, instrument.name) && has_events(instrument, name))
         with_events.push_back(name);
     }
@@ -292,6 +304,53 @@ class Archiver : public Role {
       keeper.stream().partners.follow(succession_of(keeper.stream().instrument, name), env_.now());
     }
     open_own_streams();
+    open_new_instruments();
+  }
+
+  /// Those that the roster has gained since the start. If their files cannot be opened, it is tried
+  /// again.
+  void open_new_instruments() {
+    if (!options_.grow || opening_.waiting()) return;
+    std::set<std::string> streams = possible_streams(options_.roster);
+    std::erase_if(streams, [this](const std::string& name) {
+      return instrument_of(name) != nullptr || directory_->streams.now().contains(name);
+    });
+    if (streams.empty()) return;
+    std::set<std::string> names;
+    for (const std::string& stream : streams) names.insert(stream.substr(0, stream.find('/')));
+    const auto growth = std::make_shared<Growth>(options_.grow(names));
+    std::erase_if(streams, [&](const std::string& stream) {
+      return std::ranges::none_of(
+          growth->instruments, [&](const Instrument& one) { return is_within(stream, one.name); });
+    });
+    if (streams.empty()) return;
+    const auto opened = std::make_shared<StreamMap>();
+    opening_ = attempt(
+        env_,
+        [directory = directory_, opened, streams, limits = chunk_limits(env_, options_)] {
+          *opened = open_streams(*directory, streams, limits);
+        },
+        [this, growth, opened](const std::string& failure) {
+          opening_fault_ = failure;
+          if (failure.empty()) take_on(std::move(*growth), std::move(*opened));
+          opening_ = env_.after(kTick, [this] {
+            opening_ = {};
+            open_new_instruments();
+          });
+        });
+  }
+
+  void take_on(Growth growth, StreamMap streams) {
+    directory_->streams.add(std::move(streams));
+    options_.kept_in_log_bytes = growth.kept_in_log_bytes;
+    const auto before = std::ssize(instruments_);
+    std::ranges::move(growth.instruments, std::back_inserter(instruments_));
+    open_own_streams();
+    for (const Instrument& instrument : instruments_ | std::views::drop(before)) {
+      served_->note_searched(instrument.catalogue_stream());
+      note_streams_it_may_have_lost(instrument);
+    }
+    ask_for_receipts();
   }
 
   std::unique_ptr<Feed> make_feed(const Instrument& instrument, const std::string& stream) {
@@ -536,7 +595,7 @@ class Archiver : public Role {
         [directory = directory_, found, notes, logs = options_.log_beside.directory,
          ballast = ballast_bytes()] {
           *notes = DamageCheck::list_notes(*directory->files, logs);
-          for (const auto& [name, files] : directory->streams) {
+          for (const auto& [name, files] : directory->streams.now()) {
             files->cut_tails();
             files->compact();
           }
@@ -579,6 +638,8 @@ class Archiver : public Role {
 
   Env& env_;
   Options options_;
+  /// Taken out of the options. References to them stay valid as more come.
+  std::deque<Instrument> instruments_;
   std::shared_ptr<Directory> directory_;
   std::unique_ptr<ServedStore> served_;
   std::unique_ptr<log::ArchivePort> port_;
@@ -614,6 +675,8 @@ class Archiver : public Role {
   Pending measuring_;
   Pending trial_;
   std::string trial_fault_;
+  Pending opening_;
+  std::string opening_fault_;
   log::RosterWatch roster_watch_{env_, options_.roster, [this] { follow_roster(); }};
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "runtime/role.hpp"
@@ -17,6 +18,13 @@ namespace halvard::archive {
 /// Is given all of an instrument's deletions, at the start and after each change.
 using DeletionsListener = std::function<void(const std::vector<Deletion>&)>;
 
+/// What changes for an archiver when instruments join the facility.
+struct Growth {
+  std::vector<Instrument> instruments;
+  /// As in `Options`.
+  uint64_t kept_in_log_bytes = 0;
+};
+
 struct Options {
   Path directory;
   std::vector<Instrument> instruments;
@@ -29,6 +37,9 @@ struct Options {
   std::function<bool(const Address&)> shares_disk;
   /// How much of what is archived the log nodes are left to keep, at most, over all its streams.
   uint64_t kept_in_log_bytes = uint64_t{4} << 30;
+  /// Gives the named instruments, which a newer roster has, as far as they are known. It may be
+  /// empty.
+  std::function<Growth(const std::set<std::string>&)> grow;
   StreamFiles::Limits chunk_limits;
   /// If null, the local one, with the switch of `storage/store/faults.hpp`.
   std::shared_ptr<FileSystem> file_system;

@@ -33,7 +33,7 @@ struct DamageCheck::Job {
       if (const auto mark = mark_of_shared(*directory->files, note)) marks.insert(*mark);
     }
     suspects.emplace();
-    for (const auto& [name, files] : directory->streams) {
+    for (const auto& [name, files] : directory->streams.now()) {
       for (auto one = files->extent_from({}); one; one = files->extent_from(one->offsets.end)) {
         if (one->chunk.taken_end == 0) continue;
         const auto mark = mark_of_shared(*directory->files, files->taken_path(one->chunk));

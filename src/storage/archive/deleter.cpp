@@ -126,7 +126,7 @@ Deleter::Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> director
       digest_(deletions_.digest()) {
   if (deletions_.pending.empty() && !deletions_.removed) deletions_.removed.emplace();
   for (const std::string& stream : streams) {
-    StreamFiles& files = *directory_->streams.at(stream);
+    StreamFiles& files = *directory_->streams.now().at(stream);
     DeletionWalk::Ground& ground =
         (*grounds_)[stream] = {stream, &files, !pieces::is_stripe(stream)};
     if (deletions_.removed) {
@@ -260,8 +260,8 @@ void Deleter::start() {
   }
   for (const auto& [stream, pass] : {std::pair(instrument_.frame_stream(), Pass::kBins),
                                      std::pair(summary_stream(instrument_), Pass::kSummaries)}) {
-    const auto found = directory_->streams.find(stream);
-    if (found == directory_->streams.end()) continue;
+    const auto found = directory_->streams.now().find(stream);
+    if (found == directory_->streams.now().end()) continue;
     DeletionWalk::Ground& ground = job->without_events[stream] = {stream, found->second.get()};
     for (const Deletion& order : restored_.empty() ? deletions_.pending : every) {
       if (order.takes_bins()) job->walks.emplace_back(stream, DeletionWalk(ground, order, pass));

@@ -6,9 +6,15 @@
 
 namespace halvard::archive {
 
+void StreamTable::add(StreamMap more) {
+  StreamMap all = now();
+  all.merge(more);
+  newest_->store(&editions_.emplace_back(std::move(all)));
+}
+
 uint64_t Directory::bytes() const {
   uint64_t sum = 0;
-  for (const auto& [name, stream] : streams) sum += stream->bytes();
+  for (const auto& [name, stream] : streams.now()) sum += stream->bytes();
   return sum;
 }
 
@@ -19,14 +25,22 @@ std::shared_ptr<Directory> open_directory(std::shared_ptr<FileSystem> files, con
     files->make_directory(path);
     auto directory = std::make_shared<Directory>(
         Directory{.files = files, .path = path, .lock = files->lock(path)});
-    for (const std::string& stream : streams) {
-      directory->streams[stream] = std::make_unique<StreamFiles>(
-          files, stream_directory(path, stream), FileSystem::Mode::kWrite, limits);
-    }
+    directory->streams.add(open_streams(*directory, streams, limits));
     return directory;
   } catch (const std::system_error& error) {
     throw Error("{}", error.what());
   }
+}
+
+StreamMap open_streams(const Directory& directory, const std::set<std::string>& streams,
+                       StreamFiles::Limits limits) {
+  StreamMap opened;
+  for (const std::string& stream : streams) {
+    opened[stream] =
+        std::make_shared<StreamFiles>(directory.files, stream_directory(directory.path, stream),
+                                      FileSystem::Mode::kWrite, limits);
+  }
+  return opened;
 }
 
 Pending attempt(Env& env, std::function<void()> work,

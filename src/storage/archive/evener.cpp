@@ -40,7 +40,8 @@ void Evener::weigh_terms() {
   weighing_ = context_.env.offload(
       [terms, directory = context_.directory] {
         for (Weighed& term : *terms) {
-          term.bytes = directory->streams.at(term.stream)
+          term.bytes = directory->streams.now()
+                           .at(term.stream)
                            ->bytes_in({term.entries.front().begin, term.entries.back().end});
         }
       },

@@ -16,8 +16,10 @@ class OfflineService {
   virtual void add_to(Report& report) const = 0;
 };
 
-/// The instruments outlive the result.
+/// By its name, or null. What it finds outlives the service.
+using FindInstrument = std::function<const Instrument*(std::string_view)>;
+
 using MakeOfflineService = std::function<std::unique_ptr<OfflineService>(
-    Env&, std::shared_ptr<Directory>, const std::vector<Instrument>&)>;
+    Env&, std::shared_ptr<Directory>, FindInstrument)>;
 
 }  // namespace halvard::archive

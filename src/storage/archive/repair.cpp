@@ -82,7 +82,9 @@ Duration scrub_rest(uint64_t archive_bytes, uint64_t read_bytes, Duration took) 
 
 struct Scrubber::Cursor {
   std::shared_ptr<Directory> directory;
-  decltype(Directory::streams)::iterator stream;
+  /// Those of this pass.
+  const StreamMap* streams = &directory->streams.now();
+  StreamMap::const_iterator stream;
   Offset offset;
   /// What the last step has got past.
   uint64_t read_bytes = 0;
@@ -93,7 +95,7 @@ struct Scrubber::Cursor {
   void read_some() {
     if (steps++ % kStepsPerMeasure == 0) archive_bytes = directory->bytes();
     read_bytes = 0;
-    for (size_t bytes = 0; bytes < kScrubBytes && stream != directory->streams.end();) {
+    for (size_t bytes = 0; bytes < kScrubBytes && stream != streams->end();) {
       StreamFiles& files = *stream->second;
       const std::optional<Extent> extent = files.extent_from(offset);
       if (!extent) {
@@ -115,7 +117,7 @@ struct Scrubber::Cursor {
 // It starts anywhere, so that restarts leave no part unread for ever.
 Scrubber::Scrubber(Env& env, std::shared_ptr<Directory> directory)
     : env_(env), cursor_(std::make_shared<Cursor>(Cursor{std::move(directory)})) {
-  auto& streams = cursor_->directory->streams;
+  const StreamMap& streams = *cursor_->streams;
   cursor_->stream = streams.end();
   uint64_t seen = 0;
   for (auto stream = streams.begin(); stream != streams.end(); ++stream) {
@@ -137,9 +139,11 @@ void Scrubber::step() {
       [this](const std::string& /*failure*/) {
         const Duration took = env_.now() - std::exchange(reading_since_, {}).value();
         const Duration rest = scrub_rest(cursor_->archive_bytes, cursor_->read_bytes, took);
-        auto& streams = cursor_->directory->streams;
-        const bool passed = cursor_->stream == streams.end();
-        if (passed) cursor_->stream = streams.begin();
+        const bool passed = cursor_->stream == cursor_->streams->end();
+        if (passed) {
+          cursor_->streams = &cursor_->directory->streams.now();
+          cursor_->stream = cursor_->streams->begin();
+        }
         laps_ += passed ? 1 : 0;
         step_ = env_.after(passed ? kPassRest : rest, [this] { step(); });
       });

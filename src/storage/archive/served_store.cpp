@@ -40,10 +40,11 @@ class ServedDirectory final : public ServedStore {
     return enqueue({segment, from, max_bytes, std::move(done), {}, true});
   }
   bool stalled() const override { return reading_.waiting() && !stalling_.waiting(); }
+  void note_searched(const std::string& stream) override { searched_.insert(stream); }
 
   std::vector<SegmentId> segments() const override {
     std::vector<SegmentId> ids;
-    for (const auto& [stream, files] : directory_->streams)
+    for (const auto& [stream, files] : directory_->streams.now())
       ids.push_back(log::archive_segment(stream));
     return ids;
   }
@@ -183,8 +184,8 @@ class ServedDirectory final : public ServedStore {
   static void refuse() { fail_invariant("readers do not change the archive", __FILE__, __LINE__); }
 
   StreamFiles* find(const SegmentId& segment) const {
-    const auto stream = directory_->streams.find(segment.stream);
-    return stream == directory_->streams.end() ? nullptr : stream->second.get();
+    const auto stream = directory_->streams.now().find(segment.stream);
+    return stream == directory_->streams.now().end() ? nullptr : stream->second.get();
   }
 
   Env& env_;

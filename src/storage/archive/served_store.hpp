@@ -16,6 +16,8 @@ class ServedStore : public store::Store {
   /// Whether a read has waited long for the disk. Further ones then get nothing at once, so that
   /// their readers turn to another archive. Only `read_to_archive` waits.
   virtual bool stalled() const = 0;
+  /// Adds one to the `searched` streams.
+  virtual void note_searched(const std::string& stream) = 0;
 };
 
 /// Readers of the `searched` streams want a few entries here and there, so little is read ahead.
