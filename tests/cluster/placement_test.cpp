@@ -9,6 +9,7 @@
 #include "cluster/access/facility_file.hpp"
 #include "cluster/facility/gateway_order.hpp"
 #include "cluster/placement/advice.hpp"
+#include "cluster/placement/hosts_needed.hpp"
 #include "cluster/placement/load_estimate.hpp"
 #include "cluster/placement/places.hpp"
 #include "model/instrument/names.hpp"
@@ -197,6 +198,57 @@ TEST(Placement, IsSoundFromThreeHostsToHundreds) {
   }
   EXPECT_EQ(on("'h1'").logs, 3);
   EXPECT_THAT(places_of(on("'h[1-2]'")).at("log"), ElementsAre("h1", "h2", "h1"));
+}
+
+TEST(Placement, WithHostsEnoughEachNodeHasItsOwn) {
+  for (const auto& [hosts, racks] : {std::pair(480, 0), {480, 3}, {500, 7}}) {
+    SCOPED_TRACE(fmt::format("{} hosts in {} racks", hosts, racks));
+    std::string keys = fmt::format("'h[1-{}]'", hosts);
+    for (int rack = 0; rack < racks; ++rack) {
+      keys += fmt::format("\nracks.r{} = 'h[{}-{}]'", rack, rack * hosts / racks + 1,
+                          (rack + 1) * hosts / racks);
+    }
+    const Facility facility = on(keys);
+    expect_sound(facility);
+    EXPECT_EQ(most_on_a_host(facility, "node"), 1);
+    double most = 0;
+    double all = 0;
+    for (const auto& [host, load] : estimate_load(facility, 40e6)) {
+      most = std::max(most, load.archive_writes);
+      all += load.archive_writes;
+    }
+    // A stripe has up to three nodes' events, and the frames come on top.
+    EXPECT_LT(most, 1.02 * 1.5 * all / 480);
+    if (racks != 0) continue;
+
+    // A new instrument finds no free hosts. It takes the places of a few nodes, and of nothing
+    // else.
+    const Facility grown = on(keys, twelve() + described(12, 200, 8), places_of(facility));
+    std::map<std::string, size_t> moved;
+    for (const Process& was : facility.processes()) {
+      if (grown.find(was.address()) != was) ++moved[was.role];
+    }
+    EXPECT_LT(moved["node"], 24);
+    for (const char* role : {"etcd", "gateway", "ingest", "root"}) EXPECT_EQ(moved[role], 0);
+  }
+}
+
+TEST(Placement, TheHostsNeededCarryTheLoadWithOneOfThemAway) {
+  const Facility facility = on("'h1'");
+  const HostsNeeded usual = hosts_needed(facility, 40e6, {});
+  EXPECT_EQ(usual.hosts, 42);
+  EXPECT_EQ(usual.scarce, "cores");
+  EXPECT_EQ(hosts_needed(facility, 1e3, {.cores = 64}).hosts, 3);
+
+  const HostSize narrow{.cores = 64, .network_bytes = 250e6};
+  const HostsNeeded needed = hosts_needed(facility, 40e6, narrow);
+  EXPECT_EQ(needed.scarce, "network");
+  double most = 0;
+  for (const auto& [host, load] :
+       estimate_load(on(fmt::format("'h[1-{}]'", needed.hosts - 1)), 40e6))
+    most = std::max(most, load.network_in);
+  EXPECT_NEAR(most / narrow.network_bytes, 0.55, 0.1);
+  EXPECT_EQ(hosts_needed(facility, 40e6, {.cores = 64, .disk_bytes = 1e8}).scarce, "disk");
 }
 
 TEST(Placement, UnevenInstrumentsLeaveNoHostHot) {

@@ -166,6 +166,8 @@ def test_hosts_need_credentials_that_are_private(tmp_path):
     file = tmp_path / "facility.toml"
     halvard("init", file, "--hosts", "127.0.0.[1-3]")
     assert "Hosts: 3" in halvard("check", file).stdout
+    said = halvard("check", file, "--rate", "20M", "--host-cores", "2").stdout
+    assert "It needs 8 hosts of 2 cores, 10 Gbit/s and 500 MB/s, for their cores." in said
     up = ("up", file, "--data", tmp_path / "data", "--host", "127.0.0.1")
     key = tmp_path / "credentials" / "members" / "127.0.0.1.key"
     key.chmod(0o644)

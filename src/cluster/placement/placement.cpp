@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <ranges>
 #include <set>
 
 #include "cluster/facility/gateway_order.hpp"
@@ -12,6 +13,7 @@
 #include "cluster/placement/gateway_places.hpp"
 #include "cluster/placement/held_archives.hpp"
 #include "cluster/placement/node_hosts.hpp"
+#include "cluster/placement/own_hosts.hpp"
 #include "cluster/placement/places.hpp"
 #include "cluster/placement/role_groups.hpp"
 #include "cluster/placement/spread.hpp"
@@ -207,6 +209,32 @@ class Placer {
     return {numbers_.at(next_["log"][keepers[1]]), numbers_.at(next_["log"][keepers[2]])};
   }
 
+  /// Chooses the stripes' keepers, and notes them as if they had been so before. Returns false, and
+  /// does nothing, if no stripe has several nodes.
+  bool give_own_hosts(std::span<Unit> units,
+                      const std::map<std::string, std::vector<size_t>>& units_of,
+                      const log::Roster& ring) {
+    std::vector<NodeGroup> groups;
+    for (const Unit& unit : units) groups.push_back({.family = unit.family, .nodes = 0});
+    for (const size_t unit : units_of | std::views::values | std::views::join) ++groups[unit].nodes;
+    if (std::ranges::max(groups, {}, &NodeGroup::nodes).nodes == 1) return false;
+    const std::vector<std::string>& hosts = next_["log"];
+    std::vector<size_t> order = ring.ring;
+    std::ranges::sort(order, {}, [&](size_t log) {
+      return std::pair(rooms_[numbers_.at(hosts[log])].load, numbers_.at(hosts[log]));
+    });
+    choose_own_keepers(groups, ring, order);
+    for (const Instrument& instrument : facility_.instruments) {
+      std::vector<std::string>& seconds = before_[second_keepers_of(instrument)];
+      for (const size_t unit : units_of.at(address_in(instrument.name, "node"))) {
+        const NodeGroup& group = groups[unit];
+        if (group.first_keeper) units[unit].host = numbers_.at(hosts[*group.first_keeper]);
+        seconds.push_back(group.second_keeper ? hosts[*group.second_keeper] : "");
+      }
+    }
+    return true;
+  }
+
   void place_nodes() {
     std::vector<Unit> units;
     std::map<std::string, std::vector<size_t>> units_of;
@@ -214,13 +242,19 @@ class Placer {
       units_of[address_in(instrument.name, "node")] =
           group_nodes(instrument, facility_.number_of(instrument.name), units);
     }
+    const log::Roster ring = ring_roster(facility_, next_);
+    // Later, any archive would move with its stripe. Hosts of the last release agree to these
+    // places, since they keep them too.
+    const bool has_own_hosts = before_["log"].empty() && pieces::is_wide(ring) &&
+                               has_host_for_each_node(facility_, names_.size()) &&
+                               give_own_hosts(units, units_of, ring);
     std::vector<bool> is_new(units.size());
     for (size_t unit = 0; unit < units.size(); ++unit) is_new[unit] = !units[unit].host;
     // Only a change of hosts evens the load out, so that no instrument disturbs another.
-    const bool other_hosts = before_[kRing] != next_[kRing] || before_["log"] != next_["log"];
+    const bool other_hosts =
+        !has_own_hosts && (before_[kRing] != next_[kRing] || before_["log"] != next_["log"]);
     std::vector<HostRoom> trial = rooms_;
     spread_units(units, trial, other_hosts ? Moves::kIfBetter : Moves::kNever);
-    const log::Roster ring = ring_roster(facility_, next_);
     even_out_copies(units, is_new, trial,
                     std::bind_front(&Placer::copy_hosts, this, std::cref(ring)));
     spread_units(units, rooms_, Moves::kIfLessCrowded);

@@ -2,11 +2,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.hpp"
 #include "cluster/access/cluster.hpp"
 #include "cluster/access/descriptions.hpp"
 #include "cluster/placement/advice.hpp"
+#include "cluster/placement/hosts_needed.hpp"
 #include "cluster/placement/load_estimate.hpp"
 #include "cluster/placement/placement.hpp"
 #include "cluster/placement/places.hpp"
@@ -26,6 +28,9 @@ struct CheckArguments {
   std::filesystem::path file;
   double rate = 40e6;
   std::filesystem::path cluster;
+  double cores = cluster::HostSize().cores;
+  double gbit = cluster::HostSize().network_bytes * 8e-9;
+  double disk_mb = cluster::HostSize().disk_bytes / 1e6;
 };
 
 void print_load(const cluster::Facility& facility, double rate) {
@@ -45,6 +50,20 @@ void print_load(const cluster::Facility& facility, double rate) {
   }
   fmt::print("If the archive stops, the first log node fills in {:.0f} s.\n",
              static_cast<double>(facility.log_limit_bytes) / most_writes);
+}
+
+void print_hosts_needed(const cluster::Facility& facility, const CheckArguments& options) {
+  const cluster::HostsNeeded needed = cluster::hosts_needed(
+      facility, options.rate, {options.cores, options.gbit * 1e9 / 8, options.disk_mb * 1e6});
+  fmt::print(
+      "\nOn separate machines, that takes about {:.0f} cores, {:.1f} Gbit/s and {:.0f} MB/s of "
+      "writes in all.\n",
+      std::ceil(needed.used.cores), needed.used.network_bytes * 8e-9, needed.used.disk_bytes / 1e6);
+  fmt::print(
+      "It needs {} hosts of {:g} cores, {:g} Gbit/s and {:g} MB/s, {}. The file has {}.\n",
+      needed.hosts, options.cores, options.gbit, options.disk_mb,
+      needed.scarce.empty() ? "for three copies" : fmt::format("for their {}", needed.scarce),
+      facility.host_names().size());
 }
 
 void print_source_ports(const cluster::Facility& facility) {
@@ -146,6 +165,7 @@ int check(const CheckArguments& options) {
       warn_of_tzero(instrument);
   }
   print_load(facility, options.rate);
+  print_hosts_needed(facility, options);
   return 0;
 }
 
@@ -160,11 +180,16 @@ Action define_check(CLI::App& command) {
       .add_option("--cluster", options->cluster,
                   "Go by this client.toml's places, and say what a reload would change")
       ->type_name("FILE");
+  const auto add_size = [&command](const char* name, double& size, const char* help) {
+    command.add_option(name, size, help)->capture_default_str()->check(CLI::Range(0.01, 1e6));
+  };
+  add_size("--host-cores", options->cores, "Each host's cores");
+  add_size("--host-gbit", options->gbit, "Each host's network, in Gbit/s");
+  add_size("--host-disk", options->disk_mb, "What each host's disks can write, in MB/s");
   return [options] { return check(*options); };
 }
 
-const Subcommand kCheck("check",
-                        "Check a facility file, and estimate the disk and network that it needs",
+const Subcommand kCheck("check", "Check a facility file, and estimate the hosts that it needs",
                         define_check);
 
 }  // namespace
