@@ -1,6 +1,6 @@
 """Times frames while hosts are upgraded, the level is raised, and hosts are rebooted.
 
-One host is a plain `halvard up`. More are network namespaces, dealt over racks. It prints each step's
+One host is a plain `halvard up`. More are network namespaces, in racks. It prints each step's
 length and its frames' waits, and exits with 1 if any waited over 250 ms.
 """
 
