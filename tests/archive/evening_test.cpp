@@ -74,11 +74,12 @@ TEST(Evening, HeirsThatAnswerButCopyNothingArePassedOver) {
 }
 
 TEST(Evening, NoStatusIsCleanUntilAnEmptiedArchivesTermsHaveTwoCopies) {
-  ManyHosts hosts({.hosts = 40, .instruments = 1, .term_entries = 2});
+  // With no more hosts than nodes, every host would be some stream's planned archiver.
+  ManyHosts hosts({.hosts = 48, .instruments = 1, .term_entries = 2});
   hosts.play(8, 3s);
   ASSERT_TRUE(hosts.settle());
   size_t mere_heirs = 0;
-  for (size_t host = 0; host < 40 && mere_heirs < 3; ++host) {
+  for (size_t host = 0; host < 48 && mere_heirs < 3; ++host) {
     if (hosts.bytes_on(host) == 0 || hosts.is_planned(host)) continue;
     ++mere_heirs;
     hosts.kill_with_disk(host);
@@ -88,7 +89,7 @@ TEST(Evening, NoStatusIsCleanUntilAnEmptiedArchivesTermsHaveTwoCopies) {
     EXPECT_EQ(hosts.entries_with_fewer_copies_than(2), 0U) << host;
     ASSERT_TRUE(hosts.settle());
   }
-  EXPECT_GT(mere_heirs, 0);
+  EXPECT_EQ(mere_heirs, 3);
 }
 
 void lose_waymarks(ManyHosts& hosts, size_t count) {
