@@ -22,7 +22,14 @@ My first version went in turns only when given a host's `client.toml`, since onl
 
 ## Figures
 
-FIGURES
+Each is one run on 24 hosts as namespaces, beside a small instrument whose count stayed exact. The 32 cores had a load of 70 to 250, so only the ratio means much, and frames took seconds in both.
+
+| | `reload --all` |
+| --- | --- |
+| Release 0.4.0 | 392 s |
+| Without restarts, and in turns | 51 s |
+
+The two changes were not timed apart. 480 hosts would take about 8 turns, as these took 6, but each host's work in a reload grows with the hosts. So a minute at 480 is not shown.
 
 ## What other instruments still notice
 
