@@ -22,7 +22,7 @@ My first version went in turns only when given a host's `client.toml`, since onl
 
 ## Figures
 
-Each is one run on 24 hosts as namespaces, beside a small instrument whose count stayed exact. The 32 cores had a load of 70 to 250, so only the ratio means much, and frames took seconds in both.
+Each is one run on 24 hosts as namespaces, beside a small instrument. Its count was checked after the first, and was exact. A test on eight hosts checks it for the second. The 32 cores had a load of 70 to 250, so only the ratio means much, and frames took seconds in both.
 
 | | `reload --all` |
 | --- | --- |

@@ -32,12 +32,13 @@ These turns are computed, for twelve instruments of 40 nodes, by `Turns.ManyHost
 
 So aged archives decide the number. They are spread over many pairs on purpose, so that a lost disk is copied from many at once.
 
-These were run as namespaces, with one small instrument at 600,000 events a second, and every count was exact:
+These were run as namespaces, with one small instrument at 600,000 events a second:
 
 | run | load on 32 cores | result |
 | --- | --- | --- |
-| 12 hosts, of which one was killed in its turn | 90 | A turn took 8 to 16 s. |
+| 12 hosts, of which one was killed in its turn | 90 | A turn took 8 to 16 s, and the count was exact. |
 | 24 hosts, from release 0.4.0 | 250 | 6 turns, in 239 s. |
+| Those 24, rebooted | 320 | One turn of three hosts. The starved cluster's status was then not clean for minutes, so the command waited. It was ended there, and that run's count was not checked. |
 
 At 16 s a turn, 480 hosts would take 2 minutes when new, and 9 when aged. That is extrapolated, and leaves out the surveys, which grow with the hosts. With boots of three minutes it would be 26 minutes and 2 hours.
 **Whether frames stay under 250 ms was not shown.** The machine was so overloaded that frames took 1 s with no operation at all, and up to 21 s during the second run.
