@@ -41,10 +41,23 @@ struct Preset {
   std::string histogram;
   /// Only the bins of that histogram whose centres on its last axis are in it.
   std::optional<ValueRange> range;
-  /// One over the square root of those counts.
+  /// One over the square root of those counts, or else that of the run's published `result`.
   double relative_error = 0;
+  std::string result;
   bool operator==(const Preset&) const = default;
-  MSGPACK_DEFINE(seconds, charge_uah, counts, monitor, histogram, range, relative_error)
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(it.seconds, it.charge_uah, it.counts, it.monitor,
+                                            it.histogram, it.range, it.relative_error, more...);
+  }
+  /// Every entry of timing has its runs' presets, so they name a result only if they have one.
+  void msgpack_pack(auto& packer) const {
+    result.empty() ? fields(*this).msgpack_pack(packer)
+                   : fields(*this, result).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, result).msgpack_unpack(packed);
+  }
 };
 
 /// Something that a user says of a run, such as its sample.

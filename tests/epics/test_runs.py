@@ -60,6 +60,19 @@ def test_regions_and_monitors_have_their_pvs_before_any_run(line):
     assert line.cluster.api("runs")["runs"] == []
 
 
+def test_a_published_number_has_a_pv_only_while_its_run_is_shown(line):
+    line.start_bridge()
+    instrument = halvard.connect("x", line.cluster.client_file, patience=PATIENCE)
+    run = instrument.count(seconds=0.2)
+    instrument.publish("centre", 3.5, error=0.25, run=run.id)
+    wait_for(lambda: line.get("H:RESULT:centre:ERROR", seconds=1) == "0.25", "the PVs")
+    assert (line.get("H:RESULT:centre"), line.get("H:RESULT:centre.SEVR")) == ("3.5", "NO_ALARM")
+    instrument.publish("centre", 3.5, run=run.id, pulses=(run.first_pulse, run.first_pulse))
+    wait_for(lambda: line.get("H:RESULT:centre.SEVR") == "MINOR", "it to be out of date")
+    instrument.count(seconds=0.2)
+    wait_for(lambda: line.get("H:RESULT:centre.SEVR") == "INVALID", "the next run to be shown")
+
+
 def test_a_run_is_paused_resumed_and_stopped_while_a_write_waits(line):
     line.start_bridge("--allow-commands")
     line.put("H:PRESET:SECONDS", 500)

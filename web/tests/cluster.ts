@@ -206,6 +206,15 @@ export class Cluster {
   }
 
   /** A path under /api, by default as a viewer with no token. */
+  async publish(instrument: string, run: number, result: object): Promise<void> {
+    const response = await fetch(`${this.url}api/instruments/${instrument}/publications/${run}`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" },
+      body: JSON.stringify(result),
+    });
+    assert(response.ok, await response.text());
+  }
+
   async api<Answer>(path: string, token?: string): Promise<Answer> {
     const headers = token === undefined ? undefined : { Authorization: `Bearer ${token}` };
     const response = await answerTo(`${this.url}api/${path}`, { headers });

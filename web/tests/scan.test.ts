@@ -5,7 +5,7 @@ import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import type { Page } from "playwright-core";
+import type { Locator, Page } from "playwright-core";
 import type { Run } from "../src/api/types";
 import { download, launch, open, panel, plotReads, press, shows } from "./browser";
 import { Cluster, eventually, type Child } from "./cluster";
@@ -31,6 +31,21 @@ async function checkLinks(page: Page, follow: (address: string) => Promise<Page>
   await plotReads(panel(await follow(page.url()), "Scan"), 0.5, "20: 16 ± 4");
   const older = await follow(page.url().replace("newest_scan=rock", "newest_scan=old"));
   await shows(panel(older, "Scan"), "old & roll has 0 finished runs.");
+}
+
+async function checkFile(runs: Locator, path: string) {
+  const { content } = await download(runs, "NeXus");
+  assert(content.equals(await readFile(path)));
+}
+
+async function checkResults(cluster: Cluster, page: Page) {
+  for (const run of [1, 2, 3])
+    await cluster.publish("x", run, { name: "d", value: run + 0.5, error: 0.25, unit: "Å" });
+  await page.reload();
+  const scan = panel(page, "Scan");
+  await scan.getByLabel("Show").selectOption("d (Å)");
+  await plotReads(scan, 0.5, "20: 2.5 ± 0.25");
+  assert.match((await download(scan, "CSV")).content.toString(), /,d \(Å\),d_error\n.*,1.5,0.25\n/);
 }
 
 test("a scan is queued, paused, plotted against its motor, searched and fetched", async (t) => {
@@ -100,6 +115,6 @@ test("a scan is queued, paused, plotted against its motor, searched and fetched"
   await runs.getByLabel("Search for").fill("empty can");
   await press(runs, "Search");
   await eventually(async () => assert.equal(await runs.getByRole("row").count(), 2));
-  const { content } = await download(runs, "NeXus");
-  assert(content.equals(await readFile(join(folder, "empty can_3.nxs"))));
+  await checkFile(runs, join(folder, "empty can_3.nxs"));
+  await checkResults(cluster, page);
 });

@@ -5,7 +5,9 @@ from ._errors import HalvardError, RefusedError, UnavailableError
 from ._histogram import Axis, Histogram, Slices
 from ._instrument import Instrument, connect
 from ._records import Exposure, Frame, LatePart, Reading, Region, Run, SensorSummary, SourceTally
+from ._results import Result, ResultAxis
 from ._scan import Scan
+from ._subscription import Subscription
 from .source import Source, SourceError
 
 __all__ = [
@@ -20,6 +22,8 @@ __all__ = [
     "Reading",
     "RefusedError",
     "Region",
+    "Result",
+    "ResultAxis",
     "Run",
     "Scan",
     "SensorSummary",
@@ -27,6 +31,7 @@ __all__ = [
     "Source",
     "SourceError",
     "SourceTally",
+    "Subscription",
     "UnavailableError",
     "connect",
 ]

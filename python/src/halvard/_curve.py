@@ -56,6 +56,12 @@ class CurveOptions(TypedDict, total=False):
     density: bool
     ki_over_kf: bool
     asymmetry: tuple[int, int]
+    factor: str
+    factor_run: int
+    factor_version: int
+    resolution: str
+    resolution_run: int
+    resolution_version: int
     bank: str
     x: int
     width: int
@@ -99,13 +105,18 @@ class Curve:
     notes: Sequence[str]
     """Sentences on why its values or errors may not be exact, such as a run's other geometry."""
     recipe: Json
+    """With the run and version of any `factor` and `resolution`."""
+    resolution: NDArray[np.float64] | None = field(default=None, repr=False)
+    """Each cell's standard deviation in Q, if the recipe names one."""
 
     @classmethod
     def from_picture(cls, picture: bytes) -> Curve:
         header, cells = split_picture(picture)
         shape = [axis["cells"] for axis in header["axes"]]
         sizes = [int(np.prod(shape))] * 2 + [size + 1 for size in shape]
-        values, errors, *edges = np.split(np.frombuffer(cells, "<f8").copy(), np.cumsum(sizes)[:-1])
+        values, errors, *edges, widths = np.split(
+            np.frombuffer(cells, "<f8").copy(), np.cumsum(sizes)
+        )
         own = {
             "name": header["histogram"]["name"],
             "axes": tuple(
@@ -114,6 +125,7 @@ class Curve:
             ),
             "values": values.reshape(shape),
             "errors": errors.reshape(shape),
+            "resolution": widths.reshape(shape) if widths.size else None,
             "exposure": Exposure(**known_fields(Exposure, header["exposure"])),
         }
         return cls(**known_fields(cls, header | own))

@@ -17,10 +17,12 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from ._calibration import calibration_parts, grouping_parts
+from ._curve import Curve
 from ._errors import HalvardError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Axis, Histogram
 from ._records import Json, Region, Run
+from ._results import ResultAxis, publication
 from ._run_options import Bounds, FieldValue, limits
 from ._stream import Deadline
 from ._viewer import Viewer
@@ -52,6 +54,11 @@ class Instrument(Viewer):
         """By pulse, the changes of the description that it has planned, with only their bands."""
         return {}
 
+    @functools.cached_property
+    def _result_versions(self) -> dict[tuple[int, str], int]:
+        """By run and name, those that it has last been told."""
+        return {}
+
     def _command(self, command: str, deadline: Deadline | None = None, **fields: Any) -> Json:
         """If time is up first it raises `UnavailableError`, since the command may yet act."""
         until = deadline.last_try if deadline else math.inf
@@ -75,6 +82,7 @@ class Instrument(Viewer):
         monitor: str | None = None,
         histogram: str | None = None,
         within: Bounds | None = None,
+        result: str | None = None,
         fields: Mapping[str, FieldValue] | None = None,
         gates: Mapping[str, Bounds] | None = None,
         at: int | None = None,
@@ -83,13 +91,16 @@ class Instrument(Viewer):
         """Returns the run's id. It stops by itself at the first of the presets that it reaches.
 
         `counts` and their `relative_error` are of all detectors, of `monitor`, or in `histogram`,
-        where `within` picks a part of the last axis. The run counts only while each sensor of
-        `gates` is in its range. With `queue` it begins when the runs before it have ended.
+        where `within` picks a part of the last axis. With `result`, the relative error is instead
+        that of the number which is published under this name for the run. The run counts only while
+        each sensor of `gates` is in its range. With `queue` it begins when the runs before it have
+        ended.
         """
         preset = limits(
             seconds=seconds, charge_uah=charge_uah, counts=counts, relative_error=relative_error
         )
         preset |= {"monitor": monitor, "histogram": histogram, "range": within}
+        preset |= {"result": result} if result else {}
         return self._start(
             None, title=title, preset=preset, fields=fields, gates=gates, at=at, queue=queue
         )
@@ -135,6 +146,7 @@ class Instrument(Viewer):
         monitor: str | None = None,
         histogram: str | None = None,
         within: Bounds | None = None,
+        result: str | None = None,
         fields: Mapping[str, FieldValue] | None = None,
         gates: Mapping[str, Bounds] | None = None,
         timeout: float | None = None,
@@ -146,6 +158,7 @@ class Instrument(Viewer):
         if not any(preset.values()):
             raise ValueError("count needs a preset: seconds, charge_uah, counts or relative_error")
         preset |= {"monitor": monitor, "histogram": histogram, "range": within}
+        preset |= {"result": result} if result else {}
         deadline = Deadline(timeout)
         run = self._start(deadline, title=title, preset=preset, fields=fields, gates=gates)
         return self._finished(run, deadline)
@@ -387,6 +400,55 @@ class Instrument(Viewer):
             self._gateways.move_on()
             time.sleep(0.1)
         return reductions
+
+    def publish(
+        self,
+        name: str,
+        value: Any,
+        *,
+        error: Any = None,
+        unit: str | Mapping[str, str] = "",
+        run: int | None = None,
+        of: Curve | Histogram | None = None,
+        pulses: tuple[int, int] | None = None,
+        axes: Sequence[ResultAxis] | None = None,
+    ) -> int:
+        """Saves a number, an array or a table as a run's result, and returns its version.
+
+        A table is a dict of columns, and its `error` and `unit` are dicts by column. `of` is what
+        it was worked out from, which gives its run, its pulses, and the axes of an array that has
+        the same cells. Without that or `pulses`, it counts as made from the whole run so far.
+        """
+        if run is None and of is not None:
+            run = of.run
+        if run is None:
+            raise HalvardError("say which run it is for, by `run`, or by `of` if that has just one")
+        body: dict[str, Any] = {"name": name, "pulses": pulses}
+        body |= publication(value, error, unit, axes, of)
+        if of is not None and pulses is None:
+            if of.first_pulse is None:
+                raise HalvardError(f"'{of.name}' has no pulses yet")
+            body |= {"pulses": (of.first_pulse, of.last_pulse), "complete": of.complete}
+        return self._change_result(run, body)
+
+    def withdraw(self, name: str, *, run: int) -> None:
+        """Removes a result from its run."""
+        self._change_result(run, {"name": name, "withdraw": True})
+
+    def _change_result(self, run: int, body: Json) -> int:
+        """It names the version that it replaces, so no try that is held up can undo a later one."""
+        key = (run, body["name"])
+        deadline = Deadline(self._gateways.patience)
+        body = {**body, "id": 1 + secrets.randbits(63)}
+        while True:
+            request = {**body, "if_version": self._result_versions.get(key, 0)}
+            path = f"{self._path}/publications/{run}"
+            reply = json.loads(self._gateways.request(path, None, request))
+            self._result_versions[key] = reply["version"]
+            if reply["saved"]:
+                return int(reply["version"])
+            if deadline.passed:
+                raise UnavailableError(f"others keep replacing '{body['name']}' of run {run}")
 
     def close_source(self, source: str) -> None:
         """Signs a silent source off, giving up what it has not sent. It needs `administer`."""

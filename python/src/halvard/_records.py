@@ -291,6 +291,8 @@ class Run:
     """Like `sensor_gaps`, the pulses that a reading which is listed later may be of."""
     waiting_for: Sequence[str] = ()
     """Once it has been stopped, the late sources and workers that keep it from finishing."""
+    results: Mapping[str, Json] | None = field(default_factory=dict[str, Json], repr=False)
+    """Those published, by name, without arrays' values. None while the gateway cannot tell."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:

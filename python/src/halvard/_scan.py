@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from ._errors import HalvardError
 from ._histogram import Axis, centres_of
 from ._records import Json, Run
+from ._results import Result
 from ._run_options import Bounds
 
 
@@ -106,7 +107,7 @@ class Scan(dict[str, NDArray[Any]]):
         super().__init__()
         self.runs = runs
         self.units: dict[str, str] = {}
-        """Those of the sensors' columns."""
+        """Those of the sensors' and results' columns."""
         self._add("run", [run.id for run in runs])
         self._add("title", [run.title for run in runs])
         self._add("seconds", [signal.seconds for signal in signals])
@@ -163,6 +164,22 @@ class Scan(dict[str, NDArray[Any]]):
         """Each header is that of a picture which has one cell in each tile."""
         _require_same_banks(runs, [header["rate"]["banks"] for header in headers])
         return cls(runs, [_of_total(header) for header in headers])
+
+    def add_results(self, by_run: Sequence[Mapping[str, Result]]) -> None:
+        """Like a sensor, a result is left out of a point that has it in another unit."""
+        for name in dict.fromkeys(name for results in by_run for name in results):
+            found = [results.get(name) for results in by_run]
+            unit = next(one.unit for one in found if one)
+            alike = [one if one and one.unit == unit else None for one in found]
+            columns = [self._add(name, [one and one.value for one in alike])]
+            if any(one and one.error is not None for one in alike):
+                columns.append(
+                    self._add(f"{columns[0]}_error", [one and one.error for one in alike])
+                )
+            if isinstance(unit, str):
+                self.units |= dict.fromkeys(columns, unit)
+            if any(outdated := [bool(one and one.out_of_date) for one in alike]):
+                self._add(f"{columns[0]}_out_of_date", outdated)
 
     def _add(self, name: str, values: Sequence[Any]) -> str:
         while name in self:

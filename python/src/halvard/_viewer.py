@@ -9,7 +9,7 @@ import os
 import secrets
 import time
 import urllib.parse
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Unpack
 
@@ -22,9 +22,11 @@ from ._gateways import Gateways
 from ._histogram import Histogram
 from ._polls import Polls
 from ._records import Frame, Json, Part, Reading, Run, split_picture
+from ._results import Result
 from ._run_options import Bounds
 from ._scan import Scan, bins_within
 from ._stream import Deadline, Stream
+from ._subscription import Subscription
 from ._windows import Start, final_in_order, first_steady, with_known_age
 
 # Seconds for finding out why the time ran out.
@@ -58,6 +60,11 @@ def _span(
     if len(spans) > 1:
         raise HalvardError("give only one of run, last, since and pulses")
     return spans[0] if spans else "run"
+
+
+def _results_filed(run: Run) -> int:
+    file = run.file or {}
+    return max(int(one.get("results", 0)) for one in [file, *file.get("supplements", ())])
 
 
 class Viewer:
@@ -144,9 +151,25 @@ class Viewer:
 
     def frames(self, *histograms: str, timeout: float | None = None) -> Iterator[Frame]:
         """The newest window each time, which may be partial. A slow loop skips windows."""
-        deadline = Deadline(timeout)
+        return self._newest_frames(histograms, Deadline(timeout))
+
+    def _newest_frames(self, histograms: Sequence[str], deadline: Deadline) -> Iterator[Frame]:
         newest = self._newest(self._stream(self._now(deadline), deadline), deadline)
         return self._loop(newest, histograms, deadline)
+
+    def subscribe(
+        self, function: Callable[[Frame], object], *histograms: str, every: float = 0
+    ) -> Subscription:
+        """Calls `function` with each of `frames`, in the background, until the result is closed.
+
+        Calls begin at least `every` seconds apart. It outlasts outages, and whatever the function
+        raises, which it logs.
+        """
+        if not callable(function):
+            raise TypeError("subscribe takes a function, and then the names of any histograms")
+        if histograms and not self._are_ordered(histograms, Deadline(self._gateways.patience)):
+            raise HalvardError(f"{self.name} lacks one of the histograms {list(histograms)}")
+        return Subscription(lambda until: self._newest_frames(histograms, until), function, every)
 
     def windows(
         self, *histograms: str, after: int | None = None, timeout: float | None = None
@@ -454,6 +477,32 @@ class Viewer:
     def run(self, run: int, *, stale: bool = False) -> Run:
         return Run.from_json(self._get(f"/runs/{run}", stale=stale))
 
+    def result(self, name: str, *, run: int | None = None, stale: bool = False) -> Result:
+        """The newest version of what was published under this name for a run, or the newest run."""
+        if run is None and (run := self.state()["last_run"]) is None:
+            raise HalvardError(f"{self.name} has had no run yet")
+        if not name:
+            raise HalvardError("a name cannot be empty")
+        return Result.from_json(name, run, self._get(f"/results/{run}", name=name, stale=stale))
+
+    def wait_for_result(
+        self, name: str, *, run: int, after: int = 0, timeout: float | None = None
+    ) -> Result:
+        """Waits until the run has this result, in a later version than `after`."""
+        deadline = Deadline(timeout)
+        changes = None
+        while True:
+            wait = round(max(0, min(_RUN_POLL_SECONDS, deadline.at - time.monotonic())), 3)
+            news = json.loads(self._await(f"/results/{run}", deadline, after=changes, wait=wait))
+            changes, found = news["changes"], news["results"].get(name)
+            if found and found["version"] > after:
+                is_whole = found["kind"] == "number"
+                return (
+                    Result.from_json(name, run, found) if is_whole else self.result(name, run=run)
+                )
+            if deadline.passed:
+                raise TimeoutError(f"run {run} has no new result '{name}' after {timeout} s")
+
     def scan(
         self,
         runs: str | float | Iterable[Run | int],
@@ -479,8 +528,24 @@ class Viewer:
         if histogram is None:
             banks = [self._banks_of(run.makeup) for run in points]
             records = [self._get(f"/runs/{run.id}", rates=True) for run in points]
-            return Scan.of_detectors(records, banks)
-        return Scan.of_totals(points, [self._total(histogram, run.id, within) for run in points])
+            scan = Scan.of_detectors(records, banks)
+        else:
+            scan = Scan.of_totals(
+                points, [self._total(histogram, run.id, within) for run in points]
+            )
+        scan.add_results([self._results_of(run) for run in scan.runs])
+        return scan
+
+    def _results_of(self, run: Run) -> dict[str, Result]:
+        heads = run.results
+        if heads is None:
+            heads = self._get(f"/results/{run.id}")["results"]
+        return {
+            name: Result.from_json(name, run.id, head)
+            if head["kind"] == "number"
+            else self.result(name, run=run.id)
+            for name, head in heads.items()
+        }
 
     def _total(self, histogram: str, run: int, within: Bounds | None) -> Json:
         def header(part: Json) -> Json:
@@ -526,8 +591,24 @@ class Viewer:
         return found
 
     def wait_for_file(self, run: int, timeout: float | None = None) -> str:
-        """Waits until the run's file has been written, and returns its path on the cluster."""
+        """Waits until the run's file has been written, and returns its path on the cluster.
+
+        The file, or a supplement, then has the results that were published before the call.
+        """
         deadline = Deadline(timeout)
+        path = self._first_file(run, deadline)
+        found = self._finished(run, deadline)
+        if found.results:
+            changes = json.loads(self._await(f"/results/{run}", deadline))["changes"]
+            while _results_filed(found) < changes:
+                if deadline.passed:
+                    raise TimeoutError(f"the file of run {run} lacks results after {timeout} s")
+                time.sleep(_FILE_POLL_SECONDS)
+                found = self._finished(run, deadline)
+            path = (found.file or {}).get("path", path)
+        return path
+
+    def _first_file(self, run: int, deadline: Deadline) -> str:
         while "path" not in (file := (found := self._finished(run, deadline)).file or {}):
             if (found.deleted and "before_file" not in found.deleted) or found.cancelled:
                 cause = "its raw events were deleted" if found.deleted else "it was cancelled"
@@ -538,7 +619,7 @@ class Viewer:
                 raise HalvardError(f"{self.name} writes no files, as it has no 'export' path")
             if deadline.passed:
                 cause = f": {file['error']}" if "error" in file else ""
-                raise TimeoutError(f"run {run} has no file after {timeout} s{cause}")
+                raise TimeoutError(f"run {run} has no file after {deadline.timeout} s{cause}")
             time.sleep(_FILE_POLL_SECONDS)
         return str(file["path"])
 

@@ -166,8 +166,8 @@ std::optional<AutomaticFile::Found> AutomaticFile::find_first_with_all(
   for (int number = 1; fs::exists(fs::symlink_status(namesake(first_, number))); ++number) {
     const fs::path path = namesake(first_, number);
     const std::optional<Label> held = held_by(path, identity_);
-    if (!held || held->doubts < first.doubts || lacks_newer_late(*held, run) ||
-        !std::ranges::equal(held->sources, first.sources, has_all))
+    if (!held || held->doubts < first.doubts || held->results < first.results ||
+        lacks_newer_late(*held, run) || !std::ranges::equal(held->sources, first.sources, has_all))
       continue;
     first.path = path;
     first.bytes = fs::file_size(path);
@@ -193,6 +193,7 @@ std::optional<AutomaticFile::Found> AutomaticFile::find_fullest(const recount::R
     for (auto& [source, held] : best.sources)
       held.late = lacks_newer_late(label, run) ? 0 : held.late;
     best.doubts = std::min(label.doubts, amount_of_late_doubt(run.summary));
+    best.results = label.results <= run.results.changes ? label.results : 0;
   }
   if (most == 0) return std::nullopt;
   best.bytes = fs::file_size(best.path);
@@ -209,7 +210,8 @@ std::optional<AutomaticFile::Found> AutomaticFile::find_grown(const Instrument& 
     return source.second.late > recorded.of(source.first).late;
   };
   if (!label || !holds_all(label->sources, recorded.sources) ||
-      (label->doubts <= recorded.doubts && std::ranges::none_of(label->sources, has_more))) {
+      (label->doubts <= recorded.doubts && label->results <= recorded.results &&
+       std::ranges::none_of(label->sources, has_more))) {
     return std::nullopt;
   }
   const uint64_t checksum = checksum_of_file(recorded.path);
@@ -227,14 +229,14 @@ bool AutomaticFile::takes_over(const fs::path& path, const catalogue::Manifest& 
   const shell::Descriptor lock = lock_replacements_in(path.parent_path());
   const std::optional<Label> old = held_by(path, identity_);
   if (!old) return false;
-  const bool keeps_all = manifest.doubts >= old->doubts &&
+  const bool keeps_all = manifest.doubts >= old->doubts && manifest.results >= old->results &&
                          holds_all(manifest.sources, old->sources) &&
                          has_late_events_of(partial_, path);
-  const bool adds_none = old->doubts >= manifest.doubts &&
+  const bool adds_none = old->doubts >= manifest.doubts && old->results >= manifest.results &&
                          holds_all(old->sources, manifest.sources) &&
                          has_late_events_of(path, partial_);
   if (adds_none && !keeps_all && !is_undone(path))
-    throw Error("{} has more late events or doubts by now", path.string());
+    throw Error("{} has more late events, doubts or results by now", path.string());
   if (adds_none || !keeps_all) return false;
   fs::rename(partial_, path);
   return true;

@@ -24,11 +24,13 @@ void write_intensity(const Node& data, const Curve& curve) {
   std::vector<std::vector<double>> places(curve.axes.size());
   std::vector<double> values;
   std::vector<double> errors;
+  std::vector<double> widths;
   std::vector<int32_t> masked;
   for (size_t at = 0; at < curve.values.size(); ++at) {
     if (!is_map && std::isnan(curve.values[at])) continue;
     values.push_back(curve.values[at]);
     errors.push_back(curve.errors[at]);
+    if (!curve.resolution.empty()) widths.push_back(curve.resolution[at]);
     masked.push_back(std::isnan(curve.values[at]) ? 1 : 0);
     places.back().push_back(curve.axes.back().centre(at % columns));
     if (is_map) places.front().push_back(curve.axes.front().centre(at / columns));
@@ -45,6 +47,9 @@ void write_intensity(const Node& data, const Curve& curve) {
   data.add("Idev", errors, shape).set("units", unit);
   for (size_t axis = 0; axis < places.size(); ++axis)
     data.add("Q" + curve.axes[axis].name.substr(1), places[axis], shape).set("units", "1/angstrom");
+  if (widths.empty()) return;
+  data.child("Q").set("resolutions", "Qdev");
+  data.add("Qdev", widths, shape).set("units", "1/angstrom");
 }
 
 void write_cansas(const Node& root, const Curve& curve) {

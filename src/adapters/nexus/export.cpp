@@ -310,6 +310,7 @@ WrittenEvents write_file(recount::History& history, const recount::Run& run, con
        {kSources, kBankExposures, kSliceExposures, kRejectedEvents, kMaskedEvents,
         kUndeclaredEvents, kLateEvents, kUnplacedEvents, kMovedEvents, kLatePart})
     entry.add_group(name, "NXcollection");
+  write_results(entry, history, run);
   write_histograms(entry, history.instrument(), instrument, run);
   write_reductions(entry, instrument, history, run);
   std::map<SourceIndex, Node> monitors;
@@ -379,6 +380,7 @@ catalogue::Manifest export_partial(recount::History& history, const recount::Run
   }
   manifest.landmark = run.landmark;
   manifest.doubts = amount_of_late_doubt(run.summary);
+  manifest.results = run.results.changes;
   manifest.host = name_of_this_host();
   return manifest;
 }

@@ -33,8 +33,9 @@ std::string identity_of(const Instrument& instrument, const recount::Run& run);
 struct Label {
   std::string identity;
   std::map<SourceIndex, catalogue::ExportedSource> sources;
-  /// As in a `Manifest`.
+  /// Both as in a `Manifest`.
   uint64_t doubts = 0;
+  uint64_t results = 0;
   /// As `newest_late_ns` was. Earlier releases did not say.
   std::optional<int64_t> late_ns;
 };
@@ -65,6 +66,7 @@ void write_label(const Node& root, const Instrument& instrument, const recount::
                  const WrittenEvents& written);
 /// Adds the run's fields, its holds and its sensors' means to an entry with its sample and logs.
 void write_run_record(const Node& entry, const recount::Run& run);
+void write_results(const Node& entry, recount::History& history, const recount::Run& run);
 
 /// How pixel ids are stored. scippnexus loads uint32 as int32, and clamps what does not fit.
 Number id_type_of(const Instrument& instrument);

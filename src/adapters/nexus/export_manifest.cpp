@@ -16,6 +16,7 @@ constexpr const char* kIdentityLabel = "halvard_run";
 /// For each source: its number, its events, its late events, and those that had been deleted.
 constexpr const char* kHeldLabel = "halvard_events";
 constexpr const char* kDoubtsLabel = "halvard_doubts";
+constexpr const char* kResultsLabel = "halvard_results";
 constexpr const char* kLateLabel = "halvard_late_ns";
 constexpr off_t kChecksumStepBytes = off_t{1} << 20;
 /// A log's writes on the same disk wait for as much.
@@ -75,6 +76,7 @@ void write_label(const Node& root, const Instrument& instrument, const recount::
   root.set(kIdentityLabel, identity_of(instrument, run));
   if (const uint64_t doubts = amount_of_late_doubt(run.summary); doubts > 0)
     root.set(kDoubtsLabel, std::to_string(doubts));
+  if (run.results.changes > 0) root.set(kResultsLabel, std::to_string(run.results.changes));
   if (const int64_t late_ns = newest_late_ns(run); late_ns != 0)
     root.set(kLateLabel, std::to_string(late_ns));
   std::vector<double> rows;
@@ -90,6 +92,7 @@ std::optional<Label> read_label(const std::filesystem::path& file) try {
   const Node root = Node::open(file);
   Label label{root.attribute(kIdentityLabel)};
   label.doubts = std::strtoull(root.attribute(kDoubtsLabel).c_str(), nullptr, 10);
+  label.results = std::strtoull(root.attribute(kResultsLabel).c_str(), nullptr, 10);
   if (const std::string late_ns = root.attribute(kLateLabel); !late_ns.empty())
     label.late_ns = std::strtoll(late_ns.c_str(), nullptr, 10);
   std::vector<uint64_t> rows;

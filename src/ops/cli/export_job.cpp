@@ -86,11 +86,13 @@ bool has_undone_news(const std::filesystem::path& file, const cluster::Cluster& 
                      const JobOptions& options, recount::History& history) {
   const std::optional<nexus::Label> label = nexus::read_label(file);
   const auto has_late = [](const auto& source) { return source.second.late > 0; };
-  if (!label || (label->doubts == 0 && std::ranges::none_of(label->sources, has_late)))
+  if (!label ||
+      (label->doubts == 0 && label->results == 0 && std::ranges::none_of(label->sources, has_late)))
     return false;
   const recount::Run run = options.load(cluster, history);
   if (label->identity != nexus::identity_of(history.instrument(), run)) return false;
   return label->doubts > amount_of_late_doubt(run.summary) ||
+         label->results > run.results.changes ||
          std::ranges::any_of(label->sources, [&run](const auto& source) {
            return source.second.late + source.second.late_deleted >
                   recount::known_late(run, source.first).events;

@@ -29,6 +29,7 @@ struct RunOptions {
   double relative_error = 0;
   std::string histogram;
   std::string range;
+  std::string result;
   /// Each is `NAME=VALUE`.
   std::vector<std::string> fields;
   std::vector<std::string> sensors;
@@ -228,13 +229,14 @@ void await_finish(Call& call, uint64_t id, double timeout_seconds) {
 void start(Call& call, const RunOptions& options) {
   if (!options.monitor.empty() && options.counts == 0 && options.relative_error == 0)
     throw Error("--monitor requires --counts or --relative-error");
-  const json preset{{"seconds", options.seconds},
-                    {"charge_uah", options.charge_uah},
-                    {"counts", options.counts},
-                    {"relative_error", options.relative_error},
-                    {"monitor", options.monitor},
-                    {"histogram", options.histogram},
-                    {"range", options.range.empty() ? json() : range_in(options.range)}};
+  json preset{{"seconds", options.seconds},
+              {"charge_uah", options.charge_uah},
+              {"counts", options.counts},
+              {"relative_error", options.relative_error},
+              {"monitor", options.monitor},
+              {"histogram", options.histogram},
+              {"range", options.range.empty() ? json() : range_in(options.range)}};
+  if (!options.result.empty()) preset["result"] = options.result;
   json gates = json::object();
   for (const std::string& setting : options.sensors) {
     const auto [name, range] = split_setting(setting);
@@ -379,6 +381,7 @@ Action define_run(CLI::App& command) {
       .add_option("--relative-error", options->relative_error,
                   "Stop once 1/sqrt(events) is this small")
       ->check(CLI::PositiveNumber);
+  starting.add_option("--result", options->result, "Go by this published number's error instead");
   starting.add_option("--monitor", options->monitor, "Count this monitor's events instead");
   starting.add_option("--histogram", options->histogram, "Count this histogram's events instead");
   starting.add_option("--range", options->range, "Count only this part of its last axis")

@@ -10,6 +10,7 @@
 
 #include "formats/frame_commit.hpp"
 #include "formats/reduction.hpp"
+#include "formats/result.hpp"
 #include "pipeline/catalogue/manifest.hpp"
 
 namespace halvard::catalogue {
@@ -46,6 +47,8 @@ struct Record {
   std::optional<Manifest> supplement_by_hand;
   /// The command and the id of the reductions that were last removed or replaced, oldest first.
   std::vector<std::pair<uint64_t, HistogramId>> past_reductions;
+  /// A run has them before it is finished, too.
+  RunResults results;
 
   /// Those four, the exporters' first.
   static constexpr std::array kManifests{&Record::exported, &Record::supplement,
@@ -54,15 +57,15 @@ struct Record {
   /// If so, deleting its events would make that reduction fail.
   bool is_being_reduced() const { return std::ranges::any_of(reductions, &Reduction::is_pending); }
   MSGPACK_DEFINE(summary, notes, late, exported, supplement, reductions, exported_by_hand,
-                 supplement_by_hand, past_reductions)
+                 supplement_by_hand, past_reductions, results)
 };
 
 /// Where another run's id first differs from an entry's own, reading hexadecimal digits from the
 /// left: 16 times that digit's place, plus the other id's digit.
 using Branch = uint32_t;
 
-/// The head of an entry of the stream. Its body, if any, is a late part's bins, or a reduction's
-/// order or result.
+/// The head of an entry of the stream. Its body, if any, is a late part's bins, a reduction's
+/// order or result, or the values of a published result.
 struct Entry {
   uint32_t format = kEntryFormat;
   RunId run = kNoRun;

@@ -22,6 +22,7 @@ inline nlohmann::json note_of(const Instrument& instrument, const Manifest& mani
                                                         {"late", held.late}};
   }
   if (manifest.doubts > 0) note["doubts"] = manifest.doubts;
+  if (manifest.results > 0) note["results"] = manifest.results;
   return note;
 }
 

@@ -49,11 +49,14 @@ struct Manifest {
   bool recounted = false;
   /// The run's `amount_of_late_doubt` when it was written.
   uint64_t doubts = 0;
+  /// Likewise, the `changes` of its published results.
+  uint64_t results = 0;
 
   ExportedSource of(SourceIndex source) const {
     return sources.contains(source) ? sources.at(source) : ExportedSource();
   }
-  MSGPACK_DEFINE(landmark, host, path, bytes, checksum, sources, automatic, recounted, doubts)
+  MSGPACK_DEFINE(landmark, host, path, bytes, checksum, sources, automatic, recounted, doubts,
+                 results)
 };
 
 }  // namespace halvard::catalogue

@@ -8,7 +8,7 @@ namespace halvard::exports {
 /// What a child process of an exporter is to do.
 struct Job {
   RunId run = kNoRun;
-  /// The run has a file, which lacks some late events or doubts.
+  /// The run has a file, which lacks some late events, doubts or results.
   bool amends = false;
   /// A file of the run that has changed. If it has gained late events that a restore has undone,
   /// another is written.

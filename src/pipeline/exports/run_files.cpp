@@ -36,9 +36,20 @@ bool lacks_doubts(const catalogue::Record& record) {
          doubts > file_note_in(record).value("doubts", uint64_t{0});
 }
 
+/// The same for changes of its published results. The catalogue keeps those, so no deletion waits.
+bool lacks_results(const catalogue::Record& record) {
+  const uint64_t changes = record.results.changes;
+  return changes > with_own_files(record).supplement.value_or(Manifest()).results &&
+         changes > file_note_in(record).value("results", uint64_t{0});
+}
+
+bool lacks_news(const catalogue::Record& record) {
+  return lacks_doubts(record) || lacks_results(record);
+}
+
 bool knows_more(const Manifest& file, const Manifest& other) {
-  return std::pair(late_accounted_by(file), file.doubts) >
-         std::pair(late_accounted_by(other), other.doubts);
+  return std::tuple(late_accounted_by(file), file.doubts, file.results) >
+         std::tuple(late_accounted_by(other), other.doubts, other.results);
 }
 
 }  // namespace
@@ -73,11 +84,11 @@ std::optional<Job> job_for(const Instrument& instrument, const catalogue::Record
   const catalogue::Record own = with_own_files(record);
   if (!own.exported) {
     const bool is_settled = file_note_in(record).contains("without_events")
-                                ? !lacks_doubts(record)
+                                ? !lacks_news(record)
                                 : is_deleted_unfiled(record);
     return is_settled ? std::nullopt : std::optional(Job{run.plan.id});
   }
-  if (deletion::cover_of(instrument, run, own).late_lacking == 0 && !lacks_doubts(record))
+  if (deletion::cover_of(instrument, run, own).late_lacking == 0 && !lacks_news(record))
     return std::nullopt;
   return Job{.run = run.plan.id, .amends = true};
 }
@@ -132,6 +143,7 @@ bool record_outcome(const Instrument& instrument, const Job& job, const Outcome&
         !supplements.empty() && (stands_in || supplements.back()["path"] == note["path"]);
     (replaces ? supplements.back() : supplements.emplace_back()) = note;
   } else {
+    file.erase("results");
     file.update(note);
   }
   note["by"] = "the exporter";

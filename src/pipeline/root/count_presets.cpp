@@ -52,7 +52,8 @@ uint64_t counts_of_histogram(const Instrument& instrument, const RunSummary& run
 bool has_reached_preset(const Instrument& instrument, const RunSummary& run,
                         const RunTotals& totals) {
   const Preset& preset = run.plan.preset;
-  if (preset.counts == 0 && preset.relative_error == 0) return false;
+  const double error = preset.result.empty() ? preset.relative_error : 0;
+  if (preset.counts == 0 && error == 0) return false;
   uint64_t counts = 0;
   if (preset.histogram.empty()) {
     counts = counts_of_sources(instrument, run);
@@ -60,7 +61,7 @@ bool has_reached_preset(const Instrument& instrument, const RunSummary& run,
     counts = counts_of_histogram(instrument, run, *growing);
   }
   return (preset.counts > 0 && counts >= preset.counts) ||
-         static_cast<double>(counts) * preset.relative_error * preset.relative_error >= kErrorSlack;
+         static_cast<double>(counts) * error * error >= kErrorSlack;
 }
 
 }  // namespace halvard::root

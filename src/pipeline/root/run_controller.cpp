@@ -68,11 +68,13 @@ void RunController::advance() {
 void RunController::enforce_presets() {
   const FrameState& frame_state = follower_.frame_state();
   std::erase_if(stopping_, [](const auto& stop) { return !stop.second.waiting(); });
+  const std::vector<RunId> precise = results_.reached_in(frame_state);
   for (const auto& [id, run] : frame_state.runs) {
     const bool goes_on = frame_state.published + 2 * context_.instrument.window_pulses <
                          run.plan.end.value_or(Pulse::max());
     if (!goes_on || stopping_.contains(id) ||
-        !has_reached_preset(context_.instrument, run, follower_.totals()))
+        !(std::ranges::count(precise, id) > 0 ||
+          has_reached_preset(context_.instrument, run, follower_.totals())))
       continue;
     stopping_[id] = commands_->send(
         {.kind = Command::Kind::kStopRun, .by = "preset", .run = id, .follows_frames = true},

@@ -12,16 +12,17 @@
 #include "pipeline/root/auditor.hpp"
 #include "pipeline/root/gate_keeper.hpp"
 #include "pipeline/root/motor_follower.hpp"
+#include "pipeline/root/result_presets.hpp"
 #include "pipeline/root/silence_watch.hpp"
 #include "pipeline/windows/context.hpp"
 #include "runtime/role.hpp"
 
 namespace halvard::root {
 
-/// Sees runs through, beside the frames: stops one at its count preset, keeps its gate,
-/// suspends silent sensors, backfills histograms, commits final totals, has them audited, and has
-/// late events counted. Every step is decided from the frame state, so a new root carries on where
-/// the old one stopped.
+/// Sees runs through, beside the frames: stops one at its preset of counts or of a result, keeps
+/// its gate, suspends silent sensors, backfills histograms, commits final totals, has them audited,
+/// and has late events counted. Every step is decided from the frame state, so a new root carries
+/// on where the old one stopped.
 class RunController {
  public:
   RunController(Context& context, const log::Roster& roster, Appender& appender,
@@ -54,6 +55,8 @@ class RunController {
   std::list<SilenceWatch> silences_;
   /// By run, the stop at its preset, or the rest before that is tried again.
   std::map<RunId, Pending> stopping_;
+  ResultPresets results_{context_.env, *context_.log, context_.instrument,
+                         [this] { enforce_presets(); }};
   std::unique_ptr<reduction::Call> backfilling_;
   Pending abandoning_;
   Pending finishing_;

@@ -48,6 +48,15 @@ std::string histogram_in(const Fields& fields, const char* key) {
   return name.value_or("");
 }
 
+std::optional<ArrayChoice> array_in(const Fields& fields, const std::string& key) {
+  const auto name = fields.maybe<std::string>(key.c_str());
+  const RunId run = fields.get((key + "_run").c_str(), kNoRun);
+  const auto version = fields.maybe<uint64_t>((key + "_version").c_str());
+  if (name) return ArrayChoice{key, *name, run, version};
+  if (run == kNoRun && !version) return std::nullopt;
+  throw Refusal(Status::kBadRequest, "'{0}_run' and '{0}_version' need a '{0}'", key);
+}
+
 void check_recipe(const Recipe& recipe) {
   const auto require = [](bool holds, const char* sentence) {
     if (!holds) throw Refusal(Status::kBadRequest, "{}", sentence);
@@ -105,7 +114,13 @@ const std::vector<std::string_view>& recipe_keys() {
                                                    "angle",
                                                    "density",
                                                    "ki_over_kf",
-                                                   "asymmetry"};
+                                                   "asymmetry",
+                                                   "factor",
+                                                   "factor_run",
+                                                   "factor_version",
+                                                   "resolution",
+                                                   "resolution_run",
+                                                   "resolution_version"};
   return kKeys;
 }
 
@@ -130,6 +145,8 @@ Recipe parse_recipe(const Json& json) {
                 .density = fields.get("density", false),
                 .ki_over_kf = fields.get("ki_over_kf", false),
                 .asymmetry = numbers_in(fields, "asymmetry"),
+                .factor = array_in(fields, "factor"),
+                .resolution = array_in(fields, "resolution"),
                 .text = to_text(json)};
   if (recipe.per.empty() || (!recipe.incident.empty() && fields.find("per") != nullptr))
     throw Refusal(Status::kBadRequest,

@@ -7,6 +7,16 @@
 
 namespace halvard::gateway {
 
+/// A published result that a recipe names.
+struct ArrayChoice {
+  /// The recipe's key.
+  std::string key;
+  std::string name;
+  /// The sample's, if it is `kNoRun`.
+  RunId run = kNoRun;
+  std::optional<uint64_t> version;
+};
+
 /// scale * (sample - background_scale * background) / (reference - reference_background), where
 /// each of the four is its runs' counts over their exposure.
 struct Recipe {
@@ -35,6 +45,9 @@ struct Recipe {
   bool ki_over_kf = false;
   /// The periods of spin up and down, or none.
   std::vector<uint64_t> asymmetry;
+
+  std::optional<ArrayChoice> factor;
+  std::optional<ArrayChoice> resolution;
 
   /// As it was given.
   std::string text;
@@ -68,6 +81,8 @@ struct Curve {
   std::vector<CurveAxis> axes;
   std::vector<double> values;
   std::vector<double> errors;
+  /// Each cell's standard deviation along the last axis. It may be empty.
+  std::vector<double> resolution;
   Kind kind = Kind::kIntensity;
   std::string unit;
   /// Whether a value is a sum over its cell, and so grows with the cell.

@@ -18,6 +18,7 @@ inline constexpr size_t kMaxBodyBytes = 1 << 20;
 /// For those who may steer. As JSON, these hold the most ranges of a mask, and numbers of a change.
 inline constexpr size_t kMaxCommandBodyBytes = 4 << 20;
 inline constexpr size_t kMaxTableBodyBytes = 256 << 20;
+inline constexpr size_t kMaxResultBodyBytes = 32 << 20;
 /// Parsing a request's body takes this many times its size.
 inline constexpr size_t kParsingFactor = 4;
 /// For all requests and answers of one gateway. One token's half holds two of the largest bodies.

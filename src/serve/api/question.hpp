@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/time.hpp"
-#include "formats/frame_commit.hpp"
+#include "formats/result.hpp"
 #include "serve/api/run_filter.hpp"
 #include "serve/api/view.hpp"
 
@@ -33,6 +33,22 @@ struct Orders {
   const Settings& settings_or(const Settings& shown) const {
     return settings && settings->version > shown.version ? *settings : shown;
   }
+};
+
+/// What is asked of a run's published results.
+struct ResultsWanted {
+  /// This one with its values. If it is empty, all without theirs.
+  std::string name;
+  /// The answer about all waits so long for their `changes` to differ from this.
+  std::optional<uint64_t> after;
+  Duration wait{};
+  /// None of them, but what one is stamped with.
+  bool only_run = false;
+};
+
+struct ShownRun {
+  RunReach reach;
+  Preset preset;
 };
 
 struct Question {
@@ -60,6 +76,8 @@ struct Question {
   Duration for_finish{};
   /// It has the rates of the run's detectors too.
   bool with_rates = false;
+  /// It is about these, and not the record of `run`.
+  std::optional<ResultsWanted> results;
 };
 
 struct Answer {
@@ -78,6 +96,8 @@ struct Answer {
   LateDoubts late_doubts;
   /// For a CSV file.
   std::vector<std::string> notes;
+  /// For `ResultsWanted::only_run`.
+  std::shared_ptr<const ShownRun> run;
 };
 
 /// Calls back once with the answer, unless the handle is dropped first.

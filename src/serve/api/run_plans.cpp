@@ -38,15 +38,16 @@ ValueRange parse_value_range(const Json& json, std::string_view name) {
 }
 
 Preset parse_preset(const Json& json) {
-  const Fields fields(
-      json, "a preset",
-      {"seconds", "charge_uah", "counts", "relative_error", "monitor", "histogram", "range"});
+  const Fields fields(json, "a preset",
+                      {"seconds", "charge_uah", "counts", "relative_error", "monitor", "histogram",
+                       "range", "result"});
   Preset preset{.seconds = fields.get("seconds", 0.0),
                 .charge_uah = fields.get("charge_uah", 0.0),
                 .counts = fields.get<uint64_t>("counts", 0),
                 .monitor = fields.get<std::string>("monitor", ""),
                 .histogram = fields.get<std::string>("histogram", ""),
-                .relative_error = fields.get("relative_error", 0.0)};
+                .relative_error = fields.get("relative_error", 0.0),
+                .result = fields.get<std::string>("result", "")};
   if (const Json* range = fields.find("range")) preset.range = parse_value_range(*range, "range");
   return preset;
 }
@@ -73,6 +74,7 @@ Json describe(const Preset& preset) {
                            {"monitor", preset.monitor}});
   if (preset.relative_error > 0) json["relative_error"] = preset.relative_error;
   if (!preset.histogram.empty()) json["histogram"] = preset.histogram;
+  if (!preset.result.empty()) json["result"] = preset.result;
   if (preset.range) json["range"] = {preset.range->low, preset.range->high};
   return json;
 }

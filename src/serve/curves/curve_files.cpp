@@ -22,13 +22,15 @@ std::string in_unit(const std::string& name, const std::string& unit) {
   return unit.empty() ? name : fmt::format("{} ({})", name, unit);
 }
 
-/// Three columns, without the cells that have no value.
-void append_points(const Curve& curve, size_t row, std::string& text) {
+/// Three columns and any of `widths`, without the cells that have no value.
+void append_points(const Curve& curve, size_t row, std::span<const double> widths,
+                   std::string& text) {
   const CurveAxis& axis = curve.axes.back();
   for (size_t cell = 0, at = row * axis.cells(); cell < axis.cells(); ++cell, ++at) {
     if (std::isnan(curve.values[at])) continue;
-    fmt::format_to(std::back_inserter(text), "{:.10e} {:.10e} {:.10e}\n", axis.centre(cell),
+    fmt::format_to(std::back_inserter(text), "{:.10e} {:.10e} {:.10e}", axis.centre(cell),
                    curve.values[at], curve.errors[at]);
+    text += widths.empty() ? "\n" : fmt::format(" {:.10e}\n", widths[at]);
   }
 }
 
@@ -67,6 +69,7 @@ Bytes encode_curve(const Curve& curve, bool coarse, uint64_t seq) {
                               {"cells", axis.cells()}});
     parts.push_back(pack(axis.edges));
   }
+  if (!curve.resolution.empty()) parts.push_back(pack(curve.resolution));
   parts.front() = encode_picture(header);
   return Bytes::join(parts);
 }
@@ -77,7 +80,10 @@ std::string curve_as_csv(const Curve& curve) {
     for (const char* end : {" from", " to"})
       text += csv_text(in_unit(axis.name + end, axis.unit)) + ",";
   }
-  text += csv_text(in_unit("value", curve.unit)) + ",error\r\n";
+  text += csv_text(in_unit("value", curve.unit)) + ",error";
+  const bool has_widths = !curve.resolution.empty();
+  if (has_widths) text += "," + csv_text(in_unit("resolution", curve.axes.back().unit));
+  text += "\r\n";
   const auto out = std::back_inserter(text);
   const size_t columns = curve.axes.back().cells();
   for (size_t at = 0; at < curve.values.size(); ++at) {
@@ -86,10 +92,12 @@ std::string curve_as_csv(const Curve& curve) {
       fmt::format_to(out, "{},{},", axis.edges[cell], axis.edges[cell + 1]);
     }
     if (std::isnan(curve.values[at])) {
-      text += ",\r\n";
+      text += has_widths ? ",," : ",";
     } else {
-      fmt::format_to(out, "{},{:.7g}\r\n", curve.values[at], curve.errors[at]);
+      fmt::format_to(out, "{},{:.7g}", curve.values[at], curve.errors[at]);
+      if (has_widths) fmt::format_to(out, ",{:.7g}", curve.resolution[at]);
     }
+    text += "\r\n";
   }
   return text;
 }
@@ -98,7 +106,7 @@ std::string curve_as_csv(const Curve& curve) {
 std::string curve_as_xye(const Curve& curve) {
   if (curve.axes.size() > 1) throw Error("an xye file has one axis; ask for one row of this curve");
   std::string text;
-  append_points(curve, 0, text);
+  append_points(curve, 0, {}, text);
   return text;
 }
 
@@ -173,7 +181,7 @@ std::string curve_as_orso(const Curve& curve) {
   std::string text;
   for (size_t row = 0; row < curve.rows(); ++row) {
     std::string points;
-    append_points(curve, row, points);
+    append_points(curve, row, curve.resolution, points);
     // Readers cannot take a data set without points.
     if (points.empty()) continue;
     if (!text.empty()) {
@@ -185,8 +193,10 @@ std::string curve_as_orso(const Curve& curve) {
         "https://www.reflectometry.org/\n"
         "# data_source: {}\n# reduction: {}\n# data_set: {}\n# columns:\n"
         "# - {{name: Qz, unit: 1/angstrom}}\n# - {{name: R, physical_quantity: {}}}\n"
-        "# - {{error_of: R, error_type: uncertainty, value_is: sigma}}\n{}",
+        "# - {{error_of: R, error_type: uncertainty, value_is: sigma}}\n{}{}",
         to_text(source), to_text(reduction), name_of_row(curve, row), to_text(quantity_of(curve)),
+        curve.resolution.empty() ? ""
+                                 : "# - {error_of: Qz, error_type: resolution, value_is: sigma}\n",
         points);
   }
   if (text.empty()) throw Error("the curve has no value");

@@ -63,9 +63,9 @@ std::string notes_header(std::vector<std::string> notes) {
 
 Work download_curve(shell::RealEnv& env, const Instrument& instrument, const Ask& ask,
                     const WriteCanSas& write_cansas, const Request& request, Respond respond) {
-  Json query =
-      query_as_json(request, {"sum", "bank", "format", "difc", "per", "incident", "transmitted",
-                              "background_histogram", "reference_histogram"});
+  Json query = query_as_json(
+      request, {"sum", "bank", "format", "difc", "per", "incident", "transmitted",
+                "background_histogram", "reference_histogram", "factor", "resolution"});
   const CurveFormat format = curve_format(query, write_cansas);
   const auto stale = value_as<bool>(query.value("stale", Json(false)), "stale");
   for (const char* key : {"format", "difc", "stale"}) query.erase(key);

@@ -128,6 +128,7 @@ class Gateway final : public Role, Site {
       return principal->may(Right::kSteer, service->instrument().name);
     };
     if (!principal || std::ranges::none_of(services_, steers)) return kMaxBodyBytes;
+    if (target.find("/publications/") != std::string_view::npos) return kMaxResultBodyBytes;
     const bool has_tables = target.ends_with("/description/changes") ||
                             target.find("/reductions/") != std::string_view::npos;
     return has_tables ? kMaxTableBodyBytes : kMaxCommandBodyBytes;
@@ -236,6 +237,14 @@ class Gateway final : public Role, Site {
               .method = "POST",
               .right = Right::kSteer,
               .answer = by_gateway<&Gateway::reduction>},
+        Route{.name = "results",
+              .has_argument = true,
+              .answer = by_requests<&InstrumentRequests::results>},
+        Route{.name = "publications",
+              .has_argument = true,
+              .method = "POST",
+              .right = Right::kSteer,
+              .answer = by_gateway<&Gateway::publication>},
         Route{.name = "commands",
               .method = "POST",
               .right = Right::kSteer,
@@ -340,6 +349,10 @@ class Gateway final : public Role, Site {
 
   Work reduction(InstrumentService& service, const Request& request, Respond respond) {
     return service.requests().reduction(request, identify(request.caller), std::move(respond));
+  }
+
+  Work publication(InstrumentService& service, const Request& request, Respond respond) {
+    return service.requests().publication(request, identify(request.caller), std::move(respond));
   }
 
   Work metrics(const Request& request, Respond respond) {

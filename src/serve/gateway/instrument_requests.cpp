@@ -109,6 +109,18 @@ Command note_of_close(const Command& command, const CommandReply& reply) {
           .lasting = command.id != 0};
 }
 
+RunId run_in_path(const Request& request) {
+  if (const auto run = parse_number<RunId>(request.path.back())) return *run;
+  throw Refusal(Status::kNotFound, "there is no run '{:.200}'", request.path.back());
+}
+
+Duration wait_in(const Fields& query) {
+  const double wait_s = query.get("wait", 0.0);
+  if (wait_s < 0 || wait_s > kLongestRunWaitS)
+    throw Refusal(Status::kBadRequest, "'wait' must be from 0 to {} seconds", kLongestRunWaitS);
+  return Duration(std::llround(wait_s * 1e9));
+}
+
 std::function<void(Answer)> passing_json_to(Respond respond) {
   return [respond = std::move(respond)](const Answer& answer) {
     const bool found = answer.status == Status::kOk;
@@ -179,18 +191,26 @@ Response InstrumentRequests::download(const View& view, const Answer& answer) {
 }
 
 Work InstrumentRequests::run(const Request& request, Respond respond) {
-  const auto run = parse_number<RunId>(request.path.back());
-  if (!run) throw Refusal(Status::kNotFound, "there is no run '{:.200}'", request.path.back());
+  const RunId run = run_in_path(request);
   const Json query = query_as_json(request, {});
   const Fields fields(query, "the query", {"stale", "wait", "rates"});
-  const double wait_s = fields.get("wait", 0.0);
-  if (wait_s < 0 || wait_s > kLongestRunWaitS)
-    throw Refusal(Status::kBadRequest, "'wait' must be from 0 to {} seconds", kLongestRunWaitS);
   return ask_({.run = run,
                .stale = fields.get("stale", false),
-               .for_finish = Duration(std::llround(wait_s * 1e9)),
+               .for_finish = wait_in(fields),
                .with_rates = fields.get("rates", false)},
               passing_json_to(std::move(respond)));
+}
+
+Work InstrumentRequests::results(const Request& request, Respond respond) {
+  const RunId run = run_in_path(request);
+  const Json query = query_as_json(request, {"name"});
+  const Fields fields(query, "the query", {"name", "after", "wait", "stale"});
+  const ResultsWanted wanted{fields.get<std::string>("name", ""), fields.maybe<uint64_t>("after"),
+                             wait_in(fields)};
+  // A list is small, and any number of viewers may wait for one.
+  return ask_(
+      {.run = run, .stale = fields.get("stale", false), .results = wanted},
+      passing_json_to(wanted.name.empty() ? std::move(respond) : counted(std::move(respond))));
 }
 
 Work InstrumentRequests::file(const Request& request, Respond respond) {
@@ -267,18 +287,25 @@ Work InstrumentRequests::ticket(const Request& request, Respond respond) {
       }));
 }
 
-void InstrumentRequests::limit_rate(const shell::Principal& giver) {
+void InstrumentRequests::limit_rate(const shell::Principal& giver, const char* kind) {
   Allowance& rate =
-      command_rates_.try_emplace(giver.name, kCommandsPerSecond, kCommandBurst).first->second;
+      command_rates_.try_emplace({giver.name, kind}, kCommandsPerSecond, kCommandBurst)
+          .first->second;
   if (!rate.take(env_.now())) {
-    throw Refusal(Status::kTooManyRequests, "over {} commands a second", kCommandsPerSecond);
+    throw Refusal(Status::kTooManyRequests, "over {} {} a second", kCommandsPerSecond, kind);
   }
 }
 
 Work InstrumentRequests::reduction(const Request& request, const shell::Principal& giver,
                                    Respond respond) {
   limit_rate(giver);
-  return reductions_.take(request, giver.name, std::move(respond));
+  return reductions_.take(run_in_path(request), request, giver.name, std::move(respond));
+}
+
+Work InstrumentRequests::publication(const Request& request, const shell::Principal& giver,
+                                     Respond respond) {
+  limit_rate(giver, "results");
+  return results_.take(run_in_path(request), request, giver.name, std::move(respond));
 }
 
 Work InstrumentRequests::command(const Request& request, const shell::Principal& giver,

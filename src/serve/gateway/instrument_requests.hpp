@@ -12,6 +12,7 @@
 #include "serve/api/question.hpp"
 #include "serve/gateway/curve_download.hpp"
 #include "serve/gateway/reduction_desk.hpp"
+#include "serve/gateway/result_desk.hpp"
 #include "serve/http/http.hpp"
 #include "storage/log/client.hpp"
 
@@ -36,10 +37,11 @@ class InstrumentRequests {
         commands_(make_command_client(env, cluster.facility.addresses("ingest", instrument.name))) {
   }
 
-  /// These three take the histogram or run that the path ends in.
+  /// These four take the histogram or run that the path ends in.
   Work picture(const Request& request, Respond respond);
   Work run(const Request& request, Respond respond);
   Work file(const Request& request, Respond respond);
+  Work results(const Request& request, Respond respond);
   Work runs(const Request& request, Respond respond);
   Work orders(const Request& request, Respond respond);
   Work readings(const Request& request, Respond respond);
@@ -50,6 +52,7 @@ class InstrumentRequests {
   /// The caller has checked that `giver` may steer.
   Work command(const Request& request, const shell::Principal& giver, Respond respond);
   Work reduction(const Request& request, const shell::Principal& giver, Respond respond);
+  Work publication(const Request& request, const shell::Principal& giver, Respond respond);
 
  private:
   /// The downloads that are being made or sent.
@@ -60,7 +63,8 @@ class InstrumentRequests {
   std::shared_ptr<void> take_ticket(Load share);
   /// Counts it as a download until it has been answered, and its answer until that has been sent.
   Respond counted(Respond respond);
-  void limit_rate(const shell::Principal& giver);
+  /// Each kind has its own rate, so that no loop which publishes can hold up a stop.
+  void limit_rate(const shell::Principal& giver, const char* kind = "commands");
   Response download(const View& view, const Answer& answer);
 
   shell::RealEnv& env_;
@@ -74,9 +78,11 @@ class InstrumentRequests {
   std::unique_ptr<CommandClient> commands_;
   /// Null until orders or readings are first asked for.
   std::unique_ptr<log::Client> log_;
-  std::map<std::string, Allowance> command_rates_;
+  std::map<std::pair<std::string, std::string>, Allowance> command_rates_;
   Load load_;
-  ReductionDesk reductions_{env_, cluster_, instrument_, ask_};
+  SharedEditor editor_{env_, cluster_, *instrument_};
+  ReductionDesk reductions_{env_, editor_, instrument_, ask_};
+  ResultDesk results_{env_, editor_, instrument_->name, ask_};
 };
 
 }  // namespace halvard::gateway

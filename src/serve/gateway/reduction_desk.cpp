@@ -4,21 +4,11 @@
 #include "serve/api/limits.hpp"
 
 namespace halvard::gateway {
-namespace {
 
-constexpr int kMaxUnsavedReductions = 32;
-
-}  // namespace
-
-Work ReductionDesk::take(const Request& request, const std::string& giver, Respond respond) {
-  const auto run = parse_number<RunId>(request.path.back());
-  if (!run) throw Refusal(Status::kNotFound, "there is no run '{:.200}'", request.path.back());
-  if (unsaved_.use_count() > kMaxUnsavedReductions) {
-    throw Refusal(Status::kUnavailable, "too many reductions wait to be saved. {}",
-                  editor_->trouble());
-  }
-  const auto errand =
-      std::make_shared<Errand>(Errand{*run, giver, request.body, std::move(respond)});
+Work ReductionDesk::take(RunId run, const Request& request, const std::string& giver,
+                         Respond respond) {
+  const auto errand = std::make_shared<Errand>(
+      Errand{run, giver, request.body, std::move(respond), editor_.admit("reductions")});
   errand->asking =
       ask_({.run = run}, std::bind_front(&ReductionDesk::parse, this, std::ref(*errand)));
   return errand;
@@ -63,10 +53,6 @@ void ReductionDesk::parse(Errand& errand, const Answer& run) {
 }
 
 void ReductionDesk::save(Errand& errand, ReductionCommand command) {
-  if (!editor_) {
-    log_ = log::make_client(env_, cluster_.roster());
-    editor_ = std::make_unique<catalogue::Editor>(env_, *log_, *instrument_);
-  }
   std::optional<Reduction>& reduction = command.reduction;
   if (reduction) {
     reduction->by = errand.giver;
@@ -74,8 +60,8 @@ void ReductionDesk::save(Errand& errand, ReductionCommand command) {
     if (reduction->command == 0) reduction->command = env_.random();
   }
   const auto cause = std::make_shared<std::string>("no archive has its record");
-  const auto change = [cause, reduction, replaces = command.replaces, counted = unsaved_](
-                          catalogue::Record& record, Offset at) {
+  const auto change = [cause, reduction, replaces = command.replaces,
+                       counted = std::move(errand.admitted)](catalogue::Record& record, Offset at) {
     cause->clear();
     try {
       return reduction ? catalogue::order(record, *reduction, replaces, at)
@@ -94,7 +80,7 @@ void ReductionDesk::save(Errand& errand, ReductionCommand command) {
     const std::optional<HistogramId> made = catalogue::made_by(record, id);
     errand.respond(json_response({{"histogram", made ? Json(*made) : Json()}}));
   };
-  errand.step = editor_->attach(errand.run, change, std::move(command.order), answer);
+  errand.step = editor_.editor().attach(errand.run, change, std::move(command.order), answer);
 }
 
 }  // namespace halvard::gateway

@@ -31,6 +31,13 @@ const Summed* QueryEngine::sum_for(Open& open, const View& view) {
 
 void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   const View& view = open.question.view.value();
+  PublishedArrays arrays;
+  for (const auto& [choice, array] : {std::pair(&view.curve->factor, &arrays.factor),
+                                      std::pair(&view.curve->resolution, &arrays.resolution)}) {
+    if (!*choice) continue;
+    *array = array_for(open, **choice);
+    if (!*array) return;
+  }
   // Those that need solid angles can take many seconds, so they hold up no other kind.
   const char* const quick = view.download ? "curves" : "live-curves";
   const std::optional<Turn> turn =
@@ -42,18 +49,19 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   };
   std::optional<Ingredients> all =
       gather(instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)),
-             count_late, geometry_, open.question.known_version);
+             count_late, geometry_, open.question.known_version ^ arrays.version());
   if (!all) return;
   if (!acceptances_) acceptances_ = std::make_shared<Acceptances>(instrument_);
   const auto shared = std::make_shared<Ingredients>(std::move(*all));
   answer_later(
-      id, open, shared->version, *turn,
-      [shared, acceptances = acceptances_, coarse = view.coarse,
+      id, open, shared->version ^ arrays.version(), *turn,
+      [shared, arrays, acceptances = acceptances_, coarse = view.coarse,
        counted = view.download ? turn->held : nullptr, number = follower_.frame_state().number()] {
         finish_gathering(acceptances->instrument(), *shared);
-        const auto curve = std::make_shared<const Curve>(make_curve(acceptances->instrument(),
-                                                                    *shared, std::ref(*acceptances),
-                                                                    acceptances->pixel_notes()));
+        const auto curve =
+            std::make_shared<Curve>(make_curve(acceptances->instrument(), *shared,
+                                               std::ref(*acceptances), acceptances->pixel_notes()));
+        arrays.apply_to(*curve);
         Answer answer{.body = encode_curve(*curve, coarse, number)};
         if (counted) answer.curve = {curve.get(), [curve, counted](const Curve* /*own*/) {}};
         return answer;

@@ -48,7 +48,8 @@ QueryEngine::QueryEngine(Env& env, log::Client& log, blobs::Client& blobs,
       sums_(env, log, instrument, follower_, binnings_, window_bytes.value_or(0),
             [this] { make_all_due(); }),
       geometry_(log, instrument, binnings_, [this] { make_all_due(); }),
-      tzero_notes_(env, instrument, binnings_, geometry_, [this] { make_all_due(); }) {
+      tzero_notes_(env, instrument, binnings_, geometry_, [this] { make_all_due(); }),
+      shelf_(env, log, instrument.catalogue_stream(), [this] { make_all_due(); }) {
   if (with_bins_) early_.emplace(env, log, instrument, follower_);
   ticking_ = env_.after(0ms, [this] { tick(); });
 }
@@ -65,6 +66,7 @@ void QueryEngine::on_applied(const Commit& commit, const CommitBody& body) {
 void QueryEngine::tick() {
   ticking_ = env_.after(kTick, [this] { tick(); });
   sums_.sweep();
+  shelf_.sweep();
   tell_status();
   // Looking at a question again also keeps its sum alive while the instrument is idle.
   make_all_due();
@@ -205,6 +207,7 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
     throw Refusal(Status::kUnavailable, "{}", question.doubt);
   }
   if (awaits_frames(open) || awaits_ordered_runs(open)) return std::nullopt;
+  if (question.results) return answer_with_results(id, open);
   if (!question.view) {
     if (env_.now() - open.asked_at < question.for_finish && !open.runs->names_finished_run())
       return std::nullopt;

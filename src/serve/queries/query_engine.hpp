@@ -8,8 +8,10 @@
 #include "pipeline/frames/early_frames.hpp"
 #include "serve/api/question.hpp"
 #include "serve/curves/past_geometry.hpp"
+#include "serve/curves/published_arrays.hpp"
 #include "serve/pictures/picture.hpp"
 #include "serve/pictures/sums.hpp"
+#include "serve/queries/result_shelf.hpp"
 #include "serve/queries/run_query.hpp"
 #include "serve/queries/turns.hpp"
 #include "serve/queries/tzero_notes.hpp"
@@ -52,6 +54,7 @@ class QueryEngine {
     bool due = false;
     std::unique_ptr<RunQuery> runs;
     std::map<RunId, OtherRun> other_runs;
+    std::optional<RunQuery::Published> published;
     std::shared_ptr<bool> life = std::make_shared<bool>();
     Pending formatting;
   };
@@ -93,6 +96,9 @@ class QueryEngine {
   /// `make` runs in the background, and whatever it throws is a refusal.
   void answer_later(QuestionId id, Open& open, uint64_t version, const Turn& turn,
                     std::function<Answer()> make);
+  // These two are in result_answers.cpp.
+  std::optional<Answer> answer_with_results(QuestionId id, Open& open);
+  std::optional<PublishedArray> array_for(Open& open, const ArrayChoice& choice);
   HistogramSpan span_in(const RunSummary& run, const View& view);
 
   Env& env_;
@@ -107,6 +113,7 @@ class QueryEngine {
   Sums sums_;
   PastGeometry geometry_;
   TzeroNotes tzero_notes_;
+  ResultShelf shelf_;
   /// Null until a curve is asked for. Only the lane for solid angles changes it.
   std::shared_ptr<Acceptances> acceptances_;
   Instant curved_at_;

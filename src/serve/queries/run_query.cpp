@@ -5,6 +5,7 @@
 #include "serve/api/json_object.hpp"
 #include "serve/api/late_part.hpp"
 #include "serve/api/reductions.hpp"
+#include "serve/api/results.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -122,20 +123,46 @@ const RunSummary* RunQuery::summary() {
   throw Refusal(Status::kNotFound, "{} has no run {}", name, id);
 }
 
-std::optional<RunQuery::BothParts> RunQuery::both_parts() {
+std::optional<std::pair<RunSummary, const catalogue::Record*>> RunQuery::fresh_record(
+    const char* what) {
   if (!await_freshness()) return std::nullopt;
   if (!caught_up_ && !question_.stale) {
     throw Refusal(Status::kUnavailable,
-                  "the run's late part or its reductions may have changed, and no log node or "
-                  "archiver gives the catalogue that has them");
+                  "the run's {} may have changed, and no log node or archiver gives the catalogue "
+                  "that has them",
+                  what);
   }
   const RunSummary* found_run = summary();
   if (found_run == nullptr) return std::nullopt;
   RunSummary run = *found_run;
   const catalogue::Search::Found* found = search(run.plan.id, 0);
   if (found == nullptr) return std::nullopt;
-  return BothParts{with_late_tallies(std::move(run), found->record), found->record.late,
-                   found->record.reductions};
+  return std::pair(with_late_tallies(std::move(run), found->record), &found->record);
+}
+
+std::optional<RunQuery::BothParts> RunQuery::both_parts() {
+  auto found = fresh_record("late part or its reductions");
+  if (!found) return std::nullopt;
+  return BothParts{std::move(found->first), found->second->late, found->second->reductions};
+}
+
+std::optional<RunQuery::Published> RunQuery::published() {
+  const auto found = fresh_record("results");
+  if (!found) return std::nullopt;
+  const auto& [run, record] = *found;
+  return Published{run.plan.id, RunReach(run, runs_.frame_state_.published), record->results};
+}
+
+std::shared_ptr<const ShownRun> RunQuery::shown_run() {
+  const auto show = [this](const RunSummary& run) {
+    return std::make_shared<const ShownRun>(
+        ShownRun{RunReach(run, runs_.frame_state_.published), run.plan.preset});
+  };
+  const RunSummary* const run = summary();
+  if (run == nullptr) return nullptr;
+  if (!run->totals_at) return show(*run);
+  const auto found = fresh_record("late events");
+  return found ? show(found->first) : nullptr;
 }
 
 Shortfall RunQuery::shortfall_of(const RunSummary& run, const LatePart& part) const {
@@ -229,6 +256,11 @@ Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) 
   for (const Reduction& reduction : record.reductions)
     reductions.push_back(gateway::describe(runs_.instrument_, run, reduction));
   if (run.totals_at && !caught_up_ && !question_.stale) reductions = nullptr;
+  json["results"] = nullptr;
+  if (&record != &kNoRecord && (caught_up_ || question_.stale)) {
+    json["results"] = gateway::describe(
+        record.results, RunReach(shown, runs_.frame_state_.published), runs_.instrument_.pulse_hz);
+  }
   for (const auto& [name, text] : record.notes) {
     if (Json note = Json::parse(text, nullptr, false); note.is_object())
       json[name] = std::move(note);
@@ -282,7 +314,7 @@ std::optional<Json> RunQuery::describe_page() {
       lost_.push_back(id);
     } else if (run != nullptr && question_.page.filter.passes(*run)) {
       listed_.push_back(describe(*run, *record));
-      listed_bytes_ += encode(*run).size();
+      listed_bytes_ += encode(*run).size() + encode(record->results).size();
     }
   }
   return json_object({{"runs", std::move(listed_)},

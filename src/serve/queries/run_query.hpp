@@ -28,6 +28,15 @@ class RunQuery {
   };
   /// The same with its late part and its reductions, which are no older than any gateway has shown.
   std::optional<BothParts> both_parts();
+  struct Published {
+    RunId id = kNoRun;
+    RunReach reach;
+    RunResults results;
+  };
+  /// That run's results, which are no older than any gateway has shown.
+  std::optional<Published> published();
+  /// How far it has come, with its late events. It does without the catalogue while it goes on.
+  std::shared_ptr<const ShownRun> shown_run();
   /// Returns whether the wait for `late_events` is over.
   bool count_late_events();
   /// How many that run has. Nothing if it has not been counted, or the catalogue does not say.
@@ -56,6 +65,8 @@ class RunQuery {
   // These two return whether the wait is over.
   bool await_freshness();
   bool await_every_run();
+  /// Nothing while it waits. It refuses unless it is sure to have the newest `what`.
+  std::optional<std::pair<RunSummary, const catalogue::Record*>> fresh_record(const char* what);
   bool knows_every_run() const;
   [[noreturn]] void refuse_for_now() const;
   const catalogue::Search::Found* search(RunId run, size_t earlier);

@@ -49,13 +49,13 @@ bool find_entry_in(History& history, const std::string& stream, const log::Range
   });
 }
 
-/// A reduction's order or result.
+/// A reduction's order or result, or the values of a published result.
 template <class Body>
 Body catalogued_body(History& history, Offset at) {
   const std::string stream = history.instrument().catalogue_stream();
   const Bytes body = Bytes::copy_of(history.read(stream, at, at + 1).front().body.span());
   if (std::optional<Body> decoded = decode<Body>(body)) return std::move(*decoded);
-  throw Error("the reduction in entry {} of {} is malformed", at, stream);
+  throw Error("the body of entry {} of {} is malformed", at, stream);
 }
 
 inline store::OffsetRange from_pulse(const History& history, const std::string& stream,

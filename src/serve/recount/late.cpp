@@ -172,6 +172,7 @@ void update_late(const catalogue::Record& record, Run& run) {
   add(record.supplement_by_hand, run.supplements);
   if (record.late.at > run.late.at) run.late = record.late;
   if (record.summary || !record.reductions.empty()) run.reductions = record.reductions;
+  if (record.summary || record.results.changes > 0) run.results = record.results;
 }
 
 void update_late(History& history, Run& run) {

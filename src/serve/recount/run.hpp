@@ -13,6 +13,7 @@
 #include "formats/frame_commit.hpp"
 #include "formats/late_part.hpp"
 #include "formats/reduction.hpp"
+#include "formats/result.hpp"
 #include "pipeline/catalogue/manifest.hpp"
 #include "serve/recount/history.hpp"
 #include "storage/log/landmark.hpp"
@@ -39,6 +40,7 @@ struct Run {
   LatePart late;
   Counts late_totals;
   std::vector<Reduction> reductions;
+  RunResults results;
 
   // From the timing stream.
   /// They tile the run's pulses, in order, but for those that `summary.lost` has for timing.

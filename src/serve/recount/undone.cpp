@@ -143,6 +143,13 @@ Agreement agreement_with(const History& history, const Run& run) {
       });
     }
   }
+  for (const auto& own : run.results.by_name) {
+    if (!own.second.at) continue;
+    check_record(*own.second.at, [&](const catalogue::Record& record) {
+      const auto one = record.results.by_name.find(own.first);
+      return one != record.results.by_name.end() && encode(one->second) == encode(own.second);
+    });
+  }
   for (const auto& [source, counted] : run.late.sources) {
     if (counted.received_ns == 0 || source >= instrument.sources.size()) continue;
     const auto is_last = [received_ns = counted.received_ns](const Record& record) {

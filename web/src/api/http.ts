@@ -142,11 +142,12 @@ async function exchange(url: string, limitMs: number, steering?: Steering): Prom
   }
 }
 
-/** Asks each gateway in turn until one answers. */
+/** Asks each gateway in turn until one answers. One may hold the answer back for `heldMs`. */
 export async function request(
   path: string,
   patienceMs: number,
   steering?: Steering,
+  heldMs = 0,
 ): Promise<Reply> {
   const began = performance.now();
   let cause = NO_ANSWER;
@@ -156,7 +157,8 @@ export async function request(
     const firstLimitMs = Math.max(limitMs, Math.min(performance.now() - began, patienceMs));
     for (const [place, origin] of gateways.entries()) {
       try {
-        const reply = await exchange(origin + path, place === 0 ? firstLimitMs : limitMs, steering);
+        const ownLimitMs = heldMs + (place === 0 ? firstLimitMs : limitMs);
+        const reply = await exchange(origin + path, ownLimitMs, steering);
         preferGateways([origin]);
         return reply;
       } catch (error) {

@@ -16,7 +16,43 @@ export interface SensorSummary {
   unknown_pulses: number;
 }
 
+/** What a user's program has published for a run. Null stands for no number. */
+export interface ResultHead {
+  kind: "number" | "array" | "table";
+  unit: string;
+  shape: number[];
+  version: number;
+  by: string;
+  published_ns: number;
+  behind_s: number;
+  out_of_date: string | null;
+  value?: number | null;
+  error?: number | null;
+}
+
+export interface ResultCells {
+  value: (number | string | null)[];
+  error: (number | null)[] | null;
+  unit: string;
+}
+
+export interface ResultAxis {
+  name: string;
+  unit: string;
+  edges?: number[];
+  points?: number[];
+}
+
+export type WholeResult = Omit<ResultHead, "kind" | "value" | "error"> &
+  (
+    | ({ kind: "array"; axes: ResultAxis[] } & ResultCells)
+    | { kind: "table"; columns: (ResultCells & { name: string })[] }
+    | { kind: "number" }
+  );
+
 export interface RunDetails {
+  /** The state's run has none, and they are null while the gateway cannot tell. */
+  results?: Record<string, ResultHead> | null;
   fields: RunFields;
   sensors: Record<string, SensorSummary>;
   queued: boolean;

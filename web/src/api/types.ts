@@ -169,6 +169,7 @@ export interface Preset {
   monitor?: string;
   histogram?: string;
   relative_error?: number;
+  result?: string;
 }
 
 /** Pulses for which a sensor had lost its value. */

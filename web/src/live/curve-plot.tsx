@@ -155,6 +155,14 @@ function CurveMap({ own, log, onArea }: Props & { own: Reduced }) {
   return <MapCanvas {...scene} readOut={readOut} onZoom={(area) => onArea?.(area)} />;
 }
 
+/** The published results that its recipe took. */
+function versionsIn({ recipe }: Reduced): string {
+  return ["factor", "resolution"]
+    .filter((key) => key in recipe)
+    .map((key) => `${String(recipe[key])} version ${String(recipe[`${key}_version`])}`)
+    .join(", ");
+}
+
 export function CurvePlot(props: Props) {
   const own = props.curves[0]?.value;
   if (!own) return <Empty>{props.curves[0]?.error}</Empty>;
@@ -165,6 +173,7 @@ export function CurvePlot(props: Props) {
       <Plot {...props} own={own} />
       <footer>
         <output aria-label="Coverage">{describeExtent(own)}</output>
+        {versionsIn(own) && <span class="muted">{versionsIn(own)}</span>}
         <span class="warn">{[...new Set(notes)].join(" ")}</span>
       </footer>
     </>

@@ -11,7 +11,8 @@ import { StopDialog } from "./stop-dialog";
 
 /** How near a run is to the first of its presets that will stop it. */
 function progressOf({ preset, exposure }: Run): { part: number; goal: string } | undefined {
-  const { seconds = 0, charge_uah = 0, monitor, relative_error } = preset;
+  const { seconds = 0, charge_uah = 0, monitor } = preset;
+  const relative_error = preset.result ? 0 : preset.relative_error;
   const goals = [preset.counts ?? 0, relative_error ? Math.round(relative_error ** -2) : 0].filter(
     Boolean,
   );

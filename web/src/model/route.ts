@@ -60,6 +60,8 @@ const fields = {
   /** What each of the other plots is zoomed to, by its panel and its axis. */
   ranges: z.record(z.string(), z.tuple([z.number(), z.number()])),
   monitor: z.string(),
+  /** The published array or table that is shown. */
+  result: z.string(),
   minutes: z.literal([1, 5, 30]),
   sensors: z.array(z.string()),
   regions: z.array(region).check(z.maxLength(MAX_REGIONS)),
@@ -72,6 +74,8 @@ const fields = {
   /** The field `scan` of the runs that are plotted, and what they are plotted against. */
   scan: z.string(),
   motor: z.string(),
+  /** The published number that is plotted in place of the counts. */
+  signal: z.string(),
   scan_per: z.enum(["run", "charge"]),
   /** The newest run's scan, which is plotted if none is chosen, when the address was made. */
   newest_scan: z.string(),

@@ -2,6 +2,7 @@
 
 import { useLayoutEffect, useState } from "preact/hooks";
 import { PATIENCE_MS, describeError, instrumentPath, request } from "../api/http";
+import type { ResultHead } from "../api/run-types";
 import type { Rates, Run } from "../api/types";
 import { withUnit } from "./format";
 import { pagesOfRuns } from "./run-search";
@@ -42,7 +43,7 @@ export function useScan(instrument: string, scan: string): Scan {
     const lost = new Set<number>();
     const stop = new AbortController();
     let timer: number | undefined;
-    // No run up to this one can still be added.
+    // No run up to this one can still be added. The newest may yet get its results.
     let settled = 0;
     let polls = 0;
     const show = (news: Partial<Scan>) => {
@@ -67,7 +68,7 @@ export function useScan(instrument: string, scan: string): Scan {
       const stopping = runs.filter((run) => run.state === "stopping" && !run.cancelled);
       show({ whole: true, stopping: stopping.map(({ id }) => id).reverse(), error: undefined });
       const unfinished = runs.findLast((run) => run.state !== "finished");
-      settled = unfinished ? unfinished.id - 1 : (runs[0]?.id ?? settled);
+      settled = (unfinished ?? runs[0] ?? { id: settled + 1 }).id - 1;
     };
     const poll = async () => {
       await read().catch((error: unknown) => show({ whole: false, error: describeError(error) }));
@@ -81,6 +82,27 @@ export function useScan(instrument: string, scan: string): Scan {
     };
   }, [instrument, scan]);
   return found;
+}
+
+/** A published number, in the unit that the first point to have it gives it. */
+export interface Signal {
+  name: string;
+  label: string;
+  of: (run: Run) => ResultHead | undefined;
+}
+
+export function signalsOf(runs: Run[]): Signal[] {
+  const units = new Map<string, string>();
+  for (const [name, { kind, unit }] of runs.flatMap((run) => Object.entries(run.results ?? {})))
+    if (kind === "number" && !units.has(name)) units.set(name, unit);
+  return [...units].map(([name, unit]) => ({
+    name,
+    label: withUnit(name, unit),
+    of: ({ results }) => {
+      const its = results?.[name];
+      return its?.kind === "number" && its.unit === unit ? its : undefined;
+    },
+  }));
 }
 
 /** Something that counts can be plotted against. */

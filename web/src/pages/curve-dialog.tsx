@@ -46,6 +46,19 @@ const SECTIONS: [title: string, rows: Key[][]][] = [
     ],
   ],
   [
+    "Published results",
+    [
+      [
+        ["factor", "Multiply by", "text"],
+        ["factor_run", "Factor's run", "number"],
+      ],
+      [
+        ["resolution", "dQ from", "text"],
+        ["resolution_run", "dQ's run", "number"],
+      ],
+    ],
+  ],
+  [
     "More",
     [
       [

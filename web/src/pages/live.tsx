@@ -4,6 +4,7 @@ import { Maps } from "../live/maps";
 import { Monitors } from "../live/monitors";
 import type { CountedRegion } from "../live/region-counts";
 import { Regions } from "../live/regions";
+import { Results } from "../live/results";
 import { Spectrum } from "../live/spectrum";
 import { Timeline } from "../live/timeline";
 import { Toolbar } from "../live/toolbar";
@@ -77,6 +78,7 @@ export function LivePage({ session, regions }: { session: Session; regions: Coun
       <main class="live">
         <Toolbar session={session} />
         {route.value.curve && <Curves session={session} histogram={route.value.curve} />}
+        <Results session={session} />
         <Detector session={session} />
         <Spectrum session={session} />
         <Maps session={session} />

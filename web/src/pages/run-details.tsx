@@ -4,6 +4,7 @@ import { useState } from "preact/hooks";
 import type { Run } from "../api/types";
 import { saveRunFile } from "../model/downloads";
 import { measured } from "../model/format";
+import { describeResult } from "../model/results";
 import { addressOf, route } from "../model/route";
 import { scansOf, type Search } from "../model/run-search";
 import type { Session } from "../model/session";
@@ -40,6 +41,12 @@ export function RunDetails({ run }: { run: Run }) {
           </span>
         );
       })}
+      {Object.entries(run.results ?? {}).map(([name, result]) => (
+        <span class={`${result.out_of_date ? "warn" : "muted"} run-field`}>
+          {name} <bdi>{describeResult(result)}</bdi>
+          {result.out_of_date && " (out of date)"}
+        </span>
+      ))}
       {sensors.length > 0 && <SensorMeans sensors={sensors} />}
       {run.file?.error && <p class="bad">Its file is not written yet: {run.file.error}</p>}
       {run.file?.without_events && (

@@ -4,7 +4,15 @@ import { saveTable } from "../model/downloads";
 import { list, plural } from "../model/format";
 import { adjust, route } from "../model/route";
 import { scansOf } from "../model/run-search";
-import { positionsOf, useScan, type Scan, type ScanPoint } from "../model/scan";
+import {
+  positionsOf,
+  signalsOf,
+  useScan,
+  type Position,
+  type Scan,
+  type ScanPoint,
+  type Signal,
+} from "../model/scan";
 import {
   countsOf,
   countsPerCharge,
@@ -35,6 +43,14 @@ function saveScan(description: Description, scan: string, runs: ScanPoint[]): vo
   if (runs.some(omissionsOf)) marks.omissions = omissionsOf;
   if (masks.length > 1 || runs.some(hasNoOneMask))
     marks.mask = ({ rates: { mask } }) => (mask ? masks.indexOf(mask) : null);
+  for (const { name, label, of } of signalsOf(runs)) {
+    let free = label;
+    while (free in marks) free += "_";
+    marks[free] = (run) => of(run)?.value ?? null;
+    marks[`${name}_error`] = (run) => of(run)?.error ?? null;
+    if (runs.some((run) => of(run)?.out_of_date))
+      marks[`${name}_out_of_date`] = (run) => Number(Boolean(of(run)?.out_of_date));
+  }
   const rows = runs.map((run) => {
     const { value, error } = rateOf(run);
     const { counts, charge_uah } = run.exposure;
@@ -129,6 +145,44 @@ function PerSwitch({ perCharge }: { perCharge: boolean }) {
   );
 }
 
+function SignalMenu({ signals, chosen }: { signals: Signal[]; chosen?: Signal }) {
+  if (signals.length === 0) return null;
+  return (
+    <Menu
+      label="Show"
+      options={[["", "counts"], ...signals.map((one): [string, string] => [one.name, one.label])]}
+      value={chosen?.name ?? ""}
+      onChange={(signal) => adjust({ signal: signal || undefined })}
+    />
+  );
+}
+
+function OutOfDate({ runs, signal }: { runs: Run[]; signal?: Signal }) {
+  const ids = runs.filter((run) => signal?.of(run)?.out_of_date).map(({ id }) => String(id));
+  return ids.length > 0 ? <p class="warn">The result of run {list(ids)} is out of date.</p> : null;
+}
+
+/** A point's published number, or else its counts or rate. */
+function heightOf(
+  runs: ScanPoint[],
+  description: Description,
+  perCharge: boolean,
+  chosen?: Signal,
+) {
+  if (!chosen) return perCharge ? countsPerCharge(runs, description) : countsOf;
+  return (run: Run) => ({ value: chosen.of(run)?.value ?? null, bar: chosen.of(run)?.error ?? 0 });
+}
+
+function pointsOf(runs: ScanPoint[], height: ReturnType<typeof heightOf>, position?: Position) {
+  return runs
+    .flatMap((run) => {
+      const x = position?.of(run) ?? null;
+      const signal = height(run);
+      return x === null || signal.value === null ? [] : [{ run, x, ...signal }];
+    })
+    .sort((a, b) => a.x - b.x);
+}
+
 /** The counts of a scan's runs against a motor, or against any other sensor or field. */
 export function ScanPanel({ session, scan }: { session: Session; scan: string }) {
   const { description } = session;
@@ -139,19 +193,15 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
   const perCharge = per ? per === "charge" : runs.some((run) => run.exposure.charge_uah > 0);
   const positions = positionsOf(runs);
   const position = positions.find(({ key }) => key === route.value.motor) ?? positions[0];
-  const rateOf = countsPerCharge(runs, description);
-  const points = runs
-    .flatMap((run) => {
-      const x = position?.of(run) ?? null;
-      const signal = perCharge ? rateOf(run) : countsOf(run);
-      return x === null || signal.value === null ? [] : [{ run, x, ...signal }];
-    })
-    .sort((a, b) => a.x - b.x);
+  const signals = signalsOf(runs);
+  const chosen = signals.find(({ name }) => name === route.value.signal);
+  const height = heightOf(runs, description, perCharge, chosen);
+  const points = pointsOf(runs, height, position);
   const shown = new Set(points.map(({ run }) => run));
   const unknown = runs.filter((run) => !shown.has(run)).map(({ id }) => String(id));
   const [low, high] = [points[0]?.x ?? 0, points.at(-1)?.x ?? 0];
   const margin = (high - low) / 20 || 1;
-  const label = perCharge ? "Counts per µAh" : "Counts";
+  const label = chosen?.label ?? (perCharge ? "Counts per µAh" : "Counts");
   const curve = {
     x: points.map(({ x }) => x),
     y: points.map(({ value }) => value),
@@ -165,7 +215,8 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
         value={position?.key}
         onChange={(motor) => adjust({ motor })}
       />
-      <PerSwitch perCharge={perCharge} />
+      <SignalMenu signals={signals} chosen={chosen} />
+      {!chosen && <PerSwitch perCharge={perCharge} />}
       <span class="downloads">
         <button disabled={saving} onClick={save}>
           CSV
@@ -182,7 +233,7 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
           traces={[{ label, colour: THEME.accent, curve }]}
           style="points"
           x={{ label: position?.label, range: [low - margin, high + margin] }}
-          y={{ label, fromZero: true }}
+          y={{ label, fromZero: !chosen }}
         />
       )}
       <p class="muted">
@@ -191,8 +242,11 @@ export function ScanPanel({ session, scan }: { session: Session; scan: string })
         {saving && " The download waits for the rest."}
       </p>
       {unknown.length > 0 && (
-        <p class="warn">The position or the rate of run {list(unknown)} is not known.</p>
+        <p class="warn">
+          The position or the {chosen ? "result" : "rate"} of run {list(unknown)} is not known.
+        </p>
       )}
+      <OutOfDate runs={runs} signal={chosen} />
       <Cautions found={found} description={description} />
       {error && <p class="bad">{error}</p>}
     </Panel>

@@ -37,6 +37,19 @@ bool may_omit_events(const json& run) {
   });
 }
 
+/// The PVs of a run's published numbers, and whether each is out of date.
+std::map<std::string, std::pair<double, bool>> published_numbers(const json& run) {
+  std::map<std::string, std::pair<double, bool>> numbers;
+  const json results = run.is_null() ? json() : run.value("results", json());
+  for (const auto& [name, result] : results.items()) {
+    for (const auto& [key, ending] : {std::pair("value", ""), std::pair("error", ":ERROR")}) {
+      if (!result.value(key, json()).is_number()) continue;
+      numbers["RESULT:" + name + ending] = {result.at(key), !result.at("out_of_date").is_null()};
+    }
+  }
+  return numbers;
+}
+
 }  // namespace
 
 Display::Display(Ioc& ioc, const cluster::Cluster& cluster, const std::string& instrument)
@@ -102,9 +115,13 @@ void Display::name_numbers(const json& state) {
 
 void Display::show(const Numbers& numbers, const json& run) {
   for (const std::string& name : numbers | std::views::keys) number_names_.insert(name);
+  const auto results = published_numbers(run);
+  for (const std::string& name : results | std::views::keys) number_names_.insert(name);
   const bool may_be_low =
       !numbers.contains("LATE") || numbers.at("LATE") > 0 || may_omit_events(run);
   const auto show_number = [&](const std::string& name) {
+    if (const auto result = results.find(name); result != results.end())
+      return ioc_.set_number(name, result->second.first, result->second.second);
     ioc_.set_number(name, numbers.contains(name) ? std::optional(numbers.at(name)) : std::nullopt,
                     may_be_low && counts_events(name));
   };

@@ -33,7 +33,7 @@ extern "C" int halvard_registerRecordDeviceDriver(dbBase* base);  // NOLINT(*-id
 namespace halvard::epics {
 namespace {
 
-constexpr int kSpareRecords = 256;
+constexpr int kSpareRecords = 1024;
 constexpr const char* kTextBytes = "4096";
 constexpr size_t kMaxPrefixBytes = 40;
 
@@ -181,8 +181,9 @@ dbCommon* Ioc::record(const std::string& name) {
   const auto entry = make_entry();
   if (spares_.empty() || dbFindRecord(entry.get(), spares_.front()->name) != 0 ||
       dbCreateAlias(entry.get(), (prefix_ + name).c_str()) != 0) {
-    spdlog::error("There is no PV {}{}: only {} regions and monitors get one until a restart",
-                  prefix_, name, kSpareRecords);
+    spdlog::error(
+        "There is no PV {}{}: only {} regions, monitors and results get one until a restart",
+        prefix_, name, kSpareRecords);
     return nullptr;
   }
   found->second = spares_.front();

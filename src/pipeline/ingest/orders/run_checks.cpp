@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/levels.hpp"
 #include "model/instrument/bin_range.hpp"
 #include "model/instrument/spelling.hpp"
 
@@ -19,11 +20,22 @@ std::optional<std::string> check_preset_monitor(const Instrument& instrument,
   return fmt::format("there is no monitor '{:.64}'", preset.monitor);
 }
 
+std::optional<std::string> check_preset_result(const Preset& preset) {
+  if (preset.result.empty()) return std::nullopt;
+  if (const auto cause = check_name(preset.result)) return "a preset's result: " + *cause;
+  if (preset.relative_error == 0) return "a preset on a result needs a relative error";
+  if (preset.counts == 0 && !(preset.histogram.empty() && preset.monitor.empty()))
+    return "beside a result, a preset's histogram or monitor needs counts";
+  if (known_level() >= kLevel4) return std::nullopt;
+  return fmt::format("results need format level {}; run `halvard level --raise`", kLevel4);
+}
+
 std::optional<std::string> check_preset(const Instrument& instrument, const Preset& preset) {
   for (const double amount : {preset.seconds, preset.charge_uah, preset.relative_error}) {
     if (!std::isfinite(amount) || amount < 0) return fmt::format("a preset cannot be {}", amount);
   }
   if (preset.relative_error >= 1) return "a relative error is a fraction, such as 0.01 for 1%";
+  if (auto cause = check_preset_result(preset)) return cause;
   if (preset.range && preset.histogram.empty()) return "a preset's range needs a histogram";
   if (preset.range && !(preset.range->low < preset.range->high))
     return "a preset's range must rise";

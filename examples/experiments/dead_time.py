@@ -1,0 +1,29 @@
+"""Corrects the ratio of two runs for a detector's dead time, in each bin of time of flight.
+
+Usage: dead_time.py INSTRUMENT HISTOGRAM RUN DIRECT_BEAM_RUN MICROSECONDS
+
+The histogram counts all of one detector, which is blind for that long after each count.
+"""
+
+import sys
+
+import halvard
+import numpy as np
+
+name, histogram = sys.argv[1:3]
+run, direct, dead_us = int(sys.argv[3]), int(sys.argv[4]), float(sys.argv[5])
+instrument = halvard.connect(name)
+
+
+def live_part(spectrum: halvard.Histogram) -> np.ndarray:
+    open_us = np.diff(spectrum.edges) * spectrum.exposure.good_pulses
+    return 1 - spectrum.counts.sum(axis=0) * dead_us / open_us
+
+
+own = instrument.histogram(histogram, run=run)
+factor = live_part(instrument.histogram(histogram, run=direct)) / live_part(own)
+instrument.publish("dead_time", factor, of=own)
+
+for words, more in ("as counted", {}), ("corrected", {"factor": "dead_time"}):
+    ratio = instrument.curve(histogram, run=run, reference=direct, **more)
+    print(f"{words}: {np.nanmean(ratio.values):.4f}")

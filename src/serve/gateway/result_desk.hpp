@@ -1,0 +1,41 @@
+#pragma once
+
+#include "platform/real_env.hpp"
+#include "serve/api/question.hpp"
+#include "serve/api/results.hpp"
+#include "serve/gateway/shared_editor.hpp"
+#include "serve/http/http.hpp"
+
+namespace halvard::gateway {
+
+/// Takes the results that users publish for one instrument's runs, and saves them in its catalogue.
+class ResultDesk {
+ public:
+  /// `editor` outlives it.
+  ResultDesk(shell::RealEnv& env, SharedEditor& editor, std::string instrument, Ask ask)
+      : env_(env), editor_(editor), instrument_(std::move(instrument)), ask_(std::move(ask)) {}
+
+  /// `giver` may steer. It may throw a `Refusal`.
+  Work take(RunId run, const Request& request, const std::string& giver, Respond respond);
+
+ private:
+  struct Errand {
+    RunId run = kNoRun;
+    std::string giver;
+    std::shared_ptr<const std::string> body;
+    Respond respond;
+    std::shared_ptr<void> admitted;
+    Work asking;
+    Pending step;
+  };
+
+  void parse(Errand& errand, const Answer& run);
+  void save(Errand& errand, Publication publication);
+
+  shell::RealEnv& env_;
+  SharedEditor& editor_;
+  std::string instrument_;
+  Ask ask_;
+};
+
+}  // namespace halvard::gateway
