@@ -39,3 +39,43 @@ Now it only fills a hole between two stretches, is ignored in a part of a log th
 
 A producer that sends ids 0 to 9, restarts, drops its new 0 to 9 and goes on with 10 has sent the same bytes as one that had no events meanwhile. It needs no silence either, if the messages are all of one pulse.
 So the only true mark would be on every pulse of every healthy stream. Kafka's own producer id would tell, but librdkafka does not give it to consumers. It is an assumption of the promises, with a test.
+
+## Namesakes
+
+Ignoring a shared name's ids gave up what 0.4.0 could do, which is to drop a repeat on the same partition. A name that proves shared is now split into one producer for each partition, and each is counted. Only if two share a partition too are ids ignored.
+
+The old test for sharing needed one id at one time, which separate counts hardly give. Looking for it in the tally, as endless restarts, was rejected on paper: with counts that are a few apart, the second producer's messages have been dropped as repeats by then.
+It is seen as messages are read. One producer cannot have two runs of consecutive ids that overlap in time by more than `disorder_ms`. That takes as long to see as a message is held, so hardly anything has been judged under the joint name. If anything has, the run gets an omission, and the open pulses a gap: the simulation found one event lost as a repeat there.
+
+The first version split a single producer at the simulation's fourth seed: after a restart, its new ids went on with two runs that its last life had left. A run that begins now ends all higher ones.
+
+Namesakes without keys, whose counts differ, have no such runs on any partition. They still look like endless restarts, which is marked.
+
+## A producer that leaves a partition
+
+A partition that is silent may be stalled, and a test rightly demands that it is waited for. The two differ only in the past: a stalled one was used beside the others, and a left one before them. So that is the test.
+Forgetting any partition after a pause was rejected, since a producer without keys at a low rate pauses on each all the time. One that gives up one of several partitions is still waited for. A numbered producer needs none of this, since its restart shows and clears its partitions.
+
+## A quiet producer
+
+One message alone may have a wild time, so a producer has surely reached only its last but one. That halved the 4,096 open pulses. Believing the last always would let one wrong time close a stalled producer's pulses as live.
+It is believed once three quarters of those pulses are open, when the choice is between that and losing them.
+
+## Silence at a run's stop
+
+This is no bug that code can mend. The declaration allows a message of the run's last second to follow, and a producer that has stopped looks like one that is holding it. To close those pulses as live after the timeout would be the guess that was just taken out of holes.
+A producer that goes on sending empty messages with their pulses' times ends the wait at once.
+
+## A new bridge beside an old one
+
+The ingest could already show a newcomer the standing of the life that it would end, for spools. The bridge now asks for that, and reads the cursor first. An old bridge that is at rest has no step in its cursor, and is taken over.
+If it begins one in the instant between the look and the join, it is still ended, and nothing is lost.
+
+## Runs that Kafka starts, past the limit on waiting runs
+
+This is not mended. Only gateways know what the waiting runs hold. [One attempt](alternatives/kafka-asks-before-a-start.patch) has the bridge ask one before each start, and start anyway after half a second without an answer.
+It was not kept, because its refusal was never seen: that takes 4,100 runs, and two tries stalled on an overloaded machine, one after 400. Whether the load alone stalled them is not known. Under that load the question also timed out several times, so the limit would leak. The ingest is the better place, with a new message from the root.
+
+## Size
+
+The adapter grew again. Every one of these is a case that the bridge did not tell from another, and only the estimate of a hole's width and timing's own flags could go.

@@ -132,7 +132,7 @@ Two models that had written none of the code compared old and new tests by readi
 
 | test | what was lost |
 | --- | --- |
-| Repeated messages across a stall, and `Twins` | Each partition now has a producer name of its own. That changes a fault test's workload, and hides [the bug of a shared name](bugs/kafka-producers-open-bugs.md#a-shared-name). It should be undone with that bug's fix. |
+| Repeated messages across a stall, and `Twins` | Each partition now has a producer name of its own. That changes a fault test's workload, and hides [the bug of a shared name](bugs/kafka-producers-open-bugs.md#a-shared-name). It was undone with that bug's fix. |
 | `Crashes` of the bridge | It no longer sends distinct ids. |
 | The partition without a leader | It gained `disorder_ms = 100`, with the same assertions. |
 | A quiet bridge | It passes with `give_up_ms = 200`, and does not check the default. |

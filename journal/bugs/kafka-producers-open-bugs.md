@@ -30,6 +30,8 @@ Mended: the gap has all of `disorder_ms` on each side.
 
 ## A producer leaves a partition
 
+Mended, for a producer that had only that partition.
+
 **A regression: 0.4.0 is exact.** An unnumbered producer moves from partition 0 to 1 at pulse 60, as after a restart with a new key. It is waited for on each partition that it has used, so the run waits. That was watched for 18 s. By the code it lasts until `give_up_ms`, with pulses lost past the 4,096 open ones, and ends in a gap.
 
 ## A sparse producer of vetoes
@@ -40,9 +42,13 @@ Mended: it is not waited for, and timing is `presumed`.
 
 ## Silence at a run's stop
 
+Not mended, since it cannot be without a guess. It is a stated limit.
+
 **0.4.0 was not run for this note.** If the producers go silent exactly at a run's stop, it waits for `give_up_ms`, and then loses its last second as a gap. The likely cause is that a pulse closes only once its producers have sent messages `disorder_ms` past it, so the run needs a second more of pulses.
 
 ## A shared name
+
+Mended: namesakes are told apart by their partitions, and both tests have their workload back.
 
 **A regression.** Two producers have one `source_name`, each with its own partition, bank and count (from 0 and 5,000), and events in 70% and 40% of pulses. No pulse is live. `shared_name` needs the same id at the same time, which separate counts hardly ever give. So the bridge reports `missing` and `restarted` for ever, and no report names the cause. `numbered = false` avoids it, but a file without that is not refused. `twins_test.cpp` and a test of `test_restarts.py` had this workload, and now give each partition's producer its own name.
 
@@ -54,9 +60,13 @@ Mended: its id fills its hole.
 
 ## A quiet producer shares a bank
 
+Mended: its last message is believed before the pulses would be crowded out.
+
 **New in 0.5.0, and marked.** A pulse closes only at a producer's second later message. So one that sends every 2,400 pulses (40 s), with no id missing and the default `disorder_ms`, overruns the 4,096 open pulses. The bank that it shares with a busy producer has a gap over the whole run. At 60 Hz the limit is 34 s, and not 68 s. A message every 600 pulses is fine.
 
 ## A new bridge ends the old one
+
+Mended: it reads the old one's cursor before it joins.
 
 **New in 0.5.0.** At level 4, a new bridge is started while one of 0.4.0 runs. It connects first, so the old one exits ("another source has connected"). Then it refuses the old cursor, and exits too. No bridge is left, and the old program is needed again, which the package has replaced. No count was lost once the old one was started and stopped cleanly.
 

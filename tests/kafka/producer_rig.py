@@ -1,7 +1,6 @@
 """Producers whose messages wait in Kafka for the bridge, so that no test depends on its speed."""
 
 import collections
-import contextlib
 
 from harness import wait_for
 
@@ -74,15 +73,3 @@ class Rig:
     def run(self, producers=""):
         self.start_bridge(producers)
         return self.cluster.audited_run(1)
-
-    def run_unless_stalled(self):
-        """A stall lasts ten minutes, and a healthy run takes a second or two."""
-
-        def is_audited():
-            return any(run["audit"] != "pending" for run in self.cluster.api("runs")["runs"])
-
-        self.start_bridge()
-        with contextlib.suppress(AssertionError):
-            wait_for(is_audited, "the run to finish", timeout=10)
-            return self.cluster.audited_run(1)
-        return None

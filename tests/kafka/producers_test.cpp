@@ -339,6 +339,47 @@ TEST_F(Producing, OneThatSpeaksOnlyToVetoIsNotWaitedForAndLeavesTimingPresumed) 
   EXPECT_THAT(saved("left").omissions, ElementsAre(testing::HasSubstr("lacks 1 messages")));
 }
 
+TEST_F(Producing, NamesakesAreCountedApartOnTheirOwnPartitionsAndNotAtAllOnOne) {
+  config.producers.clear();
+  config.idle = 200ms;
+  for (const size_t partition : {kEventsA, kEventsB}) {
+    for (const int offset : {0, 2, 5000}) {
+      SCOPED_TRACE(fmt::format("partition {}, offset {}", partition, offset));
+      for (SimulatedPartition& one : kafka) one.messages.clear();
+      bridge.reset();
+      now = 0;
+      play(100, [&](int pulse) {
+        write(ev44("efu", {{at(pulse), {1}, {pulse}}}, pulse + 1));
+        if (pulse != 50)
+          write(ev44("efu", {{at(pulse), {201}, {pulse}}}, pulse + 1 + offset), partition);
+      });
+      EXPECT_EQ(bridge->told("shared_name"), 1);
+      EXPECT_GT(closed("left"), 90);
+      EXPECT_EQ(saved("left").events.size(), closed("timing"));
+      EXPECT_THAT(gaps("left"), IsEmpty());
+      EXPECT_EQ(gaps("right").size(), partition == kEventsB ? 1 : 0);
+      EXPECT_TRUE(contains(saved("right").presumed, Pulse{80}));
+    }
+  }
+}
+
+TEST_F(Producing, OneThatMovesIsNotWaitedForWhereItWas) {
+  config.producers.clear();
+  play(400, [&](int pulse) { write(ev44("efu", {{at(pulse), {1}, {pulse}}}), pulse / 100 % 2); });
+  EXPECT_GT(closed("left"), 390);
+  EXPECT_THAT(gaps("left"), IsEmpty());
+}
+
+TEST_F(Producing, AQuietOneLeavesABankLiveThatItSharesWithABusyOne) {
+  config.producers[{"events", "left too"}] = {{"left"}};
+  play(10'000, [&](int pulse) {
+    for (const std::string& producer : both) send(producer, pulse);
+    if (pulse < 2 || pulse % 3600 == 0) send("left too", pulse);
+  });
+  EXPECT_GT(closed("left"), 3590);
+  EXPECT_THAT(gaps("left"), IsEmpty());
+}
+
 TEST_F(Producing, AQuietBankDoesNotWaitForALearntOneThatHasHadNoEvents) {
   config.producers.clear();
   for (int pulse = 0; pulse < 2; ++pulse) send("other", pulse, kEventsA, 0);

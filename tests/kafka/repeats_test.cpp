@@ -112,7 +112,7 @@ TEST(Repeats, AreNotSeenInProducersThatShareANameAndTheRunSaysSo) {
   for (int pulse = 0; pulse < 5; ++pulse) rig.put(kEventsB, numbered(pulse, 7 + pulse, 2));
   const Yield yield = rig.close(at(9));
   EXPECT_EQ(yield.additions.size(), 5);
-  EXPECT_THAT(yield.omissions.at(0).cause, testing::HasSubstr("several producers have the name"));
+  EXPECT_THAT(yield.omissions.back().cause, testing::HasSubstr("several producers have the name"));
 }
 
 TEST(Repeats, AreNotSeenInAProducerThatGivesEveryMessageOneId) {

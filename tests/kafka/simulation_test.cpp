@@ -38,8 +38,15 @@ constexpr unsigned kHarmlessFaults = kPromptFaults | kCrashes | kStalls | kHidde
 
 class World {
  public:
-  World(uint64_t seed, unsigned faults)
-      : random_(seed), faults_(faults), bridge_(test_instrument(), config(), kafka_) {
+  /// In one that `has_keys`, two producers share a name, and the third changes its partition.
+  World(uint64_t seed, unsigned faults, bool has_keys = false)
+      : random_(seed),
+        faults_(faults),
+        has_keys_(has_keys),
+        bridge_(test_instrument(), config(), kafka_) {
+    for (size_t index = 0; has_keys && index < 3; ++index) producers_[index].partition = index % 2;
+    if (has_keys) producers_[1].name = producers_[0].name;
+    if (has_keys) producers_[1].next_id = std::array{1, 3, 5000}[below(3)];
     for (const Place& place : test_places()) kafka_.push_back({place.partition});
     bridge_.crashes = [this] { return happens(kCrashes, 150); };
     for (Producer& producer : producers_) {
@@ -73,6 +80,7 @@ class World {
     std::optional<Burst> lingering;
     std::deque<Bytes> queue;
     std::vector<Bytes> sent;
+    std::optional<size_t> partition;
   };
 
   int below(size_t limit) { return static_cast<int>(random_() % limit); }
@@ -96,10 +104,12 @@ class World {
   }
 
   void tick() {
+    if (pulse_ == kPulses / 2 && producers_[2].partition) producers_[2].partition = 1;
     for (Producer& producer : producers_) produce(producer);
     if (has_timing_) produce_timing();
     if (has_timing_) produce_vetoes();
-    for (auto [due, end] = retries_.equal_range(pulse_); due != end; ++due) write(due->second, 0);
+    for (auto [due, end] = retries_.equal_range(pulse_); due != end; ++due)
+      write(due->second.first, 0, due->second.second);
     const size_t partition = below(kEventPartitions);
     std::vector<std::pair<int64_t, Bytes>>& messages = kafka_[partition].messages;
     if (pulse_ >= hidden_until_) {
@@ -183,14 +193,15 @@ class World {
   void flush(Producer& producer) {
     for (const Bytes& message : std::exchange(producer.queue, {})) {
       if (happens(kRetries, 100)) {
-        retries_.emplace(pulse_ + 1 + below(12), message);
+        retries_.emplace(pulse_ + 1 + below(12), std::pair(message, producer.partition));
       } else {
-        write(producer.sent.emplace_back(message), producer.clock_error_ns);
+        write(producer.sent.emplace_back(message), producer.clock_error_ns, producer.partition);
       }
     }
     if (!happens(kRepeats, 10)) return;
     const size_t back = below(std::min<size_t>(producer.sent.size(), 40));
-    write(producer.sent[producer.sent.size() - 1 - back], producer.clock_error_ns);
+    write(producer.sent[producer.sent.size() - 1 - back], producer.clock_error_ns,
+          producer.partition);
   }
 
   void produce_timing() {
@@ -201,25 +212,26 @@ class World {
           at(pulse_ + 1), pu00(at(next_header_), 1, 0, "timing", next_header_));
   }
 
-  /// Messages have no keys.
-  void write(const Bytes& message, int64_t clock_error_ns) {
-    kafka_[below(kEventPartitions)].messages.emplace_back(at(pulse_ + 1) + clock_error_ns, message);
+  void write(const Bytes& message, int64_t clock_error_ns, std::optional<size_t> partition = {}) {
+    kafka_[partition.value_or(below(kEventPartitions))].messages.emplace_back(
+        at(pulse_ + 1) + clock_error_ns, message);
   }
 
   std::mt19937_64 random_;
   const unsigned faults_;
+  const bool has_keys_;
   std::vector<Producer> producers_{
       {"efu1", "left", 1}, {"efu2", "left", 2}, {"efu3", "right", 201}, {"monitor", "monitor", 0}};
   Producer chopper_{"chopper", "timing"};
   int64_t interlocks_ = 0;
   std::vector<SimulatedPartition> kafka_;
-  std::multimap<int, Bytes> retries_;
+  std::multimap<int, std::pair<Bytes, std::optional<size_t>>> retries_;
   int pulse_ = 0;
   int32_t next_event_ = 0;
   int hidden_until_ = 0;
   int timing_stalled_until_ = 0;
   int next_header_ = 0;
-  const bool is_listed_ = below(2) == 0;
+  const bool is_listed_ = below(2) == 0 && !has_keys_;
   const bool has_timing_ = below(2) == 0;
   SimulatedBridge bridge_;
 };
@@ -289,6 +301,21 @@ TEST(Simulation, NothingIsMarkedOrLateIfEveryMessageComes) {
       EXPECT_THAT(world.bridge().source(name).late, IsEmpty());
       EXPECT_THAT(world.bridge().source(name).omissions, IsEmpty());
     }
+  }
+}
+
+TEST(Simulation, NamesakesAndAProducerThatMovesAreCountedLikeOthers) {
+  for (uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    const bool is_harmless = seed % 2 == 0;
+    World world(seed, kHarmlessFaults | (is_harmless ? 0 : kDrops | kRetries | kRestarts), true);
+    check_against_the_truth(world);
+    for (const auto& [name, pulses] : world.truth) {
+      const PulseRanges& lost = world.bridge().source(name).lost;
+      EXPECT_TRUE(!is_harmless || lost.empty() || lost.back().end < Pulse{2 * kCalmPulses})
+          << name << " is marked after they have been told apart";
+    }
+    EXPECT_GE(world.bridge().told("shared_name"), 1);
   }
 }
 

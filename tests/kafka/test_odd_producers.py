@@ -8,6 +8,7 @@ from .producer_rig import END, FIRST, LISTED, PLAYED, Rig
 
 PULSES = END - FIRST
 VETOED = range(200, 260)
+OTHERS = ("bank2", "monitor")
 TIMING = '[[producer]]\nname = "timing"\nsends = "pulses"\n'
 CHOPPER = '[[producer]]\nname = "chopper"\nsends = "pulses"\n'
 
@@ -78,4 +79,20 @@ def test_an_empty_message_is_no_gap(rig):
             rig.kafka.send("events", ev44("bank1", [], [], [], [], rig.next_id("bank1")))
 
     rig.play(empty)
+    check_whole(rig.run())
+
+
+def test_a_producer_that_leaves_a_partition_holds_no_run(rig):
+    rig.play(lambda pulse: rig.events("bank1", pulse, number=0, partition=int(pulse >= 60)), OTHERS)
+    check_whole(rig.run())
+
+
+def test_two_producers_of_one_name_leave_their_pulses_live(rig):
+    def namesakes(pulse):
+        rig.events("bank1", pulse, "efu")
+        if pulse % 2:
+            rig.events("bank2", pulse, "efu", partition=1)
+
+    rig.ids["bank2"] = 5000
+    rig.play(namesakes, ["monitor"])
     check_whole(rig.run())

@@ -2,9 +2,11 @@
 
 import signal
 
+import halvard
 import pytest
 from harness import wait_for
 from harness.cluster import UNRAISED
+from harness.program import PROGRAM
 
 from .beam import plan, said, start, time_of, wait_for_pulse
 from .facility import ev44
@@ -116,3 +118,14 @@ def test_it_is_refused_until_the_level_is_raised(start_cluster, kafka):
     assert (refused.returncode, "halvard level --raise" in refused.stderr) == (1, True)
     cluster.run("level", "--raise", "--yes")
     start(cluster, file)
+
+
+def test_it_leaves_a_source_running_whose_cursor_it_refuses(cluster, kafka):
+    """As that of an earlier release's bridge is, while it has a step."""
+    with halvard.Source("small", "timing", cluster.client_file, program=PROGRAM) as timing:
+        timing.close_through(5, cursor="not a bridge's")
+        timing.flush()
+        refused = cluster.run("bridge", "small", write_file(cluster, kafka), check=False)
+        assert (refused.returncode, "saved by another program" in refused.stderr) == (1, True)
+        timing.close_through(6)
+        timing.flush()

@@ -347,8 +347,7 @@ def test_messages_that_are_sent_again_across_a_stall_and_a_restart_count_once(cl
 
     def send(pulses, partition):
         for pulse in pulses:
-            times, pixels = [time_of(pulse)], [1 + partition]
-            message = ev44(f"efu{partition}", times, [0], [5_000_000], pixels, pulse + 2)
+            message = ev44("efu", [time_of(pulse)], [0], [5_000_000], [1 + partition], pulse + 2)
             kafka.send("events", message, partition)
         kafka.flush()
 

@@ -45,8 +45,7 @@ struct Story {
   void produce(size_t lane, int last) {
     for (int& pulse = unsent[lane]; pulse <= last; ++pulse) {
       const Burst burst{at(pulse), {below(520), below(520)}, {events++, events++}};
-      topics[lane].push_back(
-          sent[lane].emplace_back(ev44(fmt::format("efu{}", lane), {burst}, pulse + 2)));
+      topics[lane].push_back(sent[lane].emplace_back(ev44("efu", {burst}, pulse + 2)));
     }
     const int again = last - below(30);
     if (again > std::max(complete, 0)) topics[lane].push_back(sent[lane][again]);

@@ -225,16 +225,19 @@ std::optional<int64_t> Assembler::take_events(const Record& record, const EventM
   if (indices.empty()) {
     const bool may_be_reread =
         record.origin.offset < place.replaced_end && place.pulse_ns < place.replaced_pulse_ns;
-    auto* producer = has_undated || restoring_ || may_be_reread ? nullptr : roster_.find(key, true);
+    auto* producer = has_undated || restoring_ || may_be_reread
+                         ? nullptr
+                         : roster_.find(key, record.origin.partition, true);
     if (producer != nullptr) producer->second.tally.add_blank(message.id);
+    roster_.compare({producer, message.id}, record.origin.partition, record.value);
     return std::nullopt;
   }
   std::ranges::stable_sort(indices, {}, [&](size_t index) { return message.parts[index].time_ns; });
   const bool is_recalled = restoring_ && progress_.takes_over;
-  Stamp stamp{.producer = roster_.find(key, !restoring_ || is_recalled),
+  Stamp stamp{.producer = roster_.find(key, record.origin.partition, !restoring_ || is_recalled),
               .id = message.id,
               .first_ns = message.parts[indices.front()].time_ns};
-  roster_.compare(stamp, record.value);
+  roster_.compare(stamp, record.origin.partition, record.value);
   const bool is_put_off = restoring_ && roster_.is_put_off(stamp);
   for (const size_t index : indices) {
     stamp.time_ns = message.parts[index].time_ns;
@@ -298,10 +301,10 @@ std::optional<int64_t> Assembler::take_header(const Record& record, const PulseM
   if (restoring_ && time_ns < progress_.closed_ns) return time_ns;
   const Place& place = state_.places[record.origin.partition];
   const ProducerKey key{topic_of(record.origin), message.source, true};
-  const Stamp stamp{roster_.find(key, !restoring_ || progress_.takes_over), message.id, time_ns,
-                    time_ns};
-  roster_.compare(stamp, record.value);
-  if (message.charge_uah || message.veto_bits == 0) roster_.learn(stamp, kTimingSource);
+  const Stamp stamp{roster_.find(key, record.origin.partition, !restoring_ || progress_.takes_over),
+                    message.id, time_ns, time_ns};
+  roster_.compare(stamp, record.origin.partition, record.value);
+  if (!message.is_only_veto()) roster_.learn(stamp, kTimingSource);
   parts_[{time_ns, message.id, record.origin, 0}] = {
       .written_ns = record.written_ns,
       .header = message,

@@ -97,6 +97,7 @@ class Assembler {
   std::vector<HeldTime> data_times() const;
   std::vector<HeldTime> held_times() const;
 
+  void tell_apart(const ProducerKey& key, bool shares_a_partition);
   void note_losses();
   /// For the pulses between these times that are numbered, but still open.
   void lose_open(const TopicUse& use, int64_t from_ns, int64_t until_ns);

@@ -10,7 +10,6 @@
 #include "adapters/kafka/decode.hpp"
 #include "adapters/kafka/resume.hpp"
 #include "base/error.hpp"
-#include "base/levels.hpp"
 #include "cluster/access/cluster_file.hpp"
 #include "model/instrument/joining.hpp"
 #include "model/instrument/unit_conversion.hpp"
@@ -90,17 +89,15 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
     const SourceSpec& spec = instrument.sources[index];
     if (!plays(config, spec.kind)) continue;
     Source::Options options{.follow_timing = false, .resumes = true};
-    if (index == kTimingSource) options.pulse_clock_lead_ns = instrument.pulse_clock_lead.count();
+    // An earlier release's bridge must go on running, or find its sources as it left them.
+    const auto check = [&instrument](const Standing& one) { read_cursor(instrument, one.cursor); };
+    if (index == kTimingSource) {
+      options.pulse_clock_lead_ns = instrument.pulse_clock_lead.count();
+      options.check_predecessor = check;
+    }
     sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name, options);
     const Standing& standing = standings_[index] = sources_[index]->standing();
-    if (standing.level < kLevel4) {
-      throw Error(
-          "this bridge needs format level {}: finish the upgrade with 'halvard level --raise', and "
-          "run the last release's bridge until then",
-          kLevel4);
-    }
-    // An earlier release's bridge must find its sources as it left them.
-    if (index == kTimingSource) read_cursor(instrument, standing.cursor);
+    if (index == kTimingSource) check(standing);
     if (spec.kind == SourceKind::kSensors && was_played_by_another(standing)) {
       readings_displaced_ = true;
     }

@@ -70,13 +70,7 @@ Yield Assembler::close(Step step) {
   note_losses();
   clocks_.begin(step);
   readings_.begin(yield_.incidents);
-  for (const ProducerKey& key : step.shared) {
-    roster_.ignore_ids(key);
-    progress_.notes.push_back(fmt::format(
-        "several producers have the name '{}', so their missing or repeated messages go unseen",
-        key.name));
-    report(Incident{{0, -1}, "shared_name", progress_.notes.back()});
-  }
+  for (const auto& [key, shares_a_partition] : step.shared) tell_apart(key, shares_a_partition);
   for (const std::string& note : std::exchange(progress_.notes, {}))
     yield_.omissions.push_back(
         {kTimingSource, progress_.next_pulse, 0, note, progress_.next_pulse - 1});
@@ -114,6 +108,19 @@ Yield Assembler::close(Step step) {
   yield_.passed_ns = std::max(progress_.closed_ns, step.horizon_ns);
   times_.save();
   return std::exchange(yield_, {});
+}
+
+void Assembler::tell_apart(const ProducerKey& key, bool shares_a_partition) {
+  report(roster_.tell_apart(key, shares_a_partition));
+  parts_.merge(put_off_);
+  for (auto& [position, part] : parts_) {
+    if (part.stamp.producer == nullptr || !part.stamp.producer->second.is_split) continue;
+    const size_t place = std::get<Origin>(position).partition;
+    part.stamp.producer = roster_.find(key, place, true);
+    roster_.note(part.stamp, place);
+    for (const Piece& piece : part.pieces) roster_.learn(part.stamp, piece.source);
+    if (part.header && !part.header->is_only_veto()) roster_.learn(part.stamp, kTimingSource);
+  }
 }
 
 void Assembler::note_losses() {

@@ -188,15 +188,28 @@ struct ProducerKey {
   std::string name;
   /// Its pu00s are followed apart from its ev44s.
   bool of_timing = false;
+  /// Only if several have the name, each on a partition of its own.
+  std::optional<int32_t> partition;
   auto operator<=>(const ProducerKey&) const = default;
-  MSGPACK_DEFINE(topic, name, of_timing)
+  MSGPACK_DEFINE(topic, name, of_timing, partition)
+};
+
+/// Names that several producers have, and whether two of those share a partition too.
+using SharedNames = std::map<ProducerKey, bool>;
+
+/// A producer's messages on one partition.
+struct Stay {
+  /// 0 if it was once the only one.
+  int64_t first_ns = 0;
+  Reach reach;
+  MSGPACK_DEFINE(first_ns, reach.last_ns, reach.sure_ns)
 };
 
 struct ProducerState {
   /// Of the messages that have been passed on. Those that are still held are not in it.
   Tally tally;
   /// How far it has come on each of its partitions, by their numbers.
-  std::map<int32_t, Reach> partitions;
+  std::map<int32_t, Stay> partitions;
   /// The sources that it has had events for, sorted. Or timing, if it tells of more than vetoes.
   std::vector<std::string> sources;
   /// The time of the first message that is held until `tally` has room.
@@ -212,8 +225,10 @@ struct ProducerState {
   /// Until it moves, nothing waits for it, and its sources are not live unless it `is_retired`.
   bool is_given_up = false;
   bool is_retired = false;
+  /// It only stands for a name, whose producers are told apart by their partitions.
+  bool is_split = false;
   MSGPACK_DEFINE(tally, partitions, sources, put_off_ns, dropped, reached_ns, moved_at_ns,
-                 moved_horizon_ns, is_noticed, is_given_up, is_retired)
+                 moved_horizon_ns, is_noticed, is_given_up, is_retired, is_split)
 };
 
 using Producers = std::map<ProducerKey, ProducerState>;
@@ -353,8 +368,8 @@ struct Step {
   Era era = 0;
   /// Its messages were read before this time, by the bridge's clock.
   int64_t read_by_ns = kNeverNs;
-  /// The names that it has shown to be several producers', so that their ids mean nothing.
-  std::vector<ProducerKey> shared;
+  /// Those that it has shown.
+  SharedNames shared;
   MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, id, result, era, read_by_ns, shared)
 };
 

@@ -59,6 +59,8 @@ struct PulseMessage {
   uint32_t period = 0;
   std::string source;
   int64_t id = 0;
+
+  bool is_only_veto() const { return !charge_uah && veto_bits != 0; }
 };
 
 /// A vc00 message.

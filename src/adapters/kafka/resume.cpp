@@ -130,7 +130,8 @@ Cursor read_cursor(const Instrument& instrument, const Bytes& saved) {
   if (is_former && opening.step) {
     throw Error(
         "the last bridge of {} was of an earlier release, and did not stop cleanly: start that one "
-        "again, stop it with SIGINT, and then start this one. Nothing is lost meanwhile",
+        "again unless it still runs, stop it with SIGINT, and then start this one. Nothing is lost "
+        "meanwhile",
         instrument.name);
   }
   auto cursor = is_former || opening.format == kCursorFormat ? decode<Cursor>(saved) : std::nullopt;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "formats/batch.hpp"
+
 namespace halvard::kafka {
 namespace {
 
@@ -10,7 +12,6 @@ namespace {
 constexpr size_t kMostStretches = 256;
 /// And so many partitions. Any beyond those are not waited for.
 constexpr size_t kMostPartitions = 768;
-constexpr size_t kComparedMessages = size_t{1} << 16;
 /// An operator gives up only those that have been silent for this long, which is also reported.
 constexpr int64_t kNoticedSilenceNs = Duration(2s).count();
 constexpr size_t kMostLossesAhead = 8;
@@ -18,12 +19,26 @@ constexpr size_t kMostBlanks = 1024;
 constexpr size_t kRememberedDrops = 8;
 
 /// The least that it has reached on any partition that it has sent two messages to.
-int64_t partitions_ns(const ProducerState& producer) {
+int64_t partitions_ns(const ProducerState& producer, int64_t Reach::*mark = &Reach::sure_ns) {
   int64_t least_ns = kNeverNs;
-  for (const auto& [number, reach] : producer.partitions) {
-    if (reach.sure_ns != 0) least_ns = std::min(least_ns, reach.sure_ns);
+  for (const auto& [number, stay] : producer.partitions) {
+    if (stay.reach.sure_ns != 0) least_ns = std::min(least_ns, stay.reach.*mark);
   }
   return least_ns;
+}
+
+/// It has left a partition if it sent all its messages there, and since then has sent them
+/// elsewhere for longer than the disorder. One that it used beside others may only be stalled.
+void forget_left_partition(std::map<int32_t, Stay>& partitions, int64_t disorder_ns) {
+  const auto oldest =
+      std::ranges::min_element(partitions, {}, [](const auto& one) { return one.second.first_ns; });
+  bool has_settled = false;
+  for (const auto& [number, stay] : partitions) {
+    if (number == oldest->first) continue;
+    if (stay.first_ns < oldest->second.reach.last_ns) return;
+    has_settled = has_settled || stay.reach.sure_ns - stay.first_ns > disorder_ns;
+  }
+  if (has_settled) partitions.erase(oldest);
 }
 
 /// Whether it stands for the first producer, while none is known.
@@ -46,10 +61,6 @@ void add_loss(std::vector<TimeRange>& all, TimeRange times) {
   }
 }
 
-ProducerKey events_beside(const ProducerKey& timing) {
-  return {timing.topic, timing.name};
-}
-
 }  // namespace
 
 Roster::Roster(const Instrument& instrument, const Config& config, Checkpoint& checkpoint)
@@ -58,25 +69,31 @@ Roster::Roster(const Instrument& instrument, const Config& config, Checkpoint& c
       places_(checkpoint.places),
       progress_(checkpoint.progress) {}
 
-Producers::value_type* Roster::find(const ProducerKey& key, bool is_new) {
+Producers::value_type* Roster::find(ProducerKey key, size_t place, bool is_new) {
   auto found = producers_.find(key);
+  int64_t forgotten_ns = progress_.forgotten_ns;
+  if (found != producers_.end() && found->second.is_split) {
+    forgotten_ns = std::max(forgotten_ns, found->second.tally.heard().last_ns);
+    key.partition = places_[place].partition.number;
+    found = producers_.find(key);
+  }
   if (found == producers_.end()) {
     if (!is_new || producers_.size() >= kMaxProducers) return nullptr;
-    found = producers_.emplace(key, ProducerState{Tally(progress_.forgotten_ns)}).first;
+    found = producers_.emplace(key, ProducerState{Tally(forgotten_ns)}).first;
   }
   return &*found;
 }
 
 void Roster::note(const Stamp& stamp, size_t place) {
   if (stamp.producer == nullptr) return;
-  std::map<int32_t, Reach>& partitions = stamp.producer->second.partitions;
+  std::map<int32_t, Stay>& partitions = stamp.producer->second.partitions;
   const int32_t number = places_[place].partition.number;
   if (!partitions.contains(number)) {
     size_t all = 0;
     for (const auto& [key, producer] : producers_) all += producer.partitions.size();
     if (all >= kMostPartitions) return;
   }
-  partitions[number].add(stamp.time_ns);
+  partitions.try_emplace(number, Stay{stamp.time_ns}).first->second.reach.add(stamp.time_ns);
 }
 
 void Roster::learn(const Stamp& stamp, SourceIndex source) const {
@@ -87,26 +104,37 @@ void Roster::learn(const Stamp& stamp, SourceIndex source) const {
   if (position == known.end() || *position != name) known.insert(position, name);
 }
 
-void Roster::compare(const Stamp& stamp, std::span<const uint8_t> message) {
+void Roster::compare(const Stamp& stamp, size_t place, std::span<const uint8_t> message) {
   if (stamp.producer == nullptr || stamp.producer->second.tally.ignores_ids()) return;
   const ProducerKey& key = stamp.producer->first;
+  const int32_t partition = places_[place].partition.number;
+  if (stamp.first_ns == 0) return namesakes_.follow(key, partition, stamp.id, std::nullopt);
   // Ids of 0 and 1 make a repeat only if the producer is taken to count.
-  if (stamp.id <= 1 && !stamp.producer->second.tally.counts() && !terms_of(key).is_stated) return;
-  const uint64_t name = checksum(encode(std::pair(key, stamp.id)).span(), stamp.first_ns);
-  // The arrays of pixels and of times lie at the two ends.
-  const size_t end_bytes = std::min<size_t>(message.size(), 2048);
-  const std::pair hashes(
-      name, checksum(message.first(end_bytes), checksum(message.last(end_bytes), message.size())));
-  compared_.resize(kComparedMessages);
-  const auto former = std::exchange(compared_[name % kComparedMessages], hashes);
-  if (former.first == name && former != hashes && std::ranges::count(shared_, key) == 0)
-    shared_.push_back(key);
+  if (stamp.id <= 1 && !stamp.producer->second.tally.counts() && !terms_of(key).is_stated)
+    return namesakes_.follow(key, partition, stamp.id, stamp.first_ns);
+  namesakes_.watch(key, partition, stamp.id, stamp.first_ns, message);
 }
 
-void Roster::ignore_ids(const ProducerKey& key) {
-  std::erase(shared_, key);
-  if (const auto found = producers_.find(key); found != producers_.end())
-    found->second.tally.ignore_ids();
+Incident Roster::tell_apart(const ProducerKey& key, bool shares_a_partition) {
+  namesakes_.forget(key);
+  const Incident told{
+      {0, -1},
+      "shared_name",
+      fmt::format("several producers have the name '{}', so {}", key.name,
+                  shares_a_partition ? "their missing or repeated messages go unseen"
+                                     : "from now on they are told apart by their partitions")};
+  ProducerState& producer = producers_[key];
+  if (shares_a_partition || producer.tally.first_ns() != 0) progress_.notes.push_back(told.cause);
+  // One's messages may have been taken for repeats of another's.
+  if (producer.tally.first_ns() != 0) lose_events(producer, {0, progress_.closed_ns});
+  producer.tally.ignore_ids();
+  if (!shares_a_partition) producer = {.tally = producer.tally, .is_split = true};
+  return told;
+}
+
+Roster::Entry* Roster::events_beside(const ProducerKey& key) {
+  const auto found = producers_.find({key.topic, key.name, false, key.partition});
+  return !key.of_timing || found == producers_.end() || found->second.is_split ? nullptr : &*found;
 }
 
 Tally::Terms Roster::terms_of(const ProducerKey& key) const {
@@ -122,11 +150,10 @@ Tally::Verdict Roster::admit(const Stamp& stamp) {
       std::ranges::count(producer.dropped, std::pair(stamp.id, stamp.first_ns)) > 0) {
     return Tally::kRepeat;
   }
-  const auto events = key.of_timing ? producers_.find(events_beside(key)) : producers_.end();
-  if (events != producers_.end())
+  if (Entry* events = events_beside(key)) {
     events->second.tally.add_header(stamp.id, stamp.time_ns, terms_of(events->first));
-  if (events != producers_.end() && events->second.tally.counts_headers())
-    producer.tally.ignore_ids();
+    if (events->second.tally.counts_headers()) producer.tally.ignore_ids();
+  }
   Tally::Verdict verdict = add_to(producer.tally, stamp, terms_of(key));
   if (verdict == Tally::kNoRoom && key.of_timing) {
     // Its pulse is being numbered, so the holes before it have been marked.
@@ -140,12 +167,14 @@ Tally::Verdict Roster::admit(const Stamp& stamp) {
 void Roster::end_step() {
   int64_t newest_ns = progress_.closed_ns;
   for (const auto& [key, producer] : producers_) {
-    for (const auto& [number, reach] : producer.partitions)
-      newest_ns = std::max(newest_ns, reach.last_ns);
+    for (const auto& [number, stay] : producer.partitions)
+      newest_ns = std::max(newest_ns, stay.reach.last_ns);
   }
-  for (auto& [key, producer] : producers_)
+  for (auto& [key, producer] : producers_) {
     producer.tally.keep_blanks(kMostBlanks / producers_.size(),
                                newest_ns + config_.disorder.count());
+    if (producer.partitions.size() == 1) producer.partitions.begin()->second.first_ns = 0;
+  }
 }
 
 bool Roster::note_dropped(const Stamp& stamp) {
@@ -162,11 +191,14 @@ bool Roster::note_dropped(const Stamp& stamp) {
 void Roster::spoil(const Stamp& stamp) {
   if (stamp.producer == nullptr) return;
   const int64_t disorder_ns = config_.disorder.count();
-  for (const std::string& name : stamp.producer->second.sources) {
+  lose_events(stamp.producer->second, {stamp.first_ns - disorder_ns, stamp.first_ns + disorder_ns});
+}
+
+void Roster::lose_events(const ProducerState& producer, TimeRange times) {
+  for (const std::string& name : producer.sources) {
     const auto source = instrument_.find_source(name);
-    if (!source || !instrument_.sources[*source].has_events()) continue;
-    add_loss(progress_.of(instrument_.sources[*source]).lost,
-             {stamp.first_ns - disorder_ns, stamp.first_ns + disorder_ns});
+    if (source && instrument_.sources[*source].has_events())
+      add_loss(progress_.of(instrument_.sources[*source]).lost, times);
   }
 }
 
@@ -226,6 +258,9 @@ std::vector<Roster::Outlook> Roster::look_ahead(const Reckoning& reckoning,
   std::vector<Outlook> outlooks;
   std::map<const Entry*, std::pair<size_t, Tally::Terms>> positions;
   for (Entry& entry : producers_) {
+    if (entry.second.is_split) continue;
+    if (!entry.second.tally.counts())
+      forget_left_partition(entry.second.partitions, config_.disorder.count());
     const auto listed = config_.producers.find(entry.first);
     Tally::Terms terms = terms_of(entry.first);
     terms.room = SIZE_MAX;
@@ -239,16 +274,15 @@ std::vector<Roster::Outlook> Roster::look_ahead(const Reckoning& reckoning,
     outlooks[position].holds = true;
     if (stamp.time_ns > reckoning.credible_ns) continue;
     add_to(outlooks[position].tally, stamp, terms);
-    const ProducerKey& key = stamp.producer->first;
-    const auto events = key.of_timing ? producers_.find(events_beside(key)) : producers_.end();
-    if (events == producers_.end()) continue;
-    const auto& [beside, its_terms] = positions.at(&*events);
+    const Entry* events = events_beside(stamp.producer->first);
+    if (events == nullptr) continue;
+    const auto& [beside, its_terms] = positions.at(events);
     outlooks[beside].tally.add_header(stamp.id, stamp.time_ns, its_terms);
   }
   for (Outlook& one : outlooks) {
-    const auto events = producers_.find(events_beside(one.entry->first));
-    if (!one.entry->first.of_timing || events == producers_.end()) continue;
-    const Tally& both = outlooks[positions.at(&*events).first].tally;
+    const Entry* events = events_beside(one.entry->first);
+    if (events == nullptr) continue;
+    const Tally& both = outlooks[positions.at(events).first].tally;
     if (both.counts_headers()) one.tally = both;
   }
   return outlooks;
@@ -272,7 +306,7 @@ bool Roster::feeds(const Outlook& outlook, const SourceSpec& source) const {
 void Roster::assign_sources(std::vector<Outlook>& outlooks) {
   const auto is_known = [](const Outlook& one) {
     return one.listed != nullptr || one.entry->second.reached_ns != 0 ||
-           one.tally.reached_ns() != 0;
+           one.tally.reached().sure_ns != 0;
   };
   const auto has_detectors = [&](const Outlook& one) {
     const auto& [key, producer] = *one.entry;
@@ -352,8 +386,18 @@ void Roster::report_holes(const Outlook& outlook, Review& review) {
 void Roster::note_progress(const Outlook& outlook, const Reckoning& reckoning) {
   ProducerState& producer = outlook.entry->second;
   const Tally& tally = outlook.tally;
-  const int64_t reached_ns =
-      tally.counts() ? tally.reached_ns() : std::min(tally.reached_ns(), partitions_ns(producer));
+  const auto reached_by = [&](int64_t Reach::*mark) {
+    return std::min(tally.reached().*mark,
+                    tally.counts() ? kNeverNs : partitions_ns(producer, mark));
+  };
+  // Its last message alone may be wild, but is believed before its pulses would be crowded out.
+  const int64_t sure_ns = reached_by(&Reach::sure_ns);
+  const int64_t last_ns = reached_by(&Reach::last_ns);
+  const double open_ns = kMaxOpenPulses * 1e9 / instrument_.pulse_hz;
+  const bool is_pressed = sure_ns != 0 && last_ns <= progress_.closed_ns &&
+                          static_cast<double>(last_ns - sure_ns) > open_ns / 4 &&
+                          static_cast<double>(progress_.closed_ns - sure_ns) > open_ns * 3 / 4;
+  const int64_t reached_ns = is_pressed ? last_ns : sure_ns;
   if (tally.counts()) producer.tally.note_that_it_counts();
   // Nothing tells whether it was running before its first message.
   if (outlook.listed != nullptr && tally.counts() && producer.reached_ns == 0 && reached_ns != 0) {
@@ -453,6 +497,7 @@ void Roster::make_room(const std::vector<Outlook>& outlooks) {
     if (producers_.size() < kMaxProducers) return;
     if (!outlook.entry->second.is_retired || outlook.holds) continue;
     progress_.forgotten_ns = std::max(progress_.forgotten_ns, outlook.tally.heard().last_ns);
+    namesakes_.forget(outlook.entry->first);
     producers_.erase(ProducerKey(outlook.entry->first));
   }
 }

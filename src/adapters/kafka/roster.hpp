@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "adapters/kafka/config.hpp"
+#include "adapters/kafka/namesakes.hpp"
 #include "adapters/kafka/yield.hpp"
 
 namespace halvard::kafka {
@@ -52,16 +53,18 @@ class Roster {
   Roster(const Instrument& instrument, const Config& config, Checkpoint& checkpoint);
 
   /// The producer of a message. With `is_new`, an unknown one is learnt.
-  Producers::value_type* find(const ProducerKey& key, bool is_new);
+  Producers::value_type* find(ProducerKey key, size_t place, bool is_new);
   /// The part has been read from this place.
   void note(const Stamp& stamp, size_t place);
   /// The producer has sent something for this source.
   void learn(const Stamp& stamp, SourceIndex source) const;
-  /// Watches for two different messages with one id and time, which only two producers send.
-  void compare(const Stamp& stamp, std::span<const uint8_t> message);
-  /// The names that this has shown to be shared, and that no step has `ignore_ids` for yet.
-  const std::vector<ProducerKey>& shared() const { return shared_; }
-  void ignore_ids(const ProducerKey& key);
+  /// Watches for names that are shared.
+  void compare(const Stamp& stamp, size_t place, std::span<const uint8_t> message);
+  /// Those that no step has had to `tell_apart` yet.
+  const SharedNames& shared() const { return namesakes_.found(); }
+  /// By their partitions if they have their own, and else by ignoring their ids. Their held
+  /// messages must then be found again. Returns what to report.
+  Incident tell_apart(const ProducerKey& key, bool shares_a_partition);
 
   /// The part is about to be saved, unless this says otherwise.
   Tally::Verdict admit(const Stamp& stamp);
@@ -90,6 +93,8 @@ class Roster {
   };
 
   Tally::Terms terms_of(const ProducerKey& key) const;
+  /// The producer of ev44s with the name of this one of pu00s, or null.
+  Entry* events_beside(const ProducerKey& key);
   void expect_producers();
   std::vector<Outlook> look_ahead(const Reckoning& reckoning, const std::vector<Stamp>& held);
   bool feeds(const Outlook& outlook, const SourceSpec& source) const;
@@ -103,6 +108,7 @@ class Roster {
   void follow(const Outlook& outlook, const Reckoning& reckoning, Review& review);
   bool has_successor(const Outlook& outlook, const std::vector<Outlook>& outlooks) const;
   void make_room(const std::vector<Outlook>& outlooks);
+  void lose_events(const ProducerState& producer, TimeRange times);
   void lose(const Outlook& outlook, TimeRange times);
   Incident incident(const ProducerKey& key, std::string kind, const std::string& what,
                     int64_t time_ns) const;
@@ -112,9 +118,7 @@ class Roster {
   const std::vector<Place>& places_;
   Progress& progress_;
   Producers& producers_ = progress_.producers;
-  /// Hashes of recent messages' names, ids and times, each with one of the message's bytes.
-  std::vector<std::pair<uint64_t, uint64_t>> compared_;
-  std::vector<ProducerKey> shared_;
+  Namesakes namesakes_{config_.disorder.count()};
 };
 
 }  // namespace halvard::kafka

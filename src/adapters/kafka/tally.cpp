@@ -239,12 +239,12 @@ std::vector<Hole> Tally::settle(int64_t passed_ns, int64_t lives_ns, const Terms
   return holes;
 }
 
-int64_t Tally::reached_ns() const {
-  if (!counts_) return heard_.sure_ns;
+Reach Tally::reached() const {
+  if (!counts_) return heard_;
   Reach reach;
   for (const Stretch& stretch : stretches_ | std::views::take_while(&Stretch::is_settled))
     reach.add(stretch.reach);
-  return reach.sure_ns;
+  return reach;
 }
 
 }  // namespace halvard::kafka

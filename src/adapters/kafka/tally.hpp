@@ -78,8 +78,8 @@ class Tally {
   bool counts() const { return counts_; }
   bool counts_headers() const { return headers_ == kShareTheCount; }
   bool ignores_ids() const { return ignores_ids_; }
-  /// The time that it has surely come to, with no hole that is still waited for.
-  int64_t reached_ns() const;
+  /// How far it has come, with no hole that is still waited for.
+  Reach reached() const;
   /// Of all its messages, or 0 if it has had none.
   int64_t first_ns() const { return first_ns_; }
   bool has_heard_before(int64_t time_ns) const { return first_ns_ != 0 && first_ns_ <= time_ns; }

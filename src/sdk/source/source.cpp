@@ -77,6 +77,7 @@ struct Source::State {
     SourceEvents events{[this](const Standing& given) { on_ready(given); },
                         [this](const Outcome& outcome) { on_outcome(outcome); },
                         [this](const std::string& reason) { fail(reason); }};
+    if (options.check_predecessor) events.may_replace = std::bind_front(&State::may_replace, this);
     if (!spools()) return make_source_core(env, std::move(own), std::move(events));
     if (options.spool_bytes < kLeastSpoolBytes) {
       throw Error("a spool holds at least {} bytes, not {}", kLeastSpoolBytes, options.spool_bytes);
@@ -233,6 +234,14 @@ struct Source::State {
     totals.switches = core->switches();
     totals.suspensions = core->suspensions();
     changed.notify_all();
+  }
+
+  bool may_replace(const Standing& predecessor) try {
+    options.check_predecessor(predecessor);
+    return true;
+  } catch (const Error& error) {
+    fail(error.what());
+    return false;
   }
 
   void fail(const std::string& reason) {

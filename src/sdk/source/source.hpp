@@ -75,6 +75,9 @@ class Source {
     /// how far their times are ahead of UTC. An order then takes effect at the first pulse after
     /// its own time, so each watermark must come with `Batch::closed_ns`.
     std::optional<int64_t> pulse_clock_lead_ns;
+    /// Is shown the standing of another life, before joining would end that. If it throws `Error`,
+    /// so does the constructor, and the other goes on. Not for a spool.
+    std::function<void(const Standing&)> check_predecessor;
   };
 
   /// Joins as the source `name` of `instrument`. `cluster_file` is a `client.toml`.
