@@ -156,6 +156,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Four limits, and what the answers say of them](limits-that-answers-state.md)
 - [Dividing by few counts](dividing-by-few-counts.md)
 - [The emission delay](emission-delay.md)
+- [Cuts, vectors and images](cuts-and-images.md)
 - [Published results](published-results.md)
 - [The sizes of pixels](sizes-of-pixels.md)
 

@@ -79,7 +79,7 @@ class Lab:
 
 
 @contextlib.contextmanager
-def open_lab(start, folder):
+def open_lab(start, folder, facility=FACILITY):
     ids = np.arange(1200)
     tables = {
         "difc": 9000.0 + 20 * ids,
@@ -93,7 +93,7 @@ def open_lab(start, folder):
         header="id difc difa tzero group",
     )
     with contextlib.ExitStack() as sources:
-        yield Lab(start(text=FACILITY.replace("TABLE", str(folder / "table.csv"))), tables, sources)
+        yield Lab(start(text=facility.replace("TABLE", str(folder / "table.csv"))), tables, sources)
 
 
 @pytest.fixture(scope="module")

@@ -89,6 +89,31 @@ Settings any_settings(std::mt19937_64& random, const Instrument& first) {
   return settings;
 }
 
+/// The first that it adds is a detector image.
+void add_cut_histograms(std::mt19937_64 random, const Instrument& first, Settings& settings) {
+  const Instrument instrument = revised(first, settings.revision.parts);
+  const auto any = [&](uint32_t bins) {
+    Axis axis = any_axis(random, static_cast<Quantity>(random() % quantity_names().size()), bins);
+    for (int part = 0; part < 3 && may_have_vector(axis.quantity); ++part)
+      axis.vector.push_back(static_cast<double>(random() % 7) - 3);
+    return axis;
+  };
+  for (const size_t plain = settings.histograms.size(); settings.histograms.size() < plain + 6;) {
+    const auto id = static_cast<uint32_t>(settings.histograms.size() + 1);
+    HistogramSpec spec{id, fmt::format("h{}", id)};
+    if (id > plain + 1) spec.set_axes({any(1 + random() % 30), any(1 + random() % 30)});
+    for (size_t left = 1 + random() % 2; left > 0; --left) {
+      Axis& cut = spec.cuts.emplace_back(any(1));
+      cut.logarithmic = false;
+      if (random() % 3 == 0) cut.high = HUGE_VAL;
+    }
+    if (random() % 3 == 0) spec.monitor = "near";
+    if (random() % 4 == 0) spec.banks = {"c", "b"};
+    if (random() % 3 == 0) spec.groups_per_bank = 3;
+    if (!check_histogram(instrument, spec)) settings.histograms.push_back(spec);
+  }
+}
+
 std::vector<PulseBlocks> any_pulses(std::mt19937_64& random) {
   std::vector<PulseBlocks> pulses;
   RecentPulses recent;
@@ -157,6 +182,7 @@ TEST(Folder, AgreesWithTheRecountOnAnyAxesUnderAnyBandAndEmissionDelay) {
   for (uint64_t seed = 0; seed < 64; ++seed) {
     std::mt19937_64 random(seed);
     Settings settings = any_settings(random, instrument);
+    add_cut_histograms(random, instrument, settings);
     if (seed >= 40) {
       const std::array delays_us{100.0, -2345.6789, 21'000.0005};
       settings.revision.parts["emission"] = {

@@ -42,6 +42,8 @@ class EvenScatterer {
          quantity = static_cast<Quantity>(static_cast<int>(quantity) + 1)) {
       if (quantity != Quantity::kEnergyTransfer) axes.push_back(axis_of(quantity));
     }
+    axes.push_back(axis_of(Quantity::kColumn));
+    axes.push_back(axis_of(Quantity::kRow));
     std::vector<HistogramSpec> all;
     for (size_t one = 0; one < axes.size(); ++one) {
       for (size_t other = one; other < axes.size(); ++other) {
@@ -50,6 +52,26 @@ class EvenScatterer {
         both.resize(one == other ? 1 : 2);
         HistogramSpec& spec = all.emplace_back(static_cast<HistogramId>(all.size() + 1), "h");
         spec.set_axes(both);
+      }
+    }
+    return all;
+  }
+
+  /// Each of those axes once more, with vectors, and cut by ranges of two others.
+  std::vector<HistogramSpec> histograms_with_cuts() {
+    std::vector<Axis> axes;
+    for (const HistogramSpec& spec : histograms()) {
+      if (spec.axes().size() == 1) axes.push_back(axis_of(spec.axis.value().quantity, true));
+    }
+    std::vector<HistogramSpec> all;
+    for (const Axis& axis : axes) {
+      HistogramSpec& spec = all.emplace_back(static_cast<HistogramId>(all.size() + 1), "h", axis);
+      std::ranges::sample(axes, std::back_inserter(spec.cuts), 2, random_);
+      for (Axis& cut : spec.cuts) {
+        const double width = cut.high - cut.low;
+        cut.low = often() ? -HUGE_VAL : cut.low + between(0, 0.2) * width;
+        cut.high -= between(0, 0.3) * width;
+        std::tie(cut.bins, cut.logarithmic) = std::pair(1, false);
       }
     }
     return all;
@@ -177,10 +199,13 @@ class EvenScatterer {
   }
 
   /// It leaves some events off each end. A linear one has round edges, of which 0 is one.
-  Axis axis_of(Quantity quantity) {
+  Axis axis_of(Quantity quantity, bool with_vector = false) {
     if (quantity == Quantity::kGroup) return {quantity, 1, 5, 4};
+    if (is_of_picture(quantity)) return {quantity, 1, 15, 7};
     Axis axis{.quantity = quantity, .gravity = may_have_gravity(quantity) && often()};
-    const recount::Beamline beamline(first_);
+    if (with_vector && may_have_vector(quantity))
+      axis.vector = {between(-2, 2), between(-2, 2), between(-2, 2)};
+    const recount::Beamline beamline(first_, {axis});
     std::vector<double> values;
     for (size_t event = 0; event < 200; ++event)
       values.push_back(beamline.value(axis, 1, pixels_[ids_[event]], {0, flights_ns_[event]}, {}));
@@ -208,25 +233,42 @@ class EvenScatterer {
   std::vector<int32_t> times_ns_;
 };
 
+/// All but `most_sparse` of them must have over a quarter of the events.
+void expect_level(const EvenScatterer& sample, const std::vector<HistogramSpec>& specs,
+                  size_t most_sparse) {
+  const Counts counts = sample.fold(specs);
+  size_t sparse = 0;
+  for (size_t index = 0; index < specs.size(); ++index) {
+    std::string names;
+    for (const Axis& axis : specs[index].axes_and_cuts()) names += cut_in_words(axis) + "; ";
+    SCOPED_TRACE(names);
+    const std::vector<double> expected = sample.expected_counts(specs[index]);
+    std::vector<double> found(expected.size());
+    ASSERT_TRUE(bins::read(counts.histograms[index], [&](uint32_t bin, uint64_t count) {
+      found.at(bin) = static_cast<double>(count);
+    }));
+    sparse += counts.histograms[index].binned <= kScatteredEvents / 4 ? 1 : 0;
+    for (size_t cell = 0; cell < found.size(); ++cell)
+      ASSERT_NEAR(found[cell], expected[cell], 5 * std::sqrt(expected[cell]) + 3)
+          << "cell " << cell;
+  }
+  EXPECT_LE(sparse, most_sparse);
+}
+
 TEST(AnEvenScatterer, IsLevelOnEveryAxisAndPairOfAxesOfAnyGeometry) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
     EvenScatterer sample(seed);
-    const std::vector<HistogramSpec> specs = sample.histograms();
-    const Counts counts = sample.fold(specs);
-    for (size_t index = 0; index < specs.size(); ++index) {
-      const std::vector<Axis> axes = specs[index].axes();
-      SCOPED_TRACE(
-          fmt::format("seed {}, {} and {}", seed, axis_name(axes.front()), axis_name(axes.back())));
-      const std::vector<double> expected = sample.expected_counts(specs[index]);
-      std::vector<double> found(expected.size());
-      ASSERT_TRUE(bins::read(counts.histograms[index], [&](uint32_t bin, uint64_t count) {
-        found.at(bin) = static_cast<double>(count);
-      }));
-      ASSERT_GT(counts.histograms[index].binned, kScatteredEvents / 4);
-      for (size_t cell = 0; cell < found.size(); ++cell)
-        ASSERT_NEAR(found[cell], expected[cell], 5 * std::sqrt(expected[cell]) + 3)
-            << "cell " << cell;
-    }
+    expect_level(sample, sample.histograms(), 0);
+  }
+}
+
+TEST(AnEvenScatterer, IsLevelAlongAnyVectorAndWithinAnyCuts) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    EvenScatterer sample(seed);
+    // Two cuts may leave little or nothing.
+    expect_level(sample, sample.histograms_with_cuts(), 9);
   }
 }
 

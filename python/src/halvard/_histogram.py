@@ -35,6 +35,8 @@ Quantity = Literal[
     "period",
     "run_time",
     "sensor",
+    "column",
+    "row",
 ]
 
 _UNITS = {
@@ -44,7 +46,7 @@ _UNITS = {
     **dict.fromkeys(("wavelength", "d_spacing"), "angstrom"),
     **dict.fromkeys(("energy", "energy_transfer"), "meV"),
     **dict.fromkeys(("q", "qx", "qy", "qz", "q_lab_x", "q_lab_y", "q_lab_z"), "1/angstrom"),
-    **dict.fromkeys(("h", "k", "l", "group", "period"), ""),
+    **dict.fromkeys(("h", "k", "l", "group", "period", "column", "row"), ""),
 }
 OF_PULSE = ("period", "run_time", "sensor")
 MOST_BEAM_DOUBT = 0.1
@@ -59,8 +61,8 @@ def _counts_of(monitor: str) -> Callable[[Json], Any]:
 
 
 def centres_of(quantity: str, edges: NDArray[np.float64]) -> NDArray[np.float64]:
-    """That of a bin of groups or periods is the mean of the whole numbers that it holds."""
-    if quantity in ("group", "period"):
+    """That of a bin of groups, periods or pixels is the mean of the whole numbers that it holds."""
+    if quantity in ("group", "period", "column", "row"):
         edges = np.ceil(edges) - 0.5
     return (edges[:-1] + edges[1:]) / 2
 
@@ -93,6 +95,8 @@ class Axis:
     """The sensor's name, if the quantity is "sensor"."""
     sensor_unit: str = field(default="", compare=False)
     """The cluster fills it in."""
+    vector: Sequence[float] | None = None
+    """A direction that h, k, l or a component in the laboratory goes along, instead of its own."""
 
     @classmethod
     def from_json(cls, json: Json) -> Axis:
@@ -100,9 +104,12 @@ class Axis:
         return cls(**known_fields(cls, json), sensor_unit=unit)
 
     def to_json(self) -> Json:
-        return {key: value for key, value in asdict(self).items() if key != "sensor_unit"}
+        left_out = ("sensor_unit",) if self.vector else ("sensor_unit", "vector")
+        return {key: value for key, value in asdict(self).items() if key not in left_out}
 
     def __post_init__(self) -> None:
+        if self.vector is not None:
+            object.__setattr__(self, "vector", tuple(map(float, self.vector)))
         if self.gravity is None:
             object.__setattr__(self, "gravity", self.quantity in ("qx", "qy", "qz"))
 
@@ -175,6 +182,8 @@ class Histogram:
     """Its pulses that went by a sensor's value which a late reading doubts. None if not known."""
     notes: Sequence[str] | None = None
     """Sentences on what its axes ignore, such as a calibration's TZERO. None if not known."""
+    where: Mapping[str, Json] = field(default_factory=dict)
+    """By quantity, the `range` that its events are in, with any `vector`."""
     _slice_pulses: Sequence[int] = field(default=(), repr=False)
     _context: Context | None = field(default=None, repr=False)
 
@@ -205,6 +214,7 @@ class Histogram:
             name=spec["name"],
             binning=spec["id"],
             axis=axis,
+            where=spec.get("where", {}),
             axes=tuple(axes),
             counts=cells.astype(np.int64).reshape(shape + [one.bins for one in axes]),
             _banks=banks,

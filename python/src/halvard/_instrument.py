@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import asdict
 from types import EllipsisType
-from typing import Any
+from typing import Any, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -20,7 +20,7 @@ from ._calibration import calibration_parts, grouping_parts
 from ._curve import Curve
 from ._errors import HalvardError, UnavailableError, log
 from ._gateways import Gateways
-from ._histogram import Axis, Histogram
+from ._histogram import Axis, Histogram, Quantity
 from ._records import Json, Region, Run
 from ._results import ResultAxis, publication
 from ._run_options import Bounds, FieldValue, limits
@@ -173,6 +173,7 @@ class Instrument(Viewer):
         groups_per_bank: int = 0,
         monitor: str | None = None,
         region: Region | None = None,
+        where: Mapping[str, Bounds | Json] | None = None,
         backfill: bool = False,
         at: int | None = None,
         if_version: int | None = None,
@@ -180,12 +181,14 @@ class Instrument(Viewer):
         """Adds a histogram, or rebins the one with this name. Without an axis it is an image.
 
         `axes` gives it up to three instead of `axis`, and `banks` leaves the other banks out.
-        `backfill` also fills it from the start of the run.
+        It counts only the events that are in each range of `where`, from its low end up to but not
+        including its high one. `backfill` also fills it from the start of the run.
         """
         reply = self._command(
             "set_histogram",
             name=name,
             **_binning(axis, axes, banks, groups_per_bank, monitor, region),
+            **({"where": _open_ended(where)} if where else {}),
             backfill=backfill,
             at=at,
             if_version=if_version,
@@ -339,7 +342,7 @@ class Instrument(Viewer):
         veto_mask: int | None = None,
         parts: Mapping[str, Json | None] | None = None,
         seconds: tuple[float | None, float | None] | None = None,
-        where: Mapping[str, tuple[float | None, float | None]] | None = None,
+        where: Mapping[str, Bounds | Json] | None = None,
         replace: bool = False,
         progress: Callable[[float], object] | None = None,
         timeout: float | None = None,
@@ -348,13 +351,21 @@ class Instrument(Viewer):
 
         `mask`, `veto_mask` and the description's `parts` stand in for those that were in force,
         and do not change the instrument. Only the pulses count that lie within `seconds` of the
-        run, and at which each sensor of `where` was in its range. `progress` is told how much is
-        done, from 0 to 1. The cluster carries on after a `TimeoutError`.
+        run, and at which each sensor of `where` was in its range. Its other names are as for
+        `set_histogram`. `progress` is told how much is done, from 0 to 1. The cluster carries on
+        after a `TimeoutError`.
         """
         deadline = Deadline(timeout)
         earlier = self._reductions(run, deadline) if replace else ()
         ids = [one["id"] for one in earlier if one["name"] == name and one["state"] != "failed"]
+        sensors = _open_ended(where or {})
+        quantities = sensors.keys() & get_args(Quantity)
+        if quantities:
+            # A sensor may have a quantity's name.
+            quantities -= self._await_run(run, deadline).sensors.keys()
+        cuts = {quantity: sensors.pop(quantity) for quantity in quantities}
         body = {
+            **({"where": cuts} if cuts else {}),
             "id": 1 + secrets.randbits(63),
             "name": name,
             "replaces": ids[-1] if ids else 0,
@@ -363,7 +374,7 @@ class Instrument(Viewer):
             "veto_mask": veto_mask,
             "parts": parts or None,
             "seconds": seconds,
-            "sensors": where,
+            "sensors": sensors or None,
         }
         binning = self._order_reduction(run, body, deadline)["histogram"]
         pause = 0.01
@@ -475,6 +486,20 @@ def _binning(
         "monitor": monitor,
         "region": region and asdict(region),
     }
+
+
+def _open_ended(where: Mapping[str, Bounds | Json]) -> dict[str, Any]:
+    """JSON has no infinity, and None means the same."""
+
+    def ends(given: Any) -> Any:
+        if isinstance(given, Mapping):
+            return {**given, "range": ends(given.get("range"))}
+        if np.shape(given) != (2,):
+            raise HalvardError(f"a range of `where` is (low, high), not {given!r}")
+        low, high = given
+        return None if low == -math.inf else low, None if high == math.inf else high
+
+    return {name: ends(given) for name, given in where.items()}
 
 
 def _mask(pixels: Iterable[int | range | Region]) -> dict[str, Any]:

@@ -46,7 +46,11 @@ void write_axes(const Node& data, const Instrument& instrument, const HistogramS
     if (const std::string unit(unit_of(axis)); !unit.empty()) edges.set("units", unit);
     if (!axis.sensor.empty()) edges.set("long_name", axis.sensor);
     if (axis.gravity) edges.set("note", "it allows for gravity");
+    if (!axis.vector.empty()) edges.set_numbers("along", axis.vector);
   }
+  std::vector<std::string> cuts;
+  std::ranges::transform(spec.cuts, std::back_inserter(cuts), cut_in_words);
+  if (!cuts.empty()) data.set_texts("where", cuts);
   if (!spec.axis) {
     std::vector<uint32_t> ids;
     for (const Bank& bank : instrument.banks)

@@ -6,6 +6,7 @@
 
 #include "model/instrument/makeup.hpp"
 #include "model/instrument/revision.hpp"
+#include "model/instrument/validate.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -20,6 +21,8 @@ std::map<std::string, toml::table*> homes_of_keys(toml::table& file) {
     const std::string name = (*instrument)["name"].value_or("");
     homes["instrument " + name] = instrument;
     homes["parts of " + name] = file["client"]["sensors"][name].as_table();
+    // Release 0.4.0 puts back all that is under the names above, so what it lacks has others.
+    homes["level 4 of " + name] = instrument;
     for (size_t at = 0; toml::table* bank = (*instrument)["bank"][at].as_table(); ++at)
       homes[fmt::format("bank {} {}", name, at)] = bank;
   }
@@ -48,7 +51,12 @@ void set_newer_keys_apart(toml::table& file, const Facility& facility) {
   }
   for (const Instrument& instrument : facility.instruments) {
     for (const char* key : {"pulse_clock_lead_s", "pulse_hz_tolerance_ppm", "emission_delay_us"})
-      set_apart("instrument " + instrument.name, key);
+      set_apart("level 4 of " + instrument.name, key);
+    const auto is_newer = [](const HistogramSpec& spec) {
+      return check_level_for(spec, kLevel4 - 1).has_value();
+    };
+    if (std::ranges::any_of(instrument.under(0).settings.histograms, is_newer))
+      set_apart("level 4 of " + instrument.name, "histogram");
     if (!set_apart("instrument " + instrument.name, kMakeupsKey)) continue;
     // These, and the parts, may name sources that the first description lacks.
     for (const char* key : {"shares", "shares_timing_clock", "silence_limit_s"})

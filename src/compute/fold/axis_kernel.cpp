@@ -255,6 +255,16 @@ void bins_on(const AxisKernel& kernel, EventColumns& events) {
   kernel.axis.logarithmic ? bins_by<true>(kernel, events) : bins_by<false>(kernel, events);
 }
 
+void cut_on(const Axis& cut, EventColumns& events) {
+  const Doubles tag;
+  for (size_t at = 0, count = events.count; at < count; at += hn::Lanes(tag)) {
+    const V value = hn::Load(tag, &events.values[at]);
+    const auto inside = hn::And(hn::Ge(value, all(cut.low)), hn::Lt(value, all(cut.high)));
+    hn::Store(hn::IfThenElse(inside, hn::Load(tag, &events.bins[at]), all(NAN)), tag,
+              &events.bins[at]);
+  }
+}
+
 size_t list_on(const EventColumns& events, uint32_t origin, uint32_t* offsets, PixelRange& reach) {
   const hn::Rebind<int32_t, Doubles> narrow;
   HWY_ALIGN std::array<int32_t, events::kBlockEvents> numbers{};
@@ -298,11 +308,13 @@ namespace {
 HWY_EXPORT(places_on);
 HWY_EXPORT(values_on);
 HWY_EXPORT(bins_on);
+HWY_EXPORT(cut_on);
 HWY_EXPORT(list_on);
 HWY_EXPORT(one_angle);
 
-Position row_for(const Instrument& instrument, Quantity quantity) {
-  const auto after = [quantity](Quantity first) {
+Position row_for(const Instrument& instrument, const Axis& axis) {
+  if (!axis.vector.empty()) return row_along(instrument, axis);
+  const auto after = [quantity = axis.quantity](Quantity first) {
     return static_cast<size_t>(quantity) - static_cast<size_t>(first);
   };
   if (after(Quantity::kH) < 3 && !instrument.ub.empty())
@@ -328,7 +340,7 @@ AxisKernel::AxisKernel(const Instrument& instrument, const SourceSpec& source, c
       emission_delay_ns(instrument.emission_delay_ns()),
       period_ns(1e9 / instrument.pulse_hz),
       period_distance_m(instrument.band.value_or(Band()).period_distance_m.value_or(NAN)),
-      row(row_for(instrument, axis.quantity)) {}
+      row(row_for(instrument, axis)) {}
 
 void AxisKernel::find_values(EventColumns& events) const {
   HWY_DYNAMIC_DISPATCH(values_on)(*this, events);
@@ -336,6 +348,10 @@ void AxisKernel::find_values(EventColumns& events) const {
 
 void AxisKernel::add_to_bins(EventColumns& events) const {
   HWY_DYNAMIC_DISPATCH(bins_on)(*this, events);
+}
+
+void AxisKernel::drop_others(EventColumns& events) const {
+  HWY_DYNAMIC_DISPATCH(cut_on)(axis, events);
 }
 
 void AxisKernel::find_periods(EventColumns& events, const int32_t* lags,
@@ -371,7 +387,7 @@ uint32_t AxisKernel::bin_of(double value, double near) const {
 }
 
 double AxisKernel::step_of(double value) const {
-  if (!(value >= axis.low && value < axis.high)) return NAN;
+  if (!holds(value)) return NAN;
   return bin_of(value, rough_place_of(value)) * stride;
 }
 
@@ -385,6 +401,16 @@ double AxisKernel::place_of(double value) const {
   if (value >= axis.high) return std::max<double>(place, axis.bins);
   const double bin = bin_of(value, place);
   return std::clamp(place, bin, bin + 1 - kMargin);
+}
+
+bool is_of_pixel(const Axis& axis) {
+  return axis.quantity == Quantity::kGroup || is_of_picture(axis.quantity) ||
+         (axis.quantity == Quantity::kTwoTheta && !axis.gravity);
+}
+
+double value_of_pixel(Quantity quantity, const PixelGeometry& pixel, PixelGrid::Cell cell) {
+  if (is_of_picture(quantity)) return quantity == Quantity::kColumn ? cell.column : cell.row;
+  return quantity == Quantity::kGroup ? pixel.group : two_theta_of(pixel.position[2] / pixel.l2_m);
 }
 
 void gather_places(const PixelGeometry* pixels, const uint32_t* slots, EventColumns& events) {

@@ -50,11 +50,14 @@ struct AxisKernel {
   AxisKernel(const Instrument& instrument, const SourceSpec& source, const Axis& its_axis,
              uint32_t its_stride, LastingTables& tables);
 
-  /// For any quantity but the group and the period.
+  /// For any quantity but the period and those that `value_of_pixel` gives.
   void find_values(EventColumns& events) const;
   /// Only under a band. `lags` are those of declared pulses.
   void find_periods(EventColumns& events, const int32_t* lags, const RecentPulses& recent) const;
   void add_to_bins(EventColumns& events) const;
+  /// For a cut, in place of that.
+  void drop_others(EventColumns& events) const;
+  bool holds(double value) const { return value >= axis.low && value < axis.high; }
   /// What it adds for one value.
   double step_of(double value) const;
   /// In bins from the low edge. Its whole part is the bin that counts the value, and it is below 0
@@ -82,6 +85,10 @@ struct AxisKernel {
   /// Of a value on the axis. `near` only says where to start looking.
   uint32_t bin_of(double value, double near) const;
 };
+
+/// Whether the pixel alone decides an event's value, and that value.
+bool is_of_pixel(const Axis& axis);
+double value_of_pixel(Quantity quantity, const PixelGeometry& pixel, PixelGrid::Cell cell);
 
 /// Fills the columns from `x` to `path_m`. `slots` go on to the end of their last vector.
 void gather_places(const PixelGeometry* pixels, const uint32_t* slots, EventColumns& events);

@@ -46,7 +46,7 @@ Hits SinceEmission::of(Hits hits) {
 
 bool Binner::suits(const SourceLayout& layout, const HistogramSpec& spec) {
   const std::vector<Axis> axes = spec.axes();
-  if (axes.empty() || axes.back().gravity) return false;
+  if (axes.empty() || axes.back().gravity || !spec.cuts.empty()) return false;
   for (const Axis& outer : std::span(axes).first(axes.size() - 1)) {
     if (spec.groups_per_bank > 0 || !goes_by_stamp(layout, outer)) return false;
   }

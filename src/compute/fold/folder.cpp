@@ -88,8 +88,9 @@ struct Folder::State {
         since_emission = std::make_unique<SinceEmission>(instrument.emission_delay_ns());
       const uint32_t end = binner.end() * shape_of(instrument, spec).rows_per_group;
       target.collector.emplace(binner.first(), end);
-    } else if (covered && spec.axis) {
-      target.grid = std::make_unique<GridBinner>(layout, spec, region, columns(), tables);
+    } else if (covered && (spec.axis || !spec.cuts.empty())) {
+      target.grid =
+          std::make_unique<GridBinner>(layout, spec, region, locator.origin(), columns(), tables);
       target.collector.emplace(target.grid->first(), target.grid->end());
     } else if (covered) {
       target.collector.emplace(locator.origin(), locator.origin() + locator.slots());

@@ -51,7 +51,8 @@ void GridInput::serve(const Axis& axis) {
 }
 
 GridBinner::GridBinner(const SourceLayout& layout, HistogramSpec spec,
-                       std::span<const PixelRange> region, GridInput& input, LastingTables& tables)
+                       std::span<const PixelRange> region, uint32_t image_origin, GridInput& input,
+                       LastingTables& tables)
     : layout_(&layout),
       spec_(std::move(spec)),
       region_(normalise({region.begin(), region.end()})),
@@ -61,13 +62,17 @@ GridBinner::GridBinner(const SourceLayout& layout, HistogramSpec spec,
     const Axis& axis = axes[index];
     const uint32_t stride = std::exchange(group_bins_, group_bins_ * axis.bins);
     if (goes_by_stamp(layout, axis)) continue;
-    const bool is_of_pixel = axis.quantity == Quantity::kGroup ||
-                             (axis.quantity == Quantity::kTwoTheta && !axis.gravity);
-    (is_of_pixel ? pixel_axes_ : event_axes_)
+    (is_of_pixel(axis) ? pixel_axes_ : event_axes_)
         .emplace_back(layout.instrument, layout.source, axis, stride, tables);
-    if (!is_of_pixel) input.serve(axis);
+    if (!is_of_pixel(axis)) input.serve(axis);
+  }
+  for (const Axis& cut : spec_.cuts) {
+    (is_of_pixel(cut) ? pixel_cuts_ : event_cuts_)
+        .emplace_back(layout.instrument, layout.source, cut, 0, tables);
+    if (!is_of_pixel(cut)) input.serve(cut);
   }
   end_ = group_bins_;
+  if (!spec_.axis) std::tie(first_, end_) = std::pair(image_origin, image_origin + layout.slots);
   if (spec_.groups_per_bank == 0) return;
   first_ = layout.banks.front().number * spec_.groups_per_bank * group_bins_;
   end_ = (layout.banks.back().number + 1) * spec_.groups_per_bank * group_bins_;
@@ -75,23 +80,28 @@ GridBinner::GridBinner(const SourceLayout& layout, HistogramSpec spec,
 
 float GridBinner::start_of(uint32_t slot) const {
   if (!is_covered(region_, slot)) return NAN;
-  double start = 0;
-  if (spec_.groups_per_bank > 0) {
-    const SlottedBank& bank = layout_->bank_at(slot);
-    start = group_bins_ * group_of(layout_->instrument, spec_, bank.number, slot - bank.first_slot);
+  double start = spec_.axis ? 0 : first_ + slot;
+  const SlottedBank& bank = layout_->bank_at(slot);
+  const uint32_t position = slot - bank.first_slot;
+  if (spec_.groups_per_bank > 0)
+    start = group_bins_ * group_of(layout_->instrument, spec_, bank.number, position);
+  const auto value_for = [&](const AxisKernel& kernel) {
+    const Quantity quantity = kernel.axis.quantity;
+    if (!is_of_picture(quantity)) return value_of_pixel(quantity, bank.geometry.at(position), {});
+    return value_of_pixel(quantity, {},
+                          layout_->instrument.banks[bank.number].grid().cell_of(position));
+  };
+  for (const AxisKernel& cut : pixel_cuts_) {
+    if (!cut.holds(value_for(cut))) return NAN;
   }
-  for (const AxisKernel& kernel : pixel_axes_) {
-    const PixelGeometry pixel = layout_->pixel_at(slot);
-    start += kernel.step_of(kernel.axis.quantity == Quantity::kGroup
-                                ? pixel.group
-                                : two_theta_of(pixel.position[2] / pixel.l2_m));
-  }
+  for (const AxisKernel& kernel : pixel_axes_) start += kernel.step_of(value_for(kernel));
   return static_cast<float>(start);
 }
 
 void GridBinner::bin(const Hits& hits, EventColumns& events, const RecentPulses& recent,
                      uint32_t offset, Collector& collector) {
-  if (region_.empty() && spec_.groups_per_bank == 0 && pixel_axes_.empty()) {
+  if (spec_.axis && region_.empty() && spec_.groups_per_bank == 0 && pixel_axes_.empty() &&
+      pixel_cuts_.empty()) {
     events.bins.fill(offset);
   } else {
     const float* const starts =
@@ -99,6 +109,10 @@ void GridBinner::bin(const Hits& hits, EventColumns& events, const RecentPulses&
     double* bin = events.bins.data();
 #pragma GCC unroll 8
     for (const uint32_t slot : hits.slots) *bin++ = starts[slot] + static_cast<double>(offset);
+  }
+  for (const AxisKernel& cut : event_cuts_) {
+    cut.find_values(events);
+    cut.drop_others(events);
   }
   for (const AxisKernel& kernel : event_axes_) {
     kernel.axis.quantity == Quantity::kPeriod ? kernel.find_periods(events, hits.lags, recent)

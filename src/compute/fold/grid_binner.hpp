@@ -27,12 +27,13 @@ class GridInput {
   uint32_t needs_ = 0;
 };
 
-/// Applies the bin rule to one source's events, for a histogram with any axes.
+/// Applies the bin rule to one source's events, for a histogram with any axes or cuts.
 class GridBinner {
  public:
-  /// `region` holds the slots that the histogram covers, unless that is all of them.
+  /// `region` holds the slots that the histogram covers, unless that is all of them. For an
+  /// image, slot 0 has the bin `image_origin`.
   GridBinner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region,
-             GridInput& input, LastingTables& tables);
+             uint32_t image_origin, GridInput& input, LastingTables& tables);
 
   /// The source's events can only reach the bins from `first()` up to `end()`.
   uint32_t first() const { return first_; }
@@ -52,6 +53,8 @@ class GridBinner {
   SlotTable<float> starts_;
   std::vector<AxisKernel> pixel_axes_;
   std::vector<AxisKernel> event_axes_;
+  std::vector<AxisKernel> pixel_cuts_;
+  std::vector<AxisKernel> event_cuts_;
   uint32_t group_bins_ = 1;
   uint32_t first_ = 0;
   uint32_t end_ = 0;

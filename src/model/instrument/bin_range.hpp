@@ -7,9 +7,10 @@
 
 namespace halvard {
 
-/// That of a bin of groups or periods is the mean of the whole numbers that it holds.
+/// That of a bin of groups, periods, columns or rows is the mean of the whole numbers that it
+/// holds.
 inline double bin_centre(Quantity quantity, double from, double to) {
-  const bool numbered = quantity == Quantity::kGroup || quantity == Quantity::kPeriod;
+  const bool numbered = first_number_of(quantity).has_value();
   return (numbered ? std::ceil(from) + std::ceil(to) - 1 : from + to) / 2;
 }
 

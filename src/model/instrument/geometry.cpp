@@ -39,6 +39,13 @@ void turn(double& from, double& to, std::pair<double, double> angle) {
   std::tie(from, to) = std::pair(from * cos - to * sin, to * cos + from * sin);
 }
 
+Position by_goniometer(const Instrument& instrument, Position row) {
+  turn(row[2], row[0], sine_and_cosine(instrument.goniometer[2]));
+  turn(row[0], row[1], sine_and_cosine(instrument.goniometer[1]));
+  turn(row[2], row[0], sine_and_cosine(instrument.goniometer[0]));
+  return row;
+}
+
 template <class Read>
 Bytes values_in(const TableSource& table, const Instrument& instrument, uint32_t bank,
                 Read read_file, std::initializer_list<size_t> columns) {
@@ -88,10 +95,24 @@ Position hkl_row(const Instrument& instrument, size_t index) {
   Position row{b[1] * c[2] - b[2] * c[1], b[2] * c[0] - b[0] * c[2], b[0] * c[1] - b[1] * c[0]};
   const double volume = a[0] * row[0] + a[1] * row[1] + a[2] * row[2];
   for (double& value : row) value /= 2 * std::numbers::pi * volume;
-  turn(row[2], row[0], sine_and_cosine(instrument.goniometer[2]));
-  turn(row[0], row[1], sine_and_cosine(instrument.goniometer[1]));
-  turn(row[2], row[0], sine_and_cosine(instrument.goniometer[0]));
-  return row;
+  return by_goniometer(instrument, row);
+}
+
+Position row_along(const Instrument& instrument, const Axis& axis) {
+  const auto dot = [](const double* a, const double* b) {
+    return a[0] * b[0] + a[1] * b[1] + a[2] * b[2];
+  };
+  const double* const vector = axis.vector.data();
+  if (axis.quantity < Quantity::kH) {
+    const double length = std::sqrt(dot(vector, vector));
+    return {vector[0] / length, vector[1] / length, vector[2] / length};
+  }
+  if (instrument.ub.empty()) return {kUnknown, kUnknown, kUnknown};
+  Position row{};
+  for (size_t at = 0; at < row.size(); ++at) row[at] = dot(&instrument.ub[3 * at], vector);
+  const double squares = dot(row.data(), row.data());
+  for (double& value : row) value /= 2 * std::numbers::pi * squares;
+  return by_goniometer(instrument, row);
 }
 
 Position position_at(double distance_m, double degrees) {

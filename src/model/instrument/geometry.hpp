@@ -69,5 +69,8 @@ Position position_at(double distance_m, double degrees);
 /// What turns ki - kf into h, k or l by a dot product, for an instrument that has a UB matrix.
 /// It is not finite if that has no inverse.
 Position hkl_row(const Instrument& instrument, size_t index);
+/// The same for an axis with a vector. Along one of the laboratory it gives 1/angstrom. Along one
+/// of the crystal it projects at right angles, and gives multiples of that vector.
+Position row_along(const Instrument& instrument, const Axis& axis);
 
 }  // namespace halvard

@@ -1,5 +1,7 @@
 #include "model/instrument/histogram.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -15,7 +17,7 @@ struct QuantityText {
   std::string_view unit;
 };
 
-constexpr std::array<QuantityText, static_cast<size_t>(Quantity::kSensor) + 1> kQuantities{
+constexpr std::array<QuantityText, static_cast<size_t>(Quantity::kRow) + 1> kQuantities{
     {{"tof", "us"},
      {"wavelength", "angstrom"},
      {"d_spacing", "angstrom"},
@@ -35,7 +37,9 @@ constexpr std::array<QuantityText, static_cast<size_t>(Quantity::kSensor) + 1> k
      {"group", ""},
      {"period", ""},
      {"run_time", "s"},
-     {"sensor", ""}}};
+     {"sensor", ""},
+     {"column", ""},
+     {"row", ""}}};
 
 /// `ratio` to the power 1 / `bins`, from square roots alone: `pow` differs between libraries.
 double root_of(double ratio, uint32_t bins) {
@@ -122,6 +126,25 @@ bool has_axis(const HistogramSpec& spec, Quantity quantity) {
   return std::ranges::count(spec.axes(), quantity, &Axis::quantity) > 0;
 }
 
+bool goes_by(const HistogramSpec& spec, Quantity quantity) {
+  return std::ranges::count(spec.axes_and_cuts(), quantity, &Axis::quantity) > 0;
+}
+
+bool may_have_vector(Quantity quantity) {
+  return quantity >= Quantity::kQLabX && quantity <= Quantity::kL;
+}
+
+std::string with_vector(std::string_view name, const std::vector<double>& vector) {
+  if (vector.empty()) return std::string(name);
+  return fmt::format("{} along [{}]", name, fmt::join(vector, " "));
+}
+
+std::string cut_in_words(const Axis& cut) {
+  const std::string_view unit = unit_of(cut);
+  return fmt::format("{} from {} to {}{}{}{}", with_vector(axis_name(cut), cut.vector), cut.low,
+                     cut.high, unit.empty() ? "" : " ", unit, cut.gravity ? " with gravity" : "");
+}
+
 bool may_have_gravity(Quantity quantity) {
   return quantity == Quantity::kQ || (quantity >= Quantity::kTwoTheta && quantity <= Quantity::kL);
 }
@@ -131,7 +154,7 @@ bool has_gravity_by_default(Quantity quantity) {
 }
 
 std::optional<double> first_number_of(Quantity quantity) {
-  if (quantity == Quantity::kPeriod) return 0;
+  if (quantity == Quantity::kPeriod || is_of_picture(quantity)) return 0;
   if (quantity == Quantity::kGroup) return 1;
   return std::nullopt;
 }

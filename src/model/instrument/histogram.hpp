@@ -46,6 +46,16 @@ std::string_view unit_of(Quantity quantity);
 std::string_view axis_name(const Axis& axis);
 std::string_view unit_of(const Axis& axis);
 bool has_axis(const HistogramSpec& spec, Quantity quantity);
+/// Whether it has such an axis or such a cut.
+bool goes_by(const HistogramSpec& spec, Quantity quantity);
+inline bool is_of_picture(Quantity quantity) {
+  return quantity == Quantity::kColumn || quantity == Quantity::kRow;
+}
+bool may_have_vector(Quantity quantity);
+/// Such as `k along [1 -1 0]`, or the name alone.
+std::string with_vector(std::string_view name, const std::vector<double>& vector);
+/// Such as `k along [1 -1 0] from -0.1 to 0.1`.
+std::string cut_in_words(const Axis& cut);
 
 /// Whether an axis may allow for gravity, and whether it does unless told otherwise.
 bool may_have_gravity(Quantity quantity);

@@ -193,6 +193,32 @@ void load_shares(const StrictTable& description, const toml::table& whole, Instr
   spread_workers(unstated, free_workers, instrument.processes);
 }
 
+std::vector<double> load_vector(const StrictTable& table) {
+  return table.has("vector") ? table.numbers("vector", 3, -1e12, 1e12) : std::vector<double>();
+}
+
+std::vector<Axis> load_cuts(const StrictTable& histogram) {
+  std::vector<Axis> cuts;
+  const toml::table& all = histogram.table("where");
+  const StrictTable where(all, quantity_names());
+  for (const std::string_view name : quantity_names()) {
+    if (!where.has(name)) continue;
+    const Quantity quantity = parse_quantity(name).value();
+    Axis& cut = cuts.emplace_back(Axis{quantity, 0, 0, 1, false, has_gravity_by_default(quantity)});
+    std::vector<double> range;
+    if (all[name].is_table()) {
+      const StrictTable keys(where.table(name), {"range", "gravity", "vector"});
+      range = keys.numbers("range", 2, -HUGE_VAL, HUGE_VAL);
+      std::tie(cut.gravity, cut.vector) =
+          std::pair(keys.flag("gravity", cut.gravity), load_vector(keys));
+    } else {
+      range = where.numbers(name, 2, -HUGE_VAL, HUGE_VAL);
+    }
+    std::tie(cut.low, cut.high) = std::pair(range[0], range[1]);
+  }
+  return cuts;
+}
+
 /// `key` holds its quantity.
 Axis load_axis(const Instrument& instrument, const StrictTable& table, std::string_view key) {
   const std::string sensor = table.text("sensor", "");
@@ -215,11 +241,12 @@ Axis load_axis(const Instrument& instrument, const StrictTable& table, std::stri
           table.flag("logarithmic", false),
           table.flag("gravity", has_gravity_by_default(*quantity)),
           sensor,
-          known != nullptr ? known->unit : ""};
+          known != nullptr ? known->unit : "",
+          load_vector(table)};
 }
 
 void load_axes(const Instrument& instrument, const StrictTable& table, HistogramSpec& spec) {
-  constexpr std::array kOneAxis{"axis", "range", "bins", "logarithmic", "gravity"};
+  constexpr std::array kOneAxis{"axis", "range", "bins", "logarithmic", "gravity", "vector"};
   const auto* key = std::ranges::find_if(kOneAxis, [&](const char* one) { return table.has(one); });
   if (key != kOneAxis.end()) {
     if (table.has("axes")) table.fail(*key, fmt::format("'{}' does not go with 'axes'", *key));
@@ -228,7 +255,8 @@ void load_axes(const Instrument& instrument, const StrictTable& table, Histogram
     std::vector<Axis> axes;
     for (const toml::table* entry : table.tables("axes")) {
       axes.push_back(load_axis(
-          instrument, {*entry, {"quantity", "sensor", "range", "bins", "logarithmic", "gravity"}},
+          instrument,
+          {*entry, {"quantity", "sensor", "range", "bins", "logarithmic", "gravity", "vector"}},
           "quantity"));
     }
     if (axes.empty()) table.fail("axes", "'axes' is empty");
@@ -237,11 +265,13 @@ void load_axes(const Instrument& instrument, const StrictTable& table, Histogram
 }
 
 HistogramSpec load_histogram(const Instrument& instrument, const toml::table& entry) {
-  const StrictTable table(entry, {"name", "axis", "range", "bins", "logarithmic", "gravity", "axes",
-                                  "banks", "groups_per_bank", "region", "monitor"});
+  const StrictTable table(
+      entry, {"name", "axis", "range", "bins", "logarithmic", "gravity", "vector", "axes", "where",
+              "banks", "groups_per_bank", "region", "monitor"});
   HistogramSpec spec;
   spec.name = table.name("name");
   load_axes(instrument, table, spec);
+  spec.cuts = load_cuts(table);
   spec.banks = table.texts("banks");
   if (table.has("banks") && spec.banks.empty()) table.fail("banks", "'banks' is empty");
   spec.groups_per_bank = table.count("groups_per_bank", 0, kMaxPixels, 0);

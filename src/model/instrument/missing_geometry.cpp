@@ -30,7 +30,7 @@ bool MissingGeometry::hinders(const Instrument& instrument, const HistogramSpec&
   if (awaits_sensors(spec)) return true;
   // One that is taken although it wraps now is exempt, by `check_time_origin`.
   uint32_t needs = converts_times(spec) && !plainly_wraps(instrument, spec) ? kNeedTimeOrigin : 0U;
-  for (const Axis& axis : spec.axes()) needs |= needs_of(axis);
+  for (const Axis& axis : spec.axes_and_cuts()) needs |= needs_of(axis);
   const auto lacks = [needs](const std::vector<uint32_t>& lacked, uint32_t index) {
     return index < lacked.size() && (lacked[index] & needs) != 0;
   };

@@ -75,16 +75,17 @@ void drive(Instrument& instrument, const Motor& motor, double value) {
 
 bool bears_on(const Instrument& instrument, const Motor& motor, const HistogramSpec& spec) {
   const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
+  const bool is_timed = spec.axis || !spec.cuts.empty();
   if (motor.drives == Drives::kBandStart)
-    return spec.axis && !(monitor && instrument.sources[*monitor].whole_times);
+    return is_timed && !(monitor && instrument.sources[*monitor].whole_times);
   uint32_t needs = 0;
-  for (const Axis& axis : spec.axes()) needs |= needs_of(axis);
+  for (const Axis& axis : spec.axes_and_cuts()) needs |= needs_of(axis);
   if (motor.drives <= Drives::kPhi) return (needs & kNeedUb) != 0;
   if (motor.drives == Drives::kIncidentEnergy) {
     return !monitor &&
            (needs & (kNeedEnergy | kNeedPlace | kNeedInelasticPlace | kNeedPeriodDistance)) != 0;
   }
-  const bool by_path = (needs & kNeedPath) != 0 || (spec.axis && instrument.band);
+  const bool by_path = (needs & kNeedPath) != 0 || (is_timed && instrument.band);
   if ((needs & (kNeedPlace | kNeedDifc)) == 0 && !(motor.drives == Drives::kShift && by_path))
     return false;
   return std::ranges::any_of(banks_of(instrument, spec),

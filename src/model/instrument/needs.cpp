@@ -23,6 +23,8 @@ uint32_t needs_of(const Axis& axis) {
     case Quantity::kTimeOfFlight:
     case Quantity::kRunTime:
     case Quantity::kSensor:
+    case Quantity::kColumn:
+    case Quantity::kRow:
       return 0;
     case Quantity::kWavelength:
     case Quantity::kEnergy:

@@ -184,7 +184,7 @@ bool states_time_origin(const Instrument& instrument) {
 }
 
 bool converts_times(const HistogramSpec& spec) {
-  return std::ranges::any_of(spec.axes(), [](const Axis& axis) {
+  return std::ranges::any_of(spec.axes_and_cuts(), [](const Axis& axis) {
     return (needs_of(axis) & (kNeedPath | kNeedDifc)) != 0;
   });
 }

@@ -38,10 +38,13 @@ enum class Quantity : uint8_t {
   kK,
   kL,
   kGroup,
-  // The rest are of the pulse.
+  // These three are of the pulse.
   kPeriod,
   kRunTime,
   kSensor,
+  // The pixel's, in its bank's picture.
+  kColumn,
+  kRow,
 };
 
 struct Axis {
@@ -55,8 +58,22 @@ struct Axis {
   /// Only for `kSensor`: its name, and the unit that it had when the axis was ordered.
   std::string sensor;
   std::string unit;
+  /// Empty, or the direction that a component of Q goes along instead of its own. See `row_along`.
+  std::vector<double> vector;
   bool operator==(const Axis&) const = default;
-  MSGPACK_DEFINE(quantity, low, high, bins, logarithmic, gravity, sensor, unit)
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(it.quantity, it.low, it.high, it.bins, it.logarithmic,
+                                            it.gravity, it.sensor, it.unit, more...);
+  }
+  /// Without a vector it has the bytes of level 3, which checksums of descriptions go by.
+  void msgpack_pack(auto& packer) const {
+    vector.empty() ? fields(*this).msgpack_pack(packer)
+                   : fields(*this, vector).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    fields(*this, vector).msgpack_unpack(packed);
+  }
 };
 
 /// Without an axis, a detector image: one bin for each pixel, bank after bank, row after row.
@@ -80,10 +97,19 @@ struct HistogramSpec {
   std::vector<std::string> motors;
   /// That of the instrument whose banks and sources it is laid out for. It is filled in likewise.
   uint32_t makeup = 0;
+  /// An event counts only if it is on all of these too. Each has one bin, whose ends may be
+  /// infinite, and they are in the order of their quantities.
+  std::vector<Axis> cuts;
 
   std::vector<Axis> axes() const {
     std::vector<Axis> all = outer_axes.value_or(std::vector<Axis>());
     if (axis) all.push_back(*axis);
+    return all;
+  }
+  /// All that an event's bin depends on.
+  std::vector<Axis> axes_and_cuts() const {
+    std::vector<Axis> all = axes();
+    all.insert(all.end(), cuts.begin(), cuts.end());
     return all;
   }
   /// `all` is not empty.
@@ -93,8 +119,17 @@ struct HistogramSpec {
     outer_axes = std::move(all);
   }
   bool operator==(const HistogramSpec&) const = default;
-  MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor, outer_axes, banks, motors,
-                 makeup)
+
+  static auto fields(auto& it, auto&... more) {
+    return msgpack::type::make_define_array(it.id, it.name, it.axis, it.groups_per_bank, it.region,
+                                            it.monitor, it.outer_axes, it.banks, it.motors,
+                                            it.makeup, more...);
+  }
+  /// As an axis's vector, its cuts are packed only if it has any.
+  void msgpack_pack(auto& packer) const {
+    cuts.empty() ? fields(*this).msgpack_pack(packer) : fields(*this, cuts).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed) { fields(*this, cuts).msgpack_unpack(packed); }
 };
 
 /// Doubles for each pixel of a bank, by position. They are saved once, as the bodies of entries of

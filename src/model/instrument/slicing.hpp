@@ -61,7 +61,7 @@ inline constexpr uint32_t kPassingSheet =
 inline constexpr uint32_t kMaxStoredBins = 1U << 28;
 
 inline bool is_of_pulse(const Axis& axis) {
-  return axis.quantity >= Quantity::kPeriod;
+  return axis.quantity >= Quantity::kPeriod && axis.quantity <= Quantity::kSensor;
 }
 bool has_pulse_axis(const HistogramSpec& spec);
 /// Null if it has none.

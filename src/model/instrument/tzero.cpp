@@ -21,13 +21,13 @@ constexpr double kNegligibleUs = 0.5;
 }  // namespace
 
 bool may_pass_over_calibration(const HistogramSpec& spec) {
-  return spec.monitor.empty() && std::ranges::any_of(spec.axes(), [](const Axis& axis) {
+  return spec.monitor.empty() && std::ranges::any_of(spec.axes_and_cuts(), [](const Axis& axis) {
            return (needs_of(axis) & kNeedPath) != 0 || axis.quantity == Quantity::kQ;
          });
 }
 
 bool passes_over_calibration(const Instrument& instrument, const HistogramSpec& spec) {
-  return std::ranges::any_of(spec.axes(), [&](const Axis& axis) {
+  return std::ranges::any_of(spec.axes_and_cuts(), [&](const Axis& axis) {
     return (needs_of(axis) & kNeedPath) != 0 ||
            (axis.quantity == Quantity::kQ && instrument.energy);
   });

@@ -23,12 +23,48 @@ constexpr double kMaxEdge = 1e12;
 /// Narrower bins, relative to their edges, could come out empty or out of order by rounding.
 constexpr double kMinRelativeWidth = 1e-8;
 
-Cause check_axis(const Axis& axis) {
-  if (axis.quantity > Quantity::kSensor) return "its quantity is unknown";
+constexpr double kMaxVectorPart = 1e6;
+
+Cause check_vector(const Axis& axis) {
+  if (axis.vector.empty()) return std::nullopt;
+  if (!may_have_vector(axis.quantity)) {
+    return fmt::format("a 'vector' goes with h, k, l, q_lab_x, q_lab_y or q_lab_z, and not with {}",
+                       quantity_name(axis.quantity));
+  }
+  const auto is_modest = [](double part) { return std::abs(part) <= kMaxVectorPart; };
+  const auto has_length = [](double part) { return std::abs(part) >= 1 / kMaxVectorPart; };
+  if (axis.vector.size() == 3 && std::ranges::all_of(axis.vector, is_modest) &&
+      std::ranges::any_of(axis.vector, has_length))
+    return std::nullopt;
+  return "a 'vector' is three numbers of up to a million, and not all 0";
+}
+
+/// What holds for both an axis and a cut.
+Cause check_quantity(const Axis& axis) {
+  if (axis.quantity > Quantity::kRow) return "its quantity is unknown";
   if ((axis.quantity == Quantity::kSensor) == axis.sensor.empty())
     return "an axis has either a 'quantity', or the name of a 'sensor'";
   if (axis.gravity && !may_have_gravity(axis.quantity))
     return fmt::format("'gravity' does not apply to {}", quantity_name(axis.quantity));
+  return check_vector(axis);
+}
+
+Cause check_cuts(const HistogramSpec& spec) {
+  if (spec.cuts.size() > kMaxCuts) return fmt::format("'where' has at most {} ranges", kMaxCuts);
+  for (const Axis& cut : spec.cuts) {
+    if (is_of_pulse(cut)) {
+      return fmt::format("'where' takes no {}, which is of the pulse; give it an axis with one bin",
+                         quantity_name(cut.quantity));
+    }
+    if (const Cause cause = check_quantity(cut)) return "in 'where', " + *cause;
+    if (!(cut.low < cut.high) || cut.bins != 1 || cut.logarithmic)
+      return fmt::format("in 'where', the range must rise: {}", cut_in_words(cut));
+  }
+  return std::nullopt;
+}
+
+Cause check_axis(const Axis& axis) {
+  if (Cause cause = check_quantity(axis)) return cause;
   if (axis.bins == 0 || axis.bins > kMaxAxisBins) {
     return fmt::format("an axis has 1 to {} bins, not {}", kMaxAxisBins, axis.bins);
   }
@@ -48,7 +84,8 @@ Cause check_axis(const Axis& axis) {
 
 Cause check_monitor(const Instrument& instrument, const HistogramSpec& spec) {
   const auto suits = [](const Axis& axis) {
-    return (needs_of(axis) & ~(kNeedPath | kNeedPeriodDistance)) == 0;
+    return (needs_of(axis) & ~(kNeedPath | kNeedPeriodDistance)) == 0 &&
+           !is_of_picture(axis.quantity);
   };
   const std::string& name = spec.monitor;
   std::vector<std::string_view> monitors;
@@ -56,7 +93,7 @@ Cause check_monitor(const Instrument& instrument, const HistogramSpec& spec) {
     if (!source.is_monitor()) continue;
     monitors.push_back(source.name);
     if (source.name != name) continue;
-    if (std::ranges::all_of(spec.axes(), suits)) return {};
+    if (std::ranges::all_of(spec.axes_and_cuts(), suits)) return {};
     return "a monitor's axis is 'tof' or 'wavelength', 'energy', or of the pulse";
   }
   return fmt::format("there is no monitor {:?}; {}", name.substr(0, kMaxNameLength),
@@ -162,6 +199,7 @@ Cause check_binning(const Instrument& instrument, const HistogramSpec& spec) {
   const char* const kinds = spec.banks.empty() ? "groups" : "banks";
   if (selections > 1)
     return fmt::format("it can have only one of {}, a region and a monitor", kinds);
+  if (Cause cause = check_cuts(spec)) return cause;
   if (!spec.axis) {
     if (selections == 0 && !spec.outer_axes) return std::nullopt;
     return fmt::format("with {}, a region or a monitor it needs an axis", kinds);
@@ -211,13 +249,24 @@ Cause check_ranges(const Instrument& instrument, std::span<const PixelRange> ran
   return std::nullopt;
 }
 
+Cause check_level_for(const HistogramSpec& spec, Level level) {
+  const auto is_new = [](const Axis& axis) {
+    return is_of_picture(axis.quantity) || !axis.vector.empty();
+  };
+  if (level >= kLevel4 || (spec.cuts.empty() && std::ranges::none_of(spec.axes(), is_new)))
+    return std::nullopt;
+  return about(spec, fmt::format("'where', 'vector', 'column' and 'row' need format level {}; run "
+                                 "`halvard level --raise`",
+                                 kLevel4));
+}
+
 Cause check_histogram_form(const Instrument& instrument, const HistogramSpec& spec) {
   if (Cause cause = check_name(spec.name)) return "histogram: " + *cause;
   return about(spec, check_binning(instrument, spec));
 }
 
 Cause check_histogram_geometry(const Instrument& instrument, const HistogramSpec& spec) {
-  for (const Axis& axis : spec.axes()) {
+  for (const Axis& axis : spec.axes_and_cuts()) {
     if (const Cause cause = check_geometry(instrument, spec, axis)) return about(spec, cause);
   }
   return std::nullopt;

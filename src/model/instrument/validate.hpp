@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "base/levels.hpp"
 #include "model/instrument/instrument.hpp"
 
 namespace halvard {
@@ -15,6 +16,7 @@ inline constexpr uint32_t kMaxSources = 256;
 inline constexpr uint32_t kMaxSensors = 1024;
 inline constexpr uint32_t kMaxHistograms = 32;
 inline constexpr uint32_t kMaxAxes = 3;
+inline constexpr uint32_t kMaxCuts = 8;
 inline constexpr uint32_t kMaxAxisBins = 1U << 20;
 inline constexpr uint32_t kMaxHistogramBins = 1U << 24;
 /// Over all of an instrument's histograms, and over all the binnings that one run has had. A run's
@@ -31,6 +33,8 @@ std::vector<uint32_t> banks_of(const Instrument& instrument, const HistogramSpec
 /// Ranges may overlap, come in any order and span gaps, but each must hold at least one pixel.
 [[nodiscard]] std::optional<std::string> check_ranges(const Instrument& instrument,
                                                       std::span<const PixelRange> ranges);
+/// Whether a cluster at that format level can count it.
+[[nodiscard]] std::optional<std::string> check_level_for(const HistogramSpec& spec, Level level);
 /// The part of `check_histogram` that no revision of the description can change.
 [[nodiscard]] std::optional<std::string> check_histogram_form(const Instrument& instrument,
                                                               const HistogramSpec& spec);

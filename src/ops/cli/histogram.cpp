@@ -22,6 +22,7 @@ struct HistogramOptions {
   std::optional<bool> logarithmic;
   std::optional<bool> gravity;
   std::vector<std::string> axes;
+  std::vector<std::string> cuts;
   std::vector<std::string> banks;
   std::optional<uint32_t> groups_per_bank;
   std::optional<std::string> monitor;
@@ -47,6 +48,19 @@ json find(Call& call, const std::string& name) {
   return nullptr;
 }
 
+/// Returns whether it is one of the words that both an axis and a cut may have.
+bool take_axis_word(const std::string& word, json& keys) {
+  if (word == "gravity" || word == "no-gravity") {
+    keys["gravity"] = word == "gravity";
+  } else if (constexpr std::string_view kVector = "vector="; word.starts_with(kVector)) {
+    keys["vector"] = json::parse("[" + word.substr(kVector.size()) + "]", nullptr, false);
+    if (!keys["vector"].is_array()) throw Error("'{}' is not such as vector=1,1,0", word);
+  } else {
+    return false;
+  }
+  return true;
+}
+
 json axis_from(const std::string& text) {
   const std::vector<std::string> words = CLI::detail::split(text, ':');
   json axis{{"quantity", words.front()}};
@@ -54,16 +68,16 @@ json axis_from(const std::string& text) {
     axis = {{"sensor", words.front().substr(kSensor.size())}};
   std::vector<json> numbers;
   for (const std::string& word : std::span(words).subspan(1)) {
+    if (take_axis_word(word, axis)) continue;
     if (word == "log") {
       axis["logarithmic"] = true;
-    } else if (word == "gravity" || word == "no-gravity") {
-      axis["gravity"] = word == "gravity";
     } else if (const auto whole = parse_number<uint64_t>(word)) {
       numbers.emplace_back(*whole);
     } else if (const auto number = parse_number<double>(word); number && std::isfinite(*number)) {
       numbers.emplace_back(*number);
     } else {
-      throw Error("in the axis '{}', '{}' is not a number, log, gravity or no-gravity", text, word);
+      throw Error("in the axis '{}', '{}' is not a number, log, gravity or no-gravity, or a vector",
+                  text, word);
     }
   }
   if (numbers.size() != 1 && numbers.size() != 3)
@@ -77,6 +91,7 @@ json axis_from(const std::string& text) {
 void change_axis(json& axis, const json& given) {
   const json old_quantity = axis.is_object() ? axis.value("quantity", json()) : json();
   axis.update(given);
+  if (given.contains("quantity")) axis.erase("vector");
   if (axis["quantity"] != "period" && axis["quantity"] != "group") return;
   for (const char* key : {"low", "high", "logarithmic"}) {
     if (axis["quantity"] != old_quantity && !given.contains(key)) axis.erase(key);
@@ -111,6 +126,10 @@ json with_binning(const HistogramOptions& options, json body) {
     axes = json::array();
     for (const std::string& text : options.axes) axes.push_back(axis_from(text));
     body.erase("axis");
+  }
+  if (!options.cuts.empty()) body["where"] = json::object();
+  for (const std::string& text : options.cuts) {
+    if (text != "none") body["where"].update(json::object_t{cut_from(text)});
   }
   if (!options.banks.empty()) body["banks"] = options.banks;
   if (options.groups_per_bank) body["groups_per_bank"] = *options.groups_per_bank;
@@ -157,11 +176,15 @@ void remove(Call& call, const HistogramOptions& options) {
   call.print(reply, fmt::format("{} ends before {}", options.name, pulse_of(reply)));
 }
 
+std::string along_text(const json& axis) {
+  return axis.contains("vector") ? " along " + axis["vector"].dump() : "";
+}
+
 std::string axis_text(const json& axis) {
   const std::string unit = axis["unit"];
-  return fmt::format(" x {} {} bins of {} from {} to {}{}{}", axis["bins"].dump(),
+  return fmt::format(" x {} {} bins of {}{} from {} to {}{}{}", axis["bins"].dump(),
                      axis["logarithmic"] == true ? "log" : "linear",
-                     axis.value("sensor", axis["quantity"].get<std::string>()),
+                     axis.value("sensor", axis["quantity"].get<std::string>()), along_text(axis),
                      axis["low"].get<double>(), axis["high"].get<double>(),
                      unit.empty() ? "" : " " + unit,
                      axis.value("gravity", false) ? " with gravity" : "");
@@ -176,6 +199,9 @@ void list(Call& call) {
     std::string shape = last.is_null() ? "detector image" : histogram["groups"].dump();
     for (const json& axis : histogram["axes"]) shape += axis_text(axis);
     if (!last.is_null() && histogram["axes"].is_null()) shape += axis_text(last);
+    const json where = histogram.value("where", json::object());
+    for (const auto& [name, cut] : where.items())
+      shape += fmt::format(", where {}{} is in {}", name, along_text(cut), cut["range"].dump());
     lines.push_back(fmt::format("{:<20} {}", histogram["name"].get<std::string>(), shape));
   }
   const PendingChanges pending = pending_changes(state, "histogram");
@@ -228,7 +254,7 @@ void add_binning_options(CLI::App& verb, HistogramOptions& options) {
       "Allow for the neutron's fall (default: only for qx, qy and qz)");
   verb.add_option("--axis", options.axes,
                   "Instead of those, for each of up to three axes. QUANTITY may be sensor=NAME")
-      ->type_name("QUANTITY:LOW:HIGH:BINS[:log][:gravity]")
+      ->type_name("QUANTITY:LOW:HIGH:BINS[:log][:gravity][:vector=X,Y,Z]")
       ->allow_extra_args(false);
   verb.add_option("--banks", options.banks, "Count only these, such as left,right")
       ->delimiter(',')
@@ -257,6 +283,9 @@ Action define_histogram(CLI::App& command) {
   }
   for (CLI::App* verb : {&adding, &rebinning}) {
     add_binning_options(*verb, *options);
+    verb->add_option("--where", options->cuts, "Count only the events in this range, or `none`")
+        ->type_name("QUANTITY=LOW:HIGH[:vector=X,Y,Z]")
+        ->allow_extra_args(false);
     verb->add_flag("--backfill", options->backfill, "Also fill it from the start of the run");
   }
   saving.add_option("--run", options->run, "The run (default: the newest)");
@@ -278,6 +307,30 @@ const Subcommand kHistogram("histogram", "Add, rebin, remove and save histograms
                             define_histogram);
 
 }  // namespace
+
+json range_from(const std::string& text) {
+  const size_t colon = text.find(':');
+  json range = json::array();
+  for (const std::string& word : {text.substr(0, colon), text.substr(colon + 1)}) {
+    const std::optional<double> number = parse_number<double>(word);
+    if (colon == std::string::npos || !(word.empty() || (number && std::isfinite(*number))))
+      throw Error("'{}' is not a range such as 10:20, 10: or :20", text);
+    range.push_back(number ? json(*number) : json());
+  }
+  return range;
+}
+
+std::pair<std::string, json> cut_from(const std::string& text) {
+  const size_t sign = text.find('=');
+  const std::vector<std::string> words = CLI::detail::split(text.substr(sign + 1) + ":", ':');
+  if (sign == std::string::npos || words.size() < 2) throw Error("'{}' is not NAME=LOW:HIGH", text);
+  json cut{{"range", range_from(words[0] + ":" + words[1])}};
+  for (const std::string& word : std::span(words).subspan(2)) {
+    if (!take_axis_word(word, cut))
+      throw Error("in '{}', '{}' is not gravity, no-gravity or a vector", text, word);
+  }
+  return {text.substr(0, sign), cut};
+}
 
 std::function<json()> binning_options(CLI::App& command) {
   const auto options = std::make_shared<HistogramOptions>();

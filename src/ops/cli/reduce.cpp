@@ -3,6 +3,7 @@
 
 #include "base/parse_number.hpp"
 #include "model/instrument/geometry.hpp"
+#include "model/instrument/histogram.hpp"
 #include "ops/cli/progress_bar.hpp"
 #include "ops/cli/shared_options.hpp"
 
@@ -28,19 +29,6 @@ struct ReduceOptions {
   bool remove = false;
   bool no_wait = false;
 };
-
-/// `LOW:HIGH`, of which either may be left out.
-json range_from(const std::string& text) {
-  const size_t colon = text.find(':');
-  json range = json::array();
-  for (const std::string& word : {text.substr(0, colon), text.substr(colon + 1)}) {
-    const std::optional<double> number = parse_number<double>(word);
-    if (colon == std::string::npos || !(word.empty() || (number && std::isfinite(*number))))
-      throw Error("'{}' is not a range such as 10:20, 10: or :20", text);
-    range.push_back(number ? json(*number) : json());
-  }
-  return range;
-}
 
 std::pair<std::string, std::string> name_and_value(const std::string& text, const char* form) {
   const size_t sign = text.find('=');
@@ -86,9 +74,14 @@ json order_from(ReduceOptions& options, const cluster::Cluster& cluster) {
   body["parts"] = parts_from(options, cluster, body.value("banks", json()));
   if (!options.seconds.empty()) body["seconds"] = range_from(options.seconds);
   for (const std::string& text : options.sensors) {
-    const auto [sensor, range] = name_and_value(text, "SENSOR=LOW:HIGH");
-    if (body["sensors"].contains(sensor)) throw Error("'{}' is given two ranges", sensor);
-    body["sensors"][sensor] = range_from(range);
+    const auto [name, range] = name_and_value(text, "SENSOR=LOW:HIGH");
+    // A sensor may have a quantity's name.
+    const bool is_cut =
+        parse_quantity(name) &&
+        !options.call.api->get(fmt::format("/runs/{}", options.run))["sensors"].contains(name);
+    json& ranges = body[is_cut ? "where" : "sensors"];
+    if (ranges.contains(name)) throw Error("'{}' is given two ranges", name);
+    ranges[name] = is_cut ? cut_from(text).second : range_from(range);
   }
   return body;
 }
@@ -173,8 +166,10 @@ Action define_reduce(CLI::App& command) {
       ->allow_extra_args(false);
   command.add_option("--seconds", options->seconds, "Only the pulses of this time in the run")
       ->type_name("FROM:TO");
-  command.add_option("--where", options->sensors, "Only those at which a sensor was in this range")
-      ->type_name("SENSOR=LOW:HIGH")
+  command
+      .add_option("--where", options->sensors,
+                  "Only while a sensor, or where a quantity, is in this range")
+      ->type_name("NAME=LOW:HIGH")
       ->allow_extra_args(false);
   command.add_flag("--replace", options->replace, "Take the place of a reduction with this name");
   command.add_flag("--remove", options->remove, "Only remove that one, or cancel it");

@@ -27,6 +27,7 @@
 #include "model/instrument/reach.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/strict_table.hpp"
+#include "model/instrument/validate.hpp"
 #include "ops/supervisor/dropped_hosts.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
 #include "ops/supervisor/guessing.hpp"
@@ -180,9 +181,13 @@ void check_new_instruments(const Cluster& cluster, const toml::table& facility) 
   for (const toml::node& node : *facility["instrument"].as_array()) {
     const toml::table& table = *node.as_table();
     if (keeps_description(cluster.data, table["name"].value_or(""))) continue;
-    auto cause = check_new_description(load_instrument(table).under(0));
-    if (const Level level = read_level(cluster.data).level; !cause && level != 0)
+    const Instrument first = load_instrument(table).under(0);
+    auto cause = check_new_description(first);
+    if (const Level level = read_level(cluster.data).level; !cause && level != 0) {
       cause = check_level_for(parts_of(table), level);
+      for (const HistogramSpec& spec : first.settings.histograms)
+        cause = cause ? cause : check_level_for(spec, level);
+    }
     if (cause && !has_data(cluster, table)) throw Error("{}", *cause);
   }
 }

@@ -2,7 +2,7 @@
 
 // Reduced curves. docs/reference/curves.md gives the meaning of each field.
 
-#include "model/instrument/settings.hpp"
+#include "model/instrument/histogram.hpp"
 #include "serve/api/fields.hpp"
 
 namespace halvard::gateway {
@@ -65,10 +65,12 @@ struct CurveAxis {
   bool logarithmic = false;
   /// They rise.
   std::vector<double> edges;
+  /// As in an `Axis`.
+  std::vector<double> vector;
 
   size_t cells() const { return edges.size() - 1; }
   /// Whether its bins are whole numbers, each of which is its bin's lower edge.
-  bool is_numbered() const { return quantity == Quantity::kGroup || quantity == Quantity::kPeriod; }
+  bool is_numbered() const { return first_number_of(quantity).has_value(); }
   double centre(size_t cell) const;
   double width(size_t cell) const { return edges[cell + 1] - edges[cell]; }
 };

@@ -376,19 +376,27 @@ Json describe(const Instrument& instrument, const HistogramSpec& spec) {
     if (!axis.sensor.empty()) axes.back()["sensor"] = axis.sensor;
     if (axis.gravity || has_gravity_by_default(axis.quantity))
       axes.back()["gravity"] = axis.gravity;
+    if (!axis.vector.empty()) axes.back()["vector"] = axis.vector;
   }
   uint64_t region_pixels = 0;
   for (const PixelRange& range : spec.region) region_pixels += 1ULL + range.last - range.first;
-  return json_object({{"id", spec.id},
-                      {"name", spec.name},
-                      {"makeup", spec.makeup},
-                      {"groups", shape_of(instrument, spec).groups},
-                      {"groups_per_bank", spec.groups_per_bank},
-                      {"monitor", spec.monitor.empty() ? Json() : Json(spec.monitor)},
-                      {"region_pixels", region_pixels},
-                      {"banks", spec.banks},
-                      {"axis", axes.empty() ? Json() : axes.back()},
-                      {"axes", spec.outer_axes ? axes : Json()}});
+  Json json = json_object({{"id", spec.id},
+                           {"name", spec.name},
+                           {"makeup", spec.makeup},
+                           {"groups", shape_of(instrument, spec).groups},
+                           {"groups_per_bank", spec.groups_per_bank},
+                           {"monitor", spec.monitor.empty() ? Json() : Json(spec.monitor)},
+                           {"region_pixels", region_pixels},
+                           {"banks", spec.banks},
+                           {"axis", axes.empty() ? Json() : axes.back()},
+                           {"axes", spec.outer_axes ? axes : Json()}});
+  for (const Axis& cut : spec.cuts) {
+    Json& its = json["where"][std::string(axis_name(cut))] = {{"range", {cut.low, cut.high}},
+                                                              {"unit", unit_of(cut)}};
+    if (cut.gravity || has_gravity_by_default(cut.quantity)) its["gravity"] = cut.gravity;
+    if (!cut.vector.empty()) its["vector"] = cut.vector;
+  }
+  return json;
 }
 
 Json describe(const Instrument& instrument, const Exposure& exposure) {

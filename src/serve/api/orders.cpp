@@ -24,7 +24,7 @@ using Kind = Command::Kind;
 struct Form {
   std::string_view name;
   Kind kind;
-  std::array<std::string_view, 9> keys;
+  std::array<std::string_view, 10> keys;
 };
 
 constexpr std::array kForms{
@@ -34,8 +34,8 @@ constexpr std::array kForms{
     Form{"resume_run", Kind::kResumeRun, {"run"}},
     Form{"set_histogram",
          Kind::kSetHistogram,
-         {"name", "axis", "axes", "banks", "groups_per_bank", "monitor", "region", "backfill",
-          "if_version"}},
+         {"name", "axis", "axes", "where", "banks", "groups_per_bank", "monitor", "region",
+          "backfill", "if_version"}},
     Form{"remove_histogram", Kind::kRemoveHistogram, {"name", "if_version"}},
     Form{"set_mask", Kind::kSetMask, {"mask", "shapes", "if_version"}},
     Form{"set_veto_mask", Kind::kSetVetoMask, {"veto_mask", "if_version"}},
@@ -57,10 +57,47 @@ const Form& form_of(const Json& json) {
   throw Refusal(Status::kBadRequest, "there is no command '{}'; {}", name, suggest(name, names));
 }
 
+std::vector<double> parse_vector(const Fields& fields) {
+  std::vector<double> parts;
+  if (const Json* const list = fields.find("vector")) {
+    for (const Json& part : list_of(*list, "vector", 3, 3))
+      parts.push_back(value_as<double>(part, "vector"));
+  }
+  return parts;
+}
+
+void check_unit(const Fields& fields, Quantity quantity) {
+  const std::string unit(unit_of(quantity));
+  if (fields.get("unit", unit) == unit) return;
+  throw Refusal(Status::kBadRequest, "the unit of {} is {}", quantity_name(quantity),
+                unit.empty() ? "none" : unit);
+}
+
+std::vector<Axis> parse_cuts(const Json& json) {
+  const Fields where(json, "'where'", quantity_names());
+  std::vector<Axis> cuts;
+  for (const std::string_view name : quantity_names()) {
+    const Json* const given = where.find(std::string(name).c_str());
+    if (given == nullptr) continue;
+    const Json keys = given->is_object() ? *given : Json{{"range", *given}};
+    const Fields fields(keys, "a range of 'where'", {"range", "unit", "gravity", "vector"});
+    const Quantity quantity = parse_quantity(name).value();
+    check_unit(fields, quantity);
+    const ValueRange range = parse_value_range(fields.require("range"), name);
+    cuts.push_back({.quantity = quantity,
+                    .low = range.low,
+                    .high = range.high,
+                    .bins = 1,
+                    .gravity = fields.get("gravity", has_gravity_by_default(quantity)),
+                    .vector = parse_vector(fields)});
+  }
+  return cuts;
+}
+
 Axis parse_axis(const Json& json) {
   const Fields fields(
       json, "an axis",
-      {"quantity", "sensor", "unit", "low", "high", "bins", "logarithmic", "gravity"});
+      {"quantity", "sensor", "unit", "low", "high", "bins", "logarithmic", "gravity", "vector"});
   const auto sensor = fields.get<std::string>("sensor", "");
   const std::optional<Quantity> quantity =
       parse_quantity(sensor.empty() ? fields.get<std::string>("quantity")
@@ -69,15 +106,12 @@ Axis parse_axis(const Json& json) {
     throw Refusal(Status::kBadRequest, "'quantity' must be {}",
                   fmt::to_string(fmt::join(quantity_names(), ", ")));
   }
-  const std::string unit(unit_of(*quantity));
-  if (sensor.empty() && fields.get("unit", unit) != unit) {
-    throw Refusal(Status::kBadRequest, "the unit of {} is {}", quantity_name(*quantity),
-                  unit.empty() ? "none" : unit);
-  }
+  if (sensor.empty()) check_unit(fields, *quantity);
   Axis axis{.quantity = *quantity,
             .logarithmic = fields.get("logarithmic", false),
             .gravity = fields.get("gravity", has_gravity_by_default(*quantity)),
-            .sensor = sensor};
+            .sensor = sensor,
+            .vector = parse_vector(fields)};
   if (!sensor.empty()) axis.unit = fields.get<std::string>("unit", "");
   const std::optional<double> first = first_number_of(*quantity);
   axis.low = first ? fields.get("low", *first) : fields.get<double>("low");
@@ -109,6 +143,9 @@ HistogramSpec parse_binning(const Instrument& instrument, const Fields& fields) 
     spec.region = pixels_in(instrument, parse_shape(instrument, *region));
     if (spec.region.empty()) throw Refusal(Status::kBadRequest, "the region holds no pixel");
   }
+  if (const Json* where = fields.find("where")) spec.cuts = parse_cuts(*where);
+  if (const auto cause = check_level_for(spec, known_level()))
+    throw Refusal(Status::kConflict, "{}", *cause);
   return spec;
 }
 

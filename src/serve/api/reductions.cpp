@@ -75,8 +75,8 @@ ReductionCommand parse_reduction(const Instrument& instrument, PulseRange pulses
     return {Fields(json, "a removal", {"id", "remove"}).get<HistogramId>("remove")};
   const Fields fields(
       json, "a reduction",
-      {"id", "replaces", "name", "axis", "axes", "banks", "groups_per_bank", "monitor", "region",
-       "mask", "shapes", "veto_mask", "parts", "seconds", "sensors"});
+      {"id", "replaces", "name", "axis", "axes", "where", "banks", "groups_per_bank", "monitor",
+       "region", "mask", "shapes", "veto_mask", "parts", "seconds", "sensors"});
   ReductionOrder order{.pulses = pulses,
                        .histogram = parse_binning(instrument, fields),
                        .veto_mask = fields.maybe<uint32_t>("veto_mask")};

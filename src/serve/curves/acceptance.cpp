@@ -91,6 +91,7 @@ Acceptance::Acceptance(const Instrument& described, const HistogramSpec& spec, c
     if (is_told) width = told;
   }
   LastingTables tables(described);
+  for (const Axis& cut : spec.cuts) cuts_.push_back({{described, SourceSpec(), cut, 0, tables}});
   std::vector<Axis> axes = spec.axes();
   size_t size = bins();
   const auto take_last_axis = [&](uint32_t first, uint32_t count, uint32_t step) -> size_t {
@@ -134,7 +135,8 @@ void Acceptance::add_pixels(const HistogramSpec& spec, const Tile& tile,
       if (holds_id(mask, ids[at]) || !(region.empty() || holds_id(region, ids[at]))) continue;
       const uint32_t line = tile.is_map ? 0 : group_of(*described_, spec, number, at) - first_group;
       if (line >= tile.height) continue;
-      block.push_back({geometry.at(at), solid_angles.of(at), line / tile.step_y});
+      block.push_back(
+          {geometry.at(at), solid_angles.of(at), line / tile.step_y, bank.grid().cell_of(at)});
       check_size_of_pixel(bank, ids[at], block.back().solid_angle);
       if (block.size() == events::kBlockEvents) add(std::exchange(block, {}));
     }
@@ -247,6 +249,15 @@ std::optional<double> Acceptance::monitor_wraps_from() const {
   return told_after(*monitor_path_m_).max;
 }
 
+void Acceptance::find_values(const AxisKernel& kernel, std::span<const Pixel> pixels) {
+  const Quantity quantity = kernel.axis.quantity;
+  // The kernel gives a whole block's angles more quickly.
+  if (!is_of_pixel(kernel.axis) || quantity == Quantity::kTwoTheta)
+    return kernel.find_values(*columns_);
+  for (size_t at = 0; at < pixels.size(); ++at)
+    columns_->values[at] = value_of_pixel(quantity, pixels[at].geometry, pixels[at].in_bank);
+}
+
 void Acceptance::move_to(double wavelength, std::span<const Pixel> pixels) {
   EventColumns& columns = *columns_;
   columns.begin(pixels.size());
@@ -257,15 +268,19 @@ void Acceptance::move_to(double wavelength, std::span<const Pixel> pixels) {
     columns.flight_ns[at] =
         slowness_of(within) * columns.path_m[at] + described_->emission_delay_ns();
   }
+  for (Cut& cut : cuts_) {
+    find_values(cut.kernel, pixels);
+    cut.from.swap(cut.to);
+    cut.from.resize(pixels.size());
+    cut.to.assign(columns.values.begin(), columns.values.begin() + std::ssize(pixels));
+  }
   for (Side& side : sides_) {
-    const bool by_group = side.kernel.axis.quantity == Quantity::kGroup;
-    if (!by_group) side.kernel.find_values(columns);
+    find_values(side.kernel, pixels);
     side.from.swap(side.to);
     side.from.resize(pixels.size());
     side.to.resize(pixels.size());
     for (size_t at = 0; at < pixels.size(); ++at) {
-      const double bin =
-          side.kernel.place_of(by_group ? pixels[at].geometry.group : columns.values[at]);
+      const double bin = side.kernel.place_of(columns.values[at]);
       side.to[at] = (bin - side.first_bin) / side.bins_in_cell;
       if (std::abs(side.to[at] - side.from[at]) < kShortestWay) side.from[at] = side.to[at];
     }
@@ -279,6 +294,15 @@ void Acceptance::spread(const Pixel& pixel, size_t at, size_t bin) {
   const double start = (reached_[at] - middles_[bin]) / widths_[bin] - length;
   double done = 0;
   double last = 1;
+  for (const Cut& cut : cuts_) {
+    const double from = cut.from[at];
+    const double way = cut.to[at] - from;
+    if (!std::isfinite(way) || (way == 0 && !cut.kernel.holds(from))) return;
+    if (way == 0) continue;
+    const auto [enters, leaves] =
+        std::minmax({(cut.kernel.axis.low - from) / way, (cut.kernel.axis.high - from) / way});
+    std::tie(done, last) = std::pair(std::max(done, enters), std::min(last, leaves));
+  }
   for (const Side& side : sides_) {
     const double from = side.from[at];
     const double way = side.to[at] - from;

@@ -38,6 +38,7 @@ class Acceptance {
     double solid_angle = 0;
     /// Where the tile's rows are groups of pixels, its own.
     uint32_t row = 0;
+    PixelGrid::Cell in_bank;
   };
 
   /// `tile` is a map, or of a histogram with one axis. `described` outlives the calls of `add`.
@@ -80,6 +81,13 @@ class Acceptance {
     std::vector<double> to;
   };
 
+  /// Its places are its own values, since its range may have no end.
+  struct Cut {
+    AxisKernel kernel;
+    std::vector<double> from;
+    std::vector<double> to;
+  };
+
   /// The wavelengths that the band can tell after that path.
   std::ranges::minmax_result<double> told_after(double path_m) const;
   size_t bins() const { return edges_.size() - 1; }
@@ -90,6 +98,8 @@ class Acceptance {
   };
   std::vector<Bend> bends_of(std::span<const uint64_t> counts) const;
   double roughness_at(size_t bin, std::span<const Bend> bends, double counts) const;
+  /// Puts them in the columns' `values`.
+  void find_values(const AxisKernel& kernel, std::span<const Pixel> pixels);
   void move_to(double wavelength, std::span<const Pixel> pixels);
   /// Shares the pixel's last step, which is in that bin, among the cells.
   void spread(const Pixel& pixel, size_t at, size_t bin);
@@ -105,6 +115,7 @@ class Acceptance {
   /// The middles of those parts, or NaN where it counts none.
   std::vector<double> middles_;
   std::vector<Side> sides_;
+  std::vector<Cut> cuts_;
   /// They are 0 for an axis of the pulse.
   size_t row_stride_ = 0;
   size_t column_stride_ = 0;

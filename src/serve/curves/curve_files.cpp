@@ -67,6 +67,7 @@ Bytes encode_curve(const Curve& curve, bool coarse, uint64_t seq) {
                               {"unit", axis.unit},
                               {"logarithmic", axis.logarithmic},
                               {"cells", axis.cells()}});
+    if (!axis.vector.empty()) header["axes"].back()["vector"] = axis.vector;
     parts.push_back(pack(axis.edges));
   }
   if (!curve.resolution.empty()) parts.push_back(pack(curve.resolution));
@@ -78,7 +79,7 @@ std::string curve_as_csv(const Curve& curve) {
   std::string text;
   for (const CurveAxis& axis : curve.axes) {
     for (const char* end : {" from", " to"})
-      text += csv_text(in_unit(axis.name + end, axis.unit)) + ",";
+      text += csv_text(in_unit(with_vector(axis.name, axis.vector) + end, axis.unit)) + ",";
   }
   text += csv_text(in_unit("value", curve.unit)) + ",error";
   const bool has_widths = !curve.resolution.empty();

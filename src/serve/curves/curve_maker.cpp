@@ -65,6 +65,7 @@ void check_size(const Instrument& first, const Ingredients& all) {
 CurveAxis curve_axis(const Axis& axis, uint32_t first, uint32_t count, uint32_t step) {
   CurveAxis made{axis.quantity, std::string(axis_name(axis)), std::string(unit_of(axis)),
                  axis.logarithmic};
+  made.vector = axis.vector;
   const std::vector<double> edges = bin_edges(axis);
   for (uint32_t bin = first; bin < first + count; bin += step) made.edges.push_back(edges[bin]);
   made.edges.push_back(edges[first + count]);
@@ -137,7 +138,7 @@ class CurveMaker {
 
   /// A slice has been divided by its own exposure.
   static bool has_width(const CurveAxis& axis) {
-    return axis.quantity != Quantity::kGroup && !is_of_pulse({axis.quantity});
+    return !axis.is_numbered() && !is_of_pulse({axis.quantity});
   }
 
   /// By those of the axes that the curve ends up with, which are those that its unit names.

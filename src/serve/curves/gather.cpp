@@ -158,7 +158,7 @@ class Gatherer {
     const Summed* const summed = find(view);
     if (summed == nullptr) return {};
     const std::vector<Axis> axes = summed->spec.axes();
-    if (summed->spec.monitor.empty() || axes.size() != 1 ||
+    if (summed->spec.monitor.empty() || axes.size() != 1 || !summed->spec.cuts.empty() ||
         axes[0].quantity != Quantity::kWavelength)
       throw Refusal(Status::kBadRequest, "'{}' must count a monitor by wavelength alone",
                     view.histogram);
@@ -317,12 +317,18 @@ class Gatherer {
             whose(other), what, whose(first)};
   }
 
+  static void check_cuts(const Counted& first, const Counted& other) {
+    if (other.spec.cuts != first.spec.cuts) throw unlike(first, other, "another 'where'");
+  }
+
   void check_alike(const Counted& first, const Counted& other) const {
+    check_cuts(first, other);
     if (other.spec.axes() != first.spec.axes()) throw unlike(first, other, "other bins");
     check_pixels(first, other);
   }
 
   void check_reference(const Counted& sample, const Counted& reference) const {
+    check_cuts(sample, reference);
     // One with only the last axis does for every row.
     if (const std::vector<Axis> axes = reference.spec.axes();
         axes != sample.spec.axes() && axes != std::vector{sample.spec.axis.value()}) {
@@ -343,11 +349,13 @@ class Gatherer {
       return false;
     }
     if (beside.spec.axes() != sample.spec.axes()) throw unlike(sample, beside, "other bins");
+    check_cuts(sample, beside);
     const auto goes_by_pixel = [](const Axis& axis) {
-      return (needs_of(axis) & (kNeedPlace | kNeedDifc | kNeedGroups)) != 0;
+      return is_of_picture(axis.quantity) ||
+             (needs_of(axis) & (kNeedPlace | kNeedDifc | kNeedGroups)) != 0;
     };
     if (!takes_all_groups(sample.tile) || !takes_all_groups(beside.tile) ||
-        std::ranges::any_of(sample.spec.axes(), goes_by_pixel)) {
+        std::ranges::any_of(sample.spec.axes_and_cuts(), goes_by_pixel)) {
       throw Refusal(Status::kConflict,
                     "{} has other pixels than {}; such a background needs axes that do not go by a "
                     "pixel's direction or group, such as wavelength",

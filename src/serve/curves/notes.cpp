@@ -44,7 +44,7 @@ double out_of_band(const Counted& monitor) {
 }
 
 bool keeps_to_wavelengths_of(const Counted& detectors, const Axis& covered) {
-  return std::ranges::any_of(detectors.spec.axes(), [&](const Axis& axis) {
+  return std::ranges::any_of(detectors.spec.axes_and_cuts(), [&](const Axis& axis) {
     return axis.quantity == Quantity::kWavelength && axis.low >= covered.low &&
            axis.high <= covered.high;
   });
@@ -167,7 +167,8 @@ class Noter {
     const double wanted = flux.monitor_total() - out_of_band(flux) + untold;
     const double off = wanted > total_of(flux) ? 1 - total_of(flux) / wanted : 0;
     // Along such an axis, the cells that the monitor lacks have no value.
-    if (off > kMostLacking && !has_axis(detectors.spec, Quantity::kWavelength)) {
+    if (off > kMostLacking && !has_axis(detectors.spec, Quantity::kWavelength) &&
+        !keeps_to_wavelengths_of(detectors, flux.spec.axis.value())) {
       throw Refusal(Status::kConflict,
                     "'{}' of {} lacks the wavelengths of {:.0f}% of its monitor's neutrons; reduce "
                     "the run again with a wider axis for that monitor, or take a nearer one if "

@@ -134,7 +134,8 @@ std::vector<Flux> flux_of(const Measurement& one, const std::optional<MonitorPai
 std::string events_of(const Counted& counted) {
   const HistogramSpec& spec = counted.spec;
   uint64_t sum = 0;
-  for (const Bytes& part : {encode(spec.axes()), encode(spec.region), encode(counted.counts)})
+  for (const Bytes& part :
+       {encode(spec.axes_and_cuts()), encode(spec.region), encode(counted.counts)})
     sum = checksum(part.span(), sum);
   return fmt::format("{} {} {} {}", counted.extent.name(), counted.extent.exposure.good_pulses,
                      spec.monitor, sum);

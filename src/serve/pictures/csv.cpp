@@ -30,7 +30,8 @@ class AxisColumns {
       const std::string_view unit = unit_of(axis);
       const std::string in_unit = unit.empty() ? "" : fmt::format(" ({})", unit);
       for (const char* end : {"from", "to"})
-        text += ',' + csv_text(fmt::format("{} {}{}", axis_name(axis), end, in_unit));
+        text += ',' + csv_text(fmt::format("{} {}{}", with_vector(axis_name(axis), axis.vector),
+                                           end, in_unit));
     }
     return text.substr(1);
   }

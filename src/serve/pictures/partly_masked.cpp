@@ -61,7 +61,7 @@ bool may_be_remasked(const Summed& summed) {
 bool may_be_regrouped(const Summed& summed) {
   const Exposure& exposure = summed.extent.exposure;
   return exposure.first_revision != exposure.last_revision &&
-         std::ranges::count(summed.spec.axes(), Quantity::kGroup, &Axis::quantity) > 0;
+         goes_by(summed.spec, Quantity::kGroup);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "model/instrument/geometry.hpp"
+#include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
 #include "model/instrument/slicing.hpp"
 #include "serve/recount/axis_values.hpp"
@@ -62,8 +63,16 @@ bool is_full_of(const events::Block& block, PixelRange ids) {
 
 /// Whether its one axis follows from the time and a flight path or a DIFC.
 bool goes_by_time(const HistogramSpec& spec, bool elastic) {
-  return spec.axis && (!spec.outer_axes || spec.outer_axes->empty()) && !spec.axis->gravity &&
+  return spec.axis && spec.cuts.empty() && (!spec.outer_axes || spec.outer_axes->empty()) &&
+         !spec.axis->gravity &&
          spec.axis->quantity <= (elastic ? Quantity::kQ : Quantity::kDSpacing);
+}
+
+std::vector<Axis> axes_in(const Rules& rules) {
+  std::vector<Axis> all;
+  for (const HistogramSpan& span : rules.histograms)
+    std::ranges::copy(span.spec.axes_and_cuts(), std::back_inserter(all));
+  return all;
 }
 
 void add_tallies(std::vector<Tallies>& sums, const std::vector<Tallies>& more) {
@@ -196,7 +205,9 @@ std::shared_ptr<const Counter::Geometry> Counter::geometry_under(uint64_t versio
 
 /// A large bank may have a table that takes a second to read, so each gets a thread.
 Counter::Geometry::Geometry(const Instrument& instrument, const Rules& rules)
-    : beamline(instrument), flight_paths_m(pixel_count(instrument)), difcs(flight_paths_m.size()) {
+    : beamline(instrument, axes_in(rules)),
+      flight_paths_m(pixel_count(instrument)),
+      difcs(flight_paths_m.size()) {
   for (const SourceSpec& source : instrument.sources)
     monitor_paths_m.push_back(source.flight_path_m);
   const auto for_each_bank = [&instrument](const auto& work) {
@@ -217,15 +228,19 @@ Counter::Geometry::Geometry(const Instrument& instrument, const Rules& rules)
   });
   has_three_terms = std::ranges::any_of(banks, &BankGeometry::has_three_terms);
   const auto needs_more = [this](const HistogramSpan& span) {
-    return span.spec.axis && (has_three_terms || !goes_by_time(span.spec, beamline.is_elastic()));
+    return (span.spec.axis || !span.spec.cuts.empty()) &&
+           (has_three_terms || !goes_by_time(span.spec, beamline.is_elastic()));
   };
   if (std::ranges::any_of(rules.histograms, needs_more)) pixels.resize(difcs.size());
+  if (std::ranges::any_of(axes_in(rules), is_of_picture, &Axis::quantity))
+    cells.resize(difcs.size());
   for_each_bank([&](uint32_t bank, size_t first) {
     for (uint32_t position = 0; position < instrument.banks[bank].pixels(); ++position) {
       const PixelGeometry pixel = banks[bank]->at(position);
       flight_paths_m[first + position] = pixel.flight_path_m;
       difcs[first + position] = pixel.difc;
       if (!pixels.empty()) pixels[first + position] = pixel;
+      if (!cells.empty()) cells[first + position] = instrument.banks[bank].grid().cell_of(position);
     }
   });
 }
@@ -429,7 +444,7 @@ void Counter::fill(const Binning& binning, const Geometry& geometry, SourceIndex
     return;
   }
   uint64_t* const bins = histogram.cover(first, end);
-  if (!spec.axis) {
+  if (!spec.axis && spec.cuts.empty()) {
     for (size_t event = 0; event < count; ++event) ++bins[block.pixels[event] - first];
     return;
   }
@@ -444,17 +459,25 @@ uint64_t Counter::fill_by_any(const Binning& binning, const Geometry& geometry, 
                               const Flights& block, const PulseFacts& facts, uint64_t* bins) const {
   const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
   const PixelGeometry of_monitor{{}, geometry.monitor_paths_m[source]};
-  const auto value_of = [&](const Axis& axis, const PixelGeometry& pixel, size_t event) {
+  const auto value_of = [&](const Axis& axis, const PixelGeometry& pixel, size_t event) -> double {
     if (axis.quantity == Quantity::kSensor) return facts.sorted.at(binning.span->spec.id);
+    if (axis.quantity == Quantity::kColumn) return geometry.cells[block.pixels[event]].column;
+    if (axis.quantity == Quantity::kRow) return geometry.cells[block.pixels[event]].row;
     if (axis.quantity == Quantity::kRunTime)
       return static_cast<double>(facts.into_run) / instrument_.pulse_hz;
     return geometry.beamline.value(axis, source, pixel,
                                    {block.lags[event], block.flights_ns[event]}, facts.recent);
   };
   const auto bin_of = [&](size_t event) -> std::optional<uint64_t> {
+    const HistogramSpec& spec = binning.span->spec;
+    const PixelGeometry& pixel = monitor ? of_monitor : geometry.pixels[block.pixels[event]];
+    for (const Axis& cut : spec.cuts) {
+      const double value = value_of(cut, pixel, event);
+      if (!(value >= cut.low && value < cut.high)) return std::nullopt;
+    }
+    if (!spec.axis) return block.pixels[event];
     const int32_t group = monitor ? 0 : binning.groups[block.pixels[event]];
     if (group == kNoGroup) return std::nullopt;
-    const PixelGeometry& pixel = monitor ? of_monitor : geometry.pixels[block.pixels[event]];
     uint64_t bin = group;
     for (const auto& [axis, edges, density] : binning.scales) {
       const double value = value_of(axis, pixel, event);

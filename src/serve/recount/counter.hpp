@@ -111,6 +111,8 @@ class Counter {
     std::vector<double> difcs;
     /// Empty if those two do for every histogram.
     std::vector<PixelGeometry> pixels;
+    /// Empty unless a histogram goes by columns or rows.
+    std::vector<PixelGrid::Cell> cells;
     bool has_three_terms = false;
     /// By source.
     std::vector<double> monitor_paths_m;

@@ -30,7 +30,7 @@ double degrees_with_cosine(double cosine) {
 
 }  // namespace
 
-Beamline::Beamline(const Instrument& instrument)
+Beamline::Beamline(const Instrument& instrument, const std::vector<Axis>& axes)
     : band_(instrument.band.value_or(Band())),
       period_ns_(1e9 / instrument.pulse_hz),
       l1_m_(instrument.moderator_distance_m),
@@ -43,6 +43,9 @@ Beamline::Beamline(const Instrument& instrument)
   }
   for (size_t index = 0; index < hkl_rows_.size(); ++index)
     hkl_rows_[index] = instrument.ub.empty() ? Position{NAN, NAN, NAN} : hkl_row(instrument, index);
+  for (const Axis& axis : axes) {
+    if (!axis.vector.empty()) vector_rows_.emplace_back(axis, row_along(instrument, axis));
+  }
 }
 
 std::optional<WholeFlight> Beamline::unwrap(Pulse stamp, int32_t tof_ns,
@@ -91,6 +94,9 @@ double Beamline::scattering(const Axis& axis, const PixelGeometry& pixel, double
   const auto along = [&q](const Position& row) {
     return row[0] * q[0] + row[1] * q[1] + row[2] * q[2];
   };
+  for (const auto& [its, row] : vector_rows_) {
+    if (its.quantity == axis.quantity && its.vector == axis.vector) return along(row);
+  }
   switch (axis.quantity) {
     case Quantity::kTwoTheta:
       return degrees_with_cosine(z / r);

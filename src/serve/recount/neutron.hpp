@@ -18,13 +18,15 @@ struct WholeFlight {
 /// One version of a description, without its pixels.
 class Beamline {
  public:
-  explicit Beamline(const Instrument& instrument);
+  /// `axes` include all with a vector that it will be asked about.
+  explicit Beamline(const Instrument& instrument, const std::vector<Axis>& axes = {});
 
   bool unwraps(SourceIndex source) const { return unwraps_[source]; }
   bool is_elastic() const { return incident_ == 0 && final_ == 0; }
   double emission_delay_ns() const { return delay_ns_; }
   /// Nothing if its pulse is too long ago to be known. Out of band, its time is NaN.
   std::optional<WholeFlight> unwrap(Pulse stamp, int32_t tof_ns, double flight_path_m) const;
+  /// For any quantity that needs no pulse's facts and no bank's picture.
   double value(const Axis& axis, SourceIndex source, const PixelGeometry& pixel, WholeFlight flight,
                const RecentPulses& recent) const;
 
@@ -51,6 +53,7 @@ class Beamline {
   double incident_;
   double final_;
   std::array<Position, 3> hkl_rows_{};
+  std::vector<std::pair<Axis, Position>> vector_rows_;
 };
 
 }  // namespace halvard::recount

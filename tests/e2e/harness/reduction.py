@@ -19,7 +19,7 @@ exec(
 
 
 def edges_of(axis):
-    first = {"period": 0, "group": 1}.get(axis["quantity"])
+    first = {"period": 0, "group": 1, "column": 0, "row": 0}.get(axis["quantity"])
     low, high = axis.get("range") or (first, first + axis["bins"])
     return RULE["bin_edges"](low, high, axis["bins"], axis.get("logarithmic", False))
 
@@ -79,6 +79,8 @@ class Reduction:
         def values(quantity, **axis):
             if quantity == "group":
                 return self.tables["group"][ids]
+            if quantity in ("column", "row"):
+                return column if quantity == "column" else row
             if quantity == "period":
                 l2 = np.sqrt(sum(one * one for one in place))
                 passing = RULE["passing_pulse"](
@@ -87,7 +89,12 @@ class Reduction:
                 period = self.periods[np.searchsorted(self.ids, passing, side="right") - 1]
                 return np.where((made_by <= passing) & (passing <= pulse), period, np.nan)
             more = {"gravity": axis.get("gravity", quantity in ("qx", "qy", "qz"))}
-            if quantity in ("h", "k", "l"):
+            if "vector" in axis:
+                more["row"] = RULE["vector_row"](
+                    quantity, axis["vector"], instrument.get("ub"), instrument.get("goniometer")
+                )
+                quantity = "h"
+            elif quantity in ("h", "k", "l"):
                 more["row"] = RULE["hkl_row"](
                     instrument["ub"], instrument["goniometer"], "hkl".index(quantity)
                 )
@@ -108,5 +115,9 @@ class Reduction:
                 shape.insert(0, groups * len(instrument["bank"]))
             bins = np.array(bins).T
             inside = ~(undeclared | vetoed) & ((bins >= 0) & (bins < shape)).all(axis=1)
+            for quantity, cut in spec.get("where", {}).items():
+                keys = cut if isinstance(cut, dict) else {"range": cut}
+                its = values(quantity, **keys)
+                inside &= (keys["range"][0] <= its) & (its < keys["range"][1])
             flat = np.ravel_multi_index(bins[inside].T, shape)
             self.counts[spec["name"]] += np.bincount(flat, minlength=np.prod(shape)).reshape(shape)

@@ -1,6 +1,6 @@
 // The gateway's messages, as docs/reference/api.md defines them. Only what the page uses is listed.
 
-import type { RunDetails, RunOrder } from "./run-types";
+import type { Bounds, RunDetails, RunOrder } from "./run-types";
 
 /** Pulse IDs stay below 2^53, so they are exact. */
 export type Pulse = number;
@@ -29,7 +29,9 @@ export type Quantity =
   | "group"
   | "period"
   | "run_time"
-  | "sensor";
+  | "sensor"
+  | "column"
+  | "row";
 
 export interface Axis {
   quantity: Quantity;
@@ -40,7 +42,13 @@ export interface Axis {
   gravity?: boolean;
   sensor?: string;
   unit?: string;
+  vector?: number[];
 }
+
+/** By quantity, the range that a histogram's events must be in. */
+export type Where = Partial<
+  Record<Quantity, { range: Bounds; gravity?: boolean; vector?: number[] }>
+>;
 
 export interface Histogram {
   id: number;
@@ -57,6 +65,7 @@ export interface Histogram {
   axis: Axis | null;
   /** All its axes, if they were given as a list. */
   axes: Axis[] | null;
+  where?: Where;
 }
 
 /** The stretch of a run that one binning of a histogram covers. */
@@ -403,7 +412,14 @@ export interface CurveHeader extends Extent {
   seq: number;
   histogram: Histogram;
   /** During an upgrade, a gateway may not give the quantity. */
-  axes: { name: string; quantity?: Quantity; unit: string; logarithmic: boolean; cells: number }[];
+  axes: {
+    name: string;
+    quantity?: Quantity;
+    unit: string;
+    logarithmic: boolean;
+    cells: number;
+    vector?: number[];
+  }[];
   exposure: Exposure;
   recipe: Recipe;
   unit: string;
@@ -436,6 +452,7 @@ export type Command =
       name: string;
       axis?: Axis;
       axes?: Axis[];
+      where?: Where;
       banks?: string[];
       groups_per_bank?: number;
       monitor?: string;

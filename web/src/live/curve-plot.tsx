@@ -9,7 +9,15 @@ import { describeExtent, withCaveats } from "../model/extent";
 import { joining, measured, withError } from "../model/format";
 import { useCurves, type Loading } from "../model/hooks";
 import { useMaskCaveats } from "../model/other-masks";
-import { axesIn, cellName, centreOf, quantityOf, titleOf, type Curve } from "../model/physics";
+import {
+  axesIn,
+  cellName,
+  centreOf,
+  describeCuts,
+  quantityOf,
+  titleOf,
+  type Curve,
+} from "../model/physics";
 import type { Session } from "../model/session";
 import { Empty, type Downloads } from "../parts/panel";
 import { Chart, Legend, type ChartProps } from "../plot/chart";
@@ -172,7 +180,7 @@ export function CurvePlot(props: Props) {
     <>
       <Plot {...props} own={own} />
       <footer>
-        <output aria-label="Coverage">{describeExtent(own)}</output>
+        <output aria-label="Coverage">{describeExtent(own, describeCuts(own.histogram))}</output>
         {versionsIn(own) && <span class="muted">{versionsIn(own)}</span>}
         <span class="warn">{[...new Set(notes)].join(" ")}</span>
       </footer>

@@ -4,7 +4,7 @@ import type { Picture } from "../api/decode";
 import type { Extent } from "../api/types";
 import { exact, measured } from "./format";
 import type { Slot } from "./history";
-import { hasGaps, monitorOf, MOST_BEAM_DOUBT } from "./physics";
+import { describeCuts, hasGaps, monitorOf, MOST_BEAM_DOUBT } from "./physics";
 
 const PART_WORDS = { on_time: [], late: ["only late"], all: ["with late"] };
 
@@ -87,6 +87,7 @@ export function coverage(picture: Picture, per?: string): string {
   return describeExtent(picture, [
     ...PART_WORDS[picture.part ?? "on_time"].map((words) => `${words} events`),
     `${exact(total)} counts`,
+    ...describeCuts(picture.histogram),
     `${measured(exposure.seconds)} s`,
     `${measured(exposure.charge_uah)} µAh`,
     ...caveatsOf(picture, per),

@@ -24,10 +24,29 @@ export const QUANTITIES: Record<Quantity, { label: string; unit: string; gravity
   period: { label: "Period", unit: "" },
   run_time: { label: "Time in the run", unit: "s" },
   sensor: { label: "Sensor", unit: "" },
+  column: { label: "Column", unit: "" },
+  row: { label: "Row", unit: "" },
 };
 
-export function quantityOf({ quantity, sensor, unit = "" }: Axis): { label: string; unit: string } {
-  return sensor ? { label: sensor, unit } : QUANTITIES[quantity];
+export function quantityOf(axis: Pick<Axis, "quantity" | "sensor" | "unit" | "vector">): {
+  label: string;
+  unit: string;
+} {
+  const { quantity, sensor, unit = "", vector } = axis;
+  const own = QUANTITIES[quantity];
+  if (sensor) return { label: sensor, unit };
+  return vector
+    ? { ...own, label: `${own.unit ? "ki − kf" : "hkl"} along [${vector.join(" ")}]` }
+    : own;
+}
+
+/** Such as "2 ≤ Wavelength (Å) < 2.5", for each range of its `where`. */
+export function describeCuts({ where = {} }: Pick<Histogram, "where">): string[] {
+  return Object.entries(where).map(([quantity, { range, vector }]) => {
+    const { label, unit } = quantityOf({ quantity: quantity as Quantity, vector });
+    const [low, high] = range.map((end) => (end === null ? "" : measured(end, 8)));
+    return `${low && `${low} ≤ `}${withUnit(label, unit)}${high && ` < ${high}`}`;
+  });
 }
 
 export function titleOf(axis: Axis): string {
@@ -45,8 +64,9 @@ export function axesOf({ axis, axes }: Partial<Histogram>): Axis[] {
 
 /** Those of a curve. Its cells need not be even, so only its own edges say where they lie. */
 export function axesIn({ axes, edges }: Reduced): Axis[] {
-  return axes.map(({ name, quantity = "sensor", unit, logarithmic, cells }, index) => ({
+  return axes.map(({ name, quantity = "sensor", unit, logarithmic, cells, vector }, index) => ({
     quantity,
+    vector,
     ...(quantity === "sensor" && { sensor: name, unit }),
     low: edges[index]?.[0] ?? 0,
     high: edges[index]?.at(-1) ?? 1,
@@ -74,9 +94,9 @@ export function binsWithin(axis: Axis, range: [number, number]): { x: number; wi
   return { x, width: Math.max(Math.ceil(binsBelow(axis, range[1])) - x, 1) };
 }
 
-/** Groups and periods are whole numbers, each of which is its bin's lower edge. */
+/** Groups, periods, columns and rows are whole numbers, each of which is its bin's lower edge. */
 export function isNumbered({ quantity }: Axis): boolean {
-  return quantity === "period" || quantity === "group";
+  return ["period", "group", "column", "row"].includes(quantity);
 }
 
 /** That of the cell between two edges, as files and Python give it. */

@@ -2,7 +2,7 @@ import { useMemo, useState } from "preact/hooks";
 import type { Axis, Histogram, Quantity, Shape } from "../api/types";
 import { withUnit } from "../model/format";
 import { notify } from "../model/notices";
-import { axesOf, QUANTITIES } from "../model/physics";
+import { axesOf, describeCuts, QUANTITIES } from "../model/physics";
 import type { Session } from "../model/session";
 import { Dialog, Field, type Answers } from "../parts/controls";
 
@@ -120,7 +120,8 @@ function SourceFields({ session, start }: Pick<Props, "session" | "start">) {
   );
 }
 
-function axisFrom(answers: Answers, index: number): Axis {
+/** The form has no field for a vector, so an axis keeps that of the `old` one of its quantity. */
+function axisFrom(answers: Answers, index: number, old: Axis[]): Axis {
   const answer = (key: keyof Axis) => answers(fieldOf(key, index));
   const [quantity, sensor] = answer("quantity").split(":");
   return {
@@ -131,6 +132,7 @@ function axisFrom(answers: Answers, index: number): Axis {
     bins: Number(answer("bins")),
     logarithmic: answer("logarithmic") !== "",
     gravity: answer("gravity") !== "",
+    vector: old.find((axis) => axis.quantity === quantity)?.vector,
   };
 }
 
@@ -165,17 +167,31 @@ export function useBinning({
 }: Pick<Props, "session" | "start" | "region">) {
   const [count, setCount] = useState(Math.max(axesOf(start).length, 1));
   const fields = useFields({ session, start, region });
+  const vectors = axesOf(start).flatMap(({ quantity, vector }) =>
+    vector ? `${quantity} along [${vector.join(" ")}]` : [],
+  );
+  const kept = [...vectors, ...describeCuts(start)];
   const binningFrom = (answers: Answers) => {
     const monitor = answers("monitor") || undefined;
     const groups_per_bank = monitor ? 0 : Number(answers("groups"));
-    const axes = Array.from({ length: count }, (_, index) => axisFrom(answers, index));
+    const axes = Array.from({ length: count }, (_, index) =>
+      axisFrom(answers, index, axesOf(start)),
+    );
     const binning = count > 1 || start.axes ? { axes } : { axis: axes[0] };
     const banks = monitor
       ? []
       : answers("banks")
           .split(/[\s,]+/)
           .filter(Boolean);
-    return { name: answers("name"), ...binning, banks, groups_per_bank, monitor, region };
+    return {
+      name: answers("name"),
+      ...binning,
+      banks,
+      groups_per_bank,
+      monitor,
+      region,
+      where: start.where,
+    };
   };
   return {
     binningFrom,
@@ -192,6 +208,7 @@ export function useBinning({
           </button>
         </div>
         {fields.source}
+        {kept.length > 0 && <p class="muted">It keeps {kept.join(", ")}.</p>}
       </>
     ),
   };

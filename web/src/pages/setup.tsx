@@ -2,7 +2,7 @@ import { useMemo, useState } from "preact/hooks";
 import type { Axis, Histogram, PendingChange, State } from "../api/types";
 import { exact, measured, plural } from "../model/format";
 import { formatRanges, parseRanges } from "../model/id-ranges";
-import { axesOf, quantityOf } from "../model/physics";
+import { axesOf, describeCuts, quantityOf } from "../model/physics";
 import type { Session } from "../model/session";
 import { Dialog, Field, NEEDS_STEER, type Answers } from "../parts/controls";
 import { Panel } from "../parts/panel";
@@ -55,14 +55,14 @@ function Histograms({ session, state }: Props) {
           <tr key={histogram.name}>
             <td>{histogram.name}</td>
             <td>{axesOf(histogram).map(describeAxis).join("; ") || "Detector image"}</td>
-            <td>{describeSource(histogram)}</td>
+            <td>{[describeSource(histogram), ...describeCuts(histogram)].join(", ")}</td>
             <td class="actions">
               {histogram.axis && histogram.region_pixels === 0 && (
                 <button disabled={disabled} onClick={() => setEditing(histogram)}>
                   Rebin
                 </button>
               )}
-              {histogram.axis && (
+              {(histogram.axis ?? histogram.where) && (
                 <button disabled={disabled} onClick={() => setRemoving(histogram)}>
                   Remove
                 </button>

@@ -392,6 +392,7 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
       return "only a source of sensors can be suspended";
     }
     case Kind::kSetHistogram:
+      if (auto cause = check_level_for(command.histogram, known_level())) return cause;
       return check_histogram_form(instrument, command.histogram);
     case Kind::kSetDescription:
       return check_description(instrument, command);
