@@ -27,6 +27,7 @@ The vector sits on `h`, `k`, `l` or a component in the laboratory, and not on a 
 
 A source of release 0.4.0 refused a `client.toml` whose histograms had `where`, though I had set them apart among the newer keys. That release puts back whatever stands there under `instrument NAME`. So the emission delay and the two keys of the pulses' clock had not been hidden from it either.
 All are now under a name that it does not know. I saw it only because I ran the released program against the new cluster.
+With a token's file it now sends. With a host's own file it is refused, since its description then differs from the hosts'.
 
 ## Not measured
 

@@ -32,6 +32,9 @@ use up the room of the final result. A stream that expires is the way on if faci
 The strict rule, that the run has a later pulse, is true of every live result, and so says nothing. A fixed 5 s would keep a run from ever stopping on a fit that takes 10 s. So a live result may lack 5 s or a tenth of the run.
 One that was published without its pulses during a run never counts as final, since the gateway can only stamp it with the pulses that the run had on its arrival.
 
+A model that had not written this found three faults. Late events that came during a slow fit left its result current, since they were counted at the publication and not at the reading. `wait_for_file` did not wait for the withdrawal of a run's last result.
+A list of masked rows lost its masks, through a rewrite of mine that was meant only to please the type checker.
+
 ## Measured
 
 One small cluster on a machine with a load of 70 to 130, in one sitting:

@@ -72,7 +72,7 @@ def bench(start_shared_cluster, tmp_path_factory):
 
 def publish_each_kind(view, run):
     view.publish("centre", 3.135, error=0.002, unit="Å", run=run)
-    view.publish("map", [[1, np.nan, 3], [4, 5, np.inf]], error=0.5, run=run)
+    view.publish("map", [np.ma.masked_equal([1, 2, 3], 2), [4, 5, np.inf]], error=0.5, run=run)
     view.publish("line", np.arange(4), of=view.histogram("tof", run=run))
     peaks = {"hkl": ["111", "<b>2 2 0"], "d": np.array([3.1, 1.9])}
     view.publish("peaks", peaks, error={"d": [0.1, 0.2]}, unit={"d": "angstrom"}, run=run)
@@ -130,6 +130,23 @@ def test_a_result_says_when_it_is_out_of_date(bench):
     view.publish("final", 1, of=view.histogram("tof", run=run))
     assert view.result("final").out_of_date is None
     assert view.result("early").out_of_date
+
+
+def test_late_events_between_reading_and_publishing_put_a_result_out_of_date(bench):
+    view, run = bench.view, bench.count()
+
+    def read():
+        return [get("tof", run=run, part="all") for get in (view.histogram, view.curve)]
+
+    before = read()
+    late = [0] * 50, [3_000_000] * 50
+    bench.lab.sources["a"].send_events(before[0].first_pulse + 1, *late, late=True)
+    bench.play(12)
+    wait_for(lambda: read()[0].counts.sum() == before[0].counts.sum() + 50, "the late events")
+    for sources, cause in (before, "late events have come since"), (read(), None):
+        for source in sources:
+            view.publish("total", 1, of=source)
+            assert view.result("total", run=run).out_of_date == cause
 
 
 def test_a_run_stops_only_on_its_own_current_result(bench):
@@ -232,6 +249,15 @@ def test_the_runs_file_gains_results_that_come_after_it(bench, tmp_path):
     view.wait_for_file(run, PATIENCE)
     with h5py.File(view.run(run).file["supplements"][-1]["path"]) as root:
         assert list(root["entry/results/after/value"]) == [7]
+
+
+def test_the_runs_file_loses_its_last_result_too(bench):
+    view, run = bench.view, bench.count()
+    view.publish("wrong", 1, run=run)
+    view.wait_for_file(run, PATIENCE)
+    view.withdraw("wrong", run=run)
+    with h5py.File(view.wait_for_file(run, PATIENCE)) as root:
+        assert "entry/results" not in root
 
 
 def test_what_is_wrong_or_too_large_is_refused_and_changes_nothing(bench):

@@ -108,6 +108,8 @@ class Curve:
     """With the run and version of any `factor` and `resolution`."""
     resolution: NDArray[np.float64] | None = field(default=None, repr=False)
     """Each cell's standard deviation in Q, if the recipe names one."""
+    late_events: int | None = None
+    """As a histogram's, for the sample's own run."""
 
     @classmethod
     def from_picture(cls, picture: bytes) -> Curve:

@@ -184,11 +184,12 @@ class Instrument(Viewer):
         It counts only the events that are in each range of `where`, from its low end up to but not
         including its high one. `backfill` also fills it from the start of the run.
         """
+        cuts: dict[str, Any] = {"where": _open_ended(where)} if where else {}
         reply = self._command(
             "set_histogram",
             name=name,
             **_binning(axis, axes, banks, groups_per_bank, monitor, region),
-            **({"where": _open_ended(where)} if where else {}),
+            **cuts,
             backfill=backfill,
             at=at,
             if_version=if_version,
@@ -436,6 +437,8 @@ class Instrument(Viewer):
             raise HalvardError("say which run it is for, by `run`, or by `of` if that has just one")
         body: dict[str, Any] = {"name": name, "pulses": pulses}
         body |= publication(value, error, unit, axes, of)
+        if of is not None:
+            body["late_events"] = of.late_events or 0
         if of is not None and pulses is None:
             if of.first_pulse is None:
                 raise HalvardError(f"'{of.name}' has no pulses yet")

@@ -83,8 +83,8 @@ def _numbers(given: ArrayLike, what: str) -> NDArray[np.float64]:
     """Masked cells have no number, and neither have infinite ones, which JSON cannot hold."""
     if (kind := np.asarray(given).dtype).kind not in "biuf":
         raise HalvardError(f"{what} must be real numbers, not {kind}")
-    masked = given.mask if isinstance(given, np.ma.MaskedArray) else False
-    numbers: NDArray[np.float64] = np.where(masked, np.nan, np.asarray(given, dtype=float))
+    masked: Any = np.ma
+    numbers: NDArray[np.float64] = masked.asarray(given, dtype=float).filled(np.nan)
     if numbers.size > _MAX_NUMBERS:
         raise HalvardError(f"a result has at most {_MAX_NUMBERS} numbers, not {numbers.size}")
     return numbers

@@ -598,7 +598,7 @@ class Viewer:
         deadline = Deadline(timeout)
         path = self._first_file(run, deadline)
         found = self._finished(run, deadline)
-        if found.results:
+        if found.results != {} or _results_filed(found) > 0:
             changes = json.loads(self._await(f"/results/{run}", deadline))["changes"]
             while _results_filed(found) < changes:
                 if deadline.passed:

@@ -135,7 +135,7 @@ class ValuesReader {
 };
 
 void stamp(const Fields& fields, const RunReach& run, Result& result) {
-  result.late_events = run.late_events;
+  result.late_events = std::min(fields.get("late_events", run.late_events), run.late_events);
   const Json* const given = fields.find("pulses");
   if (given == nullptr) {
     // Its author read the counts a little earlier.
@@ -165,7 +165,7 @@ Json describe_cells(const ResultColumn& column) {
 Publication parse_publication(const Json& json, const RunReach& run, const Preset& preset) try {
   const Fields fields(json, "a result",
                       {"id", "name", "if_version", "withdraw", "value", "error", "unit", "shape",
-                       "axes", "columns", "pulses", "complete"});
+                       "axes", "columns", "pulses", "complete", "late_events"});
   Publication made{{.id = fields.get<uint64_t>("id", 0),
                     .name = result_name(fields),
                     .if_version = fields.maybe<uint64_t>("if_version"),

@@ -51,17 +51,21 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
       gather(instrument_, view, std::bind_front(&QueryEngine::sum_for, this, std::ref(open)),
              count_late, geometry_, open.question.known_version ^ arrays.version());
   if (!all) return;
+  // A result that is published of the curve is stamped with these.
+  std::optional<uint64_t> late_events;
+  if (view.span.kind == Span::Kind::kRun) late_events = run_of(open, view).late_events();
   if (!acceptances_) acceptances_ = std::make_shared<Acceptances>(instrument_);
   const auto shared = std::make_shared<Ingredients>(std::move(*all));
   answer_later(
       id, open, shared->version ^ arrays.version(), *turn,
-      [shared, arrays, acceptances = acceptances_, coarse = view.coarse,
+      [shared, arrays, late_events, acceptances = acceptances_, coarse = view.coarse,
        counted = view.download ? turn->held : nullptr, number = follower_.frame_state().number()] {
         finish_gathering(acceptances->instrument(), *shared);
         const auto curve =
             std::make_shared<Curve>(make_curve(acceptances->instrument(), *shared,
                                                std::ref(*acceptances), acceptances->pixel_notes()));
         arrays.apply_to(*curve);
+        if (late_events) curve->origin["late_events"] = *late_events;
         Answer answer{.body = encode_curve(*curve, coarse, number)};
         if (counted) answer.curve = {curve.get(), [curve, counted](const Curve* /*own*/) {}};
         return answer;
