@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "platform/sockets.hpp"
+#include "storage/pieces/messages.hpp"
 
 namespace halvard::shell {
 namespace {
@@ -165,6 +166,8 @@ std::string Listener::admit(const Hello& hello, Stranger& stranger) {
 /// Returns whether the message ends here.
 bool Listener::screen(Connection& connection, const Message& message) const {
   if (!connection.member() && !open_to_outsiders(message.type)) {
+    // A source sends it only so that TCP notices a dead link, and needs nobody to read it.
+    if (message.type == pieces::Greet::kType) return true;
     connection.refuse(fmt::format("only the cluster's own processes may send message type {:#06x}",
                                   message.type));
     return true;

@@ -8,6 +8,8 @@ from harness import wait_for
 from harness.program import PATIENCE
 from harness.wire import CHALLENGE, DROPPED, OPEN, PARCEL, PROTOCOL, WELCOME, wire_to
 
+ALIVE, ECHO, GREET = 0x323, 0x325, 0x701
+
 
 @pytest.fixture(scope="module")
 def shared(start_shared_cluster):
@@ -30,6 +32,22 @@ def test_its_batches_go_as_pieces(shared):
     assert piece_bytes(shared) > 4 * sum(line["events"] for line in ledger)
 
 
+def wire_of(cluster, process, name):
+    ports = psutil.Process(process["pid"]).connections("inet")
+    (address,) = [port.laddr for port in ports if port.status == "LISTEN"]
+    token = tomllib.loads(cluster.holder.read_text())["client"]["token"]
+    return wire_to(name, address, cluster.client["authority"], token)
+
+
+def test_its_link_to_a_keeper_outlasts_the_greeting_that_a_late_piece_sends(shared):
+    log = shared.process("log")
+    with wire_of(shared, log, log["name"]) as source:
+        for message in ((ECHO, [1]), (GREET, []), (ECHO, [2])):
+            source.send(*message)
+        while (answer := source.receive()) != (ECHO, [2]):
+            assert answer[0] in (ALIVE, ECHO), answer
+
+
 def join(forger, established):
     """Returns the last batch that is settled, the first open pulse, and the life."""
     stamp, incumbent = None, 0
@@ -45,12 +63,8 @@ def join(forger, established):
 
 def test_forged_receipts_list_nothing(shared):
     ingest = shared.process("ingest")
-    ports = psutil.Process(ingest["pid"]).connections("inet")
-    (address,) = [port.laddr for port in ports if port.status == "LISTEN"]
-    token = tomllib.loads(shared.holder.read_text())["client"]["token"]
-    name = f"{shared.name}/{ingest['name']}"
     # It speaks to no log node.
-    with wire_to(name, address, shared.client["authority"], token) as forger:
+    with wire_of(shared, ingest, f"{shared.name}/{ingest['name']}") as forger:
         settled, pulse, life = join(forger, established=False)
         assert (settled, life > 0) == (0, True)
 
