@@ -11,6 +11,8 @@ using testing::HasSubstr;
 /// The timing system and a detector, each sending one batch a pulse.
 class Failover : public testing::TestWithParam<uint64_t> {
  protected:
+  explicit Failover(uint32_t ingests = 2) : rig(GetParam(), ingests) {}
+
   /// Returns the longest time for which either had a batch unacknowledged.
   Duration play(Duration length) {
     Duration longest{};
@@ -38,11 +40,16 @@ class Failover : public testing::TestWithParam<uint64_t> {
 
   uint64_t switches() const { return left.core->switches() + timing.core->switches(); }
 
-  IngestRig rig{GetParam()};
+  IngestRig rig;
   Life& left = rig.connect("left");
   Life& timing = rig.connect("timing");
   uint64_t pulse = 0;
   std::vector<Instant> sent;
+};
+
+class FailoverAmongThree : public Failover {
+ protected:
+  FailoverAmongThree() : Failover(3) {}
 };
 
 TEST_P(Failover, AKilledIngestCostsLittle) {
@@ -207,6 +214,64 @@ TEST_P(Failover, ASlowNetworkCausesNoLastingSwitching) {
   expect_all_saved_once();
 }
 
+TEST_P(Failover, ASourceOnASlowMachineStaysWithItsIngest) {
+  play(1s);
+  for (const Duration slowness : {20ms, 60ms, 150ms}) {
+    rig.world.set_slow("left-0", slowness);
+    play(8s);
+    EXPECT_EQ(switches(), 0) << slowness.count();
+  }
+  rig.world.set_slow("left-0", {});
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, ASourceThatKeepsStallingStaysWithItsIngest) {
+  play(1s);
+  for (int stall = 0; stall < 200; ++stall) {
+    const Duration length = 1ms * (1 + rig.world.random()() % 120);
+    rig.world.after(1ms * (rig.world.random()() % 16), [this, length] {
+      rig.world.set_paused("left-0", true);
+      rig.world.after(length, [this] { rig.world.set_paused("left-0", false); });
+    });
+    play(length + 17ms);
+  }
+  EXPECT_EQ(switches(), 0);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, ASourceOnASlowMachineStillLeavesAPausedIngest) {
+  rig.world.set_slow("left-0", 20ms);
+  play(3s);
+  rig.world.set_paused(rig.serving("left"), true);
+  EXPECT_LT(play(2s), 500ms);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, ASlowStandbyIsNotPricedAsIfItsSyncsWereSlowToo) {
+  play(1s);
+  const Address serving = rig.serving("left");
+  rig.world.set_slow(rig.ingests[serving == rig.ingests[0] ? 1 : 0], 40ms);
+  play(3s);
+  rig.world.set_paused(serving, true);
+  EXPECT_LT(play(3s), 1s);
+  expect_all_saved_once();
+}
+
+TEST_P(FailoverAmongThree, APausedIngestBesideASlowOneCostsLittle) {
+  for (size_t step = 1; step <= 2; ++step) {
+    play(1s);
+    const Address serving = rig.serving("left");
+    const auto place = std::ranges::find(rig.ingests, serving) - rig.ingests.begin();
+    rig.world.set_slow(rig.ingests[(place + step) % 3], 40ms);
+    play(3s);
+    rig.world.set_paused(serving, true);
+    EXPECT_LT(play(2s), 100ms);
+    rig.world.heal();
+    play(3s);
+  }
+  expect_all_saved_once();
+}
+
 TEST_P(Failover, AShortStallIsWaitedOutWhereSavingIsSlow) {
   rig.world.set_latency(4ms, 5ms);
   play(3s);
@@ -252,6 +317,7 @@ TEST_P(Failover, FullDisksHoldEventsBackButNotTiming) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Failover, testing::Range<uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, FailoverAmongThree, testing::Range<uint64_t>(1, 5));
 
 void pause_a_sensors_ingest_at_each_moment(bool pulses_have_ended) {
   for (Duration phase{}; phase < 100ms; phase += 2ms) {

@@ -5,17 +5,24 @@
 
 #include "base/check.hpp"
 #include "runtime/back_off.hpp"
+#include "runtime/port.hpp"
 
 namespace halvard::source {
 namespace {
 
 /// A move, with its takeover and resending, costs about so many round trips to the log.
 constexpr int kRoundTripsOfMove = 9;
-/// The standby must be better so many times, since once may be chance.
-constexpr size_t kProofs = 3;
+/// Most of that is syncs, which do not grow with a slow host's round trips. Only so many do.
+constexpr int kRoundTripsBesideSyncs = 3;
+constexpr Duration kSyncsOfMove = kRoundTripsOfMove * kLeastWait;
 /// A link is taken for dead only if it would have delivered at this part of the usual bandwidth.
 constexpr int kNarrowestPart = 10;
 constexpr Duration kLongestGap = kLongestWait / 10;
+
+Duration price_of_move(Duration round_trip) {
+  return std::max(3 * kLeastWait, std::min(kRoundTripsOfMove * round_trip,
+                                           kSyncsOfMove + kRoundTripsBesideSyncs * round_trip));
+}
 
 }  // namespace
 
@@ -24,37 +31,50 @@ IngestSelector::IngestSelector(Env& env, std::string source, std::vector<Address
     : env_(env),
       source_(std::move(source)),
       ingests_(std::move(ingests)),
-      events_(std::move(events)) {
+      events_(std::move(events)),
+      next_(first) {
   HALVARD_CHECK(!ingests_.empty());
-  standby_.index = first % ingests_.size();
   timer_ = env_.after({}, [this] { connect(); });
 }
 
 void IngestSelector::connect() {
-  active_ = {standby_.index, std::move(standby_.link)};
+  if (standbys_.empty()) {
+    active_ = {next_++ % ingests_.size()};
+  } else {
+    active_ = {standbys_.front().index, std::move(standbys_.front().link)};
+    standbys_.pop_front();
+  }
   if (!active_.link) active_.link = env_.dial(active_address());
   active_.link->gather_sends();
   active_.link->on_message = std::bind_front(&IngestSelector::receive, this);
   active_.link->on_close = std::bind_front(&IngestSelector::on_close, this);
-  standby_ = {active_.index};
-  keep_standby();
+  for (Standby& standby : standbys_) standby.wins = 0;
+  while (standbys_.size() < std::min(kStandbys, ingests_.size() - 1)) add_standby();
   compared_at_ = env_.now();
-  comparisons_lost_ = 0;
   events_.on_turn();
 }
 
 /// One that has closed, or has long been silent, gives way to the next.
-void IngestSelector::keep_standby() {
-  if (ingests_.size() < 2 || (standby_.link && standby_.silence(env_.now()) < kLongestWait)) return;
-  standby_ = {(standby_.index + 1) % ingests_.size()};
-  if (standby_.index == active_.index) standby_.index = (active_.index + 1) % ingests_.size();
-  if (wait_) wait_->standby_answered_at.reset();
-  standby_.link = env_.dial(ingests_[standby_.index]);
-  standby_.link->on_close = [this](const std::string& /*reason*/) { standby_.link.reset(); };
-  standby_.link->on_message = [this](const Message& message) {
-    std::ignore = dispatch(message, [this](const LogReached& answer) {
-      standby_.take(answer, env_.now());
-      if (wait_) on_standby_answer();
+void IngestSelector::keep_standbys() {
+  const size_t lost = standbys_.remove_if([this](const Standby& standby) {
+    return !standby.link || standby.silence(env_.now()) >= kLongestWait;
+  });
+  for (size_t added = 0; added < lost; ++added) add_standby();
+}
+
+void IngestSelector::add_standby() {
+  size_t index = active_.index;
+  while (index == active_.index || std::ranges::count(standbys_, index, &Standby::index) > 0) {
+    index = next_++ % ingests_.size();
+  }
+  Standby& standby = standbys_.emplace_back();
+  standby.index = index;
+  standby.link = env_.dial(ingests_[index]);
+  standby.link->on_close = [&standby](const std::string& /*reason*/) { standby.link.reset(); };
+  standby.link->on_message = [this, &standby](const Message& message) {
+    std::ignore = dispatch(message, [&](const LogReached& answer) {
+      standby.take(answer, env_.now());
+      if (wait_) on_answer(standby);
     });
   };
 }
@@ -67,7 +87,9 @@ void IngestSelector::receive(const Message& message) {
       [&](const LogReached& answer) {
         active_.take(answer, now);
         if (!wait_) return;
-        wait_->standby_lead = 0;
+        for (Standby& standby : standbys_) {
+          if (standby.showing) standby.showing->lead = 0;
+        }
         wait_->reached_log = true;
       },
       [&](const Pong& answer) {
@@ -93,6 +115,7 @@ void IngestSelector::expect(size_t bytes) {
   if (wait_ || !active_.link) return;
   const Instant now = env_.now();
   wait_ = {.since = now, .allowance = kWaitForByte * bytes, .heard_at = now, .excused_at = now};
+  for (Standby& standby : standbys_) standby.showing.reset();
   timer_ = env_.after(usual_.value(), [this] { watch(); });
   if (now - compared_at_ >= kLongestGap) compare();
 }
@@ -111,22 +134,27 @@ void IngestSelector::satisfied(std::optional<Duration> took) {
   trouble_.clear();
 }
 
-void IngestSelector::ping_both() {
-  keep_standby();
+void IngestSelector::ping_all() {
+  keep_standbys();
   active_.ping(source_, env_.now());
-  if (standby_.link) standby_.ping(source_, env_.now());
+  for (Standby& standby : standbys_) standby.ping(source_, env_.now());
 }
 
-/// An ingest that is always slow is never late, so it is held against the standby now and then.
+// An ingest that is always slow is never late, so it is held against the standbys now and then. A
+// source that is slow itself makes any answer late by chance, so a standby's worst is the measure.
 void IngestSelector::compare() {
   const Instant now = compared_at_ = env_.now();
-  const bool lost = standby_.link && standby_.round_trip > Duration{} &&
-                    standby_.silence(now) < kLeastWait &&
-                    active_.round_trip > 2 * standby_.round_trip + kLeastWait + wait_->allowance;
-  comparisons_lost_ = lost ? comparisons_lost_ + 1 : std::max<size_t>(comparisons_lost_, 1) - 1;
-  keep_standby();
+  for (Standby& standby : standbys_) {
+    std::shift_right(standby.compared.begin(), standby.compared.end(), 1);
+    standby.compared.front() = standby.round_trip;
+    const bool won =
+        standby.link && standby.round_trip > Duration{} && standby.silence(now) < kLeastWait &&
+        active_.round_trip > 2 * std::ranges::max(standby.compared) + kLeastWait + wait_->allowance;
+    standby.wins = won ? standby.wins + 1 : std::max<size_t>(standby.wins, 1) - 1;
+  }
+  keep_standbys();
   // No standby could be that much better than an ingest that is this quick.
-  if (usual_.value() > 4 * kLeastWait) return ping_both();
+  if (usual_.value() > 4 * kLeastWait) return ping_all();
   active_.round_trip = {};
 }
 
@@ -137,36 +165,45 @@ void IngestSelector::watch() {
       active_.silence(now) > Duration{}) {
     return leave(fmt::format("{} does not answer", active_address()));
   }
-  ping_both();
+  ping_all();
   timer_ = env_.after(std::clamp((now - wait_->since) / 8, kLeastWait, kLongestGap),
                       [this] { watch(); });
 }
 
 // Judging only here, a source that was held up itself has first read what came meanwhile.
-void IngestSelector::on_standby_answer() {
+void IngestSelector::on_answer(Standby& standby) {
   const Instant now = env_.now();
   Wait& wait = *wait_;
   // Until now there was nowhere better to go, and the log may have been away.
-  if (!wait.standby_answered_at) {
+  if (std::ranges::none_of(standbys_, [](const Standby& one) { return one.showing.has_value(); }))
     wait.excused_at = now;
-    wait.standby_lead = 0;
-    wait.quickest = standby_.round_trip;
-  }
+  if (!standby.showing)
+    standby.showing = {.answered_at = Instant::min(), .quickest = standby.round_trip};
+  Standby::Showing& showing = *standby.showing;
   // Answers that come in a burst, as when a pause of everything ends, prove only one thing.
-  if (now - standby_.round_trip < wait.standby_answered_at) return;
-  wait.standby_answered_at = now;
-  wait.quickest = std::min(wait.quickest, standby_.round_trip);
+  if (now - standby.round_trip < showing.answered_at) return;
+  showing.answered_at = now;
+  showing.quickest = std::min(showing.quickest, standby.round_trip);
   const Duration cost =
-      std::max(kRoundTripsOfMove * wait.quickest, 3 * kLeastWait) + wait.allowance;
+      doubled(price_of_move(showing.quickest) + wait.allowance, moves_.at(now), kLongestWait);
   const Duration silence = wait.reached_log ? active_.silence(now) : now - wait.since;
-  if (++wait.standby_lead >= kProofs && silence >= doubled(cost, moves_.at(now), kLongestWait)) {
-    leave(trouble_.empty() ? fmt::format("{} does not answer", active_address()) : trouble_);
+  // A queue at this machine's own port would follow the source to any ingest.
+  if (++showing.lead >= kProofs && silence >= cost && env_.port().allows_remedy(silence - cost)) {
+    leave_for(standby,
+              trouble_.empty() ? fmt::format("{} does not answer", active_address()) : trouble_);
   } else if (now - wait.excused_at >= saving_limit_.value() + wait.allowance) {
     saving_limit_.note_broken_off();
-    leave(trouble_.empty() ? fmt::format("{} is saving nothing", active_address()) : trouble_);
-  } else if (comparisons_lost_ >= kProofs) {
-    leave(fmt::format("{} is slow", active_address()));
+    leave_for(standby,
+              trouble_.empty() ? fmt::format("{} is saving nothing", active_address()) : trouble_);
+  } else if (standby.wins >= kProofs && env_.port().has_room()) {
+    leave_for(standby, fmt::format("{} is slow", active_address()));
   }
+}
+
+void IngestSelector::leave_for(const Standby& standby, std::string why) {
+  standbys_.splice(standbys_.begin(), standbys_,
+                   std::ranges::find(standbys_, standby.index, &Standby::index));
+  leave(std::move(why));
 }
 
 void IngestSelector::leave(std::string why) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <functional>
+#include <list>
 #include <optional>
 #include <string>
 #include <utility>
@@ -13,12 +15,12 @@
 
 namespace halvard::source {
 
-/// A source's connection to whichever ingest serves it, with a link to a standby kept warm.
+/// A source's connection to whichever ingest serves it, with links to standbys kept warm.
 ///
-/// A move costs a takeover, so what is duplicated when an answer is late is a ping: both ingests
-/// are asked to reach the log. The source moves only if the standby does so much better. In an
-/// overload, or while the log is slow or away, it does not. There is no timer while no answer is
-/// due.
+/// A move costs a takeover, so what is duplicated when an answer is late is a ping: each of those
+/// ingests is asked to reach the log. The source moves to the first standby that does so much
+/// better. In an overload, or while the log is slow or away, none does. There is no timer while no
+/// answer is due.
 class IngestSelector {
  public:
   struct Events {
@@ -54,6 +56,27 @@ class IngestSelector {
   uint64_t switches() const { return switches_; }
 
  private:
+  /// With two, one is still quick if the active ingest fails while another's host is slow.
+  static constexpr size_t kStandbys = 2;
+  /// A standby must be better so many times, since once may be chance.
+  static constexpr size_t kProofs = 3;
+
+  struct Standby : IngestLink {
+    /// What it has shown in the present wait.
+    struct Showing {
+      Instant answered_at;
+      /// Of its round trips.
+      Duration quickest{};
+      /// How many pings it has answered since the active ingest last did.
+      size_t lead = 0;
+    };
+
+    std::optional<Showing> showing;
+    /// Its round trips at the last comparisons.
+    std::array<Duration, kProofs> compared{};
+    /// By how many the comparisons that it won outnumber the others.
+    size_t wins = 0;
+  };
   /// One stretch of waiting for the active ingest.
   struct Wait {
     Instant since;
@@ -66,11 +89,6 @@ class IngestSelector {
     Instant excused_at;
     /// Whether it has answered a ping.
     bool reached_log = false;
-    std::optional<Instant> standby_answered_at;
-    /// Of the standby's round trips.
-    Duration quickest{};
-    /// How many pings the standby has answered since the active ingest last did.
-    size_t standby_lead = 0;
     /// The ingest has held a parcel back on purpose.
     bool held = false;
   };
@@ -85,13 +103,15 @@ class IngestSelector {
 
   const Address& active_address() const { return ingests_[active_.index]; }
   void connect();
-  void keep_standby();
+  void keep_standbys();
+  void add_standby();
   void receive(const Message& message);
   void on_close(const std::string& reason);
-  void ping_both();
+  void ping_all();
   void watch();
   void compare();
-  void on_standby_answer();
+  void on_answer(Standby& standby);
+  void leave_for(const Standby& standby, std::string why);
   void leave(std::string why);
   void pause_then(size_t repeats, std::function<void()> action);
 
@@ -100,14 +120,15 @@ class IngestSelector {
   std::vector<Address> ingests_;
   Events events_;
   IngestLink active_;
-  IngestLink standby_;
+  /// The first is the next to be tried.
+  std::list<Standby> standbys_;
+  /// The ingests become standbys in turn, from this one on.
+  size_t next_;
   Patience usual_{kLeastWait, kLongestWait};
   /// For an ingest that reaches the log to do what is expected.
   TimeLimit saving_limit_{kLongestWait};
   std::optional<Wait> wait_;
   Instant compared_at_;
-  /// By how many the comparisons that the active ingest lost outnumber the others.
-  size_t comparisons_lost_ = 0;
   Run moves_;
   Run drops_;
   /// Ingests in a row that were left without an answer, and that turned the credentials away.
