@@ -13,8 +13,6 @@ namespace halvard::system {
 namespace {
 
 using Fault = SimulatedFacility::Fault;
-constexpr Duration kFaultEvery = 5017ms;
-constexpr Duration kFaultLength = 2s;
 
 struct Arguments {
   SimulatedFacility::Options facility;
@@ -24,7 +22,11 @@ struct Arguments {
   bool slow_leader = false;
   bool strike_leader = false;
   std::vector<std::string> faults{"pause", "cut", "power"};
+  size_t fault_every_ms = 5017;
   bool verbose = false;
+
+  Duration fault_every() const { return 1ms * fault_every_ms; }
+  Duration fault_length() const { return std::min<Duration>(2s, fault_every() * 2 / 5); }
 };
 
 double milliseconds(int64_t nanoseconds) {
@@ -107,7 +109,7 @@ void strike(SimulatedFacility& facility, const Arguments& arguments, size_t wind
   }
   const std::map<std::string, Fault> kinds{
       {"pause", Fault::kPause}, {"cut", Fault::kCut}, {"power", Fault::kPowerLoss}};
-  facility.strike(host, kinds.at(kind), kFaultLength);
+  facility.strike(host, kinds.at(kind), arguments.fault_length());
 }
 
 /// The log nodes must first learn that none of their disks has a history.
@@ -165,8 +167,9 @@ bool run(Arguments arguments, Loads& loads) {
   HostLoad load(world, facility.hosts(), arguments.slow_hosts, arguments.facility.seed);
   if (arguments.slow_leader) load.slow_down(facility.leader_host().value());
   const Duration length = 1s * arguments.seconds;
-  for (Duration at = kFaultEvery / 2; at + kFaultLength < length && arguments.faults[0] != "none";
-       at += kFaultEvery) {
+  for (Duration at = arguments.fault_every() / 2;
+       at + arguments.fault_length() < length && arguments.faults[0] != "none";
+       at += arguments.fault_every()) {
     world.after(at, [&, at] { strike(facility, arguments, static_cast<size_t>(at / 100ms)); });
   }
   for (Duration at = 1s; at < length && arguments.verbose; at += HostLoad::kDrawInterval) {
@@ -195,6 +198,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--faults", arguments.faults, "One of them strikes a host for 2 s, every 5 s")
       ->delimiter(',')
       ->check(CLI::IsMember({"pause", "cut", "power", "none"}));
+  app.add_option("--every", arguments.fault_every_ms,
+                 "Faults come so many ms apart, and are shorter")
+      ->check(CLI::PositiveNumber);
   app.add_option("--hot-bank", arguments.facility.hot_share,
                  "The share of one bank, which changes every 3 s")
       ->check(CLI::Range(0.0, 0.99));
