@@ -36,6 +36,26 @@ class AnsweringHost {
   std::vector<Pending> answers_;
 };
 
+TEST(PieceFetcher, AStandInDoesNotWaitForTheHostThatItStandsInFor) {
+  for (const char* failed : {"log-0", "log-1"}) {
+    sim::World world(1);
+    AnsweringHost first(world.add_client("log-0"), {}, true);
+    AnsweringHost second(world.add_client("log-1"), {}, true);
+    log::Roster roster;
+    roster.logs = {"log-0", "log-1"};
+    Fetcher fetcher(world.add_client("reader"), roster);
+    world.set_paused(failed, true);
+    bool found = false;
+    const Fetcher::Ticket ticket =
+        fetcher.fetch({.fetch = {.name = {"one/bank"}, .ranges = {{0, 1}}},
+                       .keepers = {0, 1},
+                       .on_parts = [&](const std::vector<Bytes>& /*parts*/) { found = true; },
+                       .stood_in_for = failed});
+    world.run_for(kLeastPatience - 1ms);
+    EXPECT_TRUE(found) << failed;
+  }
+}
+
 TEST(PieceFetcher, ALateAnswerDoesNotKeepAStandInFromBeingAsked) {
   for (const bool has_piece : {true, false}) {
     sim::World world(1);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/pieces/cutting.hpp"
+#include "storage/pieces/layout_hosts.hpp"
 #include "storage/pieces/shelving.hpp"
 
 namespace halvard {
@@ -110,7 +111,10 @@ void EventReader::fetch(Waiting& waiting) {
                    waiting.record.pulse, options_.stream));
              },
          .reader_from = from_,
-         .background = pieces_ == Pieces::kFetchedInBackground});
+         .background = pieces_ == Pieces::kFetchedInBackground,
+         .stood_in_for =
+             pieces::folding_host(context_.pieces.roster(), options_.stream,
+                                  options_.slice.share_count, options_.slice.shares.front())});
   }
 }
 

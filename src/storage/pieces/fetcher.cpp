@@ -76,8 +76,8 @@ Fetcher::Ticket Fetcher::fetch(Request request) {
   return {nullptr, [this, id](void* /*nothing*/) { jobs_.erase(id); }};
 }
 
-// A stripe's first keeper serves the readers beside it. A reader from afar is standing in for one
-// of those, or replaying, and does better elsewhere.
+// A stripe's first keeper serves the readers beside it, so a reader from afar does better
+// elsewhere.
 std::vector<Address> Fetcher::keepers_in_order(const Job& job) const {
   const Name& name = job.request.fetch.name;
   const auto layout = roster_.layouts.find(name.stream);
@@ -92,8 +92,8 @@ std::vector<Address> Fetcher::keepers_in_order(const Job& job) const {
   const std::set<Address> slow = delays_.slow(keepers);
   std::ranges::stable_sort(keepers, {}, [&](const Address& host) {
     const bool near = std::ranges::count(roster_.near, host) != 0;
-    return std::tuple(host != job.request.neighbour, slow.contains(host), !near,
-                      (home != nullptr && host == *home) != near);
+    return std::tuple(host != job.request.neighbour, host == job.request.stood_in_for && !near,
+                      slow.contains(host), !near, (home != nullptr && host == *home) != near);
   });
   return keepers;
 }

@@ -38,6 +38,8 @@ class Fetcher {
     /// `on_whereabouts` in place of `on_parts`.
     Address neighbour;
     std::function<void(const store::Whereabouts&)> on_whereabouts;
+    /// The reader stands in for one beside this keeper, which is therefore asked last.
+    Address stood_in_for;
   };
 
   /// Dropping it withdraws the request.
