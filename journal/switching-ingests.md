@@ -110,4 +110,31 @@ In `facility_main 4 --hosts 16 --seconds 7 --faults pause`, frames wait 2.4 s. A
 A standby's answer crosses its host's port in at least two round trips: with the source, with the log, and often with etcd. So the move really cost three or four such answers, where the price was nine. On a quick host a move is mostly syncs, which no ping meets, and there
 five was too few, as the table above says. One factor cannot fit both.
 
-**Not fixed.** The price should be a fixed part for the syncs, plus three or four answers. That would make this wait about 1.5 s, by arithmetic. But in an overload every standby looks as slow as this one, and a lower price there is what made sources herd. It needs a trial on an overloaded machine first.
+**The price** is now the lesser of nine answers, and 90 ms plus three. Quick hosts pay what they did. A lower price in an overload is what made sources herd, so the silence beyond the price must also be more than the queue at the source's own port explains.
+
+**That cannot be enough.** With two hosts, every step after the move is on the slow one. So a source now keeps links to two standbys, if there are three ingests, and moves to the first that proves itself. Before, it tried only the next in turn.
+
+| the same run | the longest wait, ms |
+| --- | --- |
+| Before | 2,346 |
+| Before, with `roots = 3, ingests = 3` | 2,230 |
+| The new price | 1,668 |
+| That, and two standbys, with `roots = 3, ingests = 3` | 415 |
+
+The aim was 250 ms, and it is missed. Of the 415, ingest takes 300. On hosts as busy as these a standby's answer takes 25 to 40 ms, so the same failure costs 335 to 375 ms with no slow host at all. A source could move at the first answer, but then every stall of 100 ms would cost a takeover, which `AShortStallIsWaitedOutWhereSavingIsSlow` forbids.
+
+**The default is still two roots and two ingests.** A third root is sent every delta, which was 0.9 more bytes an event on separate machines, and there it showed no gain. It pays where ports have room and hosts are often slow. To change the default, old and new hosts would have to agree on it by the format level, which was not built.
+
+## A source that is slow itself
+
+One source on a slow machine changed ingest 11 times in 25 s. We guessed at its stalls, and were wrong:
+
+| what was done to the source | moves |
+| --- | --- |
+| In simulation, 200 stalls of up to 120 ms | None |
+| In simulation, every message and timer up to 150 ms late | One, in one seed of four |
+| A real generator, stopped two thirds of the time, or starved of cores | None in 6 s of each |
+| Its port narrowed below its need | One in 6 s |
+
+A stall delays both ingests' answers alike. Delays that differ from link to link do not, and three comparisons could be lost by chance. An ingest is now slow only against a standby's *worst* of three answers, which has the source's own delays in it. And a source whose port is full does not move for slowness at all.
+The first is pinned by `ASourceOnASlowMachineStaysWithItsIngest`. The 11 moves were not repeated, so their cause is not proven.
