@@ -40,6 +40,7 @@
 #include "pipeline/root/root.hpp"
 #include "pipeline/tree/merger.hpp"
 #include "pipeline/worker/worker.hpp"
+#include "platform/cores.hpp"
 #include "platform/give_way.hpp"
 #include "platform/own_shelf.hpp"
 #include "platform/process_setup.hpp"
@@ -76,7 +77,7 @@ class LogProcess final : public Role {
     shell::receive_onto_shelf(pieces::Put::kType);
     // Log nodes that share a machine share its cores. One with a host of its own gets all by TLS.
     const size_t here = std::max<size_t>(cluster.roster().near.size(), 1);
-    const size_t cores = std::thread::hardware_concurrency() / here;
+    const size_t cores = shell::usable_cores() / here;
     const bool alone = cluster.facility.first_port != 0 && here == 1;
     if (cores >= 2)
       env.use_link_threads(std::min(cores / 2, kMaxLinkThreads), alone ? 0 : kBusyShare);
@@ -133,7 +134,7 @@ archive::LogBeside log_beside(const Cluster& cluster, const Process& archiver) {
 reduction::Threads reducing_threads(shell::RealEnv& env, const Cluster& cluster) {
   const auto here = static_cast<size_t>(
       std::ranges::count(cluster.facility.processes("archiver"), cluster.host, &Process::host));
-  return {1 + (std::max(1U, std::thread::hardware_concurrency()) - 1) / here,
+  return {1 + (shell::usable_cores() - 1) / here,
           [&env](size_t thread, std::function<void()> work, std::function<void()> done) {
             const auto behind_all = [work = std::move(work)] {
               shell::give_way();

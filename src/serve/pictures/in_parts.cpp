@@ -8,7 +8,8 @@
 #include <algorithm>
 #include <atomic>
 #include <latch>
-#include <thread>
+
+#include "platform/cores.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -20,8 +21,7 @@ constexpr uint32_t kMostParts = 8;
 }  // namespace
 
 void in_parts(uint64_t bins, const std::function<void(WorkPart)>& work) {
-  static const uint32_t kThreads =
-      std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMostParts);
+  static const size_t kThreads = std::clamp<size_t>(shell::usable_cores() / 2, 1, kMostParts);
   const auto count = static_cast<uint32_t>(std::min<uint64_t>(bins / kLeastBinsInPart, kThreads));
   if (count <= 1) return work({});
 

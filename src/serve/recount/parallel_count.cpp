@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <future>
-#include <thread>
+
+#include "platform/cores.hpp"
 
 namespace halvard::recount {
 namespace {
@@ -35,7 +36,7 @@ ParallelCount::ParallelCount(const Counter& counter, uint64_t max_bytes,
                              std::function<void()> on_wait)
     : counter_(counter),
       on_wait_(std::move(on_wait)),
-      sums_(std::min(std::thread::hardware_concurrency() + kExtraThreads,
+      sums_(std::min(shell::usable_cores() + kExtraThreads,
                      1 + max_bytes / (1 + counter.bin_count() * sizeof(uint64_t)))) {}
 
 void ParallelCount::for_each(size_t tasks, const std::function<void(size_t, Sums&)>& work) {
