@@ -147,26 +147,7 @@ TEST_F(StoreTest, TheArchiversReadsWaitForNoOthers) {
   EXPECT_TRUE(mailbox.run_until([&] { return replayed == 40; }));
 }
 
-TEST_F(StoreTest, OnlyTheArchiversReadsDoNotGiveWayToWrites) {
-  append(kBank, 0, 2, kLarge);
-  store.reset();
-  options.file_system = disk;
-  Catalog catalog(options.limit_bytes, [](const JournalFile&) {});
-  const JournalFile file = list_journal(*disk, options.directory).front();
-  catalog.hold_all(file, survey_file(*disk, options.directory, file).contents);
-  std::atomic<int> gave_way = 0;
-  JournalReader reader(options, catalog, mailbox.post(), [&] { ++gave_way; });
-  const auto one = [](const std::vector<log::Entry>& entries) { EXPECT_EQ(entries.size(), 1); };
-
-  const Pending archiving = reader.read_to_archive(kBank, Offset{0}, 1, one);
-  ASSERT_TRUE(mailbox.run_until([&] { return !archiving.waiting(); }));
-  EXPECT_EQ(gave_way, 0);
-  const Pending replaying = reader.read(kBank, Offset{1}, 1, one);
-  ASSERT_TRUE(mailbox.run_until([&] { return !replaying.waiting(); }));
-  EXPECT_EQ(gave_way, 1);
-}
-
-TEST_F(StoreTest, QueuedReadsGiveWayTogether) {
+TEST_F(StoreTest, QueuedReadsGoInAFewRounds) {
   constexpr uint64_t kEntries = 200;
   append(kBank, 0, kEntries);
   store.reset();
@@ -174,8 +155,11 @@ TEST_F(StoreTest, QueuedReadsGiveWayTogether) {
   Catalog catalog(options.limit_bytes, [](const JournalFile&) {});
   for (const JournalFile& file : list_journal(*disk, options.directory))
     catalog.hold_all(file, survey_file(*disk, options.directory, file).contents);
-  std::atomic<int> gave_way = 0;
-  JournalReader reader(options, catalog, mailbox.post(), [&] { ++gave_way; });
+  std::atomic<uint64_t> posts = 0;
+  JournalReader reader(options, catalog, [&, post = mailbox.post()](std::function<void()> work) {
+    ++posts;
+    post(std::move(work));
+  });
 
   std::vector<Pending> reads;
   size_t entries_read = 0;
@@ -184,7 +168,8 @@ TEST_F(StoreTest, QueuedReadsGiveWayTogether) {
                                 [&](const auto& entries) { entries_read += entries.size(); }));
   }
   ASSERT_TRUE(mailbox.run_until([&] { return entries_read == kEntries; }));
-  EXPECT_LE(gave_way, 6);
+  // One brings each load, one gives each answer, and one ends each round.
+  EXPECT_LE(posts, 2 * kEntries + 6);
 }
 
 TEST_F(StoreTest, ARestartReadsOnlyTablesAndTheLastFiles) {

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "storage/store/host_budgets.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -33,6 +34,7 @@ int64_t WriteBehind::size() const {
 }
 
 void WriteBehind::follow() {
+  const store::FileBudget budget(file_.get());
   for (State state = state_; state != State::kAbandoned; state = state_) {
     const int64_t at = sent_bytes_;
     if (size() < at + kStepBytes) {
@@ -40,11 +42,15 @@ void WriteBehind::follow() {
       std::this_thread::sleep_for(kRest);
       continue;
     }
-    // A failure that this call is told of would not be told again to the sync.
-    if (::sync_file_range(file_.get(), at, kStepBytes, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0 &&
-        errno != ENOSYS) {
-      throw Error("cannot write {}: {}", path_.string(), shell::last_error());
-    }
+    budget.transfer(kStepBytes, [&](size_t begin, size_t bytes) {
+      // A failure that this call is told of would not be told again to the sync.
+      if (::sync_file_range(file_.get(), at + static_cast<int64_t>(begin),
+                            static_cast<int64_t>(bytes), SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0 &&
+          errno != ENOSYS) {
+        throw Error("cannot write {}: {}", path_.string(), shell::last_error());
+      }
+      return true;
+    });
     if (at >= kCachedBytes)
       ::posix_fadvise(file_.get(), at - kCachedBytes, kStepBytes, POSIX_FADV_DONTNEED);
     sent_bytes_ = at + kStepBytes;

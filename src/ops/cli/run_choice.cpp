@@ -10,9 +10,11 @@
 #include "ops/cli/catalogue_operator.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "pipeline/catalogue/export_note.hpp"
+#include "platform/cores.hpp"
 #include "serve/recount/archived_instrument.hpp"
 #include "serve/recount/late.hpp"
 #include "serve/recount/undone.hpp"
+#include "storage/store/host_budgets.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -82,6 +84,9 @@ RunChoice::Saved RunChoice::open(const cluster::Cluster& cluster) const {
 
 RunChoice::Saved RunChoice::open(const cluster::Cluster& cluster,
                                  recount::Directories directories) const {
+  store::join_host({.data = cluster.data,
+                    .standing = store::Standing::kSpare,
+                    .spare_cores = store::spare_part_of(shell::usable_cores())});
   const auto described = recount::archived_instrument(cluster, instrument, archives, directories);
   return {described, {*described, std::move(directories)}};
 }

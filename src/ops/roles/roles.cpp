@@ -51,6 +51,7 @@
 #include "storage/log/node.hpp"
 #include "storage/pieces/server.hpp"
 #include "storage/store/disk_store.hpp"
+#include "storage/store/host_budgets.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -131,13 +132,20 @@ archive::LogBeside log_beside(const Cluster& cluster, const Process& archiver) {
 }
 
 /// Archivers that share a machine share its cores.
-reduction::Threads reducing_threads(shell::RealEnv& env, const Cluster& cluster) {
+size_t cores_of_an_archiver(const Cluster& cluster) {
   const auto here = static_cast<size_t>(
       std::ranges::count(cluster.facility.processes("archiver"), cluster.host, &Process::host));
-  return {1 + (shell::usable_cores() - 1) / here,
-          [&env](size_t thread, std::function<void()> work, std::function<void()> done) {
-            const auto behind_all = [work = std::move(work)] {
+  return 1 + (shell::usable_cores() - 1) / std::max<size_t>(here, 1);
+}
+
+reduction::Threads reducing_threads(shell::RealEnv& env, const Cluster& cluster) {
+  const size_t folders = cores_of_an_archiver(cluster);
+  return {folders,
+          [&env, folders](size_t thread, std::function<void()> work, std::function<void()> done) {
+            const auto behind_all = [work = std::move(work), folds = thread < folders] {
               shell::give_way();
+              std::optional<store::SpareWork> spare;
+              if (folds) spare.emplace();
               work();
             };
             return env.offload_in(fmt::format("reduce-{}", thread), behind_all, std::move(done));
@@ -325,7 +333,11 @@ void serve(const Cluster& cluster, const Address& address) {
   if (!claim) throw Error("{} is already running", address);
 
   const bool has_disk = std::ranges::count(kRolesWithDisks, process->role) > 0;
-  if (process->role == "log" || process->role == "archiver") shell::share_one_heap();
+  if (process->role == "log" || process->role == "archiver") {
+    shell::share_one_heap();
+    store::join_host(
+        {.data = cluster.data, .spare_cores = store::spare_part_of(cores_of_an_archiver(cluster))});
+  }
   if (has_disk) {
     shell::RealEnv env(address, cluster.network());
     const DirectoryWatch watch(env, cluster, claim);

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "platform/cores.hpp"
+#include "storage/store/host_budgets.hpp"
 
 namespace halvard::recount {
 namespace {
@@ -53,7 +54,10 @@ void ParallelCount::for_each(size_t tasks, const std::function<void(size_t, Sums
   for (std::optional<Sums>& sums : std::span(sums_).first(std::min(tasks, sums_.size()))) {
     threads.push_back(std::async(std::launch::async, stop_on_error, [&] {
       if (!sums) sums = counter_.blank();
-      for (size_t task = next++; task < tasks; task = next++) work(task, *sums);
+      for (size_t task = next++; task < tasks; task = next++) {
+        const store::SpareWork spare;
+        work(task, *sums);
+      }
     }));
   }
   for (std::future<void>& thread : threads) {

@@ -31,7 +31,7 @@ struct PieceList {
 /// Cuts the lists into ones of about so many events. The stripes take turns.
 std::vector<PieceList> cut_up(const std::vector<PieceList>& lists, uint64_t events);
 
-/// Counts on all of a machine's cores, each into sums of its own.
+/// Counts on all the cores that live work leaves, each into sums of its own.
 class ParallelCount {
  public:
   /// Consecutive entries from that of `first`, and none from `end` on. None if it is not there.

@@ -27,8 +27,6 @@ constexpr uint64_t kMinLimitBytes = 2 * kMiB;
 constexpr uint64_t kMaxFileBytes = 64 * kMiB;
 constexpr uint64_t kMaxCacheBytes = 320 * kMiB;
 constexpr uint64_t kMaxReserveBytes = 1024 * kMiB;
-/// A read waits this long at most for the writes to pause, so a busy disk serves them first.
-constexpr Duration kReadsGiveWayFor = 25ms;
 constexpr size_t kSurveyThreads = 8;
 /// Longer than an archiver leaves entries in the log at the usual barrier interval.
 constexpr Duration kUntrimmedAlarm = 30s;
@@ -52,8 +50,7 @@ class DiskStore : public Store {
         journal_upkeep_(options_.file_system, options_.directory, file_bytes_),
         stripes_(journal_upkeep_, options_.limit_bytes / 8,
                  std::bind_front(&DiskStore::finish_later, this)),
-        reader_(options_, catalog_, std::bind_front(&DiskStore::later, this),
-                [this] { writer_->wait_until_idle(kReadsGiveWayFor); }),
+        reader_(options_, catalog_, std::bind_front(&DiskStore::later, this)),
         compactor_(catalog_, reader_, std::min(kRecentBytes / 2, options_.limit_bytes / 8),
                    [this](StoredEntry stored, Slot from) {
                      submit({std::move(stored)}, {{}, from});

@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "base/error.hpp"
+#include "storage/store/host_budgets.hpp"
 
 namespace halvard::store {
 namespace {
@@ -24,28 +25,28 @@ constexpr size_t kHugePageBytes = size_t{2} << 20;
                           fmt::format("cannot {} {}", action, path.string()));
 }
 
+int open_or_fail(const Path& path, int flags) {
+  int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0644);
+  if (descriptor < 0 && errno == EINVAL) {
+    descriptor = ::open(path.c_str(), (flags & ~O_DIRECT) | O_CLOEXEC, 0644);
+  }
+  if (descriptor < 0) fail("open", path);
+  return descriptor;
+}
+
 class LocalFile : public File {
  public:
-  LocalFile(Path path, int flags) : path_(std::move(path)) {
-    descriptor_ = ::open(path_.c_str(), flags | O_CLOEXEC, 0644);
-    if (descriptor_ < 0 && errno == EINVAL) {
-      descriptor_ = ::open(path_.c_str(), (flags & ~O_DIRECT) | O_CLOEXEC, 0644);
-    }
-    if (descriptor_ < 0) fail("open", path_);
-  }
+  LocalFile(Path path, int flags)
+      : path_(std::move(path)), descriptor_(open_or_fail(path_, flags)), budget_(descriptor_) {}
   LocalFile(const LocalFile&) = delete;
   LocalFile& operator=(const LocalFile&) = delete;
   ~LocalFile() override { ::close(descriptor_); }
 
   void write(uint64_t position, std::span<const uint8_t> blocks) override {
-    while (!blocks.empty()) {
-      const ssize_t count =
-          ::pwrite(descriptor_, blocks.data(), blocks.size(), static_cast<off_t>(position));
-      if (count < 0 && errno == EINTR) continue;
-      if (count < 0) fail("write", path_);
-      position += static_cast<size_t>(count);
-      blocks = blocks.subspan(static_cast<size_t>(count));
-    }
+    budget_.transfer(blocks.size(), [&](size_t begin, size_t size) {
+      write_all(position + begin, blocks.subspan(begin, size));
+      return true;
+    });
   }
 
   Bytes read(uint64_t position, size_t size) override {
@@ -53,14 +54,10 @@ class LocalFile : public File {
     const size_t wanted = round_up(skip + size, kBlockBytes);
     const std::shared_ptr<uint8_t> buffer = allocate_blocks(wanted);
     size_t got = 0;
-    while (got < wanted && got % kBlockBytes == 0) {
-      const ssize_t count = ::pread(descriptor_, buffer.get() + got, wanted - got,
-                                    static_cast<off_t>(position - skip + got));
-      if (count < 0 && errno == EINTR) continue;
-      if (count < 0) fail("read", path_);
-      if (count == 0) break;
-      got += static_cast<size_t>(count);
-    }
+    budget_.transfer(wanted, [&](size_t begin, size_t step) {
+      got += read_all(position - skip + begin, {buffer.get() + begin, step});
+      return got == begin + step;
+    });
     if (got <= skip) return {};
     return {buffer, {buffer.get() + skip, std::min(size, got - skip)}};
   }
@@ -95,8 +92,34 @@ class LocalFile : public File {
   }
 
  private:
+  void write_all(uint64_t position, std::span<const uint8_t> blocks) {
+    while (!blocks.empty()) {
+      const ssize_t count =
+          ::pwrite(descriptor_, blocks.data(), blocks.size(), static_cast<off_t>(position));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) fail("write", path_);
+      position += static_cast<size_t>(count);
+      blocks = blocks.subspan(static_cast<size_t>(count));
+    }
+  }
+
+  /// Returns how many bytes it got before the file ended.
+  size_t read_all(uint64_t position, std::span<uint8_t> blocks) {
+    size_t got = 0;
+    while (got < blocks.size() && got % kBlockBytes == 0) {
+      const ssize_t count = ::pread(descriptor_, blocks.data() + got, blocks.size() - got,
+                                    static_cast<off_t>(position + got));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) fail("read", path_);
+      if (count == 0) break;
+      got += static_cast<size_t>(count);
+    }
+    return got;
+  }
+
   Path path_;
-  int descriptor_ = -1;
+  int descriptor_;
+  FileBudget budget_;
 };
 
 class LocalFileSystem : public FileSystem {

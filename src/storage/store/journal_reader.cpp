@@ -8,15 +8,12 @@
 
 namespace halvard::store {
 
-JournalReader::JournalReader(const DiskOptions& options, Catalog& catalog, Post post,
-                             std::function<void()> give_way)
+JournalReader::JournalReader(const DiskOptions& options, Catalog& catalog, Post post)
     : options_(options),
       catalog_(catalog),
       post_(std::move(post)),
       written_(options.cache_bytes / 5 * 4),
-      loaded_(options.cache_bytes / 5),
-      readers_{.give_way = std::move(give_way)},
-      archiver_{.give_way = [] {}} {}
+      loaded_(options.cache_bytes / 5) {}
 
 void JournalReader::remember(const Slot& slot, log::Entry entry, Instant now) {
   written_.add(slot, std::move(entry), now);
@@ -87,7 +84,6 @@ void JournalReader::start_rounds(Line& line) {
     }
     if (round.empty()) return;
     line.job_threads.run([this, &line, round = std::move(round)] {
-      line.give_way();
       for (const Job& job : round) job();
       post_([this, &line] {
         --line.rounds;
@@ -146,10 +142,7 @@ void JournalReader::share(Line& line, SharedLoad load, const JournalFile& file,
 
 void JournalReader::load(const SegmentId& segment, const std::vector<Place>& places,
                          const Answer& answer) {
-  readers_.job_threads.run([this, job = plan_load(segment, places, answer)] {
-    readers_.give_way();
-    job();
-  });
+  readers_.job_threads.run(plan_load(segment, places, answer));
 }
 
 JournalReader::Job JournalReader::plan_load(const SegmentId& segment,

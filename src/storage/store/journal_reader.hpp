@@ -12,16 +12,14 @@ namespace halvard::store {
 
 /// Answers a store's reads. Many readers fall behind together, and each wants the same entries, so
 /// an entry comes from the disk once: reads under way are shared, and what they bring is kept.
-/// The archiver's reads have threads of their own, and give way to nothing.
+/// The archiver's reads have threads of their own, and wait for no others.
 /// All calls and callbacks are on the process's thread.
 class JournalReader {
  public:
   using Answer = std::function<void(std::vector<log::Entry>)>;
 
   /// `options` and `catalog` outlive it, and nothing given to `post` runs after it is destroyed.
-  /// `give_way` is called on a background thread before each round of other reads, and may block.
-  JournalReader(const DiskOptions& options, Catalog& catalog, Post post,
-                std::function<void()> give_way);
+  JournalReader(const DiskOptions& options, Catalog& catalog, Post post);
 
   /// Keeps an entry that has just been synced.
   void remember(const Slot& slot, log::Entry entry, Instant now);
@@ -36,8 +34,8 @@ class JournalReader {
 
  private:
   static constexpr size_t kThreads = 2;
-  /// A thread is given so much at once. With one piece, it would read only as often as the writes
-  /// pause and the process's thread comes by. See journal/bugs/late-readers-never-catch-up.md.
+  /// A thread is given so much at once. With one piece, it would read only as often as the
+  /// process's thread comes by. See journal/bugs/late-readers-never-catch-up.md.
   static constexpr size_t kRoundBytes = size_t{8} << 20;
   static constexpr size_t kRoundLoads = 64;
 
@@ -61,7 +59,6 @@ class JournalReader {
   };
   /// Reads that wait for one another.
   struct Line {
-    std::function<void()> give_way;
     /// Of the rounds under way, which are one for each thread at most.
     std::list<SharedLoad> loads;
     size_t rounds = 0;

@@ -2,6 +2,8 @@
 
 #include <system_error>
 
+#include "storage/store/host_budgets.hpp"
+
 namespace halvard::store {
 namespace {
 
@@ -38,21 +40,14 @@ void JournalWriter::submit(std::span<Write> writes) {
   changed_.notify_one();
 }
 
-void JournalWriter::wait_until_idle(Duration limit) {
-  std::unique_lock lock(mutex_);
-  rested_.wait_for(lock, limit, [this] { return !busy_; });
-}
-
 void JournalWriter::work() {
+  const StandingScope live(Standing::kLive);
   std::vector<Write> writes;
   for (;;) {
     {
       std::unique_lock lock(mutex_);
-      busy_ = !queue_.empty();
-      if (!busy_) rested_.notify_all();
       changed_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
       if (stopping_) return;
-      busy_ = true;
       writes = queue_.take(kMaxBatchBytes);
     }
     for (Write& write : writes) place(std::move(write));

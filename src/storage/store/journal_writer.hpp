@@ -24,8 +24,6 @@ class JournalWriter {
 
   /// Moves from them. The caller bounds the queue.
   void submit(std::span<Write> writes);
-  /// Any thread may call it.
-  void wait_until_idle(Duration limit);
 
  private:
   void work();
@@ -53,8 +51,6 @@ class JournalWriter {
   std::mutex mutex_;
   std::condition_variable changed_;
   WriteQueue queue_;
-  std::condition_variable rested_;
-  bool busy_ = false;
   bool stopping_ = false;
   std::jthread thread_;
 };
