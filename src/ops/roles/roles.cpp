@@ -196,7 +196,8 @@ std::unique_ptr<Role> make_archiver(shell::RealEnv& env, const Cluster& cluster,
         return recount::make_services(
             env, directory, find,
             reduction::make_service(env, cluster.roster(), reducing_threads(env, cluster),
-                                    directory, find));
+                                    directory, find),
+            std::bind_front(&shell::RealEnv::offload_in, &env));
       };
   options.checkpoint_of = checkpoint_name;
   options.keep_checkpointing = keep_checkpointing;

@@ -3,10 +3,11 @@
 #include <algorithm>
 
 #include "model/shares/stripe_names.hpp"
+#include "storage/store/host_budgets.hpp"
 
 namespace halvard::recount {
 
-/// An instrument's part of the archive, as of the last survey. Only the disk's thread touches it.
+/// An instrument's part of the archive, as of the last survey. Only the reading thread touches it.
 struct ReadService::View {
   std::shared_ptr<archive::Directory> directory;
   std::string instrument;
@@ -76,19 +77,23 @@ void ReadService::serve_next() {
   // It stays empty after a failure, and another copy serves.
   const auto reply =
       std::make_shared<Packet>(request ? Packet::of(ReadReply()) : Packet::of(ArchiveSummary()));
-  serving_ = archive::attempt(
-      env_,
-      [view = next->view, request, reply] {
-        *reply = request ? Packet::of(view->read(*request)) : Packet::of(view->survey());
-      },
-      [this, view = next->view, reply](const std::string& /*failure*/) {
-        const auto caller = std::ranges::find(callers_, view, &Caller::view);
-        if (caller != callers_.end()) {
-          caller->requests.pop_front();
-          caller->link->send_packet(std::move(*reply));
-        }
-        serve_next();
-      });
+  const auto work = [view = next->view, request, reply] {
+    const store::StandingScope spare(store::Standing::kSpare);
+    try {
+      *reply = request ? Packet::of(view->read(*request)) : Packet::of(view->survey());
+    } catch (const std::runtime_error&) {
+      return;
+    }
+  };
+  const auto done = [this, view = next->view, reply] {
+    const auto caller = std::ranges::find(callers_, view, &Caller::view);
+    if (caller != callers_.end()) {
+      caller->requests.pop_front();
+      caller->link->send_packet(std::move(*reply));
+    }
+    serve_next();
+  };
+  serving_ = offload_in_ ? offload_in_("reads", work, done) : env_.offload(work, done);
 }
 
 }  // namespace halvard::recount

@@ -4,16 +4,22 @@
 #include <list>
 
 #include "serve/recount/read_messages.hpp"
+#include "storage/archive/neighbour.hpp"
 #include "storage/archive/offline_service.hpp"
 
 namespace halvard::recount {
 
-/// An archiver's side of `read_messages.hpp`. It serves one request at a time, so that however
-/// many readers there are, archiving waits for only one.
+/// An archiver's side of `read_messages.hpp`. It serves one request at a time, on a thread of its
+/// own, so that no reader waits behind the archive's syncs, and archiving waits for no reader.
 class ReadService {
  public:
-  ReadService(Env& env, std::shared_ptr<archive::Directory> directory, archive::FindInstrument find)
-      : env_(env), directory_(std::move(directory)), find_(std::move(find)) {}
+  /// Without `offload_in`, it shares the one background thread.
+  ReadService(Env& env, std::shared_ptr<archive::Directory> directory, archive::FindInstrument find,
+              archive::OffloadIn offload_in)
+      : env_(env),
+        directory_(std::move(directory)),
+        find_(std::move(find)),
+        offload_in_(std::move(offload_in)) {}
 
   /// Takes a link whose first message is a `SurveyRequest`.
   void adopt(std::unique_ptr<Link> link, const Message& first);
@@ -32,6 +38,7 @@ class ReadService {
   Env& env_;
   std::shared_ptr<archive::Directory> directory_;
   archive::FindInstrument find_;
+  archive::OffloadIn offload_in_;
   /// The one that was served last comes last.
   std::list<Caller> callers_;
   Pending serving_;

@@ -9,8 +9,9 @@ namespace {
 class Services final : public archive::OfflineService {
  public:
   Services(Env& env, std::shared_ptr<archive::Directory> directory,
-           const archive::FindInstrument& find, std::unique_ptr<archive::OfflineService> reducing)
-      : reading_(env, directory, find),
+           const archive::FindInstrument& find, std::unique_ptr<archive::OfflineService> reducing,
+           archive::OffloadIn offload_in)
+      : reading_(env, directory, find, std::move(offload_in)),
         counting_(env, std::move(directory), find),
         reducing_(std::move(reducing)) {}
 
@@ -40,8 +41,9 @@ class Services final : public archive::OfflineService {
 
 std::unique_ptr<archive::OfflineService> make_services(
     Env& env, std::shared_ptr<archive::Directory> directory, const archive::FindInstrument& find,
-    std::unique_ptr<archive::OfflineService> reducing) {
-  return std::make_unique<Services>(env, std::move(directory), find, std::move(reducing));
+    std::unique_ptr<archive::OfflineService> reducing, archive::OffloadIn offload_in) {
+  return std::make_unique<Services>(env, std::move(directory), find, std::move(reducing),
+                                    std::move(offload_in));
 }
 
 }  // namespace halvard::recount
