@@ -124,6 +124,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Late readers on a saturated network](late-readers.md)
 - [A second failure soon after a first](second-failures.md)
 - [Exports and reductions beside live frames](work-beside-frames.md)
+- [One budget for each disk, and where the written bytes go](disk-budget.md)
 
 ## Runs and orders
 

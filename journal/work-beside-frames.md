@@ -49,7 +49,7 @@ An event takes 3.1 bytes in the archive, and a reduction reads 3.35 for each. So
 
 ## What the figures suggest
 
-None of this is built or timed.
+The first two became [the disk budget](disk-budget.md). The others are neither built nor timed.
 
 | change | what to expect |
 | --- | --- |
