@@ -223,6 +223,21 @@ TEST(Sorting, KeepsEveryEventOfManyPacketsHoweverTheyAreGrouped) {
   }
 }
 
+TEST(Sorting, PacksEventsThatComeInOrderOfTimeAtLeastAsWellThoughSomeDoNot) {
+  for (const size_t count : {5000, 90'000, 400'000}) {
+    for (const size_t pixel_bits : {1, 8, 16, 20}) {
+      SCOPED_TRACE(fmt::format("{} events on {} bits", count, pixel_bits));
+      PulseEvents events = random_events(count, pixel_bits, 24, false);
+      const double in_no_order = expect_sorting_keeps(events);
+      std::ranges::sort(events.tofs_ns);
+      EXPECT_LT(expect_sorting_keeps(events), 1.02 * in_no_order);
+      // As two packets of the same time, from different modules.
+      std::ranges::rotate(events.tofs_ns, events.tofs_ns.begin() + std::ssize(events.tofs_ns) / 3);
+      EXPECT_LT(expect_sorting_keeps(events), 1.02 * in_no_order);
+    }
+  }
+}
+
 TEST(Sorting, GivesAFullBatchTheBytesThatEarlierReleasesDid) {
   PulseEvents events;
   for (uint64_t at = 0, bits = 1; at < size_t{4} << 20; ++at) {

@@ -5,6 +5,9 @@
 // Its writes go anywhere, so it is quick only within the cache, which a source finds empty at each
 // pulse. Events are therefore dealt as four bytes each where they fit, into memory that has just
 // been fetched.
+//
+// Dealing keeps the order within a bucket. So events that come in order of time need only one
+// bucket for each pixel, however busy it is.
 
 #include "compute/events/sorting.hpp"
 
@@ -64,6 +67,10 @@ constexpr size_t kMostGrouped = size_t{3} << 20;
 constexpr size_t kGroupedAtOnce = 2048;
 /// If groups must be sorted in their turn, there are so many, or as many more as make events fit.
 constexpr size_t kUsualGroups = 256;
+/// Events count as in order of time if it runs back only once in so many, as between packets.
+constexpr size_t kEventsForFall = 1024;
+/// More events than `kCachedEvents` are dealt straight to their pixels if there are no more.
+constexpr size_t kCachedPixels = size_t{1} << 17;
 
 struct Events {
   const uint32_t* pixels = nullptr;
@@ -117,6 +124,26 @@ Limits limits_of(const T* values, size_t size) {
     most = hn::Max(most, hn::LoadU(tag, values + at));
   }
   return {hn::GetLane(hn::MinOfLanes(tag, least)), hn::GetLane(hn::MaxOfLanes(tag, most))};
+}
+
+/// How many of the values are less than the one before.
+template <class T>
+size_t count_falls(const T* values, size_t size) {
+  const hn::Rebind<T, Words> tag;
+  const size_t lanes = hn::Lanes(tag);
+  size_t falls = 0;
+  if (size <= lanes) {
+    for (size_t at = 1; at < size; ++at) falls += values[at - 1] > values[at] ? 1 : 0;
+    return falls;
+  }
+  const auto falls_from = [&](size_t at) HWY_ATTR {
+    return hn::Gt(hn::LoadU(tag, values + at), hn::LoadU(tag, values + at + 1));
+  };
+  // The first stretch overlaps the next.
+  const size_t odd = (size - 1) % lanes;
+  falls = hn::CountTrue(tag, hn::And(hn::FirstN(tag, odd), falls_from(0)));
+  for (size_t at = odd; at + 1 < size; at += lanes) falls += hn::CountTrue(tag, falls_from(at));
+  return falls;
 }
 
 /// Values in equal slabs whose width is a power of two, as narrow as `most_slabs` allows.
@@ -342,7 +369,12 @@ struct Survey {
     const auto widen = [](Limits& limits, Limits more) {
       limits = {std::min(limits.first, more.first), std::max(limits.second, more.second)};
     };
+    int32_t last_time = INT32_MIN;
     for_each_block(all, block, [&](Events events) HWY_ATTR {
+      if (falls * kEventsForFall <= kMostGrouped) {
+        falls += count_falls(events.tofs_ns, events.size) + (events.tofs_ns[0] < last_time ? 1 : 0);
+        last_time = events.tofs_ns[events.size - 1];
+      }
       const Limits ids = limits_of(events.pixels, events.size);
       is_in_order = is_in_order && pixels.second <= ids.first &&
                     std::is_sorted(events.pixels, events.pixels + events.size);
@@ -356,6 +388,8 @@ struct Survey {
   Limits pixels{INT64_MAX, INT64_MIN};
   Limits times{INT64_MAX, INT64_MIN};
   bool is_in_order = true;
+  /// Of the times. Counting stops once they are too many for any size.
+  size_t falls = 0;
 };
 
 /// Pixels in groups, in which an event is one word: the low bits of its pixel, and below them its
@@ -371,6 +405,8 @@ struct Grouping {
     const Slabs fine(survey.pixels, most);
     grouping.finest = fine.shift;
     grouping.is_final = survey.size <= kCachedEvents && (fine.shift > 0 || most < 2 * fine.count);
+    grouping.is_by_time = fine.shift == 0 && survey.falls * kEventsForFall <= survey.size &&
+                          (survey.size <= kCachedEvents || fine.count <= kCachedPixels);
     const int low_bits =
         std::min(32 - grouping.time_bits, Slabs(survey.pixels, kUsualGroups).shift);
     const auto [least, highest] = survey.pixels;
@@ -378,7 +414,7 @@ struct Grouping {
     if (grouping.time_bits == 32 || grouping.runs > survey.size / 8 || low_bits < fine.shift)
       return std::nullopt;
     grouping.low_bits = low_bits;
-    grouping.shift = grouping.is_final ? fine.shift : low_bits;
+    grouping.shift = grouping.is_final || grouping.is_by_time ? fine.shift : low_bits;
     grouping.first_pixel = static_cast<uint32_t>(least) & ~low_mask(low_bits);
     return grouping;
   }
@@ -395,6 +431,8 @@ struct Grouping {
   int finest = 0;
   /// Whether groups that are not crowded need no sorting.
   bool is_final = false;
+  /// Whether each group is one pixel, whose events are likely to be in order already.
+  bool is_by_time = false;
 };
 
 /// Fills the scratch's `grouped` and `group_ends`.
@@ -449,6 +487,13 @@ bool has_crowded_group(size_t run, const Grouping& grouping, const Scratch& scra
       [&start](size_t end) { return end - std::exchange(start, end) >= kCrowdedEvents; });
 }
 
+bool needs_sorting(size_t run, const Grouping& grouping, const Scratch& scratch) {
+  if (grouping.is_final && !has_crowded_group(run, grouping, scratch)) return false;
+  const size_t start = start_of(run, grouping, scratch);
+  return !grouping.is_by_time ||
+         count_falls(&scratch.grouped[start], start_of(run + 1, grouping, scratch) - start) > 0;
+}
+
 /// Gives back the events of the runs from `first` up to `end`.
 Events ungroup(const Grouping grouping, size_t first, size_t end, Scratch& scratch) {
   const Words tag;
@@ -480,9 +525,9 @@ Bytes sort_in_groups(const Unsorted& all, const Survey& survey, const Grouping g
     sample[at] = static_cast<int32_t>((word & low_mask(grouping.time_bits)) + grouping.earliest);
   }
   Sorter sorter(survey.size, find_clock(sample), scratch);
-  bool is_sorted = grouping.is_final;
+  bool is_sorted = true;
   for (size_t first = 0, end = 1; end <= grouping.runs; ++end) {
-    is_sorted = is_sorted && !has_crowded_group(end - 1, grouping, scratch);
+    is_sorted = is_sorted && !needs_sorting(end - 1, grouping, scratch);
     const size_t done = start_of(end, grouping, scratch);
     const bool is_enough = done - start_of(first, grouping, scratch) >= kGroupedAtOnce &&
                            survey.size - done >= kFewEvents;
@@ -490,7 +535,7 @@ Bytes sort_in_groups(const Unsorted& all, const Survey& survey, const Grouping g
     const Events events = ungroup(grouping, std::exchange(first, end), end, scratch);
     // Dark pixels are sorted as finely as the rest, since blocks in exact order fold faster.
     is_sorted ? sorter.add_sorted(events) : sorter.add(events, grouping.finest);
-    is_sorted = grouping.is_final;
+    is_sorted = true;
   }
   return sorter.finish();
 }
