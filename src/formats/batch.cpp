@@ -3,10 +3,13 @@
 #include "base/error.hpp"
 #include "compute/events/blocks.hpp"
 #include "compute/events/sorting.hpp"
+#include "formats/unsorted_batches.hpp"
 
 namespace halvard {
+namespace {
 
-Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
+Batch packed_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns,
+                   size_t most_unsorted) {
   if (!pixels.empty() && pixels.size() != tofs_ns.size()) {
     throw Error("pulse {} has {} pixel ids but {} times of flight", pulse, pixels.size(),
                 tofs_ns.size());
@@ -16,7 +19,7 @@ Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const
   }
   Batch batch;
   batch.pulse = pulse;
-  batch.unsorted = tofs_ns.size() >= events::kBlockEvents && tofs_ns.size() <= kMaxPacketEvents;
+  batch.unsorted = tofs_ns.size() >= events::kBlockEvents && tofs_ns.size() <= most_unsorted;
   batch.blocks = batch.unsorted ? events::pack_plainly(pixels, tofs_ns)
                                 : events::sort_and_pack(pixels, tofs_ns);
   batch.without_ids = pixels.empty();
@@ -24,19 +27,40 @@ Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const
   return batch;
 }
 
-std::vector<Batch> event_batches(Pulse pulse, std::span<const uint32_t> pixels,
-                                 std::span<const int32_t> tofs_ns) {
+std::vector<Batch> packed_batches(Pulse pulse, std::span<const uint32_t> pixels,
+                                  std::span<const int32_t> tofs_ns, size_t most_unsorted) {
   std::vector<Batch> batches;
   while (tofs_ns.size() > kMaxBatchEvents && (pixels.empty() || pixels.size() == tofs_ns.size())) {
     const size_t pixel_count = pixels.empty() ? 0 : kMaxBatchEvents;
-    batches.push_back(
-        event_batch(pulse, pixels.first(pixel_count), tofs_ns.first(kMaxBatchEvents)));
+    batches.push_back(packed_batch(pulse, pixels.first(pixel_count), tofs_ns.first(kMaxBatchEvents),
+                                   most_unsorted));
     batches.back().continued = true;
     pixels = pixels.subspan(pixel_count);
     tofs_ns = tofs_ns.subspan(kMaxBatchEvents);
   }
-  batches.push_back(event_batch(pulse, pixels, tofs_ns));
+  batches.push_back(packed_batch(pulse, pixels, tofs_ns, most_unsorted));
   return batches;
+}
+
+}  // namespace
+
+Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
+  return packed_batch(pulse, pixels, tofs_ns, kMaxPacketEvents);
+}
+
+std::vector<Batch> event_batches(Pulse pulse, std::span<const uint32_t> pixels,
+                                 std::span<const int32_t> tofs_ns) {
+  return packed_batches(pulse, pixels, tofs_ns, kMaxPacketEvents);
+}
+
+Batch unsorted_batch(Pulse pulse, std::span<const uint32_t> pixels,
+                     std::span<const int32_t> tofs_ns) {
+  return packed_batch(pulse, pixels, tofs_ns, kMaxBatchEvents);
+}
+
+std::vector<Batch> unsorted_batches(Pulse pulse, std::span<const uint32_t> pixels,
+                                    std::span<const int32_t> tofs_ns) {
+  return packed_batches(pulse, pixels, tofs_ns, kMaxBatchEvents);
 }
 
 void sort_events(Batch& batch, std::span<const Bytes> parts) {

@@ -2,7 +2,9 @@
 
     ninja -C build halvard packets_main
     export TMPDIR=/dev/shm PYTHONPATH=python/src
-    /usr/bin/python3 tests/e2e/packets_bench.py [PACKET_EVENTS]
+    /usr/bin/python3 tests/e2e/packets_bench.py [PACKET_EVENTS [strip]]
+
+With `strip`, the pipe and Python send a reflectometer's narrow strip, in the order of time.
 
 Every event is acknowledged before the clock stops. No timing system plays, so nothing is folded.
 """
@@ -21,13 +23,19 @@ PULSE_EVENTS = 2_000_000
 PULSES = 100
 
 
-def main(packet: int) -> None:
+def strip(random, size):
+    rows, columns = (random.normal(128, width, size).astype(np.uint32) % 256 for width in (2, 30))
+    return rows * 256 + columns, np.sort(random.integers(0, 16e6, size, np.int32))
+
+
+def even(random, size):
+    return random.integers(0, 65_536, size, np.uint32), random.integers(0, 16e6, size, np.int32)
+
+
+def main(packet: int, draw) -> None:
     random = np.random.default_rng(1)
     sizes = random.integers(packet * 9 // 10, packet * 11 // 10 + 1, PULSE_EVENTS // packet)
-    packets = [
-        (random.integers(0, 65_536, size, np.uint32), random.integers(0, 16e6, size, np.int32))
-        for size in sizes
-    ]
+    packets = [draw(random, size) for size in sizes]
     text = (ROOT / "examples" / "powder.toml").read_text()
     cluster = Cluster(text.replace("200, nodes = 40", "8, nodes = 4, mergers = 0"))
 
@@ -69,4 +77,4 @@ def main(packet: int) -> None:
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]) if sys.argv[1:] else 4000)
+    main(int(sys.argv[1]) if sys.argv[1:] else 4000, strip if "strip" in sys.argv else even)

@@ -46,6 +46,24 @@ TEST(Pipe, ReadsEventsAfterTheirLine) {
   EXPECT_TRUE(batches[1].sign_off);
 }
 
+// Its one thread could not sort as fast as a large detector sends.
+TEST(Pipe, LeavesTheSortingOfAnyBatchToTheLibraryWhichGivesTheSameBytes) {
+  for (const size_t count : {kMaxPacketEvents, kMaxPacketEvents + 1, kMaxBatchEvents}) {
+    std::vector<uint32_t> pixels(count);
+    std::vector<int32_t> tofs(count);
+    for (uint32_t at = 0; at < count; ++at) {
+      pixels[at] = at * 2654435761U >> 14;
+      tofs[at] = static_cast<int32_t>(at * 40503U % 1'000'003 * 10);
+    }
+    std::string text = fmt::format("{{\"pulse\": 7, \"events\": {}}}\n", count);
+    text.append(reinterpret_cast<const char*>(pixels.data()), 4 * count);
+    text.append(reinterpret_cast<const char*>(tofs.data()), 4 * count);
+    const Batch batch = read_all(text).at(0);
+    EXPECT_TRUE(batch.unsorted);
+    EXPECT_EQ(sorted(batch).checksum, sorted(event_batch(Pulse{7}, pixels, tofs)).checksum);
+  }
+}
+
 TEST(Pipe, ReadsAFileAsAWindowsEditorSavesIt) {
   const std::string line = R"({"readings": [{"name": "field", "value": 2}]})";
   const auto batches = read_all("\xef\xbb\xbf" + line + "\r\n\r\n" + line + "\r\n\r\n");

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/error.hpp"
+#include "formats/unsorted_batches.hpp"
 #include "model/instrument/spelling.hpp"
 
 namespace halvard::source {
@@ -150,7 +151,7 @@ std::optional<Batch> BatchReader::read() {
     const Pulse pulse{fields.get<uint64_t>("pulse")};
     read_array(input_, pixels_, fields.get<bool>("pixels", true) ? events : 0);
     read_array(input_, tofs_ns_, events);
-    batch = event_batch(pulse, pixels_, tofs_ns_);
+    batch = unsorted_batch(pulse, pixels_, tofs_ns_);
   }
   for (const json& reading : fields.list("readings"))
     batch.readings.push_back(reading_from(reading));

@@ -15,6 +15,7 @@
 #include "base/error.hpp"
 #include "cluster/access/cluster.hpp"
 #include "cluster/access/cluster_file.hpp"
+#include "formats/unsorted_batches.hpp"
 #include "model/instrument/joining.hpp"
 #include "pipeline/ingest/checks/admission.hpp"
 #include "platform/real_env.hpp"
@@ -31,6 +32,8 @@ constexpr uint64_t kLeastSpoolBytes = uint64_t{1} << 20;
 constexpr size_t kSortingThreads = 3;
 /// Packets that would only be held do not wake the source's thread, until they weigh this much.
 constexpr size_t kMostQuietBytes = size_t{1} << 20;
+/// A heavier batch may have too many events to be held.
+constexpr size_t kMostQuietPacketBytes = 2 * kMaxPacketEvents;
 
 source::SpoolOptions::Kind kind_of(const Instrument& instrument, const std::string& name) {
   const SourceSpec& spec = *std::ranges::find(instrument.sources, name, &SourceSpec::name);
@@ -139,7 +142,8 @@ struct Source::State {
 
   /// Wakes the source's thread for a batch that is being added to `sent`, unless that can wait.
   void announce(const Batch& batch, size_t weight) {
-    const bool is_quiet = batch.unsorted && batch.closed <= given_closed &&
+    const bool is_packet = batch.unsorted && weight < kMostQuietPacketBytes;
+    const bool is_quiet = is_packet && batch.closed <= given_closed &&
                           batch.pulse >= given_closed && !batch.sign_off && weight < quiet_bytes;
     given_closed = std::max(given_closed, batch.closed);
     if (is_quiet) {
@@ -381,7 +385,7 @@ uint64_t Source::try_send(Batch& batch, Duration limit, Instant given_at, Durati
 
 uint64_t Source::send_events(Pulse pulse, std::span<const uint32_t> pixels,
                              std::span<const int32_t> tofs_ns, bool last) {
-  std::vector<Batch> batches = event_batches(pulse, pixels, tofs_ns);
+  std::vector<Batch> batches = unsorted_batches(pulse, pixels, tofs_ns);
   if (last) batches.back().closed = pulse + 1;
   uint64_t number = 0;
   for (Batch& batch : batches) number = send(std::move(batch));
