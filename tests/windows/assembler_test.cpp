@@ -55,6 +55,20 @@ TEST_F(AnAssembler, GivesAWindowThatIsClosedByALaterPulsesDeletedEvents) {
   EXPECT_EQ(taken_.size(), 1);
 }
 
+TEST_F(AnAssembler, ReadsEachRecordAtOnceOnlyWhileItHasPiecesToFetch) {
+  assemble(ShareSet::all(1, 1));
+  const auto deliver = log_->readers.back();
+  deliver({.head = encode(Record{.closed = {1}})});
+  EXPECT_TRUE(log_->is_lazy);
+  Record listed{.closed = {2}, .pulse = {1}, .events = 1};
+  listed.listing = {.mark = {1, 1}, .counts = {1}, .pieces = {{.blocks = 1}}};
+  deliver({.head = encode(listed)});
+  EXPECT_FALSE(log_->is_lazy);
+  for (size_t record = 0; record < EventReader::kEagerRecords; ++record)
+    deliver({.head = encode(Record{.closed = {2}})});
+  EXPECT_TRUE(log_->is_lazy);
+}
+
 TEST_F(AnAssembler, StampsAWindowWithTheRecordThatClosedIt) {
   assemble(ShareSet::all(1, 1));
   for (const uint64_t closed : {6, 12, 18}) {

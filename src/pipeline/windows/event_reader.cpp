@@ -37,6 +37,11 @@ void EventReader::set_paused(bool paused) {
   resuming_ = context_.env.after({}, [this] { deliver(); });
 }
 
+void EventReader::set_lazy(bool lazy) {
+  options_.lazy = lazy;
+  records_->set_lazy(lazy && eager_records_ == 0);
+}
+
 void EventReader::take(Offset offset, Record record, std::vector<Bytes> parts) {
   const log::Slice& slice = options_.slice;
   next_gone_ = false;
@@ -51,6 +56,9 @@ void EventReader::take(Offset offset, Record record, std::vector<Bytes> parts) {
   } else if (waiting.record.pulse >= from_) {
     fetch(waiting);
   }
+  eager_records_ =
+      waiting.fetching.empty() ? std::max<size_t>(eager_records_, 1) - 1 : kEagerRecords;
+  set_lazy(options_.lazy);
   deliver();
 }
 

@@ -18,6 +18,9 @@ class EventReader final : public log::Reader {
   static constexpr size_t kFirstRecords = 16;
   static constexpr size_t kMaxRecords = 256;
   static constexpr uint64_t kMaxEvents = uint64_t{1} << 19;
+  /// After a piece that is not on this machine, even a lazy reader takes so many records at once.
+  /// It then fetches each piece as it is listed, and not all of a window's after that has closed.
+  static constexpr size_t kEagerRecords = 60;
 
   /// For each share, its blocks in one or more runs. Empty if the record's events were deleted.
   using Parts = std::vector<std::vector<Shelved>>;
@@ -31,7 +34,7 @@ class EventReader final : public log::Reader {
               Pieces pieces = Pieces::kFetched);
 
   void set_paused(bool paused) override;
-  void set_lazy(bool lazy) override { records_->set_lazy(lazy); }
+  void set_lazy(bool lazy) override;
   /// Whether the record that is due, or some of its events, are gone. `on_gone` may come earlier.
   bool is_at_loss() const { return waiting_.empty() ? next_gone_ : waiting_.front().gone; }
   bool is_fetching() const { return !waiting_.empty() && !waiting_.front().fetching.empty(); }
@@ -64,6 +67,7 @@ class EventReader final : public log::Reader {
   std::function<void(Offset, Record, Parts)> on_record_;
   std::deque<Waiting> waiting_;
   size_t records_ahead_ = kFirstRecords;
+  size_t eager_records_ = 0;
   uint64_t waiting_events_ = 0;
   std::shared_ptr<void> life_ = std::make_shared<bool>();
   bool paused_ = false;

@@ -433,8 +433,8 @@ void EntryComposer::complete_listing(pieces::Listing& listing, Pulse reach) {
 }
 
 void EntryComposer::append(Record record, log::Entry entry) {
-  const auto passes = [&](uint64_t interval, uint64_t ahead = 0) {
-    return (record.closed.value + ahead) / interval > (state_.recorded.value + ahead) / interval;
+  const auto passes = [&](uint64_t interval) {
+    return record.closed.value / interval > state_.recorded.value / interval;
   };
   if (passes(instrument_.barrier_pulses)) {
     Barrier barrier{record.closed - record.closed.value % instrument_.barrier_pulses, next_};
@@ -455,12 +455,7 @@ void EntryComposer::append(Record record, log::Entry entry) {
   record.has_waiting = !state_.waiting.empty();
   // So that deleting the closed pulses leaves them.
   if (record.has_waiting) state_.reach = std::max(state_.reach, state_.closed + 1);
-  // Nodes then fetch most of a window's pieces before it closes, and only the last pulse's after.
-  listed_since_wake_ = listed_since_wake_ || !record.listing.pieces.empty();
-  const bool nearly_closed = listed_since_wake_ && passes(instrument_.window_pulses, 1);
-  entry.wakes =
-      entry.wakes || passes(instrument_.window_pulses) || nearly_closed || !record.windows.empty();
-  if (entry.wakes) listed_since_wake_ = false;
+  entry.wakes = entry.wakes || passes(instrument_.window_pulses) || !record.windows.empty();
 
   if (record.gaps.has_tallies()) state_.reach = std::max(state_.reach, record.gaps_at + 1);
   PulseRanges not_live = state_.liveness.take_closed(state_.closed);

@@ -107,8 +107,6 @@ class EntryComposer : public OrderBook {
   Offset first_ = next_;
   Offset late_parcels_end_ = next_;
   Offset late_end_ = next_;
-  /// Whether a record since the last that woke readers lists pieces.
-  bool listed_since_wake_ = false;
   /// An order, which is to be the body of the next entry.
   Bytes given_;
   std::optional<Pulse> interrupted_at_;
