@@ -162,6 +162,23 @@ TEST_F(ReaderTest, ReadersSpreadOverTheReplicasAndReturnAfterAFault) {
   for (size_t node = 0; node < 3; ++node) EXPECT_GT(sent_by(node) - before.at(node), total / 8);
 }
 
+TEST_F(ReaderTest, ABackgroundReaderGetsSeveralPulsesEntriesTogether) {
+  TestWriter& writer = open_writer("a");
+  const TestReader& reader = start_reader("r", {.stream = kStream, .background = true});
+  world.run_for(1s);
+  size_t batches = 0;
+  for (const Address node : {"log-0", "log-1", "log-2"})
+    world.tamper(node, [&](const Message& message) { batches += message.type == Batch::kType; });
+  for (size_t pulse = 0; pulse < 60; ++pulse) {
+    writer.append(names(pulse, pulse + 1).front(), 0, false);
+    world.run_for(16ms);
+    EXPECT_GE(reader.deliveries.size() + 5, pulse);
+  }
+  world.run_for(100ms);
+  EXPECT_EQ(reader.heads(), names(0, 60));
+  EXPECT_LE(batches, 22);
+}
+
 TEST_F(ReaderTest, APacedReaderReturnsToItsOwnNodeThoughEntriesKeepComing) {
   TestWriter& writer = open_writer("a");
   const TestReader& reader = start_reader(

@@ -33,6 +33,16 @@ constexpr size_t kMaxCopiedBytes = size_t{64} << 10;
 /// So many batches of copies follow one whose credit came back in time.
 constexpr uint32_t kFreeCopies = 15;
 
+/// Each delivery to an archiver wakes it and its disk's threads. Longer than this, and its reads
+/// would come in bursts that delay frames. See journal/fewer-wake-ups.md.
+constexpr Duration kBackgroundBeat = 50ms;
+
+/// How long its entries may wait for others on the same link, or 0.
+Duration beat_of(const Subscribe& request) {
+  if (request.paced) return kReadersPace;
+  return request.background && !request.lazy ? kBackgroundBeat : Duration{};
+}
+
 void keep_before(Offset end, std::vector<Entry>& entries) {
   std::erase_if(entries, [&](const Entry& entry) { return entry.offset >= end; });
 }
@@ -111,7 +121,8 @@ bool ReaderService::subscribe(Subscribe request) {
   subscription = {
       .request = std::move(request), .replica = &replica, .due_at_bytes = replica.received_bytes};
   std::function<void()> on_advance = [this, &subscription] { review(subscription); };
-  if (subscription.request.paced) on_advance = [this] { review_paced_soon(); };
+  if (const Duration beat = beat_of(subscription.request); beat > Duration{})
+    on_advance = [this, beat] { review_on_beat(beat); };
   subscription.following =
       served_streams_.follow(subscription.request.stream, std::move(on_advance));
   subscription.due = ready_end(subscription);
@@ -144,13 +155,14 @@ void ReaderService::review(Subscription& subscription) {
   pump(subscription);
 }
 
-void ReaderService::review_paced_soon() {
-  if (pace_.waiting()) return;
+void ReaderService::review_on_beat(Duration beat) {
+  Pending& next = beats_[beat];
+  if (next.waiting()) return;
   // A steady beat, which is each link's own, so that their deliveries are even and seldom meet.
   Env& env = served_streams_.env();
-  pace_ = env.after(kReadersPace - (env.now() - opened_at_) % kReadersPace, [this] {
+  next = env.after(beat - (env.now() - opened_at_) % beat, [this, beat] {
     for (auto& [id, subscription] : subscriptions_) {
-      if (subscription.request.paced) review(subscription);
+      if (beat_of(subscription.request) == beat) review(subscription);
     }
   });
 }

@@ -82,7 +82,7 @@ class ReaderService {
   bool subscribe(Subscribe request);
   static Offset ready_end(const Subscription& subscription);
   void review(Subscription& subscription);
-  void review_paced_soon();
+  void review_on_beat(Duration beat);
   void pump(Subscription& subscription);
   /// Whether its next entry is still on its way from the writer.
   bool is_coming(const Subscription& subscription) const;
@@ -109,7 +109,8 @@ class ReaderService {
   std::deque<uint64_t> held_up_;
   std::list<Pending> fetches_;
   Instant opened_at_ = served_streams_.env().now();
-  Pending pace_;
+  /// By their length.
+  std::map<Duration, Pending> beats_;
 };
 
 }  // namespace halvard::log
