@@ -33,6 +33,8 @@ Each file here records one design decision: the problem, the options with their 
 - [Closing the gaps in speed](speed.md)
 - [The cost of a message](cost-of-a-message.md)
 - [What a source costs](cost-of-a-source.md)
+- [A source's large batches](large-batches.md)
+- [Fewer wake-ups](fewer-wake-ups.md)
 - [What the fixes since f716f8f8 cost on the main job](cost-of-the-fixes.md)
 - [Where the log's bytes and cores go at a tenth of the rate](where-the-logs-bytes-go.md)
 - [What an idle instrument writes](idle-writes.md)
