@@ -119,15 +119,19 @@ TEST_F(WithoutMergers, SlowWorkersNeverSlowIngest) {
 TEST_F(WithoutMergers, MostPiecesThatAreOnNoShelfAreFetchedBeforeTheirWindowCloses) {
   world.set_shelf_bytes(0);
   const Instant closed = cluster.closed_at(cluster.arrivals().back().second.window);
-  const auto early = std::make_shared<std::vector<bool>>();
+  const auto since_close = std::make_shared<std::vector<Duration>>();
   for (const Address& node : cluster.processes().at("node")) {
-    world.tamper(node, [this, closed, early](const Message& message) {
+    world.tamper(node, [this, closed, since_close](const Message& message) {
       if (message.type != pieces::Fetch::kType) return;
-      early->push_back((world.now() - closed) % cluster.instrument().window_period() > 50ms);
+      since_close->push_back((world.now() - closed) % cluster.instrument().window_period());
     });
   }
   world.run_for(5s);
-  EXPECT_GT(std::ranges::count(*early, true), std::ranges::count(*early, false));
+  // Each of a window's six pulses is fetched before the next has ended, so only the last is late.
+  std::array<size_t, 6> by_pulse{};
+  for (const Duration one : *since_close)
+    ++by_pulse.at(one * by_pulse.size() / cluster.instrument().window_period());
+  EXPECT_LT(std::ranges::max(by_pulse), since_close->size() / 4);
 }
 
 /// Subscribes to shares that no root asks for, and checks that their windows come in order.
