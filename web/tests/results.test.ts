@@ -43,3 +43,19 @@ test("each kind of result is shown as it is published, and says when it is out o
   await page.getByRole("link", { name: "Runs" }).click();
   await shows(page.locator("main"), "centre 4 ± 1 (out of date)");
 });
+
+test("a curve on the page follows the versions of its factor", async (t) => {
+  const cluster = await startKnownRun();
+  const browser = await launch();
+  const recipe = encodeURIComponent(JSON.stringify({ factor: "gain" }));
+  const page = await open(t, browser, `${cluster.url}#instrument=known&curve=d&recipe=${recipe}`);
+  t.after(() => Promise.all([cluster.close(), browser.close()]));
+  const curve = panel(page, "Curve");
+  await shows(curve, "has no result 'gain'");
+  const axes = [{ name: "d_spacing", edges: [0, 0.4, 0.8, 1.2, 1.6, 2] }];
+  for (const version of [1, 2]) {
+    await cluster.publish("known", 1, { name: "gain", value: Array(5).fill(2 - version), axes });
+    await shows(curve, `gain version ${version}`);
+  }
+  await plotReads(curve, 0.7, /^1.4: 0\b/);
+});
