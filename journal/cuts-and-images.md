@@ -29,8 +29,18 @@ A source of release 0.4.0 refused a `client.toml` whose histograms had `where`, 
 All are now under a name that it does not know. I saw it only because I ran the released program against the new cluster.
 With a token's file it now sends. With a host's own file it is refused, since its description then differs from the hosts'.
 
-## Not measured
+## Cost
 
-The frames' 99th percentile with a cut and a vector, at 40 M events/s. The machine's load was over 100 throughout.
+One folder's CPU time, for a window of 500,000 random events on 65,536 pixels. Each has the detector image beside it, and was timed three times in turn:
+
+| histogram | ns for each event |
+| --- | --- |
+| d-spacing in 8 groups, as in the reference | 2.7 to 2.9 |
+| l by h, 300 × 300 | 9.4 to 10.3 |
+| The same with a vector on h, and a cut along another | 8.9 to 10.8 |
+| Row by column, within a range of wavelength | 5.2 to 6.1 |
+
+So a cut and a vector add nothing that shows to a map, since its axes share their Q and fewer events are left to count. The map itself costs over three times the reference.
+The frames' 99th percentile at 40 M events/s was not measured, as the machine's load was over 100 throughout.
 
 **Tests.** `tests/e2e/test_cuts.py` compares with the documented rule in numpy, and `AnEvenScatterer.IsLevelAlongAnyVectorAndWithinAnyCuts` checks the divisor.
