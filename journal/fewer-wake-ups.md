@@ -28,6 +28,24 @@ Three pulses' reads are a fifth of that burst. The beat is each link's own, so i
 | 3, 48, pauses, a hot bank | 39,400; 35,000 | 43; 41 | 149; 143 | 249; 243 |
 | 5, 24, cuts, a hot bank | 33,600; 30,700 | 61; 51 | 143; 134 | 199; 145 |
 
+With no fault on 48 hosts, commit points fell from 623 to 403 a second, notices from 3,337 to 2,832, and batches from 6,034 to 3,916. The first two are from the single wake. Both changes share the third.
+
+`speed_rows.py` on a quiet machine of 32 cores, with three copies of each piece. Old and new ran in turn, with new seeds, and every count was exact. `whole` lasted 6 s and `faults` 11, so a p99 is the worst or the second worst window.
+
+| | before | after |
+| --- | --- | --- |
+| `whole`: cores | 2.51, 2.65, 2.58 | 2.47, 2.42, 2.45 |
+| of those, archivers | 0.43, 0.45, 0.44 | 0.32, 0.32, 0.32 |
+| log nodes | 1.01, 1.11, 1.06 | 1.05, 1.05, 1.05 |
+| nodes and roots | 0.34, 0.34, 0.35 | 0.33, 0.32, 0.33 |
+| `whole`: p50; p99, ms | 13; 19, 30, 17 | 13 to 14; 25, 40, 17 |
+| `faults`: cores | 3.01, 3.11, 3.00 | 2.92, 2.85, 2.86 |
+| `faults`: p99; longest, ms | 26, 25, 24; 30, 34, 40 | 36, 24, 32; 38, 29, 40 |
+
+**That is 5%, and far from the 1.5 cores that were wanted.** The archivers' beat gains 0.12 cores, and the single wake about 0.02 on one machine, where a host's nodes already share one reader.
+The p99 may have grown by up to 10 ms, which three such runs cannot tell from chance. **The log nodes gained nothing that shows,** though we expected a tenth.
+Their cores go to the pieces' bytes and to 2,000 syncs a second, and workers' to one cold start for each window. No cut in small messages reaches those.
+
 ## jemalloc, again (not taken)
 
 [It had saved 7%](cost-of-a-message.md#allocators-not-taken) at 4 M events/s. The cluster makes 800,000 allocations a second, and no place makes a tenth of its process's, so another allocator was the only way to them all.

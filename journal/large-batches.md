@@ -31,12 +31,14 @@ The bytes for each event are the same to three digits. For events in no order th
 
 ## Both together
 
-`packets_bench.py 250000 strip`, in M events/s, at a load of about 200 on 32 cores. The C++ program sends even traffic in no order, so it shows the first change alone.
+`packets_bench.py 250000 strip`, in M events/s, in turn on 32 cores that other work kept full. It has not run on a quiet machine. The C++ program sends even traffic in no order, so it shows the first change alone.
 
 | | C++ | the pipe, from a file | Python |
 | --- | --- | --- | --- |
-| Before | 60; and 80 at a load of 100 | 47; 71 | 40; 42 |
-| After | 129; 134 | 131; 136 | 83; 71 |
+| Before | 136; 118 | 106; 105 | 54; 64 |
+| **After** | 196; 175 | 236; 236 | 182; 192 |
+| Before, in an hour when the machine was starved | 60 | 47 | 40 |
+| After, in that hour | 129; 134 | 131; 136 | 83; 71 |
 
 ## Not taken
 
