@@ -34,6 +34,7 @@ One that was published without its pulses during a run never counts as final, si
 
 A model that had not written this found three faults. Late events that came during a slow fit left its result current, since they were counted at the publication and not at the reading. `wait_for_file` did not wait for the withdrawal of a run's last result.
 A list of masked rows lost its masks, through a rewrite of mine that was meant only to please the type checker.
+Its second try found that a factor along one vector was taken by a curve along another, and that stating `pulses` hid that the counts of `of` were incomplete.
 
 ## Measured
 

@@ -1,6 +1,7 @@
 """What a scientist's own program publishes for a run, and where that shows."""
 
 import contextlib
+import dataclasses
 import itertools
 import queue
 import threading
@@ -206,6 +207,28 @@ def test_a_curve_takes_a_factor_and_a_resolution_and_names_their_versions(bench,
     ):
         with pytest.raises(RefusedError, match=cause):
             view.curve(name, run=run, **more)
+
+
+def test_a_factor_serves_only_a_curve_along_its_own_vector(bench):
+    view, run = bench.view, bench.count()
+    for name, vector in ("one", (1, 0.5, 0)), ("other", (1, 0, 1)), ("plain", None):
+        view.reduce(name, halvard.Axis("h", -9, 9, 2, vector=vector), run=run)
+    for source in view.curve("one", run=run), view.histogram("one", run=run), None:
+        axes = None if source else view.result("gain", run=run).axes
+        view.publish("gain", [2, 2], of=source, axes=axes, run=run)
+        view.curve("one", run=run, factor="gain")
+        for name in "other", "plain":
+            with pytest.raises(RefusedError, match=r"other bins: 2 of h along \[1 0.5 0\]"):
+                view.curve(name, run=run, factor="gain")
+    with h5py.File(view.wait_for_file(run, PATIENCE)) as root:
+        assert root["entry/results/gain/h"].attrs["long_name"] == "h along [1 0.5 0]"
+
+
+def test_stated_pulses_do_not_hide_that_the_counts_were_incomplete(bench):
+    view, run = bench.view, bench.count()
+    read = dataclasses.replace(view.histogram("tof", run=run), complete=False)
+    view.publish("a", 1, of=read, pulses=(read.first_pulse, read.last_pulse))
+    assert "before the run's counts were final" in view.result("a", run=run).out_of_date
 
 
 def test_a_factor_by_wavelength_follows_a_curve_that_is_turned_to_qz(bench, tmp_path):

@@ -80,6 +80,7 @@ class CurveAxis:
     edges: NDArray[np.float64] = field(repr=False)
     quantity: str
     """The same as its name, but "sensor" for a sensor's axis."""
+    vector: Sequence[float] | None = None
 
     @property
     def centres(self) -> NDArray[np.float64]:
@@ -122,7 +123,13 @@ class Curve:
         own = {
             "name": header["histogram"]["name"],
             "axes": tuple(
-                CurveAxis(axis["name"], axis["unit"], its, axis.get("quantity", axis["name"]))
+                CurveAxis(
+                    axis["name"],
+                    axis["unit"],
+                    its,
+                    axis.get("quantity", axis["name"]),
+                    axis.get("vector"),
+                )
                 for axis, its in zip(header["axes"], edges, strict=True)
             ),
             "values": values.reshape(shape),

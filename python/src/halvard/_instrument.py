@@ -438,11 +438,11 @@ class Instrument(Viewer):
         body: dict[str, Any] = {"name": name, "pulses": pulses}
         body |= publication(value, error, unit, axes, of)
         if of is not None:
-            body["late_events"] = of.late_events or 0
+            body |= {"late_events": of.late_events or 0, "complete": of.complete}
         if of is not None and pulses is None:
             if of.first_pulse is None:
                 raise HalvardError(f"'{of.name}' has no pulses yet")
-            body |= {"pulses": (of.first_pulse, of.last_pulse), "complete": of.complete}
+            body["pulses"] = (of.first_pulse, of.last_pulse)
         return self._change_result(run, body)
 
     def withdraw(self, name: str, *, run: int) -> None:

@@ -25,6 +25,8 @@ class ResultAxis:
     places: NDArray[np.float64] = field(repr=False)
     """The rising edges of its cells, or a point for each."""
     unit: str = ""
+    vector: Sequence[float] | None = None
+    """As an `Axis`'s. A result that is read has it in its name, as in "h along [1 1 0]"."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -127,10 +129,12 @@ def _table(columns: Any, errors: Any, units: Any) -> Json:
 def _axes_of(source: Curve | Histogram | None, shape: tuple[int, ...]) -> Sequence[ResultAxis]:
     """Those of the source, if an array of this shape has its cells."""
     if isinstance(source, Curve):
-        axes = [ResultAxis(one.name, one.edges, one.unit) for one in source.axes]
+        axes = [ResultAxis(one.name, one.edges, one.unit, one.vector) for one in source.axes]
     else:
         own = () if source is None else source.axes
-        axes = [ResultAxis(one.sensor or one.quantity, one.edges, one.unit) for one in own]
+        axes = [
+            ResultAxis(one.sensor or one.quantity, one.edges, one.unit, one.vector) for one in own
+        ]
     return axes if tuple(len(one.places) - 1 for one in axes) == shape else ()
 
 
@@ -159,6 +163,7 @@ def publication(
             {
                 "name": axis.name,
                 "unit": axis.unit,
+                "vector": axis.vector,
                 "points" if len(axis.places) == cells else "edges": _listed(
                     _numbers(axis.places, "an axis")
                 ),

@@ -39,8 +39,10 @@ void write_result(const Node& data, const Result& result, const ResultValues& va
   data.set("signal", write_result_column(data, "value", values.columns.at(0), shape));
   std::vector<std::string> names;
   for (const ResultAxis& axis : values.axes) {
-    names.push_back(write_result_column(data, axis.name, {.unit = axis.unit, .values = axis.places},
+    const std::string plain = axis.name.substr(0, axis.name.find(' '));
+    names.push_back(write_result_column(data, plain, {.unit = axis.unit, .values = axis.places},
                                         {axis.places.size()}));
+    if (plain != axis.name) data.child(names.back()).set("long_name", axis.name);
   }
   if (!names.empty()) data.set_texts("axes", names);
 }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "model/instrument/histogram.hpp"
 #include "model/instrument/spelling.hpp"
 #include "serve/api/json_object.hpp"
 
@@ -31,6 +32,25 @@ std::string result_name(const Fields& fields) {
   auto name = fields.get<std::string>("name");
   if (const auto cause = check_name(name)) throw Error("{}", *cause);
   return name;
+}
+
+/// A vector becomes a part of the name, which is then taken back in that form too.
+std::string result_axis_name(const Fields& fields) {
+  const auto whole = fields.get<std::string>("name");
+  const size_t space = whole.find(" along [");
+  std::string name = whole.substr(0, space);
+  if (const auto cause = check_name(name)) throw Error("{}", *cause);
+  Json vector = fields.find("vector") != nullptr ? fields.require("vector") : Json();
+  if (space != std::string::npos) {
+    std::string list = result_text(whole.substr(whole.find('[')), "name", kMaxResultTextBytes);
+    std::ranges::replace(list, ' ', ',');
+    vector = parse_json(list);
+  }
+  if (vector.is_null()) return name;
+  std::vector<double> parts;
+  for (const Json& part : list_of(vector, "vector", 3, 3))
+    parts.push_back(value_as<double>(part, "vector"));
+  return with_vector(name, parts);
 }
 
 double number_or_nan(const Json& json, const char* key) {
@@ -118,12 +138,12 @@ class ValuesReader {
   }
 
   ResultAxis axis(const Json& json, size_t cells) {
-    const Fields fields(json, "an axis", {"name", "unit", "edges", "points"});
+    const Fields fields(json, "an axis", {"name", "vector", "unit", "edges", "points"});
     const bool has_edges = fields.find("edges") != nullptr;
     if (has_edges == (fields.find("points") != nullptr))
       throw Error("an axis has either 'edges' or 'points'");
     const char* const key = has_edges ? "edges" : "points";
-    ResultAxis made{result_name(fields), result_unit(fields),
+    ResultAxis made{result_axis_name(fields), result_unit(fields),
                     list(fields.require(key), key, cells + (has_edges ? 1 : 0), number_or_nan)};
     if (std::ranges::any_of(made.places, [](double place) { return std::isnan(place); }) ||
         std::ranges::adjacent_find(made.places, std::greater_equal()) != made.places.end())

@@ -20,6 +20,7 @@ std::string bins_in_words(const std::string& name, const std::vector<double>& ed
 std::vector<size_t> cells_along(const Curve& curve, const CurveAxis& own, ResultAxis its,
                                 const std::string& whose) {
   const std::string as_published = bins_in_words(its.name, its.places);
+  const std::string own_name = with_vector(own.name, own.vector);
   const bool is_turned = curve.angle_degrees && &own == &curve.axes.back() &&
                          its.name == quantity_name(Quantity::kWavelength) &&
                          (its.unit.empty() || its.unit == unit_of(Quantity::kWavelength));
@@ -33,10 +34,10 @@ std::vector<size_t> cells_along(const Curve& curve, const CurveAxis& own, Result
            kEdgeSlack * std::min(own.width(0), own.width(own.cells() - 1));
   };
   const auto found = std::ranges::search(its.places, own.edges, is_edge);
-  if (found.empty() || its.name != own.name || !(its.unit.empty() || its.unit == own.unit)) {
+  if (found.empty() || its.name != own_name || !(its.unit.empty() || its.unit == own.unit)) {
     throw Error("{} has other bins: {}{}{}, where the curve has {}", whose, as_published,
                 its.unit.empty() ? "" : " ", is_turned ? "angstrom" : its.unit,
-                bins_in_words(own.name, own.edges));
+                bins_in_words(own_name, own.edges));
   }
   std::vector<size_t> cells(own.cells());
   for (size_t cell = 0; cell < cells.size(); ++cell) {
