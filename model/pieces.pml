@@ -11,7 +11,11 @@
  * covers deaths, pauses, cuts, relays and hedges. A host loses both its disks, or its archive alone,
  * but only once the last one that did is said to be repaired. An old or damaged disk loses less.
  *
- * With no switch, and with TWIN or PROGRESS, it must pass. WITNESS and each BUG_ switch must fail.
+ * A piece has only two copies, on any two hosts. With LATE_COPIES, hosts also copy pieces from each
+ * other at any time. With STUCK the archives take nothing, so those copies are all that mends a lost
+ * disk: every listed piece must end on all three hosts.
+ *
+ * With no switch, and with TWIN, PROGRESS or those, it must pass. WITNESS and each BUG_ switch must fail.
  * It leaves out other stripes, which share only the record, frames, which summaries.pml checks, and
  * an archiver that stands in.
  */
@@ -186,7 +190,32 @@ inline save(m) {
 #define STORE_TWIN(h, m)
 #endif
 
-#ifdef BUG_PIECE_BY_NUMBER
+/* A host takes what another offers, listed or not, and the other's twin too. */
+#ifdef BUG_LATE_COPY_OVERWRITES
+#define HAS_ROOM(h, m) true
+#else
+#define HAS_ROOM(h, m) !HAS(disk[h], m)
+#endif
+#ifdef BUG_LATE_COPY_ONLY_ONCE
+#define IS_OFFERED(m) (HAS(UP(0) | UP(1) | UP(2), m) && wipes == 0)
+#else
+#define IS_OFFERED(m) HAS(UP(0) | UP(1) | UP(2), m)
+#endif
+#if defined(LATE_COPIES) || defined(STUCK)
+#define LATE_COPY(h, m) \
+  :: d_step { m < MARKS && IS_OFFERED(m) && !HAS(disk[h], m) && !IS_TWIN(h, m) -> \
+              printf("host %d copies %d\n", h, m); disk[h] = disk[h] | BIT(m); \
+              receipts[h] = receipts[h] | (BIT(m) & ~UP_TO(firm.mark)) } \
+  :: d_step { twin == m && twin_host != h && HAS_ROOM(h, m) -> \
+              printf("host %d copies the twin of %d\n", h, m); twin_host = h; \
+              disk[h] = disk[h] & ~BIT(m); check() }
+#else
+#define LATE_COPY(h, m)
+#endif
+
+#ifdef STUCK
+#define IS_SERVED(m) false
+#elif defined(BUG_PIECE_BY_NUMBER)
 #define IS_SERVED(m) (HAS(READABLE, m) || twin == m)
 #else
 #define IS_SERVED(m) HAS(READABLE, m)
@@ -205,6 +234,7 @@ inline save(m) {
 
 #define DUE(m) (m < MARKS && IS_SENT(m) && IS_NEXT(m))
 #define BATCH(m) STORE(0, m) STORE(1, m) STORE(2, m) ARCHIVE(0, m) ARCHIVE(1, m) \
+  LATE_COPY(0, m) LATE_COPY(1, m) LATE_COPY(2, m) \
   :: d_step { DUE(m) && RECEIPTS(m) >= QUORUM -> printf("appended: %d is listed\n", m); \
               tip.listed = tip.listed | BIT(m); save(m) } \
   :: d_step { DUE(m) && MAY_GO_INLINE -> printf("appended: %d is inline\n", m); save(m) } \
@@ -293,6 +323,9 @@ active proctype system() {
 #ifdef PROGRESS
   :: timeout -> assert(acknowledged == UP_TO(BATCHES - 1) && IS_CLEAN &&
                        released == MARKS - 1); break
+#endif
+#ifdef STUCK
+  :: timeout -> assert((firm.listed & ~(disk[0] & disk[1] & disk[2])) == 0); break
 #endif
 #ifdef WITNESS
   /* Shows that the model gets somewhere: two lives' pieces are only in archives, after a repair. */

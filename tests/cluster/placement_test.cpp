@@ -79,6 +79,10 @@ double moved_archives(const Facility& before, const Facility& after) {
   return static_cast<double>(moved) / static_cast<double>(2 * were.size());
 }
 
+size_t node_count(const Facility& facility) {
+  return std::ranges::count(facility.processes(), "node", &Process::role);
+}
+
 /// What must hold for any facility with three hosts or more. Its racks are as good as hosts.
 void expect_sound(const Facility& facility) {
   EXPECT_TRUE(places_fit(facility, places_of(facility)));
@@ -108,7 +112,9 @@ void expect_sound(const Facility& facility) {
         const auto host_of = [&](uint32_t one) {
           return host_at(facility, address_in(instrument.name, node_name(one)));
         };
-        EXPECT_EQ(std::ranges::count(stripe.keepers, host_of(node),
+        const size_t folders =
+            facility.has_two_copies && node_count(facility) > roster.ring.size() ? 2 : 3;
+        EXPECT_EQ(std::ranges::count(std::span(stripe.keepers).first(folders), host_of(node),
                                      std::bind_front(host_at, std::cref(facility))),
                   1);
         if (node > pieces::home_node(instrument, source, stripe.first_share)) {
@@ -297,22 +303,52 @@ TEST(Placement, WarningsNameWhatOneRackOrHostWouldStop) {
   EXPECT_THAT(warnings("'h[1-4]'"), ElementsAre(testing::HasSubstr("more hosts would keep")));
 }
 
-TEST(Placement, TheEstimateHasThreeLogCopiesAndTwoArchivesAndNoHotHost) {
+void expect_estimate(const Facility& facility, double copies) {
   constexpr double kEventBytes = 12 * 40e6 * 4;
   HostLoad all;
   double most = 0;
-  for (const auto& [host, load] : estimate_load(on("'h[01-48]'"), 40e6)) {
+  for (const auto& [host, load] : estimate_load(facility, 40e6)) {
     all.network_in += load.network_in;
     all.network_out += load.network_out;
     all.log_writes += load.log_writes;
     all.archive_writes += load.archive_writes;
     most = std::max(most, load.log_writes);
   }
-  EXPECT_NEAR(all.network_in / kEventBytes, 3, 0.05);
-  EXPECT_NEAR(all.network_out / kEventBytes, 2, 0.05);
-  EXPECT_NEAR(all.log_writes / kEventBytes, 3, 0.05);
+  EXPECT_NEAR(all.network_in / kEventBytes, copies, 0.05);
+  EXPECT_NEAR(all.network_out / kEventBytes, copies - 1, 0.05);
+  EXPECT_NEAR(all.log_writes / kEventBytes, copies, 0.05);
   EXPECT_NEAR(all.archive_writes / kEventBytes, 2, 0.05);
   EXPECT_LT(most, 1.15 * all.log_writes / 48);
+}
+
+TEST(Placement, TheEstimateHasTheLogsCopiesAndTwoArchivesAndNoHotHost) {
+  expect_estimate(on("'h[01-48]'"), 2);
+  expect_estimate(on("'h[01-48]'\npiece_copies = 3"), 3);
+}
+
+TEST(Placement, PlacesStayThoseForThreeCopiesUntilTheyAreChangedForTwo) {
+  for (const char* hosts : {"'h[1-3]'", "'h[1-8]'", "'h[01-16]'", "'h[01-48]'"}) {
+    SCOPED_TRACE(hosts);
+    const Facility three = on(hosts + std::string("\npiece_copies = 3"));
+    expect_sound(three);
+    Places of_level_3 = places_of(three);
+    of_level_3.erase(kThreeCopies);
+    const Facility upgraded = on(hosts, twelve(), of_level_3);
+    EXPECT_EQ(places_of(upgraded), of_level_3);
+    EXPECT_FALSE(places_fit(upgraded, places_of(three))) << "its file does not ask for three";
+    EXPECT_EQ(upgraded.roster().layouts, three.roster().layouts);
+    EXPECT_EQ(upgraded.roster().layouts.at("i0/b0").copies, 3);
+
+    const Facility raised = on(hosts, twelve(), with_two_copies(upgraded));
+    expect_sound(raised);
+    EXPECT_EQ(raised.roster().layouts.at("i0/b0").copies, 2);
+    // So a host that has yet to hear of the level takes them up.
+    EXPECT_TRUE(places_fit(upgraded, places_of(raised)));
+    if (three.pool.size() >= 16) {
+      EXPECT_LT(moved_archives(three, raised), 0.1);
+    }
+    expect_sound(on(hosts + std::string("\npiece_copies = 3"), twelve(), places_of(raised)));
+  }
 }
 
 TEST(Placement, FewArchivesMoveWhenHostsComeAndGo) {

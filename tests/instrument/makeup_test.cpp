@@ -60,7 +60,8 @@ TEST(Makeup, LeavesEveryStripeInThePlan) {
         if (!made.sources[source].has_events()) continue;
         const size_t count = pieces::stripe_count(made, source, logs);
         EXPECT_EQ(counts.try_emplace(source, count).first->second, count);
-        EXPECT_LE(pieces::stripe_starts(made, source, logs).size(), count);
+        for (const uint32_t copies : {2, 3})
+          EXPECT_LE(pieces::stripe_starts(made, source, logs, copies).size(), count);
       }
     }
   }

@@ -13,7 +13,9 @@ namespace {
 
 /// Three hosts, 5 s into a run of 8 s.
 struct Trial {
-  explicit Trial(bool backlog, uint64_t disk_bytes = sim::Disk().size_bytes) {
+  explicit Trial(bool backlog, uint64_t disk_bytes = sim::Disk().size_bytes,
+                 uint32_t copies = kQuorum)
+      : site(1, 3, 160, 1, copies) {
     spdlog::set_level(spdlog::level::off);
     for (size_t host = 0; host < site.logs().size(); ++host) {
       site.logs().disk(host).size_bytes = disk_bytes;
@@ -51,12 +53,12 @@ struct Trial {
     EXPECT_EQ(site.violations(), std::vector<std::string>{});
   }
 
-  Site site{1, 3, 160};
+  Site site;
 };
 
 TEST(ABacklog, IsSavedTwiceWhileTheArchiveSlowsDownAndDoesNotStop) {
-  Trial live(false);
-  Trial backlog(true);
+  Trial live(false, sim::Disk().size_bytes, kCopies);
+  Trial backlog(true, sim::Disk().size_bytes, kCopies);
   EXPECT_NEAR(backlog.received_bytes() / live.received_bytes(), 2.0 / 3, 0.05);
   EXPECT_EQ(backlog.site.fewest_copies(), kQuorum);
   const size_t fetches = backlog.archivers_fetches();

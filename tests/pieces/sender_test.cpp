@@ -396,5 +396,114 @@ TEST_F(PieceSender, ASourcesOwnQueueCausesFewDuplicates) {
   EXPECT_LT(all.duplicates(), 50U);
 }
 
+/// The same source, whose pieces have two copies.
+class TwoCopySender : public PieceSender {
+ protected:
+  TwoCopySender() {
+    layout.copies = kQuorum;
+    layout.folding = {{Share{0}, "log-0"}};
+    settle();
+  }
+
+  void settle() {
+    sender.set_layout(layout);
+    play(30);
+  }
+  /// With the receipts that nobody waits for.
+  Counts receipts_of(size_t batches) {
+    world.run_for(100ms);
+    EXPECT_EQ(play(batches).late(), 0);
+    world.run_for(100ms);
+    return played.receipts;
+  }
+
+  Layout layout = logs.roster().layouts.at(kStream);
+};
+
+TEST_F(TwoCopySender, APieceGoesOnlyToItsFirstTwoKeepersAndItsRecordNamesAllThree) {
+  EXPECT_EQ(receipts_of(120), (Counts{{"log-0", 120}, {"log-1", 120}}));
+  EXPECT_EQ(played.passed_by, (Counts{{"log-0", 120}}));
+  const auto listing = list(sender.manifest(sequence), kStream, {7, sequence}, logs.roster());
+  ASSERT_TRUE(listing);
+  EXPECT_EQ(listing.value_or(Listing()).pieces.at(0).keepers, (std::vector<uint16_t>{0, 1, 2}));
+}
+
+TEST_F(TwoCopySender, EitherKeepersPauseCostsOneWaitAndThenNoCopy) {
+  for (const auto& [paused, other] : {std::pair{"log-0", "log-1"}, {"log-1", "log-0"}}) {
+    SCOPED_TRACE(paused);
+    world.set_paused(paused, true);
+    const Played onset = play(12);
+    EXPECT_GE(onset.duplicates(), 1U);
+    EXPECT_LE(onset.late(), 2);
+    EXPECT_LT(onset.longest(), kHedged);
+    EXPECT_EQ(receipts_of(108), (Counts{{other, 108}, {"log-2", 108}}));
+    EXPECT_EQ(played.duplicates(), 0U);
+
+    world.set_paused(paused, false);
+    EXPECT_EQ(play(300).late(), 0);
+    EXPECT_EQ(receipts_of(60), (Counts{{"log-0", 60}, {"log-1", 60}}));
+  }
+}
+
+TEST_F(TwoCopySender, BothKeepersPauseCostsOneWaitMore) {
+  for (const char* host : {"log-0", "log-1"}) world.set_paused(host, true);
+  EXPECT_LT(play(12).longest(), 2 * kHedged);
+  EXPECT_EQ(receipts_of(108), (Counts{{"log-2", 108}, {"log-3", 108}}));
+}
+
+TEST_F(TwoCopySender, ASlowKeeperIsNotWaitedForAndStillGetsItsCopies) {
+  for (const char* slow : {"log-0", "log-1"}) {
+    world.set_slow(slow, 25ms);
+    play(30);
+    EXPECT_EQ(receipts_of(600), (Counts{{"log-0", 600}, {"log-1", 600}, {"log-2", 600}})) << slow;
+    world.set_slow(slow, 0ms);
+    play(300);
+    EXPECT_EQ(receipts_of(60), (Counts{{"log-0", 60}, {"log-1", 60}})) << slow;
+  }
+}
+
+TEST_F(TwoCopySender, ARelayThatPassesNothingOnIsLeft) {
+  for (const Address& host : logs.roster().logs) world.cut("log-0", host);
+  EXPECT_LT(play(12).longest(), kHedged);
+  EXPECT_EQ(play(600).late(), 0);
+}
+
+TEST_F(TwoCopySender, HostsThatDoNotHearTheSourceAreLeft) {
+  for (const Address& host : logs.roster().logs) {
+    if (host != "log-5") world.cut("source", host);
+  }
+  EXPECT_GE(play(60).duplicates(), 1U);
+  EXPECT_LE(play(600).duplicates(), 8U);
+}
+
+TEST_F(TwoCopySender, TheThirdKeeperGetsOnlyThePiecesThatItFolds) {
+  layout.shares = 3;
+  layout.stripes.push_back({Share{2}, {"log-3", "log-4", "log-1"}});
+  layout.folding = {{Share{0}, "log-1"}, {Share{1}, "log-2"}, {Share{2}, "log-3"}};
+  settle();
+  EXPECT_EQ(
+      receipts_of(100),
+      (Counts{{"log-0", 100}, {"log-1", 100}, {"log-2", 100}, {"log-3", 100}, {"log-4", 100}}));
+}
+
+TEST_F(TwoCopySender, AKeepersStandInIsNotInTheOthersRack) {
+  layout.racks = {0, 1, 2, 0, 0, 0, 1, 2};
+  settle();
+  for (const char* host : {"log-1", "log-2"}) world.kill(host);
+  play(12);
+  const Counts receipts = receipts_of(60);
+  EXPECT_EQ(receipts.size(), kQuorum);
+  EXPECT_TRUE(receipts.contains("log-6") || receipts.contains("log-7"));
+}
+
+TEST_F(TwoCopySender, ASourcesOwnQueueCausesFewThirdCopies) {
+  world.set_bandwidth("source", 50.0 * static_cast<double>(blocks.size()));
+  Played all = play(1000);
+  EXPECT_GT(all.longest(), 300ms);
+  size_t copies = 0;
+  for (const auto& [host, count] : all.receipts) copies += count;
+  EXPECT_LT(copies, 2200U);
+}
+
 }  // namespace
 }  // namespace halvard::pieces

@@ -2,6 +2,7 @@
 
 #include "model/shares/stripe_names.hpp"
 #include "pieces/site.hpp"
+#include "storage/log/placement.hpp"
 
 namespace halvard::pieces {
 namespace {
@@ -11,15 +12,18 @@ constexpr Duration kTimeToSettle = 40s;
 
 class Simulation {
  public:
-  Simulation(uint64_t seed, bool trace)
-      : site_(seed, 5 + seed % 8, kBatches), world_(site_.world()), trace_(trace) {}
+  Simulation(uint64_t seed, SimulationOptions options)
+      : site_(seed, 5 + seed % 8, kBatches, 1, options.copies,
+              options.at_keepers && seed % 2 == 1 ? 3 : 0),
+        world_(site_.world()),
+        options_(options) {}
 
   SimulationOutcome run() {
     const Instant end = world_.now() + Site::kPeriod * kBatches;
     const Duration mean_gap = world_.between(200ms, 1s);
     while (world_.now() < end && site_.violations().empty()) {
       watch_until([] { return false; }, world_.between({}, 2 * mean_gap));
-      strike();
+      options_.at_keepers&& world_.below(2) == 0 ? strike_keepers() : strike();
     }
     await([this] { return under_way_ == 0 && site_.acknowledged() == kBatches; },
           "not every batch was acknowledged");
@@ -35,7 +39,8 @@ class Simulation {
 
  private:
   void note(const std::string& text) const {
-    if (trace_) fmt::print("{:8.3f} {}\n", to_seconds(world_.now().time_since_epoch()), text);
+    if (options_.trace)
+      fmt::print("{:8.3f} {}\n", to_seconds(world_.now().time_since_epoch()), text);
   }
 
   void await(const std::function<bool()>& done, const char* failure) {
@@ -103,6 +108,48 @@ class Simulation {
       default:
         return lose_disks(host);
     }
+  }
+
+  void strike_keepers() {
+    const std::vector<Stripe>& stripes = site_.layout().stripes;
+    const std::vector<Address>& keepers = stripes[world_.below(stripes.size())].keepers;
+    const log::Roster& roster = site_.logs().roster();
+    std::vector<size_t> hosts{log::number_of(keepers[0]).value(),
+                              log::number_of(keepers[1]).value()};
+    if (world_.below(2) == 0) std::swap(hosts[0], hosts[1]);
+    switch (world_.below(roster.racks.empty() ? 3 : 4)) {
+      case 0:
+        return pause("both keepers are paused", processes_on(hosts));
+      case 1:
+        return restart("both keepers lose power", processes_on(hosts));
+      case 2:
+        if (repair_due_ || !site_.is_clean()) return;
+        repair_due_ = true;
+        pause("a keeper is paused while the other's disks are lost", site_.processes_on(hosts[0]));
+        site_.replace_disks(hosts[1], {});
+        return restart("disks are empty", site_.processes_on(hosts[1]));
+      default:
+        hosts = {hosts[0]};
+        for (size_t host = 0; host < roster.racks.size(); ++host) {
+          if (host != hosts[0] && roster.racks[host] == roster.racks[hosts[0]])
+            hosts.push_back(host);
+        }
+        return restart("a rack loses power", processes_on(hosts));
+    }
+  }
+
+  std::vector<Address> processes_on(const std::vector<size_t>& hosts) const {
+    std::vector<Address> processes;
+    for (const size_t host : hosts)
+      std::ranges::copy(site_.processes_on(host), std::back_inserter(processes));
+    return processes;
+  }
+
+  void pause(const std::string& kind, const std::vector<Address>& processes) {
+    for (const Address& process : processes) world_.set_paused(process, true);
+    fired(kind, processes.front(), [this, processes] {
+      for (const Address& process : processes) world_.set_paused(process, false);
+    });
   }
 
   void restart(const std::string& kind, const std::vector<Address>& processes) {
@@ -200,7 +247,7 @@ class Simulation {
 
   Site site_;
   sim::World& world_;
-  bool trace_;
+  SimulationOptions options_;
   bool repair_due_ = false;
   size_t under_way_ = 0;
   std::map<size_t, Site::Disks> old_disks_;
@@ -208,8 +255,8 @@ class Simulation {
 
 }  // namespace
 
-SimulationOutcome simulate(uint64_t seed, bool trace) {
-  return Simulation(seed, trace).run();
+SimulationOutcome simulate(uint64_t seed, SimulationOptions options) {
+  return Simulation(seed, options).run();
 }
 
 }  // namespace halvard::pieces

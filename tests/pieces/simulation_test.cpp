@@ -18,14 +18,20 @@ class PieceSimulation : public testing::Test {
   ~PieceSimulation() override { planted_bug = Bug::kNone; }
 };
 
-TEST_F(PieceSimulation, EveryAcknowledgedEventKeepsItsCopiesAndIsCountedOnce) {
+std::map<std::string, uint64_t> weather_storms(SimulationOptions options) {
   std::map<std::string, uint64_t> seen;
   for (uint64_t seed = 0; seed < 16; ++seed) {
-    const SimulationOutcome outcome = simulate(seed);
+    const SimulationOutcome outcome = simulate(seed, options);
     EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << "run `pieces_seeds_main " << seed << "`";
+        << "run `pieces_seeds_main " << (options.at_keepers ? "--keepers " : "")
+        << (options.copies == kCopies ? "--three " : "") << seed << "`";
     for (const auto& [kind, count] : outcome.seen) seen[kind] += count;
   }
+  return seen;
+}
+
+void expect_every_fault_weathered(uint32_t copies) {
+  std::map<std::string, uint64_t> seen = weather_storms({.copies = copies});
   for (const char* kind : {"source dies",
                            "replaced source wakes",
                            "source reaches no log node",
@@ -47,6 +53,23 @@ TEST_F(PieceSimulation, EveryAcknowledgedEventKeepsItsCopiesAndIsCountedOnce) {
                            "piece rerouted",
                            "file taken over",
                            "read from an archive"}) {
+    EXPECT_GT(seen[kind], 0U) << "never happened: " << kind;
+  }
+}
+
+TEST_F(PieceSimulation, EveryAcknowledgedEventKeepsItsCopiesAndIsCountedOnce) {
+  expect_every_fault_weathered(kQuorum);
+}
+
+TEST_F(PieceSimulation, SoItDoesWithThreeCopies) {
+  expect_every_fault_weathered(kCopies);
+}
+
+TEST_F(PieceSimulation, SoItDoesWhenBothKeepersOrARackFail) {
+  std::map<std::string, uint64_t> seen = weather_storms({.at_keepers = true});
+  for (const char* kind : {"both keepers are paused", "both keepers lose power",
+                           "a keeper is paused while the other's disks are lost",
+                           "a rack loses power", "repair", "piece rerouted"}) {
     EXPECT_GT(seen[kind], 0U) << "never happened: " << kind;
   }
 }

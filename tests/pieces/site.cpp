@@ -37,9 +37,15 @@ std::vector<Address> archivers_for(size_t hosts) {
 }
 
 /// A stripe is archived on the hosts of its keepers.
-void plan_site(log::Roster& roster, const Instrument& instrument, uint64_t least_piece_bytes) {
+void plan_site(log::Roster& roster, const Instrument& instrument, uint64_t least_piece_bytes,
+               uint32_t copies, size_t racks) {
   roster.secret = "secret";
-  plan_stripes(roster, instrument, {}, 0);
+  for (size_t host = 0; racks > 0 && host < roster.logs.size(); ++host) {
+    roster.racks.push_back(host % racks);
+    roster.machines.push_back(host);
+    roster.archiver_sites[roster.archivers[host]] = {host % racks, host};
+  }
+  plan_stripes(roster, instrument, {}, 0, {}, copies);
   const std::string stream = instrument.stream_of(kDetector);
   Layout& layout = roster.layouts.at(stream);
   layout.least_piece_bytes = least_piece_bytes;
@@ -152,12 +158,15 @@ struct Site::Reader {
   std::optional<EventReader> reader;
 };
 
-Site::Site(uint64_t seed, size_t hosts, size_t batches, uint64_t least_piece_bytes)
+Site::Site(uint64_t seed, size_t hosts, size_t batches, uint64_t least_piece_bytes, uint32_t copies,
+           size_t racks)
     : instrument_(parse_instrument(kOneBank)),
       stream_(instrument_.stream_of(kDetector)),
       world_(seed),
       logs_(world_, hosts, archivers_for(hosts),
-            [&](log::Roster& roster) { plan_site(roster, instrument_, least_piece_bytes); }),
+            [&](log::Roster& roster) {
+              plan_site(roster, instrument_, least_piece_bytes, copies, racks);
+            }),
       start_(world_.now() + 1s) {
   write_script(batches);
   add_archivers();
@@ -284,9 +293,13 @@ std::set<uint64_t> Site::blocks_on(size_t host) {
 }
 
 size_t Site::fewest_copies(PulseRange deleted) {
+  const std::vector<size_t>& racks = logs_.roster().racks;
+  std::map<size_t, std::set<uint64_t>> held;
+  for (size_t host = 0; host < logs_.size(); ++host)
+    held[racks.empty() ? host : racks[host]].merge(blocks_on(host));
   std::map<uint64_t, size_t> copies;
-  for (size_t host = 0; host < logs_.size(); ++host) {
-    for (const uint64_t block : blocks_on(host)) ++copies[block];
+  for (const auto& [place, blocks] : held) {
+    for (const uint64_t block : blocks) ++copies[block];
   }
   size_t fewest = logs_.size();
   for (const auto& [block, batch] : batch_of_) {

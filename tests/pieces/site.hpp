@@ -25,7 +25,9 @@ class Site {
   };
 
   /// The detector sends a batch each period. Ingest refuses one in 16.
-  Site(uint64_t seed, size_t hosts, size_t batches, uint64_t least_piece_bytes = 1);
+  /// With `racks`, the hosts are dealt over so many.
+  Site(uint64_t seed, size_t hosts, size_t batches, uint64_t least_piece_bytes = 1,
+       uint32_t copies = kQuorum, size_t racks = 0);
 
   sim::World& world() { return world_; }
   sim::LogNodes& logs() { return logs_; }
@@ -47,7 +49,7 @@ class Site {
   /// The last batch that the detector was told is saved, counted from 1.
   size_t acknowledged() const { return saved_.empty() ? 0 : *saved_.rbegin() + 1; }
   /// The least number of hosts that have a block of an acknowledged batch intact on a disk.
-  /// It leaves out the batches of `deleted`.
+  /// It leaves out the batches of `deleted`. Where there are racks, it counts those.
   size_t fewest_copies(PulseRange deleted = {});
   /// Whether every log node and archiver is alive, and complains of nothing.
   bool is_clean();

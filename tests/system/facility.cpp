@@ -51,6 +51,7 @@ cluster::Facility placed(const SimulatedFacility::Options& options) {
     text += described(number, options.processes);
   }
   cluster::Facility facility = cluster::load_facility(toml::parse(text));
+  facility.piece_copies = options.piece_copies;
   cluster::keep_places(facility, {});
   return facility;
 }

@@ -23,6 +23,7 @@ class SimulatedFacility {
     /// The share of the events that one bank has, if not 0. Another has it after so many pulses.
     double hot_share = 0;
     size_t hot_pulses = 180;
+    uint32_t piece_copies = pieces::kQuorum;
   };
   /// A complete frame, when the first of two gateways had it.
   struct Arrival {

@@ -18,6 +18,7 @@ struct Arguments {
   SimulatedFacility::Options facility;
   size_t seconds = 30;
   size_t slow_hosts = 3;
+  double alone_on_mb_s = 0;
   bool first_start = false;
   bool slow_leader = false;
   bool strike_leader = false;
@@ -164,7 +165,13 @@ bool run(Arguments arguments, Loads& loads) {
                to_seconds(world.now() - born), world.counts().dials / arguments.facility.hosts);
   }
   for (auto& [name, host] : facility.hosts()) host.sent.clear();
-  HostLoad load(world, facility.hosts(), arguments.slow_hosts, arguments.facility.seed);
+  std::map<std::string, sim::Host> none;
+  const bool alone = arguments.alone_on_mb_s > 0;
+  HostLoad load(world, alone ? none : facility.hosts(), alone ? 0 : arguments.slow_hosts,
+                arguments.facility.seed);
+  for (auto& [name, host] : facility.hosts()) {
+    if (alone) host.bytes_per_second = 1e6 * arguments.alone_on_mb_s;
+  }
   if (arguments.slow_leader) load.slow_down(facility.leader_host().value());
   const Duration length = 1s * arguments.seconds;
   for (Duration at = arguments.fault_every() / 2;
@@ -205,6 +212,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
                  "The share of one bank, which changes every 3 s")
       ->check(CLI::Range(0.0, 0.99));
   app.add_option("--slow-hosts", arguments.slow_hosts);
+  app.add_option("--alone", arguments.alone_on_mb_s,
+                 "No other traffic, and hosts that carry so many MB/s, in and out together");
+  app.add_option("--copies", arguments.facility.piece_copies)->check(CLI::Range(2, 3));
   app.add_flag("--first-start", arguments.first_start, "Found the log, and time the start");
   app.add_flag("--slow-leader", arguments.slow_leader, "The first leading root's host is slow");
   app.add_flag("--strike-leader", arguments.strike_leader, "Faults hit the leading root's host");

@@ -65,7 +65,8 @@ TEST(AHotBankThatMoves, IsRelayedByMostHostsAndCountedExactlyThoughOneLosesPower
                               .pulses = 120,
                               .processes = "workers = 16, nodes = 16",
                               .hot_share = 0.8,
-                              .hot_pulses = 30});
+                              .hot_pulses = 30,
+                              .piece_copies = pieces::kCopies});
   ASSERT_TRUE(facility.start());
   facility.world().run_for(490ms);
   std::map<uint64_t, std::string> by_bytes;

@@ -249,7 +249,7 @@ Facility load_facility(const toml::table& file) {
       top.table("cluster"),
       {"logs", "archivers", "gateways", "log_limit_gb", "archive_limit_gb", "archive_term_entries",
        "hosts", "racks", "first_port", "credentials", "replace_after_s", "gateway_aliases",
-       "gateway_certificate", "gateway_key"});
+       "gateway_certificate", "gateway_key", "piece_copies"});
   Facility facility;
   facility.logs = cluster.count("logs", 3, most_of("log"), facility.logs);
   facility.archivers_asked =
@@ -261,6 +261,11 @@ Facility load_facility(const toml::table& file) {
   }
   facility.archive_term_entries = cluster.count("archive_term_entries", kLeastTermEntries,
                                                 UINT32_MAX, facility.archive_term_entries);
+  // Three copies let a paused keeper pass without the wait of a hedge, and let the last second's
+  // events outlive two lost disks. They take half as much again of every port and log, so choose
+  // them only where those have ample room. See journal/two-copies.md.
+  facility.piece_copies =
+      cluster.count("piece_copies", pieces::kQuorum, pieces::kCopies, facility.piece_copies);
   facility.replace_after = 1s * cluster.integer("replace_after_s", 0, kMostReplaceAfter / 1s,
                                                 facility.replace_after / 1s);
   if (facility.replace_after != Duration() && facility.replace_after < kLeastReplaceAfter) {
@@ -297,6 +302,8 @@ Facility load_facility(const toml::table& file) {
   load_aliases(cluster, facility);
   if (named && facility.pool.empty()) part_listed_roles(facility);
   const Places places = load_places(file);
+  facility.has_two_copies = file.contains("client") ? places.contains(kTwoCopies)
+                                                    : facility.piece_copies == pieces::kQuorum;
   if (!facility.pool.empty()) {
     put_places(facility, places.empty() ? next_places(facility, {}) : places);
   } else if (places.contains("archiver")) {

@@ -16,7 +16,8 @@ constexpr const char* kNewerKeys = "newer keys";
 
 /// The file's tables that may have newer keys, by the names under which those are set apart.
 std::map<std::string, toml::table*> homes_of_keys(toml::table& file) {
-  std::map<std::string, toml::table*> homes{{"cluster", file["cluster"].as_table()}};
+  std::map<std::string, toml::table*> homes{{"cluster", file["cluster"].as_table()},
+                                            {"the cluster at level 4", file["cluster"].as_table()}};
   for (size_t index = 0; toml::table* instrument = file["instrument"][index].as_table(); ++index) {
     const std::string name = (*instrument)["name"].value_or("");
     homes["instrument " + name] = instrument;
@@ -46,6 +47,7 @@ void set_newer_keys_apart(toml::table& file, const Facility& facility) {
     return true;
   };
   set_apart("cluster", "archive_term_entries");
+  set_apart("the cluster at level 4", "piece_copies");
   for (const auto& [name, home] : homes) {
     if (name.starts_with("bank ")) set_apart(name, "pixel_size");
   }

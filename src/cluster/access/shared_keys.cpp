@@ -15,6 +15,7 @@ SharedKeys shared_keys(const Facility& facility) {
   add("replace_after_s", facility.replace_after.count());
   add("log_limit_gb", facility.log_limit_bytes);
   add("archive_limit_gb", facility.archive_limit_bytes);
+  add("piece_copies", facility.piece_copies);
   add("gateways", facility.gateways);
   add("gateway_aliases", facility.gateway_aliases);
   add("racks", facility.racks);

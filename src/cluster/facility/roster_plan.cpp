@@ -110,6 +110,10 @@ void locate_logs(const Facility& facility, const std::vector<std::string>& hosts
   if (machines.size() == 1) roster.machines.clear();
 }
 
+uint32_t copies_in_force(const Facility& facility) {
+  return facility.has_two_copies ? pieces::kQuorum : pieces::kCopies;
+}
+
 std::string second_keepers_of(const Instrument& instrument) {
   return address_in(instrument.name, "second-keeper");
 }
@@ -131,7 +135,8 @@ log::Roster plan_roster(const Facility& facility) {
         hosts != facility.hosts.end()) {
       for (const std::string& host : hosts->second) seconds.push_back(log_on(host));
     }
-    pieces::plan_stripes(roster, instrument, beside, facility.number_of(instrument.name), seconds);
+    pieces::plan_stripes(roster, instrument, beside, facility.number_of(instrument.name), seconds,
+                         copies_in_force(facility));
   }
   facility.pool.empty() ? deal_seats(facility, roster) : seat_by_places(facility, on_host, roster);
   plan_archive(facility, roster);

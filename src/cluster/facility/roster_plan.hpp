@@ -11,6 +11,9 @@ log::Roster plan_roster(const Facility& facility);
 void locate_logs(const Facility& facility, const std::vector<std::string>& hosts,
                  log::Roster& roster);
 
+/// As `pieces::Layout::copies`.
+uint32_t copies_in_force(const Facility& facility);
+
 /// A key of `Places`, on many hosts. For each of the instrument's nodes, it has the host of the
 /// second keeper of the stripe that begins with that node, or else the node's own host.
 std::string second_keepers_of(const Instrument& instrument);

@@ -1,11 +1,19 @@
 #include "cluster/placement/even_copies.hpp"
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
+#include <numeric>
+#include <ranges>
+#include <set>
+#include <tuple>
 #include <utility>
 
 namespace halvard::cluster {
 namespace {
+
+/// A host with over this much of the mean work is hot.
+constexpr double kHotLoad = 1.2;
 
 class CopyLoads {
  public:
@@ -77,6 +85,48 @@ void even_out_copies(std::span<Unit> units, const std::vector<bool>& movable,
         }
       }
     }
+  }
+}
+
+void relieve_hot_hosts(std::span<Unit> units, const std::vector<bool>& movable,
+                       std::span<const size_t> beside_copy, size_t hosts,
+                       const CopyHosts& copy_hosts) {
+  std::vector<int64_t> loads(hosts);
+  std::multiset<std::pair<size_t, size_t>> families;
+  // As `CopyLoads::add`.
+  const auto add = [&](size_t one, size_t host, int sign) {
+    const Unit& unit = units[one];
+    int64_t rise = 0;
+    for (const auto& [to, part] : {std::pair{host, unit.weight - beside_copy[one]},
+                                   {copy_hosts(unit.family, host).front(), beside_copy[one]}}) {
+      const int64_t weight = sign * static_cast<int64_t>(part);
+      rise += weight * (2 * loads[to] + weight);
+      loads[to] += weight;
+    }
+    return rise;
+  };
+  if (std::ranges::count(movable, true) == 0) return;
+  for (size_t one = 0; one < units.size(); ++one) {
+    add(one, units[one].host.value_or(0), 1);
+    families.emplace(units[one].family, units[one].host.value_or(0));
+  }
+  const double most = kHotLoad * static_cast<double>(std::reduce(loads.begin(), loads.end())) /
+                      static_cast<double>(hosts);
+  for (size_t one = 0; one < units.size(); ++one) {
+    Unit& unit = units[one];
+    const size_t from = unit.host.value_or(0);
+    const auto load = static_cast<double>(loads[from]);
+    if (!movable[one] || load <= most || load <= static_cast<double>(unit.weight)) continue;
+    add(one, from, -1);
+    families.extract({unit.family, from});
+    const size_t best = std::ranges::min(std::views::iota(size_t{0}, hosts), {}, [&](size_t host) {
+      const int64_t rise = add(one, host, 1);
+      add(one, host, -1);
+      return std::tuple(host != from && families.contains({unit.family, host}), rise, host != from);
+    });
+    unit.host = best;
+    add(one, best, 1);
+    families.emplace(unit.family, best);
   }
 }
 

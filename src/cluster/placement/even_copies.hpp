@@ -17,4 +17,11 @@ using CopyHosts = std::function<std::vector<size_t>(size_t family, size_t host)>
 void even_out_copies(std::span<Unit> units, const std::vector<bool>& movable,
                      std::span<const HostRoom> hosts, const CopyHosts& copy_hosts);
 
+/// Swaps cannot help where units are of many weights. This moves `movable` ones away from hosts
+/// that work far more than the mean, to hosts without a unit of their family. So much of each
+/// unit's weight as `beside_copy` says is worked on the host of its one copy.
+void relieve_hot_hosts(std::span<Unit> units, const std::vector<bool>& movable,
+                       std::span<const size_t> beside_copy, size_t hosts,
+                       const CopyHosts& copy_hosts);
+
 }  // namespace halvard::cluster

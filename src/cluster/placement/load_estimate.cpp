@@ -8,6 +8,7 @@
 #include "model/shares/tree_plan.hpp"
 #include "storage/log/placement.hpp"
 #include "storage/pieces/plan.hpp"
+#include "storage/pieces/spreading.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -88,11 +89,15 @@ class Estimator {
         --std::ranges::upper_bound(stripes, share, {}, &pieces::Stripe::first_share);
     const Address& first = stripe->keepers.front();
     load_at_.at(first)->network_in += bytes;
-    store(pieces::stripe_stream(stream, static_cast<uint32_t>(stripe - stripes.begin())), first,
-          stripe->keepers, bytes);
-    const auto beside = std::ranges::find(stripe->keepers, load_at_.at(node),
+    const auto number = static_cast<uint32_t>(stripe - stripes.begin());
+    std::vector<Address> keepers = stripe->keepers;
+    if (keepers.size() > layout->second.copies &&
+        !pieces::folds_stripe(layout->second, keepers.back(), number))
+      keepers.pop_back();
+    store(pieces::stripe_stream(stream, number), first, keepers, bytes);
+    const auto beside = std::ranges::find(keepers, load_at_.at(node),
                                           [this](const Address& log) { return load_at_.at(log); });
-    return beside == stripe->keepers.end() ? first : *beside;
+    return beside == keepers.end() ? first : *beside;
   }
 
   /// Returns the stream's first log node.

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "cluster/facility/roster_plan.hpp"
+#include "cluster/placement/own_hosts.hpp"
 #include "cluster/placement/placement.hpp"
 #include "model/instrument/names.hpp"
 #include "storage/log/placement.hpp"
@@ -44,7 +45,8 @@ std::vector<StripeNodes> stripes_of(const Facility& facility, const Places& befo
     };
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
       if (instrument.sources[source].kind != SourceKind::kDetector) continue;
-      for (const auto& nodes : pieces::stripe_nodes(instrument, source, logs.size())) {
+      for (const auto& nodes :
+           pieces::stripe_nodes(instrument, source, logs.size(), copies_in(places))) {
         const uint32_t first = nodes.front();
         const bool had = seconds != before.end() && first < seconds->second.size();
         stripes.push_back({&instrument, nodes,
@@ -93,6 +95,14 @@ void note_second_keepers(std::span<const StripeNodes> stripes, Places& places) {
 void deal_nodes_to_keepers(const Facility& facility, const Places& before, Places& places) {
   std::vector<StripeNodes> stripes = stripes_of(facility, before, places);
   even_out_second_keepers(stripes);
+  // Where there is a host for each node, ports have room for a third copy. They still have once an
+  // instrument is added, which should disturb no other.
+  const size_t ring = places.at(kRing).size();
+  const bool takes_third = !places.contains(kTwoCopies) || has_host_for_each_node(facility, ring);
+  const bool keeps_third = before.contains(kTwoCopies) && before.contains(kRing) &&
+                           before.at(kRing) == places.at(kRing) &&
+                           ring > pieces::kStripesPerInstrument &&
+                           has_host_for_each_node(facility, 2 * ring);
   std::set<std::pair<const Instrument*, uint32_t>> placed;
   std::map<std::string, double> workers;
   const auto put = [&](const StripeNodes& stripe, uint32_t node, const std::string& host) {
@@ -117,7 +127,10 @@ void deal_nodes_to_keepers(const Facility& facility, const Places& before, Place
                           node == stripe.nodes.back() && host == stripe.hosts.front(),
                           !was_placed || host != before.at(key)[node], workers[host]);
       };
-      put(stripe, node, std::ranges::min(stripe.hosts, {}, cost));
+      const bool was_on_third = was_placed && before.at(key)[node] == stripe.hosts.back();
+      const size_t keepers =
+          takes_third || (keeps_third && was_on_third) ? pieces::kCopies : pieces::kQuorum;
+      put(stripe, node, std::ranges::min(std::span(stripe.hosts).first(keepers), {}, cost));
     }
   }
   if (pieces::is_wide(ring_roster(facility, places))) note_second_keepers(stripes, places);

@@ -14,6 +14,7 @@
 #include "cluster/placement/held_archives.hpp"
 #include "cluster/placement/node_hosts.hpp"
 #include "cluster/placement/own_hosts.hpp"
+#include "cluster/placement/parted_keepers.hpp"
 #include "cluster/placement/places.hpp"
 #include "cluster/placement/role_groups.hpp"
 #include "cluster/placement/spread.hpp"
@@ -33,9 +34,9 @@ constexpr size_t kEtcdWeight = 1;
 
 /// Where the first node of each of a source's stripes is, if there are so many nodes and log nodes.
 std::vector<uint32_t> first_nodes(const Instrument& instrument, SourceIndex source, size_t nodes,
-                                  size_t logs) {
+                                  size_t logs, uint32_t copies) {
   std::vector<uint32_t> firsts;
-  for (const Share share : pieces::stripe_starts(instrument, source, logs)) {
+  for (const Share share : pieces::stripe_starts(instrument, source, logs, copies)) {
     const uint32_t worker =
         tree::home_worker(instrument, source, instrument.sources[source].shares, share);
     firsts.push_back(
@@ -62,8 +63,9 @@ std::vector<std::string> scattered_hosts(const Places& places) {
 
 class Placer {
  public:
-  Placer(const Facility& facility, Places before)
+  Placer(const Facility& facility, Places before, bool two_copies)
       : facility_(facility), before_(std::move(before)), next_(place_disks(facility, before_)) {
+    if (two_copies) next_[kTwoCopies];
     std::map<std::string, size_t> racks;
     for (const std::string& host : scattered_hosts(next_)) {
       numbers_[host] = names_.size();
@@ -171,12 +173,16 @@ class Placer {
     const ProcessCounts& counts = instrument.processes;
     const std::string key = address_in(instrument.name, "node");
     std::map<uint32_t, std::optional<size_t>> starts;
+    std::map<uint32_t, SourceIndex> source_from;
     std::set<uint32_t> in_stripes;
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
       if (instrument.sources[source].kind != SourceKind::kDetector) continue;
-      const auto were = first_nodes(instrument, source, before_[key].size(), before_["log"].size());
-      for (size_t stripe = 0; const uint32_t node :
-                              first_nodes(instrument, source, counts.nodes, next_["log"].size())) {
+      const auto were = first_nodes(instrument, source, before_[key].size(), before_["log"].size(),
+                                    copies_in(before_));
+      for (size_t stripe = 0;
+           const uint32_t node :
+           first_nodes(instrument, source, counts.nodes, next_["log"].size(), copies_in(next_))) {
+        source_from.emplace(node, source);
         starts.emplace(node, stripe < were.size() ? host_before(key, were[stripe]) : std::nullopt);
         ++stripe;
       }
@@ -190,6 +196,7 @@ class Placer {
       if (starts.contains(node)) {
         stripe = units.size();
         units.push_back({family, 0, starts[node]});
+        stripes_of_[{family, source_from[node]}].push_back(stripe);
       } else if (!in_stripes.contains(node)) {
         units.push_back({family, 0, host_before(key, node)});
       }
@@ -202,11 +209,18 @@ class Placer {
   }
 
   /// The other two keepers of a stripe whose first is on `host`.
-  std::vector<size_t> copy_hosts(const log::Roster& ring, size_t instrument, size_t host) {
+  std::vector<size_t> keeper_hosts(const log::Roster& ring, size_t instrument, size_t host) {
     const size_t first =
         ring.ring[static_cast<size_t>(std::ranges::find(ring_, host) - ring_.begin())];
     const auto keepers = pieces::keepers_from(first, ring, instrument);
     return {numbers_.at(next_["log"][keepers[1]]), numbers_.at(next_["log"][keepers[2]])};
+  }
+
+  /// Those of them that get its pieces.
+  std::vector<size_t> copy_hosts(const log::Roster& ring, size_t instrument, size_t host) {
+    std::vector<size_t> hosts = keeper_hosts(ring, instrument, host);
+    hosts.resize(copies_in(next_) - 1);
+    return hosts;
   }
 
   /// Chooses the stripes' keepers, and notes them as if they had been so before. Returns false, and
@@ -235,6 +249,26 @@ class Placer {
     return true;
   }
 
+  void suit_two_copies(std::span<Unit> units, const std::vector<bool>& movable,
+                       const std::map<std::string, std::vector<size_t>>& units_of,
+                       const log::Roster& ring) {
+    std::map<std::pair<size_t, size_t>, std::vector<size_t>> known;
+    const CopyHosts others = [&](size_t instrument, size_t host) {
+      const auto [found, is_new] = known.try_emplace({instrument, host});
+      if (is_new) found->second = keeper_hosts(ring, instrument, host);
+      return found->second;
+    };
+    std::vector<size_t> nodes(units.size());
+    for (const size_t unit : units_of | std::views::values | std::views::join) ++nodes[unit];
+    // Every other node is beside the second keeper.
+    std::vector<size_t> beside_second(units.size());
+    for (size_t unit = 0; unit < units.size(); ++unit)
+      beside_second[unit] = units[unit].weight * (nodes[unit] / 2) / nodes[unit];
+    relieve_hot_hosts(units, movable, beside_second, names_.size(), others);
+    const auto sources = stripes_of_ | std::views::values;
+    part_keepers(units, movable, {sources.begin(), sources.end()}, others);
+  }
+
   void place_nodes() {
     std::vector<Unit> units;
     std::map<std::string, std::vector<size_t>> units_of;
@@ -257,6 +291,7 @@ class Placer {
     spread_units(units, trial, other_hosts ? Moves::kIfBetter : Moves::kNever);
     even_out_copies(units, is_new, trial,
                     std::bind_front(&Placer::copy_hosts, this, std::cref(ring)));
+    if (next_.contains(kTwoCopies)) suit_two_copies(units, is_new, units_of, ring);
     spread_units(units, rooms_, Moves::kIfLessCrowded);
     for (const auto& [key, numbers] : units_of) {
       for (const size_t unit : numbers) next_[key].push_back(name_of(units[unit]));
@@ -313,13 +348,29 @@ class Placer {
   std::vector<HostRoom> rooms_;
   /// Their numbers, in the order of the log nodes' ring.
   std::vector<size_t> ring_;
+  /// By instrument and source, the units that are its stripes.
+  std::map<std::pair<size_t, SourceIndex>, std::vector<size_t>> stripes_of_;
   size_t workers_ = 0;
 };
 
 }  // namespace
 
 Places next_places(const Facility& facility, const Places& before) {
-  return Placer(facility, before).place();
+  return Placer(facility, before, keeps_two_copies(facility, before)).place();
+}
+
+bool keeps_two_copies(const Facility& facility, const Places& before) {
+  // A table by role may have no places, however old its cluster is.
+  const bool is_new = before.empty() && !facility.pool.empty();
+  return facility.piece_copies == pieces::kQuorum && (is_new || before.contains(kTwoCopies));
+}
+
+Places with_two_copies(const Facility& facility) {
+  Places places = places_of(facility);
+  if (!facility.pool.empty()) places = Placer(facility, places, true).place();
+  if (!facility.drained_nodes.empty()) places[kDrainedNodes] = facility.drained_nodes;
+  places[kTwoCopies];
+  return places;
 }
 
 std::optional<Places> with_etcd_parted(const Facility& facility) {
@@ -361,6 +412,8 @@ void put_places(Facility& facility, Places places) {
   facility.ring = std::move(places[kRing]);
   facility.drained = std::move(places[kDrained]);
   facility.replaced = std::move(places[kReplacedHosts]);
+  facility.has_two_copies = places.erase(kTwoCopies) > 0;
+  places.erase(kThreeCopies);
   places.erase(kReplacedHosts);
   places.erase(kRing);
   places.erase(kDrained);

@@ -82,6 +82,8 @@ Places places_of(const Facility& facility) {
   }
   places.insert(facility.archive_notes.begin(), facility.archive_notes.end());
   if (!facility.drained_nodes.empty()) places[kDrainedNodes] = facility.drained_nodes;
+  if (facility.has_two_copies) places[kTwoCopies];
+  if (facility.piece_copies == pieces::kCopies) places[kThreeCopies];
   if (!facility.pool.empty()) return places;
   for (const std::string role : kRolesWithDisks) {
     if (!facility.hosts.contains(role == "archiver" ? "log" : role)) continue;
@@ -93,6 +95,7 @@ Places places_of(const Facility& facility) {
 void keep_places(Facility& facility, const Places& before) {
   keep_drained_nodes(facility, before);
   if (!facility.pool.empty()) return put_places(facility, next_places(facility, before));
+  facility.has_two_copies = keeps_two_copies(facility, before);
   Places places = places_of(facility);
   std::erase_if(places, [](const auto& item) {
     return std::ranges::count(kRolesWithDisks, item.first) == 0;

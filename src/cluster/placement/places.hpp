@@ -17,7 +17,8 @@ inline constexpr std::array<const char*, 3> kRolesWithDisks{"etcd", "log", "arch
 /// A key of `Places` beside the roles', if there are any such nodes.
 inline constexpr const char* kDrainedNodes = "drained_nodes";
 
-/// Those of the roles with disks, or all if the hosts are one list. Empty if it names no hosts.
+/// Those of the roles with disks, or all if the hosts are one list. None has a host if it names
+/// none.
 Places places_of(const Facility& facility);
 
 /// If the hosts are one list, this takes `next_places`. Otherwise it leaves processes where they

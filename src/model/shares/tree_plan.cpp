@@ -19,7 +19,8 @@ uint32_t home_at(const Instrument& instrument, Level level, const ShareSet& set,
 /// source, and so its tables at hand. Then children far away, which are less likely to share the
 /// failed one's machine, and then everyone else.
 std::vector<uint32_t> order_of_trying(uint32_t home, std::span<const std::vector<uint32_t>> stripes,
-                                      uint32_t first, uint32_t last, uint32_t total) {
+                                      uint32_t copies, uint32_t first, uint32_t last,
+                                      uint32_t total) {
   std::vector<uint32_t> order{home};
   const auto add = [&](uint32_t child) {
     if (std::ranges::find(order, child % total) == order.end()) order.push_back(child % total);
@@ -27,7 +28,12 @@ std::vector<uint32_t> order_of_trying(uint32_t home, std::span<const std::vector
   for (const std::vector<uint32_t>& nodes : stripes) {
     const auto place = static_cast<size_t>(std::ranges::find(nodes, home) - nodes.begin());
     if (place == nodes.size()) continue;
-    for (size_t step = 1; step < std::min(nodes.size(), pieces::kCopies); ++step) {
+    // Nodes alternate between two hosts, so the last of an odd number is beside the first.
+    if (copies == pieces::kQuorum && place > 0 && place % 2 == 0 && place + 1 == nodes.size()) {
+      add(nodes[place - 1]);
+      continue;
+    }
+    for (size_t step = 1; step < std::min<size_t>(nodes.size(), copies); ++step) {
       add(nodes[(place + step) % nodes.size()]);
     }
   }
@@ -57,7 +63,7 @@ uint32_t home_worker(const Instrument& instrument, SourceIndex source, uint32_t 
 }
 
 std::vector<Route> routes(const Instrument& instrument, const ShareSet& set, Level level,
-                          std::span<const std::vector<uint32_t>> stripes) {
+                          std::span<const std::vector<uint32_t>> stripes, uint32_t copies) {
   std::map<uint32_t, std::vector<Share>> by_home;
   for (const Share share : set.shares) {
     by_home[home_at(instrument, level, set, share)].push_back(share);
@@ -70,7 +76,7 @@ std::vector<Route> routes(const Instrument& instrument, const ShareSet& set, Lev
   std::vector<Route> result;
   for (auto& [home, shares] : by_home) {
     Route& route = result.emplace_back(Route{set.with(std::move(shares))});
-    for (const uint32_t child : order_of_trying(home, stripes, first, last, total)) {
+    for (const uint32_t child : order_of_trying(home, stripes, copies, first, last, total)) {
       route.children.push_back(
           address_in(instrument.name, nodes ? node_name(child) : process_name("merger", child)));
     }

@@ -27,9 +27,9 @@ inline uint32_t merger_of_node(const ProcessCounts& counts, uint32_t node) {
 }
 
 /// Splits `set` by its homes among the processes of `level`. `stripes` has the nodes of each of the
-/// source's stripes, if it has any.
+/// source's stripes, if it has any, and each of their pieces has so many `copies`.
 std::vector<Route> routes(const Instrument& instrument, const ShareSet& set, Level level,
-                          std::span<const std::vector<uint32_t>> stripes = {});
+                          std::span<const std::vector<uint32_t>> stripes = {}, uint32_t copies = 0);
 
 /// The level that the roots gather from.
 inline Level top_level(const Instrument& instrument) {

@@ -272,6 +272,17 @@ LevelRecord first_level(const Cluster& cluster, uint64_t own_identity, const Hos
   return {program_levels().newest};
 }
 
+/// Those of a file alone are for the newest level, which the cluster may not have.
+Places founding_places(Cluster cluster, const HostRecord& basis, uint64_t own_identity,
+                       const HostRecords& others) {
+  cluster.identity = basis.cluster;
+  if (first_level(cluster, own_identity, others).level >= kLevel4) return basis.places;
+  Places places = basis.places;
+  places.erase(kTwoCopies);
+  keep_places(cluster.facility, places);
+  return places_of(cluster.facility);
+}
+
 /// What a file is applied to. A change that was this host's alone must move nothing once it is
 /// taken back, or the others would take it for theirs, and abandon the disks that it had moved.
 HostRecord basis_for_file(const Facility& facility, HostRecord record) {
@@ -370,8 +381,10 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   const bool guessing = is_guessing(cluster);
   HostRecord basis =
       find_basis(cluster, earlier, identity, guessing ? without_guesses(others()) : HostRecords());
-  if (guessing && without_guesses(others()).empty() && settles_guess(cluster, others()))
+  if (guessing && without_guesses(others()).empty() && settles_guess(cluster, others())) {
     basis.cluster = founding_identity(cluster, others());
+    basis.places = founding_places(cluster, basis, identity, others());
+  }
   if (guessing) learn_all_former(cluster, basis.cluster, without_guesses(others()));
   cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis),
                          earlier ? earlier->facility.logs : 0);

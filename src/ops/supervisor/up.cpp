@@ -14,6 +14,7 @@
 #include "cluster/access/token_suspension.hpp"
 #include "cluster/facility/exporter_settings.hpp"
 #include "cluster/healing/healer.hpp"
+#include "cluster/placement/placement.hpp"
 #include "cluster/state/fill_forecast.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/host_reporter.hpp"
@@ -207,6 +208,26 @@ class Up {
     }
     spdlog::warn("{} {}, on the word of {} hosts", decision.by, describe(decision),
                  decision.witnesses);
+    agreement_.announce_change();
+    apply();
+  }
+
+  /// Every host comes to the same places, and the first to do so tells the others.
+  void take_up_two_copies() {
+    const Facility& facility = cluster_.facility;
+    if (facility.has_two_copies || facility.piece_copies != pieces::kQuorum || guessing_ ||
+        is_outside())
+      return;
+    HostRecord record = record_of(cluster_);
+    if (record.level.level < kLevel4 || record.agreed) return;
+    ++record.changes;
+    try {
+      record.places = with_two_copies(facility);
+      cluster_ = adopt_places(cluster_, record);
+    } catch (const std::runtime_error& error) {
+      return spdlog::error("{}", error.what());
+    }
+    spdlog::info("pieces have two copies from now on");
     agreement_.announce_change();
     apply();
   }
@@ -456,6 +477,7 @@ class Up {
 
   void keep_house() {
     house_step_ = env_.after(kHousekeepingPause, [this] { keep_house(); });
+    take_up_two_copies();
     agreement_.compare();
     makeups_.take_notes();
     inform_healer();

@@ -24,8 +24,11 @@ Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& p
       watermarks_(
           context, subscription.set.source, [this] { note_available(); },
           std::bind_front(&Gatherer::note_events, this)) {
-  const auto stripes = pieces::stripe_nodes(context.instrument, subscription.set.source,
-                                            context.pieces.roster().logs.size());
+  const log::Roster& roster = context.pieces.roster();
+  const auto layout = roster.layouts.find(context.instrument.stream_of(subscription.set.source));
+  const uint32_t copies = layout == roster.layouts.end() ? pieces::kCopies : layout->second.copies;
+  const auto stripes =
+      pieces::stripe_nodes(context.instrument, subscription.set.source, roster.logs.size(), copies);
   Subscribe from = subscription;
   from.told_from = from.set.shares.front() == Share{0} ? from.frontier.front() : Pulse::max();
   const auto pass_on = [this, on_delta](Delta delta) {
@@ -34,7 +37,7 @@ Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& p
     if (delta.shares.size() > own) std::ranges::sort(delta.shares);
     on_delta(std::move(delta));
   };
-  for (Route& route : routes(context.instrument, subscription.set, peers.level, stripes)) {
+  for (Route& route : routes(context.instrument, subscription.set, peers.level, stripes, copies)) {
     route_readers_.emplace_back(context.env, std::move(route), from, peers,
                                 context.instrument.stand_in,
                                 RouteReader::Events{pass_on, on_working});

@@ -7,6 +7,7 @@
 #include "compute/events/blocks.hpp"
 #include "formats/batch.hpp"
 #include "model/shares/stripe_names.hpp"
+#include "storage/log/ranges.hpp"
 #include "storage/pieces/sender.hpp"
 
 namespace halvard::pieces {
@@ -109,6 +110,21 @@ void Journal::put(const Label& label, log::Entry entry, const Saved& saved) {
       store_.read(segment_of(name), offset, 1, [this, name, saved](std::vector<log::Entry> old) {
         old.empty() ? write(name, saved) : finish(name, is_piece(old.front(), name), saved);
       }));
+}
+
+void Journal::keep(const Label& label, log::Entry entry, const Saved& saved) {
+  const Name& name = label.name;
+  // What it has under that number may be other events, for which it has given a receipt.
+  if (find(name) != nullptr || log::contains(store_.held(segment_of(name)), entry.offset) ||
+      store_.space() != store::Space::kPlenty) {
+    return saved(false);
+  }
+  if (name.mark > streams_[name.stream].settled) return put(label, std::move(entry), saved);
+  bytes_stored_ += entry.body.size();
+  store_.append(segment_of(name), std::move(entry),
+                [this, alive = std::weak_ptr(life_), name, saved](store::WriteStatus status) {
+                  if (!alive.expired()) finish(name, status == store::WriteStatus::kSynced, saved);
+                });
 }
 
 void Journal::write(const Name& name, Saved saved) {

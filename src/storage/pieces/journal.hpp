@@ -23,6 +23,9 @@ class Journal {
   /// `entry` is from `entry_of`. `saved` may be called at once. It is not called for a piece that
   /// is being written already.
   void put(const Label& label, log::Entry entry, const Saved& saved);
+  /// The same for a copy from another log node, whose batch may be settled. It always calls
+  /// `saved`.
+  void keep(const Label& label, log::Entry entry, const Saved& saved);
   /// Gives the entry, or nothing if it lacks that piece. `done` may be called at once.
   Pending read(const Name& name, bool to_archive, std::function<void(const log::Entry*)> done);
   /// The synced pieces of one life that are not known to be settled, from `first` on.

@@ -1,7 +1,7 @@
 #pragma once
 
 // The protocol of pieces. A source watches its stream at each of its hosts, and puts each piece at
-// one of them, which passes it on to two more. Each sends the source a receipt, and the source
+// one of them, which passes it on to others. Each sends the source a receipt, and the source
 // shows ingest two for each piece. Readers fetch the pieces that a committed record lists.
 
 #include <algorithm>

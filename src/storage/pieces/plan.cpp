@@ -111,7 +111,7 @@ bool is_wide(const log::Roster& roster) {
 }
 
 // The first two keep the archive's copies, so a lost host's are copied again from as many others as
-// it is paired with. The third keeps a piece for seconds.
+// it is paired with. The third keeps few pieces, and those for seconds.
 std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn,
                                          std::optional<size_t> second) {
   const size_t choices = std::min(kThirdKeepers, log::ring_of(roster).size() - 2);
@@ -134,11 +134,12 @@ uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share
   return node_of_worker(worker, instrument.processes.workers, instrument.processes.nodes);
 }
 
-std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs) {
+std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs,
+                                 uint32_t /*copies*/) {
   const SourceSpec& spec = instrument.sources[source];
   const size_t among = std::max(detector_shares(instrument.under(0)), spec.shares);
   const size_t fair = (spec.shares * std::min(logs, kStripesPerInstrument) + among - 1) / among;
-  const size_t count = std::min<size_t>(fair, spec.shares);
+  size_t count = std::min<size_t>(fair, spec.shares);
 
   std::vector<Share> units;
   for (Share share; share.value < spec.shares; ++share) {
@@ -168,7 +169,7 @@ size_t stripe_count(const Instrument& instrument, SourceIndex source, size_t log
   // Each of three log nodes gets every piece anyway. But an added source's shares are not checked.
   const bool has_spares = (spec.kind == SourceKind::kDetector && logs > kCopies) || spec.absent;
   return has_spares ? std::min(logs, kStripesPerInstrument)
-                    : stripe_starts(first, source, logs).size();
+                    : stripe_starts(first, source, logs, kCopies).size();
 }
 
 std::vector<size_t> stripe_counts(const Instrument& instrument, SourceIndex source) {
@@ -188,8 +189,8 @@ bool has_same_stripes(const Instrument& one, const Instrument& other) {
 }
 
 std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, SourceIndex source,
-                                                size_t logs) {
-  const std::vector<Share> starts = stripe_starts(instrument, source, logs);
+                                                size_t logs, uint32_t copies) {
+  const std::vector<Share> starts = stripe_starts(instrument, source, logs, copies);
   std::vector<std::vector<uint32_t>> nodes;
   for (Share share; share.value < instrument.sources[source].shares; ++share) {
     if (std::ranges::binary_search(starts, share)) nodes.emplace_back();
@@ -200,7 +201,7 @@ std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, So
 
 void plan_stripes(log::Roster& roster, const Instrument& instrument,
                   std::span<const std::optional<size_t>> beside, size_t turn,
-                  std::span<const std::optional<size_t>> seconds) {
+                  std::span<const std::optional<size_t>> seconds, uint32_t copies) {
   const std::vector<Address>& logs = roster.logs;
   if (logs.size() < kCopies || roster.archivers.empty()) return;
   const std::vector<size_t> ring = log::ring_of(roster);
@@ -212,8 +213,9 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
     if (!instrument.sources[source].has_events()) continue;
     Layout& layout =
         roster.layouts[instrument.stream_of(source)] = {instrument.sources[source].shares};
+    layout.copies = copies;
     size_t& home = homes[source];
-    for (const Share share : stripe_starts(instrument, source, logs.size())) {
+    for (const Share share : stripe_starts(instrument, source, logs.size(), copies)) {
       const uint32_t node = home_node(instrument, source, share);
       home = (node < beside.size() ? beside[node] : std::nullopt)
                  .value_or(ring[dealt++ % ring.size()]);

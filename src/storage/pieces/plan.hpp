@@ -13,8 +13,9 @@ namespace halvard::pieces {
 inline constexpr size_t kStripesPerInstrument = 16;
 
 /// The first share of each of a source's own stripes. A stripe is the shares of one or more whole
-/// nodes, if there are enough.
-std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs);
+/// nodes, if there are enough. `copies` is as in `Layout`.
+std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs,
+                                 uint32_t copies);
 
 /// With its spare ones. It must never fall, since only planned stripes are archived.
 size_t stripe_count(const Instrument& instrument, SourceIndex source, size_t logs);
@@ -27,7 +28,7 @@ bool has_same_stripes(const Instrument& one, const Instrument& other);
 
 /// For each of its own stripes, the nodes that are home to its shares.
 std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, SourceIndex source,
-                                                size_t logs);
+                                                size_t logs, uint32_t copies);
 
 /// Whether there are more log nodes than a source has stripes. Then a stripe's first two keepers
 /// need not be neighbours in the ring.
@@ -50,7 +51,7 @@ uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share
 /// nodes. `seconds` may have, for each node, the second keeper of the stripes that begin with it.
 void plan_stripes(log::Roster& roster, const Instrument& instrument,
                   std::span<const std::optional<size_t>> beside, size_t turn,
-                  std::span<const std::optional<size_t>> seconds = {});
+                  std::span<const std::optional<size_t>> seconds = {}, uint32_t copies = kQuorum);
 
 /// Whether a source may send pieces of this stream. That of an instrument which has left the
 /// facility file has a layout without hosts.

@@ -1,6 +1,7 @@
 #include "storage/pieces/ranking.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/planted.hpp"
 #include "runtime/durations.hpp"
@@ -30,6 +31,7 @@ void Ranking::set_layout(const Layout& layout) {
   stripes_.clear();
   keepers_.clear();
   sites_.clear();
+  copies_ = std::clamp<size_t>(layout.copies, kQuorum, kCopies);
   // A stripe's keepers are in three racks if there are so many, so the layout shows the rule.
   std::vector<racks::Site> sites;
   for (size_t host = 0; host < layout.hosts.size(); ++host) {
@@ -39,7 +41,9 @@ void Ranking::set_layout(const Layout& layout) {
   rule_ = planted(Bug::kPieceInOneRack) ? racks::Rule() : racks::Rule(sites);
   for (const Stripe& stripe : layout.stripes) {
     // A spare's are mostly sent nothing, and would seem quick.
-    if (!layout.is_spare(stripe)) keepers_.insert(stripe.keepers.begin(), stripe.keepers.end());
+    for (const Address& keeper : stripe.keepers | std::views::take(copies_)) {
+      if (!layout.is_spare(stripe)) keepers_.insert(keeper);
+    }
     std::vector<Host>& hosts = stripes_.emplace_back();
     for (const Address& keeper : stripe.keepers)
       hosts.push_back({keeper, site(keeper), hosts.size()});
@@ -119,7 +123,7 @@ std::vector<Address> Ranking::route(uint32_t stripe, std::span<const Address> ke
   for (const auto& [host, attempt] : attempts) {
     if (attempt.relayed > 0 && !attempt.answered()) relays.push_back(site(host));
   }
-  const size_t copies = holders.empty() ? kCopies : kCopies - 1;
+  const size_t copies = holders.empty() ? copies_ : copies_ - 1;
   std::vector<Address> route;
   std::vector<const Host*> useful;
   while (route.size() < copies) {
@@ -132,8 +136,8 @@ std::vector<Address> Ranking::route(uint32_t stripe, std::span<const Address> ke
     if (useful.empty()) break;
     const Host* const best = useful.front();
     const auto cost = [&](const Host* host) {
-      const bool last_to_keeper =
-          route.size() + 1 == copies && host->keeper && tries(host) == std::tuple(0U, false, false);
+      const bool last_to_keeper = copies_ > kQuorum && route.size() + 1 == copies && host->keeper &&
+                                  tries(host) == std::tuple(0U, false, false);
       const bool less_fit = tries(host) > tries(best) || (host->doubted && !best->doubted);
       return std::tuple(less_fit && !last_to_keeper,
                         racks::crowding(host->site, route.empty() ? relays : holders),

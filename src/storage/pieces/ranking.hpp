@@ -43,7 +43,7 @@ class Ranking {
   bool is_enough(std::span<const racks::Site> sites) const;
 
   /// Where a piece goes next, the relay first. The receipts that it needs are asked of the best
-  /// hosts. The last copy is not waited for, so it goes to a keeper, however slow, unless that is
+  /// hosts. A third copy is not waited for, so it goes to a keeper, however slow, unless that is
   /// behind: the node and the archiver beside it would have to fetch the piece otherwise. Before
   /// all that, each copy goes to a rack that has fewest, unless its hosts are behind or doubted.
   /// But no second copy goes where it would not be enough. `keepers` are this piece's.
@@ -77,6 +77,7 @@ class Ranking {
   const PeerDelays& delays_;
   const Patience& usual_;
   std::vector<std::vector<Host>> stripes_;
+  size_t copies_ = kCopies;
   std::set<Address> keepers_;
   std::map<Address, racks::Site> sites_;
   racks::Rule rule_;

@@ -9,6 +9,7 @@
 #include "compute/events/blocks.hpp"
 #include "formats/log_slicing.hpp"
 #include "runtime/durations.hpp"
+#include "runtime/port.hpp"
 #include "storage/pieces/spreading.hpp"
 
 namespace halvard::pieces {
@@ -26,6 +27,8 @@ constexpr size_t kSpareHedges = 8;
 /// While a batch waits, as for an instrument that has left the facility file, its hosts may be
 /// replaced one after another. That takes longer than this.
 constexpr Duration kDoubtedReceiptsLast = 10s;
+/// A relay that passes nothing on costs a wait this often.
+constexpr Duration kRelaySuspectedFor = 30s;
 
 }  // namespace
 
@@ -76,7 +79,10 @@ void Sender::set_layout(Layout layout) {
 }
 
 bool Sender::has_room() const {
-  const size_t flight = std::max(kLeastFlightBytes, width_ * kFlightBytesPerStripe);
+  // A hot bank's few stripes take what its spare ones would have.
+  const size_t live = cuts_.empty() ? 0 : kLivePiecesPerStripe * cuts_.rbegin()->second.bytes;
+  const size_t flight = std::max({kLeastFlightBytes, width_ * kFlightBytesPerStripe,
+                                  std::min(live, layout_.stripes.size() * kFlightBytesPerStripe)});
   return unstored_bytes_ < flight && unstored_pieces_ < width_ * window_.batches() &&
          bytes_ < kMaxUnsettledBytes / 4;
 }
@@ -127,10 +133,14 @@ bool Sender::is_reachable(const Address& host) const {
   return links_.up(host) && links_.backlog_bytes(host) < kMaxQueuedBytes;
 }
 
+const Stripe& Sender::stripe_of(const Piece& piece) const {
+  return layout_.stripes[piece.label.name.stripe % layout_.stripes.size()];
+}
+
 // The third keeper has no archive of the stripe, so the host that folds a piece takes its place.
 std::vector<Address> Sender::keepers_of(const Piece& piece) const {
-  std::vector<Address> keepers =
-      layout_.stripes[piece.label.name.stripe % layout_.stripes.size()].keepers;
+  std::vector<Address> keepers = stripe_of(piece).keepers;
+  if (has_two_copies() && keepers.size() > kQuorum) keepers.resize(kQuorum);
   const Address& host = piece.folding_host;
   if (host.empty() || keepers.size() != kCopies || std::ranges::count(keepers, host) != 0)
     return keepers;
@@ -141,25 +151,61 @@ std::vector<Address> Sender::keepers_of(const Piece& piece) const {
   return keepers;
 }
 
+bool Sender::takes_copies(const Address& host) const {
+  return is_reachable(host) && !ranking_.is_behind(host);
+}
+
 // The bytes must reach those hosts anyway, and a fetch begins only once the record has come.
 std::vector<Address> Sender::readers_beyond(const std::vector<Address>& route,
                                             const Piece& piece) const {
+  const bool is_spread = !piece.folding_host.empty();
   std::vector<Address> hosts =
-      piece.folding_host.empty() ? keepers_of(piece) : std::vector{piece.folding_host};
+      is_spread ? std::vector{piece.folding_host} : stripe_of(piece).keepers;
   std::erase_if(hosts, [&](const Address& host) {
-    return std::ranges::count(route, host) != 0 ||
-           std::ranges::count(layout_.folding, host, &FoldingHost::host) == 0 ||
-           !is_reachable(host) || ranking_.is_behind(host);
+    return std::ranges::count(route, host) != 0 || !takes_copies(host) ||
+           !(is_spread || folds_stripe(layout_, host, piece.label.name.stripe));
   });
   return hosts;
 }
 
+std::vector<Address> Sender::best_route(const Piece& piece) {
+  return ranking_.route(piece.label.name.stripe, keepers_of(piece), piece.attempts,
+                        [this](const Address& host) { return is_reachable(host); });
+}
+
+// A keeper that is passed over still needs the piece, and its receipts show when it is quick again.
+// So to pass it over costs a copy, which a full network cannot spare.
+std::vector<Address> Sender::first_route(const Piece& piece) {
+  std::vector<Address> route = best_route(piece);
+  if (piece.backlog && route.size() > kQuorum) route.resize(kQuorum);
+  if (piece.backlog || !has_two_copies()) return route;
+  const std::vector<Address> keepers = keepers_of(piece);
+  const bool are_both_there =
+      std::ranges::all_of(keepers, std::bind_front(&Sender::takes_copies, this));
+  for (const Address& keeper : keepers) {
+    if (std::ranges::count(route, keeper) != 0 || !takes_copies(keeper)) continue;
+    if (are_both_there && !env_.port().allows_remedy(delays_.silence(keeper))) return keepers;
+    if (route.size() < kCopies) route.push_back(keeper);
+  }
+  return route;
+}
+
+bool Sender::is_relay_to_blame(const Piece& piece) const {
+  return !has_two_copies() || piece.route.size() > kQuorum ||
+         !has_answered(piece.attempts, piece.route.front());
+}
+
+Instant Sender::suspected_until(const Address& relay) const {
+  const auto found = suspected_relays_.find(relay);
+  return found == suspected_relays_.end() ? env_.now() : std::max(found->second, env_.now());
+}
+
 void Sender::send(Piece& piece) {
-  std::vector<Address> route =
-      ranking_.route(piece.label.name.stripe, keepers_of(piece), piece.attempts,
-                     [this](const Address& host) { return is_reachable(host); });
+  std::vector<Address> route = piece.attempts.empty() ? first_route(piece) : best_route(piece);
   if (route.empty()) return;
-  if (piece.backlog && piece.attempts.empty() && route.size() > kQuorum) route.resize(kQuorum);
+  if (piece.attempts.empty() && route.size() > 1 &&
+      suspected_until(route[0]) > suspected_until(route[1]))
+    std::swap(route[0], route[1]);
   piece.readers.clear();
   if (!piece.backlog && piece.attempts.empty()) piece.readers = readers_beyond(route, piece);
   for (const Address& host : route) piece.attempts.try_emplace(host);
@@ -185,8 +231,9 @@ void Sender::hedge(Piece& piece) {
     if (!piece.route.empty()) {
       const Address& relay = piece.route.front();
       // It may answer promptly, and yet pass nothing on. The piece will take about this long.
-      delays_.passed_on(relay, 2 * (env_.now() - piece.sent_at));
+      if (is_relay_to_blame(piece)) delays_.passed_on(relay, 2 * (env_.now() - piece.sent_at));
       if (!has_answered(piece.attempts, relay)) call(relay);
+      if (has_two_copies()) suspected_relays_[relay] = env_.now() + kRelaySuspectedFor;
       // The others are sent nothing from here, so a link that has died in silence would go
       // unnoticed.
       for (const Address& host : piece.route) {
@@ -261,7 +308,8 @@ void Sender::take(const Address& host, const Receipt& receipt) {
     piece->hedge.reset();
     // A relay whose own sending is slow still answers promptly.
     if (!piece->route.empty()) {
-      delays_.passed_on(piece->route.front(), env_.now() - piece->sent_at);
+      if (is_relay_to_blame(*piece))
+        delays_.passed_on(piece->route.front(), env_.now() - piece->sent_at);
       relays_.answered(piece->route.front(), receipt.sequence);
     }
     leave_flight(*piece);
@@ -355,6 +403,11 @@ Manifest Sender::manifest(uint64_t sequence) const {
     });
     if (second != copies.end() && std::cmp_greater_equal(second - copies.begin(), kCopies)) {
       std::swap(copies[kCopies - 1], *second);
+    }
+    // Readers ask only those that the record names, and these may be given a late copy.
+    for (const Address& keeper : stripe_of(piece).keepers) {
+      if (has_two_copies() && std::ranges::count(copies, keeper, &Copy::host) == 0)
+        copies.push_back({keeper});
     }
     copies.resize(std::min(copies.size(), kCopies));
     const Label& label = piece.label;

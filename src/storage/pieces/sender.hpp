@@ -88,7 +88,17 @@ class Sender {
   /// Whether too few hosts have been sent it, and not refused it, to store it.
   bool lacks_hosts(const Piece& piece) const;
   void send(Piece& piece);
+  std::vector<Address> best_route(const Piece& piece);
+  std::vector<Address> first_route(const Piece& piece);
+  /// Whether the time that the piece takes says anything of its relay. Where that has signed and
+  /// passed it to only one host, that one is blamed, and so the next piece goes to two.
+  bool is_relay_to_blame(const Piece& piece) const;
+  Instant suspected_until(const Address& relay) const;
+  bool has_two_copies() const { return layout_.copies < kCopies; }
   bool is_reachable(const Address& host) const;
+  /// Whether it is sent copies that nobody waits for.
+  bool takes_copies(const Address& host) const;
+  const Stripe& stripe_of(const Piece& piece) const;
   std::vector<Address> keepers_of(const Piece& piece) const;
   std::vector<Address> readers_beyond(const std::vector<Address>& route, const Piece& piece) const;
   void hedge(Piece& piece);
@@ -125,6 +135,9 @@ class Sender {
   PeerDelays delays_;
   /// Counts a stored piece as its relay's answer.
   PeerDelays relays_{env_, {}};
+  /// Each has relayed a piece that was late. It or the next host may be at fault, so the two change
+  /// places, which costs nothing.
+  std::map<Address, Instant> suspected_relays_;
   Ranking ranking_{delays_, usual_};
   Links links_;
 };

@@ -34,6 +34,10 @@ bool Server::handle(Callers::Id id, Link& link, const Message& message) {
         accepted = may_send(link, request.label.name.stream) && put(link, std::move(request));
       },
       [&](Fetch request) { accepted = fetch(id, link, std::move(request)); },
+      [&](Overdue offer) { accepted = third_copies_.hear(std::move(offer)); },
+      [&](const FetchOverdue& request) {
+        accepted = callers_.keep(id, third_copies_.serve(link, request));
+      },
       [&](const Echo& request) {
         accepted = true;
         link.send(request);
@@ -176,6 +180,7 @@ void Server::add_to(Report& report) const {
   add("pieces_sent_bytes_total", bytes_served_);
   add("pieces_refused_total", refused_);
   add("pieces_not_passed_on_total", not_passed_on_);
+  add("pieces_copied_late_total", third_copies_.taken());
   trimmer_.add_to(report);
   restart_.add_to(report);
 }

@@ -7,6 +7,7 @@
 #include "storage/pieces/callers.hpp"
 #include "storage/pieces/journal.hpp"
 #include "storage/pieces/links.hpp"
+#include "storage/pieces/third_copies.hpp"
 #include "storage/pieces/trimmer.hpp"
 
 namespace halvard::pieces {
@@ -54,6 +55,7 @@ class Server {
   Journal journal_;
   RestartCheck restart_;
   Trimmer trimmer_;
+  ThirdCopies third_copies_{env_, roster_, store_, journal_, trimmer_};
   log::RosterWatch roster_watch_{env_, roster_, [this] {
                                    trimmer_.note_own_stripes();
                                    restart_.forget_removed_streams();

@@ -41,6 +41,19 @@ size_t own_stripes(const Layout& layout) {
                                [&](const Stripe& stripe) { return !layout.is_spare(stripe); });
 }
 
+bool folds_stripe(const Layout& layout, const std::string& host, size_t stripe) {
+  const auto start = [&](const auto& runs, size_t run) {
+    return run < runs.size() ? runs[run].first_share : Share{layout.shares};
+  };
+  for (size_t run = 0; run < layout.folding.size(); ++run) {
+    if (layout.folding[run].host == host &&
+        start(layout.folding, run) < start(layout.stripes, stripe + 1) &&
+        start(layout.stripes, stripe) < start(layout.folding, run + 1))
+      return true;
+  }
+  return false;
+}
+
 std::vector<PlannedPiece> plan_pieces(const Layout& layout, size_t bytes, uint32_t blocks,
                                       uint64_t phase) {
   const size_t own = own_stripes(layout);

@@ -19,6 +19,9 @@ struct PlannedPiece {
 /// How many of its stripes are not spare.
 size_t own_stripes(const Layout& layout);
 
+/// Whether the log node is beside a node that folds any of the stripe's shares.
+bool folds_stripe(const Layout& layout, const std::string& host, size_t stripe);
+
 /// One piece for each of the first so many stripes, or none if the batch goes inline. A usual batch
 /// is cut by the shares of its source's own stripes. A large one takes spare stripes too, so that a
 /// bank with most of the events loads no host much more than the others.

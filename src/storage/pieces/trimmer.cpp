@@ -58,12 +58,18 @@ void Trimmer::take(const Address& archiver, const Releases& answer) {
     remembered_.raise(stripe, release);
     if (const auto progress = answer.progress.find(stripe); progress != answer.progress.end()) {
       searches_[stripe].hear(progress->second.takers);
+      secured_[stripe] = std::max(secured(stripe), progress->second.secured);
       restart_.hear_archiver(archiver, stripe, release.settled, progress->second);
       unbegun_.hear_archiver(stripe, release.settled.life, progress->second.records);
       if (!takes_pieces(roster_, listing_stream(stripe)))
         weigh_leftovers(stripe, release, progress->second.records);
     }
   }
+}
+
+Mark Trimmer::secured(const std::string& stripe) const {
+  const auto found = secured_.find(stripe);
+  return found == secured_.end() ? Mark() : found->second;
 }
 
 // A source that was cut short leaves pieces that no record lists. They stay, in case it returns.

@@ -19,6 +19,8 @@ class Trimmer {
 
   /// For when the roster has changed.
   void note_own_stripes() { remembered_.note_own_stripes(); }
+  /// Each of the stripe's pieces up to this batch has been in two archives, or is not listed.
+  Mark secured(const std::string& stripe) const;
   void add_to(Report& report) const;
 
  private:
@@ -49,6 +51,7 @@ class Trimmer {
   /// By stripe.
   std::map<std::string, Leftovers> leftovers_;
   std::map<std::string, ArchiverSearch> searches_;
+  std::map<std::string, Mark> secured_;
   Links archivers_;
   Pending asking_;
 };
