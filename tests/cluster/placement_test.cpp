@@ -351,6 +351,22 @@ TEST(Placement, PlacesStayThoseForThreeCopiesUntilTheyAreChangedForTwo) {
   }
 }
 
+TEST(Placement, ABanksEventsGoToFourHostsThoughThereAreAsManyBanksAsHosts) {
+  const std::string one = described(0, 200, 8);
+  Places of_level_3 = places_of(on("'h[1-8]'\npiece_copies = 3", one));
+  of_level_3.erase(kThreeCopies);
+  const Places raised = with_two_copies(on("'h[1-8]'", one, of_level_3));
+  for (const Facility& facility :
+       {on("'h[1-8]'", one), on("'h[1-8]'", one, raised), on("'h[01-16]'", one)}) {
+    expect_sound(facility);
+    for (const auto& [stream, layout] : facility.roster().layouts) {
+      std::set<Address> hosts;
+      for (const pieces::FoldingHost& run : layout.folding) hosts.insert(run.host);
+      EXPECT_EQ(hosts.size(), 4) << stream;
+    }
+  }
+}
+
 TEST(Placement, FewArchivesMoveWhenHostsComeAndGo) {
   const Facility before = on("'h[01-48]'");
   const auto after = [&](const std::string& hosts) {

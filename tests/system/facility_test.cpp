@@ -59,6 +59,33 @@ TEST(AKeepersHost, FailsEarlyInAWindowAndNoRootWaitsForItsNodes) {
   }
 }
 
+TEST(AHotBankThatMoves, CrossesTwiceToFourHostsAndIsCountedExactlyThoughOneLosesPower) {
+  spdlog::set_level(spdlog::level::off);
+  SimulatedFacility facility({.hosts = 8,
+                              .pulses = 120,
+                              .processes = "workers = 32, nodes = 32",
+                              .hot_share = 0.8,
+                              .hot_pulses = 30});
+  ASSERT_TRUE(facility.start());
+  for (auto& [name, host] : facility.hosts()) host.carried_bytes = 0;
+  facility.world().run_for(490ms);
+  std::multimap<uint64_t, std::string, std::greater<>> by_bytes;
+  uint64_t relayed = 0;
+  uint64_t fetched = 0;
+  for (auto& [name, host] : facility.hosts()) {
+    relayed += host.sent[pieces::Put::kType].bytes;
+    fetched += host.sent[pieces::Fetched::kType].bytes;
+    by_bytes.emplace(host.carried_bytes, name);
+  }
+  // One stripe would have a relay that carries 1.6 times all that is relayed.
+  EXPECT_LT(by_bytes.begin()->first, relayed * 1.1);
+  EXPECT_LT(fetched, relayed / 10);
+  facility.strike(by_bytes.begin()->second, Fault::kPowerLoss, 1s);
+  ASSERT_TRUE(facility.finish(10s));
+  EXPECT_EQ(facility.arrivals().size(), 20U);
+  EXPECT_EQ(facility.miscounted(), 0U);
+}
+
 TEST(AHotBankThatMoves, IsRelayedByMostHostsAndCountedExactlyThoughOneLosesPower) {
   spdlog::set_level(spdlog::level::off);
   SimulatedFacility facility({.hosts = 16,

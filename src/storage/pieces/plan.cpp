@@ -135,7 +135,7 @@ uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share
 }
 
 std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs,
-                                 uint32_t /*copies*/) {
+                                 uint32_t copies) {
   const SourceSpec& spec = instrument.sources[source];
   const size_t among = std::max(detector_shares(instrument.under(0)), spec.shares);
   const size_t fair = (spec.shares * std::min(logs, kStripesPerInstrument) + among - 1) / among;
@@ -148,6 +148,10 @@ std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex sourc
       units.push_back(share);
     }
   }
+  // Two hosts could not fold a bank that has most of the events, and still less could one of them.
+  if (copies == kQuorum && spec.kind == SourceKind::kDetector && logs >= 2 * kQuorum &&
+      units.size() >= 2 * kQuorum)
+    count = std::max<size_t>(count, 2);
   // With more stripes than nodes, the widest are halved. So none lies across two nodes.
   while (units.size() < count) {
     const auto width = [&](size_t unit) {
@@ -231,8 +235,10 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
         layout.least_piece_bytes, kInlineBytesPerShare * layout.shares / layout.stripes.size());
     const auto seat = static_cast<size_t>(std::ranges::find(ring, home) - ring.begin());
     const auto stripes = static_cast<double>(std::min(logs.size(), kStripesPerInstrument));
-    layout.most_piece_bytes =
-        static_cast<uint64_t>(kSpreadBytesPerSecond / instrument.pulse_hz / stripes);
+    // A spare stripe's keepers do not fold it, so to use one takes a third copy.
+    if (copies == kCopies)
+      layout.most_piece_bytes =
+          static_cast<uint64_t>(kSpreadBytesPerSecond / instrument.pulse_hz / stripes);
     const size_t count = stripe_count(instrument, source, logs.size());
     for (const auto& [lender, lent] : to_lend) {
       if (lender != source) borrow_stripes(layout, roster, lent, count);
