@@ -179,7 +179,7 @@ std::vector<Address> Sender::first_route(const Piece& piece) {
   std::vector<Address> route = best_route(piece);
   if (piece.backlog && route.size() > kQuorum) route.resize(kQuorum);
   if (piece.backlog || !has_two_copies()) return route;
-  const std::vector<Address> keepers = keepers_of(piece);
+  std::vector<Address> keepers = keepers_of(piece);
   const bool are_both_there =
       std::ranges::all_of(keepers, std::bind_front(&Sender::takes_copies, this));
   for (const Address& keeper : keepers) {
