@@ -71,6 +71,19 @@ and one in 24 has a host in both stripes.
 
 The price is that a hot bank's archive fills four disks and not sixteen, until [terms are handed on](handing-terms-on.md).
 
+## With real ports, the hot bank is not mended
+
+`tools/facility_test rig --seconds 15 --faults pause`, with both changes. The machine had a load of 100 to 250 on 32 cores, so only the bytes can be trusted, and lateness itself adds to those. Each figure is from one run, and no count was wrong.
+
+| ports, Mbit/s | traffic | p50, ms | p99, ms | bytes an event |
+| --- | --- | --- | --- | --- |
+| 800 | Even | 315; 67 | 1,305; 1,735 | 9.7; 9.5 |
+| 800 | 80% in one bank | 1,160; 1,246 | 2,190; 2,278 | 8.4; not noted |
+| 2,000 | 80% in one bank | 32 | 545 | 8.3 |
+
+Three copies took 12.2 bytes an event in even traffic. The aim for the hot bank was a p99 of 150 ms at 800 Mbit/s, and it is missed: the wait is as long as before, and nearly all of it is before ingest. The usual frame is quick on wide ports under
+the same load, so the ports are probably the limit. The larger stripe's relay sends 60 MB/s of its 100, and a leading root on that host would send 35 more. We did not check that. Three stripes, or the first design below, would make the 60 into 40.
+
 ## Not built
 
 - **Spare stripes that each have one folding host as a keeper.** That would give 0.4 H with two crossings and no more pieces in even traffic. It needs the spare stripes' keepers planned anew, and so moves their archives.
