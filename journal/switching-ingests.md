@@ -121,7 +121,7 @@ five was too few, as the table above says. One factor cannot fit both.
 | The new price | 1,668 |
 | That, and two standbys, with `roots = 3, ingests = 3` | 415 |
 
-The aim was 250 ms, and it is missed. Of the 415, ingest takes 300. On hosts as busy as these a standby's answer takes 25 to 40 ms, so the same failure costs 335 to 375 ms with no slow host at all. A source could move at the first answer, but then every stall of 100 ms would cost a takeover, which `AShortStallIsWaitedOutWhereSavingIsSlow` forbids.
+The last two rows also had [stand-ins by the record](one-bad-machine.md), which were taken out later. The aim was 250 ms, and it is missed. Of the 415, ingest takes 300. On hosts as busy as these a standby's answer takes 25 to 40 ms, so the same failure costs 335 to 375 ms with no slow host at all. A source could move at the first answer, but then every stall of 100 ms would cost a takeover, which `AShortStallIsWaitedOutWhereSavingIsSlow` forbids.
 
 **The default is still two roots and two ingests.** A third root is sent every delta, which was 0.9 more bytes an event on separate machines, and there it showed no gain. It pays where ports have room and hosts are often slow. To change the default, old and new hosts would have to agree on it by the format level, which was not built.
 

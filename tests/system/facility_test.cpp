@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "base/error.hpp"
 #include "storage/pieces/messages.hpp"
 
 namespace halvard::system {
@@ -28,34 +27,6 @@ TEST_P(TheLeadersHost, FailsAndNoWindowWaits250Milliseconds) {
   EXPECT_EQ(facility.miscounted(), 0U);
   for (const auto& [begin, arrival] : facility.arrivals()) {
     EXPECT_LT(arrival.arrived_ns - arrival.closed_ns, Duration(250ms).count()) << begin.value;
-  }
-}
-
-/// One that has nodes, but no root, ingest or gateway.
-std::string plain_host(const SimulatedFacility& facility) {
-  const auto is_plain = [](const Address& process) {
-    return process.starts_with("log") || process.starts_with("archiver") ||
-           process.find("/node") != Address::npos;
-  };
-  for (const cluster::Process& node : facility.plan().processes("node", "i0")) {
-    if (std::ranges::all_of(facility.processes_on(node.host), is_plain)) return node.host;
-  }
-  throw Error("no host is plain");
-}
-
-// The source has found it silent by the time that the sixth window closes.
-TEST(AKeepersHost, FailsEarlyInAWindowAndNoRootWaitsForItsNodes) {
-  spdlog::set_level(spdlog::level::off);
-  SimulatedFacility facility({.hosts = 32, .pulses = 60, .processes = "workers = 16, nodes = 16"});
-  ASSERT_TRUE(facility.start());
-  facility.world().run_for(540ms);
-  ASSERT_EQ(facility.arrivals().size(), 5U);
-  facility.strike(plain_host(facility), Fault::kCut, 1s);
-  ASSERT_TRUE(facility.finish(10s));
-  EXPECT_EQ(facility.miscounted(), 0U);
-  for (const auto& [begin, arrival] : facility.arrivals()) {
-    const Stamps& stamps = arrival.frame.stamps;
-    EXPECT_LT(stamps.gathered_ns - stamps.ingested_ns, Duration(25ms).count()) << begin.value;
   }
 }
 

@@ -135,21 +135,6 @@ TEST_F(FiveLanes, SoDoesASlowOne) {
   expect_nothing_owed();
 }
 
-TEST_F(FiveLanes, OneWhoseHostASourcePassesOverCostsNoHedgeWhileThatLasts) {
-  RouteReader& first = route_readers_.front();
-  first.set_home_host("log-0");
-  for (size_t window = 0; window < 60; ++window) {
-    for (RouteReader& route_reader : route_readers_) route_reader.distrust("log-0");
-    child(0).delay = window % 20 == 0 ? 60ms : 2ms;
-    EXPECT_LT(play(1), 5);
-  }
-  EXPECT_EQ(std::ranges::count(route_readers_, std::optional<Address>(), &RouteReader::stand_in),
-            kLanes - 1);
-  play(RouteReader::kWindowsToReturn + 1);
-  EXPECT_FALSE(first.stand_in());
-  expect_nothing_owed();
-}
-
 TEST_F(FiveLanes, StandInsThatAreAsSlowAreLeftBehind) {
   for (uint32_t i = 0; i < 2; ++i) child(i).delay = 40ms;
   play(3);

@@ -1,8 +1,6 @@
 #include "pipeline/tree/gatherer.hpp"
 
 #include "formats/log_slicing.hpp"
-#include "runtime/port.hpp"
-#include "storage/pieces/layout_hosts.hpp"
 #include "storage/pieces/plan.hpp"
 
 namespace halvard::tree {
@@ -18,8 +16,6 @@ Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& p
                    const std::function<void(Delta)>& on_delta,
                    const std::function<void()>& on_working)
     : context_(context),
-      peers_(peers),
-      stream_(context.instrument.stream_of(subscription.set.source)),
       share_count_(subscription.set.count),
       watermarks_(
           context, subscription.set.source, [this] { note_available(); },
@@ -41,10 +37,6 @@ Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& p
     route_readers_.emplace_back(context.env, std::move(route), from, peers,
                                 context.instrument.stand_in,
                                 RouteReader::Events{pass_on, on_working});
-    RouteReader& added = route_readers_.back();
-    if (peers.level != Level::kNodes) continue;
-    added.set_home_host(pieces::folding_host(context.pieces.roster(), stream_, share_count_,
-                                             added.route().set.shares.front()));
   }
 }
 
@@ -59,12 +51,6 @@ void Gatherer::note_available() {
 void Gatherer::note_events(const Record& record) {
   const uint32_t width = log::width_of(record.listing.phase, share_count_);
   for (RouteReader& route_reader : route_readers_) route_reader.note_events(record.pulse, width);
-  // The source has waited for such a host already, so its nodes need not be waited for again.
-  for (const Address& host :
-       pieces::passed_over(context_.pieces.roster(), stream_, record.listing.pieces)) {
-    if (!context_.env.port().has_room()) return;
-    for (RouteReader* route_reader : peers_.route_readers) route_reader->distrust(host);
-  }
 }
 
 Pulse Gatherer::overdue() const {

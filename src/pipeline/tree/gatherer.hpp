@@ -42,8 +42,6 @@ class Gatherer {
   void note_events(const Record& record);
 
   Context& context_;
-  PeerGroup& peers_;
-  std::string stream_;
   uint32_t share_count_;
   Instant available_at_;
   std::map<Pulse, Instant> closed_at_;

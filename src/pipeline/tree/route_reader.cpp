@@ -202,12 +202,6 @@ void RouteReader::doubt(const Address& child) {
   if (waits_for_it && peers_.budget.spend(env_.now())) ask_another();
 }
 
-void RouteReader::distrust(const Address& host) {
-  if (host != home_host_ || !may_stand_in_ || paused_ || is_dozing()) return;
-  windows_to_return_ = kWindowsToReturn;
-  if (feeds_.size() == 1 && has(0)) ask_another();
-}
-
 void RouteReader::receive(Feed& feed, Delta delta) {
   const size_t child = feed.child;
   const Frontier::Fit fit = frontier_.fit(delta);

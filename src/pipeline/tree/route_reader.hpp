@@ -49,11 +49,6 @@ class RouteReader {
   void tell(Delta& delta);
   /// A record of this pulse has events for so many shares. It only tells who is late.
   void note_events(Pulse pulse, uint32_t width);
-  /// The log node beside its home.
-  void set_home_host(Address host) { home_host_ = std::move(host); }
-  /// A source has passed this log node over. If the home is beside it, a stand-in is subscribed at
-  /// once, and stays as if the home had been late.
-  void distrust(const Address& host);
 
   /// For how long it has owed a window without making progress.
   Duration stalled_for() const { return hedge_ ? env_.now() - waiting_since_ : Duration{}; }
@@ -113,7 +108,6 @@ class RouteReader {
 
   Env& env_;
   Route route_;
-  Address home_host_;
   PeerGroup& peers_;
   bool may_stand_in_;
   Events events_;
