@@ -15,6 +15,9 @@ For the same reason a pu00 is never put off for want of room: its pulse would be
 **A wrong guess:** that a batch's `presumed` would do for timing. The ingest records it, but runs take marks from the workers' sums, and timing has none. The simulation passed and the process tests did not.
 The mark is now on the pulse, and is packed only when set. Marking the banks instead needed no new field, but would have blamed producers that are listed and whole.
 
+**A brief hole passed for skipped IDs.** With `disorder_ms = 300`, nine dropped pu00s left 47 pulses undeclared. The ingest takes under a second of those for pulses of another target, which count as time. So the run had no gap, and 48 counts a second for 60.
+The simulation has no ingest, and the process test's hole was a second long. A hole in timing now lasts for over a second from its first pulse. A record by which timing declares a loss would cost 14 pulses less there, but needs a new rule in the ingest's timeline and in every recount. At the default disorder it would gain nothing.
+
 **A producer that speaks only to veto** is silent when all is well, so no wait can end. One that has sent nothing but vetoes is not waited for, and timing is presumed for as long as the bridge remembers it.
 
 ## A hole is as wide as the declared disorder

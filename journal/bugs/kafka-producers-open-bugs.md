@@ -74,4 +74,4 @@ Mended: it reads the old one's cursor before it joins.
 
 Not mended, since it cannot be: the promises now assume it away, and `assumptions_test.cpp` shows the two identical inputs.
 
-Seed 321 of the simulation in `tests/kafka/simulation_test.cpp` is the one of 1,500 that fails, and the test plays the first 120. A producer sends ids 0 to n and restarts, and its new ids 0 to n are all dropped or late. That looks like one life, so the loss has no gap. No rule on ids can tell. 0.4.0 sees no drops at all.
+Before it had producers of vetoes, which changed every seed's story, seed 321 of the simulation in `tests/kafka/simulation_test.cpp` was the one of 1,500 that failed, and the test plays the first 120. A producer sends ids 0 to n and restarts, and its new ids 0 to n are all dropped or late. That looks like one life, so the loss has no gap. No rule on ids can tell. 0.4.0 sees no drops at all.

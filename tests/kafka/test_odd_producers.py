@@ -37,6 +37,14 @@ def test_dropped_vetoes_are_a_gap_in_timing(rig, listed):
     assert bool(run["presumed"]) == (not listed)
 
 
+def test_a_brief_hole_in_timing_is_a_gap_and_takes_no_seconds(rig):
+    rig.play(lambda pulse: 245 < pulse < 255 or rig.pulse("chopper", pulse))
+    run = rig.run(LISTED + TIMING + CHOPPER)
+    assert stretches(run["gaps"]) == [("timing", 245 - 18, 245 - 18 + 60)]
+    bank = run["sources"]["bank1"]
+    assert bank["counts"] / bank["seconds"] == pytest.approx(60)
+
+
 def test_a_run_is_marked_if_a_producer_of_vetoes_comes_after_it(rig):
     rig.kafka.send("runs", vc00(time_of(30), 1))
     rig.play()

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "formats/batch.hpp"
 
@@ -63,7 +64,8 @@ PulseRanges take_lost(SourceProgress& source, PulseRange closing, const PulseTim
   return lost;
 }
 
-/// A pulse that may lack a veto is not declared.
+/// A pulse that may lack a veto is not declared. Such a stretch lasts for over a second, since the
+/// ingest takes fewer IDs for skipped ones, which count as time and leave no gap.
 void seal_timing(SourceProgress& timing, const Progress& progress, int64_t period_ns,
                  Yield& yield) {
   for (NumberedPulse& pulse : yield.pulses) {
@@ -71,7 +73,12 @@ void seal_timing(SourceProgress& timing, const Progress& progress, int64_t perio
       return range.from_ns - (period_ns / 2) < pulse.info.time_ns &&
              pulse.info.time_ns <= range.until_ns + (period_ns / 2);
     };
-    if (std::ranges::any_of(timing.lost, covers)) pulse.declared = false;
+    if (const auto lost = std::ranges::find_if(timing.lost, covers); lost != timing.lost.end()) {
+      pulse.declared = false;
+      // A stretch that has begun is kept as one from time 0.
+      if (std::exchange(lost->from_ns, 0) != 0)
+        lost->until_ns = std::max(lost->until_ns, pulse.info.time_ns + Duration(1s).count());
+    }
     // A replaced partition's pulses cannot wait for the others' pu00s.
     pulse.info.presumed = timing.is_presumed || pulse.info.time_ns > timing.complete_ns;
   }
