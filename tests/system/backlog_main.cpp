@@ -23,6 +23,32 @@ struct Arguments {
   bool verbose = false;
 };
 
+/// What another instrument's bytes would wait in the fullest port.
+class QueueWatch {
+ public:
+  explicit QueueWatch(SimulatedFacility& facility) : facility_(facility) { look(); }
+
+  /// Since it was last asked.
+  std::string figures() {
+    std::vector<Duration> queues = std::exchange(queues_, {});
+    std::ranges::sort(queues);
+    if (queues.empty()) return {};
+    return fmt::format("the longest queue is {} ms, and at worst {}",
+                       queues[queues.size() / 2] / 1ms, queues.back() / 1ms);
+  }
+
+ private:
+  void look() {
+    Duration& longest = queues_.emplace_back();
+    for (const auto& [name, host] : facility_.hosts())
+      longest = std::max(longest, host.free_at - facility_.world().now());
+    facility_.world().after(10ms, [this] { look(); });
+  }
+
+  SimulatedFacility& facility_;
+  std::vector<Duration> queues_;
+};
+
 /// Megabytes by type of message, since the trouble began.
 void print_traffic(SimulatedFacility& facility) {
   std::map<MessageType, uint64_t> bytes;
@@ -83,7 +109,13 @@ bool run(const Arguments& arguments) {
     if (arguments.during > 0) break;
     facility.strike(name, SimulatedFacility::Fault::kPowerLoss, 1s * arguments.seconds);
   }
+  QueueWatch queues(facility);
+  const size_t windows_before = facility.arrivals().size();
   world.run_for(1s * arguments.seconds);
+  fmt::print("meanwhile, {:.1f} windows a second; {}\n",
+             static_cast<double>(facility.arrivals().size() - windows_before) /
+                 static_cast<double>(arguments.seconds),
+             queues.figures());
   set_ports(arguments.after);
 
   const Instant mended = world.now();
@@ -100,6 +132,8 @@ bool run(const Arguments& arguments) {
   const double took = to_seconds(world.now() - mended);
   fmt::print("{} after {:.1f} s; with the live path's bytes it takes {:.1f} s\n",
              live ? "live" : "NOT live", took, least);
+  fmt::print("{} windows and {} takeovers in all; {}\n", facility.arrivals().size(),
+             facility.metrics("root")["takeovers_total"], queues.figures());
   print_traffic(facility);
   return live && facility.miscounted() == 0;
 }
