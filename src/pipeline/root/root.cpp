@@ -6,12 +6,15 @@
 #include "model/instrument/names.hpp"
 #include "pipeline/reduction/service.hpp"
 #include "pipeline/root/write_off.hpp"
+#include "runtime/port.hpp"
 
 namespace halvard::root {
 namespace {
 
 /// Commits between checkpoints. It is more while many open windows make a checkpoint large.
 constexpr uint64_t kCheckpointInterval = 50;
+/// Corrections multiply commits just when the port is full, so there it is this many times more.
+constexpr uint64_t kCheckpointsPutOff = 10;
 /// The first frames after an upgrade wait this long to know which old readings are in force.
 constexpr Duration kSensorHistoryPatience = 5s;
 
@@ -141,8 +144,9 @@ void Root::on_saved(const Commit* commit) {
   motor_rests_.advance();
   if (term_ && term_->controller && commit != nullptr) {
     term_->controller->advance();
-    if (commit->retired ||
-        saved.next >= checkpoint_at_ + kCheckpointInterval + saved.open.held() / 8) {
+    const uint64_t interval = kCheckpointInterval + saved.open.held() / 8;
+    if (commit->retired || saved.next >= checkpoint_at_ + kCheckpointsPutOff * interval ||
+        (saved.next >= checkpoint_at_ + interval && context_.env.port().has_room(Urgency::kRest))) {
       checkpoint_at_ = saved.next;
       follower_.checkpoint();
     }
