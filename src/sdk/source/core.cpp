@@ -9,6 +9,7 @@
 #include "compute/events/blocks.hpp"
 #include "formats/source_messages.hpp"
 #include "model/instrument/instrument.hpp"
+#include "runtime/port.hpp"
 #include "sdk/source/clock_watch.hpp"
 #include "sdk/source/flight_limit.hpp"
 #include "sdk/source/ingest_selector.hpp"
@@ -360,7 +361,9 @@ class Core final : public SourceCore {
   void offer_pieces() {
     if (!sender_ || ended_) return;
     offered_ = std::max(offered_, settled_);
-    const bool hurried = brisk_ && waiting_.size() > kBacklogBatches;
+    const bool has_backlog = waiting_.size() > kBacklogBatches;
+    met_queue_ = has_backlog && (met_queue_ || !env_.port().has_room());
+    const bool hurried = has_backlog && brisk_ && !met_queue_;
     const size_t least_bytes =
         hurried ? std::min(kBacklogLeastPieces * least_piece_bytes_, kBacklogLeastBytes) : 0;
     while (offered_ - settled_ < std::min(waiting_.size(), kMaxFlightParcels) &&
@@ -478,6 +481,9 @@ class Core final : public SourceCore {
   /// When it last settled a multiple of `kBacklogBatches`, and whether those had gone quickly.
   Instant counted_at_;
   bool brisk_ = false;
+  /// Whether this backlog has met full ports. Inline batches are brisk until they fill the
+  /// ingest's.
+  bool met_queue_ = false;
 
   Pending timer_;
   Pending holding_;
