@@ -206,6 +206,14 @@ void Sender::send(Piece& piece) {
   if (piece.attempts.empty() && route.size() > 1 &&
       suspected_until(route[0]) > suspected_until(route[1]))
     std::swap(route[0], route[1]);
+  // The relay's port carries the piece twice, and which of its hosts does that costs nothing more.
+  if (piece.attempts.empty() && unstored_pieces_ > width_ * kLivePiecesPerStripe &&
+      !env_.port().has_room(route.front(), Urgency::kBacklog)) {
+    const auto queue = [this](const Address& host) {
+      return env_.port().queue(host) + delays_.silence(host);
+    };
+    std::iter_swap(route.begin(), std::ranges::min_element(route, {}, queue));
+  }
   piece.readers.clear();
   if (!piece.backlog && piece.attempts.empty()) piece.readers = readers_beyond(route, piece);
   for (const Address& host : route) piece.attempts.try_emplace(host);
