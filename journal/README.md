@@ -118,6 +118,7 @@ Each file here records one design decision: the problem, the options with their 
 
 ## Backlogs and overload
 
+- [One budget for each port](one-budget-for-each-port.md)
 - [Priorities with credit](priorities.md)
 - [Recovery and overload](recovery-and-overload.md)
 - [Working off a backlog](rush.md)

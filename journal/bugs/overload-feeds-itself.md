@@ -64,4 +64,7 @@ Left to try: a credit for folding again, and no stand-ins while the parent's own
 a piece that their host lacks. And `backlog_main` still counts the bytes from the sources' host tenfold, which makes a piece that changes its relay
 dearer than it is.
 
-The case is `tests/system/test_backlog.py`, with seed 0, which is expected to fail. At 22bcb47 seed 11 was not live either.
+At 22bcb47 seed 11 was not live either.
+
+With two copies of a piece and [three uses of the port's queue](../one-budget-for-each-port.md#what-was-kept), seeds 0 and 2 are live after 11.4 and 7.7 s. Seeds 1 and 11 are still over a second behind after 25 s.
+`tests/system/test_backlog.py` has seed 0, which passes, and seed 11, which is expected to fail.
