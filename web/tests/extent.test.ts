@@ -7,6 +7,7 @@ test("a bank's doubt is shown though another bank's is too great for a rate", ()
   const [near, far] = [amounts(0.05), amounts(0.2)];
   const picture = {
     ...{ run: 1, first_pulse: 0, last_pulse: 59, complete: true, total: 1, tiles: [] },
+    histogram: {},
     exposure: far,
     divisors: { banks: { near, far }, summed: far },
   } as unknown as Parameters<typeof coverage>[0];
