@@ -65,7 +65,7 @@ class Session:
         self.process.stdin.flush()
 
         def is_done():
-            assert self.process.poll() is None, f"this failed:\n{block}"
+            assert self.process.poll() is None, f"this failed:\n{block}\n{self.printed()}"
             return DONE in self.printed()
 
         wait_for(is_done, block)
