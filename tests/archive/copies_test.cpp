@@ -101,6 +101,41 @@ TEST_F(CopiesTest, AnArchiverIsNotCleanUntilWhatItSaidWithItsLostDiskIsTrueAgain
   EXPECT_GE(fewest_copies(), 2);
 }
 
+TEST_F(CopiesTest, ASpareThatTakesALostKeepersPlaceIsNotCleanUntilItHasWhatThatOneHad) {
+  follows_ranking = true;
+  restart_all();
+  ASSERT_TRUE(calm());
+  story.run(10);
+  commit();
+  world.run_for(3s);
+  world.kill(kArchivers[1]);
+  disks[1] = empty_disk();
+  // The log lets go on the lost keeper's last word, and the spare is slow to hear of that.
+  for (const Address& node : logs.roster().logs) world.cut(kArchivers[2], node);
+  logs.disk(0).space = store::Space::kReserve;
+  ASSERT_TRUE(world.run_until([&] { return bank_entries_in_log() == 1; }, 4s));
+  ranking = {kArchivers[0], kArchivers[2]};
+  world.run_for(2s);
+  ASSERT_EQ(fewest_copies(), 1);
+  EXPECT_FALSE(calm(2s));
+
+  world.heal();
+  ASSERT_TRUE(calm());
+  EXPECT_GE(fewest_copies(), 2);
+}
+
+TEST_F(CopiesTest, ArchiversAreNotCleanByAPlanThatHasBeenReplaced) {
+  follows_ranking = true;
+  restart_all();
+  ASSERT_TRUE(archive_runs({10}));
+  ASSERT_TRUE(calm());
+  world.kill(kArchivers[1]);
+  disks[1] = empty_disk();
+  ranking = {kArchivers[0], kArchivers[2]};
+  ASSERT_TRUE(calm());
+  EXPECT_GE(fewest_copies(), 2);
+}
+
 TEST_F(CopiesTest, AKeeperWhoseDiskHangsTurnsReadersAwayAndOneThatIsAlwaysSlowServesThem) {
   ASSERT_TRUE(archive_runs({10}));
   const auto served = make_served_store(

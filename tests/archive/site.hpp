@@ -69,6 +69,7 @@ class Site {
         for (const std::string& stream : streams_of(instrument)) roster.keepers[stream] = ranking;
         for (size_t host = 0; host < racks.size(); ++host)
           roster.archiver_sites[archivers[host]] = {racks[host], host};
+        if (follows_ranking) roster.newer = std::bind_front(&Site::replanned, this, roster);
         const auto services = [roster](Env& own, const std::shared_ptr<Directory>& directory,
                                        const FindInstrument& find) {
           return recount::make_services(
@@ -263,6 +264,8 @@ class Site {
   Instrument instrument = recount::story_instrument();
   recount::Story story{instrument, 200};
   std::vector<Address> ranking = kArchivers;
+  /// Whether archivers that start from now on take up another `ranking` without a restart.
+  bool follows_ranking = false;
   std::vector<Address> archivers;
   std::vector<Disk> disks = empty_disks(archivers.size());
   std::array<store::DiskFault, kMostArchivers> faults;
@@ -283,6 +286,14 @@ class Site {
     std::vector<Disk> all(count);
     std::ranges::generate(all, empty_disk);
     return all;
+  }
+
+  std::optional<log::Roster> replanned(log::Roster roster) const {
+    if (roster.keepers.at(kBank) == ranking) return std::nullopt;
+    for (auto& [stream, keepers] : roster.keepers) keepers = ranking;
+    log::Roster next = roster;
+    next.newer = std::bind_front(&Site::replanned, this, std::move(roster));
+    return next;
   }
 
   struct Feed {

@@ -161,6 +161,10 @@ class Archiver : public Role {
       report.problems.emplace_back(
           "It is checking files that it shares with a log node, which found damage in them.");
     }
+    if (has_outdated_plan()) {
+      report.problems.emplace_back(
+          "The streams have other archivers now, and it has yet to look for copies that it lacks.");
+    }
     if (offline_) offline_->add_to(report);
     for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
     if (!empty_heir_.untold().empty() ||
@@ -200,6 +204,13 @@ class Archiver : public Role {
     const auto found = std::ranges::find_if(
         instruments_, [&](const Instrument& one) { return is_within(stream, one.name); });
     return found == instruments_.end() ? nullptr : &*found;
+  }
+
+  /// The roster is followed only now and then, and the old one may count on a disk that is lost.
+  bool has_outdated_plan() const {
+    const log::Roster& roster = options_.roster;
+    const std::optional<log::Roster> newer = roster.newer ? roster.newer() : std::nullopt;
+    return newer && newer->keepers != roster.keepers;
   }
 
   bool is_planned_here(const std::string& stream) const {
@@ -301,7 +312,7 @@ class Archiver : public Role {
     for (auto& [name, keeper] : keepers_) {
       // It has none if this host has forgotten its instrument.
       if (log::planned_archivers(roster, name).empty()) continue;
-      keeper.stream().partners.follow(succession_of(keeper.stream().instrument, name), env_.now());
+      keeper.follow(succession_of(keeper.stream().instrument, name));
     }
     open_own_streams();
     open_new_instruments();

@@ -49,6 +49,8 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
   const Offset released = released_;
   if (kept && check_.done()) {
     start_check_.advance();
+    if (takeover_check_) takeover_check_->advance();
+    if (takeover_check_ && takeover_check_->done()) takeover_check_.reset();
     const bool on_duty = stream_.partners.on_duty();
     if (secure && stream_.context.idleness.secures()) follower_.secure();
     on_duty ? follower_.follow(kept->begin) : follower_.stop();
@@ -65,6 +67,18 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
   // The answer also brings what the check waits for.
   if (secure || released_ > released || !check_.done()) stream_.feed->release(released_);
   announce(secure, deletions);
+}
+
+// The former keeper's disk may be lost, and the log may have let go on its word. This one sees no
+// hole until it hears of that, so it proves itself as after a start.
+void StreamKeeper::follow(Succession succession) {
+  const bool was_keeper = stream_.partners.is_keeper();
+  stream_.partners.follow(std::move(succession), stream_.context.env.now());
+  if (!stream_.partners.is_keeper()) {
+    takeover_check_.reset();
+  } else if (!was_keeper) {
+    takeover_check_.emplace(stream_);
+  }
 }
 
 Room StreamKeeper::room() const {
@@ -305,11 +319,16 @@ void StreamKeeper::add_to(Report& report) const {
     problems.push_back(
         fmt::format("The archive's disk has stalled. The log keeps {} meanwhile.", name));
   }
+  if (takeover_check_) {
+    problems.push_back(fmt::format(
+        "It has taken over {}, whose recent entries may have only one copy until it has caught up.",
+        name));
+  }
   const Partners& partners = stream_.partners;
   const log::Ranges held = stream_.files.held();
   const bool leaves = !partners.on_duty() && log::without(held, partners.surplus(held)).empty();
   report.metrics["archive_streams_needed"] += leaves ? 0 : 1;
-  report.metrics["archive_streams_filling"] += filling() || !confirmed() ? 1 : 0;
+  report.metrics["archive_streams_filling"] += filling() || !confirmed() || takeover_check_ ? 1 : 0;
   report.metrics["archive_damaged_total"] += static_cast<double>(stream_.files.damaged());
 
   const log::Ranges holes = this->holes();

@@ -27,6 +27,8 @@ class StreamKeeper {
   /// Call it several times a second, and with `secure` once a second. `deletions` is as in
   /// `Holding`.
   void advance(bool secure, std::optional<uint64_t> deletions);
+  /// For when the roster has changed.
+  void follow(Succession succession);
 
   Stream& stream() { return stream_; }
   const Stream& stream() const { return stream_; }
@@ -98,6 +100,8 @@ class StreamKeeper {
   Follower follower_{stream_, waymarks_};
   HistoryCheck check_{stream_, waymarks_};
   StartCheck start_check_{stream_};
+  /// From when a new plan makes it a keeper until it has all that the former one may have had.
+  std::optional<StartCheck> takeover_check_;
   Giver giver_{stream_};
   bool began_empty_ = stream_.files.written().empty();
   /// The last `held`, `checking`, `room` and `hands`.

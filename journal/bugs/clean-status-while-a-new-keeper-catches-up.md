@@ -1,0 +1,22 @@
+# The status is clean while a lost keeper's successor catches up
+
+**Found by.** `test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends`, once, at a load of 100. Two hosts were lost, one of them drained, and the status was clean. Some seconds later `halvard archive check` said that 384 and 272
+entries of one bank's two stripes were in only one archive. Nothing was lost, and the status after the test was clean again.
+
+**What the evidence shows.** The second archive of those stripes was on the host that was not drained, so the drain is not at fault. `archiver-0` took its place, as in two runs that passed. It had repaired 1,919 entries by the end.
+Archivers log neither a new plan nor a repair, so the logs do not show what it knew when the status was clean.
+
+**Two causes,** by reading, and each repeated in the simulator.
+
+- Only the archiver that lacks entries reports them, and it takes those past its own end to be in the log until it hears otherwise. But the log may have let them go on the lost keeper's word. An archiver that starts proves first that it has all that was
+  committed until then. One that a new plan made a keeper while it ran did not, if it had the stream open already, as a spare or a former keeper has.
+- An archiver looks for a new plan once a second. Until then it reported by the old one, in which the lost keeper's last word counts for 10 s.
+
+**Fix.** A new keeper makes the same check as after a start, and says so until it is done. That also counts as filling, for the guard against taking out a host too soon. An archiver whose plan has been replaced says so.
+
+**Tests.** `ASpareThatTakesALostKeepersPlaceIsNotCleanUntilItHasWhatThatOneHad` and `ArchiversAreNotCleanByAPlanThatHasBeenReplaced`.
+
+**Not known.** Which of the two the failed run met, or whether it was a third. The first fits better, since the logs suggest that the status was clean 3 s or more after that host had the new file. We did not find why the archiver would have been so late to
+hear of the release, nor that [two copies](../two-copies.md) of a piece have a part in it. Two more runs, with a status and a check every second, did not repeat it.
+
+**Wrong guess.** That an archiver which is too slow to answer leaves the status clean. It is named as a problem.
