@@ -61,6 +61,41 @@ TEST_F(RestartTest, ANodeThatTheLastWriterLeftOutRejoinsToo) {
   EXPECT_EQ(saved_chain().claimed, Epoch{2});
 }
 
+TEST_F(RestartTest, ANodeHasNotRejoinedWhileItsEarlierBootIsListedToo) {
+  write(open_writer("a"), 5);
+  world.run_for(1s);
+  // The writer's first swap lists the new quorum. It never hears so, and so never drops the old.
+  world.cut("etcd", "a");
+  logs.replace_disk(0);
+  world.restart("log-0");
+  time_until([&] { return saved_chain().quorums.size() == 2; });
+  world.kill("a");
+  time_until([&] { return is_clean(0); });
+  world.kill("log-1");
+  TestWriter& heir = start_writer("b");
+  world.run_for(10s);
+  EXPECT_EQ(heir.opened_at, Offset{5});
+}
+
+TEST_F(RestartTest, OpenBugAStreamOpensThoughItsWriterCouldNotDropAnEarlierBoot) {
+  TestWriter& writer = open_writer("a");
+  write(writer, 5);
+  world.cut("a", "etcd");
+  logs.replace_disk(0);
+  world.restart("log-0");
+  world.run_for(3s);
+  write(writer, 5);
+  EXPECT_THAT(logs.report(0).problems, testing::Contains(testing::HasSubstr("yet to rejoin")));
+  for (const char* process : {"a", "log-1"}) world.kill(process);
+  TestWriter& heir = start_writer("b");
+  world.run_for(20s);
+  EXPECT_THAT(heir.writer->trouble(),
+              testing::HasSubstr("entry 10 may have been saved, and log-1 does not answer"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(heir.opened_at, Offset{10}), "opened_at");
+  world.restart("log-1");
+  time_until([&] { return heir.opened_at == Offset{10}; });
+}
+
 TEST_F(RestartTest, AStreamWithNoWriterAsksForAnOrderIfItsEndIsUnknown) {
   write(open_writer("a"), 5);
   world.run_for(1s);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/planted.hpp"
 #include "storage/log/membership.hpp"
@@ -35,11 +36,9 @@ bool AbandonedStreams::unfinished(const View& view) const {
 }
 
 bool AbandonedStreams::outlived(const Chain& chain) const {
-  const Member self{env().address(), holder_.status().boot};
-  return chain.lists(self.address) &&
-         std::ranges::none_of(chain.quorums, [&](const Quorum& quorum) {
-           return std::ranges::count(quorum, self) > 0;
-         });
+  return std::ranges::any_of(chain.quorums | std::views::join, [this](const Member& member) {
+    return member.address == env().address() && member.boot != holder_.status().boot;
+  });
 }
 
 bool AbandonedStreams::renewable(const Chain& chain) const {
