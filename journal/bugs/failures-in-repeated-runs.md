@@ -72,3 +72,16 @@ It ran 16 at once, beside the unit tests and compilers, at a load of 170 to 290.
 | `test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends` | Frames took 20 s, and the status was not clean within 90 s. | Probably starved, as above. |
 | `test_old_disks_are_their_cluster_only_if_most_hosts_have_them_or_by_order` | At its end, `halvard up` ignored SIGINT just after it had started. | Probably the run's own start: a shell's `&` has programs ignore that signal until they set a handler. |
 | `test_hosts_that_a_refused_file_adds_run_no_doubles[True]` | Entries 0 and 1 of timing were in no archive. | **Not proven.** The test adds two hosts, and then stops and drops both at once. If those entries were first archived after the two had come, both copies may have been on them, which no promise covers. The logs do not say where they lay. |
+
+## A crowded run of the first 57% of the process tests, just after pieces went to two copies
+
+It ran 16 at once, beside the unit tests, the page's and compilers, at a load of 100 to 400. The host stole 18 to 52% of the cores' time. Ten of about 930 failed.
+
+| test | what showed | cause |
+| --- | --- | --- |
+| `test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends` | The status was clean while archived entries had one copy. | [A bug](clean-status-while-a-new-keeper-catches-up.md), fixed. |
+| `test_a_log_node_returns_with_a_damaged_disk[wipe]` | No frames for 90 s. | [Two bugs](earlier-boot-stays-in-a-quorum.md), of which one is open. |
+| Three of `test_rolling_upgrade.py` | The command had not ended after 180 s. | Starved, most likely: the log nodes waited 140 to 158 s for a core, and ran for 10. |
+| `test_runs_follow_each_other_at_any_pulse`, `test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go` | Frames took over 0.32 s, and a deletion over 90 s. | Not proven. Their own cores were over 40% stolen. |
+| `test_runs_that_were_handed_on_are_recounted_after_a_host_is_lost_and_can_be_deleted`, `test_a_removed_instruments_data_leaves_a_drained_host_and_fills_an_empty_one` | The status lacked some processes' metrics. | They had not answered in time, and these tests take every process to have. |
+| `test_a_scientist_finds_silicons_lattice_constant` | The guide's block with `normalised()` raised an error, while frames took 3 s. | **Not known,** since the harness dropped the error's text. It now shows it. Three more runs passed. |
