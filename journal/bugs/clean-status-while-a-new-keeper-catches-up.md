@@ -19,4 +19,8 @@ Archivers log neither a new plan nor a repair, so the logs do not show what it k
 **Not known.** Which of the two the failed run met, or whether it was a third. The first fits better, since the logs suggest that the status was clean 3 s or more after that host had the new file. We did not find why the archiver would have been so late to
 hear of the release, nor that [two copies](../two-copies.md) of a piece have a part in it. Two more runs, with a status and a check every second, did not repeat it.
 
+**Still open.** With the fix, the test passed once and failed once, at a load of 400, where the status was not clean within 90 s. Log nodes were still copying too, and frames took 16 s. But the same archiver was still taking over the same two stripes, and
+at one moment reported nothing else. It had repaired 6,830 entries, and its holes grew as the log let go. So its check seems never to have found where the stripes ended: either the survey of the bank's stream did not finish, or its `StripeIndex` did not
+read on. A stalled index would also leave the follower without pieces, and may be what lay behind the first failure. Look there first.
+
 **Wrong guess.** That an archiver which is too slow to answer leaves the status clean. It is named as a problem.
