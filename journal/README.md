@@ -186,7 +186,7 @@ Each file here records one design decision: the problem, the options with their 
 - [The archive, and the recount that reads it](archive.md)
 - [Two archive copies](two-archive-copies.md)
 - [Two copies of a piece](two-copies.md)
-- [two-copies-against-the-release](two-copies-against-the-release.md): the new write path on an idle machine, and the targets that it meets and misses.
+- [Two copies against the release](two-copies-against-the-release.md)
 - [Where archives lie](where-archives-lie.md)
 - [The archive takes over the log's files](taking-over.md)
 - [An archiver that never caught up](archiver-after-a-full-stop.md)

@@ -324,3 +324,52 @@ runs, with the worst in brackets. Flink has no log here, and NATS does not sync,
 | Flink 2.1 with a parallelism of 200, from window to frame | 16 | 39 (53) | 6.9 (7.7) | 1.0 to 1.8 s |
 | NATS JetStream 2.9, to the acknowledgement | 8 | 27 (32) | 5.1 (5.2) | 2.3 to 7.9 s |
 | Halvard at 24ca370, doing both | 13 | 18 (28) | 2.4 (2.6) | |
+
+## One machine at f0e59404
+
+The figures of f0e59404 and 19ea79ca come from a generator that was [slow to send a backlog](bugs/one-heap-slows-the-generator.md), which f1b010f6 mends.
+That may have worsened the rows marked †, which have not been measured since.
+
+### Calm runs
+
+`tools/speed_rows.py` ran f0e59404 alternately with the release 14da856, with the seeds 5511 to 5513. Runs without faults lasted 15 s.
+The release sent whole pulses. Each cell lists the three runs.
+
+| measure | row | 14da856 | f0e59404 | target |
+| --- | --- | --- | --- | --- |
+| Twelve instruments at 4 M events/s in packets, with 150 viewers: the worst one's p99, ms | `facility` | 15,989, 11,843, 9,967 | 32, **236,** 37 | 50 |
+| Their cores | | 18.4, 21.2, 21.0 | **9.2, 10.4, 9.8** | 8 |
+| Their bytes written for each event | | 18.3, 16.6, 17.0 | 20.4, 19.9, 19.5 | |
+| One instrument at 40 M events/s in whole pulses: cores | `whole` | 3.1, 3.0, 3.1 | **2.7, 2.5, 2.7** | 1.2 |
+| Its p99, ms | | 26, 25, 27 | 17, 25, 27 | |
+| Its bytes written for each event | | 17.1, 17.1, 17.0 | **10.57,** 10.50, **10.54** | 10.5 |
+| The same in memory: cores with packets of 1,000 events, over those with whole pulses | `packets-1000`, `whole-in-memory` | | 1.05, 1.07, 1.02 | 1.25 |
+| That ratio for the p99 | | | 1.19, 1.16, 1.09 | 1.25 |
+| One instrument at 120 M events/s: p99, ms † | `rate` | | **850, 1,394,** 91 | 100 |
+| 12 M pixels at 100 M events/s, in memory: from a window's close to its picture, p99, ms † | `large` | | 93, 94, 93 | 100 |
+
+The twelve instruments, and the one at 120 M events/s, write about as fast as that disk can. In their slow runs, a bare writer beside them had a p99 of 31 to 79 ms, against 6 to 13 in the others.
+
+| one run each, at 19ea79ca | row | figure | target |
+| --- | --- | --- | --- |
+| Eleven instruments' worst p99, while the twelfth takes 120 M events/s on the same disk † | `flood` | **234 ms, or 8.7 times that without it** | 1.2 × |
+| Twelve instruments at 40 M events/s each, in memory, which do not keep up: p99 and cores † | `facility-full` | **20 s, and 22** | 100 ms, and 16 |
+
+### Runs with faults
+
+In the row `faults` of the same alternating runs, the reference instrument took 40 M events/s of uneven traffic in packets for 45 s, with 150 viewers, while a process was killed or paused every 5 s.
+
+| measure | 14da856 | f0e59404 | target |
+| --- | --- | --- | --- |
+| Wait p50, ms | 31, 16, 16 | 16, 17, 17 | |
+| Wait p99, ms | 229, 826, 115 | 24, **52, 53** | 25 |
+| Longest wait, ms | 266, 974, 233 | 64, **103, 136** | 75 |
+| A bare writer's longest wait for the same disk, ms | 125, 126, 114 | 6, 29, 59 | |
+| From a window's close to its picture, p99, ms | | 43, 67, 71 | |
+| Cores | 3.4, 3.2, 3.2 | 3.0, 3.0, 3.0 | |
+
+### The commits of the other figures of release 0.4.0
+
+Four instruments on separate machines ran at 10176984 against 14da856, twelve at f0e59404, their recounts at 6e8610e, and power losses at d0987bbf. `backlog` and `silence` ran at 19ea79ca, and `backlog` in packets at f0e59404.
+At 14da856, `backlog` took 3.1, 3.0 and 3.6 s, at 235, 236 and 200 M events/s. The hour unattended ran at 41f3fb4b, `files` at d7c66ee0 and `loop` at 2be1df57.
+`reduce` ran at 19ea79ca on a disk and at 10176984 in memory, and `examples` at e7892614. The other systems ran against 19ea79ca and the baseline 667a9c75.
