@@ -112,3 +112,8 @@ Four storms under ASan took 1,015 to 1,161 s each, where ctest gives them up at 
 The process tests took 1,144 s where they had taken 742. We do not know how much of that is the stolen time, and how much the allotments.
 
 Three tests failed, none from starvation: [a fault of the page](page-numbers.md#a-run-that-waits-for-workers-blamed-its-sources), an outdated value, and [a race in a test's set-up](bugs/restored-log-had-every-event.md).
+
+## The second whole run
+
+At 887ca284 the builds, linters and unit tests took 1,937 s, with the release build cached. ASan took 21,500 s of CPU as before, since new storms used up what the shorter stacks saved. Five of its storms took 794 to 939 s of their 1,200.
+The nearest to that limit was a test of placement under TSan, at 1,024 s. It listed all the facility's processes again for each share, and takes 1.4 s instead of 62 in the release build now that it does so once.

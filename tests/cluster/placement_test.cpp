@@ -87,6 +87,8 @@ size_t node_count(const Facility& facility) {
 void expect_sound(const Facility& facility) {
   EXPECT_TRUE(places_fit(facility, places_of(facility)));
   const log::Roster roster = facility.roster();
+  const size_t folders =
+      facility.has_two_copies && node_count(facility) > roster.ring.size() ? 2 : 3;
   const auto racks_among = [&](std::span<const Address> addresses) {
     std::set<std::string> racks;
     for (const Address& address : addresses.first(3)) {
@@ -112,8 +114,6 @@ void expect_sound(const Facility& facility) {
         const auto host_of = [&](uint32_t one) {
           return host_at(facility, address_in(instrument.name, node_name(one)));
         };
-        const size_t folders =
-            facility.has_two_copies && node_count(facility) > roster.ring.size() ? 2 : 3;
         EXPECT_EQ(std::ranges::count(std::span(stripe.keepers).first(folders), host_of(node),
                                      std::bind_front(host_at, std::cref(facility))),
                   1);
