@@ -65,7 +65,7 @@ def test_nobody_acts_while_hosts_die_a_disk_fills_a_rack_is_cut_off_and_all_is_u
             try:
                 await_runs(1)
                 with site.cut_off(RACKS["b"]):
-                    site.says("is not replaced, since 2 of 6 hosts are silent at once")
+                    site.says("is not replaced, since the whole rack b is silent, and fewer than")
                     await_runs(1)
                 wait_for(is_whole, ("the copies", said))
                 for count, host in enumerate(lost := [HOSTS[2], HOSTS[4]], start=1):
