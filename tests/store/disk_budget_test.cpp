@@ -14,6 +14,7 @@
 #include "platform/scratch.hpp"
 #include "storage/store/file_system.hpp"
 #include "storage/store/host_budgets.hpp"
+#include "store/fixture.hpp"
 
 namespace halvard::store {
 namespace {
@@ -228,6 +229,26 @@ TEST_F(HostBudgetsTest, SpareWorkTakesAllCoresOnlyWithoutLiveWrites) {
   });
   write_live();
   const auto second = std::async(std::launch::async, work);
+  EXPECT_EQ(second.wait_for(100ms), std::future_status::timeout);
+  first.reset();
+  second.wait();
+}
+
+TEST_F(HostBudgetsTest, SpareWorkGivesWayToTheLogsOwnWrites) {
+  std::optional<SpareWork> first(std::in_place);
+  std::promise<void> has_written;
+  std::jthread log([&](const std::stop_token& stop) {
+    Mailbox mailbox;
+    const auto store = open_disk_store({.directory = top.path() / "journal"}, mailbox.post());
+    for (uint64_t offset = 0; !stop.stop_requested(); ++offset) {
+      bool synced = false;
+      store->append(kBank, make_entry(offset), [&](WriteStatus) { synced = true; });
+      EXPECT_TRUE(mailbox.run_until([&] { return synced; }));
+      if (offset == 0) has_written.set_value();
+    }
+  });
+  has_written.get_future().wait();
+  const auto second = std::async(std::launch::async, [] { const SpareWork spare; });
   EXPECT_EQ(second.wait_for(100ms), std::future_status::timeout);
   first.reset();
   second.wait();
