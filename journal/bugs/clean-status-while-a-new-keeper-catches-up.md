@@ -21,6 +21,16 @@ hear of the release, nor that [two copies](../two-copies.md) of a piece have a p
 
 **Still open.** With the fix, the test passed once and failed once, at a load of 400, where the status was not clean within 90 s. Log nodes were still copying too, and frames took 16 s. But the same archiver was still taking over the same two stripes, and
 at one moment reported nothing else. It had repaired 6,830 entries, and its holes grew as the log let go. So its check seems never to have found where the stripes ended: either the survey of the bank's stream did not finish, or its `StripeIndex` did not
-read on. A stalled index would also leave the follower without pieces, and may be what lay behind the first failure. Look there first.
+read on.
+
+**Can the check wait for ever?** We read its three stages for that, and found no way, so the cause is still not proven. The problem's sentence now names the stage.
+
+| stage | what it needs | finding |
+| --- | --- | --- |
+| The survey | With two log nodes silent, as here, an up-to-date read of etcd, which is given about 1 s. | The likeliest, since frames took 16 s. It asks again without end. A log node answers every question, and a lost link asks anew. |
+| The index | To read the source's records up to the survey's bound. | Each search ends, and each ends further on, however much the log lets go meanwhile. `ItReadsOnThoughTheLogLetsGoOfMoreDuringEachStepOfItsSearch` gives each step 30 s. Shared readers leave a party that meets a gap. |
+| The copying | The entries from where the log begins to that end. | They become fewer as the log lets go, so holes that grow cannot hold it up. |
+
+The growing holes need no stalled index. A follower starts again whenever the log lets go of its next entry, and with 16 fetches under way it cannot take 60 pieces a second once one takes over 0.27 s. Repair then does its work.
 
 **Wrong guess.** That an archiver which is too slow to answer leaves the status clean. It is named as a problem.

@@ -118,6 +118,7 @@ TEST_F(CopiesTest, ASpareThatTakesALostKeepersPlaceIsNotCleanUntilItHasWhatThatO
   world.run_for(2s);
   ASSERT_EQ(fewest_copies(), 1);
   EXPECT_FALSE(calm(2s));
+  EXPECT_THAT(problems(2), testing::Contains(testing::HasSubstr("waits for the log nodes")));
 
   world.heal();
   ASSERT_TRUE(calm());

@@ -33,12 +33,15 @@ class Records : public log::Client {
   Offset inline_from = Offset::max();
   /// How many have gone to paced readers.
   uint64_t paced = 0;
+  /// How long a new reader waits for its first record.
+  Duration start_delay{};
 
  private:
   struct Reading : log::Reader {
     Reading(Records& all, log::ReadOptions asked, std::function<void(log::Delivery)> take)
         : records(all), options(std::move(asked)), on_entry(std::move(take)) {
-      deliver_later(std::get<Offset>(options.from));
+      step = records.env_.after(records.start_delay,
+                                [this] { deliver_later(std::get<Offset>(options.from)); });
     }
     void set_paused(bool /*paused*/) override {}
     void set_lazy(bool /*lazy*/) override {}
@@ -101,6 +104,19 @@ TEST_F(StripeIndexTest, AfterAPauseItSkipsWhatWasReleasedAndDeletedMeanwhile) {
   records.gone = {{100}, {kDay}};
   learn(2 * kDay - 50);
   expect_to_have(2 * kDay - 50);
+}
+
+TEST_F(StripeIndexTest, ItReadsOnThoughTheLogLetsGoOfMoreDuringEachStepOfItsSearch) {
+  records.start_delay = 30s;
+  records.end = {kDay};
+  index.start(records.end);
+  const Offset surveyed = records.end + 600;
+  for (int review = 0; review < 4 * 120; ++review) {
+    records.end = records.end + 15;
+    learn(records.end.value - 480);
+    world.run_for(250ms);
+  }
+  EXPECT_GE(index.records_read(), surveyed);
 }
 
 TEST_F(StripeIndexTest, StripesThatHaveCaughtUpShareOneReader) {

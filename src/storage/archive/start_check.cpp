@@ -1,5 +1,7 @@
 #include "storage/archive/start_check.hpp"
 
+#include <fmt/format.h>
+
 #include "model/shares/stripe_names.hpp"
 
 namespace halvard::archive {
@@ -30,6 +32,13 @@ void StartCheck::advance() {
     due = log::in_either(due, partners.held_by_any());
   }
   done_ = log::without(due, log::in_either(held, {{*end_, Offset::max()}})).empty();
+}
+
+std::string StartCheck::awaited() const {
+  if (records_ == Offset::max())
+    return "It waits for the log nodes, or etcd, to say where that ends.";
+  if (!end_) return fmt::format("It has yet to read the log up to entry {}.", records_);
+  return fmt::format("It is copying the entries before {}.", *end_);
 }
 
 }  // namespace halvard::archive

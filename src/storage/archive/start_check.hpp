@@ -19,6 +19,8 @@ class StartCheck {
   /// Whether a keeper holds all those entries again, or two archives do if it is none. One that has
   /// left the log and that a keeper lacks is a hole like any other.
   bool done() const { return done_; }
+  /// What it waits for, as a sentence.
+  std::string awaited() const;
 
  private:
   Stream& stream_;

@@ -321,8 +321,9 @@ void StreamKeeper::add_to(Report& report) const {
   }
   if (takeover_check_) {
     problems.push_back(fmt::format(
-        "It has taken over {}, whose recent entries may have only one copy until it has caught up.",
-        name));
+        "It has taken over {}, whose recent entries may have only one copy until it has caught up. "
+        "{}",
+        name, takeover_check_->awaited()));
   }
   const Partners& partners = stream_.partners;
   const log::Ranges held = stream_.files.held();
