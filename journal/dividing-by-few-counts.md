@@ -80,7 +80,10 @@ No estimator can place the edge, since a step and a ramp give the same counts. A
 
 The last column is worked out by hand. The third difference, times how unevenly a cell takes the bin, bounds the cell's bias. The note comes if that is over 3% and over the cell's own counting error.
 Cells that have whole bins get none, however sharp the edge. A monitor with under three bins shows no shape, so any cell that has a part of one counts.
-An edge must stand out of the noise, which one from 0 does if the axis has an empty bin beyond it. In the outermost bin it may not: with 1,000 counts a bin, an edge that took a fifth of the first was 2.6 σ, and a cell had half its value with no note. The manual says so.
+An edge must stand out of the noise, which one from 0 does if the axis has an empty bin beyond it. In the outermost bin it may not: with 1,000 counts a bin, an edge that took a fifth of the first was 2.6 σ, and a cell had half its value with no note.
+At first only the manual said so. No test can find such an edge: a lower threshold, the measured bend alone, is passed by noise about half the time (worked out by hand), and misses the draws in which noise fills the lack.
+So the curve says what it cannot know. The largest lack that passes for noise, 4 σ of the bend next to that bin, goes through the same bound as a seen edge, and has a note of its own.
+The price is that a smooth spectrum which the axis cuts off gets that note too, if cells divide its outermost bin and it has under about 200,000 counts.
 A curve whose only cell is the exact middle of one bin is not noticed either.
 
 **Tests.** `AnEdge` in `curve_test.cpp` puts edges of three heights at eight places, and asks for the note whenever a cell is off by 3% and 4 σ.

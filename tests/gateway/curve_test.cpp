@@ -171,6 +171,10 @@ class AnEdge : public testing::Test {
     return curve.origin.at("notes").dump().find("narrower bins") != std::string::npos;
   }
 
+  static bool tells_of_a_hidden_edge(const Curve& curve) {
+    return curve.origin.at("notes").dump().find("noise could hide") != std::string::npos;
+  }
+
   Counted draw(const std::function<double(double)>& spectrum, uint32_t bins) {
     constexpr int kPoints = 4800;
     Counted made{.spec = {1, "h", Axis{Quantity::kWavelength, 2, 6, bins}},
@@ -199,8 +203,7 @@ TEST_F(AnEdge, OfASpectrumLeavesACurveLevelOrGetsANote) {
     for (const double before : {0.0, 0.5, 3.0}) {
       for (const double fading : {0.0, 1.0}) {
         for (const double edge : {2.1, 2.25, 3.05, 3.125, 3.25, 3.4, 3.5, 5.8}) {
-          // In an outermost bin, noise hides an edge that takes little of it.
-          if (per_angstrom < 1e8 && (edge < 2.2 || edge > 5.7)) continue;
+          const bool may_hide = per_angstrom < 1e8 && (edge < 2.2 || edge > 5.7);
           const auto spectrum = [&](double wavelength) {
             return per_angstrom * (wavelength < edge ? before : 1) *
                    std::exp(fading * (edge - wavelength));
@@ -209,7 +212,7 @@ TEST_F(AnEdge, OfASpectrumLeavesACurveLevelOrGetsANote) {
           for (size_t cell = 0; cell < curve.values.size(); ++cell) {
             if (!(std::abs(curve.values[cell] - 1) > 0.03 + 4 * curve.errors[cell])) continue;
             ++off;
-            EXPECT_TRUE(tells_of_an_edge(curve))
+            EXPECT_TRUE(tells_of_an_edge(curve) || (may_hide && tells_of_a_hidden_edge(curve)))
                 << curve.values[cell] << " in cell " << cell << ", from " << before << " to 1 at "
                 << edge << ", fading by " << fading << ", of " << per_angstrom;
           }
@@ -230,6 +233,28 @@ TEST_F(AnEdge, IsNotToldOfIfTheSpectrumIsSmoothOrCellsHaveWholeBins) {
     EXPECT_FALSE(tells_of_an_edge(curve_of(chopped, 8, 8)));
     EXPECT_FALSE(tells_of_an_edge(curve_of(chopped, 24, 480)));
   }
+}
+
+TEST_F(AnEdge, ThatNoiseHidesInAnOutermostBinGetsANote) {
+  int hidden = 0;
+  for (int draw = 0; draw < 40; ++draw) {
+    const bool at_start = draw % 2 == 0;
+    const auto spectrum = [&](double wavelength) {
+      return (at_start ? wavelength < 2.1 : wavelength > 5.9) ? 0 : 2e3;
+    };
+    const Curve curve = curve_of(spectrum, 24, 8);
+    EXPECT_LT(at_start ? curve.values.front() : curve.values.back(), 0.75);
+    EXPECT_TRUE(tells_of_an_edge(curve) || tells_of_a_hidden_edge(curve));
+    hidden += tells_of_an_edge(curve) ? 0 : 1;
+  }
+  EXPECT_GT(hidden, 20);
+}
+
+TEST_F(AnEdge, CannotHideBesideAnEmptyBinOrInManyCountsOrFromCellsWithWholeBins) {
+  const auto inner = [](double wavelength) { return std::abs(wavelength - 4) < 1.5 ? 2e3 : 0; };
+  EXPECT_FALSE(tells_of_a_hidden_edge(curve_of(inner, 24, 8)));
+  EXPECT_FALSE(tells_of_a_hidden_edge(curve_of([](double /*any*/) { return 1e6; }, 24, 8)));
+  EXPECT_FALSE(tells_of_a_hidden_edge(curve_of([](double /*any*/) { return 2e3; }, 8, 8)));
 }
 
 TEST(ACurve, ThatIsTooLargeIsRefusedWithItsSizeBeforeAnyWork) {

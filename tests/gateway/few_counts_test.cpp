@@ -1,5 +1,6 @@
 // Curves that divide by few counts, over many draws of every count.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -114,6 +115,23 @@ TEST_F(FewCounts, ThatABackgroundLeavesOfAReferenceGetANoteAndALargeError) {
   const Curve curve = curve_of(all);
   EXPECT_EQ(curve.origin.at("notes").size(), 1);
   EXPECT_GT(curve.errors.at(0), curve.values.at(0));
+}
+
+TEST_F(FewCounts, OpenBugThatABackgroundLeavesOfAReferenceBiasNoRatio) {
+  constexpr int kDraws = 500;
+  double sum = 0;
+  int count = 0;
+  for (int draw = 0; draw < kDraws; ++draw) {
+    const Curve curve = curve_of({.recipe = parse_recipe({{"reference", "2"}}),
+                                  .sample = {{bank(1, 500)}},
+                                  .reference = {{bank(2, 40)}},
+                                  .reference_background = {{bank(3, 30)}}});
+    if (std::isnan(curve.values.at(0))) continue;
+    sum += curve.values[0];
+    ++count;
+  }
+  ASSERT_GT(count, kDraws / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(sum / count, 50, 5), "sum / count");
 }
 
 TEST_F(FewCounts, ThatLeaveOneTransmissionForManyWavelengthsGetANote) {

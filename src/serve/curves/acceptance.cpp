@@ -182,7 +182,7 @@ std::vector<Acceptance::Bend> Acceptance::bends_of(std::span<const uint64_t> cou
       size += of_count * static_cast<double>(counts[other]);
       variance += of_count * of_count * static_cast<double>(counts[other]);
     }
-    bends[bin] = {size, std::abs(size) > kBendByChance * std::sqrt(variance)};
+    bends[bin] = {size, kBendByChance * std::sqrt(variance)};
   }
   return bends;
 }
@@ -199,6 +199,14 @@ double Acceptance::roughness_at(size_t bin, std::span<const Bend> bends, double 
   return widths_[bin] * std::max(std::abs(size(1) - size(0)), std::abs(size(2) - size(1)));
 }
 
+// Elsewhere an edge shows as a step to the next bin. Here only the bin's own lack of counts tells.
+double Acceptance::hidden_at(size_t bin, std::span<const Bend> bends, double counts) const {
+  if (!std::isnan(bends[bin].size)) return 0;
+  const double by_chance = std::fmax(bin > 0 ? bends[bin - 1].by_chance : NAN,
+                                     bin + 1 < bins() ? bends[bin + 1].by_chance : NAN);
+  return std::isnan(by_chance) ? 0 : std::min(widths_[bin] * by_chance, counts);
+}
+
 // The mean of the slopes to the two sides, but at most twice the lesser, so that no bin's line goes
 // past its neighbour.
 std::vector<Slope> Acceptance::slopes_of(std::span<const uint64_t> counts) const {
@@ -207,6 +215,7 @@ std::vector<Slope> Acceptance::slopes_of(std::span<const uint64_t> counts) const
   std::vector<Slope> slopes(bins());
   for (size_t bin = 0; bin < bins(); ++bin) {
     slopes[bin].roughness = roughness_at(bin, bends, static_cast<double>(counts[bin]));
+    slopes[bin].hidden = hidden_at(bin, bends, static_cast<double>(counts[bin]));
     const auto slope_to = [&](size_t other) {
       if (other >= bins()) return std::nan("");
       return (density(other) - density(bin)) / (middles_[other] - middles_[bin]) * widths_[bin] *

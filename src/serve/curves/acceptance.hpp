@@ -27,6 +27,8 @@ struct Slope {
   double doubt = 0;
   /// How far the spectrum may be from that line, if it has an edge or a peak in the bin.
   double roughness = 0;
+  /// In an outermost bin, how many counts an edge could take and still pass for noise.
+  double hidden = 0;
 };
 
 class Acceptance {
@@ -94,10 +96,13 @@ class Acceptance {
   /// By bin, how the spectrum's density bends there. It is NaN where a neighbour is not counted.
   struct Bend {
     double size = NAN;
-    bool is_beyond_chance = false;
+    double by_chance = NAN;
+
+    bool is_beyond_chance() const { return std::abs(size) > by_chance; }
   };
   std::vector<Bend> bends_of(std::span<const uint64_t> counts) const;
   double roughness_at(size_t bin, std::span<const Bend> bends, double counts) const;
+  double hidden_at(size_t bin, std::span<const Bend> bends, double counts) const;
   /// Puts them in the columns' `values`.
   void find_values(const AxisKernel& kernel, std::span<const Pixel> pixels);
   void move_to(double wavelength, std::span<const Pixel> pixels);

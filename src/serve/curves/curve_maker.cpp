@@ -252,6 +252,7 @@ class CurveMaker {
         notes_on(first_, all_, find_acceptance_, pixel_notes, over_few_);
     for (const Rates* term : {&sample_, &background_, &reference_, &reference_background_}) {
       if (term->sharp_edges().cells > 0) notes.push_back(note_on(term->sharp_edges()));
+      if (term->hidden_edges().cells > 0) notes.push_back(note_on_hidden(term->hidden_edges()));
     }
     curve_.origin.update({{"recipe", Json::parse(recipe_.text)}, {"notes", notes}});
   }

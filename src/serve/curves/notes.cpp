@@ -253,4 +253,12 @@ std::string note_on(const SharpEdges& sharp) {
       edges.at(sharp.bins.end), sharp.cells);
 }
 
+std::string note_on_hidden(const SharpEdges& hidden) {
+  return fmt::format(
+      "In {}, '{}' has counts in its first or last bin, where noise could hide the spectrum's end. "
+      "If it ends there, cells that have only a part of that bin ({}) are off by more than their "
+      "errors. Give the monitor an empty bin beyond each end, or bins that no cell divides.",
+      when(*hidden.spectrum), hidden.spectrum->spec.name, hidden.cells);
+}
+
 }  // namespace halvard::gateway

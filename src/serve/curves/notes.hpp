@@ -18,5 +18,6 @@ std::vector<std::string> notes_on(const Instrument& first, const Ingredients& al
 
 struct SharpEdges;
 std::string note_on(const SharpEdges& sharp);
+std::string note_on_hidden(const SharpEdges& hidden);
 
 }  // namespace halvard::gateway

@@ -255,13 +255,23 @@ Uncertain Rates::Run::counts_in(size_t cell) const {
   return {weighed[cell].sum, {{counts_input + cell, std::sqrt(weighed[cell].variance)}}};
 }
 
+bool Rates::Unresolved::tell(SharpEdges& edges, double counts, double exposure) const {
+  const double part = sum / exposure;
+  if (!(part > kMostUnresolved && part * part * counts > 1)) return false;
+  if (edges.spectrum == nullptr) edges.spectrum = spectrum;
+  if (edges.spectrum->spec.axis == spectrum->spec.axis)
+    edges.bins = {std::min(edges.bins.begin, bin), std::max(edges.bins.end, bin + 1)};
+  ++edges.cells;
+  return true;
+}
+
 void Rates::Unresolved::add(double part, const Counted& its_spectrum, size_t its_bin) {
   sum += part;
   if (part > most) *this = {sum, part, &its_spectrum, its_bin};
 }
 
-void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure,
-                              Unresolved& unresolved) const {
+void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure, Unresolved& sharp,
+                              Unresolved& hidden) const {
   const size_t cell = size_t{row} * detectors->tile.columns + column;
   const double divisor = detectors->divisors[cell];
   // Counts that have no exposure must not pass for another run's.
@@ -291,7 +301,8 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
         const double leaning = share * factor.value * std::abs(leanings[bin]);
         of_slopes += leaning * slopes[bin].doubt;
         // A cell that has one end of a bin is 4 times its leaning away from having all evenly.
-        unresolved.add(4 * leaning * slopes[bin].roughness, *spectrum, bin);
+        sharp.add(4 * leaning * slopes[bin].roughness, *spectrum, bin);
+        hidden.add(4 * leaning * slopes[bin].hidden, *spectrum, bin);
         sum += neutrons;
         exposure.terms.push_back({first_input + bin, neutrons * factor.value / std::sqrt(counts)});
       }
@@ -310,21 +321,16 @@ void Rates::Run::add_exposure(uint32_t row, uint32_t column, Uncertain& exposure
 Uncertain Rates::at(uint32_t row, uint32_t column) {
   Uncertain counts;
   Uncertain exposure;
-  Unresolved unresolved;
+  Unresolved sharp;
+  Unresolved hidden;
   for (const Run& run : runs_) {
     const Tile& tile = run.detectors->tile;
     const uint32_t own_row = tile.rows > 1 ? row : 0;
     counts.add(run.counts_in(size_t{own_row} * tile.columns + column));
-    run.add_exposure(own_row, column, exposure, unresolved);
+    run.add_exposure(own_row, column, exposure, sharp, hidden);
   }
-  if (const double part = unresolved.sum / exposure.value;
-      part > kMostUnresolved && part * part * counts.value > 1) {
-    auto& [spectrum, bins, cells] = sharp_edges_;
-    if (spectrum == nullptr) spectrum = unresolved.spectrum;
-    if (spectrum->spec.axis == unresolved.spectrum->spec.axis)
-      bins = {std::min(bins.begin, unresolved.bin), std::max(bins.end, unresolved.bin + 1)};
-    ++cells;
-  }
+  if (!sharp.tell(sharp_edges_, counts.value, exposure.value))
+    hidden.tell(hidden_edges_, counts.value, exposure.value);
   return runs_.empty() ? counts : inputs_.quotient(std::move(counts), exposure);
 }
 

@@ -66,6 +66,8 @@ class Rates {
   Uncertain at(uint32_t row, uint32_t column);
   /// Those of the cells that `at` has given.
   const SharpEdges& sharp_edges() const { return sharp_edges_; }
+  /// Those that noise may hide in a spectrum's outermost bins, for the other cells.
+  const SharpEdges& hidden_edges() const { return hidden_edges_; }
 
  private:
   /// By how much a cell's exposure may be off for the spectrum's shape within bins.
@@ -77,6 +79,8 @@ class Rates {
     size_t bin = 0;
 
     void add(double part, const Counted& its_spectrum, size_t its_bin);
+    /// Adds the cell to `edges` if it may be off by more than its error, and says so.
+    bool tell(SharpEdges& edges, double counts, double exposure) const;
   };
 
   struct Run {
@@ -99,13 +103,14 @@ class Rates {
     double flux_doubt = 0;
 
     Uncertain counts_in(size_t cell) const;
-    void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure,
-                      Unresolved& unresolved) const;
+    void add_exposure(uint32_t row, uint32_t column, Uncertain& exposure, Unresolved& sharp,
+                      Unresolved& hidden) const;
   };
 
   const Inputs& inputs_;
   std::vector<Run> runs_;
   SharpEdges sharp_edges_;
+  SharpEdges hidden_edges_;
 };
 
 }  // namespace halvard::gateway
