@@ -98,6 +98,20 @@ def test_events_outside_runs_expire_and_a_run_without_a_file_stays(start_cluster
     assert not is_deleted(cluster, 1)
 
 
+@pytest.mark.parametrize("after_a_run", [True, False], ids=["after a run", "with no run"])
+def test_events_from_before_the_rules_first_look_expire_and_free_the_quota(
+    start_cluster, tmp_path, after_a_run
+):
+    cluster = with_rule(start_cluster, tmp_path, "")
+    ledger = cluster.generate(0.2) if after_a_run else None
+    cluster.generate(1, rate="2M", run=False)
+    wait_for(lambda: archived_bytes(cluster) > 10e6, "the archive to take them")
+    change(cluster, NAME, f"{NAME}\nkeep_outside_runs_hours = 0.0001\nquota_gb = 0.005")
+    wait_for(lambda: archived_bytes(cluster) < 5e6, "them to expire")
+    if ledger:
+        cluster.check_run(1, ledger)
+
+
 def test_a_host_that_returns_with_a_revoked_rule_deletes_nothing(start_cluster, tmp_path):
     rule = "keep_events_hours = 0.0001\nkeep_outside_runs_hours = 0.0001"
     with site_of(start_cluster, 4, "") as site:

@@ -161,6 +161,19 @@ TEST_F(Policy, NoPulseOfARunGoesAsOutsideWhicheverRunsAreKnown) {
   }
 }
 
+TEST_F(Policy, EventsAfterTheLastKnownRunStayUntilTimingHasSaidThatItIsTheLast) {
+  rule.keep_outside_runs = hours(1);
+  ages.pass(hours(2));
+  const auto end_with = [this](RunId newest, bool knows_newest) {
+    Situation now{rule, ages, runs, state, newest};
+    now.knows_newest = knows_newest;
+    return std::get<Clearing>(next_step(now)).pulses.end.value;
+  };
+  EXPECT_EQ(end_with(5, true), 580U);
+  EXPECT_EQ(end_with(5, false), 550U);
+  EXPECT_EQ(end_with(6, true), 550U);
+}
+
 TEST_F(Policy, EventsOutsideRunsNeverGoForRoomOrBeforeTheyAreCounted) {
   rule.keep_outside_runs = hours(10);
   delete_runs(true);

@@ -51,8 +51,6 @@ class Ages {
   /// Where the frames end that are at least so old, and have no pulse from `limit` on.
   Offset frames_older_than(Duration age, Pulse limit) const;
 
-  /// The first pulse that passed while this was kept.
-  Pulse since() const { return since_; }
   /// Pulses in which no events outside runs are left.
   PulseRanges cleared;
   /// The frames before it have lost their bins.
@@ -65,6 +63,7 @@ class Ages {
  private:
   int64_t now_ns_ = 0;
   std::vector<Mark> marks_;
+  /// The first pulse that passed while this was kept. Only 69582fe8 goes by it.
   Pulse since_;
 };
 

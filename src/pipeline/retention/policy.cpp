@@ -42,9 +42,7 @@ Timeline timeline_of(const Situation& now) {
     timeline.plans.push_back({.id = run, .begin = pulses.begin, .end = pulses.end});
     end = pulses.end;
   }
-  // The last runs of c06fc0c are in no catalogue if its etcd was lost. A later run's number
-  // shows that.
-  add_range(timeline.unknown, {end, in_doubt ? Pulse::max() : now.ages.since()});
+  if (in_doubt || !now.knows_newest) add_range(timeline.unknown, {end, Pulse::max()});
   return timeline;
 }
 

@@ -63,7 +63,7 @@ struct Situation {
   /// As far as the catalogue has been read.
   const KnownRuns& runs;
   const FrameState& state;
-  /// The catalogue's highest run, at some time after that of `state`.
+  /// No later run has a pulse that `state` has published, unless that still has the run.
   RunId newest = kNoRun;
   bool lacks_room = false;
   /// Whether events outside runs are due another turn. Each costs the archivers an order for good.
@@ -72,6 +72,8 @@ struct Situation {
   std::set<RunId> passed_over;
   /// The first frame that the newest checkpoint lacks, or 0 if frames are not due another turn.
   Offset checkpoint;
+  /// False while `newest` is the catalogue's word alone, which may have lost its last runs.
+  bool knows_newest = true;
 };
 
 /// Events outside runs, the bins of these frames, or a run's events if its files prove whole.

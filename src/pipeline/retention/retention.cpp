@@ -7,6 +7,7 @@
 #include "pipeline/deletion/rules.hpp"
 #include "pipeline/exports/run_files.hpp"
 #include "pipeline/retention/quota_gate.hpp"
+#include "storage/log/record_reader.hpp"
 
 namespace halvard::retention {
 namespace {
@@ -97,7 +98,20 @@ void Retention::await_frames(Offset end, const std::function<void()>& then) {
     return;
   }
   caught_up_ = true;
+  if (rule_.keep_outside_runs && !last_run_ && !timing_) ask_timing_for_last_run();
   waiting_ = catalogue_.catch_up([this, then] { step_ = env_.after({}, then); });
+}
+
+void Retention::ask_timing_for_last_run() {
+  timing_ = read_records(log_,
+                         {.stream = instrument_.stream_of(kTimingSource),
+                          .from = frames_.frame_state().window_at,
+                          .on_gone = [this](const std::string& /*sentence*/) { timing_.reset(); }},
+                         [this](Offset /*at*/, const Record& record, const auto& /*parts*/) {
+                           if (!record.ordered) return;
+                           last_run_ = record.ordered->last_run;
+                           timing_.reset();
+                         });
 }
 
 void Retention::find_checkpoint() {
@@ -114,10 +128,11 @@ void Retention::choose(Offset checkpoint) {
                 *ages_,
                 runs_,
                 frames_.frame_state(),
-                catalogue_.index().last().newest,
+                std::max(catalogue_.index().last().newest, last_run_.value_or(kNoRun)),
                 lacks_room(rule_, *usage),
                 env_.now() >= next_clearing_};
   now.checkpoint = checkpoint;
+  now.knows_newest = last_run_.has_value();
   for (const auto& [run, failure] : failures_) {
     if (env_.now() < failure.retry_at) now.passed_over.insert(run);
   }

@@ -42,6 +42,7 @@ class Retention {
   /// Brings the frame state up to date, and after it the catalogue.
   void catch_up(std::function<void()> then);
   void await_frames(Offset end, const std::function<void()>& then);
+  void ask_timing_for_last_run();
   void find_checkpoint();
   void choose(Offset checkpoint);
   void expire_bins(archive::OffsetRange frames);
@@ -69,6 +70,10 @@ class Retention {
   /// Null until the frames have been caught up with, and etcd has answered.
   Ages* ages_ = nullptr;
   bool caught_up_ = false;
+  /// The newest that had begun when the frames were first caught up with. The catalogue lacks it if
+  /// it was restored, or if c06fc0c lost its etcd.
+  std::optional<RunId> last_run_;
+  std::unique_ptr<log::Reader> timing_;
   Instant next_clearing_;
   Instant next_bins_;
   KnownRuns runs_;
