@@ -25,9 +25,9 @@ Instrument adjusted(Instrument instrument, const Cluster::Adjust& adjust) {
 }
 
 /// Every batch of events that has a few blocks goes as pieces.
-void plan(log::Roster& roster, const Instrument& instrument) {
+void plan(log::Roster& roster, const Instrument& instrument, uint32_t copies) {
   roster.secret = "secret";
-  pieces::plan_stripes(roster, instrument, {}, 0);
+  pieces::plan_stripes(roster, instrument, {}, 0, {}, copies);
   std::vector<std::string> streams = archive::streams_of(instrument);
   for (auto& [stream, layout] : roster.layouts) {
     layout.least_piece_bytes = 64;
@@ -76,7 +76,7 @@ struct Cluster::Viewer {
 };
 
 Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_held,
-                 size_t part_bytes, const Plan& replan, bool apart)
+                 size_t part_bytes, const Plan& replan, bool apart, uint32_t copies)
     : random_(seed),
       instrument_(adjusted(make_instrument(random_), adjust)),
       script_(make_script(instrument_, random_, pulse_count)),
@@ -84,7 +84,7 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
       world_(seed),
       logs_(world_, 3 + random_() % 2, {"archiver-0", "archiver-1", "archiver-2"},
             [&](log::Roster& roster) {
-              plan(roster, instrument_);
+              plan(roster, instrument_, copies);
               if (replan) replan(roster);
             }),
       operator_(world_.add_client("operator")),

@@ -21,9 +21,10 @@ class Cluster {
 
   /// `adjust` may change the instrument that the seed draws, and `replan` the roster.
   /// The seed also decides whether the nodes share a machine, unless they must be `apart`.
+  /// `copies` is as in `pieces::Layout`.
   Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust = {},
           size_t max_held = OpenWindows::kMaxHeld, size_t part_bytes = kWindowPartBytes,
-          const Plan& replan = {}, bool apart = false);
+          const Plan& replan = {}, bool apart = false, uint32_t copies = pieces::kQuorum);
 
   /// Changes what the roles expect, but not what the sources do.
   void expect_close_delay(Duration delay) { instrument_.close_delay = delay; }

@@ -19,15 +19,17 @@ sensor_sources = ["sample"]
 
 class Growth {
  public:
-  explicit Growth(uint64_t seed, std::map<std::string, uint64_t>& seen)
-      : cluster_(seed, 360,
-                 [this](Instrument& instrument) {
-                   instrument.banks.resize(1);
-                   instrument.banks_by_id = BanksById(instrument.banks);
-                   instrument.sources.resize(2);
-                   first_ = instrument;
-                   instrument = with_makeups(instrument, {kAdded});
-                 }),
+  Growth(uint64_t seed, uint32_t copies, std::map<std::string, uint64_t>& seen)
+      : cluster_(
+            seed, 360,
+            [this](Instrument& instrument) {
+              instrument.banks.resize(1);
+              instrument.banks_by_id = BanksById(instrument.banks);
+              instrument.sources.resize(2);
+              first_ = instrument;
+              instrument = with_makeups(instrument, {kAdded});
+            },
+            OpenWindows::kMaxHeld, kWindowPartBytes, {}, false, copies),
         world_(cluster_.world()),
         seen_(seen) {
     cluster_.on_outgrown = [this] { spread_news(); };
@@ -124,21 +126,24 @@ class Growth {
   uint32_t histograms_ = 0;
 };
 
-class GrowingStorms : public testing::TestWithParam<uint64_t> {};
+/// By batch, and by the copies of a piece.
+class GrowingStorms : public testing::TestWithParam<std::tuple<uint64_t, uint32_t>> {};
 
 TEST_P(GrowingStorms, KeepEveryPromise) {
   constexpr uint64_t kSeeds = 10;
   spdlog::set_level(spdlog::level::off);
   std::map<std::string, uint64_t> seen;
-  for (uint64_t seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed)
-    EXPECT_EQ(Growth(seed, seen).play(), std::vector<std::string>{}) << "seed " << seed;
+  const auto [batch, copies] = GetParam();
+  for (uint64_t seed = batch * kSeeds; seed < (batch + 1) * kSeeds; ++seed)
+    EXPECT_EQ(Growth(seed, copies, seen).play(), std::vector<std::string>{}) << "seed " << seed;
   for (const char* what : {"kill", "pause", "cut", "stopped sim/root", "stopped sim/node",
                            "run of makeup 0", "run of makeup 1", "events of the new bank"}) {
     EXPECT_GT(seen[what], 0U) << what << " never happened";
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Batch, GrowingStorms, testing::Range<uint64_t>(0, 2));
+INSTANTIATE_TEST_SUITE_P(Batch, GrowingStorms,
+                         testing::Combine(testing::Range<uint64_t>(0, 2), testing::Values(2U, 3U)));
 
 }  // namespace
 }  // namespace halvard::system

@@ -22,10 +22,10 @@ constexpr size_t kLastingPulses = 4800;
 
 class LastingStorm {
  public:
-  LastingStorm(uint64_t seed, Crowd crowd, bool trace)
+  LastingStorm(uint64_t seed, Crowd crowd, uint32_t copies, bool trace)
       : trace_(trace),
         random_(seed),
-        hosts_(seed),
+        hosts_(seed, copies),
         cluster_(seed, kLastingPulses, hosts_.adjust(), OpenWindows::kMaxHeld, kWindowPartBytes,
                  hosts_.plan(crowd != Crowd::kLasting)) {
     if (crowd == Crowd::kLasting) return;
@@ -288,8 +288,8 @@ class LastingStorm {
 
 }  // namespace
 
-StormOutcome run_lasting_storm(uint64_t seed, Crowd crowd, bool trace) {
-  return LastingStorm(seed, crowd, trace).run();
+StormOutcome run_lasting_storm(uint64_t seed, Crowd crowd, uint32_t copies, bool trace) {
+  return LastingStorm(seed, crowd, copies, trace).run();
 }
 
 }  // namespace halvard::system

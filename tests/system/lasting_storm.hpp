@@ -5,6 +5,6 @@
 namespace halvard::system {
 
 /// The storm of `Crowd::kLasting`.
-StormOutcome run_lasting_storm(uint64_t seed, Crowd crowd, bool trace);
+StormOutcome run_lasting_storm(uint64_t seed, Crowd crowd, uint32_t copies, bool trace);
 
 }  // namespace halvard::system

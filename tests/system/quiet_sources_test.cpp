@@ -5,7 +5,6 @@
 
 #include "pipeline/supply/messages.hpp"
 #include "system/cluster.hpp"
-#include "system/storm.hpp"
 
 namespace halvard::system {
 namespace {
@@ -130,18 +129,6 @@ TEST_F(QuietSources, PassTheAuditOfARunThatEveryWorkerSleptThrough) {
   EXPECT_TRUE(cluster.finish(20s));
   EXPECT_THAT(cluster.verdict(), testing::IsEmpty());
   EXPECT_EQ(cluster.metric("root", "audits_failed_total"), 0);
-}
-
-TEST(Storm, KeepsEveryPromiseThoughNodesSleepAndWake) {
-  spdlog::set_level(spdlog::level::off);
-  uint64_t bursts = 0;
-  for (uint64_t seed = 0; seed < 12; ++seed) {
-    StormOutcome outcome = run_storm(seed, Crowd::kBursting);
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << "run `storm_main " << seed << " --bursting`";
-    bursts += outcome.faults["burst"];
-  }
-  EXPECT_GT(bursts, 0U);
 }
 
 }  // namespace

@@ -18,10 +18,10 @@ constexpr const char* kIdleStream = "sim/idle";
 
 class RackStorm {
  public:
-  RackStorm(uint64_t seed, bool trace)
+  RackStorm(uint64_t seed, uint32_t copies, bool trace)
       : seed_(seed),
         trace_(trace),
-        hosts_(seed),
+        hosts_(seed, copies),
         cluster_(seed, kRackPulses, hosts_.adjust(), OpenWindows::kMaxHeld, kWindowPartBytes,
                  hosts_.plan()) {}
 
@@ -222,8 +222,8 @@ class RackStorm {
 
 }  // namespace
 
-StormOutcome run_rack_storm(uint64_t seed, bool trace) {
-  return RackStorm(seed, trace).run();
+StormOutcome run_rack_storm(uint64_t seed, uint32_t copies, bool trace) {
+  return RackStorm(seed, copies, trace).run();
 }
 
 }  // namespace halvard::system

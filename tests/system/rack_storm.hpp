@@ -5,6 +5,6 @@
 namespace halvard::system {
 
 /// The storm of `Crowd::kRacks`.
-StormOutcome run_rack_storm(uint64_t seed, bool trace);
+StormOutcome run_rack_storm(uint64_t seed, uint32_t copies, bool trace);
 
 }  // namespace halvard::system

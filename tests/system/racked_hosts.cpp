@@ -6,7 +6,8 @@
 
 namespace halvard::system {
 
-RackedHosts::RackedHosts(uint64_t seed) {
+RackedHosts::RackedHosts(uint64_t seed, uint32_t copies) {
+  facility_.piece_copies = copies;
   // So terms close every few seconds, and are handed on amid the faults.
   facility_.archive_term_entries = 256;
   constexpr std::array<std::array<size_t, 3>, 5> kSizes{

@@ -13,7 +13,7 @@ class RackedHosts {
  public:
   using Hosts = std::set<std::string>;
 
-  explicit RackedHosts(uint64_t seed);
+  RackedHosts(uint64_t seed, uint32_t copies);
 
   /// For the cluster's constructor.
   Cluster::Adjust adjust();

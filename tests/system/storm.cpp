@@ -220,7 +220,7 @@ void count_giving_way(Cluster& cluster, StormOutcome& outcome) {
   }
 }
 
-StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
+StormOutcome weather(uint64_t seed, Crowd crowd, uint32_t copies, bool trace) {
   StormOutcome outcome;
   const bool keeping = crowd == Crowd::kKeeping;
   // In the calms between storms, runs are audited, and can then be deleted.
@@ -237,7 +237,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   };
   Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch * spells, adjust,
                   OpenWindows::kMaxHeld, restarting ? size_t{128} << (seed % 4) : kWindowPartBytes,
-                  keeping ? Keeper::plan(hosts) : plan);
+                  keeping ? Keeper::plan(hosts) : plan, false, copies);
   if (bursting) outcome.faults["burst"] = add_bursts(cluster.script(), cluster.instrument(), seed);
   if (meddling) add_gaps(cluster.script(), cluster.instrument(), seed, outcome.faults);
   if (restarting) add_era(cluster.script(), cluster.instrument(), seed, kPulses / 2);
@@ -293,11 +293,12 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
 
 }  // namespace
 
-StormOutcome run_storm(uint64_t seed, Crowd crowd, bool trace) {
+StormOutcome run_storm(uint64_t seed, Crowd crowd, uint32_t copies, bool trace) {
   try {
     if (crowd == Crowd::kLasting || crowd == Crowd::kHealing || crowd == Crowd::kExpiring)
-      return run_lasting_storm(seed, crowd, trace);
-    return crowd == Crowd::kRacks ? run_rack_storm(seed, trace) : weather(seed, crowd, trace);
+      return run_lasting_storm(seed, crowd, copies, trace);
+    return crowd == Crowd::kRacks ? run_rack_storm(seed, copies, trace)
+                                  : weather(seed, crowd, copies, trace);
   } catch (const std::exception& error) {
     return {.violations = {fmt::format("a role failed: {}", error.what())}};
   }

@@ -51,7 +51,8 @@ enum class Crowd {
 };
 
 /// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn
-/// from the seed, heals it, and judges what its clients saw. `trace` prints each step.
-StormOutcome run_storm(uint64_t seed, Crowd crowd = Crowd::kPlain, bool trace = false);
+/// from the seed, heals it, and judges what its clients saw. A piece has so many `copies`.
+/// `trace` prints each step.
+StormOutcome run_storm(uint64_t seed, Crowd crowd, uint32_t copies, bool trace = false);
 
 }  // namespace halvard::system

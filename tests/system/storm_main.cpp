@@ -7,6 +7,8 @@
 int main(int argc, char** argv) {
   using halvard::system::Crowd;
   Crowd crowd = Crowd::kPlain;
+  const bool three = std::string_view(argv[argc - 1]) == "--three";
+  if (three) --argc;
   const std::string_view option = argv[argc - 1];
   if (option == "--meddling") crowd = Crowd::kMeddling;
   if (option == "--lingering") crowd = Crowd::kLingering;
@@ -24,7 +26,8 @@ int main(int argc, char** argv) {
     fmt::print(
         stderr,
         "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting | "
-        "--full | --bursting | --keeping | --racks | --lasting | --healing | --expiring]\n");
+        "--full | --bursting | --keeping | --racks | --lasting | --healing | --expiring] "
+        "[--three]\n");
     return 2;
   }
   const bool trace = argc == 2;
@@ -35,7 +38,8 @@ int main(int argc, char** argv) {
   uint64_t faults = 0;
   uint64_t gave_way = 0;
   for (uint64_t seed = first; seed <= last; ++seed) {
-    const halvard::system::StormOutcome outcome = halvard::system::run_storm(seed, crowd, trace);
+    const halvard::system::StormOutcome outcome =
+        halvard::system::run_storm(seed, crowd, three ? 3 : 2, trace);
     for (const auto& [kind, count] : outcome.faults) faults += count;
     gave_way += outcome.gave_way;
     if (outcome.violations.empty()) continue;
