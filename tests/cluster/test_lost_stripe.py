@@ -5,8 +5,6 @@ import time
 import pytest
 from harness import wait_for
 from harness.hosts import SMALL
-from harness.open_bugs import expect, open_bug
-from harness.program import PATIENCE
 
 ONE_BANK = """
 [[instrument]]
@@ -19,9 +17,7 @@ histogram = [{ name = "image" }]
 
 
 # With two copies, those hosts also had both of another stripe's newest pieces.
-@pytest.mark.parametrize(
-    "copies", [3, pytest.param(2, marks=open_bug("lost-keeper-that-no-host-knows", race=True))]
-)
+@pytest.mark.parametrize("copies", [2, 3])
 def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts, copies):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
 
@@ -68,7 +64,4 @@ def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts,
     assert checked.returncode == 1
     assert "of small/bank1/stripe-03 are in no archive" in checked.stdout
     cluster.run("archive", "write-off", "small", "--yes", *survivor)
-    deadline = time.monotonic() + (PATIENCE if copies == 3 else 20)
-    while "Nothing is wrong" not in hosts.status_of(1):
-        expect(time.monotonic() < deadline, "the status stays unclean")
-        time.sleep(0.05)
+    wait_for(lambda: "Nothing is wrong" in hosts.status_of(1), "a clean status")

@@ -20,11 +20,13 @@ class AnsweringHost {
     });
   }
 
+  Lack lack = Lack::kAbsent;
+
  private:
   void answer(Link* link, const Message& message) {
     std::ignore = dispatch(message, [&](const Fetch& fetch) {
       answers_.push_back(env_.after(delay_, [this, link, id = fetch.id] {
-        link->send(Fetched{id, parts_});
+        link->send(Fetched{id, parts_, lack});
       }));
     });
   }
@@ -53,6 +55,28 @@ TEST(PieceFetcher, AStandInDoesNotWaitForTheHostThatItStandsInFor) {
                        .stood_in_for = failed});
     world.run_for(kLeastPatience - 1ms);
     EXPECT_TRUE(found) << failed;
+  }
+}
+
+TEST(PieceFetcher, WaitsForAKeeperThatItDoesNotKnowUntilThatIsGivenUp) {
+  for (const bool by_archiver : {true, false}) {
+    sim::World world(1);
+    AnsweringHost keeper(world.add_client("log-0"), {}, false);
+    AnsweringHost archiver(world.add_client("archiver-0"), {}, false);
+    Fetcher fetcher(world.add_client("reader"), {{"log-0"}, {"archiver-0"}});
+    bool gone = false;
+    bool given_up = false;
+    const Fetcher::Ticket ticket =
+        fetcher.fetch({.fetch = {.name = {"one/bank"}, .ranges = {{0, 1}}},
+                       .keepers = {0, 1},
+                       .on_gone = [&](bool deleted) { gone = !deleted; },
+                       .gives_up_unknown = [&] { return given_up; }});
+    world.run_for(60s);
+    EXPECT_FALSE(gone);
+    given_up = !by_archiver;
+    if (by_archiver) archiver.lack = Lack::kWrittenOff;
+    world.run_for(1s);
+    EXPECT_TRUE(gone) << by_archiver;
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "formats/summary_stream.hpp"
+#include "model/instrument/names.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "ops/cli/confirm.hpp"
 #include "ops/cli/known_runs.hpp"
@@ -92,7 +93,11 @@ class Losses {
       fmt::print("{} could not be checked, as none of its archivers has heard from the log.\n",
                  stream);
     }
-    bool sound = unseen.empty();
+    for (const auto& [stream, known_logs] : stranded_) {
+      fmt::print("Recent entries of {} are on no known host. They went to a log node after {}.\n",
+                 stream, process_name("log", known_logs - 1));
+    }
+    bool sound = unseen.empty() && stranded_.empty();
     for (const auto& [stream, copies] : streams_)
       sound = print_weak_copies(stream, copies) && sound;
     if (losses_.empty()) {
@@ -118,12 +123,17 @@ class Losses {
 
   /// Whether something is left to write off.
   bool any_open() {
-    return !std::ranges::all_of(losses_, &Loss::written_off) || !orders().empty() ||
-           (!losses_.empty() && settings().any());
+    return !stranded_.empty() || !std::ranges::all_of(losses_, &Loss::written_off) ||
+           !orders().empty() || (!losses_.empty() && settings().any());
   }
 
   /// Why what is missing may not be lost, or nothing. Any archiver may hold any stream.
   std::string doubt() const {
+    for (const auto& [stream, known_logs] : stranded_) {
+      if (known_logs != roster_.logs.size())
+        return fmt::format("a host that is being added may still have {}", stream);
+      if (!silent_.empty()) return fmt::format("{} may still have {}", silent_.front(), stream);
+    }
     for (const Loss& loss : losses_) {
       const std::set<Address>& hiding = streams_.at(loss.stream).hiding;
       if (silent_.empty() && hiding.empty()) continue;
@@ -131,6 +141,17 @@ class Losses {
                          silent_.empty() ? *hiding.begin() : silent_.front(), loss.stream);
     }
     return {};
+  }
+
+  /// Has the archivers stop waiting for log nodes that no host knows. Returns whether any did,
+  /// since there are then further losses.
+  bool give_up_unknown_keepers() {
+    if (stranded_.empty()) return false;
+    repeat("the archivers", [&] {
+      ask_for_holdings(roster_.logs.size());
+      return stranded_.empty();
+    });
+    return true;
   }
 
   /// A run that had been counted keeps its totals, so only this tells its record of the loss.
@@ -213,11 +234,13 @@ class Losses {
     }
   }
 
-  void ask_for_holdings() {
-    std::map<Address, Bytes> replies = ask(Packet::of(archive::HoldingsRequest{instrument_.name}));
+  void ask_for_holdings(std::optional<size_t> only_logs = {}) {
+    std::map<Address, Bytes> replies =
+        ask(Packet::of(archive::HoldingsRequest{instrument_.name, only_logs}));
     if (replies.empty()) throw Error("no archiver answers");
     silent_.clear();
     streams_.clear();
+    stranded_.clear();
     const Copies none{.sound = archive::CopyCount(log::archive_rule(roster_))};
     for (const auto& [stream, archivers] : roster_.keepers) {
       if (stream.starts_with(instrument_.name + "/")) streams_[stream] = none;
@@ -227,6 +250,7 @@ class Losses {
       if (!reply) silent_.push_back(archiver);
       for (const archive::Holding& holding : reply.value_or(archive::HoldingsReply()).holdings) {
         add(archiver, holding, streams_.try_emplace(holding.stream, none).first->second);
+        if (holding.known_logs) stranded_[holding.stream] = *holding.known_logs;
       }
     }
   }
@@ -432,6 +456,8 @@ class Losses {
   shell::RealEnv env_;
   std::vector<Address> silent_;
   std::map<std::string, Copies> streams_;
+  /// With `Holding::known_logs`.
+  std::map<std::string, size_t> stranded_;
   std::vector<Loss> losses_;
   std::optional<recount::History> history_;
   std::optional<KnownRuns> runs_;
@@ -466,6 +492,7 @@ int write_off_losses(const cluster::Cluster& cluster, const RunChoice& choice, b
   }
   std::fflush(stdout);
   if (!yes) confirm("Go on without them? What is not counted yet never will be.", "written off");
+  if (losses.give_up_unknown_keepers()) return write_off_losses(cluster, choice, true);
   losses.note_in_runs(choice);
   losses.write_off();
   // A run may have begun under lost settings before they were replaced.

@@ -108,6 +108,12 @@ class Archiver : public Role {
     set_room(directory_->files->free_bytes(directory_->path));
     open_own_streams();
     stripes_.on_call = [this](const std::string& stripe) { open(stripe); };
+    stripes_.is_written_off = [this](const std::string& stripe, Offset number) {
+      const auto keeper = keepers_.find(stripe);
+      if (keeper == keepers_.end()) return false;
+      const Deletions& deletions = keeper->second.stream().deleter.deletions();
+      return log::gaps(deletions.written_off(stripe), {number, number + 1}).empty();
+    };
     port_->on_other = std::bind_front(&Archiver::on_message, this);
     port_->is_filling = [this](const std::string& stream) {
       const auto keeper = keepers_.find(stream);
@@ -442,7 +448,7 @@ class Archiver : public Role {
         },
         [&](const HoldingsRequest& request) {
           context_.idleness.end();
-          link.send(holdings_of(request.instrument));
+          link.send(holdings_of(request));
         },
         [&](const DeleteRequest& order) {
           DeleteReply reply = add(order.instrument, order.deletions);
@@ -455,7 +461,9 @@ class Archiver : public Role {
         });
   }
 
-  HoldingsReply holdings_of(const std::string& instrument) const {
+  HoldingsReply holdings_of(const HoldingsRequest& request) {
+    const std::string& instrument = request.instrument;
+    const size_t known_logs = stripes_.known_logs();
     HoldingsReply reply;
     for (const auto& [name, keeper] : keepers_) {
       if (!is_within(name, instrument)) continue;
@@ -463,6 +471,10 @@ class Archiver : public Role {
       Holding& holding = reply.holdings.emplace_back(keeper.holding());
       holding.written_off = deleter.deletions().written_off(name);
       if (keeper.check().done()) holding.deletions = deleter.digest();
+      StripeFeed* const feed = stripes_.feed_of(name);
+      if (feed == nullptr || !feed->awaits_unknown_keeper()) continue;
+      if (request.only_logs == known_logs) feed->give_up_unknown_keepers();
+      holding.known_logs = known_logs;
     }
     return reply;
   }

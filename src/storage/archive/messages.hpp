@@ -73,9 +73,12 @@ struct Holding {
   /// As in `EmptyHeir`.
   bool wants_receipt = false;
   bool is_receipt = false;
+  /// For an operator, while pieces wait for a keeper that it does not know, or are being given up:
+  /// how many log nodes it knows.
+  std::optional<size_t> known_logs;
   MSGPACK_DEFINE(from, stream, held, rank, working, deletions, released, written_off, checking,
                  knows_log, unsound, room, takers, calls, hides, unplanned, term_entries, heir,
-                 fill, mends, hands, inherits, holders, wants_receipt, is_receipt)
+                 fill, mends, hands, inherits, holders, wants_receipt, is_receipt, known_logs)
 };
 
 /// Answers a `Holding` with another digest.
@@ -90,7 +93,10 @@ struct KnownDeletions {
 struct HoldingsRequest {
   static constexpr MessageType kType = 0x0216;
   std::string instrument;
-  MSGPACK_DEFINE(instrument)
+  /// The operator says that there are only so many log nodes, and that any others which records
+  /// name are lost for good.
+  std::optional<size_t> only_logs;
+  MSGPACK_DEFINE(instrument, only_logs)
 };
 
 struct HoldingsReply {

@@ -49,6 +49,9 @@ class StripeFeed::Reader final : public log::Reader {
   }
   void set_lazy(bool /*lazy*/) override {}
 
+  /// The first piece that it has not delivered.
+  Offset due() const { return ahead_.empty() ? next_ : ahead_.front().number; }
+
   void advance() {
     for (fetch_ahead(); !paused_ && !ahead_.empty() && !ahead_.front().fetching; fetch_ahead()) {
       std::optional<log::Entry> entry = std::move(ahead_.front().entry);
@@ -59,6 +62,7 @@ class StripeFeed::Reader final : public log::Reader {
 
  private:
   struct Slot {
+    Offset number;
     std::optional<pieces::Fetcher::Ticket> fetching;
     std::optional<log::Entry> entry;
   };
@@ -70,13 +74,13 @@ class StripeFeed::Reader final : public log::Reader {
       if (piece == nullptr) return;
       const Offset first = std::max(std::exchange(next_, piece->numbers.end), piece->numbers.begin);
       if (piece->gone) continue;
-      Slot& slot = ahead_.emplace_back();
+      Slot& slot = ahead_.emplace_back(Slot{first});
       if (piece->deleted) {
         slot.entry = stand_in(*piece, {first, next_});
         continue;
       }
       slot.fetching = feed_.obtain(*piece, [this, &slot](std::optional<log::Entry> entry) {
-        slot = {std::nullopt, std::move(entry)};
+        slot = {slot.number, std::nullopt, std::move(entry)};
         advance();
       });
     }
@@ -178,6 +182,10 @@ pieces::Fetcher::Request StripeFeed::request_for(const StripeIndex::Piece& piece
     if (!keepers_only) index_.note_gone(number);
     done(std::nullopt);
   };
+  const auto gives_up_unknown = [this, number, keepers_only] {
+    if (!keepers_only) stranded_to_ = std::max(stranded_to_, number + 1);
+    return number < given_up_to_;
+  };
   return {.fetch = {.name = {stream_, piece.mark, stripe_, piece.listed.hash},
                     .ranges = {{0, piece.listed.blocks}},
                     .number = number,
@@ -186,7 +194,8 @@ pieces::Fetcher::Request StripeFeed::request_for(const StripeIndex::Piece& piece
           .on_parts = on_parts,
           .on_gone = on_gone,
           .keepers_only = keepers_only,
-          .background = true};
+          .background = true,
+          .gives_up_unknown = gives_up_unknown};
 }
 
 std::optional<bool> StripeFeed::recognises(const log::Entry& entry) const {
@@ -223,8 +232,32 @@ pieces::Progress StripeFeed::progress() const {
   return progress;
 }
 
+// Only what is released can be seen to be lost, and the operator waits for that.
 bool StripeFeed::full() {
-  return env_.now() < full_until_;
+  return env_.now() < full_until_ || is_giving_up();
+}
+
+bool StripeFeed::is_stranded() const {
+  return reader_ != nullptr && reader_->due() < stranded_to_;
+}
+
+bool StripeFeed::is_giving_up() const {
+  return (reader_ != nullptr && reader_->due() < given_up_to_) ||
+         index_.begin() < std::min(stranded_to_, given_up_to_);
+}
+
+bool StripeFeed::awaits_unknown_keeper() const {
+  return is_stranded() || is_giving_up();
+}
+
+void StripeFeed::give_up_unknown_keepers() {
+  if (is_stranded() && stranded_to_ > given_up_to_) given_up_to_ = index_.end();
+}
+
+std::string StripeFeed::trouble() const {
+  if (!is_stranded()) return {};
+  return "Archiving waits for events that only a log node which this host does not know can have. "
+         "Reload the facility file that adds it, or if it is lost, see `halvard archive check`.";
 }
 
 pieces::Release StripeFeed::exchange(const pieces::Release& known, bool full) {

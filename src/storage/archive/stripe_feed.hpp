@@ -30,6 +30,13 @@ class StripeFeed final : public Feed {
   void set_progress(Offset secured, const std::vector<Address>& takers) override;
   void learn_released(Offset end) override { exchange({.end = end}, false); }
   bool full() override;
+  std::string trouble() const override;
+
+  /// Whether a piece that no known host has waits for a keeper that the roster lacks, or such
+  /// pieces are being given up and have yet to count as released.
+  bool awaits_unknown_keeper() const;
+  /// For the pieces that are listed so far.
+  void give_up_unknown_keepers();
 
   /// Takes what a log node knows, and returns what that may go by.
   pieces::Release exchange(const pieces::Release& known, bool full);
@@ -48,6 +55,8 @@ class StripeFeed final : public Feed {
   /// From the neighbour's files if it is there, and otherwise by a fetch.
   pieces::Fetcher::Ticket obtain(const StripeIndex::Piece& piece, const OnPiece& done);
   void start();
+  bool is_stranded() const;
+  bool is_giving_up() const;
 
   Env& env_;
   log::ArchivePort& port_;
@@ -62,6 +71,9 @@ class StripeFeed final : public Feed {
   std::vector<Address> takers_;
   bool heard_ = false;
   Instant full_until_;
+  /// Past the last piece that was found to wait for an unknown keeper, and the last that need not.
+  Offset stranded_to_;
+  Offset given_up_to_;
   Reader* reader_ = nullptr;
   /// Each `fetch` under way, with the time limit that ends it.
   std::list<std::pair<pieces::Fetcher::Ticket, Pending>> fetches_;

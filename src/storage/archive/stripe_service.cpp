@@ -36,6 +36,11 @@ std::set<std::string> StripeService::unplanned() const {
   return found;
 }
 
+StripeFeed* StripeService::feed_of(const std::string& stream) const {
+  const auto feed = feeds_.find(stream);
+  return feed == feeds_.end() ? nullptr : feed->second;
+}
+
 pieces::Releases StripeService::exchange(const pieces::Releases& known) {
   for (const std::string& stripe : known.calls) on_call(stripe);
   pieces::Releases answer;
@@ -88,6 +93,8 @@ Pending StripeService::fetch(Link& link, pieces::Fetch request) {
       fetched.lack = pieces::Lack::kDeleted;
     } else if (!held && (was_filling || port_.is_filling(stripe))) {
       fetched.lack = pieces::Lack::kUnsure;
+    } else if (!held && is_written_off(stripe, request.number)) {
+      fetched.lack = pieces::Lack::kWrittenOff;
     }
     link.send(fetched);
   };

@@ -20,6 +20,9 @@ class StripeService {
   void forget(const std::string& stream) { feeds_.erase(stream); }
   /// The stripes that have pieces by their sources' records, and that the roster lacks.
   std::set<std::string> unplanned() const;
+  size_t known_logs() const { return fetcher_.roster().logs.size(); }
+  /// Null unless it is a planned stripe that is open.
+  StripeFeed* feed_of(const std::string& stream) const;
   /// Takes a link whose first message `is_piece_message`.
   void adopt(std::unique_ptr<Link> link, const Message& first) {
     callers_.adopt(std::move(link), first);
@@ -27,6 +30,7 @@ class StripeService {
 
   /// A log node finds no two archivers for this stripe, and calls on this one.
   std::function<void(const std::string& stripe)> on_call;
+  std::function<bool(const std::string& stripe, Offset number)> is_written_off;
 
  private:
   bool handle(pieces::Callers::Id id, Link& link, const Message& message);

@@ -161,10 +161,12 @@ void Fetcher::start_over(uint64_t id, Job& job) {
   // The round is not over if a late answer has kept the other archivers from being asked.
   if (job.asked.empty() && next_host(job)) return ask_next(id, job);
   // Asked in any other order, it may have moved from the keepers to the archives in between.
+  const bool all_lack =
+      !std::exchange(job.archives_first, false) && job.asked.empty() && job.unsure.empty();
   // A keeper that this process has not heard of yet has not been asked at all.
-  const bool gone = !std::exchange(job.archives_first, false) && job.asked.empty() &&
-                    job.unsure.empty() &&
-                    keepers_in_order(job).size() == job.request.keepers.size();
+  const bool gone =
+      all_lack && (keepers_in_order(job).size() == job.request.keepers.size() || job.written_off ||
+                   (job.request.gives_up_unknown && job.request.gives_up_unknown()));
   job.lacking.clear();
   job.unsure.clear();
   ask_next(id, job);
@@ -197,6 +199,7 @@ void Fetcher::take(const Address& host, Fetched answer) {
   job.asked.erase(host);
   job.lacking.insert(host);
   if (answer.lack == Lack::kUnsure) job.unsure.insert(host);
+  if (answer.lack == Lack::kWrittenOff) job.written_off = true;
   ask_next(answer.id, job);
   if (answer.lack == Lack::kDeleted && job.request.on_gone)
     std::exchange(job.request.on_gone, {})(true);

@@ -40,6 +40,9 @@ class Fetcher {
     std::function<void(const store::Whereabouts&)> on_whereabouts;
     /// The reader stands in for one beside this keeper, which is therefore asked last.
     Address stood_in_for;
+    /// Asked whenever every known host has said that it lacks the piece, but a keeper is not known.
+    /// Returns whether that one is lost for good.
+    std::function<bool()> gives_up_unknown;
   };
 
   /// Dropping it withdraws the request.
@@ -65,6 +68,7 @@ class Fetcher {
     /// The stripe's `log::archiver_order`, once it is needed.
     std::vector<Address> archivers;
     bool archives_first = false;
+    bool written_off = false;
     std::optional<Hedge> hedge;
     Pending again;
     /// In the background, it asks only while it has a step of the right credit.

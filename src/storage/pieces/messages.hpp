@@ -140,6 +140,8 @@ enum class Lack : uint8_t {
   /// An archiver that is still checking or filling its copy.
   kUnsure,
   kDeleted,
+  /// An operator has said that no host which is not known has it.
+  kWrittenOff,
 };
 
 struct Fetched {
