@@ -36,6 +36,18 @@ A model that had not written this found three faults. Late events that came duri
 A list of masked rows lost its masks, through a rewrite of mine that was meant only to please the type checker.
 Its second try found that a factor along one vector was taken by a curve along another, and that stating `pulses` hid that the counts of `of` were incomplete.
 
+## The other runs that it used
+
+At first only a result's own run was judged. A ratio to a vanadium run that was still counting then stayed current for ever, and a run could stop on it. Now a curve's header lists every run and array that went into it,
+Python passes that on, and the result keeps it. A result that is made from a result takes over that one's list, so judging never recurses.
+
+| question | answer | what lost |
+| --- | --- | --- |
+| May a reference lag, as the own run may? | No. The gateway decides at the publication, once and for all, whether it has the reference's final counts. | With a lag, a file would be written as current and be wrong 5 s later, and the root and the exporter would each need the reference's live state. An instrument counts one run at a time, so the lag would never help a preset. |
+| Who notices a reference's late events, or a replaced factor? | Each reader looks up the used runs' records. | Marking every user as the reference changes needs an index from runs to users, and leaves a moment in which the answer is wrong. |
+| What of the file, which looks nothing up? | The exporter does keep that index, in memory. It saves the cause in the result's own record, which counts as a change, so the file is written again. | Looking up while writing would let two tries give different bytes, and would never rewrite a file. |
+| Should Python remember all that a thread has read? | No: `of` takes a list. | In a notebook, a mere look at the run that is counting would put the next result of any other run out of date. |
+
 ## Measured
 
 One small cluster on a machine with a load of 70 to 130, in one sitting:

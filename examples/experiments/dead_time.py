@@ -20,9 +20,8 @@ def live_part(spectrum: halvard.Histogram) -> np.ndarray:
     return 1 - spectrum.counts.sum(axis=0) * dead_us / open_us
 
 
-own = instrument.histogram(histogram, run=run)
-factor = live_part(instrument.histogram(histogram, run=direct)) / live_part(own)
-instrument.publish("dead_time", factor, of=own)
+own, beam = (instrument.histogram(histogram, run=one) for one in (run, direct))
+instrument.publish("dead_time", live_part(beam) / live_part(own), of=[own, beam])
 
 for words, more in ("as counted", {}), ("corrected", {"factor": "dead_time"}):
     ratio = instrument.curve(histogram, run=run, reference=direct, **more)

@@ -8,8 +8,8 @@ instrument = halvard.connect("reflectometer")
 edges = np.geomspace(0.012, 0.12, 61)
 
 
-def reflectivity(degrees: float) -> tuple[int, np.ndarray, np.ndarray]:
-    """Measures at that angle. Returns the run, and its values and errors in the common bins."""
+def reflectivity(degrees: float) -> tuple[halvard.Curve, np.ndarray, np.ndarray]:
+    """Measures at that angle. Returns the curve, and its values and errors in the common bins."""
     angle = "--angle", str(degrees)
     film, direct = (measure("reflectometer", one, *angle) for one in ("film", "direct-beam"))
     instrument.wait_for_run(direct)
@@ -22,11 +22,11 @@ def reflectivity(degrees: float) -> tuple[int, np.ndarray, np.ndarray]:
 
     with np.errstate(invalid="ignore"):
         errors = np.sqrt(total((beam * curve.errors) ** 2)) / total(beam)
-        return film, total(beam * curve.values) / total(beam), errors
+        return curve, total(beam * curve.values) / total(beam), errors
 
 
-_, low, low_errors = reflectivity(0.8)
-run, high, high_errors = reflectivity(1.6)
+first, low, low_errors = reflectivity(0.8)
+second, high, high_errors = reflectivity(1.6)
 
 # The footprint differs between angles, so the higher is scaled to the lower where they overlap.
 both = np.isfinite(low * high)
@@ -37,9 +37,9 @@ with np.errstate(divide="ignore", invalid="ignore"):
     errors = weights.sum(axis=0) ** -0.5
 
 qz = halvard.ResultAxis("qz", edges, "1/angstrom")
-instrument.publish("reflectivity", joined, error=errors, axes=[qz], run=run)
+instrument.publish("reflectivity", joined, error=errors, axes=[qz], of=[second, first])
 
-whole = instrument.result("reflectivity", run=run)
+whole = instrument.result("reflectivity", run=second.run)
 print(f"scale: {scale:.3f}")
 print(f"total reflection: {np.nanmean(whole.value[edges[1:] < 0.016]):.3f}")
 print(f"highest Q: {edges[1:][np.isfinite(whole.value)].max():.3f}")

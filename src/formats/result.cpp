@@ -27,7 +27,13 @@ double seconds_behind(const Result& result, const RunReach& run, double pulse_hz
   return seconds_between(std::max(result.pulses.end, run.pulses.begin), run.pulses.end, pulse_hz);
 }
 
-std::string why_out_of_date(const Result& result, const RunReach& run, double pulse_hz) {
+std::string why_out_of_date(const RunResults& results, const std::string& name, const RunReach& run,
+                            double pulse_hz) {
+  const Result& result = results.by_name.at(name);
+  for (const auto& [id, use] : result.used) {
+    if (use.is_partial) return fmt::format("it lacks the last counts of run {}, which it used", id);
+  }
+  if (results.overtaken.contains(name)) return results.overtaken.at(name);
   const double behind = seconds_behind(result, run, pulse_hz);
   const double whole = seconds_between(run.pulses.begin, run.pulses.end, pulse_hz);
   if (behind > (run.is_finished ? 0 : std::max(kLiveLagSeconds, kLiveLagPart * whole)))

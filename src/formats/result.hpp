@@ -39,6 +39,17 @@ struct ResultValues {
   MSGPACK_DEFINE(columns, axes)
 };
 
+/// What a result took from a run, beside its own run's counts.
+struct RunUse {
+  /// It has less than the run's final counts.
+  bool is_partial = false;
+  /// How many the run had when its counts were read.
+  uint64_t late_events = 0;
+  /// By name, the versions of the run's results that it used.
+  std::map<std::string, uint64_t> results;
+  MSGPACK_DEFINE(is_partial, late_events, results)
+};
+
 struct Result {
   enum class Kind : uint8_t { kNumber, kArray, kTable };
 
@@ -62,13 +73,14 @@ struct Result {
   uint64_t version = 0;
   std::string by;
   int64_t published_ns = 0;
+  std::map<RunId, RunUse> used;
   MSGPACK_DEFINE(kind, value, error, unit, shape, at, pulses, is_partial, late_events, version, by,
-                 published_ns)
+                 published_ns, used)
 };
 
 struct RunResults {
   std::map<std::string, Result> by_name;
-  /// How often any has been published or withdrawn.
+  /// How often any has been published or withdrawn, or `overtaken` has grown.
   uint64_t changes = 0;
   /// The highest version of any that was withdrawn, so that a name never has one version twice.
   uint64_t withdrawn = 0;
@@ -76,7 +88,10 @@ struct RunResults {
   uint64_t stored_bytes = 0;
   /// The ids of the last few changes, oldest first, and the versions that they made.
   std::vector<std::pair<uint64_t, uint64_t>> recent;
-  MSGPACK_DEFINE(by_name, changes, withdrawn, stored_bytes, recent)
+  /// By name, why one is out of date by what has become of a run that it used. An exporter saves
+  /// this, so that the run's file is written again. Other readers work it out afresh.
+  std::map<std::string, std::string> overtaken;
+  MSGPACK_DEFINE(by_name, changes, withdrawn, stored_bytes, recent, overtaken)
 };
 
 /// How far a run has come.
@@ -92,8 +107,9 @@ struct RunReach {
 /// For how long the run has gone on since the result's last pulse.
 double seconds_behind(const Result& result, const RunReach& run, double pulse_hz);
 /// A clause that says why, or nothing if it is current. While its run goes on, a result may lag a
-/// little, since it takes time to work out.
-std::string why_out_of_date(const Result& result, const RunReach& run, double pulse_hz);
+/// little, since it takes time to work out. The other runs that it used must have finished.
+std::string why_out_of_date(const RunResults& results, const std::string& name, const RunReach& run,
+                            double pulse_hz);
 
 }  // namespace halvard
 

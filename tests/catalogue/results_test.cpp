@@ -51,7 +51,7 @@ TEST(AResultOfAFinishedRun, IsOutOfDateIfItLacksPulsesFinalCountsOrLateEvents) {
   RunSummary run{.plan = {.begin = Pulse{600}, .end = Pulse{660}}, .totals_at = Offset{}};
   run.exposure.pulses = 60;
   const auto why = [&](const Result& result) {
-    return why_out_of_date(result, RunReach(run, Pulse{900}), 60);
+    return why_out_of_date({.by_name = {{"a", result}}}, "a", RunReach(run, Pulse{900}), 60);
   };
   const PulseRange whole{Pulse{600}, Pulse{660}};
   EXPECT_EQ(why({.pulses = whole}), "");

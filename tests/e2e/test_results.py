@@ -150,6 +150,79 @@ def test_late_events_between_reading_and_publishing_put_a_result_out_of_date(ben
             assert view.result("total", run=run).out_of_date == cause
 
 
+def causes_in_file(path):
+    with h5py.File(path) as root:
+        return {name: one.attrs.get("out_of_date") for name, one in root["entry/results"].items()}
+
+
+def test_a_result_is_out_of_date_by_a_reference_that_was_still_counting(bench):
+    view, run = bench.view, bench.count(fields={"scan": "referred"})
+    vanadium = bench.start()
+    own, early = (view.histogram("q", run=one) for one in (run, vanadium))
+    for key in "reference", "background", "also":
+        view.publish(key, 1, of=view.curve("q", run=run, **{key: vanadium}))
+    view.publish("gain", np.ones(4), of=[own, early])
+    bench.play(12)
+    cause = f"it lacks the last counts of run {vanadium}, which it used"
+    assert view.result("reference", run=run).out_of_date == cause
+    bench.stop(vanadium)
+    view.publish("slow", 1, of=[own, early])
+    view.publish("corrected", 1, of=view.curve("q", run=run, factor="gain"))
+    view.publish("derived", 1, of=view.result("reference", run=run))
+    view.publish("final", 1, of=view.curve("q", run=run, reference=vanadium))
+    causes = {name: one["out_of_date"] for name, one in view.run(run).results.items()}
+    assert causes == {**dict.fromkeys(causes, cause), "final": None}
+    assert len(causes) == 8
+    assert list(view.scan("referred")["reference_out_of_date"]) == [1]
+    assert causes_in_file(view.wait_for_file(run, PATIENCE)) == causes
+    with pytest.raises(RefusedError, match="no run 999"):
+        view.publish("a", 1, of=[own, dataclasses.replace(early, run=999)])
+
+
+def test_a_result_follows_what_becomes_of_the_runs_and_results_that_it_used(bench, tmp_path):
+    view, vanadium, run = bench.view, bench.count(), bench.count()
+    view.publish("gain", np.ones(4), of=view.curve("q", run=run))
+    view.publish("gain", np.ones(4), of=view.curve("q", run=run, factor="gain"))
+    view.publish("corrected", 1, of=view.curve("q", run=run, factor="gain"))
+    view.publish("ratio", 1, of=view.curve("q", run=run, reference=vanadium))
+    causes = dict.fromkeys(["gain", "corrected", "ratio"])
+    assert causes_in_file(view.wait_for_file(run, PATIENCE)) == causes
+
+    view.publish("gain", np.full(4, 2), of=view.curve("q", run=run))
+    causes["corrected"] = f"'gain' of run {run}, which it used, has changed since"
+    assert view.result("corrected", run=run).out_of_date == causes["corrected"]
+    wait_for(lambda: causes_in_file(view.wait_for_file(run, PATIENCE)) == causes, "a new file")
+
+    bench.lab.sources["a"].send_events(view.run(vanadium).first_pulse, [0], [3_000_000], late=True)
+    bench.play(12)
+    causes["ratio"] = f"run {vanadium}, which it used, has gained late events since"
+    wait_for(lambda: view.result("ratio", run=run).out_of_date == causes["ratio"], "the news")
+    bench.cluster.run("export", "x", "--run", run, "--output", tmp_path / "own.nxs")
+    wait_for(lambda: causes_in_file(view.wait_for_file(run, PATIENCE)) == causes, "a new file")
+    assert causes_in_file(tmp_path / "own.nxs") == causes
+    view.publish("ratio", 1, of=view.curve("q", run=run, reference=vanadium))
+    assert view.result("ratio", run=run).out_of_date is None
+
+
+def test_a_run_does_not_stop_on_a_result_whose_reference_has_counted_more(bench):
+    view, vanadium = bench.view, bench.start()
+    early = view.histogram("q", run=vanadium)
+    bench.play(12)
+    bench.stop(vanadium)
+    whole = view.histogram("q", run=vanadium)
+    bench.lab.sources["a"].send_events(whole.first_pulse, [0], [3_000_000], late=True)
+    run = bench.start(result="ratio", relative_error=0.5)
+    wait_for(lambda: view.histogram("q", run=vanadium).late_events == 1, "the late event")
+    for reference in early, whole:
+        view.publish("ratio", 3, error=0.1, of=[view.histogram("q", run=run), reference])
+        bench.play(24)
+        assert view.run(run).stopped_by == ""
+    view.publish("ratio", 3, error=0.1, of=view.curve("q", run=run, reference=vanadium))
+    wait_for(lambda: view.run(run).stopped_by == "preset", "the stop")
+    bench.play(12)
+    view.wait_for_run(run, PATIENCE)
+
+
 def test_a_run_stops_only_on_its_own_current_result(bench):
     view, earlier = bench.view, bench.count()
     run = bench.start(result="centre", relative_error=0.5)

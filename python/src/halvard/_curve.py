@@ -111,6 +111,8 @@ class Curve:
     """Each cell's standard deviation in Q, if the recipe names one."""
     late_events: int | None = None
     """As a histogram's, for the sample's own run."""
+    used: Sequence[Json] = field(default=(), repr=False)
+    """The other runs and the published arrays that it was made from, as they then stood."""
 
     @classmethod
     def from_picture(cls, picture: bytes) -> Curve:

@@ -17,12 +17,11 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from ._calibration import calibration_parts, grouping_parts
-from ._curve import Curve
 from ._errors import HalvardError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Axis, Histogram, Quantity
 from ._records import Json, Region, Run
-from ._results import ResultAxis, publication
+from ._results import ResultAxis, Source, publication, uses_of
 from ._run_options import Bounds, FieldValue, limits
 from ._stream import Deadline
 from ._viewer import Viewer
@@ -421,7 +420,7 @@ class Instrument(Viewer):
         error: Any = None,
         unit: str | Mapping[str, str] = "",
         run: int | None = None,
-        of: Curve | Histogram | None = None,
+        of: Source | Sequence[Source] | None = None,
         pulses: tuple[int, int] | None = None,
         axes: Sequence[ResultAxis] | None = None,
     ) -> int:
@@ -430,12 +429,17 @@ class Instrument(Viewer):
         A table is a dict of columns, and its `error` and `unit` are dicts by column. `of` is what
         it was worked out from, which gives its run, its pulses, and the axes of an array that has
         the same cells. Without that or `pulses`, it counts as made from the whole run so far.
+        If `of` is a list, its first gives those. The result goes out of date with any of them, and
+        with every run that a curve among them used.
         """
+        sources = [] if of is None else list(of) if isinstance(of, Sequence) else [of]
+        of = sources[0] if sources else None
         if run is None and of is not None:
             run = of.run
         if run is None:
             raise HalvardError("say which run it is for, by `run`, or by `of` if that has just one")
         body: dict[str, Any] = {"name": name, "pulses": pulses}
+        body |= {"used": uses} if (uses := uses_of(sources, run)) else {}
         body |= publication(value, error, unit, axes, of)
         if of is not None:
             body |= {"late_events": of.late_events or 0, "complete": of.complete}

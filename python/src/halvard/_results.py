@@ -49,6 +49,11 @@ class Result:
     """For how long the run has gone on since `last_pulse`."""
     out_of_date: str | None
     """Why it is out of date, or None if it is current."""
+    complete: bool = True
+    late_events: int = 0
+    """These two are of its run's counts, when they were read."""
+    used: Sequence[Json] = field(default=(), repr=False)
+    """The other runs and results that it was made from, as they then stood."""
 
     @classmethod
     def from_json(cls, name: str, run: int, json: Json) -> Result:
@@ -71,6 +76,31 @@ class Result:
             }
             own["unit"] = {key: one["unit"] for key, one in columns.items()}
         return cls(**known_fields(cls, {**json, **own}))
+
+
+Source = Curve | Histogram | Result
+
+
+def uses_of(sources: Sequence[Source], run: int) -> list[Json]:
+    """What that run's result uses through these, beside the counts that stamp it."""
+    uses: list[Json] = []
+    for place, one in enumerate(sources):
+        if not isinstance(one, Histogram):
+            uses += one.used
+        if place == 0 and one.run in (run, None) and not isinstance(one, Result):
+            continue
+        if one.run is None:
+            raise HalvardError(f"'{one.name}' is not of one run; read each run by itself")
+        uses.append(
+            {
+                "run": one.run,
+                "last_pulse": one.last_pulse or 0,
+                "complete": one.complete,
+                "late_events": one.late_events or 0,
+                "results": {one.name: one.version} if isinstance(one, Result) else None,
+            }
+        )
+    return [use for place, use in enumerate(uses) if use not in uses[:place]]
 
 
 def _nan_for_null(number: float | None) -> float:
@@ -126,8 +156,10 @@ def _table(columns: Any, errors: Any, units: Any) -> Json:
     return {"columns": made}
 
 
-def _axes_of(source: Curve | Histogram | None, shape: tuple[int, ...]) -> Sequence[ResultAxis]:
+def _axes_of(source: Source | None, shape: tuple[int, ...]) -> Sequence[ResultAxis]:
     """Those of the source, if an array of this shape has its cells."""
+    if isinstance(source, Result):
+        return source.axes if np.shape(source.value) == shape else ()
     if isinstance(source, Curve):
         axes = [ResultAxis(one.name, one.edges, one.unit, one.vector) for one in source.axes]
     else:
@@ -143,7 +175,7 @@ def publication(
     error: Any,
     unit: str | Mapping[str, str],
     axes: Sequence[ResultAxis] | None,
-    source: Curve | Histogram | None,
+    source: Source | None,
 ) -> Json:
     """The fields of a request that hold what is published."""
     is_table = isinstance(value, Mapping) or hasattr(value, "columns")

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "adapters/nexus/export.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
@@ -78,7 +80,10 @@ void write_results(const Node& entry, recount::History& history, const recount::
       group.set("first_pulse", std::to_string(id_of(result.pulses.begin)))
           .set("last_pulse", std::to_string(id_of(result.pulses.end - 1)));
     }
-    const std::string cause = why_out_of_date(result, reach, history.instrument().pulse_hz);
+    if (!result.used.empty())
+      group.set("used_runs", fmt::to_string(fmt::join(result.used | std::views::keys, " ")));
+    const std::string cause =
+        why_out_of_date(run.results, name, reach, history.instrument().pulse_hz);
     if (!cause.empty()) group.set("out_of_date", cause);
     values ? write_result(group, result, *values) : void(group.set("error", failure));
   }

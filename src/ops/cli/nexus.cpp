@@ -15,6 +15,7 @@
 #include "pipeline/catalogue/export_note.hpp"
 #include "sdk/client/api.hpp"
 #include "serve/recount/late.hpp"
+#include "serve/recount/run_records.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -59,7 +60,8 @@ void note_export(const cluster::Cluster& cluster, const ExportOptions& options,
 
 int export_run(const cluster::Cluster& cluster, const ExportOptions& options,
                recount::History& history) {
-  const recount::Run run = options.load(cluster, history);
+  recount::Run run = options.load(cluster, history);
+  recount::judge_by_used_runs(history, run.results);
   const std::atomic<bool>& interrupted = catch_interrupts();
   using enum nexus::ExportedEvents;
   const auto which = options.no_events ? kNone : (options.only_late ? kOnlyLate : kAll);

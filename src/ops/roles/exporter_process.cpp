@@ -10,6 +10,7 @@
 #include "ops/roles/file_checks.hpp"
 #include "pipeline/catalogue/sweep.hpp"
 #include "pipeline/exports/duty_watch.hpp"
+#include "pipeline/exports/overtaken_results.hpp"
 #include "pipeline/retention/quota_gate.hpp"
 #include "platform/files.hpp"
 
@@ -35,6 +36,7 @@ class Duty {
         log_(log::make_client(env, cluster.roster())),
         editor_(env, *log_, instrument_),
         files_(env, instrument_, editor_, export_in_children(env, cluster, process), has_changed),
+        overtaken_(env, *log_, instrument_, editor_),
         hosts_(env, instrument_.name, exporter_settings(cluster.facility, instrument_.name),
                hosts_at_work(cluster)),
         sweep_(env, *log_, instrument_, std::bind_front(&Duty::take, this)) {
@@ -53,7 +55,10 @@ class Duty {
 
  private:
   void take(RunId run, const catalogue::Record& record) {
-    if (!instrument_.export_pattern.empty()) files_.take(run, record);
+    if (!instrument_.export_pattern.empty()) {
+      files_.take(run, record);
+      overtaken_.take(run, record);
+    }
     if (retention_) retention_->take(run, record);
   }
 
@@ -61,6 +66,7 @@ class Duty {
   std::unique_ptr<log::Client> log_;
   catalogue::Editor editor_;
   exports::Queue files_;
+  exports::OvertakenResults overtaken_;
   retention::RuleWatch hosts_;
   std::optional<retention::Retention> retention_;
   catalogue::Sweep sweep_;

@@ -44,6 +44,7 @@ bool change_result(Record& record, const ResultChange& change, Offset at) {
     if (results.by_name.erase(change.name) == 0) throw Error("it has no result '{}'", change.name);
     results.withdrawn = std::max(results.withdrawn, before);
   }
+  results.overtaken.erase(change.name);
   ++results.changes;
   results.stored_bytes += bytes;
   if (results.recent.size() == kRecentResultChanges) results.recent.erase(results.recent.begin());

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "pipeline/catalogue/reader.hpp"
+#include "pipeline/catalogue/used_runs.hpp"
 #include "pipeline/frames/frame_state.hpp"
 
 namespace halvard::root {
@@ -19,7 +20,17 @@ class ResultPresets {
   std::vector<RunId> reached_in(const FrameState& frame_state);
 
  private:
-  bool has_reached(const RunSummary& run, Pulse published);
+  struct Look {
+    catalogue::Search own;
+    std::optional<catalogue::UsedRuns> used;
+    /// Whether all that it reads is at hand.
+    bool is_over = false;
+
+    Look(catalogue::Index& index, RunId run, const std::function<void()>& on_progress)
+        : own(index, run, 0, on_progress) {}
+  };
+
+  bool has_reached(const RunSummary& run, const FrameState& frame_state);
 
   Env& env_;
   log::Client& log_;
@@ -29,7 +40,7 @@ class ResultPresets {
   /// Until it has caught up, it may show a version that has been replaced.
   std::shared_ptr<void> catching_up_;
   bool has_caught_up_ = false;
-  std::map<RunId, catalogue::Search> searches_;
+  std::map<RunId, Look> searches_;
   Pending telling_;
 };
 

@@ -11,10 +11,12 @@ namespace {
 
 constexpr size_t kMaxResultDimensions = 4;
 constexpr size_t kMaxResultColumns = 64;
+constexpr size_t kMaxResultUses = 256;
 constexpr size_t kMaxResultUnitBytes = 64;
 constexpr size_t kMaxResultTextBytes = 256;
 /// In the order of `Result::Kind`.
 constexpr std::array kResultKinds{"number", "array", "table"};
+const Json kNoVersions = Json::object();
 
 std::string result_text(const Json& json, const char* key, size_t most_bytes) {
   auto text = value_as<std::string>(json, key);
@@ -175,6 +177,29 @@ void stamp(const Fields& fields, const RunReach& run, Result& result) {
   result.is_partial = !fields.get("complete", true);
 }
 
+std::vector<StatedUse> stated_uses(const Json& list) {
+  std::vector<StatedUse> uses;
+  size_t names = 0;
+  for (const Json& one : list_of(list, "used", 0, kMaxResultUses)) {
+    const Fields fields(one, "a run that was used",
+                        {"run", "last_pulse", "complete", "late_events", "results"});
+    StatedUse stated{fields.get<RunId>("run"),
+                     fields.maybe<uint64_t>("last_pulse"),
+                     {.is_partial = !fields.get("complete", true),
+                      .late_events = fields.get<uint64_t>("late_events", UINT64_MAX)}};
+    if (stated.run == kNoRun) throw Error("runs are numbered from 1");
+    const Json* const results = fields.find("results");
+    if (results != nullptr && !results->is_object()) throw Error("'results' has versions by name");
+    for (const auto& [name, version] : (results != nullptr ? *results : kNoVersions).items()) {
+      if (const auto cause = check_name(name)) throw Error("{}", *cause);
+      if (++names > kMaxResultUses) throw Error("a result uses at most {} others", kMaxResultUses);
+      stated.use.results[name] = value_as<uint64_t>(version, "results");
+    }
+    uses.push_back(std::move(stated));
+  }
+  return uses;
+}
+
 Json describe_cells(const ResultColumn& column) {
   return json_object({{"value", column.texts.empty() ? Json(column.values) : Json(column.texts)},
                       {"error", column.errors.empty() ? Json() : Json(column.errors)}});
@@ -185,7 +210,7 @@ Json describe_cells(const ResultColumn& column) {
 Publication parse_publication(const Json& json, const RunReach& run, const Preset& preset) try {
   const Fields fields(json, "a result",
                       {"id", "name", "if_version", "withdraw", "value", "error", "unit", "shape",
-                       "axes", "columns", "pulses", "complete", "late_events"});
+                       "axes", "columns", "pulses", "complete", "late_events", "used"});
   Publication made{{.id = fields.get<uint64_t>("id", 0),
                     .name = result_name(fields),
                     .if_version = fields.maybe<uint64_t>("if_version"),
@@ -218,15 +243,66 @@ Publication parse_publication(const Json& json, const RunReach& run, const Prese
         preset.result);
   }
   stamp(fields, run, result);
+  if (const Json* const used = fields.find("used")) made.uses = stated_uses(*used);
   made.change.body_bytes = made.body.size();
   return made;
 } catch (const Error& error) {
   throw Refusal(Status::kBadRequest, "{:.500}", error.what());
 }
 
-Json describe(const Result& result, const RunReach& run, double pulse_hz) {
+void add_use(const StatedUse& stated, const RunReach& used, RunId own,
+             catalogue::ResultChange& change) {
+  Result& result = change.result.value();
+  RunUse use = stated.use;
+  use.late_events = std::min(use.late_events, used.late_events);
+  const uint64_t last = used.pulses.empty() ? 0 : id_of(used.pulses.end - 1);
+  const uint64_t lacking = std::min(last - std::min(last, stated.last_pulse.value_or(last)),
+                                    used.pulses.end - used.pulses.begin);
+  if (stated.run == own) {
+    // Its own counts may lag a little, so they are judged as one.
+    result.pulses.end =
+        std::max(result.pulses.begin, std::min(result.pulses.end, used.pulses.end - lacking));
+    result.is_partial = result.is_partial || use.is_partial;
+    result.late_events = std::min(result.late_events, use.late_events);
+    use.results.erase(change.name);
+    if (use.results.empty()) return;
+    use = {.late_events = UINT64_MAX, .results = use.results};
+  } else {
+    use.is_partial = use.is_partial || lacking > 0 || !used.is_finished;
+  }
+  RunUse& all = result.used.try_emplace(stated.run, use).first->second;
+  all.is_partial = all.is_partial || use.is_partial;
+  all.late_events = std::min(all.late_events, use.late_events);
+  for (const auto& [name, version] : use.results) {
+    uint64_t& oldest = all.results.try_emplace(name, version).first->second;
+    oldest = std::min(oldest, version);
+  }
+}
+
+Json describe(const StatedUse& stated) {
+  const RunUse& use = stated.use;
+  Json json = json_object({{"run", stated.run}, {"complete", !use.is_partial}});
+  if (stated.last_pulse) json["last_pulse"] = *stated.last_pulse;
+  if (use.late_events != UINT64_MAX) json["late_events"] = use.late_events;
+  if (!use.results.empty()) json["results"] = use.results;
+  return json;
+}
+
+std::vector<StatedUse> uses_through(RunId run, const std::string& name, const Result& result) {
+  std::vector<StatedUse> uses{{run,
+                               result.pulses.empty() ? 0 : id_of(result.pulses.end - 1),
+                               {result.is_partial, result.late_events, {{name, result.version}}}}};
+  for (const auto& [id, use] : result.used) uses.push_back({.run = id, .use = use});
+  return uses;
+}
+
+Json describe(const RunResults& results, const std::string& name, const RunReach& run,
+              double pulse_hz) {
+  const Result& result = results.by_name.at(name);
   const PulseRange& pulses = result.pulses;
-  const std::string cause = why_out_of_date(result, run, pulse_hz);
+  const std::string cause = why_out_of_date(results, name, run, pulse_hz);
+  Json used = Json::array();
+  for (const auto& [id, use] : result.used) used.push_back(describe(StatedUse{id, {}, use}));
   Json json = json_object({{"kind", kResultKinds.at(static_cast<size_t>(result.kind))},
                            {"unit", result.unit},
                            {"shape", result.shape},
@@ -235,6 +311,9 @@ Json describe(const Result& result, const RunReach& run, double pulse_hz) {
                            {"published_ns", result.published_ns},
                            {"first_pulse", pulses.empty() ? Json() : Json(id_of(pulses.begin))},
                            {"last_pulse", pulses.empty() ? Json() : Json(id_of(pulses.end - 1))},
+                           {"complete", !result.is_partial},
+                           {"late_events", result.late_events},
+                           {"used", std::move(used)},
                            {"behind_s", seconds_behind(result, run, pulse_hz)},
                            {"out_of_date", cause.empty() ? Json() : Json(cause)}});
   if (result.kind != Result::Kind::kNumber) return json;
@@ -245,7 +324,8 @@ Json describe(const Result& result, const RunReach& run, double pulse_hz) {
 
 Json describe(const RunResults& results, const RunReach& run, double pulse_hz) {
   Json json = Json::object();
-  for (const auto& [name, result] : results.by_name) json[name] = describe(result, run, pulse_hz);
+  for (const auto& [name, result] : results.by_name)
+    json[name] = describe(results, name, run, pulse_hz);
   return json;
 }
 

@@ -1,5 +1,7 @@
 #include "serve/curves/published_arrays.hpp"
 
+#include "serve/api/results.hpp"
+
 #include <cmath>
 #include <numbers>
 
@@ -102,6 +104,8 @@ void resolve(Curve& curve, const PublishedArray& widths) {
 void name_in(Curve& curve, const std::string& key, const PublishedArray& array) {
   curve.origin["recipe"].update(
       {{key + "_run", array.run}, {key + "_version", array.result.version}});
+  for (const StatedUse& use : uses_through(array.run, array.name, array.result))
+    curve.origin["used"].push_back(describe(use));
   if (!array.is_out_of_date) return;
   curve.origin["notes"].push_back(fmt::format("The {} '{}' of run {}, version {}, is out of date.",
                                               key, array.name, array.run, array.result.version));

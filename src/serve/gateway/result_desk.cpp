@@ -29,11 +29,29 @@ void ResultDesk::parse(Errand& errand, const Answer& run) {
     }
   };
   // The giver's commands have another lane, so that no large result holds up a stop.
-  errand.step = env_.offload_in(fmt::format("{}/{}/results", instrument_, errand.giver), read,
-                                [this, &errand, publication, refused] {
-                                  *refused ? errand.respond(**refused)
-                                           : save(errand, std::move(*publication));
-                                });
+  errand.step =
+      env_.offload_in(fmt::format("{}/{}/results", instrument_, errand.giver), read,
+                      [this, &errand, publication, refused] {
+                        *refused ? errand.respond(**refused) : look_at_uses(errand, publication);
+                      });
+}
+
+void ResultDesk::look_at_uses(Errand& errand, const std::shared_ptr<Publication>& publication) {
+  errand.unanswered = publication->uses.size();
+  if (errand.unanswered == 0) return save(errand, std::move(*publication));
+  for (const StatedUse& stated : publication->uses) {
+    const auto take = [this, &errand, publication, stated](const Answer& used) {
+      if (errand.unanswered == 0) return;
+      if (!used.run) {
+        errand.unanswered = 0;
+        return errand.respond(error_response(used.status, used.body.text()));
+      }
+      add_use(stated, used.run->reach, errand.run, publication->change);
+      if (--errand.unanswered == 0) save(errand, std::move(*publication));
+    };
+    errand.asking_more.push_back(
+        ask_({.run = stated.run, .results = ResultsWanted{.only_run = true}}, take));
+  }
 }
 
 void ResultDesk::save(Errand& errand, Publication publication) {

@@ -26,10 +26,14 @@ class ResultDesk {
     Respond respond;
     std::shared_ptr<void> admitted;
     Work asking;
+    /// For the runs that it used.
+    std::vector<Work> asking_more;
+    size_t unanswered = 0;
     Pending step;
   };
 
   void parse(Errand& errand, const Answer& run);
+  void look_at_uses(Errand& errand, const std::shared_ptr<Publication>& publication);
   void save(Errand& errand, Publication publication);
 
   shell::RealEnv& env_;

@@ -1,3 +1,4 @@
+#include "serve/api/results.hpp"
 #include "serve/curves/curve_files.hpp"
 #include "serve/curves/curve_maker.hpp"
 #include "serve/curves/gather.hpp"
@@ -43,8 +44,14 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   const std::optional<Turn> turn =
       take_turn(id, view, view.curve->incident.empty() ? quick : "solid-angles");
   if (!turn) return;
+  std::map<RunId, RunUse> used;
   const auto count_late = [&](const View& of_run) {
-    const RunQuery& runs = of_run.span.kind == Span::Kind::kRun ? run_of(open, of_run) : *open.runs;
+    RunQuery& runs = of_run.span.kind == Span::Kind::kRun ? run_of(open, of_run) : *open.runs;
+    if (of_run.span != view.span) {
+      const RunSummary* const run = runs.summary();
+      used[of_run.span.number] = {.is_partial = run == nullptr || !run->totals_at,
+                                  .late_events = runs.late_events().value_or(0)};
+    }
     return LateNews{runs.late_events(), runs.doubts(), runs.shortfalls()};
   };
   std::optional<Ingredients> all =
@@ -58,12 +65,14 @@ void QueryEngine::answer_with_curve(QuestionId id, Open& open) {
   const auto shared = std::make_shared<Ingredients>(std::move(*all));
   answer_later(
       id, open, shared->version ^ arrays.version(), *turn,
-      [shared, arrays, late_events, acceptances = acceptances_, coarse = view.coarse,
+      [shared, arrays, late_events, used, acceptances = acceptances_, coarse = view.coarse,
        counted = view.download ? turn->held : nullptr, number = follower_.frame_state().number()] {
         finish_gathering(acceptances->instrument(), *shared);
         const auto curve =
             std::make_shared<Curve>(make_curve(acceptances->instrument(), *shared,
                                                std::ref(*acceptances), acceptances->pixel_notes()));
+        Json& uses = curve->origin["used"] = Json::array();
+        for (const auto& [run, use] : used) uses.push_back(describe(StatedUse{run, {}, use}));
         arrays.apply_to(*curve);
         if (late_events) curve->origin["late_events"] = *late_events;
         Answer answer{.body = encode_curve(*curve, coarse, number)};

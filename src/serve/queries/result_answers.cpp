@@ -40,7 +40,7 @@ std::optional<Answer> QueryEngine::answer_with_results(QuestionId id, Open& open
     return Answer{.body = Bytes::copy_of(to_text(json))};
   }
   const Result& result = result_named(run, wanted.name);
-  Json json = describe(result, run.reach, hz);
+  Json json = describe(run.results, wanted.name, run.reach, hz);
   if (!result.at) return Answer{.body = Bytes::copy_of(to_text(json))};
   const std::shared_ptr<const ResultValues> values = shelf_.find(result);
   const std::optional<Turn> turn =
@@ -71,8 +71,9 @@ std::optional<PublishedArray> QueryEngine::array_for(Open& open, const ArrayChoi
   }
   std::shared_ptr<const ResultValues> values = shelf_.find(result);
   if (!values) return std::nullopt;
-  return PublishedArray{choice.name, run->id, result, std::move(values),
-                        !why_out_of_date(result, run->reach, instrument_.pulse_hz).empty()};
+  return PublishedArray{
+      choice.name, run->id, result, std::move(values),
+      !why_out_of_date(run->results, choice.name, run->reach, instrument_.pulse_hz).empty()};
 }
 
 }  // namespace halvard::gateway

@@ -150,7 +150,23 @@ std::optional<RunQuery::Published> RunQuery::published() {
   const auto found = fresh_record("results");
   if (!found) return std::nullopt;
   const auto& [run, record] = *found;
-  return Published{run.plan.id, RunReach(run, runs_.frame_state_.published), record->results};
+  const RunResults* const results = judged(run.plan.id, record->results);
+  if (results == nullptr) return std::nullopt;
+  return Published{run.plan.id, RunReach(run, runs_.frame_state_.published), *results};
+}
+
+const RunResults* RunQuery::judged(RunId run, const RunResults& results) {
+  const auto uses_none = [](const auto& one) { return one.second.used.empty(); };
+  if (std::ranges::all_of(results.by_name, uses_none)) return &results;
+  if (const std::pair wanted(run, results.changes); std::exchange(judging_, wanted) != wanted) {
+    used_runs_.emplace(runs_.catalogue_.index(), results, runs_.on_news_);
+    judging_since_ = runs_.env_.now();
+  }
+  const RunResults* judged = used_runs_->poll(std::bind_front(&Runs::at_hand, &runs_));
+  if (judged == nullptr && runs_.env_.now() - judging_since_ > kFreshnessPatience)
+    judged = &used_runs_->give_up();
+  if (judged != nullptr) judging_ = {};
+  return judged;
 }
 
 std::shared_ptr<const ShownRun> RunQuery::shown_run() {
@@ -245,7 +261,9 @@ RunSummary RunQuery::with_late_tallies(RunSummary run, const catalogue::Record& 
   return run;
 }
 
-Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) const {
+std::optional<Json> RunQuery::describe(const RunSummary& run, const catalogue::Record& record) {
+  const RunResults* const results = judged(run.plan.id, record.results);
+  if (results == nullptr) return std::nullopt;
   const RunSummary shown = with_late_tallies(run, record);
   Json json = gateway::describe(runs_.instrument_, shown, runs_.frame_state_.published);
   json["waiting_for"] = runs_.awaited_by(run);
@@ -258,8 +276,8 @@ Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) 
   if (run.totals_at && !caught_up_ && !question_.stale) reductions = nullptr;
   json["results"] = nullptr;
   if (&record != &kNoRecord && (caught_up_ || question_.stale)) {
-    json["results"] = gateway::describe(
-        record.results, RunReach(shown, runs_.frame_state_.published), runs_.instrument_.pulse_hz);
+    json["results"] = gateway::describe(*results, RunReach(shown, runs_.frame_state_.published),
+                                        runs_.instrument_.pulse_hz);
   }
   for (const auto& [name, text] : record.notes) {
     if (Json note = Json::parse(text, nullptr, false); note.is_object())
@@ -273,7 +291,7 @@ std::optional<Json> RunQuery::describe() {
   const RunSummary* run = runs_.at_hand(*question_.run);
   if (run != nullptr && !run->totals_at) {
     const catalogue::Record* record = record_if_prompt(*question_.run, 0);
-    return record != nullptr ? std::optional(describe(*run, *record)) : std::nullopt;
+    return record != nullptr ? describe(*run, *record) : std::nullopt;
   }
   const catalogue::Search::Found* found = await_freshness() ? search(*question_.run, 0) : nullptr;
   if (found == nullptr) return std::nullopt;
@@ -313,7 +331,9 @@ std::optional<Json> RunQuery::describe_page() {
     if (found != nullptr && found->lost) {
       lost_.push_back(id);
     } else if (run != nullptr && question_.page.filter.passes(*run)) {
-      listed_.push_back(describe(*run, *record));
+      std::optional<Json> described = describe(*run, *record);
+      if (!described) return std::nullopt;
+      listed_.push_back(std::move(*described));
       listed_bytes_ += encode(*run).size() + encode(record->results).size();
     }
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "pipeline/catalogue/used_runs.hpp"
 #include "serve/api/fields.hpp"
 #include "serve/api/question.hpp"
 #include "serve/pictures/run_notes.hpp"
@@ -73,7 +74,9 @@ class RunQuery {
   const catalogue::Search::Found* poll(RunId run, size_t earlier);
   const catalogue::Record* record_if_prompt(RunId run, size_t earlier);
   RunSummary with_late_tallies(RunSummary run, const catalogue::Record& record) const;
-  Json describe(const RunSummary& run, const catalogue::Record& record) const;
+  /// With all that is `overtaken`. Null while it waits, and it lasts until the next call.
+  const RunResults* judged(RunId run, const RunResults& results);
+  std::optional<Json> describe(const RunSummary& run, const catalogue::Record& record);
   std::optional<Json> describe_page();
   bool is_page_full() const;
 
@@ -87,6 +90,10 @@ class RunQuery {
   Pending freshness_deadline_;
   std::optional<catalogue::Search> search_;
   Instant reading_since_;
+  std::optional<catalogue::UsedRuns> used_runs_;
+  /// The run that those are of, and its results' `changes`.
+  std::pair<RunId, uint64_t> judging_;
+  Instant judging_since_;
   /// When it first had to wait for a record that it can do without.
   std::optional<Instant> lacks_record_since_;
   std::optional<uint64_t> late_events_;

@@ -1,8 +1,9 @@
 #include "serve/recount/run_records.hpp"
 
+#include <set>
 #include <system_error>
 
-#include "pipeline/catalogue/index.hpp"
+#include "pipeline/catalogue/used_runs.hpp"
 #include "serve/recount/entries.hpp"
 #include "serve/recount/remote_archives.hpp"
 
@@ -32,6 +33,20 @@ catalogue::Record catalogued(History& history, RunId run) {
     end = next && *next < at ? *next + 1 : Offset{};
   }
   return {};
+}
+
+void judge_by_used_runs(History& history, RunResults& results) {
+  std::set<RunId> runs;
+  for (const auto& [name, result] : results.by_name) {
+    for (const auto& [run, use] : result.used) runs.insert(run);
+  }
+  for (const RunId run : runs) {
+    try {
+      catalogue::note_overtaken(results, run, catalogued(history, run));
+    } catch (const Error&) {
+      catalogue::note_unknown(results, run);
+    }
+  }
 }
 
 }  // namespace halvard::recount

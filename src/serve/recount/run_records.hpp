@@ -15,4 +15,7 @@ std::optional<Offset> marked_totals(const Directories& directories, const std::s
 /// lack an entry on the way there.
 catalogue::Record catalogued(History& history, RunId run);
 
+/// Adds to `results.overtaken` by the records of the runs that they used.
+void judge_by_used_runs(History& history, RunResults& results);
+
 }  // namespace halvard::recount
