@@ -81,6 +81,7 @@ def parse() -> argparse.Namespace:
     add("--source-port", type=int, default=2000, help="for each client; 40 M events/s need 1,020")
     add("--against", action="append", default=[], metavar="PROGRAM", help="run it too, in turn")
     add("--runs", type=int, default=1)
+    add("--outage", type=int, default=0, help="cut the sources off for so many seconds, early on")
     add_load_options(rig, needs_folders=False)
     rig.set_defaults(data=Path("/dev/shm"), seconds=30, linger=0, warm_up=4)
     rig.set_defaults(seed=int(time.time()) % 10**6)

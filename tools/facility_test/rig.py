@@ -1,5 +1,6 @@
 """The facility test on one machine, whose hosts are network namespaces with narrow ports."""
 
+import math
 import shutil
 import statistics
 import subprocess
@@ -9,9 +10,11 @@ from argparse import Namespace
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
+from breakdown import rank
 from faults import FAULT_SECONDS, PAUSE, planned_faults, sleep_until
 from launch import each_run, launch_once, load_words
-from report import PICTURE, WHOLE, Run, gathered_runs
+from machine import SILENCE_AFTER_SECONDS
+from report import LIVE_NS, PICTURE, WHOLE, Run, gathered_runs, read_lines
 from setup import REPOSITORY, Failure, Machines, prepare
 
 sys.path.append(str(REPOSITORY / "tests/e2e/harness"))
@@ -19,6 +22,8 @@ from network import Network
 
 # A port holds what it can send in this time, and drops the rest.
 QUEUE = "50ms"
+# All that follow the viewers', since they share the sources' machines.
+SOURCES_PORTS = "7030-65534"
 HERE = "sh -c 'exec sh -c \"$1\"'"
 
 
@@ -51,15 +56,27 @@ def cut_off(network: Network, hosts: list[str], options: Namespace, begin: int) 
                 sleep_until(moment + FAULT_SECONDS)
 
 
+def cut_sources(network: Network, clients: list[str], seconds: int, begin: int) -> None:
+    """Their programs run on, so they have fresh pulses as well as a backlog when they return."""
+    sleep_until(begin + SILENCE_AFTER_SECONDS)
+    with network.cut([(name, f"all dport {SOURCES_PORTS}") for name in clients]):
+        sleep_until(begin + SILENCE_AFTER_SECONDS + seconds)
+
+
 def play(network: Network, machines: Machines, options: Namespace) -> None:
     cuts: list[Future[None]] = []
-    with ThreadPoolExecutor(1) as cutter:
+    with ThreadPoolExecutor(2) as cutter:
 
         def plan_cuts(begin: int) -> None:
             cuts.append(cutter.submit(cut_off, network, machines.hosts, options, begin))
+            if options.outage:
+                cuts.append(
+                    cutter.submit(cut_sources, network, machines.clients, options.outage, begin)
+                )
 
         launch_once(options, load_words(options), network.inside, plan_cuts)
-    cuts[0].result()
+    for cut in cuts:
+        cut.result()
 
 
 def figures_of(run: Run) -> dict[str, float]:
@@ -74,6 +91,30 @@ def figures_of(run: Run) -> dict[str, float]:
         "% late": 100 * sum(run.late_shares().values()),
         "bytes": run.bytes_an_event(),
         "cores": sum(run.cores_by_role().values()),
+    }
+
+
+def recovery_of(run: Run, outage: int) -> dict[str, float]:
+    """At the first instrument's first viewer. A frame is usable if it has all its events."""
+    ended_ns = (run.about["begin"] + SILENCE_AFTER_SECONDS + outage) * 1e9
+    seen = read_lines(next(next(iter(run.clients.values())).glob("frames*.jsonl")))
+    frames = {each["seq"]: each for each in seen if each.get("close_ns")}
+    usable: dict[int, int] = {}
+    complete: dict[int, int] = {}
+    for seq, at_ns in seen[0]["arrivals"]:
+        frame = frames.get(seq, {})
+        if frame.get("complete"):
+            complete.setdefault(frame["close_ns"], at_ns)
+        if frame.get("complete") or frame.get("whole"):
+            usable.setdefault(frame["close_ns"], at_ns)
+    fresh = {close: at for close, at in usable.items() if close > ended_ns}
+    live_ns = min((at for close, at in fresh.items() if at - close <= LIVE_NS), default=math.inf)
+    corrected_ns = max((at for close, at in complete.items() if at - close > LIVE_NS), default=0)
+    waits = [at - close for close, at in fresh.items() if live_ns <= at and close < corrected_ns]
+    return {
+        "live, s": (live_ns - ended_ns) / 1e9,
+        "caught up, s": (corrected_ns - ended_ns) / 1e9,
+        "p99 between": rank(waits, 0.99) / 1e6 if waits else math.nan,
     }
 
 
@@ -109,7 +150,8 @@ def rig(options: Namespace) -> bool:
                         shutil.copytree(places["results"], options.results, dirs_exist_ok=True)
                 with gathered_runs(folder, [places["results"]], options.halvard) as (run,):
                     print(f"{program}, seed {each.seed}", run.text(), "", sep="\n", flush=True)
-                    figures.setdefault(program, []).append(figures_of(run))
+                    recovery = recovery_of(run, options.outage) if options.outage else {}
+                    figures.setdefault(program, []).append(figures_of(run) | recovery)
                     is_exact = is_exact and not run.problems
     print(summary(figures))
     return is_exact
