@@ -15,6 +15,7 @@
 #include "ops/supervisor/archive_holders.hpp"
 #include "ops/supervisor/ask_each.hpp"
 #include "ops/supervisor/spawn.hpp"
+#include "ops/supervisor/spreading.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
 
 namespace halvard::cluster {
@@ -207,6 +208,10 @@ class RebootCommand {
   std::optional<Instant> failed_;
 };
 
+Insistence insistence_of(const TurnOptions& options) {
+  return {.limit = std::max(options.limit, kHostPatience), .remind = options.say};
+}
+
 void reboot_turn(shell::RealEnv& env, TurnTaker& taker, const TurnOptions& options,
                  const Turn& turn, const std::string& command) {
   const Programs before = ask_programs(env, turn);
@@ -217,7 +222,8 @@ void reboot_turn(shell::RealEnv& env, TurnTaker& taker, const TurnOptions& optio
   order_hosts(env, turn,
               {.kind = SupervisorOrder::Kind::kStandDown,
                .leaving = turn,
-               .limit_ns = options.limit.count()});
+               .limit_ns = options.limit.count()},
+              insistence_of(options));
   taker.await([&]() -> Reason {
     const Programs now = ask_programs(env, turn);
     const auto busy = std::ranges::find_if(now, [&](const auto& one) {
@@ -259,7 +265,7 @@ void upgrade_hosts(shell::RealEnv& env, const Cluster& cluster, const TurnOption
     const Turn turn = taker.await_turn(left, {});
     if (turn.empty()) return;
     options.say(fmt::format("upgrading {}", fmt::join(turn, ", ")));
-    order_hosts(env, turn, {SupervisorOrder::Kind::kUpgrade});
+    order_hosts(env, turn, {SupervisorOrder::Kind::kUpgrade}, insistence_of(options));
     taker.await([&]() -> Reason {
       const Programs now = ask_programs(env, turn);
       if (Reason reason = why_not_restarted(turn, before, now)) return reason;

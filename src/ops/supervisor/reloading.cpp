@@ -6,6 +6,7 @@
 #include "cluster/access/host_record.hpp"
 #include "cluster/healing/turns.hpp"
 #include "cluster/placement/places.hpp"
+#include "ops/supervisor/ask_each.hpp"
 #include "ops/supervisor/host_drain.hpp"
 #include "ops/supervisor/host_level.hpp"
 #include "ops/supervisor/rollout.hpp"
@@ -16,6 +17,11 @@
 namespace halvard::cluster {
 namespace {
 
+/// A host that has just answered may then wait long for its disk. To give up on it would leave the
+/// cluster half reloaded. The links of one that has died close by themselves.
+constexpr Duration kBusyHostLimit = 900s;
+constexpr uint32_t kBusyHostDials = 3;
+
 class Reloader {
  public:
   Reloader(shell::RealEnv& env, const Reload& reload) : env_(env), reload_(reload) {}
@@ -23,10 +29,10 @@ class Reloader {
   void take(const Turn& turn) {
     if (turn.empty()) return;
     // They may have been silent so far.
-    require_level(env_, turn, kHostPatience);
-    order_hosts(env_, turn, {.kind = SupervisorOrder::Kind::kReload, .at = reload_.at});
+    require_level(env_, turn, kBusyHostLimit);
+    order_hosts(env_, turn, {.kind = SupervisorOrder::Kind::kReload, .at = reload_.at}, insistence);
     for (const std::string& host : turn) {
-      reload_.say(await_replacements(env_, host, [&](size_t left) {
+      reload_.say(await_replacements(env_, host, insistence, [&](size_t left) {
         reload_.say(fmt::format("{}: {} processes left to replace\n", host, left));
       }));
     }
@@ -39,7 +45,13 @@ class Reloader {
       reload_.say(host + " is away and replaced. It reads its file when it starts\n");
       return true;
     });
-    const HostRecords records = ask_hosts(now, asked, kHostPatience);
+    HostRecords records;
+    Turn unheard = asked;
+    const Instant end = env_.now() + kHostPatience;
+    for (uint32_t dial = 0; dial < kBusyHostDials && !unheard.empty() && env_.now() < end; ++dial) {
+      records.merge(ask_hosts(now, unheard, end - env_.now()));
+      std::erase_if(unheard, [&](const std::string& host) { return records.contains(host); });
+    }
     Turn answering;
     for (const std::string& host : asked)
       (records.contains(host) ? answering : silent).push_back(host);
@@ -47,6 +59,8 @@ class Reloader {
     reloaded.insert(reloaded.end(), answering.begin(), answering.end());
   }
 
+  const Insistence insistence{kBusyHostLimit, kBusyHostDials,
+                              [this](const std::string& line) { reload_.say(line + "\n"); }};
   std::vector<std::string> reloaded;
   std::vector<std::string> silent;
 
@@ -93,6 +107,8 @@ void reload_hosts(shell::RealEnv& env, const std::function<Cluster()>& load, con
   Reloader reloader(env, reload);
   // Its own host goes first, whose file then says which others there are now.
   if (!cluster.host.empty()) {
+    if (!require_level(env, {cluster.host}, kHostPatience))
+      throw Error("{}: it does not answer", supervisor_address(cluster.host));
     reloader.take({cluster.host});
     if (!reload.all) return;
     reloader.reloaded.push_back(cluster.host);
@@ -114,7 +130,8 @@ void reload_hosts(shell::RealEnv& env, const std::function<Cluster()>& load, con
     if (record.guessed) reloader.take({host});
   }
   const auto [moved, differing] = spread_places(load(), reloader.reloaded);
-  for (const std::string& host : moved) await_replacements(env, host, [](size_t) {});
+  for (const std::string& host : moved)
+    await_replacements(env, host, reloader.insistence, [](size_t) {});
   if (!reloader.silent.empty()) {
     throw Error(
         "these hosts do not answer, and were not reloaded: {}. Each reads its file when it starts",

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "cluster/state/survey.hpp"
 #include "model/instrument/names.hpp"
+#include "ops/supervisor/ask_each.hpp"
 #include "ops/supervisor/edit_sender.hpp"
 #include "ops/supervisor/host_drain.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
@@ -97,12 +98,14 @@ void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instr
 }
 
 std::string await_replacements(shell::RealEnv& env, const std::string& host,
+                               const Insistence& insistence,
                                const std::function<void(size_t left)>& progress) {
-  const Address up = supervisor_address(host);
   std::string described;
   for (std::optional<size_t> said; said != 0;) {
     if (said) env.run_for(kPollPause);
-    Report report = ask<Report>(env, up, ReportRequest{});
+    auto reports = ask_each<Report>(env, {host}, ReportRequest{}, insistence);
+    if (reports.empty()) throw Error("{}: it does not answer", supervisor_address(host));
+    Report& report = reports.at(host);
     if (!report.problems.empty()) throw Error("{}: {}", host, fmt::join(report.problems, " "));
     const auto left = static_cast<size_t>(report.metrics["replacements_left"]);
     if (std::exchange(said, left) != left) progress(left);

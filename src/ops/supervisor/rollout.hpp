@@ -11,6 +11,8 @@
 
 namespace halvard::cluster {
 
+struct Insistence;
+
 struct Redeployment {
   std::string instrument;
   /// If empty, the workers start from the same path as before.
@@ -31,6 +33,7 @@ void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instr
 /// Waits for the replacements of a host that has been reloaded. Returns a line for each edited
 /// description that it has put in force.
 std::string await_replacements(shell::RealEnv& env, const std::string& host,
+                               const Insistence& insistence,
                                const std::function<void(size_t left)>& progress);
 
 }  // namespace halvard::cluster

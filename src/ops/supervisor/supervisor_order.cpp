@@ -37,8 +37,8 @@ Message exchange(shell::RealEnv& env, const Address& to, Packet request) {
 }
 
 void order_hosts(shell::RealEnv& env, const std::vector<std::string>& hosts,
-                 const SupervisorOrder& order) {
-  const auto replies = ask_each<SupervisorReply>(env, hosts, order, kAnswerLimit);
+                 const SupervisorOrder& order, const Insistence& insistence) {
+  const auto replies = ask_each<SupervisorReply>(env, hosts, order, insistence);
   for (const std::string& host : hosts) {
     const std::string error =
         replies.contains(host) ? replies.at(host).error : "it does not answer";

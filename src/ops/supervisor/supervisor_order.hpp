@@ -9,6 +9,8 @@
 
 namespace halvard::cluster {
 
+struct Insistence;
+
 /// An operator's order to a supervisor. Only members of the cluster can send one.
 struct SupervisorOrder {
   static constexpr MessageType kType = 0x0601;
@@ -74,9 +76,10 @@ Reply ask(shell::RealEnv& env, const Address& to, const Request& request) {
 
 /// Runs `env` until the order is answered. Throws `Error` unless it was accepted.
 void give_order(shell::RealEnv& env, const Address& to, const SupervisorOrder& order);
-/// The same for the `halvard up` of each host, all at once.
+/// The same for the `halvard up` of each host, all at once. A host answers only once its disk has
+/// the outcome, and obeys however late that is. So the limit should be long.
 void order_hosts(shell::RealEnv& env, const std::vector<std::string>& hosts,
-                 const SupervisorOrder& order);
+                 const SupervisorOrder& order, const Insistence& insistence);
 
 }  // namespace halvard::cluster
 
