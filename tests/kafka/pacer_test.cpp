@@ -42,6 +42,19 @@ TEST_F(Pacing, WaitsForTheSlowestPartitionAndTheStatedDisorder) {
   EXPECT_EQ(pacer->next_to_read(now, true), std::nullopt) << "it holds nothing back";
 }
 
+TEST_F(Pacing, BeyondAStopNothingIsNumberedNorReadIntoACrowdedMemory) {
+  pulses(kEventsA, 0, 50);
+  pulses(kEventsB, 0, 20);
+  pacer->set_ends({1, 1, 0, 0});
+  pacer->stop_at(kStartNs + (30 * kPeriodNs) - 1);
+  EXPECT_EQ(pacer->next_to_read(now, true), kEventsB) << "earlier runs may wait for it";
+  pulses(kEventsB, 21, 40);
+  EXPECT_EQ(shown(), 30);
+  EXPECT_EQ(pacer->next_to_read(now, false), kEventsB);
+  EXPECT_EQ(pacer->next_to_read(now, true), std::nullopt);
+  EXPECT_LT(pacer->reckon(now, now_ns, true).unread_from_ns, kStartNs + (30 * kPeriodNs));
+}
+
 TEST_F(Pacing, OneMessageFarAheadMovesNothing) {
   for (const size_t lane : {kEventsA, kEventsB}) {
     pulses(lane, 0, 20);

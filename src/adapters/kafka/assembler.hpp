@@ -51,6 +51,7 @@ class Assembler {
   /// Only between steps.
   Checkpoint checkpoint();
   const Progress& progress() const { return progress_; }
+  const Runs& runs() const { return runs_; }
   size_t held_bytes() const;
   /// The time up to which a step must go, to be done with this partition's messages so far. Times
   /// after `limit_ns` are not considered.

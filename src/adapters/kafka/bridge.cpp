@@ -10,6 +10,8 @@
 #include "adapters/kafka/pacer.hpp"
 #include "adapters/kafka/repetition.hpp"
 #include "adapters/kafka/reports.hpp"
+#include "adapters/kafka/room_watch.hpp"
+#include "adapters/kafka/start_gate.hpp"
 #include "adapters/kafka/survey.hpp"
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
@@ -57,9 +59,11 @@ struct Handover {
 class Bridge {
  public:
   Bridge(const Played& played, const Config& config, BridgeSources& bridge_sources,
-         const Handover& handover, const std::atomic<bool>& stop, std::atomic<bool>& give_up)
+         const std::optional<RoomWatch>& room, const Handover& handover,
+         const std::atomic<bool>& stop, std::atomic<bool>& give_up)
       : makeup_(played.described.makeup),
         config_(config),
+        room_(room),
         stop_(stop),
         give_up_(give_up),
         skip_lost_(handover.skip_lost),
@@ -229,6 +233,7 @@ class Bridge {
     cursor_.checkpoint = assembler_.checkpoint();
     const std::vector<int64_t> before = pacer_.positions();
     const bool more = read();
+    ration_starts(began, now_ns);
     Step step = pacer_.step(began, now_ns);
     step.read_by_ns = system_ns();
     assembler_.complete(step);
@@ -247,6 +252,16 @@ class Bridge {
       throw Error("open pulses hold over {} GiB: lower disorder_ms", kMaxHeldBytes >> 30U);
     }
     return more;
+  }
+
+  void ration_starts(Instant began, int64_t now_ns) {
+    pacer_.stop_at(kNeverNs);
+    const int64_t due_ns =
+        std::max(pacer_.step(began, now_ns).horizon_ns, assembler_.progress().closed_ns);
+    std::vector<Incident> incidents;
+    pacer_.stop_at(
+        start_gate_.limit_ns(assembler_.runs(), due_ns, room_ ? room_->no_start() : "", incidents));
+    reports_.tell(incidents, partitions_);
   }
 
   /// The times are from before the brokers were last asked for their ends.
@@ -381,6 +396,7 @@ class Bridge {
 
   const uint32_t makeup_;
   const Config& config_;
+  const std::optional<RoomWatch>& room_;
   const std::atomic<bool>& stop_;
   std::atomic<bool>& give_up_;
   const bool skip_lost_;
@@ -398,6 +414,7 @@ class Bridge {
   Instant stepped_at_;
   Assembler assembler_;
   Pacer pacer_;
+  StartGate start_gate_;
   std::vector<Partition> partitions_;
   std::map<size_t, Consumer::Message> overshoots_;
   /// What timing has last told as `Yield::passed_ns`.
@@ -411,12 +428,14 @@ class Bridge {
 
 void run_bridge(const cluster::Cluster& cluster, const Played& played, const Config& config,
                 bool skip_lost, const std::atomic<bool>& stop, std::atomic<bool>& give_up) try {
+  std::optional<RoomWatch> room;
+  if (config.uses(&TopicUse::runs)) room.emplace(cluster, played.now.name);
   for (Handover handover{skip_lost}; !stop;) {
     BridgeSources bridge_sources(cluster, played.now, config, stop);
     handover.closed_sources = bridge_sources.closed_sources();
     try {
       while (!stop) {
-        Bridge bridge(played, config, bridge_sources, handover, stop, give_up);
+        Bridge bridge(played, config, bridge_sources, room, handover, stop, give_up);
         if (bridge.recover()) handover = bridge.follow();
       }
     } catch (const Error&) {

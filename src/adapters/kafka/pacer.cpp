@@ -89,6 +89,7 @@ std::optional<size_t> Pacer::next_to_read(Instant now, bool is_crowded) const {
   for (size_t partition = 0; partition < lanes_.size(); ++partition) {
     const Lane& lane = lanes_[partition];
     if (!lane.is_unread() || (found && lane.read_ns() >= lanes_[*found].read_ns())) continue;
+    if (is_crowded && limit_of(lane, now) >= stop_ns_) continue;
     if (!is_crowded || (waits_for_timing_ ? lane.use.timing : limit_of(lane, now) == least_ns))
       found = partition;
   }
@@ -116,7 +117,7 @@ int64_t Pacer::newest_ns() const {
 }
 
 Step Pacer::step(Instant now, int64_t now_ns) const {
-  Step step{positions(), now_ns, std::min(allowed_ns_.value_or(0), limit_ns(now))};
+  Step step{positions(), now_ns, std::min({allowed_ns_.value_or(0), limit_ns(now), stop_ns_})};
   if (!allowed_ns_) step.complete_ns = {0, 0};
   return step;
 }
@@ -126,7 +127,8 @@ Reckoning Pacer::reckon(Instant now, int64_t now_ns, bool is_crowded) const {
   return {.now_ns = now_ns,
           .horizon_ns = is_quiet ? std::min(newest_ns(), limit_ns(now)) : 0,
           .credible_ns = std::max(now_ns + lead_ns_, newest_ns()) + disorder_ns_,
-          .is_caught_up = is_quiet && !next_to_read(now, is_crowded)};
+          .is_caught_up = is_quiet && !next_to_read(now, is_crowded),
+          .unread_from_ns = is_crowded ? stop_ns_ : kNeverNs};
 }
 
 /// Only once every producer is given up does the clock take the messages' place, so that runs can

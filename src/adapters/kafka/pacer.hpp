@@ -18,6 +18,8 @@ class Pacer {
         Instant now, Instant quiet_from);
 
   void hold(Instant quiet_from) { quiet_from_ = quiet_from; }
+  /// Nothing after this time is numbered, and while memory is crowded it is not read either.
+  void stop_at(int64_t time_ns) { stop_ns_ = time_ns; }
   /// Where the brokers say that each partition ends.
   void set_ends(const std::vector<int64_t>& ends);
   /// The partition has been read up to `next`.
@@ -83,6 +85,7 @@ class Pacer {
   std::vector<Lane> lanes_;
   /// Nothing until the producers have been reviewed.
   std::optional<int64_t> allowed_ns_;
+  int64_t stop_ns_ = kNeverNs;
   bool waits_for_timing_ = false;
 };
 

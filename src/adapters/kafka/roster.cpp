@@ -414,6 +414,8 @@ void Roster::note_progress(const Outlook& outlook, const Reckoning& reckoning) {
     producer.is_given_up = producer.is_retired = producer.is_noticed = false;
   }
   producer.reached_ns = std::max(producer.reached_ns, reached_ns);
+  if (!producer.is_given_up && producer.reached_ns >= reckoning.unread_from_ns)
+    producer.moved_at_ns = reckoning.now_ns;
   if (!is_date(producer.moved_horizon_ns))
     producer.moved_horizon_ns = std::max(producer.reached_ns, reckoning.horizon_ns);
 }

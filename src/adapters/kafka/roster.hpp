@@ -36,6 +36,8 @@ struct Reckoning {
   bool is_full = false;
   /// The sources whose silent producers an operator has given up.
   std::vector<std::string> closed_sources;
+  /// A producer that has come so far may only seem silent, since the bridge reads no further.
+  int64_t unread_from_ns = kNeverNs;
 };
 
 struct Review {

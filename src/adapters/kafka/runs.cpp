@@ -151,6 +151,11 @@ int64_t Runs::next_ns() const {
        masks_.empty() ? kNeverNs : masks_.begin()->first.first + progress_.run_clock_lead_ns});
 }
 
+std::optional<std::pair<int64_t, Origin>> Runs::start_after(size_t earlier) const {
+  if (starts_.size() <= earlier) return std::nullopt;
+  return std::next(starts_.begin(), static_cast<ptrdiff_t>(earlier))->first;
+}
+
 void Runs::pass(Yield& yield) {
   const int64_t time_ns = next_ns();
   std::optional<Job>& open = progress_.run;

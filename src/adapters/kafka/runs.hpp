@@ -31,7 +31,9 @@ class Runs {
   void match_stops();
   /// The time of the next order, or `kNeverNs`.
   int64_t next_ns() const;
-  /// Gives that order at the next pulse.
+  /// The time and the message of the start that has so many before it, if there is one.
+  std::optional<std::pair<int64_t, Origin>> start_after(size_t earlier) const;
+  /// Gives the next order at the next pulse.
   void pass(Yield& yield);
   /// Forgets the stops for which no start has come by this time.
   void expire_stops(int64_t horizon_ns, Yield& yield);

@@ -218,11 +218,11 @@ void LiveState::watch_bins() {
 std::string LiveState::signature() const {
   const Ordered& ordered = orders().ordered;
   const RunPlan plan = status_.run ? status_.run->plan : RunPlan();
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
                      ordered.mask_version, ordered.planned.size(), era_of(orders().at), informed_,
                      bins_behind(), feed_.live(), is_live(), status_.settings->version,
                      status_.last_run, plan.id, plan.held, plan.end.value_or(Pulse()),
-                     plan.end && *plan.end <= status_.published, plan.stopped_by,
+                     plan.end && *plan.end <= status_.published, plan.stopped_by, status_.no_start,
                      fmt::join(problems(), " "));
 }
 
@@ -312,20 +312,22 @@ Json LiveState::state() {
   if (informed_)
     next_window = {{"era", era_of(status_.published)}, {"first_pulse", id_of(status_.published)}};
   // The viewer client reads the first two keys by their order.
-  return {{"type", "state"},
-          {"behind", bins_behind()},
-          {"live", is_live()},
-          {"problems", std::move(causes)},
-          {"run", describe_run()},
-          {"last_run", run_or_null(status_.last_run)},
-          {"histograms", std::move(histograms)},
-          {"mask", describe(settings.mask)},
-          {"veto_mask", settings.veto_mask},
-          {"mask_version", orders().ordered.mask_version},
-          {"description_version", settings.revision.version},
-          {"pending", std::move(pending)},
-          {"era", era_of(orders().at)},
-          {"next_window", std::move(next_window)}};
+  Json state{{"type", "state"},
+             {"behind", bins_behind()},
+             {"live", is_live()},
+             {"problems", std::move(causes)},
+             {"run", describe_run()},
+             {"last_run", run_or_null(status_.last_run)},
+             {"histograms", std::move(histograms)},
+             {"mask", describe(settings.mask)},
+             {"veto_mask", settings.veto_mask},
+             {"mask_version", orders().ordered.mask_version},
+             {"description_version", settings.revision.version},
+             {"pending", std::move(pending)},
+             {"era", era_of(orders().at)},
+             {"next_window", std::move(next_window)}};
+  if (!status_.no_start.empty()) state["no_start"] = status_.no_start;
+  return state;
 }
 
 Json LiveState::overview() {

@@ -103,7 +103,10 @@ std::string Runs::explain_crowding() const {
         "{}",
         id, fmt::join(names, " and "), RunTotals::kMaxPackedBytes >> 20, advice);
   }
-  return {};
+  return fmt::format(
+      "{} runs have yet to be audited and catalogued, and their totals have reached the limit of "
+      "{} MiB. If that does not pass by itself, see `halvard status`",
+      frame_state_.runs.size(), RunTotals::kMaxPackedBytes >> 20);
 }
 
 bool Runs::has_begun(const RunSummary& run) const {

@@ -25,8 +25,7 @@ class Runs {
   const RunSummary* current() const;
   /// The sources without which a run that has been stopped cannot finish yet.
   std::vector<std::string> awaited_by(const RunSummary& run) const;
-  /// The refusal of a start, for when the runs that wait hold all that they may. It is empty if
-  /// none waits for a source.
+  /// The refusal of a start, for when the runs that wait hold all that they may.
   std::string explain_crowding() const;
   /// The newest run that has begun or begins at the next pulse, or `kNoRun`.
   RunId newest() const;
