@@ -32,6 +32,9 @@ constexpr Duration kElectionWait = 3s;
 constexpr Duration kProbeLimit = 400ms;
 constexpr Duration kChangeLimit = 3s;
 constexpr Duration kRetryPause = 50ms;
+/// Roots and ingests may move together with a member. Their successors get this long to take over
+/// before its predecessor is removed, since etcd may answer nothing for seconds after that.
+constexpr Duration kTakeoversFirst = 2s;
 
 bool has_etcd_data(const fs::path& directory) {
   std::error_code unreadable;
@@ -266,6 +269,11 @@ class Member {
       env_.run_for(kProbeLimit);
       return false;
     }
+    const auto is_elsewhere = [&](const json& one) { return one.at("peerURLs").at(0) != own_url; };
+    if (std::ranges::any_of(namesakes, is_elsewhere) && !std::exchange(has_given_way_, true)) {
+      env_.run_for(kTakeoversFirst);
+      return false;
+    }
     for (const json& entry : namesakes) {
       if (!call(other, "cluster/member/remove", {{"ID", entry.at("ID")}})) return false;
     }
@@ -374,6 +382,7 @@ class Member {
   /// As `--initial-cluster` wants them, once it has been added to a working etcd.
   std::vector<std::string> joined_peers_;
   bool last_call_was_sent_ = false;
+  bool has_given_way_ = false;
 };
 
 }  // namespace

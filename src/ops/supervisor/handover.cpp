@@ -1,14 +1,12 @@
 #include "ops/supervisor/handover.hpp"
 
-#include <nlohmann/json.hpp>
-
 #include <algorithm>
 #include <array>
 #include <csignal>
 
 #include "cluster/access/presence.hpp"
+#include "ops/supervisor/etcd_lead.hpp"
 #include "ops/supervisor/spawn.hpp"
-#include "platform/etcd_client.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -19,41 +17,21 @@ constexpr std::array<std::string_view, kRoles.size()> kStages{
 /// Over two windows, so that no window pays for two stages.
 constexpr Duration kStagePause = 250ms;
 constexpr Duration kEndingPoll = 20ms;
-constexpr Duration kLeadLimit = 2s;
 
 }  // namespace
 
 Handover::Handover(shell::RealEnv& env, const Cluster& cluster, std::vector<std::string> leaving)
     : env_(env), cluster_(cluster), leaving_(std::move(leaving)) {
-  pass_lead_of_etcd();
-}
-
-void Handover::call_etcd(const Process& member, std::string_view path,
-                         const nlohmann::json& request,
-                         std::function<void(const nlohmann::json& reply)> then) {
-  auto guarded = Pending::guard(std::move(then));
-  step_ = std::move(guarded.first);
-  env_.etcd().call(member.index, path, request, kLeadLimit,
-                   [then = guarded.second](const nlohmann::json* reply, const auto&... /*why*/) {
-                     then(reply != nullptr ? *reply : nlohmann::json::object());
-                   });
-}
-
-// An election would hold up every takeover and change of quorum for half a second.
-void Handover::pass_lead_of_etcd() {
   const std::vector<Process> members = cluster_.facility.processes("etcd");
   const auto own = std::ranges::find(members, cluster_.host, &Process::host);
   const auto heir = std::ranges::find_if(members, [this](const Process& member) {
     return std::ranges::count(leaving_, member.host) == 0;
   });
-  if (own == members.end() || heir == members.end()) return end_stage(0);
-  call_etcd(*heir, "maintenance/status", nlohmann::json::object(),
-            [this, own = *own](const nlohmann::json& status) {
-              const std::string id = status.value("/header/member_id"_json_pointer, "0");
-              // A member that does not lead refuses.
-              call_etcd(own, "maintenance/transfer-leadership", {{"targetID", id}},
-                        [this](const nlohmann::json& /*reply*/) { end_stage(0); });
-            });
+  if (own == members.end() || heir == members.end()) {
+    end_stage(0);
+    return;
+  }
+  passing_lead_ = pass_lead_of_etcd(env_, own->index, heir->index, [this] { end_stage(0); });
 }
 
 std::vector<int> Handover::pids_of(size_t stage) const {

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-
-#include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -22,9 +20,6 @@ class Handover {
   bool done() const { return done_; }
 
  private:
-  void pass_lead_of_etcd();
-  void call_etcd(const Process& member, std::string_view path, const nlohmann::json& request,
-                 std::function<void(const nlohmann::json& reply)> then);
   void end_stage(size_t stage);
   void await_stage(size_t stage, Instant began);
   std::vector<int> pids_of(size_t stage) const;
@@ -33,6 +28,7 @@ class Handover {
   const Cluster& cluster_;
   std::vector<std::string> leaving_;
   bool done_ = false;
+  std::shared_ptr<void> passing_lead_;
   Pending step_;
 };
 

@@ -8,6 +8,7 @@
 #include "cluster/placement/placement.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/survey.hpp"
+#include "ops/supervisor/etcd_lead.hpp"
 #include "ops/supervisor/spreading.hpp"
 #include "storage/log/chain.hpp"
 
@@ -95,10 +96,34 @@ void order_places(shell::RealEnv& env, const Cluster& cluster, const SupervisorO
   spread_places(cluster, present);
 }
 
+/// Roots and ingests may move with a member, and their successors need etcd just then.
+void take_lead_from_movers(const Cluster& now, const SupervisorOrder& order) {
+  const std::vector<std::string>& hosts = now.facility.hosts.at("etcd");
+  std::optional<Places> parted;
+  if (order.kind == SupervisorOrder::Kind::kPartEtcd) parted = with_etcd_parted(now.facility);
+  std::vector<size_t> movers;
+  std::optional<size_t> heir;
+  for (size_t member = 0; member < hosts.size(); ++member) {
+    if (parted ? parted->at("etcd").at(member) != hosts[member] : hosts[member] == order.host) {
+      movers.push_back(member);
+    } else {
+      heir = member;
+    }
+  }
+  if (!heir) return;
+  shell::RealEnv env("drain", now.network());
+  for (const size_t member : movers) {
+    bool done = false;
+    const auto passing = pass_lead_of_etcd(env, member, *heir, [&done] { done = true; });
+    env.run_until([&done] { return done; });
+  }
+}
+
 /// Gives an order that moves a member of etcd, once the others work and none has moved since.
 void order_etcd_move(shell::RealEnv& env, const Cluster& cluster, SupervisorOrder order) {
   for (const Instant started = env.now();; env.run_for(kDrainPause)) {
     order.etcd_hosts = await_etcd(env, cluster, order.host);
+    take_lead_from_movers(load_cluster(cluster.file), order);
     try {
       return order_places(env, cluster, order);
     } catch (const Error& error) {

@@ -1,0 +1,1 @@
+# Moving a member of etcd
