@@ -210,6 +210,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Upgrading with the beam on](rolling-upgrades.md)
 - [Each host reports for its processes](hosts-report.md)
 - [Moving a member of etcd](moving-etcd.md)
+- [What does not scale yet](not-yet-at-scale.md)
 - [Many hosts in each turn](many-hosts-a-turn.md)
 - [Adding an instrument](adding-an-instrument.md)
 - [Replacing a lost rack](lost-rack.md)

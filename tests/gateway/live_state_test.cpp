@@ -194,6 +194,26 @@ TEST_F(LiveStateTest, NoRunMayStartWhileThoseThatWaitHoldAllThatTheyMay) {
   EXPECT_THAT(gateway.no_start, testing::HasSubstr("the runs from 1 on still wait for beam, and"));
 }
 
+TEST_F(LiveStateTest, NorWhileThoseThatHaveYetToBeAuditedDo) {
+  const SimulatedGateway& gateway = start_gateway();
+  constexpr size_t kMostRuns = RunTotals::kMaxPackedBytes / RunTotals::kLeastRunBytes;
+  for (; seq_ < kMostRuns + RunTotals::kMaxUnpacked; ++seq_) {
+    Commit commit = frame_commit(seq_ + 1, seq_, true);
+    Window& window = commit.frame.value().window;
+    window.run = ++run_;
+    window.run_begin = window.begin;
+    commit.runs = {{.id = run_, .begin = window.begin, .end = window.end}};
+    if (seq_ == 0) commit.settings = toy().settings;
+    writer_->append({.reach = window.end,
+                     .wakes = true,
+                     .head = encode(commit),
+                     .body = encode(CommitBody{{counts_of(1, kToyPixels, {{0, 1}})}})});
+    world_.run_for(1ms);
+  }
+  world_.run_for(2s);
+  EXPECT_THAT(gateway.no_start, testing::HasSubstr("4100 runs have yet to be audited"));
+}
+
 TEST_F(LiveStateTest, AViewerStuckForLongerThanMemoryReachesMissesNoFrame) {
   SimulatedGateway& gateway = start_gateway();
   Screen slow(gateway, 0, kSinceEver);

@@ -130,9 +130,10 @@ bool Runs::knows_all_cancelled() const {
 RunId Runs::newest() const {
   RunId newest = catalogue_.index().last().newest_begun();
   for (const auto* runs : {&frame_state_.runs, &just_retired_}) {
-    for (const auto& [id, run] : *runs) {
-      if (has_begun(run)) newest = std::max(newest, id);
-    }
+    // Thousands may wait, and this is asked at every frame.
+    const auto last = std::ranges::find_if(
+        runs->rbegin(), runs->rend(), [this](const auto& one) { return has_begun(one.second); });
+    if (last != runs->rend()) newest = std::max(newest, last->first);
   }
   return newest;
 }
