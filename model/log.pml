@@ -24,6 +24,8 @@
 byte boot[NODES], disk[NODES], unsynced[NODES], acknowledged[NODES];
 bool fenced[NODES];
 byte reboots;
+/* The least `from` that a writer can give this boot: its earlier ones were sent nothing from there. */
+byte succeeds_from[NODES];
 #define WEAK 0 /* The model is symmetric, so any one node will do. */
 
 /* etcd. Quorums are numbered up to `moves`, and each is a boot for every node. Those before `oldest`
@@ -39,7 +41,7 @@ byte committed;
 
 /* The new writer: each node's latest answer, and how far the segment is safe. */
 byte answer_boot[NODES] = NONE;
-byte answer_held[NODES], answer_acknowledged[NODES];
+byte answer_held[NODES], answer_acknowledged[NODES], answer_succeeds_from[NODES];
 byte end;
 
 #define AT(q, n) ((q) * NODES + n)
@@ -61,7 +63,13 @@ byte end;
 #ifdef BUG_TRUSTED_EMPTY_DISK
 #define ABSENT(n, q) LACKS(n, q)
 #else
-#define ABSENT(n, q) (LACKS(n, q) && answer_boot[n] == quorum[AT(q, n)])
+#define ABSENT(n, q) \
+  (LACKS(n, q) && (answer_boot[n] == quorum[AT(q, n)] || end >= answer_succeeds_from[n]))
+#endif
+#ifdef BUG_SUCCESSION_FROM_COMMIT_POINT
+#define NEVER_SENT committed
+#else
+#define NEVER_SENT sent[in_use]
 #endif
 /* An operator may give up the weak node at any time. */
 #define LACKS_OR_GIVEN_UP(n, q) (LACKS(n, q) || (n == WEAK && IN(n, q) && !PRESENT(n, end)))
@@ -124,10 +132,12 @@ byte end;
   ENTRY_STEPS(n, 0) \
   ENTRY_STEPS(n, 1) \
   :: d_step { reboots < REBOOTS -> \
-              reboots++; boot[n]++; fenced[n] = false; acknowledged[n] = 0; unsynced[n] = 0 } \
+              reboots++; boot[n]++; fenced[n] = false; acknowledged[n] = 0; unsynced[n] = 0; \
+              succeeds_from[n] = NEVER_SENT } \
   :: d_step { claimed && !sealed -> \
               fenced[n] = true; answer_boot[n] = boot[n]; answer_held[n] = disk[n]; \
-              answer_acknowledged[n] = acknowledged[n] & ~disk[n] }
+              answer_acknowledged[n] = acknowledged[n] & ~disk[n]; \
+              answer_succeeds_from[n] = succeeds_from[n] }
 
 /* The first swap of a move lists the nodes' present boots, but for `left_out`, as a new quorum. */
 #define LIST_STEP(left_out) \
@@ -158,7 +168,8 @@ end_anywhere:
   :: d_step { claimed && !sealed && NEVER_COMMITTED ->
               sealed = true;
               for (i : 0 .. NODES - 1) {
-                answer_boot[i] = NONE; answer_held[i] = 0; answer_acknowledged[i] = 0
+                answer_boot[i] = NONE; answer_held[i] = 0; answer_acknowledged[i] = 0;
+                answer_succeeds_from[i] = 0
               };
               i = 0 }
 

@@ -1,4 +1,4 @@
-# A quorum went on naming a log node's earlier boot (partly open)
+# A quorum went on naming a log node's earlier boot
 
 **Found by** One failure of `test_a_log_node_returns_with_a_damaged_disk[wipe]`, on a machine with a load of 210.
 
@@ -15,16 +15,24 @@ the earlier boot and log-1 had committed one more entry, so it was right to wait
 **A second bug, found on the way** A node called itself rejoined as soon as *any* quorum named its present boot, which is after the first swap. So the status could be clean while a second loss
 would still stop the stream. If the writer died between its swaps and none followed, the earlier boot stayed for good.
 
-**Fix** Of the second bug only. A node has yet to rejoin while any quorum names another of its boots. Until then it reports a problem, and takes the stream over if its writer is silent.
+**Fix of the second** A node has yet to rejoin while any quorum names another of its boots. Until then it reports a problem, and takes the stream over if its writer is silent.
 
-**What stays** If a writer dies before both swaps are done, and a second node is away, the stream waits for that node. The status warns of it beforehand, but the process test strikes without looking at
-the status, so it can fail again when etcd stalls. So can the other tests that call `lean_on` after a restart.
+**Fix of the first** When a writer reaches a restarted node, it tells it which boot it last used there, and from which entry on it has sent that boot nothing. It never sends that boot more.
+The new boot keeps this `Succession` in memory and gives it with its holdings. From that entry on, recovery takes the new boot's *absent* for the earlier one's. This needs no etcd.
+It needs no level either: it is never stored, and a program that ignores it only waits as before.
 
-| idea | why not |
+| idea | why, or why not |
 | --- | --- |
-| The writer tells the other members from which entry on it sent the earlier boot nothing. Recovery then counts that boot as *absent* from there. | This needs no etcd, and would have ended this stall. It changes the rule that keeps saved entries, so it needs a new field, a level and a search of `model/log.pml`. Not built. |
+| The writer tells the *other* members, and recovery counts the earlier boot as absent on their word. | This was the plan. But a takeover could then end on one fenced node. If etcd has forgotten a later quorum too, that node may be the one that never heard of it. Today any two nodes that rule a quorum out include one that has. The model has no such fault, so this is by reasoning only. |
+| The writer tells the new boot. | Chosen. Two boots that have forgotten nothing since the writer last used that node must still answer, and both are fenced. A second restart loses the word, which costs only the wait. |
 | Call the node `starting` until it has rejoined. | That hides the wait and does not end it. Without etcd, a node that serves readers would be called `starting` for good. |
-| Trust the new boot's word. | That is the planted bug `kTrustedEmptyDisk`, which loses saved entries. |
+| Trust the new boot's word for every entry. | That is the planted bug `kTrustedEmptyDisk`, which loses saved entries. |
 
-**Test** `RestartTest.ANodeHasNotRejoinedWhileItsEarlierBootIsListedToo` holds the fix. `RestartTest.OpenBugAStreamOpensThoughItsWriterCouldNotDropAnEarlierBoot` repeats the stall, with the same
-message, and is expected to fail.
+**Checks** `model/log.pml` lets every new boot answer from the earliest entry that a writer could name. It is safe in 43 M states with two restarts and two moves, and in 10 M with two entries.
+Naming the commit point instead loses an entry (`BUG_SUCCESSION_FROM_COMMIT_POINT`). The log's simulation passed 3,000 seeds of each of its four kinds.
+A first such run had passed on an object file from before the edit, which only the scripted test gave away.
+
+**What stays** If the writer dies before it has reached the new boot, nobody knows what the earlier one was sent. With a second node away, the stream must wait for that node.
+
+**Tests** In `RestartTest`: `ANodeHasNotRejoinedWhileItsEarlierBootIsListedToo`, `AStreamOpensThoughItsWriterCouldNotDropAnEarlierBoot` and `ANewBootDoesNotAnswerForWhatItsEarlierBootWasSent`.
+`OpenBugAStreamOpensThoughItsWriterNeverReachedANewBoot` holds what stays.

@@ -80,7 +80,7 @@ It ran 16 at once, beside the unit tests, the page's and compilers, at a load of
 | test | what showed | cause |
 | --- | --- | --- |
 | `test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends` | The status was clean while archived entries had one copy. | [A bug](clean-status-while-a-new-keeper-catches-up.md), fixed. |
-| `test_a_log_node_returns_with_a_damaged_disk[wipe]` | No frames for 90 s. | [Two bugs](earlier-boot-stays-in-a-quorum.md), of which one is open. |
+| `test_a_log_node_returns_with_a_damaged_disk[wipe]` | No frames for 90 s. | [Two bugs](earlier-boot-stays-in-a-quorum.md), both fixed as far as the writer can know. |
 | Three of `test_rolling_upgrade.py` | The command had not ended after 180 s. | Starved, most likely: the log nodes waited 140 to 158 s for a core, and ran for 10. |
 | `test_runs_follow_each_other_at_any_pulse`, `test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go` | Frames took over 0.32 s, and a deletion over 90 s. | Not proven. Their own cores were over 40% stolen. |
 | `test_runs_that_were_handed_on_are_recounted_after_a_host_is_lost_and_can_be_deleted`, `test_a_removed_instruments_data_leaves_a_drained_host_and_fills_an_empty_one` | The status lacked some processes' metrics. | They had not answered in time, and these tests take every process to have. |

@@ -77,7 +77,7 @@ TEST_F(RestartTest, ANodeHasNotRejoinedWhileItsEarlierBootIsListedToo) {
   EXPECT_EQ(heir.opened_at, Offset{5});
 }
 
-TEST_F(RestartTest, OpenBugAStreamOpensThoughItsWriterCouldNotDropAnEarlierBoot) {
+TEST_F(RestartTest, AStreamOpensThoughItsWriterCouldNotDropAnEarlierBoot) {
   TestWriter& writer = open_writer("a");
   write(writer, 5);
   world.cut("a", "etcd");
@@ -88,12 +88,46 @@ TEST_F(RestartTest, OpenBugAStreamOpensThoughItsWriterCouldNotDropAnEarlierBoot)
   EXPECT_THAT(logs.report(0).problems, testing::Contains(testing::HasSubstr("yet to rejoin")));
   for (const char* process : {"a", "log-1"}) world.kill(process);
   TestWriter& heir = start_writer("b");
+  world.run_for(1s);
+  EXPECT_EQ(heir.opened_at, Offset{10});
+}
+
+TEST_F(RestartTest, OpenBugAStreamOpensThoughItsWriterNeverReachedANewBoot) {
+  write(open_writer("a"), 5);
+  world.run_for(1s);
+  for (const char* process : {"a", "log-0", "log-1"}) world.kill(process);
+  world.restart("log-0");
+  TestWriter& heir = start_writer("b");
   world.run_for(20s);
   EXPECT_THAT(heir.writer->trouble(),
-              testing::HasSubstr("entry 10 may have been saved, and log-1 does not answer"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(heir.opened_at, Offset{10}), "opened_at");
+              testing::HasSubstr("entry 5 may have been saved, and log-1 does not answer"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(heir.opened_at, Offset{5}), "opened_at");
   world.restart("log-1");
-  time_until([&] { return heir.opened_at == Offset{10}; });
+  time_until([&] { return heir.opened_at == Offset{5}; });
+}
+
+TEST_F(RestartTest, ANewBootDoesNotAnswerForWhatItsEarlierBootWasSent) {
+  TestWriter& writer = open_writer("a");
+  write(writer, 5);
+  world.run_for(1s);
+  // log-0 and log-1 save an entry, which a reader may take. The writer never hears of it.
+  world.cut("a", "etcd");
+  world.cut("a", "log-2");
+  for (const char* node : {"log-0", "log-1"}) world.cut(node, "a");
+  writer.append("5");
+  world.run_for(100ms);
+  for (const char* process : {"log-0", "log-1"}) world.kill(process);
+  logs.replace_disk(0);
+  world.mend("log-0", "a");
+  world.restart("log-0");
+  world.run_for(3s);
+  world.kill("a");
+  TestWriter& heir = start_writer("b");
+  world.run_for(20s);
+  EXPECT_THAT(heir.writer->trouble(),
+              testing::HasSubstr("entry 5 may have been saved, and log-1 does not answer"));
+  world.restart("log-1");
+  time_until([&] { return heir.opened_at == Offset{6}; });
 }
 
 TEST_F(RestartTest, AStreamWithNoWriterAsksForAnOrderIfItsEndIsUnknown) {

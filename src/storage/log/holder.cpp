@@ -191,7 +191,8 @@ Holdings Holder::fence(const Fence& request) {
       .boot = boot_,
       .held = store_.held({request.view.chain.stream, epoch}),
       .acknowledged = replica.acknowledged_epoch == epoch ? replica.acknowledged : Ranges{},
-      .found = stream.found};
+      .found = stream.found,
+      .succession = stream.succession};
   if (request.view.chain.recovering() && !holdings.held.empty()) {
     const auto last = replica.recent.find({epoch, holdings.held.back().end - 1});
     if (last != replica.recent.end()) holdings.last = without_body(last->second.entry);

@@ -18,8 +18,9 @@ class Holder final : public ServedStreams {
 
   struct Stream {
     Replica replica;
-    /// As in `Holdings`.
+    /// Both as in `Holdings`.
     Epoch found;
+    std::optional<Succession> succession;
     bool unsaved = false;
     /// The epoch in which a chain that is durable here has this node as a member.
     std::optional<Epoch> noted;
@@ -46,6 +47,9 @@ class Holder final : public ServedStreams {
   uint64_t bytes_stored() const { return bytes_stored_; }
 
   void learn(const View& view);
+  void succeed(const std::string& stream, const Succession& succession) {
+    open(stream).succession = succession;
+  }
   /// `answer` may be called at once. If the disk takes only some of a run, it is called for each
   /// part.
   void append(Run request, Answer answer);

@@ -44,13 +44,23 @@ struct Pong {
 
 // Writing. A writer's id is the `owner` of its chain.
 
+/// A writer's word to a node that has restarted: of the node's boots, it last used `boot`, which it
+/// has sent no entry from `from` on, and never will. From there the present boot answers for both.
+struct Succession {
+  uint64_t writer = 0;
+  uint64_t boot = 0;
+  Offset from;
+  MSGPACK_DEFINE(writer, boot, from)
+};
+
 /// Tells a log node of a view.
 struct Learn {
   static constexpr MessageType kType = 0x0110;
   View view;
   /// The writer that sends it, which wants `Described` when it is replaced. 0 from a log node.
   uint64_t id = 0;
-  MSGPACK_DEFINE(view, id)
+  std::optional<Succession> succession;
+  MSGPACK_DEFINE(view, id, succession)
 };
 
 /// Consecutive entries of one stream. Each run is accepted or refused by itself.
@@ -140,7 +150,9 @@ struct Holdings {
   std::optional<Entry> last;
   /// No earlier boot of the node can have known a newer chain than the view's.
   bool forgot_no_chain = false;
-  MSGPACK_DEFINE(id, view, boot, held, acknowledged, found, last, forgot_no_chain)
+  /// The latest that this boot was told.
+  std::optional<Succession> succession;
+  MSGPACK_DEFINE(id, view, boot, held, acknowledged, found, last, forgot_no_chain, succession)
 };
 
 struct Fetch {

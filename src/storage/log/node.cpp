@@ -203,6 +203,7 @@ class Node final : public Role {
     if (view.chain.owner == news.id) {
       watchers_[view.chain.stream] = {number, news.id};
       abandoned_streams_.heard_from_owner(view.chain.stream);
+      if (news.succession) holder_.succeed(view.chain.stream, *news.succession);
     } else if (!planted(Bug::kMissingFence)) {
       reply(number, Described{news.id, view});
     }

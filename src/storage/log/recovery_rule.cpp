@@ -16,9 +16,15 @@ enum class Word {
   kUnknown,
   /// A later boot does not have it, but its disk may be empty or old.
   kAbsentFromDisk,
-  /// The member's own boot never acknowledged it, and is now fenced.
+  /// The member's own boot never acknowledged it, and is now fenced or has been succeeded.
   kAbsent,
 };
+
+bool speaks_for(const Holdings& answer, const Member& member, const Chain& chain, Offset offset) {
+  const std::optional<Succession>& told = answer.succession;
+  return answer.boot == member.boot || (told && told->writer == chain.segments.back().writer &&
+                                        told->boot == member.boot && offset >= told->from);
+}
 
 Word word_of(const Member& member, const Chain& chain, const Answers& answers, Offset offset) {
   const auto found = answers.find(member.address);
@@ -30,7 +36,8 @@ Word word_of(const Member& member, const Chain& chain, const Answers& answers, O
   if (answer == nullptr || contains(answer->acknowledged, offset)) {
     return given_up ? Word::kAbsentFromDisk : Word::kUnknown;
   }
-  const bool trusted = answer->boot == member.boot || planted(Bug::kTrustedEmptyDisk);
+  const bool trusted =
+      speaks_for(*answer, member, chain, offset) || planted(Bug::kTrustedEmptyDisk);
   return trusted ? Word::kAbsent : Word::kAbsentFromDisk;
 }
 

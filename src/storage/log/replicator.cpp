@@ -31,6 +31,7 @@ Replicator::Replicator(Peers& peers, uint64_t owner, store::SegmentId segment, O
 void Replicator::use(const Quorum& quorum) {
   std::vector<Replica> replicas;
   for (const Member& member : quorum) {
+    used_boots_[member.address] = member.boot;
     const auto kept = std::ranges::find(replicas_, member, &Replica::member);
     replicas.push_back(kept != replicas_.end()
                            ? *kept
@@ -67,6 +68,7 @@ void Replicator::announce(bool held) {
 
 void Replicator::send_to(Replica& replica, bool held) {
   if (!replica.reachable() || replica.in_flight_bytes >= kMaxInFlightBytes) return;
+  if (succeeded_.contains(replica.member)) return;
   std::vector<Entry> entries;
   size_t bytes = 0;
   const auto send_run = [&] {
@@ -142,6 +144,14 @@ void Replicator::on_link_change(const Peer& peer) {
   if (replica == replicas_.end()) return;
   *replica = {.member = replica->member, .peer = replica->peer, .synced = replica->synced};
   for (Replica& each : replicas_) send_to(each);
+}
+
+std::optional<Succession> Replicator::succession_at(const Peer& peer) {
+  const auto used = used_boots_.find(peer.address());
+  const uint64_t boot = peer.status().boot;
+  if (used == used_boots_.end() || boot == 0 || boot == used->second) return std::nullopt;
+  const Member earlier{peer.address(), used->second};
+  return Succession{owner_, earlier.boot, succeeded_.try_emplace(earlier, offered_).first->second};
 }
 
 void Replicator::tick() {

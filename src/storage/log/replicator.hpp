@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +24,8 @@ class Replicator {
   /// Returns whether the commit point moved.
   [[nodiscard]] bool on_stored(const Peer& peer, const Stored& stored);
   void on_link_change(const Peer& peer);
+  /// What to tell `peer` if it has restarted since it was last a member. It binds this writer.
+  std::optional<Succession> succession_at(const Peer& peer);
   /// Call it every `kLazyHold`. It offers refused and withheld entries again.
   void tick();
 
@@ -65,6 +69,10 @@ class Replicator {
   store::SegmentId segment_;
   Quorum quorum_;
   std::vector<Replica> replicas_;
+  /// By node, the boot that was last in use.
+  std::map<Address, uint64_t> used_boots_;
+  /// The members that have a successor, each with its `Succession::from`.
+  std::map<Member, Offset> succeeded_;
   std::deque<Entry> uncommitted_;
   size_t uncommitted_bytes_ = 0;
   Offset committed_;

@@ -112,7 +112,7 @@ class ChainWriter final : public Writer, Peers::Listener {
       return;
     }
     if (replicator_ && std::ranges::count(peers().followers(chain()), &peer) > 0) {
-      peer.send(Learn{view(), id()});
+      peer.send(Learn{view(), id(), replicator_->succession_at(peer)});
       replicator_->on_link_change(peer);
       commit_hedge_->on_link_change(peer);
     }
