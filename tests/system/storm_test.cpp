@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/planted.hpp"
 
@@ -15,9 +16,67 @@ std::string advice(uint64_t seed, std::string_view option, uint32_t copies) {
   return fmt::format("run `storm_main {}{}{}`", seed, option, copies == 3 ? " --three" : "");
 }
 
+/// Under ASan a series would take a quarter of an hour, so each of its seeds is a test by itself.
+/// What a whole series must have covered is the same in every build.
+#ifdef __SANITIZE_ADDRESS__
+constexpr bool kSeedBySeed = true;
+#else
+constexpr bool kSeedBySeed = false;
+#endif
+
+struct Series {
+  Crowd crowd = Crowd::kPlain;
+  std::string_view option;
+  uint64_t first = 0;
+  uint64_t end = 0;
+};
+
+/// The slowest seeds come first.
+constexpr std::array kSeries{Series{Crowd::kExpiring, " --expiring", 3, 5},
+                             Series{Crowd::kHealing, " --healing", 0, 2},
+                             Series{Crowd::kLasting, " --lasting", 0, 3},
+                             Series{Crowd::kKeeping, " --keeping", 0, 6},
+                             Series{Crowd::kRacks, " --racks", 0, 10},
+                             Series{Crowd::kBursting, " --bursting", 0, 12},
+                             Series{Crowd::kFull, " --full", 0, 15},
+                             Series{Crowd::kNarrow, " --narrow", 0, 15},
+                             Series{Crowd::kRestarting, " --restarting", 0, 24},
+                             Series{Crowd::kMeddling, " --meddling", 0, 40},
+                             Series{Crowd::kPlain, "", 0, 240}};
+
+constexpr const Series& series_of(Crowd crowd) {
+  return *std::ranges::find(kSeries, crowd, &Series::crowd);
+}
+
+/// Runs one storm, and requires that it keeps every promise.
+StormOutcome weather(Crowd crowd, uint64_t seed, uint32_t copies) {
+  spdlog::set_level(spdlog::level::off);
+  StormOutcome outcome = run_storm(seed, crowd, copies);
+  EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+      << advice(seed, series_of(crowd).option, copies);
+  return outcome;
+}
+
+template <class Parameter>
+class SeriesTest : public testing::TestWithParam<Parameter> {
+  void SetUp() override {
+    if (kSeedBySeed) GTEST_SKIP() << "EachStorm runs these seeds";
+  }
+};
+
 /// By batch, and by the copies of a piece.
-class Storms : public testing::TestWithParam<std::tuple<uint64_t, uint32_t>> {};
+class Storms : public SeriesTest<std::tuple<uint64_t, uint32_t>> {};
 /// By the copies of a piece.
+class StormSeries : public SeriesTest<uint32_t> {
+ protected:
+  static std::vector<StormOutcome> weather_all(Crowd crowd) {
+    std::vector<StormOutcome> outcomes;
+    for (uint64_t seed = series_of(crowd).first; seed < series_of(crowd).end; ++seed) {
+      outcomes.push_back(weather(crowd, seed, GetParam()));
+    }
+    return outcomes;
+  }
+};
 class Storm : public testing::TestWithParam<uint32_t> {};
 class PlantedBugInStorms : public Storm {
  protected:
@@ -25,16 +84,47 @@ class PlantedBugInStorms : public Storm {
   static bool is_caught(Bug bug, std::string_view symptom, Crowd crowd = Crowd::kPlain);
 };
 
+struct OneStorm {
+  Crowd crowd = Crowd::kPlain;
+  uint64_t seed = 0;
+  uint32_t copies = 0;
+
+  friend std::ostream& operator<<(std::ostream& out, const OneStorm& one) {
+    return out << one.seed << series_of(one.crowd).option << (one.copies == 3 ? " --three" : "");
+  }
+};
+
+/// Three copies are not the default, and differ in little code, so they get every eighth seed.
+std::vector<OneStorm> each_storm() {
+  std::vector<OneStorm> storms;
+  for (const Series& series : kSeries) {
+    for (uint64_t seed = series.first; kSeedBySeed && seed < series.end; ++seed) {
+      storms.push_back({series.crowd, seed, 2});
+      if ((seed - series.first) % 8 == 0) storms.push_back({series.crowd, seed, 3});
+    }
+  }
+  return storms;
+}
+
+class EachStorm : public testing::TestWithParam<OneStorm> {};
+
+TEST_P(EachStorm, KeepsEveryPromise) {
+  weather(GetParam().crowd, GetParam().seed, GetParam().copies);
+}
+
+GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(EachStorm);
+INSTANTIATE_TEST_SUITE_P(, EachStorm, testing::ValuesIn(each_storm()));
+
+constexpr uint64_t kBatch = 40;
+constexpr uint64_t kBatches = series_of(Crowd::kPlain).end / kBatch;
+
 TEST_P(Storms, KeepEveryPromise) {
-  constexpr uint64_t kSeeds = 40;
-  spdlog::set_level(spdlog::level::off);
   std::map<std::string, uint64_t> faults;
   uint64_t gave_way = 0;
   uint64_t partial_frames = 0;
   const auto [batch, copies] = GetParam();
-  for (uint64_t seed = batch * kSeeds; seed < (batch + 1) * kSeeds; ++seed) {
-    const StormOutcome outcome = run_storm(seed, Crowd::kPlain, copies);
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{}) << advice(seed, "", copies);
+  for (uint64_t seed = batch * kBatch; seed < (batch + 1) * kBatch; ++seed) {
+    const StormOutcome outcome = weather(Crowd::kPlain, seed, copies);
     for (const auto& [kind, count] : outcome.faults) faults[kind] += count;
     gave_way += outcome.gave_way;
     partial_frames += outcome.partial_frames;
@@ -60,17 +150,15 @@ TEST_P(Storms, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Batch, Storms,
-                         testing::Combine(testing::Range<uint64_t>(0, 6), testing::Values(2U, 3U)));
+                         testing::Combine(testing::Range<uint64_t>(0, kBatches),
+                                          testing::Values(2U, 3U)));
+INSTANTIATE_TEST_SUITE_P(, StormSeries, testing::Values(2U, 3U));
 INSTANTIATE_TEST_SUITE_P(, Storm, testing::Values(2U, 3U));
 INSTANTIATE_TEST_SUITE_P(, PlantedBugInStorms, testing::Values(2U, 3U));
 
-TEST_P(Storm, KeepsEveryPromiseThoughOperatorsMeddle) {
-  spdlog::set_level(spdlog::level::off);
+TEST_P(StormSeries, KeepsEveryPromiseThoughOperatorsMeddle) {
   std::map<std::string, uint64_t> done;
-  for (uint64_t seed = 0; seed < 40; ++seed) {
-    const StormOutcome outcome = run_storm(seed, Crowd::kMeddling, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --meddling", GetParam());
+  for (const StormOutcome& outcome : weather_all(Crowd::kMeddling)) {
     for (const auto& [kind, count] : outcome.faults) done[kind] += count;
   }
   for (const char* deed : {"start", "stop", "rebin", "remove", "sign off", "close", "drain",
@@ -87,25 +175,17 @@ TEST_P(Storm, KeepsEveryPromiseThoughFaultsLinger) {
       << advice(0, " --lingering", GetParam());
 }
 
-TEST_P(Storm, KeepsEveryPromiseThoughTheNetworkSaturates) {
-  spdlog::set_level(spdlog::level::off);
+TEST_P(StormSeries, KeepsEveryPromiseThoughTheNetworkSaturates) {
   uint64_t narrowed = 0;
-  for (uint64_t seed = 0; seed < 15; ++seed) {
-    StormOutcome outcome = run_storm(seed, Crowd::kNarrow, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --narrow", GetParam());
+  for (StormOutcome& outcome : weather_all(Crowd::kNarrow)) {
     narrowed += outcome.faults["narrow log"];
   }
   EXPECT_GT(narrowed, 0U);
 }
 
-TEST_P(Storm, KeepsEveryPromiseThoughPortsAreFull) {
-  spdlog::set_level(spdlog::level::off);
+TEST_P(StormSeries, KeepsEveryPromiseThoughPortsAreFull) {
   std::map<std::string, uint64_t> faults;
-  for (uint64_t seed = 0; seed < 15; ++seed) {
-    const StormOutcome outcome = run_storm(seed, Crowd::kFull, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --full", GetParam());
+  for (const StormOutcome& outcome : weather_all(Crowd::kFull)) {
     for (const auto& [kind, count] : outcome.faults) faults[kind] += count;
   }
   for (const std::string role : {"source", "ingest", "log", "node", "root", "archiver"}) {
@@ -113,38 +193,26 @@ TEST_P(Storm, KeepsEveryPromiseThoughPortsAreFull) {
   }
 }
 
-TEST_P(Storm, KeepsEveryPromiseThoughTimingRestartsAndWindowsAreHuge) {
-  spdlog::set_level(spdlog::level::off);
+TEST_P(StormSeries, KeepsEveryPromiseThoughTimingRestartsAndWindowsAreHuge) {
   double parts = 0;
-  for (uint64_t seed = 0; seed < 24; ++seed) {
-    StormOutcome outcome = run_storm(seed, Crowd::kRestarting, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --restarting", GetParam());
-    EXPECT_EQ(outcome.faults["timing restart"], 1U) << seed;
+  for (StormOutcome& outcome : weather_all(Crowd::kRestarting)) {
+    EXPECT_EQ(outcome.faults["timing restart"], 1U);
     parts += outcome.window_parts;
   }
   EXPECT_GT(parts, 1000);
 }
 
-TEST_P(Storm, KeepsEveryPromiseThoughNodesSleepAndWake) {
-  spdlog::set_level(spdlog::level::off);
+TEST_P(StormSeries, KeepsEveryPromiseThoughNodesSleepAndWake) {
   uint64_t bursts = 0;
-  for (uint64_t seed = 0; seed < 12; ++seed) {
-    StormOutcome outcome = run_storm(seed, Crowd::kBursting, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --bursting", GetParam());
+  for (StormOutcome& outcome : weather_all(Crowd::kBursting)) {
     bursts += outcome.faults["burst"];
   }
   EXPECT_GT(bursts, 0U);
 }
 
-TEST_P(Storm, KeepsTwoCopiesThoughRunsAreDeletedAndDisksAndHostsChange) {
-  spdlog::set_level(spdlog::level::off);
+TEST_P(StormSeries, KeepsTwoCopiesThoughRunsAreDeletedAndDisksAndHostsChange) {
   std::map<std::string, uint64_t> done;
-  for (uint64_t seed = 0; seed < 6; ++seed) {
-    const StormOutcome outcome = run_storm(seed, Crowd::kKeeping, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --keeping", GetParam());
+  for (const StormOutcome& outcome : weather_all(Crowd::kKeeping)) {
     for (const auto& [kind, count] : outcome.faults) done[kind] += count;
   }
   for (const char* deed :
@@ -154,13 +222,9 @@ TEST_P(Storm, KeepsTwoCopiesThoughRunsAreDeletedAndDisksAndHostsChange) {
   }
 }
 
-TEST_P(Storm, KeepsEventsInTwoRacksThoughRacksAreSplitOffAndLost) {
-  spdlog::set_level(spdlog::level::off);
+TEST_P(StormSeries, KeepsEventsInTwoRacksThoughRacksAreSplitOffAndLost) {
   std::map<std::string, uint64_t> done;
-  for (uint64_t seed = 0; seed < 10; ++seed) {
-    const StormOutcome outcome = run_storm(seed, Crowd::kRacks, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --racks", GetParam());
+  for (const StormOutcome& outcome : weather_all(Crowd::kRacks)) {
     for (const auto& [kind, count] : outcome.faults) done[kind] += count;
   }
   for (const char* deed : {"split rack", "power rack", "power host", "lose rack", "lose host"}) {
@@ -168,13 +232,9 @@ TEST_P(Storm, KeepsEventsInTwoRacksThoughRacksAreSplitOffAndLost) {
   }
 }
 
-TEST_P(Storm, MakesSecondCopiesWhileHostsAreLostOrFillUpForGood) {
-  spdlog::set_level(spdlog::level::off);
+TEST_P(StormSeries, MakesSecondCopiesWhileHostsAreLostOrFillUpForGood) {
   std::map<std::string, uint64_t> done;
-  for (uint64_t seed = 0; seed < 3; ++seed) {
-    const StormOutcome outcome = run_storm(seed, Crowd::kLasting, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --lasting", GetParam());
+  for (const StormOutcome& outcome : weather_all(Crowd::kLasting)) {
     for (const auto& [kind, count] : outcome.faults) done[kind] += count;
   }
   for (const char* deed : {"room in one rack", "lose host", "full archive", "full host",
@@ -183,13 +243,9 @@ TEST_P(Storm, MakesSecondCopiesWhileHostsAreLostOrFillUpForGood) {
   }
 }
 
-TEST_P(Storm, HealsWhileWholeHostsAreLostAndReturn) {
-  spdlog::set_level(spdlog::level::off);
+TEST_P(StormSeries, HealsWhileWholeHostsAreLostAndReturn) {
   std::map<std::string, uint64_t> done;
-  for (uint64_t seed = 0; seed < 2; ++seed) {
-    const StormOutcome outcome = run_storm(seed, Crowd::kHealing, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --healing", GetParam());
+  for (const StormOutcome& outcome : weather_all(Crowd::kHealing)) {
     for (const auto& [kind, count] : outcome.faults) done[kind] += count;
   }
   for (const char* deed :
@@ -198,12 +254,8 @@ TEST_P(Storm, HealsWhileWholeHostsAreLostAndReturn) {
   }
 }
 
-TEST_P(Storm, ExpiresOnlyWhatIsDueWhileHostsAreLostAndReturn) {
-  spdlog::set_level(spdlog::level::off);
-  for (uint64_t seed = 3; seed < 5; ++seed) {
-    StormOutcome outcome = run_storm(seed, Crowd::kExpiring, GetParam());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << advice(seed, " --expiring", GetParam());
+TEST_P(StormSeries, ExpiresOnlyWhatIsDueWhileHostsAreLostAndReturn) {
+  for (StormOutcome& outcome : weather_all(Crowd::kExpiring)) {
     for (const char* deed : {"lose whole host", "expired run", "hand on", "recount"}) {
       EXPECT_GT(outcome.faults[deed], 0U) << deed << " never happened";
     }
