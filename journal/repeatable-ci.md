@@ -117,3 +117,43 @@ Three tests failed, none from starvation: [a fault of the page](page-numbers.md#
 
 At 887ca284 the builds, linters and unit tests took 1,937 s, with the release build cached. ASan took 21,500 s of CPU as before, since new storms used up what the shorter stacks saved. Five of its storms took 794 to 939 s of their 1,200.
 The nearest to that limit was a test of placement under TSan, at 1,024 s. It listed all the facility's processes again for each share, and takes 1.4 s instead of 62 in the release build now that it does so once.
+
+## A test starved on its own core
+
+The next run failed in `test_history.py`: with no faults, half of the frames took over 0.34 s, against a limit of 0.25. The host stole 40%, and log nodes had waited 3.5 s for a core to run 0.4 s.
+The test's own core had 23% to spare, and the eight common ones 6%.
+
+We ran a fixed shuffle of ten files' tests, 22 at once, on an idle 32-core machine. Every fourth was a calm experiment, whose median wait we kept. Real-time processes stood in for the host, and took a share of each core in bursts of about 8 ms.
+Each row is one run, so small differences mean nothing.
+
+| design | stolen | common and other cores busy | tests in 55 s | medians, ms |
+| --- | --- | --- | --- | --- |
+| Own cores, and eight in common | 0 | 69%, 25% | 87 or more | 5 to 12 |
+| The same | 40% | 89%, 63% | 73 | 19 to 69 |
+| All cores in common | 40%, and 6% really | 76% | not counted | 22 to 102 |
+| The same, and above eight tests wait until half is idle | 40% | 60% | 38 or more | 10 to 27 |
+| No common cores, and one more of its own for each test | 40% | 70% | 64 or more | 21 to 48 |
+
+**The cause** is in the first row. A cluster is dozens of threads that wake together, and the scheduler spreads them over all nine cores that they may use. So the common cores do half of all the work, and not only bursts.
+They are 69% busy with nothing stolen, and a host that takes 40% leaves too little, while most of the machine idles.
+
+**Wrong guesses.** Pooling all cores gained nothing. The kernel does not pack threads on its first cores: sleepers spread evenly over ten. A shared cluster does keep its allotment.
+Our thieves are also kinder than the host. Even at 60% no median passed 105 ms, perhaps because the scheduler sees them, and because the disk's side of the host is not slowed.
+We got the failure only when another login's compilers shared the cores. Their niceness of 10 did not help, as the kernel shares cores out between logins first (autogroups).
+
+Cores that nobody shares look best for their cost. But they would give a site's start four cores instead of eleven, and so change every test's timing. We kept the layout, and wait for room on the common cores and the disk:
+
+| stolen | tests started in 45 s, without and with the wait | medians, ms |
+| --- | --- | --- |
+| 0 | 78, 73 | 6 to 10, and 5 to 9 |
+| 40% | with it, 45 | 14 to 44 |
+| 60% | 54, 38 | 37 to 105, and 45 to 62 |
+
+Those runs waited once half of the cores were taken, which costs a pressed machine 30% of its pace. It now waits from two thirds on, which was not measured.
+
+No such wait can foresee the host. So the three tests that judge a calm median, which we found by listing experiments with no fault, now run alone, as the others that measure time already did. Their limits are the same.
+
+## Storms under ASan
+
+Running each storm with three copies too had doubled them, and five series already took 800 to 940 s of their 1,200. A series cannot simply be cut up, since it must show that every kind of fault fired.
+But that is the same in every build. So the release build runs the series, and ASan runs the same 369 seeds as tests of their own, and 49 of them with three copies too. The slowest kinds start first.

@@ -6,6 +6,9 @@ import dataclasses
 import pytest
 from harness.experiment import Experiment
 
+# The real history has no faults, so its median wait is judged.
+pytestmark = pytest.mark.alone
+
 
 @pytest.fixture(scope="module")
 def history(start_shared_cluster):

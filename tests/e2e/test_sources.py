@@ -15,6 +15,7 @@ from harness.history import FRAME_LIMIT_S, Batch
 pytestmark = pytest.mark.needs(cores=2, disk=4)
 
 
+@pytest.mark.alone
 def test_runs_follow_each_other_at_any_pulse(experiment):
     first = experiment.schedule.under_way() + 240
     cuts = [first + offset for offset in (0, 1, 8, 12, 31)]
@@ -82,6 +83,7 @@ def test_a_source_is_killed_and_starts_again(experiment, name):
     experiment.finish()
 
 
+@pytest.mark.alone
 def test_the_timing_systems_clock_jumps_a_day_either_way(experiment):
     day_ns = 86_400 * 10**9
     for error_ns in (day_ns, -day_ns):

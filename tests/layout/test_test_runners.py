@@ -1,13 +1,16 @@
 """Allotments, the evidence of a failure, and the tally, on little tests that start no cluster."""
 
+import contextlib
 import json
 import os
 import subprocess
 import sys
+import threading
 
 import pytest
-from harness import ROOT
-from harness.allotment import Machine
+from harness import ROOT, allotment
+from harness.allotment import Machine, Needs
+from harness.program import PATIENCE, wait_for
 
 HEAD = """
 import json, os, time
@@ -59,6 +62,51 @@ def test_disk(n): note(f"disk-{n}")
             if other != name and other_began < ended and began < other_ended:
                 assert own.isdisjoint(other_cores)
                 assert "disk" not in name
+
+
+@pytest.fixture
+def machine_without_room(tmp_path, monkeypatch):
+    """It has three cores to own. `looks` counts the waits, which end once `room` is set."""
+    machine = Machine(tmp_path, range(6))
+    machine.looks, machine.room = 0, threading.Event()
+
+    def has_room(cores):
+        assert cores == machine.common
+        machine.looks += 1
+        return machine.room.wait(0.01)
+
+    monkeypatch.setattr(allotment, "has_room", has_room)
+    monkeypatch.setattr(os, "sched_setaffinity", lambda *_: None)
+    return machine
+
+
+@pytest.mark.parametrize("end", ["room", "a neighbour's end"])
+def test_on_a_pressed_machine_a_third_of_the_cores_are_kept_back(machine_without_room, end):
+    machine, started = machine_without_room, threading.Event()
+
+    def third():
+        with machine.allotted(Needs()):
+            started.set()
+
+    with machine.allotted(Needs()), contextlib.ExitStack() as second:
+        second.enter_context(machine.allotted(Needs()))
+        assert machine.looks == 0
+        threading.Thread(target=third, daemon=True).start()
+        wait_for(lambda: machine.looks > 3, "the third to wait")
+        assert not started.is_set()
+        (machine.room.set if end == "room" else second.close)()
+        assert started.wait(PATIENCE)
+
+
+def test_a_busy_core_has_no_room():
+    core = max(os.sched_getaffinity(0))
+    command = ["taskset", "-c", str(core), sys.executable, "-uc", "print()\nwhile True: pass"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as spinner:
+        try:
+            spinner.stdout.readline()
+            assert not allotment.has_room([core])
+        finally:
+            spinner.kill()
 
 
 def test_a_failure_keeps_the_pressure_and_is_tallied(tmp_path):
