@@ -156,4 +156,5 @@ No such wait can foresee the host. So the three tests that judge a calm median, 
 ## Storms under ASan
 
 Running each storm with three copies too had doubled them, and five series already took 800 to 940 s of their 1,200. A series cannot simply be cut up, since it must show that every kind of fault fired.
-But that is the same in every build. So the release build runs the series, and ASan runs the same 369 seeds as tests of their own, and 49 of them with three copies too. The slowest kinds start first.
+But that is the same in every build. So the release build runs the series, and ASan runs the same 370 seeds as tests of their own, and 51 of them with three copies too. The slowest kinds start first.
+In the release build the longest seed takes 51 s, where the longest series took 91. It has not yet been timed under ASan.

@@ -32,7 +32,8 @@ struct Series {
 };
 
 /// The slowest seeds come first.
-constexpr std::array kSeries{Series{Crowd::kExpiring, " --expiring", 3, 5},
+constexpr std::array kSeries{Series{Crowd::kLingering, " --lingering", 0, 1},
+                             Series{Crowd::kExpiring, " --expiring", 3, 5},
                              Series{Crowd::kHealing, " --healing", 0, 2},
                              Series{Crowd::kLasting, " --lasting", 0, 3},
                              Series{Crowd::kKeeping, " --keeping", 0, 6},
@@ -167,12 +168,8 @@ TEST_P(StormSeries, KeepsEveryPromiseThoughOperatorsMeddle) {
   }
 }
 
-TEST_P(Storm, KeepsEveryPromiseThoughFaultsLinger) {
-  spdlog::set_level(spdlog::level::off);
-  const StormOutcome outcome = run_storm(0, Crowd::kLingering, GetParam());
-  EXPECT_FALSE(outcome.faults.empty());
-  EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-      << advice(0, " --lingering", GetParam());
+TEST_P(StormSeries, KeepsEveryPromiseThoughFaultsLinger) {
+  EXPECT_FALSE(weather_all(Crowd::kLingering).at(0).faults.empty());
 }
 
 TEST_P(StormSeries, KeepsEveryPromiseThoughTheNetworkSaturates) {
