@@ -85,3 +85,9 @@ It ran 16 at once, beside the unit tests, the page's and compilers, at a load of
 | `test_runs_follow_each_other_at_any_pulse`, `test_a_backfill_that_full_disks_hold_up_is_abandoned_while_later_runs_come_and_go` | Frames took over 0.32 s, and a deletion over 90 s. | Not proven. Their own cores were over 40% stolen. |
 | `test_runs_that_were_handed_on_are_recounted_after_a_host_is_lost_and_can_be_deleted`, `test_a_removed_instruments_data_leaves_a_drained_host_and_fills_an_empty_one` | The status lacked some processes' metrics. | They had not answered in time, and these tests take every process to have. |
 | `test_a_scientist_finds_silicons_lattice_constant` | The guide's block with `normalised()` raised an error, while frames took 3 s. | **Not known,** since the harness dropped the error's text. It now shows it. Three more runs passed. |
+
+## One of nine runs of `test_lost_stripe.py`, at a load of 145
+
+With two copies, `halvard archive write-off` said that the log does not give the frames, and the roots kept taking over from each other since their bins did not commit. **Open.**
+The test stops two hosts for good, under 3 s apart, and counts on the streams having left the first meanwhile. The frames' stream still had copies on a lost host 25 s later.
+So we guess that both hosts were in its quorum. The chain was not kept, and the surviving log nodes reported no problem, which does not fit that guess.
