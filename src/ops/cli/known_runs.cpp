@@ -57,7 +57,7 @@ KnownRuns::KnownRuns(shell::RealEnv& env, const cluster::Cluster& cluster,
   const std::shared_ptr<void> survey =
       log_->survey(instrument.frame_stream(), [&end](Offset bound) { end = bound; });
   if (!env.run_until([&] { return frame_state().next >= end; }, kFramesPatience)) {
-    throw Error("the log does not give the frames of {}; this needs a running cluster",
+    throw Error("the log does not give the frames of {}; `halvard status` says what it waits for",
                 instrument.name);
   }
 }

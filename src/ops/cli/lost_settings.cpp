@@ -42,7 +42,7 @@ Ordered LostSettings::newest_orders() const {
   bool caught_up = false;
   const std::shared_ptr<void> waiting = tail.catch_up([&] { caught_up = true; });
   if (!env_.run_until([&] { return caught_up; }, kSettingsPatience)) {
-    throw Error("the log does not give the timing of {}; this needs a running cluster",
+    throw Error("the log does not give the timing of {}; `halvard status` says what it waits for",
                 instrument_.name);
   }
   return ordered;
