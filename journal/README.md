@@ -163,6 +163,7 @@ Each file here records one design decision: the problem, the options with their 
 - [The emission delay](emission-delay.md)
 - [Cuts, vectors and images](cuts-and-images.md)
 - [Published results](published-results.md)
+- [Tokens that are limited to proposals](proposals.md)
 - [The sizes of pixels](sizes-of-pixels.md)
 
 ## Kafka, EPICS and NeXus

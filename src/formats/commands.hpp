@@ -130,10 +130,12 @@ struct Command {
   /// The `banks_that_come_to_wrap` by a change of the description. Its sender finds them, since
   /// ingest may read no table.
   std::vector<std::string> far_banks;
+  /// If there are any, it is refused where it would touch a run of none of them.
+  std::vector<std::string> proposals;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
                  if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting,
                  only_recalls, settings, late, generation, fields, gates, queues, stops_all,
-                 follows_frames, if_ran_until, far_banks)
+                 follows_frames, if_ran_until, far_banks, proposals)
 };
 
 struct CommandReply {

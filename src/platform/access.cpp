@@ -73,7 +73,7 @@ std::optional<Principal> Access::check(std::string_view token) const {
   const std::scoped_lock lock(table_mutex_);
   const auto found = table_.by_digest.find(digest);
   if (unreadable_ || suspended_ || found == table_.by_digest.end()) return std::nullopt;
-  return found->second;
+  return found->second.has_expired() ? std::nullopt : std::optional(found->second);
 }
 
 bool Access::is_current() const {
@@ -94,7 +94,14 @@ void Access::beat() {
   if (now - std::exchange(beat_at_, now) >= kLeastPause) woke_at_ = now;
 }
 
+bool Access::has_expired(std::string_view token) const {
+  const std::string digest = token_digest(token);
+  const std::scoped_lock lock(table_mutex_);
+  return table_.by_digest.contains(digest) && table_.by_digest.at(digest).has_expired();
+}
+
 bool Access::is_revoked(std::string_view token) const {
+  if (has_expired(token)) return true;
   const std::string digest = token_digest(token);
   const std::scoped_lock lock(table_mutex_);
   return table_.revoked.contains(digest);

@@ -29,7 +29,7 @@ class Access {
  public:
   Access(Env& env, std::string_view operator_token, std::filesystem::path cache);
 
-  /// Nothing if the token is empty, wrong, revoked or suspended. It costs a microsecond: a
+  /// Nothing if the token is empty, wrong, revoked, expired or suspended. It costs a microsecond: a
   /// long-lived connection should ask again about once a second. Any thread may call it.
   std::optional<Principal> check(std::string_view token) const;
   /// Whether etcd has vouched for its list just now. If not, a token that it lacks may be new.
@@ -37,7 +37,9 @@ class Access {
   /// Whether etcd has had its chance to tell of revocations since this process started, or woke
   /// from a pause.
   bool has_asked() const;
+  /// An expired one counts as revoked.
   bool is_revoked(std::string_view token) const;
+  bool has_expired(std::string_view token) const;
   /// Whether it is in the list, but may have been revoked since a backup.
   bool is_suspended(std::string_view token) const;
   bool suspends_any() const;

@@ -56,7 +56,8 @@ class Connection::Handle final : public Link {
   std::string peer_name() const override { return connection_->peer_.name; }
   bool peer_is_member() const override { return connection_->member_; }
   bool peer_may(Right right, std::string_view instrument) const override {
-    return connection_->peer_.may(right, instrument);
+    // Only a gateway keeps a token to its proposals.
+    return connection_->peer_.proposals.empty() && connection_->peer_.may(right, instrument);
   }
 
   bool is_dialling() const { return connection_->dialling; }

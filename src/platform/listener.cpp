@@ -144,6 +144,7 @@ std::string Listener::admit(const Hello& hello, Stranger& stranger) {
   if (access->is_suspended(hello.token)) return kSuspendedTokens;
   if (!principal && !access->is_current() && !access->is_revoked(hello.token))
     return kDoubtfulToken;
+  if (access->has_expired(hello.token)) return "the token has expired";
   if (!principal) return "the token is wrong or has been revoked";
   std::erase_if(outsiders_, [](const Outsider& outsider) {
     const auto connection = outsider.connection.lock();
@@ -182,7 +183,8 @@ void Listener::recheck_tokens() {
   std::erase_if(outsiders_, [this](const Outsider& outsider) {
     const auto connection = outsider.connection.lock();
     if (connection && !access->check(outsider.token)) {
-      connection->refuse("the token has been revoked");
+      connection->refuse(access->has_expired(outsider.token) ? "the token has expired"
+                                                             : "the token has been revoked");
     }
     return !connection || !connection->open();
   });

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wall_clock.hpp"
+
 namespace halvard::shell {
 namespace {
 
@@ -22,6 +24,23 @@ bool Principal::may(Right right, std::string_view instrument) const {
            (grant.right == right || grant.right == Right::kAdminister ||
             (grant.right == Right::kSteer && right == Right::kWatch));
   });
+}
+
+bool Principal::may_describe(std::string_view instrument) const {
+  const auto names_it = [&](const std::string& one) { return one == "*" || one == instrument; };
+  return may(Right::kSteer, instrument) &&
+         (proposals.empty() || std::ranges::any_of(describes, names_it));
+}
+
+bool Principal::has_expired() const {
+  return expires_ns != 0 && system_ns() >= expires_ns;
+}
+
+void Principal::msgpack_unpack(const msgpack::object& packed) {
+  std::vector<Grant> limited;
+  msgpack::type::make_define_array(name, grants, limited, proposals, describes, expires_ns)
+      .msgpack_unpack(packed);
+  if (has_limits()) grants = std::move(limited);
 }
 
 std::optional<TokenTable> TokenTable::from(const MetaValue& stored) {

@@ -25,11 +25,29 @@ struct Grant {
 struct Principal {
   std::string name;
   std::vector<Grant> grants;
+  /// If it has any, its rights hold only for the runs of these, and only through a gateway.
+  std::vector<std::string> proposals;
+  /// The instruments whose descriptions it may change though it has proposals, or `*`.
+  std::vector<std::string> describes;
+  /// By the wall clock. 0 means never.
+  int64_t expires_ns = 0;
 
   /// Administering includes every right, and steering includes watching.
   bool may(Right right, std::string_view instrument) const;
+  bool may_describe(std::string_view instrument) const;
+  bool has_limits() const { return !proposals.empty() || expires_ns != 0; }
+  bool has_expired() const;
   bool operator==(const Principal&) const = default;
-  MSGPACK_DEFINE(name, grants)
+
+  /// To a program that knows no limits, a token with any has no rights.
+  void msgpack_pack(auto& packer) const {
+    const std::vector<Grant> none;
+    has_limits()
+        ? msgpack::type::make_define_array(name, none, grants, proposals, describes, expires_ns)
+              .msgpack_pack(packer)
+        : msgpack::type::make_define_array(name, grants).msgpack_pack(packer);
+  }
+  void msgpack_unpack(const msgpack::object& packed);
 };
 
 /// The valid tokens, by the SHA-256 of each. It is the value of `kTokensKey` in etcd, and each host

@@ -44,7 +44,8 @@ class Screen {
  public:
   Screen(SimulatedGateway& gateway, std::optional<uint64_t> after, const char* view = nullptr,
          double bytes_per_s = 1e9, std::optional<FrameMark> mark = {})
-      : viewer_(gateway.env, gateway.live, {after, mark}, bytes_per_s, [this] { drain(); }) {
+      : viewer_(gateway.env, gateway.live, Scope::everything(), {after, mark}, bytes_per_s,
+                [this] { drain(); }) {
     if (view != nullptr) send(fmt::format(R"({{"type":"view","id":1,"view":{}}})", view));
     drain();
   }
@@ -262,7 +263,7 @@ TEST_F(LiveStateTest, AnotherInstrumentsGatewayReadsBinsOnlyWhileItIsAskedForPic
     return (sent_by_the_log() - before) / 50;
   };
   const double unwatched = bytes_of_a_frame();
-  EXPECT_FALSE(gateway.live.state()["behind"]);
+  EXPECT_FALSE(gateway.live.state(Scope::everything())["behind"]);
   EXPECT_EQ(split_picture(download(gateway.live).body).first["total"], 50 * 9000);
   {
     const Screen screen(gateway, std::nullopt, kSinceEver);
@@ -432,12 +433,12 @@ TEST_F(LiveStateTest, TheOverviewHasNoRatesWhileOnlySkippedIdsCome) {
   Commit beam = frame_commit(1, 0, true);
   beam.frame.value().window.pulses = {{.pulse = {0}, .charge_uah = 1}};
   append(beam);
-  EXPECT_GT(gateway.live.overview()["beam_ua"], 0);
+  EXPECT_GT(gateway.live.overview(Scope::everything())["beam_ua"], 0);
   world_.run_for(2s);
   Commit skipped = frame_commit(2, 1, true);
   skipped.frame.value().window.pulses.clear();
   append(skipped);
-  const Json overview = gateway.live.overview();
+  const Json overview = gateway.live.overview(Scope::everything());
   EXPECT_EQ(overview["live"], true);
   EXPECT_EQ(overview["beam_ua"], 0);
 }
@@ -483,7 +484,7 @@ TEST_F(WakingGatewayTest, AConfirmedStateHasEveryFrameInItsRunsTotals) {
   LiveState& live = gateway_.value().live;
   Json state;
   const auto take = [&](const std::string& doubt) {
-    state = doubt.empty() ? live.state() : Json(doubt);
+    state = doubt.empty() ? live.state(Scope::everything()) : Json(doubt);
   };
   const auto confirming = live.confirm(false, take, LiveState::Awaited::kRuns);
   world_.run_for(2s);
@@ -879,20 +880,20 @@ TEST_F(LiveStateTest, FramesThatOnlyGuessAtAWindowAreNotLive) {
   publish(5);
   publish_for(5, true, 1);
   world_.run_for(100ms);
-  EXPECT_TRUE(live.state()["live"]);
+  EXPECT_TRUE(live.state(Scope::everything())["live"]);
   for (int guesses = 0; guesses < 15; ++guesses) {
     Commit guess = frame_commit(seq_ + 1, 6, false);
     guess.provisional = true;
     append(guess);
   }
-  for (const Json& told : {live.state(), live.overview()}) {
+  for (const Json& told : {live.state(Scope::everything()), live.overview(Scope::everything())}) {
     EXPECT_FALSE(told["live"]);
     EXPECT_EQ(told["problems"], Json::array({explain_overdue_pulses()}));
   }
-  EXPECT_EQ(live.overview()["beam_ua"], 0);
+  EXPECT_EQ(live.overview(Scope::everything())["beam_ua"], 0);
   append(frame_commit(seq_ + 1, 6, true));
-  EXPECT_TRUE(live.state()["live"]);
-  EXPECT_TRUE(live.state()["problems"].empty());
+  EXPECT_TRUE(live.state(Scope::everything())["live"]);
+  EXPECT_TRUE(live.state(Scope::everything())["problems"].empty());
 }
 
 TEST_F(LiveStateTest, ARunThatCannotFinishStaysInTheStateWithWhatItLacks) {
@@ -903,11 +904,12 @@ TEST_F(LiveStateTest, ARunThatCannotFinishStaysInTheStateWithWhatItLacks) {
     commit.frame.value().missing = {"banks"};
     if (window == 1) commit.runs = {{.id = 1, .begin = {6}, .end = Pulse{12}}};
     append(commit);
-    EXPECT_EQ(live.state()["problems"].empty(), window <= 10) << window;
+    EXPECT_EQ(live.state(Scope::everything())["problems"].empty(), window <= 10) << window;
   }
-  EXPECT_TRUE(live.state()["live"]);
-  EXPECT_EQ(live.state()["run"]["state"], "stopping");
-  EXPECT_EQ(live.state()["problems"], Json::array({explain_missing({"banks"}, {})}));
+  EXPECT_TRUE(live.state(Scope::everything())["live"]);
+  EXPECT_EQ(live.state(Scope::everything())["run"]["state"], "stopping");
+  EXPECT_EQ(live.state(Scope::everything())["problems"],
+            Json::array({explain_missing({"banks"}, {})}));
 }
 
 TEST_F(LiveStateTest, PicturesAreSkippedToStayWithinTheViewersRate) {

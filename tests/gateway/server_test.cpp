@@ -120,8 +120,9 @@ class HandFedGateway final : log::Client, Site {
     return [this](const std::shared_ptr<Upgrade>& upgrade) { sockets_->admit(*upgrade); };
   }
   bool is_valid(const std::string& token) override { return token == "secret"; }
-  void require(Right /*right*/, const Caller& caller, const Instrument& /*instrument*/) override {
+  Scope require(Right /*right*/, const Caller& caller, const Instrument& /*instrument*/) override {
     if (!is_valid(caller.token)) throw Refusal(Status::kUnauthorised, "wrong token");
+    return Scope::everything();
   }
 
   shell::RealEnv& env_;

@@ -37,14 +37,20 @@ class Context:
     """Whatever the cluster cannot give is left out, with a warning."""
 
     def __init__(
-        self, gateways: Gateways, path: str, pulse_hz: float, *, of_run: bool = False
+        self,
+        gateways: Gateways,
+        path: str,
+        pulse_hz: float,
+        is_visitor: bool,
+        *,
+        of_run: bool = False,
     ) -> None:
         self._gateways, self._path, self._pulse_hz = gateways, path, pulse_hz
-        self._of_run = of_run
+        self._is_visitor, self._of_run = is_visitor, of_run
 
     def of_runs(self) -> Context:
         """For a run's totals. A sum by their pulses would lack those that were backfilled."""
-        return Context(self._gateways, self._path, self._pulse_hz, of_run=True)
+        return Context(self._gateways, self._path, self._pulse_hz, self._is_visitor, of_run=True)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A histogram can be pickled, but not its connections."""
@@ -104,6 +110,7 @@ class Context:
         if of.first_pulse is None or of.last_pulse is None or of.era != of.last_era:
             return {}
         query = {"era": of.era, "first_pulse": of.first_pulse, "last_pulse": of.last_pulse}
+        query |= {"run": of.run} if self._is_visitor else {}
         try:
             pages = self._pages(**query)
             run = json.loads(self._ask(f"/runs/{of.run}", stale=True)) if of.run else {}

@@ -468,6 +468,14 @@ class Instrument(Viewer):
             if deadline.passed:
                 raise UnavailableError(f"others keep replacing '{body['name']}' of run {run}")
 
+    def open_run(self, run: int) -> None:
+        """Lets every proposal see this run. It needs a token without proposals."""
+        self._gateways.request(f"{self._path}/openings/{run}", None, {"open": True})
+
+    def close_run(self, run: int) -> None:
+        """Takes `open_run` back."""
+        self._gateways.request(f"{self._path}/openings/{run}", None, {"open": False})
+
     def close_source(self, source: str) -> None:
         """Signs a silent source off, giving up what it has not sent. It needs `administer`."""
         self._command("close_source", name=source)

@@ -178,6 +178,8 @@ class Frame:
     """Like `sensor_gaps`, the pulses that a reading which is listed later may be of."""
     rivals: Mapping[str, Sequence[float] | None] = field(default_factory=dict, repr=False)
     """By sensor, the least and the most of those readings, or `None` if one has no value."""
+    withheld: Literal["counts", "all"] | None = None
+    """It is in no run of the token's proposals, so its counts are blank, or its sensors too."""
 
     @property
     def start(self) -> tuple[int, int]:

@@ -84,7 +84,8 @@ class Viewer:
         self.description: Json = self._get_newest("")
         """Its banks, sources, monitors and sensors, as in docs/reference/api.md."""
         gateways.put_in_order(self.description["gateways"])
-        self._context = Context(gateways, self._path, self.description["pulse_hz"])
+        is_visitor = self.description.get("proposals") is not None
+        self._context = Context(gateways, self._path, self.description["pulse_hz"], is_visitor)
 
     def _get(self, path: str, **query: Any) -> Any:
         return json.loads(self._gateways.request(self._path + path, query))
@@ -191,6 +192,10 @@ class Viewer:
         begun = False
         deadline.renew()
         for frame in frames:
+            if frame.withheld and histograms:
+                if deadline.passed:
+                    raise TimeoutError("the time ran out, with no frame of your proposals' runs")
+                continue
             try:
                 filled = self._with_bins(frame, histograms, deadline)
             except RefusedError as error:
@@ -331,7 +336,8 @@ class Viewer:
                 yield frame
 
     def _with_all_readings(self, frame: Frame, deadline: Deadline) -> Frame:
-        if frame.unlisted_readings == 0 or not (frame.complete or frame.written_off):
+        is_final = frame.complete or frame.written_off
+        if frame.withheld or frame.unlisted_readings == 0 or not is_final:
             return frame
         readings: list[Reading] = []
         query = {"mark": frame.mark, "from": 0}

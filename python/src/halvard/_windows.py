@@ -139,6 +139,11 @@ def first_steady(
     since = math.inf
     before: tuple[int, Reading] | None = None
     for window in windows:
+        if window.withheld == "all":
+            raise HalvardError(
+                "a token with proposals sees the sensors only from the start of one of its runs "
+                "until another proposal's; start a run first"
+            )
         end = passed + round(window.seconds * pulse_hz)
         seen: list[_Sight] = []
         for pulse, one in _changes(window, sensor, band):

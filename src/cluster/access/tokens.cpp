@@ -63,6 +63,11 @@ std::string create_token(shell::RealEnv& env, const shell::Principal& holder) {
   std::string token = shell::make_token();
   edit_table(env, [&, digest = shell::token_digest(token)](TokenTable& table) {
     table.by_digest.erase(digest);
+    // Expired ones give up their names and their room.
+    for (const auto& [other, its] : std::map(table.by_digest)) {
+      if (its.has_expired() && (its.name == holder.name || table.by_digest.size() >= kMaxTokens))
+        table.revoke(other);
+    }
     const auto same_name = [&](const auto& entry) { return entry.second.name == holder.name; };
     if (holder.name == kOperator || std::ranges::any_of(table.by_digest, same_name)) {
       throw Error("there is already a token named '{}'", holder.name);

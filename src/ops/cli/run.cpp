@@ -365,6 +365,13 @@ void list(Call& call, const RunOptions& options) {
   if (call.json) fmt::print("{}\n", all.dump());
 }
 
+void set_open(Call& call, const RunOptions& options, bool open) {
+  const uint64_t run = options.run.value();
+  const json reply = call.api->post(fmt::format("/openings/{}", run), {{"open", open}});
+  call.print(reply, fmt::format("run {} is {}", run,
+                                reply.at("open") ? "open to everyone" : "only for its proposals"));
+}
+
 Action define_run(CLI::App& command) {
   const auto options = std::make_shared<RunOptions>();
   Verbs verbs(command);
@@ -410,6 +417,15 @@ Action define_run(CLI::App& command) {
   for (CLI::App* verb : {&starting, &stopping}) {
     verb->add_option("--timeout", options->timeout_seconds, "Wait at most this many seconds")
         ->check(CLI::PositiveNumber);
+  }
+  for (const bool open : {true, false}) {
+    verbs
+        .add_query(open ? "open" : "close",
+                   open ? "Let every proposal see a run" : "Take a run's opening back",
+                   [options, open](Call& call) { set_open(call, *options, open); })
+        .add_option("--run", options->run, "The run")
+        ->type_name("ID")
+        ->required();
   }
   CLI::App& listing = verbs.add_confirmed_query("list", "List the runs, newest first",
                                                 [options](Call& call) { list(call, *options); });

@@ -1,14 +1,18 @@
-#include <fmt/format.h>
+#include <fmt/chrono.h>
 
 #include <array>
 
 #include "base/error.hpp"
+#include "base/parse_number.hpp"
+#include "base/wall_clock.hpp"
 #include "cluster/access/client_file.hpp"
 #include "cluster/access/token_suspension.hpp"
 #include "cluster/access/tokens.hpp"
+#include "formats/proposals.hpp"
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
 #include "ops/supervisor/ask_each.hpp"
+#include "ops/supervisor/host_turns.hpp"
 #include "ops/supervisor/spreading.hpp"
 
 namespace halvard::cli {
@@ -29,6 +33,9 @@ constexpr std::array<RightName, 4> kRights{
 struct TokenArguments {
   std::string name;
   std::array<std::vector<std::string>, kRights.size()> instruments;
+  std::vector<std::string> proposals;
+  std::vector<std::string> describes;
+  std::optional<std::string> expires;
   std::filesystem::path output;
 };
 
@@ -37,8 +44,46 @@ cluster::Cluster as_member(cluster::Cluster cluster) {
   throw Error("a token cannot manage tokens; use the client.toml of a data directory");
 }
 
+int64_t expiry_after(std::string_view text) {
+  static const std::map<char, double> kSeconds{{'s', 1}, {'m', 60}, {'h', 3600}, {'d', 86400}};
+  constexpr double kLongestS = 36500 * 86400.0;
+  const auto unit = kSeconds.find(text.empty() ? ' ' : text.back());
+  const double seconds =
+      unit == kSeconds.end()
+          ? 0
+          : parse_number<double>(text.substr(0, text.size() - 1)).value_or(0) * unit->second;
+  if (!(seconds > 0 && seconds <= kLongestS))
+    throw Error("--expires takes a time such as 90s, 30m, 12h or 7d, of at most 36500d");
+  return system_ns() + static_cast<int64_t>(seconds * 1e9);
+}
+
+void check_limits(const cluster::Cluster& cluster, const shell::Principal& holder) {
+  for (const std::string& instrument : holder.describes) {
+    if (instrument != "*") cluster.facility.instrument(instrument);
+    if (instrument != "*" && !holder.may(Right::kSteer, instrument))
+      throw Error("to describe {}, the token must also steer it", instrument);
+  }
+  if (holder.proposals.empty()) return;
+  if (const auto cause = check_proposals(holder.proposals)) throw Error("{}", *cause);
+  for (const shell::Grant& grant : holder.grants) {
+    if (grant.right != Right::kWatch && grant.right != Right::kSteer)
+      throw Error("a token with proposals can only watch, steer and describe");
+  }
+}
+
+void require_level_for_limits(shell::RealEnv& env, const cluster::Cluster& cluster) {
+  const auto programs = cluster::ask_programs(env, cluster.facility.host_names());
+  if (programs.empty()) throw Error("no host's `halvard up` says its format level");
+  const auto has_it = [](const auto& one) { return one.second.level.level >= kLevel4; };
+  if (std::ranges::any_of(programs, has_it)) return;
+  throw Error("proposals and expiry need format level {}; run `halvard level --raise`", kLevel4);
+}
+
 void create(const cluster::Cluster& cluster, const TokenArguments& options) {
-  shell::Principal holder{options.name};
+  shell::Principal holder{.name = options.name,
+                          .proposals = options.proposals,
+                          .describes = options.describes,
+                          .expires_ns = options.expires ? expiry_after(*options.expires) : 0};
   for (size_t right = 0; right < kRights.size(); ++right) {
     for (const std::string& instrument : options.instruments.at(right)) {
       if (instrument != "*") cluster.facility.instrument(instrument);
@@ -47,8 +92,12 @@ void create(const cluster::Cluster& cluster, const TokenArguments& options) {
   }
   if (holder.grants.empty())
     throw Error("give the token a right: --watch, --steer, --send or --administer");
+  check_limits(cluster, holder);
+  // Without proposals, steering includes it.
+  if (holder.proposals.empty()) holder.describes.clear();
   if (std::filesystem::exists(options.output)) throw Error("{} exists", options.output.string());
   shell::RealEnv env("token", cluster.network());
+  if (holder.has_limits()) require_level_for_limits(env, cluster);
   const std::string token = cluster::create_token(env, holder);
   if (options.output.empty()) return fmt::print("{}\n", token);
   try {
@@ -71,6 +120,12 @@ void list_tokens(const cluster::Cluster& cluster, const TokenArguments& /*option
     fmt::print("{}", holder.name);
     for (const shell::Grant& grant : holder.grants) {
       fmt::print(" {}:{}", kRights.at(static_cast<size_t>(grant.right)).word, grant.instrument);
+    }
+    for (const std::string& instrument : holder.describes) fmt::print(" describe:{}", instrument);
+    for (const std::string& proposal : holder.proposals) fmt::print(" proposal:{}", proposal);
+    if (holder.expires_ns != 0) {
+      fmt::print(" {}:{:%FT%TZ}", holder.has_expired() ? "expired" : "expires",
+                 fmt::gmtime(static_cast<std::time_t>(holder.expires_ns / 1'000'000'000)));
     }
     fmt::print("\n");
   }
@@ -111,6 +166,18 @@ Action define_token(CLI::App& command) {
         ->delimiter(',')
         ->allow_extra_args(false);
   }
+  creating->add_option("--proposal", options->proposals, "Limit it to this proposal's runs")
+      ->type_name("NAME")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  creating
+      ->add_option("--describe", options->describes,
+                   "May change this one's description, though it has proposals")
+      ->type_name("INSTRUMENT")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  creating->add_option("--expires", options->expires, "End it after this long, such as 12h or 7d")
+      ->type_name("TIME");
   creating
       ->add_option("--output", options->output,
                    "Write a client.toml for its holder, and do not print it")

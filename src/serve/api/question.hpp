@@ -10,6 +10,7 @@
 #include "base/time.hpp"
 #include "formats/result.hpp"
 #include "serve/api/run_filter.hpp"
+#include "serve/api/scope.hpp"
 #include "serve/api/view.hpp"
 
 namespace halvard::gateway {
@@ -78,6 +79,12 @@ struct Question {
   bool with_rates = false;
   /// It is about these, and not the record of `run`.
   std::optional<ResultsWanted> results;
+  /// It is refused if it touches a run that this does not see. A page leaves those out.
+  Scope scope = Scope::everything();
+  /// The scope must own `run`, which is to be changed.
+  bool steers = false;
+  /// It is only about whose `run` is.
+  bool only_owner = false;
 };
 
 struct Answer {
@@ -98,6 +105,8 @@ struct Answer {
   std::vector<std::string> notes;
   /// For `ResultsWanted::only_run`.
   std::shared_ptr<const ShownRun> run;
+  /// For `only_owner`.
+  std::optional<RunOwner> owner;
 };
 
 /// Calls back once with the answer, unless the handle is dropped first.

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/levels.hpp"
 #include "cluster/access/cluster_file.hpp"
 #include "cluster/access/gateway_urls.hpp"
 #include "cluster/facility/gateway_order.hpp"
@@ -30,13 +31,14 @@ bool accepts_stale(const Request& request) {
 }
 
 Work give_state(Env& /*env*/, LiveState& live, const Request& request, const Respond& respond) {
-  const auto give = [&live, respond, stale = accepts_stale(request)](const std::string& doubt) {
+  const auto give = [&live, respond, scope = request.scope,
+                     stale = accepts_stale(request)](const std::string& doubt) {
     if (!doubt.empty() && !stale) return respond(error_response(Status::kUnavailable, doubt));
-    Json state = live.state();
+    Json state = live.state(scope);
     state["stale"] = !doubt.empty();
     respond(json_response(state));
   };
-  return live.confirm(false, give, LiveState::Awaited::kRuns);
+  return live.confirm_runs(request.scope, give);
 }
 
 Work give_revision(Env& /*env*/, LiveState& live, const Request& /*request*/,
@@ -46,6 +48,10 @@ Work give_revision(Env& /*env*/, LiveState& live, const Request& /*request*/,
                           : error_response(Status::kUnavailable, doubt));
   };
   return live.confirm(false, give, LiveState::Awaited::kOrders);
+}
+
+Scope scope_of(const shell::Principal& principal) {
+  return principal.proposals.empty() ? Scope::everything() : Scope(principal.proposals);
 }
 
 class Gateway final : public Role, Site {
@@ -109,7 +115,11 @@ class Gateway final : public Role, Site {
   shell::Principal identify(const Caller& caller) const {
     const std::string& token = caller.token;
     if (token.empty() && caller.own_user) return {.grants = {{Right::kWatch, "*"}}};
-    if (auto principal = access_.check(token)) return *principal;
+    if (auto principal = access_.check(token)) {
+      if (principal->proposals.empty() || known_level() >= kLevel4) return *principal;
+      throw Refusal(Status::kUnavailable, "a token with proposals needs format level {}", kLevel4);
+    }
+    if (access_.has_expired(token)) throw Refusal(Status::kUnauthorised, "the token has expired");
     if (access_.is_suspended(token))
       throw Refusal(Status::kUnavailable, "{}", shell::kSuspendedTokens);
     if (!token.empty() && !access_.is_current() && !access_.is_revoked(token)) {
@@ -134,13 +144,13 @@ class Gateway final : public Role, Site {
     return has_tables ? kMaxTableBodyBytes : kMaxCommandBodyBytes;
   }
 
-  void require(Right right, const Caller& caller, const Instrument& instrument) override {
+  Scope require(Right right, const Caller& caller, const Instrument& instrument) override {
     const std::string& token = caller.token;
     const shell::Principal principal = identify(caller);
     if (right != Right::kWatch && !token.empty() && !access_.has_asked()) {
       throw Refusal(Status::kUnavailable, "this gateway has yet to learn which tokens are revoked");
     }
-    if (principal.may(right, instrument.name)) return;
+    if (principal.may(right, instrument.name)) return scope_of(principal);
     const char* wanted = kRightNames.at(static_cast<size_t>(right));
     if (token.empty()) {
       throw Refusal(Status::kUnauthorised, "a token is needed to {} {}", wanted, instrument.name);
@@ -162,6 +172,10 @@ class Gateway final : public Role, Site {
                   exposed_ ? "" : "; " + suggest(name, names));
   }
 
+  static Refusal only_for_staff() {
+    return {Status::kForbidden, "this needs a token that is not limited to proposals"};
+  }
+
   static Refusal not_found(const Request& request) {
     return {Status::kNotFound, "there is no /{:.200}",
             fmt::to_string(fmt::join(request.path, "/"))};
@@ -179,6 +193,9 @@ class Gateway final : public Role, Site {
     bool has_argument = false;
     std::string_view method = "GET";
     Right right = Right::kWatch;
+    /// Whether `answer` keeps to the request's scope, or tells nothing of runs. If not, a token
+    /// with proposals is refused.
+    bool keeps_to_scope = false;
     Work (*answer)(Gateway&, InstrumentService&, const Request&, Respond) = nullptr;
   };
 
@@ -206,48 +223,75 @@ class Gateway final : public Role, Site {
   /// Null if the instrument has no such address.
   static const Route* route_for(const std::vector<std::string>& path) {
     static constexpr std::array kRoutes{
-        Route{.name = "", .answer = by_gateway<&Gateway::description>},
-        Route{.name = "health", .answer = by_gateway<&Gateway::health>},
-        Route{.name = "state", .answer = by_live_state<give_state>},
-        Route{.name = "description", .answer = by_live_state<give_revision>},
+        Route{.name = "", .keeps_to_scope = true, .answer = by_gateway<&Gateway::description>},
+        Route{.name = "health", .keeps_to_scope = true, .answer = by_gateway<&Gateway::health>},
+        Route{.name = "state", .keeps_to_scope = true, .answer = by_live_state<give_state>},
+        Route{
+            .name = "description", .keeps_to_scope = true, .answer = by_live_state<give_revision>},
         Route{.name = "description",
               .has_argument = true,
               .method = "POST",
               .right = Right::kSteer,
+              .keeps_to_scope = true,
               .answer = by_gateway<&Gateway::change_description>},
         Route{.name = "files",
               .has_argument = true,
+              .keeps_to_scope = true,
               .answer = by_requests<&InstrumentRequests::file>},
-        Route{.name = "frames", .answer = by_live_state<poll_frames>},
-        Route{.name = "runs", .answer = by_requests<&InstrumentRequests::runs>},
-        Route{
-            .name = "runs", .has_argument = true, .answer = by_requests<&InstrumentRequests::run>},
+        Route{.name = "frames", .keeps_to_scope = true, .answer = by_live_state<poll_frames>},
+        Route{.name = "runs",
+              .keeps_to_scope = true,
+              .answer = by_requests<&InstrumentRequests::runs>},
+        Route{.name = "runs",
+              .has_argument = true,
+              .keeps_to_scope = true,
+              .answer = by_requests<&InstrumentRequests::run>},
         Route{.name = "histograms",
               .has_argument = true,
+              .keeps_to_scope = true,
               .answer = by_requests<&InstrumentRequests::picture>},
-        Route{.name = "curves", .has_argument = true, .answer = by_gateway<&Gateway::curve>},
-        Route{.name = "logs", .answer = by_requests<&InstrumentRequests::logs>},
-        Route{.name = "orders", .answer = by_requests<&InstrumentRequests::orders>},
-        Route{.name = "readings", .answer = by_requests<&InstrumentRequests::readings>},
+        Route{.name = "curves",
+              .has_argument = true,
+              .keeps_to_scope = true,
+              .answer = by_gateway<&Gateway::curve>},
+        Route{.name = "logs",
+              .keeps_to_scope = true,
+              .answer = by_requests<&InstrumentRequests::logs>},
+        Route{.name = "orders",
+              .keeps_to_scope = true,
+              .answer = by_requests<&InstrumentRequests::orders>},
+        Route{.name = "readings",
+              .keeps_to_scope = true,
+              .answer = by_requests<&InstrumentRequests::readings>},
         Route{.name = "ticket",
               .right = Right::kSteer,
+              .keeps_to_scope = true,
               .answer = by_requests<&InstrumentRequests::ticket>},
         Route{.name = "reductions",
               .has_argument = true,
               .method = "POST",
               .right = Right::kSteer,
+              .keeps_to_scope = true,
               .answer = by_gateway<&Gateway::reduction>},
         Route{.name = "results",
               .has_argument = true,
+              .keeps_to_scope = true,
               .answer = by_requests<&InstrumentRequests::results>},
         Route{.name = "publications",
               .has_argument = true,
               .method = "POST",
               .right = Right::kSteer,
+              .keeps_to_scope = true,
               .answer = by_gateway<&Gateway::publication>},
+        Route{.name = "openings",
+              .has_argument = true,
+              .method = "POST",
+              .right = Right::kSteer,
+              .answer = by_requests<&InstrumentRequests::opening>},
         Route{.name = "commands",
               .method = "POST",
               .right = Right::kSteer,
+              .keeps_to_scope = true,
               .answer = by_gateway<&Gateway::command>}};
     const std::string name = path.size() > 3 ? path[3] : "";
     const auto* found = std::ranges::find_if(kRoutes, [&](const Route& route) {
@@ -273,9 +317,13 @@ class Gateway final : public Role, Site {
       return overview(request, respond);
     }
     InstrumentService& service = service_for(request);
-    require(route != nullptr ? route->right : Right::kWatch, request.caller, service.instrument());
+    Request known = request;
+    known.scope = require(route != nullptr ? route->right : Right::kWatch, request.caller,
+                          service.instrument());
+    known.user = identify(request.caller).name;
     if (route == nullptr) throw not_found(request);
-    return route->answer(*this, service, request, std::move(respond));
+    if (known.scope.is_limited() && !route->keeps_to_scope) throw only_for_staff();
+    return route->answer(*this, service, known, std::move(respond));
   }
 
   MayWatch watching_of(const Request& request) const {
@@ -284,6 +332,7 @@ class Gateway final : public Role, Site {
 
   Work health(InstrumentService& service, const Request& request, const Respond& respond) {
     return health_.describe(service.instrument().name, watching_of(request),
+                            request.scope.is_limited(),
                             [respond](const Bytes& json) { respond({.body = {json}}); });
   }
 
@@ -298,6 +347,8 @@ class Gateway final : public Role, Site {
         rights.push_back(kRightNames.at(right));
       }
     }
+    json["may_describe"] = principal.may_describe(instrument.name);
+    json["proposals"] = request.scope.is_limited() ? Json(request.scope.proposals()) : Json();
     const auto task = [json, stale = accepts_stale(request)](Env& /*env*/, LiveState& live,
                                                              const Respond& finish) -> Work {
       const auto give = [json, &live, finish](const std::string& doubt) {
@@ -333,7 +384,7 @@ class Gateway final : public Role, Site {
           respond(json_response(*answer));
         }
       };
-      asking->push_back(service->overview(fill_in));
+      asking->push_back(service->overview(scope_of(principal), fill_in));
     }
     if (asking->empty()) respond(json_response(*answer));
     return asking;
@@ -356,6 +407,7 @@ class Gateway final : public Role, Site {
   }
 
   Work metrics(const Request& request, Respond respond) {
+    if (scope_of(identify(request.caller)).is_limited()) throw only_for_staff();
     const MayWatch may_watch = watching_of(request);
     const auto is_watched = [&](const auto& one) { return may_watch(one->instrument().name); };
     if (std::ranges::none_of(services_, is_watched))

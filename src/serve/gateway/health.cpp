@@ -44,6 +44,12 @@ Json describe_health(const cluster::Facility& facility, const Survey& survey) {
   return {{"processes", std::move(list)}};
 }
 
+void keep_only_states(Report& report) {
+  report.metrics.clear();
+  if (!report.problems.empty()) report.problems = {"It has a problem, which staff can read."};
+  std::ranges::for_each(report.parts, keep_only_states);
+}
+
 std::vector<std::string> instrument_names(const cluster::Facility& facility) {
   std::vector<std::string> names;
   std::ranges::transform(facility.instruments, std::back_inserter(names), &Instrument::name);
@@ -94,18 +100,23 @@ Health::Handle Health::survey(const std::string& subject,
   return waiting;
 }
 
-Health::Handle Health::describe(const std::string& instrument, MayWatch may_watch,
+Health::Handle Health::describe(const std::string& instrument, MayWatch may_watch, bool only_states,
                                 std::function<void(Bytes)> done) {
   const auto chosen = [instrument](const Process& process) {
     return process.instrument.empty() || process.instrument == instrument;
   };
-  const auto start = [this, instrument, chosen,
+  const auto start = [this, instrument, chosen, only_states,
                       may_watch = std::move(may_watch)](const std::function<void(Bytes)>& finish) {
-    return survey("health " + instrument, chosen, [this, may_watch, finish](const Survey& found) {
-      const auto cluster = file_.current();
-      const Survey seen = watched_part(found, instrument_names(cluster->facility), may_watch);
-      finish(Bytes::copy_of(to_text(describe_health(cluster->facility, seen))));
-    });
+    return survey("health " + instrument, chosen,
+                  [this, may_watch, only_states, finish](const Survey& found) {
+                    const auto cluster = file_.current();
+                    Survey seen =
+                        watched_part(found, instrument_names(cluster->facility), may_watch);
+                    for (Finding& finding : seen.processes) {
+                      if (only_states) keep_only_states(finding.report);
+                    }
+                    finish(Bytes::copy_of(to_text(describe_health(cluster->facility, seen))));
+                  });
   };
   return thread_.call<Bytes>(start, std::move(done));
 }

@@ -21,8 +21,9 @@ class Health {
 
   Health(shell::RealEnv& home, const cluster::Cluster& cluster);
 
-  /// The JSON of an instrument's health view.
-  Handle describe(const std::string& instrument, MayWatch may_watch,
+  /// The JSON of an instrument's health view. With `only_states` it lacks the figures and the
+  /// problems' words, which may tell of anyone's runs.
+  Handle describe(const std::string& instrument, MayWatch may_watch, bool only_states,
                   std::function<void(Bytes)> done);
   /// Prometheus's text, for the instruments that may be watched and the shared processes.
   Handle metrics(MayWatch may_watch, std::function<void(Bytes)> done);

@@ -1,10 +1,12 @@
 #include "serve/gateway/instrument_requests.hpp"
 
+#include "formats/proposals.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/orders.hpp"
 #include "serve/gateway/absent_sources.hpp"
 #include "serve/gateway/file_download.hpp"
 #include "serve/gateway/order_history.hpp"
+#include "serve/gateway/run_opening.hpp"
 #include "serve/gateway/sensor_logs.hpp"
 #include "serve/gateway/window_readings.hpp"
 
@@ -21,6 +23,7 @@ struct ParsedCommand {
   std::shared_ptr<const std::string> body;
   Duration unread;
   shell::Principal giver;
+  Scope scope;
   Command command;
   std::optional<Response> refused;
   std::optional<Json> json;
@@ -42,6 +45,12 @@ struct ParsedCommand {
     try {
       if (!json) json = parse_json(*std::exchange(body, {}), kMaxCommandKeys);
       needs_settings = !in_force && needs_description(*json);
+      if (needs_settings && (*json)["command"] == "set_description" &&
+          !giver.may_describe(instrument.name)) {
+        needs_settings = false;
+        throw Refusal(Status::kForbidden, "{}'s token does not have the right to describe {}",
+                      giver.name, instrument.name);
+      }
       if (needs_settings) return;
       const FetchedSettings fetched = in_force.value_or(FetchedSettings());
       if (!fetched.failure.empty()) throw Refusal(Status::kUnavailable, "{}", fetched.failure);
@@ -62,6 +71,7 @@ struct ParsedCommand {
             command.kind == Command::Kind::kCloseSource ? "closing a source" : "restarting timing",
             instrument.name);
       }
+      scope.confine(command);
       // Only the timing stream keeps answers for long, and it has the note of a close.
       if (command.kind == Command::Kind::kCloseSource && command.lasting)
         recall = Command{.id = command.id, .lasting = true, .only_recalls = true};
@@ -86,6 +96,8 @@ Response response_to(const CommandReply& reply, Json answer = Json::object()) {
     response.status = Status::kConflict;
     return response;
   }
+  if (reply.error.ends_with(kNotOfYourProposals))
+    return error_response(Status::kForbidden, reply.error);
   if (!reply.error.empty()) {
     return error_response(reply.in_doubt ? Status::kUnavailable : Status::kConflict, reply.error);
   }
@@ -131,6 +143,13 @@ std::function<void(Answer)> passing_json_to(Respond respond) {
 
 }  // namespace
 
+Ask InstrumentRequests::ask_for(const Request& request) const {
+  return [this, scope = request.scope](Question question, std::function<void(Answer)> done) {
+    question.scope = scope;
+    return unlimited_ask_(std::move(question), std::move(done));
+  };
+}
+
 std::shared_ptr<void> InstrumentRequests::take_ticket(Load share) {
   if (load_.count + share.count > kMaxDownloads || load_.bytes > kMaxDownloadBytes) {
     throw Refusal(Status::kUnavailable, "too many downloads of {} are under way",
@@ -168,7 +187,8 @@ Work InstrumentRequests::picture(const Request& request, Respond respond) {
       respond(error_response(refusal.status(), refusal.what()));
     }
   };
-  return ask_({.view = std::move(view), .number = after, .stale = stale}, std::move(done));
+  return ask_for(request)({.view = std::move(view), .number = after, .stale = stale},
+                          std::move(done));
 }
 
 Response InstrumentRequests::download(const View& view, const Answer& answer) {
@@ -194,11 +214,11 @@ Work InstrumentRequests::run(const Request& request, Respond respond) {
   const RunId run = run_in_path(request);
   const Json query = query_as_json(request, {});
   const Fields fields(query, "the query", {"stale", "wait", "rates"});
-  return ask_({.run = run,
-               .stale = fields.get("stale", false),
-               .for_finish = wait_in(fields),
-               .with_rates = fields.get("rates", false)},
-              passing_json_to(std::move(respond)));
+  return ask_for(request)({.run = run,
+                           .stale = fields.get("stale", false),
+                           .for_finish = wait_in(fields),
+                           .with_rates = fields.get("rates", false)},
+                          passing_json_to(std::move(respond)));
 }
 
 Work InstrumentRequests::results(const Request& request, Respond respond) {
@@ -208,14 +228,14 @@ Work InstrumentRequests::results(const Request& request, Respond respond) {
   const ResultsWanted wanted{fields.get<std::string>("name", ""), fields.maybe<uint64_t>("after"),
                              wait_in(fields)};
   // A list is small, and any number of viewers may wait for one.
-  return ask_(
+  return ask_for(request)(
       {.run = run, .stale = fields.get("stale", false), .results = wanted},
       passing_json_to(wanted.name.empty() ? std::move(respond) : counted(std::move(respond))));
 }
 
 Work InstrumentRequests::file(const Request& request, Respond respond) {
   return download_run_file(
-      env_, *instrument_, ask_, request,
+      env_, *instrument_, ask_for(request), request,
       [respond = std::move(respond), ticket = take_ticket({.count = 1})](Response response) {
         response.ticket = ticket;
         respond(std::move(response));
@@ -233,29 +253,31 @@ Work InstrumentRequests::runs(const Request& request, Respond respond) {
   if (page.limit == 0 || page.limit > kMaxRunsAtOnce) {
     throw Refusal(Status::kBadRequest, "'limit' must be from 1 to {}", kMaxRunsAtOnce);
   }
-  return ask_({.page = page, .stale = fields.get("stale", false)},
-              passing_json_to(std::move(respond)));
+  return ask_for(request)({.page = page, .stale = fields.get("stale", false)},
+                          passing_json_to(std::move(respond)));
 }
 
 Work InstrumentRequests::orders(const Request& request, Respond respond) {
   if (!log_) log_ = log::make_client(env_, cluster_.roster());
-  return read_order_history(env_, *log_, *commands_, *instrument_, request,
+  return read_order_history(env_, *log_, *commands_, *instrument_, ask_for(request), request,
                             counted(std::move(respond)));
 }
 
 Work InstrumentRequests::readings(const Request& request, Respond respond) {
   if (!log_) log_ = log::make_client(env_, cluster_.roster());
-  return read_window_readings(env_, *log_, *instrument_, request, counted(std::move(respond)));
+  return read_window_readings(env_, *log_, *instrument_, ask_for(request), request,
+                              counted(std::move(respond)));
 }
 
 Work InstrumentRequests::logs(const Request& request, Respond respond) {
   if (!log_) log_ = log::make_client(env_, cluster_.roster());
-  return read_sensor_logs(env_, *log_, *instrument_, request, counted(std::move(respond)));
+  return read_sensor_logs(env_, *log_, *instrument_, ask_for(request), request,
+                          counted(std::move(respond)));
 }
 
 Work InstrumentRequests::curve(const Request& request, const WriteCanSas& write_cansas,
                                Respond respond) {
-  return download_curve(env_, *instrument_, ask_, write_cansas, request,
+  return download_curve(env_, *instrument_, ask_for(request), write_cansas, request,
                         counted(std::move(respond)));
 }
 
@@ -287,10 +309,15 @@ Work InstrumentRequests::ticket(const Request& request, Respond respond) {
       }));
 }
 
-void InstrumentRequests::limit_rate(const shell::Principal& giver, const char* kind) {
+Work InstrumentRequests::opening(const Request& request, Respond respond) {
+  limit_rate(request.user);
+  return change_opening(env_, editor_, ask_for(request), run_in_path(request), request,
+                        std::move(respond));
+}
+
+void InstrumentRequests::limit_rate(const std::string& giver, const char* kind) {
   Allowance& rate =
-      command_rates_.try_emplace({giver.name, kind}, kCommandsPerSecond, kCommandBurst)
-          .first->second;
+      command_rates_.try_emplace({giver, kind}, kCommandsPerSecond, kCommandBurst).first->second;
   if (!rate.take(env_.now())) {
     throw Refusal(Status::kTooManyRequests, "over {} {} a second", kCommandsPerSecond, kind);
   }
@@ -298,24 +325,26 @@ void InstrumentRequests::limit_rate(const shell::Principal& giver, const char* k
 
 Work InstrumentRequests::reduction(const Request& request, const shell::Principal& giver,
                                    Respond respond) {
-  limit_rate(giver);
-  return reductions_.take(run_in_path(request), request, giver.name, std::move(respond));
+  limit_rate(giver.name);
+  return reductions_.take(ask_for(request), run_in_path(request), request, giver.name,
+                          std::move(respond));
 }
 
 Work InstrumentRequests::publication(const Request& request, const shell::Principal& giver,
                                      Respond respond) {
-  limit_rate(giver, "results");
-  return results_.take(run_in_path(request), request, giver.name, std::move(respond));
+  limit_rate(giver.name, "results");
+  return results_.take(ask_for(request), run_in_path(request), request, giver.name,
+                       std::move(respond));
 }
 
 Work InstrumentRequests::command(const Request& request, const shell::Principal& giver,
                                  Respond respond) {
-  limit_rate(giver);
+  limit_rate(giver.name);
   // A large mask takes tens of milliseconds to read, which no frame should wait for. Nor
   // should another instrument's commands, or another user's.
   const std::string lane = fmt::format("{}/{}", instrument_->name, giver.name);
-  const auto order = std::make_shared<ParsedCommand>(
-      ParsedCommand{.body = request.body, .unread = request.unread, .giver = giver});
+  const auto order = std::make_shared<ParsedCommand>(ParsedCommand{
+      .body = request.body, .unread = request.unread, .giver = giver, .scope = request.scope});
   const auto steps = std::make_shared<Steps>();
   auto read = [order, wanted = std::weak_ptr(steps), instrument = instrument_] {
     if (!wanted.expired()) order->read(*instrument);

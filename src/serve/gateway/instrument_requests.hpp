@@ -30,7 +30,7 @@ class InstrumentRequests {
                      std::function<std::string()> no_start)
       : env_(env),
         cluster_(cluster),
-        ask_(std::move(ask)),
+        unlimited_ask_(std::move(ask)),
         fetch_settings_(std::move(fetch_settings)),
         no_start_(std::move(no_start)),
         instrument_(std::make_shared<const Instrument>(instrument)),
@@ -49,6 +49,7 @@ class InstrumentRequests {
   Work curve(const Request& request, const WriteCanSas& write_cansas, Respond respond);
   /// The caller has checked the right to steer.
   Work ticket(const Request& request, Respond respond);
+  Work opening(const Request& request, Respond respond);
   /// The caller has checked that `giver` may steer.
   Work command(const Request& request, const shell::Principal& giver, Respond respond);
   Work reduction(const Request& request, const shell::Principal& giver, Respond respond);
@@ -60,17 +61,20 @@ class InstrumentRequests {
     size_t count = 0;
     size_t bytes = 0;
   };
+  /// It puts every question in the request's scope.
+  Ask ask_for(const Request& request) const;
   std::shared_ptr<void> take_ticket(Load share);
   /// Counts it as a download until it has been answered, and its answer until that has been sent.
   Respond counted(Respond respond);
   /// Each kind has its own rate, so that no loop which publishes can hold up a stop.
-  void limit_rate(const shell::Principal& giver, const char* kind = "commands");
+  void limit_rate(const std::string& giver, const char* kind = "commands");
   Response download(const View& view, const Answer& answer);
 
   shell::RealEnv& env_;
   const cluster::Cluster& cluster_;
   cluster::ClusterFile file_{cluster_};
-  Ask ask_;
+  /// Only for `ask_for`.
+  Ask unlimited_ask_;
   FetchSettings fetch_settings_;
   std::function<std::string()> no_start_;
   /// For work in the background, which may outlive this object.
@@ -81,8 +85,8 @@ class InstrumentRequests {
   std::map<std::pair<std::string, std::string>, Allowance> command_rates_;
   Load load_;
   SharedEditor editor_{env_, cluster_, *instrument_};
-  ReductionDesk reductions_{env_, editor_, instrument_, ask_};
-  ResultDesk results_{env_, editor_, instrument_->name, ask_};
+  ReductionDesk reductions_{env_, editor_, instrument_};
+  ResultDesk results_{env_, editor_, instrument_->name};
 };
 
 }  // namespace halvard::gateway

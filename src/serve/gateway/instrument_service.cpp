@@ -140,15 +140,15 @@ Work InstrumentService::serve(Task task, Respond respond) {
   return thread_.call<Response>(start, std::move(respond));
 }
 
-Work InstrumentService::overview(std::function<void(Json)> done) {
-  const auto start = [this](const auto& finish) {
+Work InstrumentService::overview(const Scope& scope, std::function<void(Json)> done) {
+  const auto start = [this, scope](const auto& finish) {
     LiveState& live = live_thread_->live();
-    const auto give = [&live, finish](const std::string& doubt) {
-      Json overview = live.overview();
+    const auto give = [&live, scope, finish](const std::string& doubt) {
+      Json overview = live.overview(scope);
       overview["stale"] = !doubt.empty();
       finish(std::move(overview));
     };
-    return live.confirm(false, give, LiveState::Awaited::kRuns);
+    return live.confirm_runs(scope, give);
   };
   return thread_.call<Json>(start, std::move(done));
 }

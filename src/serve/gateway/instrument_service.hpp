@@ -30,7 +30,7 @@ class InstrumentService {
   void admit(std::shared_ptr<Upgrade> upgrade);
   /// `task` may throw a `Refusal`.
   Work serve(Task task, Respond respond);
-  Work overview(std::function<void(Json)> done);
+  Work overview(const Scope& scope, std::function<void(Json)> done);
 
  private:
   class LiveThread;

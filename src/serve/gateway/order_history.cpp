@@ -29,15 +29,18 @@ Json describe_order(const GivenOrder& order) {
 
 class OrderPage {
  public:
-  OrderPage(Env& env, log::Client& log, std::string stream, uint64_t limit, Respond respond)
+  OrderPage(Env& env, log::Client& log, std::string stream, uint64_t limit, Ask ask,
+            const Request& request, Respond respond)
       : log_(log),
+        ask_(std::move(ask)),
+        visitor_(request.scope.is_limited() ? std::optional(request.user) : std::nullopt),
         stream_(std::move(stream)),
         limit_(limit),
         respond_(std::move(respond)),
         giving_up_(env.after(kOrderPagePatience, [this] {
           const bool searched = search_ && search_->before() + kSearching != next_;
           if (searched) next_ = search_->before() + kSearching;
-          if (!orders_.empty() || lost_ || searched) return finish();
+          if (!orders_.empty() || lost_ || searched || has_passed_over_) return finish();
           answer(error_response(Status::kUnavailable,
                                 "the log does not give the orders: no ingest can write the timing "
                                 "stream, or no log node reads it"));
@@ -76,8 +79,22 @@ class OrderPage {
     if (!order) {
       return answer(error_response(Status::kBadRequest, "'from' must be the 'older' of a page"));
     }
-    orders_.push_back(describe_order(*order));
-    read_from(order->previous);
+    if (!visitor_ || order->run == kNoRun) return go_on(*order, !visitor_ || order->by == visitor_);
+    if (sees_.contains(order->run)) return go_on(*order, sees_.at(order->run));
+    const auto learn = [this, order = *order](const Answer& run) {
+      if (run.status == Status::kUnavailable)
+        return answer(error_response(run.status, run.body.text()));
+      go_on(order, sees_[order.run] = run.status == Status::kOk);
+    };
+    asking_about_run_ =
+        ask_({.run = order->run, .results = ResultsWanted{.only_run = true}}, learn);
+    const std::unique_ptr<log::Reader> finished = std::move(reader_);
+  }
+
+  void go_on(const GivenOrder& order, bool is_shown) {
+    if (is_shown) orders_.push_back(describe_order(order));
+    has_passed_over_ = has_passed_over_ || !is_shown;
+    read_from(order.previous);
   }
 
   void finish() {
@@ -88,12 +105,18 @@ class OrderPage {
   void answer(Response response) {
     giving_up_.cancel();
     asking_.cancel();
+    const Work asked = std::move(asking_about_run_);
     search_.reset();
     const std::unique_ptr<log::Reader> finished = std::move(reader_);
     std::exchange(respond_, {})(std::move(response));
   }
 
   log::Client& log_;
+  Ask ask_;
+  /// Who asks, if only their own orders and those about runs that they see are listed.
+  std::optional<std::string> visitor_;
+  std::map<RunId, bool> sees_;
+  bool has_passed_over_ = false;
   std::string stream_;
   uint64_t limit_;
   Respond respond_;
@@ -103,13 +126,15 @@ class OrderPage {
   std::optional<OrderSearch> search_;
   std::unique_ptr<log::Reader> reader_;
   Pending asking_;
+  Work asking_about_run_;
   Pending giving_up_;
 };
 
 }  // namespace
 
 Work read_order_history(Env& env, log::Client& log, CommandClient& commands,
-                        const Instrument& instrument, const Request& request, Respond respond) {
+                        const Instrument& instrument, const Ask& ask, const Request& request,
+                        Respond respond) {
   const Json query = query_as_json(request, {});
   const Fields fields(query, "the query", {"from", "limit"});
   const auto from = fields.maybe<uint64_t>("from");
@@ -117,8 +142,8 @@ Work read_order_history(Env& env, log::Client& log, CommandClient& commands,
   if (limit == 0 || limit > kMaxOrdersAtOnce) {
     throw Refusal(Status::kBadRequest, "'limit' must be from 1 to {}", kMaxOrdersAtOnce);
   }
-  auto page = std::make_shared<OrderPage>(env, log, instrument.stream_of(kTimingSource), limit,
-                                          std::move(respond));
+  auto page = std::make_shared<OrderPage>(env, log, instrument.stream_of(kTimingSource), limit, ask,
+                                          request, std::move(respond));
   if (from) {
     page->read_from(Offset{*from});
   } else {

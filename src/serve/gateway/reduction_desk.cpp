@@ -5,12 +5,12 @@
 
 namespace halvard::gateway {
 
-Work ReductionDesk::take(RunId run, const Request& request, const std::string& giver,
-                         Respond respond) {
+Work ReductionDesk::take(const Ask& ask, RunId run, const Request& request,
+                         const std::string& giver, Respond respond) {
   const auto errand = std::make_shared<Errand>(
       Errand{run, giver, request.body, std::move(respond), editor_.admit("reductions")});
-  errand->asking =
-      ask_({.run = run}, std::bind_front(&ReductionDesk::parse, this, std::ref(*errand)));
+  errand->asking = ask({.run = run, .steers = true},
+                       std::bind_front(&ReductionDesk::parse, this, std::ref(*errand)));
   return errand;
 }
 

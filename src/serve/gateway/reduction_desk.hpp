@@ -13,11 +13,12 @@ class ReductionDesk {
  public:
   /// `editor` outlives it.
   ReductionDesk(shell::RealEnv& env, SharedEditor& editor,
-                std::shared_ptr<const Instrument> instrument, Ask ask)
-      : env_(env), editor_(editor), instrument_(std::move(instrument)), ask_(std::move(ask)) {}
+                std::shared_ptr<const Instrument> instrument)
+      : env_(env), editor_(editor), instrument_(std::move(instrument)) {}
 
   /// `giver` may steer. It may throw a `Refusal`.
-  Work take(RunId run, const Request& request, const std::string& giver, Respond respond);
+  Work take(const Ask& ask, RunId run, const Request& request, const std::string& giver,
+            Respond respond);
 
  private:
   struct Errand {
@@ -36,7 +37,6 @@ class ReductionDesk {
   shell::RealEnv& env_;
   SharedEditor& editor_;
   std::shared_ptr<const Instrument> instrument_;
-  Ask ask_;
 };
 
 }  // namespace halvard::gateway

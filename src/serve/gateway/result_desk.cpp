@@ -4,16 +4,16 @@
 
 namespace halvard::gateway {
 
-Work ResultDesk::take(RunId run, const Request& request, const std::string& giver,
+Work ResultDesk::take(const Ask& ask, RunId run, const Request& request, const std::string& giver,
                       Respond respond) {
   if (known_level() < kLevel4) {
     throw Refusal(Status::kConflict, "results need format level {}; run `halvard level --raise`",
                   kLevel4);
   }
   const auto errand = std::make_shared<Errand>(
-      Errand{run, giver, request.body, std::move(respond), editor_.admit("results")});
-  errand->asking = ask_({.run = run, .results = ResultsWanted{.only_run = true}},
-                        std::bind_front(&ResultDesk::parse, this, std::ref(*errand)));
+      Errand{run, giver, request.body, std::move(respond), editor_.admit("results"), ask});
+  errand->asking = ask({.run = run, .results = ResultsWanted{.only_run = true}, .steers = true},
+                       std::bind_front(&ResultDesk::parse, this, std::ref(*errand)));
   return errand;
 }
 
@@ -50,7 +50,7 @@ void ResultDesk::look_at_uses(Errand& errand, const std::shared_ptr<Publication>
       if (--errand.unanswered == 0) save(errand, std::move(*publication));
     };
     errand.asking_more.push_back(
-        ask_({.run = stated.run, .results = ResultsWanted{.only_run = true}}, take));
+        errand.ask({.run = stated.run, .results = ResultsWanted{.only_run = true}}, take));
   }
 }
 

@@ -12,11 +12,12 @@ namespace halvard::gateway {
 class ResultDesk {
  public:
   /// `editor` outlives it.
-  ResultDesk(shell::RealEnv& env, SharedEditor& editor, std::string instrument, Ask ask)
-      : env_(env), editor_(editor), instrument_(std::move(instrument)), ask_(std::move(ask)) {}
+  ResultDesk(shell::RealEnv& env, SharedEditor& editor, std::string instrument)
+      : env_(env), editor_(editor), instrument_(std::move(instrument)) {}
 
   /// `giver` may steer. It may throw a `Refusal`.
-  Work take(RunId run, const Request& request, const std::string& giver, Respond respond);
+  Work take(const Ask& ask, RunId run, const Request& request, const std::string& giver,
+            Respond respond);
 
  private:
   struct Errand {
@@ -25,6 +26,7 @@ class ResultDesk {
     std::shared_ptr<const std::string> body;
     Respond respond;
     std::shared_ptr<void> admitted;
+    Ask ask;
     Work asking;
     /// For the runs that it used.
     std::vector<Work> asking_more;
@@ -39,7 +41,6 @@ class ResultDesk {
   shell::RealEnv& env_;
   SharedEditor& editor_;
   std::string instrument_;
-  Ask ask_;
 };
 
 }  // namespace halvard::gateway

@@ -206,10 +206,11 @@ class GapPage {
 
 }  // namespace
 
-Work read_sensor_logs(Env& env, log::Client& log, const Instrument& instrument,
+Work read_sensor_logs(Env& env, log::Client& log, const Instrument& instrument, const Ask& ask,
                       const Request& request, Respond respond) {
   const Json query = query_as_json(request, {});
-  const Fields fields(query, "the query", {"era", "first_pulse", "last_pulse", "from", "gaps"});
+  const Fields fields(query, "the query",
+                      {"era", "first_pulse", "last_pulse", "from", "gaps", "run"});
   const auto era = fields.get<Era>("era");
   const Pulse first{fields.get<uint64_t>("first_pulse")};
   const Pulse last{fields.get<uint64_t>("last_pulse")};
@@ -217,9 +218,25 @@ Work read_sensor_logs(Env& env, log::Client& log, const Instrument& instrument,
     throw Refusal(Status::kBadRequest, "these are no pulses of an era");
   const PulseRange pulses{in_era(era, first), in_era(era, last) + 1};
   const auto cursor = fields.get<uint64_t>("from", 0);
-  if (fields.get("gaps", false))
-    return std::make_shared<GapPage>(env, log, instrument, pulses, cursor, std::move(respond));
-  return std::make_shared<LogPage>(env, log, instrument, pulses, cursor, std::move(respond));
+  const auto read = [&env, &log, &instrument, pulses, cursor, respond,
+                     gaps = fields.get("gaps", false)]() -> Work {
+    if (gaps) return std::make_shared<GapPage>(env, log, instrument, pulses, cursor, respond);
+    return std::make_shared<LogPage>(env, log, instrument, pulses, cursor, respond);
+  };
+  if (!request.scope.is_limited()) return read();
+  const auto run = fields.maybe<RunId>("run");
+  if (!run)
+    throw Refusal(Status::kForbidden, "a token with proposals must name these pulses' 'run'");
+  const auto steps = std::make_shared<std::array<Work, 2>>();
+  const auto check = [&reading = steps->back(), pulses, read, respond](const Answer& found) {
+    if (!found.run) return respond(error_response(found.status, found.body.text()));
+    const PulseRange& own = found.run->reach.pulses;
+    if (pulses.begin < own.begin || pulses.end > own.end)
+      return respond(error_response(Status::kForbidden, Scope::outside_your_runs().what()));
+    reading = read();
+  };
+  steps->front() = ask({.run = run, .results = ResultsWanted{.only_run = true}}, check);
+  return steps;
 }
 
 }  // namespace halvard::gateway

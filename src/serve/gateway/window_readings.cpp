@@ -34,8 +34,9 @@ struct ReadingCursor {
 class ReadingPage {
  public:
   ReadingPage(Env& env, log::Client& log, const Instrument& instrument, FrameMark mark,
-              ReadingCursor from, Respond respond)
+              ReadingCursor from, Ask ask, Respond respond)
       : log_(log),
+        ask_(std::move(ask)),
         instrument_(instrument),
         next_(from),
         respond_(std::move(respond)),
@@ -62,7 +63,15 @@ class ReadingPage {
       return answer(error_response(Status::kNotFound, "no frame has that mark"));
     }
     frame_ = std::move(*commit->frame);
-    read_next_source();
+    if (!ask_) return read_next_source();
+    if (frame_.window.run == kNoRun)
+      return answer(error_response(Status::kForbidden, Scope::outside_your_runs().what()));
+    asking_ =
+        ask_({.run = frame_.window.run, .results = ResultsWanted{.only_run = true}},
+             [this](const Answer& run) {
+               run.run ? read_next_source() : answer(error_response(run.status, run.body.text()));
+             });
+    const std::unique_ptr<log::Reader> finished = std::move(reader_);
   }
 
   /// Whether the frame counts readings of the source.
@@ -112,11 +121,15 @@ class ReadingPage {
 
   void answer(Response response) {
     giving_up_.cancel();
+    const Work asked = std::move(asking_);
     const std::unique_ptr<log::Reader> finished = std::move(reader_);
     std::exchange(respond_, {})(std::move(response));
   }
 
   log::Client& log_;
+  /// Empty if the caller sees every frame.
+  Ask ask_;
+  Work asking_;
   const Instrument& instrument_;
   Frame frame_;
   ReadingCursor next_;
@@ -128,15 +141,15 @@ class ReadingPage {
 
 }  // namespace
 
-Work read_window_readings(Env& env, log::Client& log, const Instrument& instrument,
+Work read_window_readings(Env& env, log::Client& log, const Instrument& instrument, const Ask& ask,
                           const Request& request, Respond respond) {
   const Json query = query_as_json(request, {"mark"});
   const Fields fields(query, "the query", {"mark", "from"});
   const std::optional<FrameMark> mark = FrameMark::parse(fields.get("mark", std::string()));
   if (!mark) throw Refusal(Status::kBadRequest, "'mark' must be that of a frame");
-  return std::make_shared<ReadingPage>(env, log, instrument, *mark,
-                                       ReadingCursor::from(fields.get<uint64_t>("from", 0)),
-                                       std::move(respond));
+  return std::make_shared<ReadingPage>(
+      env, log, instrument, *mark, ReadingCursor::from(fields.get<uint64_t>("from", 0)),
+      request.scope.is_limited() ? ask : Ask(), std::move(respond));
 }
 
 }  // namespace halvard::gateway

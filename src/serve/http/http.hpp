@@ -9,6 +9,7 @@
 #include "base/codec.hpp"
 #include "base/time.hpp"
 #include "serve/api/fields.hpp"
+#include "serve/api/scope.hpp"
 
 namespace halvard::gateway {
 
@@ -30,6 +31,9 @@ struct Request {
   Duration unread{};
   /// Its `Host` header, in lower case and without the port.
   std::string host;
+  /// The site fills these in, once it knows who the caller is.
+  std::string user;
+  Scope scope;
 };
 
 struct Response {

@@ -69,12 +69,13 @@ class LiveSession final : public Session {
     }
     const Fields fields(message, "subscribe", {"type", "token", "after", "mark", "bytes_per_s"});
     caller_.token = fields.get("token", caller_.token);
-    group().site.require(Right::kWatch, caller_, live_.instrument());
+    Scope scope = group().site.require(Right::kWatch, caller_, live_.instrument());
     charge_to(caller_.token);
     recognise();
     const double bytes_per_s = fields.get("bytes_per_s", kPictureBytesPerSecond);
     if (bytes_per_s <= 0) throw Refusal(Status::kBadRequest, "'bytes_per_s' must be above 0");
-    viewer_.emplace(group().env, live_, Resumption::from(fields), bytes_per_s, [this] { pump(); });
+    viewer_.emplace(group().env, live_, std::move(scope), Resumption::from(fields), bytes_per_s,
+                    [this] { pump(); });
     stay_open();
   }
 

@@ -23,12 +23,15 @@ Response frames_response(const std::vector<Bytes>& frames, uint64_t seq,
   return {.body = {Bytes::copy_of(text)}};
 }
 
-Response last_frames(const Feed& feed, size_t count) {
+/// Nothing while it is found out whose some of them are.
+std::optional<Response> last_frames(const Feed& feed, size_t count, const Feed::Show& show) {
   const auto& recent = feed.recent();
+  count = std::min(count, recent.size());
   std::vector<Bytes> frames;
-  for (size_t at = recent.size() - std::min(count, recent.size()); at < recent.size(); ++at) {
-    frames.push_back(recent[at].json);
+  for (size_t at = recent.size() - count; at < recent.size(); ++at) {
+    if (std::optional<Bytes> shown = show(recent[at])) frames.push_back(std::move(*shown));
   }
+  if (frames.size() < count) return std::nullopt;
   return frames_response(frames, feed.newest_number(),
                          fmt::format(R"(,"blank_seq":{})", feed.newest_blank()));
 }
@@ -36,9 +39,10 @@ Response last_frames(const Feed& feed, size_t count) {
 /// A request for frames that waits until there are some.
 class Poll {
  public:
-  Poll(Env& env, Feed& feed, Resumption from, Duration wait, Respond respond)
+  Poll(Env& env, Feed& feed, Feed::Show show, Resumption from, Duration wait, Respond respond)
       : env_(env),
         feed_(feed),
+        show_(std::move(show)),
         respond_(std::move(respond)),
         after_(from.after),
         cursor_(feed, from, [this] { collect(); }) {
@@ -60,7 +64,7 @@ class Poll {
     }
     const bool had_none = frames_.empty();
     while (!is_full()) {
-      std::optional<Bytes> frame = cursor_.take();
+      std::optional<Bytes> frame = cursor_.take(show_);
       if (!frame) break;
       bytes_ += frame->size();
       frames_.push_back(std::move(*frame));
@@ -94,6 +98,7 @@ class Poll {
 
   Env& env_;
   Feed& feed_;
+  Feed::Show show_;
   Respond respond_;
   std::optional<uint64_t> after_;
   Feed::Cursor cursor_;
@@ -108,17 +113,25 @@ class Poll {
 
 Work poll_frames(Env& env, LiveState& live, const Request& request, const Respond& respond) {
   Feed& feed = live.feed();
+  const Feed::Show show = live.frames_for(request.scope);
   const Json query = query_as_json(request, {"mark"});
   const Fields fields(query, "the query", {"last", "stale", "after", "mark", "wait"});
   if (const auto last = fields.maybe<size_t>("last")) {
-    const auto done = [&feed, count = *last, respond](const std::string& doubt) {
-      respond(doubt.empty() ? last_frames(feed, count)
-                            : error_response(Status::kUnavailable, doubt));
+    const auto give = [&feed, count = *last, show, respond] {
+      std::optional<Response> response = last_frames(feed, count, show);
+      if (response) respond(std::move(*response));
+      return response.has_value();
     };
-    return live.confirm(fields.get("stale", false), done);
+    const auto steps = std::make_shared<std::array<Work, 2>>();
+    const auto done = [&live, &giving = steps->back(), give, respond](const std::string& doubt) {
+      if (!doubt.empty()) return respond(error_response(Status::kUnavailable, doubt));
+      if (Work waiting = live.owners().until(give)) giving = std::move(waiting);
+    };
+    steps->front() = live.confirm(fields.get("stale", false), done);
+    return steps;
   }
   const double wait = std::clamp(fields.get("wait", 0.0), 0.0, kMaxWaitSeconds);
-  return std::make_shared<Poll>(env, feed, Resumption::from(fields),
+  return std::make_shared<Poll>(env, feed, show, Resumption::from(fields),
                                 std::chrono::duration_cast<Duration>(wait * 1s), respond);
 }
 

@@ -42,8 +42,8 @@ class Site {
   virtual size_t body_limit(std::string_view /*target*/, const std::string& /*token*/) {
     return kMaxBodyBytes;
   }
-  /// Called on the WebSockets' threads too.
-  virtual void require(Right right, const Caller& caller, const Instrument& instrument) = 0;
+  /// Returns the runs that the right holds for. Called on the WebSockets' threads too.
+  virtual Scope require(Right right, const Caller& caller, const Instrument& instrument) = 0;
 
   Traffic traffic;
 };

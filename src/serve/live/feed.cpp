@@ -72,6 +72,9 @@ Feed::Summary Feed::summarise(Offset at, const std::optional<Commit>& commit) co
   json["seq"] = summary.number;
   summary.json = Bytes::copy_of(to_text(json));
   summary.begin = frame.window.begin;
+  summary.run = frame.window.run;
+  if (const auto later = run_begins_.upper_bound(summary.begin); later != run_begins_.begin())
+    summary.follows = std::prev(later)->second;
   summary.complete = frame.complete;
   summary.pulses = exposure.periods();
   summary.events = frame.events();
@@ -82,6 +85,15 @@ Feed::Summary Feed::summarise(Offset at, const std::optional<Commit>& commit) co
 void Feed::on_commit(Offset at, const Bytes& encoded) {
   if (at.value < newest_) return;
   const std::optional<Commit> commit = decode<Commit>(encoded);
+  if (newest_ != at.value) run_begins_.clear();
+  // A correction may be of a run long before those that it has seen.
+  if (commit && commit->frame && commit->frame->window.run != kNoRun &&
+      (!commit->frame->correction || commit->frame->window.end > published_)) {
+    const Window& window = commit->frame->window;
+    if (run_begins_.empty() || run_begins_.rbegin()->second != window.run)
+      run_begins_[window.begin] = window.run;
+    if (run_begins_.size() > kKept) run_begins_.erase(run_begins_.begin());
+  }
   Summary summary = summarise(at, commit);
   if (commit) numbers_.note(at, *commit);
   if (std::exchange(newest_, summary.seq) != at.value) {
@@ -233,16 +245,18 @@ void Feed::Cursor::conclude(bool same_history) {
   rewound_ = true;
 }
 
-std::optional<Bytes> Feed::Cursor::take() {
+std::optional<Bytes> Feed::Cursor::take(const Show& show) {
   if (in_doubt()) return std::nullopt;
   while (position_ < feed_.held_after_) {
     read_old();
     if (old_.empty()) return std::nullopt;
-    Summary summary = std::move(old_.front());
+    std::optional<Bytes> shown = old_.front().json.empty() ? Bytes() : show(old_.front());
+    if (!shown) return std::nullopt;
+    const Summary summary = std::move(old_.front());
     old_.pop_front();
     old_bytes_ -= summary.json.size();
     move_to({summary.seq, std::max(summary.number, number_.value_or(0) + 1)});
-    if (!summary.json.empty()) return std::move(summary.json);
+    if (!shown->empty()) return shown;
   }
   stop_reading_old();
   if (position_ >= feed_.newest_) return std::nullopt;
@@ -251,8 +265,9 @@ std::optional<Bytes> Feed::Cursor::take() {
     move_to(feed_.numbers_.newest());
     return std::nullopt;
   }
-  move_to({next->seq, next->number});
-  return next->json;
+  std::optional<Bytes> shown = show(*next);
+  if (shown) move_to({next->seq, next->number});
+  return shown;
 }
 
 void Feed::Cursor::check() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -37,7 +38,15 @@ class Feed {
     FrameMark mark;
     /// What viewers know it by, or 0 if its commit cannot be read.
     uint64_t number = 0;
+    RunId run = kNoRun;
+    /// The last run that had begun by its window, or `kNoRun` if the feed has seen none that had.
+    RunId follows = kNoRun;
+    /// Its JSON without and with the sensors, once someone has needed that.
+    mutable std::array<Bytes, 2> withheld;
   };
+
+  /// What a reader gets of a frame, or nothing if it must wait to be woken.
+  using Show = std::function<std::optional<Bytes>(const Summary&)>;
 
   /// A reader's place. It holds no backlog, so a slow reader costs nothing and misses nothing.
   class Cursor {
@@ -60,7 +69,7 @@ class Feed {
     bool take_rewind();
     /// Whether it has yet to find its place or its mark, and so gives nothing.
     bool in_doubt() const { return !start_ || mark_; }
-    std::optional<Bytes> take();
+    std::optional<Bytes> take(const Show& show);
     /// Throws a `Refusal` if its next frame is in neither the log nor the archive.
     void check() const;
     /// Leading cursors hear of a frame before the others do.
@@ -121,6 +130,10 @@ class Feed {
   /// Whether a frame has said that the timing system is late, and no new window has come since.
   bool pulses_overdue() const { return pulses_overdue_; }
   const std::deque<Summary>& recent() const { return recent_; }
+  /// Whether it is in memory, and no frame so far has been of a run.
+  bool is_of_first_pause(const Summary& summary) const {
+    return run_begins_.empty() && summary.seq > held_after_;
+  }
   void wake_all();
 
  private:
@@ -137,6 +150,8 @@ class Feed {
   std::deque<Summary> recent_;
   size_t recent_bytes_ = 0;
   uint64_t held_after_ = 0;
+  /// Of the last runs, without a gap.
+  std::map<Pulse, RunId> run_begins_;
   uint64_t newest_ = 0;
   FrameNumbers numbers_;
   uint64_t newest_saved_ = 0;

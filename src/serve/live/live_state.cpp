@@ -5,6 +5,7 @@
 #include "pipeline/ingest/orders/saved_description.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/orders.hpp"
+#include "serve/live/withheld_frame.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -34,7 +35,8 @@ LiveState::LiveState(Env& env, log::Client& log, const Instrument& instrument, A
       ask_(ask),
       diagnose_(std::move(diagnose)),
       feed_(env, log, instrument, [this] { on_frame(); }),
-      shared_views_(std::move(ask)),
+      shared_views_(ask),
+      owners_(env, std::move(ask), [this] { feed_.wake_all(); }),
       status_{.settings = std::make_shared<const Settings>(instrument.settings)},
       started_(env.now()) {
   beating_ = env_.after(kHeartbeat, [this] { beat(); });
@@ -86,6 +88,22 @@ std::shared_ptr<void> LiveState::confirm(bool stale, std::function<void(std::str
       env_.after(feed_.live() ? kLiveSurveyPatience : kSurveyPatience,
                  [this, &race = *race, finish] { finish(explain_doubt(race.summing != nullptr)); });
   return race;
+}
+
+std::shared_ptr<void> LiveState::confirm_runs(const Scope& scope,
+                                              std::function<void(std::string)> done) {
+  const auto steps = std::make_shared<std::array<std::shared_ptr<void>, 2>>();
+  const auto go_on = [this, scope, &knowing = steps->back(),
+                      done = std::move(done)](const std::string& doubt) {
+    auto waiting = owners_.until([this, scope, doubt, done] {
+      const bool is_over = !doubt.empty() || knows_runs_for(scope);
+      if (is_over) done(doubt);
+      return is_over;
+    });
+    if (waiting) knowing = std::move(waiting);
+  };
+  steps->front() = confirm(false, go_on, Awaited::kRuns);
+  return steps;
 }
 
 std::shared_ptr<void> LiveState::await_status(std::function<void()> done) {
@@ -186,6 +204,7 @@ void LiveState::set_status(EngineStatus status) {
   informed_ = informed_ || (feed_.located() && status.seq >= *feed_.located());
   if (!informed_) return;
   status_ = std::move(status);
+  if (status_.run) owners_.note(status_.run->plan);
   watch_bins();
   if (signature() != signature_) beat();
   if (orders_) orders_->set_in_frame_state(status_.timing_next);
@@ -271,25 +290,57 @@ void LiveState::beat() {
   std::string now = signature();
   if (std::exchange(signature_, now) != now) ++state_message_.version;
   ++state_message_.beat;
-  state_message_.json = {};
+  state_texts_.clear();
   feed_.wake_all();
 }
 
-const LiveState::StateMessage& LiveState::state_message() {
-  if (state_message_.beat != 0 && state_message_.json.empty()) {
-    state_message_.json = Bytes::copy_of(to_text(state()));
-  }
-  return state_message_;
+Feed::Show LiveState::frames_for(const Scope& scope) {
+  return [this, scope](const Feed::Summary& frame) -> std::optional<Bytes> {
+    const std::optional<bool> sees = owners_.sees(scope, frame.run);
+    if (!sees) return std::nullopt;
+    if (*sees) return frame.json;
+    // Between runs, the sensors are shown to whoever had the last run.
+    const bool is_first_pause = informed_ && feed_.is_of_first_pause(frame);
+    const RunId last = is_first_pause ? status_.last_run : frame.follows;
+    bool keeps_sensors = is_first_pause && last == kNoRun;
+    if (frame.run == kNoRun && last != kNoRun) {
+      const RunOwner* const owner = owners_.find(scope, last);
+      if (owner == nullptr) return std::nullopt;
+      keeps_sensors = scope.owns(*owner);
+    }
+    Bytes& withheld = frame.withheld.at(keeps_sensors ? 1 : 0);
+    if (withheld.empty()) withheld = withhold(frame.json, keeps_sensors);
+    return withheld;
+  };
 }
 
-Json LiveState::describe_run() const {
-  if (!status_.run) return {};
+RunId LiveState::if_seen(const Scope& scope, RunId run) {
+  return owners_.sees(scope, run).value_or(false) ? run : kNoRun;
+}
+
+bool LiveState::knows_runs_for(const Scope& scope) {
+  const bool knows_last = owners_.sees(scope, status_.last_run).has_value();
+  return owners_.sees(scope, current_run()).has_value() && knows_last;
+}
+
+LiveState::StateMessage LiveState::state_message(const Scope& scope) {
+  StateMessage message = state_message_;
+  if (message.beat == 0) return message;
+  Bytes& text = state_texts_[{scope.is_limited(), if_seen(scope, current_run()),
+                              if_seen(scope, status_.last_run)}];
+  if (text.empty()) text = Bytes::copy_of(to_text(state(scope)));
+  message.json = text;
+  return message;
+}
+
+Json LiveState::describe_run(const Scope& scope) {
+  if (!status_.run || if_seen(scope, current_run()) == kNoRun) return {};
   Json run = describe(instrument_, *status_.run, status_.published);
   run["waiting_for"] = status_.awaited;
   return run;
 }
 
-Json LiveState::state() {
+Json LiveState::state(const Scope& scope) {
   last_wanted_ = env_.now();
   const Settings& settings = this->settings();
   Json pending = Json::array();
@@ -297,7 +348,7 @@ Json LiveState::state() {
     pending.push_back({{"at", change.pulse_id},
                        {"command", command_name(static_cast<Command::Kind>(change.kind))},
                        {"name", change.name.empty() ? Json() : Json(change.name)},
-                       {"by", change.by}});
+                       {"by", scope.is_limited() && change.by != "motor" ? "someone" : change.by}});
     if (change.awaits_pulse) pending.back()["awaits_pulse"] = true;
   }
   Json histograms = Json::array();
@@ -316,8 +367,8 @@ Json LiveState::state() {
              {"behind", bins_behind()},
              {"live", is_live()},
              {"problems", std::move(causes)},
-             {"run", describe_run()},
-             {"last_run", run_or_null(status_.last_run)},
+             {"run", describe_run(scope)},
+             {"last_run", run_or_null(if_seen(scope, status_.last_run))},
              {"histograms", std::move(histograms)},
              {"mask", describe(settings.mask)},
              {"veto_mask", settings.veto_mask},
@@ -327,10 +378,11 @@ Json LiveState::state() {
              {"era", era_of(orders().at)},
              {"next_window", std::move(next_window)}};
   if (!status_.no_start.empty()) state["no_start"] = status_.no_start;
+  if (scope.is_limited()) state["withheld"] = status_.run && state["run"].is_null();
   return state;
 }
 
-Json LiveState::overview() {
+Json LiveState::overview(const Scope& scope) {
   const Instant now = last_wanted_ = env_.now();
   std::map<Pulse, const Feed::Summary*, std::greater<>> windows;
   for (const Feed::Summary& summary : feed_.recent() | std::views::reverse) {
@@ -340,6 +392,7 @@ Json LiveState::overview() {
   double complete = 0;
   double seconds = 0;
   double events = 0;
+  bool sees_all = true;
   double charge_uah = 0;
   for (const Feed::Summary* window : windows | std::views::values) {
     complete += window->complete ? 1 : 0;
@@ -348,12 +401,13 @@ Json LiveState::overview() {
     if (seconds > 0.999 || old || !feed_.live()) continue;
     seconds += static_cast<double>(window->pulses) / instrument_.pulse_hz;
     events += static_cast<double>(window->events);
+    sees_all = sees_all && owners_.sees(scope, window->run).value_or(false);
     charge_uah += window->charge_uah;
   }
   return {{"name", instrument_.name},
-          {"run", describe_run()},
+          {"run", describe_run(scope)},
           {"live", is_live()},
-          {"events_per_s", seconds > 0 ? events / seconds : 0},
+          {"events_per_s", sees_all ? Json(seconds > 0 ? events / seconds : 0) : Json()},
           {"beam_ua", seconds > 0 ? charge_uah * 3600 / seconds : 0},
           {"complete_share", windows.empty() ? 1 : complete / static_cast<double>(windows.size())},
           {"problems", problems()}};

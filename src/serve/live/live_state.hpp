@@ -7,6 +7,7 @@
 
 #include "serve/live/feed.hpp"
 #include "serve/live/order_feed.hpp"
+#include "serve/live/run_owners.hpp"
 #include "serve/live/shared_views.hpp"
 #include "serve/live/stall.hpp"
 
@@ -41,10 +42,15 @@ class LiveState {
   const Instrument& instrument() const { return instrument_; }
   Feed& feed() { return feed_; }
   SharedViews& shared_views() { return shared_views_; }
+  RunOwners& owners() { return owners_; }
+  /// Every frame goes to a caller through this. It outlives the result.
+  Feed::Show frames_for(const Scope& scope);
   /// Calls back once the feed has every frame that any gateway has shown by now, or else with the
   /// cause of its doubt. If `stale` will do, it calls back from inside this call.
   std::shared_ptr<void> confirm(bool stale, std::function<void(std::string doubt)> done,
                                 Awaited awaited = Awaited::kFrames);
+  /// As `confirm` of the runs, and then waits until it `knows_runs_for` the scope.
+  std::shared_ptr<void> confirm_runs(const Scope& scope, std::function<void(std::string)> done);
   /// Asks the query engine, after `confirm`. It waits for the newest frame's bins only while the
   /// frame stream moves.
   std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
@@ -57,11 +63,14 @@ class LiveState {
   // Asking for the state or the overview keeps the diagnosis of a stall going.
 
   /// Empty until the query engine has caught up, or has been given time to.
-  const StateMessage& state_message();
+  StateMessage state_message(const Scope& scope);
+  uint64_t beat_number() const { return state_message_.beat; }
   /// The message may be half a second old. This is for a viewer that must not go back in time.
-  void renew_state_message() { state_message_.json = {}; }
-  Json state();
-  Json overview();
+  void renew_state_message() { state_texts_.clear(); }
+  /// Whether it knows who may see the runs that the state names. Until then they are left out.
+  bool knows_runs_for(const Scope& scope);
+  Json state(const Scope& scope);
+  Json overview(const Scope& scope);
 
   void add_metrics(std::map<std::string, double>& metrics) const;
 
@@ -73,7 +82,10 @@ class LiveState {
   void end_status_waits();
   std::string explain_doubt(bool log_has_answered);
   const Orders& orders() const;
-  Json describe_run() const;
+  /// `kNoRun` unless the scope is known to see it.
+  RunId if_seen(const Scope& scope, RunId run);
+  RunId current_run() const { return status_.run ? status_.run->plan.id : kNoRun; }
+  Json describe_run(const Scope& scope);
   void beat();
   void on_frame();
   Symptoms symptoms() const;
@@ -93,6 +105,7 @@ class LiveState {
   Feed feed_;
   std::optional<OrderFeed> orders_;
   SharedViews shared_views_;
+  RunOwners owners_;
   EngineStatus status_;
   /// By the frame that each waits for, and then in the order of beginning.
   std::map<std::pair<uint64_t, uint64_t>, std::function<void()>> status_waits_;
@@ -104,7 +117,10 @@ class LiveState {
   std::vector<std::string> silent_mergers_;
   /// It was live, and whether it is now idle or stalled is still being found out.
   bool undecided_ = false;
+  /// Without its JSON.
   StateMessage state_message_;
+  /// That JSON, by whether it is for a limited scope, and the run and last run that it shows.
+  std::map<std::tuple<bool, RunId, RunId>, Bytes> state_texts_;
   std::string signature_;
   Instant started_;
   Instant last_beat_;

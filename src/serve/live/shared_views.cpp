@@ -19,14 +19,15 @@ Answer SharedViews::admit(Answer answer) {
   return answer;
 }
 
-SharedViews::Subscription::Subscription(SharedViews& shared_views, View view, uint64_t floor,
-                                        std::function<void()> on_more)
+SharedViews::Subscription::Subscription(SharedViews& shared_views, View view, const Scope& scope,
+                                        uint64_t floor, std::function<void()> on_more)
     : shared_views_(shared_views), floor_(floor), on_more_(std::move(on_more)) {
   std::string key = view.key();
+  if (scope.is_limited()) key = fmt::format("\n{} {}{}", key.size(), key, scope.key());
   if (shared_views_.views_.size() >= kMaxViews && !shared_views_.views_.contains(key)) {
     throw Refusal(Status::kUnavailable, "this gateway already shows {} different views", kMaxViews);
   }
-  shared_ = shared_views_.views_.try_emplace(std::move(key), Shared{.view = std::move(view)}).first;
+  shared_ = shared_views_.views_.try_emplace(std::move(key), Shared{std::move(view), scope}).first;
   shared_->second.subscriptions.insert(this);
 }
 
@@ -42,19 +43,22 @@ const Answer* SharedViews::Subscription::peek(uint64_t newest) {
   if (shared.asking && (recent || shared.insisting)) return nullptr;
 
   if (shared.view.region && !shared.keeping) {
-    shared.keeping =
-        shared_views_.ask_({.view = shared.view, .seq = newest, .only_keeps = true},
-                           [&shared](const Answer& /*refusal*/) { shared.keeping.reset(); });
+    shared.keeping = shared_views_.ask_(
+        {.view = shared.view, .seq = newest, .only_keeps = true, .scope = shared.scope},
+        [&shared](const Answer& /*refusal*/) { shared.keeping.reset(); });
   }
   shared.insisting = !recent;
-  shared.asking = shared_views_.ask_(
-      {.view = shared.view, .seq = newest, .known_version = recent ? shown_version_ : 0},
-      [&shared_views = shared_views_, &shared](Answer answer) {
-        shared.latest.reset();
-        shared.latest = shared_views.admit(std::move(answer));
-        shared.asking.reset();
-        for (Subscription* subscription : shared.subscriptions) subscription->on_more_();
-      });
+  shared.asking = shared_views_.ask_({.view = shared.view,
+                                      .seq = newest,
+                                      .known_version = recent ? shown_version_ : 0,
+                                      .scope = shared.scope},
+                                     [&shared_views = shared_views_, &shared](Answer answer) {
+                                       shared.latest.reset();
+                                       shared.latest = shared_views.admit(std::move(answer));
+                                       shared.asking.reset();
+                                       for (Subscription* subscription : shared.subscriptions)
+                                         subscription->on_more_();
+                                     });
   return nullptr;
 }
 

@@ -11,8 +11,8 @@
 
 namespace halvard::gateway {
 
-/// The live views of one instrument. Each is painted once for all who share it, and only when one
-/// of them is ready for another picture.
+/// The live views of one instrument. Each is painted once for all who share it and a scope, and
+/// only when one of them is ready for another picture.
 class SharedViews {
  public:
   class Subscription;
@@ -25,6 +25,7 @@ class SharedViews {
  private:
   struct Shared {
     View view;
+    Scope scope;
     std::optional<Answer> latest;
     std::shared_ptr<void> asking;
     /// A region goes on being counted while no viewer is ready for its picture.
@@ -48,7 +49,8 @@ class SharedViews::Subscription {
  public:
   /// It is shown nothing from before frame `floor`. `on_more` must not destroy a subscription.
   /// Throws a `Refusal` if there are too many views.
-  Subscription(SharedViews& shared_views, View view, uint64_t floor, std::function<void()> on_more);
+  Subscription(SharedViews& shared_views, View view, const Scope& scope, uint64_t floor,
+               std::function<void()> on_more);
   ~Subscription();
   Subscription(const Subscription&) = delete;
   Subscription& operator=(const Subscription&) = delete;

@@ -21,10 +21,11 @@ Bytes error_message(std::optional<uint32_t> view, Status status, std::string_vie
       .body;
 }
 
-Viewer::Viewer(Env& env, LiveState& live, Resumption from, double picture_bytes_per_s,
+Viewer::Viewer(Env& env, LiveState& live, Scope scope, Resumption from, double picture_bytes_per_s,
                std::function<void()> on_more)
     : env_(env),
       live_(live),
+      scope_(std::move(scope)),
       on_more_(std::move(on_more)),
       cursor_(live.feed(), from, [this] { on_more_(); }),
       picture_bytes_(picture_bytes_per_s, picture_bytes_per_s / 2),
@@ -80,7 +81,7 @@ std::optional<Outgoing> Viewer::next() {
   if (beat_ == 0) {
     if (auto state_message = next_state()) return state_message;
   }
-  if (auto frame = cursor_.take()) return Outgoing{.body = std::move(*frame)};
+  if (auto frame = cursor_.take(show_)) return Outgoing{.body = std::move(*frame)};
   if (auto state_message = next_state()) return state_message;
   if (errors_.empty()) return next_picture();
   Outgoing error{.body = std::move(errors_.front())};
@@ -89,11 +90,12 @@ std::optional<Outgoing> Viewer::next() {
 }
 
 std::optional<Outgoing> Viewer::next_state() {
-  const LiveState::StateMessage& state_message = live_.state_message();
-  if (!confirmed_ || std::exchange(beat_, state_message.beat) == state_message.beat)
+  if (!confirmed_ || beat_ == live_.beat_number() || !live_.knows_runs_for(scope_))
     return std::nullopt;
+  const LiveState::StateMessage state_message = live_.state_message(scope_);
+  beat_ = state_message.beat;
   if (std::exchange(stale_, false)) {
-    Json state = live_.state();
+    Json state = live_.state(scope_);
     state["stale"] = true;
     return text_message(state);
   }
@@ -156,7 +158,7 @@ std::optional<Outgoing> Viewer::picture_of(uint32_t id, Watched& watched) {
   const uint64_t newest = live_.feed().newest();
   if (auto view = std::exchange(watched.view, std::nullopt)) {
     watched.subscription = std::make_unique<SharedViews::Subscription>(
-        live_.shared_views(), std::move(*view), newest, on_more_);
+        live_.shared_views(), std::move(*view), scope_, newest, on_more_);
   }
   if (!has_turn(watched)) return std::nullopt;
   const Answer* answer = watched.subscription->peek(newest);

@@ -26,7 +26,7 @@ Bytes error_message(std::optional<uint32_t> view, Status status, std::string_vie
 class Viewer {
  public:
   /// `on_more` says that `next` may have something. It must not destroy the viewer.
-  Viewer(Env& env, LiveState& live, Resumption from, double picture_bytes_per_s,
+  Viewer(Env& env, LiveState& live, Scope scope, Resumption from, double picture_bytes_per_s,
          std::function<void()> on_more);
 
   /// These two throw a `Refusal` if the connection should end.
@@ -54,6 +54,8 @@ class Viewer {
 
   Env& env_;
   LiveState& live_;
+  Scope scope_;
+  Feed::Show show_ = live_.frames_for(scope_);
   std::function<void()> on_more_;
   Feed::Cursor cursor_;
   bool greeted_ = false;

@@ -41,17 +41,25 @@ std::optional<uint64_t> RegionCounts::take_counts(Pulse begin) {
 
 void RegionCounts::add(const Delta& newest, uint64_t counts) {
   latest_ = std::max(latest_, newest.begin);
-  points_.push_back({newest.begin, counts, newest.complete});
+  points_.push_back({newest.begin, counts, newest.complete, newest.run});
   if (points_.size() > kWindows) points_.pop_front();
   changed_ = std::max(changed_, newest.seq);
 }
 
-Json RegionCounts::describe(uint64_t seq, size_t listed) const {
+std::set<RunId> RegionCounts::runs(size_t listed) const {
+  std::set<RunId> runs;
+  for (const Point& point : points_ | std::views::reverse | std::views::take(listed))
+    runs.insert(point.run);
+  return runs;
+}
+
+Json RegionCounts::describe(uint64_t seq, size_t listed, const std::set<RunId>& hidden) const {
   uint64_t pixels = 0;
   for (const BinRun& run : runs_) pixels += run.end - run.begin;
   Json windows = Json::array();
   const auto skipped = static_cast<ptrdiff_t>(points_.size() - std::min(listed, points_.size()));
   for (const Point& point : points_ | std::views::drop(skipped)) {
+    if (hidden.contains(point.run)) continue;
     windows.push_back({{"era", era_of(point.begin)},
                        {"first_pulse", id_of(point.begin)},
                        {"counts", point.counts},

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "serve/api/fields.hpp"
@@ -26,14 +27,17 @@ class RegionCounts {
   /// The last frame that changed it.
   uint64_t changed() const { return changed_; }
   size_t bytes() const { return runs_.size() * sizeof(BinRun) + kWindows * sizeof(Point); }
-  /// Lists the last `listed` of them.
-  Json describe(uint64_t seq, size_t listed) const;
+  /// Lists the last `listed` of them, less those of the `hidden` runs.
+  Json describe(uint64_t seq, size_t listed, const std::set<RunId>& hidden = {}) const;
+  /// Those of the last `listed`, with `kNoRun` if any is in none.
+  std::set<RunId> runs(size_t listed) const;
 
  private:
   struct Point {
     Pulse begin;
     uint64_t counts = 0;
     bool complete = false;
+    RunId run = kNoRun;
   };
 
   /// Removes the point of that window, and returns its counts.

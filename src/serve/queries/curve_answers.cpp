@@ -21,7 +21,8 @@ const Summed* QueryEngine::sum_for(Open& open, const View& view) {
   curved_at_ = env_.now();
   if (view.span.kind != Span::Kind::kRun) {
     const HistogramSpec* const spec = binnings_.find(view);
-    const Summed* const summed = spec != nullptr ? sums_.of_windows(*spec, view.span) : nullptr;
+    const Summed* const summed =
+        spec != nullptr ? sum_of_windows(*spec, view, *open.runs) : nullptr;
     if (summed == nullptr || !open.question.view.value().curve) return summed;
     return open.runs->find_doubts(*summed) ? summed : nullptr;
   }

@@ -203,6 +203,10 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
   const uint64_t number = follower_.frame_state().number();
   const Question& question = open.question;
   if (!open.runs) open.runs = std::make_unique<RunQuery>(runs_, question);
+  if (question.only_owner) {
+    std::optional<RunOwner> owner = open.runs->gate().owner_of(question.run.value());
+    return owner ? std::optional(Answer{.owner = std::move(owner)}) : std::nullopt;
+  }
   if (!question.doubt.empty() && !open.runs->names_finished_run()) {
     throw Refusal(Status::kUnavailable, "{}", question.doubt);
   }
@@ -232,10 +236,16 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
     if (counts == nullptr) return std::nullopt;
     const uint64_t version = version_of({spec->id, counts->changed()});
     if (question.only_keeps || version == question.known_version) return std::nullopt;
-    return Answer{.body = encode_picture(counts->describe(number, view.windows)),
+    std::set<RunId> hidden;
+    for (const RunId run : question.scope.is_limited() ? counts->runs(view.windows) : hidden) {
+      const std::optional<bool> sees = open.runs->gate().sees(run);
+      if (!sees) return std::nullopt;
+      if (!*sees) hidden.insert(run);
+    }
+    return Answer{.body = encode_picture(counts->describe(number, view.windows, hidden)),
                   .version = version};
   }
-  const Summed* summed = sums_.of_windows(*spec, view.span);
+  const Summed* summed = sum_of_windows(*spec, view, *open.runs);
   if (summed == nullptr || (!view.mask && !open.runs->find_doubts(*summed))) return std::nullopt;
   return paint(id, open, *summed);
 }
@@ -403,6 +413,12 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed, uint64_t v
     picture_bytes_ += picture.size() + cells_.tiles.size() * sizeof(Tile);
   }
   return picture;
+}
+
+const Summed* QueryEngine::sum_of_windows(const HistogramSpec& spec, const View& view,
+                                          RunQuery& runs) {
+  const Summed* const summed = sums_.of_windows(spec, view.span);
+  return summed != nullptr && runs.gate().admits(summed->extent) ? summed : nullptr;
 }
 
 const Summed* QueryEngine::sum_of_run(const View& view, RunQuery& runs) {

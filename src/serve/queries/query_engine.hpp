@@ -87,6 +87,8 @@ class QueryEngine {
   void paint_later(QuestionId id, Open& open, const Summed& summed, uint64_t version);
   void write_csv(QuestionId id, Open& open, const Summed& summed, uint64_t version);
   Bytes picture_of(const View& view, const Summed& summed, uint64_t version);
+  /// Every sum comes from these two, which refuse what the question's scope may not have.
+  const Summed* sum_of_windows(const HistogramSpec& spec, const View& view, RunQuery& runs);
   const Summed* sum_of_run(const View& view, RunQuery& runs);
   // These five are in curve_answers.cpp.
   RunQuery& run_of(Open& open, const View& view);

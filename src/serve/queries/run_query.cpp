@@ -108,6 +108,17 @@ const catalogue::Record* RunQuery::record_if_prompt(RunId run, size_t earlier) {
 }
 
 const RunSummary* RunQuery::summary() {
+  const RunSummary* const run = find_summary();
+  if (run == nullptr || !question_.scope.is_limited() ||
+      question_.scope.owns(RunOwner::of(run->plan))) {
+    return run;
+  }
+  // It may have been opened or closed just now, at another gateway.
+  if (question_.requested && !await_freshness()) return nullptr;
+  return gate_.admits(run->plan.id) ? run : nullptr;
+}
+
+const RunSummary* RunQuery::find_summary() {
   const bool of_newest = question_.view && named_run() == kNoRun;
   const RunId id = of_newest ? runs_.newest() : named_run();
   if (const RunSummary* run = runs_.at_hand(id)) return run;
@@ -288,6 +299,7 @@ std::optional<Json> RunQuery::describe(const RunSummary& run, const catalogue::R
 
 std::optional<Json> RunQuery::describe() {
   if (!question_.run) return describe_page();
+  if (question_.scope.is_limited() && summary() == nullptr) return std::nullopt;
   const RunSummary* run = runs_.at_hand(*question_.run);
   if (run != nullptr && !run->totals_at) {
     const catalogue::Record* record = record_if_prompt(*question_.run, 0);
@@ -301,9 +313,13 @@ std::optional<Json> RunQuery::describe() {
   return describe(*run, found->record);
 }
 
+bool RunQuery::is_search() const {
+  return !question_.page.filter.empty() || question_.scope.is_limited();
+}
+
 bool RunQuery::is_page_full() const {
   const RunPage& page = question_.page;
-  const bool is_slow = !page.filter.empty() && ids_left_ < kRunsSearchedAtOnce &&
+  const bool is_slow = is_search() && ids_left_ < kRunsSearchedAtOnce &&
                        runs_.env_.now() - paging_since_ > kSearchingTurn;
   return ids_left_ == 0 || listed_.size() >= page.limit || listed_bytes_ >= kMaxPageBytes ||
          is_slow;
@@ -315,7 +331,7 @@ std::optional<Json> RunQuery::describe_page() {
     if (!question_.stale && !(await_freshness() && await_every_run())) return std::nullopt;
     const RunId past_all = runs_.highest() + 1;
     next_ = std::clamp<RunId>(question_.page.before.value_or(past_all), 1, past_all) - 1;
-    ids_left_ = question_.page.filter.empty() ? question_.page.limit : kRunsSearchedAtOnce;
+    ids_left_ = is_search() ? kRunsSearchedAtOnce : question_.page.limit;
     paging_since_ = runs_.env_.now();
   }
   RunId& id = *next_;
@@ -330,7 +346,9 @@ std::optional<Json> RunQuery::describe_page() {
     // Without its notes, a run that is at hand would pass for kept.
     if (found != nullptr && found->lost) {
       lost_.push_back(id);
-    } else if (run != nullptr && question_.page.filter.passes(*run)) {
+    } else if (run != nullptr &&
+               question_.scope.sees(RunOwner::of(run->plan, record->notes.contains(kOpenNote))) &&
+               question_.page.filter.passes(*run)) {
       std::optional<Json> described = describe(*run, *record);
       if (!described) return std::nullopt;
       listed_.push_back(std::move(*described));

@@ -7,6 +7,7 @@
 #include "serve/api/fields.hpp"
 #include "serve/api/question.hpp"
 #include "serve/pictures/run_notes.hpp"
+#include "serve/queries/run_gate.hpp"
 #include "serve/queries/runs.hpp"
 
 namespace halvard::gateway {
@@ -20,8 +21,10 @@ class RunQuery {
 
   /// Whether the question names a run by its id, and that run is known to be finished.
   bool names_finished_run();
-  /// The run that the question names, or else the newest. It lasts until the next call.
+  /// The run that the question names, or else the newest. It lasts until the next call. All else
+  /// about one run goes through it, and so is refused unless the question's scope may have it.
   const RunSummary* summary();
+  RunGate& gate() { return gate_; }
   struct BothParts {
     RunSummary run;
     LatePart late;
@@ -61,6 +64,7 @@ class RunQuery {
   };
 
   RunId named_run() const;
+  const RunSummary* find_summary();
   Duration patience() const;
   Shortfall shortfall_of(const RunSummary& run, const LatePart& part) const;
   // These two return whether the wait is over.
@@ -78,10 +82,12 @@ class RunQuery {
   const RunResults* judged(RunId run, const RunResults& results);
   std::optional<Json> describe(const RunSummary& run, const catalogue::Record& record);
   std::optional<Json> describe_page();
+  bool is_search() const;
   bool is_page_full() const;
 
   Runs& runs_;
   const Question& question_;
+  RunGate gate_{runs_, question_};
 
   /// As they were when the catalogue was asked for its end, so that none is in neither.
   std::vector<LateEvents> uncatalogued_;

@@ -31,6 +31,7 @@ class Runs {
   RunId newest() const;
 
  private:
+  friend class RunGate;
   friend class RunQuery;
 
   /// A summary that needs no reading of the catalogue, or null.
@@ -50,6 +51,8 @@ class Runs {
   catalogue::Reader catalogue_;
   /// A run may leave the frame state before the reader of the catalogue has it.
   std::map<RunId, RunSummary> just_retired_;
+  /// Of some finished runs, without whether they are open, which can change.
+  std::map<RunId, RunOwner> owners_;
   /// Whether the catalogue has been read as far as every run that is not at hand.
   bool in_step_ = false;
   std::shared_ptr<void> starting_;

@@ -122,6 +122,8 @@ export interface Description extends Makeup {
   pulse_hz: number;
   window_pulses: number;
   rights: string[];
+  /** Those that the token is limited to, or null. */
+  proposals: string[] | null;
   /** In the order in which they are tried. */
   gateways: string[];
   /** By number. The present one is the next. */
@@ -237,6 +239,8 @@ export interface State {
   problems: string[];
   run: Run | null;
   last_run: number | null;
+  /** For a token with proposals: whether another's run is going on or planned. */
+  withheld?: boolean;
   histograms: Histogram[];
   mask: IdRange[];
   veto_mask: number;
@@ -303,7 +307,8 @@ export interface Overview {
   name: string;
   run: Run | null;
   live: boolean;
-  events_per_s: number;
+  /** Null outside the runs that the token sees. */
+  events_per_s: number | null;
   beam_ua: number;
   complete_share: number;
   problems: string[];

@@ -74,6 +74,19 @@ function Heading({ session, bar }: { session: Session; bar: TopBarProps }) {
   );
 }
 
+/** Tells a visitor why the live counts are blank. */
+function Withheld({ session }: { session: Session }) {
+  const state = session.state.value;
+  if (state?.withheld === undefined || state.run) return null;
+  return (
+    <p class="banner quiet" role="note">
+      {state.withheld && "Another proposal's run is going on. "}
+      Live counts are shown only during runs of your proposals:{" "}
+      <bdi>{session.description.proposals?.join(", ")}</bdi>.
+    </p>
+  );
+}
+
 function Content({ session }: { session: Session }) {
   // Regions go on counting while another tab of the page is shown.
   const regions = useRegionCounts(session, route.value.regions ?? []);
@@ -102,6 +115,7 @@ export function InstrumentPage(props: { description: Description; bar: TopBarPro
   return (
     <>
       <Heading session={session} bar={bar} />
+      <Withheld session={session} />
       <RunBar session={session} />
       <Content session={session} />
     </>

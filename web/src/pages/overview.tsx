@@ -15,6 +15,7 @@ function Card({ instrument, known }: { instrument: Overview; known: boolean }) {
   const { name, run, events_per_s, beam_ua, problems } = instrument;
   const [tone, health] = known ? healthOf(instrument) : (["quiet", "Unknown"] as const);
   const measuring = known && (instrument.live || problems.length === 0);
+  const noRun = events_per_s === null ? "No run of yours in progress" : "No run in progress";
   return (
     <a class="card" href={addressOf({ instrument: name })} aria-label={name}>
       <header>
@@ -22,13 +23,13 @@ function Card({ instrument, known }: { instrument: Overview; known: boolean }) {
         <Badge tone={tone}>{health}</Badge>
       </header>
       <p class={run ? "clipped" : "muted"}>
-        {run ? `Run ${run.id} · ${duration(run.exposure.seconds)} ` : "No run in progress"}
+        {run ? `Run ${run.id} · ${duration(run.exposure.seconds)} ` : noRun}
         {run?.state === "stopping" && "· stopping "}
         <bdi class="muted">{run?.title}</bdi>
       </p>
       <div class="row">
         <Figure label="Count rate" unit="events/s">
-          {measuring ? steady(events_per_s) : "–"}
+          {measuring && events_per_s !== null ? steady(events_per_s) : "–"}
         </Figure>
         <Figure label="Beam" unit="µA">
           {measuring ? beam_ua.toFixed(1) : "–"}

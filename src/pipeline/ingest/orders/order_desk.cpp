@@ -8,6 +8,7 @@
 #include "model/instrument/makeup.hpp"
 #include "pipeline/ingest/orders/command_client.hpp"
 #include "pipeline/ingest/orders/given_order.hpp"
+#include "pipeline/ingest/orders/own_runs.hpp"
 #include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/orders/present_wait.hpp"
 #include "pipeline/ingest/orders/recent_answers.hpp"
@@ -220,6 +221,8 @@ CommandReply OrderDesk::carry_out(const Command& command, Record& record) {
   }
   Command saved =
       command.parts.empty() ? command : tables_.finish(command, timeline_->settings()->revision);
+  if (auto cause = keep_to_own_runs(saved, state_.closed, *state_.timing))
+    return {.error = std::move(*cause)};
   if (is_timed(saved, state_)) return save_timed(std::move(saved), record);
   const bool is_behind_timed =
       saved.kind == Command::Kind::kStartRun && saved.at && !state_.timing->timed.empty();

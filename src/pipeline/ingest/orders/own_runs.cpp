@@ -1,0 +1,32 @@
+#include "pipeline/ingest/orders/own_runs.hpp"
+
+#include "formats/proposals.hpp"
+#include "pipeline/ingest/orders/run_planning.hpp"
+
+namespace halvard::ingest {
+
+std::optional<std::string> keep_to_own_runs(Command& command, Pulse closed,
+                                            const TimingState& state) {
+  using enum Command::Kind;
+  const auto is_others = [&command](const RunPlan& run) {
+    return !share_a_proposal(proposals_in(run.fields), command.proposals);
+  };
+  if (command.proposals.empty() || std::ranges::none_of(state.runs, is_others)) return std::nullopt;
+  const Pulse from = std::min(next_possible(closed, state), command.at.value_or(Pulse::max()));
+  const bool holds =
+      command.kind == kStopRun || command.kind == kPauseRun || command.kind == kResumeRun;
+  // A run that is queued behind another's would count that one's sample.
+  const bool meets_all = command.kind == kStartRun || command.stops_all;
+  for (const RunPlan& run : state.runs) {
+    const bool is_ahead = run.end.value_or(Pulse::max()) > from;
+    if (command.run == kNoRun || meets_all ? !is_ahead : run.id != command.run) continue;
+    if (is_others(run)) return fmt::format("run {} {}", run.id, kNotOfYourProposals);
+    if (meets_all) continue;
+    if (holds) command.run = run.id;
+    return std::nullopt;
+  }
+  if (holds && !meets_all && command.run == kNoRun) return "no run is going on";
+  return std::nullopt;
+}
+
+}  // namespace halvard::ingest
