@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "cluster/access/facility_file.hpp"
+#include "cluster/facility/roster_plan.hpp"
 #include "cluster/placement/advice.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "ops/roles/retention.hpp"
@@ -145,6 +146,27 @@ TEST(Facility, CopiesLieOnTheStreamsOwnHostsAndOnFewPairsOfThem) {
     pairs.insert({archivers[0], archivers[1]});
   }
   EXPECT_EQ(pairs.size(), 12);
+}
+
+TEST(Facility, OnOneMachineEachArchiveIsBesideACopyOfItsPiecesAndStaysWhereItWas) {
+  for (const char* cluster : {"", "[cluster]\narchivers = 3\n"}) {
+    Facility facility = load(cluster + instrument("a") + instrument("b"));
+    facility.has_two_copies = false;
+    const log::Roster before = plan_roster(facility);
+    facility.has_two_copies = true;
+    const log::Roster roster = plan_roster(facility);
+    EXPECT_EQ(roster.keepers, before.keepers) << cluster;
+    ASSERT_FALSE(roster.layouts.empty());
+    for (const auto& [stream, layout] : roster.layouts) {
+      for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
+        const auto& archives = roster.keepers.at(pieces::stripe_stream(stream, stripe));
+        EXPECT_THAT(std::span(layout.stripes[stripe].keepers).first(2),
+                    testing::UnorderedElementsAre(roster.beside.at(archives[0]),
+                                                  roster.beside.at(archives[1])))
+            << cluster << stream;
+      }
+    }
+  }
 }
 
 TEST(Facility, ANewInstrumentMovesNoStreamToOtherArchivers) {

@@ -1,6 +1,7 @@
 #include "cluster/facility/archive_plan.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "model/shares/stripe_names.hpp"
@@ -57,6 +58,19 @@ class Planner {
 
   std::vector<Address> archivers_for(const pieces::Stripe& stripe) {
     return archivers_at(seats_of(stripe.keepers));
+  }
+
+  /// An archiver that is beside no copy of a piece must write it again. So where the archives do
+  /// not follow the pieces, the pieces follow the archives, unless they would then leave the
+  /// machine that folds them.
+  void lead_pieces_to(const std::vector<Address>& archives, pieces::Stripe& stripe) const {
+    if (!first_keeps_all_ || count_hosts(logs_) > 1) return;
+    const auto has_archive = [&](const Address& keeper) {
+      return std::ranges::any_of(
+          archives | std::views::take(log::kArchiveCopies),
+          [&](const Address& archive) { return roster_.beside.at(archive) == keeper; });
+    };
+    std::ranges::stable_partition(stripe.keepers, has_archive);
   }
 
   /// Those that it had, as far as they stay. No other stream has a say in the rest.
@@ -179,11 +193,14 @@ void plan_archive(const Facility& facility, log::Roster& roster) {
       roster.keepers[stream] = planner.archivers_for(stream);
     }
     // Archivers take turns, so a later instrument must come after all of this one.
-    for (const auto& [stream, layout] : roster.layouts) {
+    for (auto& [stream, layout] : roster.layouts) {
       if (!stream.starts_with(instrument.name + "/")) continue;
       for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
-        roster.keepers[pieces::stripe_stream(stream, stripe)] =
-            planner.archivers_for(layout.stripes[stripe]);
+        const std::vector<Address>& archives =
+            roster.keepers[pieces::stripe_stream(stream, stripe)] =
+                planner.archivers_for(layout.stripes[stripe]);
+        if (layout.copies < pieces::kCopies)
+          planner.lead_pieces_to(archives, layout.stripes[stripe]);
       }
     }
   }
