@@ -124,6 +124,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Working off a backlog](rush.md)
 - [A backlog of pieces](backlog-of-pieces.md)
 - [An hour's silence (not mended)](backlog-of-small-batches.md)
+- [What limits catching up (not mended)](catching-up.md)
 - [Late readers on a saturated network](late-readers.md)
 - [A second failure soon after a first](second-failures.md)
 - [Exports and reductions beside live frames](work-beside-frames.md)

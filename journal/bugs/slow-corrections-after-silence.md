@@ -29,6 +29,7 @@ some runs were never live again.
 log node's thread, against about 2 s for c06fc0c. So 180 s need over 6 s on these cores, whatever the disk does. Beyond c06fc0c, the
 thread takes every third copy at once, and sends the backlog to the archivers (635 MB against 18) and its bins to the gateways (325 against 34).
 [Putting the first two off](../backlog-of-small-batches.md) once showed no gain. Sources that are many seconds apart still correct a window each.
+On an idle machine of 32 cores, such a backlog has since taken [3.1 to 3.4 s](../catching-up.md).
 
 **Likely wrong guess** That a full disk had stopped an earlier run which was not live after 300 s. The first loop does that with room to spare.
 

@@ -79,6 +79,19 @@ void print_progress(SimulatedFacility& facility, Duration since) {
   std::ignore = std::fflush(stdout);
 }
 
+/// From the moment at which every host has power again.
+void time_restart(SimulatedFacility& facility) {
+  sim::World& world = facility.world();
+  const Instant back = world.now();
+  const size_t windows = facility.arrivals().size();
+  const auto await = [&](const char* what, const std::function<bool()>& done) {
+    if (world.run_until(done, 30s))
+      fmt::print("{} after {:.2f} s\n", what, to_seconds(world.now() - back));
+  };
+  await("a root leads", [&] { return facility.leader_host().has_value(); });
+  await("a frame is complete", [&] { return facility.arrivals().size() > windows; });
+}
+
 bool run(const Arguments& arguments) {
   const double backlog = static_cast<double>(arguments.seconds) * (1 - arguments.during);
   const double least = backlog / (arguments.after - 1);
@@ -124,6 +137,7 @@ bool run(const Arguments& arguments) {
     const SimulatedFacility::Arrival& last = facility.arrivals().rbegin()->second;
     return last.closed_ns > mended_ns && Duration(last.arrived_ns - last.closed_ns) < 500ms;
   };
+  if (arguments.during == 0) time_restart(facility);
   bool live = false;
   while (!live && world.now() < mended + limit) {
     live = world.run_until(is_live, 1s);
