@@ -1,6 +1,7 @@
 # One budget for each port (partly kept)
 
 Each process can tell whether its port has room, and some remedies ask it. The attempt to put that in the place of all the older rules won in the simulator and **lost on real sockets**, so it is only [a patch](alternatives/port-budget-for-everything.patch).
+[A second attempt](port-turns-and-allowance.md) found what fills real ports, and was not kept either.
 
 ## The problem
 
