@@ -123,6 +123,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Priorities with credit](priorities.md)
 - [Recovery and overload](recovery-and-overload.md)
 - [Working off a backlog](rush.md)
+- [Live first: fresh pulses overtake a backlog (not in the product)](live-first.md)
 - [A backlog of pieces](backlog-of-pieces.md)
 - [An hour's silence (not mended)](backlog-of-small-batches.md)
 - [What limits catching up (not mended)](catching-up.md)
