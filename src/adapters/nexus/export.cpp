@@ -55,7 +55,8 @@ void write_axes(const Node& data, const Instrument& instrument, const HistogramS
     std::vector<uint32_t> ids;
     for (const Bank& bank : instrument.banks)
       std::ranges::copy(pixel_ids(bank), std::back_inserter(ids));
-    data.add(axes.emplace_back("detector_number"), ids, {ids.size()}, id_type_of(instrument));
+    data.add_compressed(axes.emplace_back("detector_number"), ids, {ids.size()},
+                        id_type_of(instrument));
   }
   data.set("signal", "counts").set_texts("axes", axes);
 }
@@ -134,7 +135,7 @@ std::string write_histogram(const Node& parent, const Instrument& instrument,
   for (const Axis& axis : spec.outer_axes.value_or(std::vector<Axis>()))
     dimensions.push_back(axis.bins);
   dimensions.push_back(shape.bins);
-  data.add("counts", counts, dimensions).set("units", "counts");
+  data.add_compressed("counts", counts, dimensions).set("units", "counts");
   write_axes(data, instrument, spec);
   data.add_scalar("first_pulse", id_of(span.begin));
   data.add_scalar("end_pulse", id_of(span.end));

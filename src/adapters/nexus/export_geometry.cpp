@@ -85,18 +85,19 @@ std::optional<std::array<std::vector<double>, 3>> write_pixel_values(const Node&
     difa.push_back(pixel.difa);
     tzero.push_back(pixel.tzero);
   }
-  if (bank.groups) group.add("pixel_group", groups, shape);
+  if (bank.groups) group.add_compressed("pixel_group", groups, shape);
   if (geometry.has_three_terms()) {
-    group.add("difa", difa, shape).set("units", "us/angstrom^2");
-    group.add("tzero", tzero, shape).set("units", "us");
+    group.add_compressed("difa", difa, shape).set("units", "us/angstrom^2");
+    group.add_compressed("tzero", tzero, shape).set("units", "us");
   }
-  if (has_difc(instrument, bank)) group.add("difc", difc, shape).set("units", "us/angstrom");
+  if (has_difc(instrument, bank))
+    group.add_compressed("difc", difc, shape).set("units", "us/angstrom");
   if (std::isnan(geometry.at(0).position[0]))
     group.set_numbers(kOnlyDistance, {bank.placement.distance_m});
   if (std::ranges::any_of(offsets[0], [](double x) { return std::isnan(x); })) return std::nullopt;
-  group.add("x_pixel_offset", offsets[0], shape).set("units", "m");
-  group.add("y_pixel_offset", offsets[1], shape).set("units", "m");
-  group.add("z_pixel_offset", offsets[2], shape).set("units", "m");
+  group.add_compressed("x_pixel_offset", offsets[0], shape).set("units", "m");
+  group.add_compressed("y_pixel_offset", offsets[1], shape).set("units", "m");
+  group.add_compressed("z_pixel_offset", offsets[2], shape).set("units", "m");
   return offsets;
 }
 
@@ -132,10 +133,11 @@ std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument
     const Bank& bank = instrument.banks[number];
     const Node& detector = detectors.emplace_back(add_named_group(group, bank.name, "NXdetector"));
     detector.add_text("local_name", bank.name);
-    detector.add("detector_number", bank.grid().by_row(pixel_ids(bank)), {bank.height, bank.width},
-                 id_type_of(instrument));
+    detector.add_compressed("detector_number", bank.grid().by_row(pixel_ids(bank)),
+                            {bank.height, bank.width}, id_type_of(instrument));
     if (!masks[number].empty())
-      detector.add("pixel_mask", bank.grid().by_row(masks[number]), {bank.height, bank.width});
+      detector.add_compressed("pixel_mask", bank.grid().by_row(masks[number]),
+                              {bank.height, bank.width});
     if (const auto offsets = write_pixel_values(detector, instrument, number)) {
       place_on_beam(detector, 0, [&](const Node& into) { return motors.write_moves(into, bank); });
       write_pixel_shape(detector, *offsets);

@@ -40,8 +40,8 @@ bool write_partly_masked(const Node& data, const Instrument& instrument, const H
   const std::vector<bool> marked = gateway::groups_counting(instrument, spec, pixels);
   if (std::ranges::none_of(marked, std::identity())) return false;
   const bool is_one = spec.axis && spec.groups_per_bank == 0;
-  data.add("partly_masked", std::vector<int32_t>(marked.begin(), marked.end()),
-           is_one ? Shape() : Shape{marked.size()});
+  data.add_compressed("partly_masked", std::vector<int32_t>(marked.begin(), marked.end()),
+                      is_one ? Shape() : Shape{marked.size()});
   if (!is_one) data.set_numbers("partly_masked_indices", {0}, Number::kInt32);
   return true;
 }

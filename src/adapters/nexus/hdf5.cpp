@@ -314,7 +314,9 @@ void Node::transfer(Number type, void* to, const void* from, std::optional<uint6
     const std::array<hsize_t, 2> slab{*first, count};
     H5Sselect_hyperslab(stored, H5S_SELECT_SET, slab.data(), nullptr, &slab[1], nullptr);
   }
-  const Id memory(make_space({count}));
+  // Between spaces of unlike shapes, the library maps chunks one number at a time.
+  const bool is_whole = !first && std::cmp_equal(H5Sget_simple_extent_npoints(stored), count);
+  const Id memory(is_whole ? H5Scopy(stored) : make_space({count}));
   if (to != nullptr) {
     checked(H5Dread(id(), type_of(type), memory, stored, H5P_DEFAULT, to), "read its numbers");
   } else {
@@ -359,6 +361,25 @@ Node Node::add_dataset(const std::string& name, Number type, const Shape& shape,
   const Id space(make_space(shape, chunk > 0));
   return {checked(H5Dcreate2(id(), name.c_str(), type_of(type), space, H5P_DEFAULT, layout,
                              H5P_DEFAULT),
+                  "add " + name),
+          path_of(name)};
+}
+
+Node Node::add_compressed_dataset(const std::string& name, Number type, const Shape& shape) const {
+  // So that a chunk fits in a reader's cache, which has 1 MiB by default.
+  uint64_t room = uint64_t{1} << 16;
+  std::vector<hsize_t> chunk(shape.size());
+  for (size_t axis = shape.size(); axis-- > 0;) {
+    const uint64_t chunks = (shape[axis] + room - 1) / room;
+    chunk[axis] = (shape[axis] + chunks - 1) / chunks;
+    room /= chunk[axis];
+  }
+  const Id layout(make_layout());
+  H5Pset_chunk(layout, static_cast<int>(chunk.size()), chunk.data());
+  H5Pset_shuffle(layout);
+  H5Pset_deflate(layout, 1);
+  return {checked(H5Dcreate2(id(), name.c_str(), type_of(type), Id(make_space(shape)), H5P_DEFAULT,
+                             layout, H5P_DEFAULT),
                   "add " + name),
           path_of(name)};
 }

@@ -110,6 +110,15 @@ class Node {
     dataset.transfer(number_of<T>(), nullptr, values.data(), std::nullopt, values.size());
     return dataset;
   }
+  /// The same, but compressed unless it is small, in the way that every HDF5 library reads.
+  template <class T>
+  Node add_compressed(const std::string& name, const std::vector<T>& values, const Shape& shape,
+                      Number stored = number_of<T>()) const {
+    if (values.size() < kLeastCompressed) return add(name, values, shape, stored);
+    Node dataset = add_compressed_dataset(name, stored, shape);
+    dataset.transfer(number_of<T>(), nullptr, values.data(), std::nullopt, values.size());
+    return dataset;
+  }
   template <class T>
   Node add(const std::string& name, const std::vector<T>& values) const {
     return add(name, values, {values.size()});
@@ -132,6 +141,8 @@ class Node {
 
  private:
   class Id;
+  /// An index of chunks takes the room of some hundred numbers.
+  static constexpr size_t kLeastCompressed = 1024;
 
   Node(int64_t id, std::string path);
   int64_t id() const;
@@ -139,6 +150,7 @@ class Node {
   T checked(T result, std::string_view action) const;
   std::string path_of(const std::string& name) const;
   uint64_t checked_size() const;
+  Node add_compressed_dataset(const std::string& name, Number type, const Shape& shape) const;
   /// Throws unless a virtual dataset's sources exist and fill it.
   void require_sources() const;
   /// Returns the size before.
