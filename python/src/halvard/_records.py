@@ -295,6 +295,10 @@ class Run:
     """Once it has been stopped, the late sources and workers that keep it from finishing."""
     results: Mapping[str, Json] | None = field(default_factory=dict[str, Json], repr=False)
     """Those published, by name, without arrays' values. None while the gateway cannot tell."""
+    after_export: Json | None = field(default=None, repr=False)
+    """The files that the operator's command has `done`, and any `error`."""
+    open: Json | None = field(default=None, repr=False)
+    """If it is open to every proposal, `by` whom and since which `time_ns`."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:

@@ -29,9 +29,9 @@ namespace fs = std::filesystem;
 /// They decide no bins.
 constexpr auto kProcessKeys = std::to_array<std::string_view>(
     {"processes", "hosts", "shares", "stand_in", "snapshots", "shares_timing_clock",
-     "silence_limit_s", "export", "keep_events_hours", "keep_outside_runs_hours",
-     "keep_frames_hours", "keep_free_percent", "quota_gb", "number", "pulse_clock_lead_s",
-     "pulse_hz_tolerance_ppm"});
+     "silence_limit_s", "export", "after_export", "after_export_stores", "keep_events_hours",
+     "keep_outside_runs_hours", "keep_frames_hours", "keep_free_percent", "quota_gb", "number",
+     "pulse_clock_lead_s", "pulse_hz_tolerance_ppm"});
 
 void for_each_pixel_file(toml::table& instrument, const std::function<void(std::string&)>& visit) {
   if (!instrument.contains("bank")) return;

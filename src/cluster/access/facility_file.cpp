@@ -11,6 +11,7 @@
 #include "cluster/placement/placement.hpp"
 #include "cluster/placement/places.hpp"
 #include "cluster/placement/role_groups.hpp"
+#include "model/instrument/after_export.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/names.hpp"
 #include "model/instrument/strict_table.hpp"
@@ -216,6 +217,8 @@ void add_instrument(const toml::table& table, Facility& facility) {
         keys.count("number", least, std::max(least, 65536 / kPortsPerBlock));
   }
   facility.retention[instrument.name] = load_retention_rule(keys);
+  if (std::vector<std::string> command = load_after_export(keys); !command.empty())
+    facility.after_export[instrument.name] = std::move(command);
   facility.instruments.push_back(std::move(instrument));
 }
 

@@ -52,7 +52,8 @@ void set_newer_keys_apart(toml::table& file, const Facility& facility) {
     if (name.starts_with("bank ")) set_apart(name, "pixel_size");
   }
   for (const Instrument& instrument : facility.instruments) {
-    for (const char* key : {"pulse_clock_lead_s", "pulse_hz_tolerance_ppm", "emission_delay_us"})
+    for (const char* key : {"pulse_clock_lead_s", "pulse_hz_tolerance_ppm", "emission_delay_us",
+                            "after_export", "after_export_stores"})
       set_apart("level 4 of " + instrument.name, key);
     const auto is_newer = [](const HistogramSpec& spec) {
       return check_level_for(spec, kLevel4 - 1).has_value();

@@ -62,6 +62,8 @@ struct Facility {
   std::vector<Instrument> instruments;
   /// By instrument.
   std::map<std::string, RetentionRule> retention;
+  /// By instrument, if it has one: the command that is run after each of its files.
+  std::map<std::string, std::vector<std::string>> after_export;
   /// For those that state one.
   std::map<std::string, uint32_t, std::less<>> numbers;
   /// Those that have left the file, as far as a host's data directory knows. They have no

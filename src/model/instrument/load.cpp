@@ -332,6 +332,8 @@ Instrument load_instrument(const toml::table& table) {
                                                            "shares_timing_clock",
                                                            "silence_limit_s",
                                                            "export",
+                                                           "after_export",
+                                                           "after_export_stores",
                                                            "keep_events_hours",
                                                            "keep_outside_runs_hours",
                                                            "keep_frames_hours",

@@ -22,7 +22,8 @@ RetentionRule load_retention_rule(const StrictTable& description) {
   RetentionRule rule{.keep_events = hours("keep_events_hours"),
                      .keep_outside_runs = hours("keep_outside_runs_hours"),
                      .keep_frames = hours("keep_frames_hours"),
-                     .keep_free = description.number("keep_free_percent", 0, 100, 0) / 100};
+                     .keep_free = description.number("keep_free_percent", 0, 100, 0) / 100,
+                     .command_stores = description.flag("after_export_stores", false)};
   if (description.has("quota_gb"))
     rule.quota_bytes = static_cast<uint64_t>(std::ceil(1e9 * above_zero("quota_gb", 1e9)));
   return rule;

@@ -22,6 +22,8 @@ struct RetentionRule {
   double keep_free = 0;
   /// For all copies of its events. With 0 there is none.
   uint64_t quota_bytes = 0;
+  /// A file that `after_export` has taken is stored safely, and need not stay in its place.
+  bool command_stores = false;
 
   bool deletes() const { return keep_events || keep_outside_runs || keep_frames || keep_free > 0; }
   bool operator==(const RetentionRule&) const = default;

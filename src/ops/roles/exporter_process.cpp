@@ -6,6 +6,7 @@
 
 #include "cluster/access/cluster_file.hpp"
 #include "cluster/facility/exporter_settings.hpp"
+#include "ops/roles/after_export.hpp"
 #include "ops/roles/export_children.hpp"
 #include "ops/roles/file_checks.hpp"
 #include "pipeline/catalogue/sweep.hpp"
@@ -41,6 +42,11 @@ class Duty {
                hosts_at_work(cluster)),
         sweep_(env, *log_, instrument_, std::bind_front(&Duty::take, this)) {
     const RetentionRule& rule = cluster.facility.retention.at(instrument_.name);
+    if (const auto& commands = cluster.facility.after_export; commands.contains(instrument_.name)) {
+      hand_overs_.emplace(
+          env, editor_, rule.command_stores,
+          run_after_export(env, instrument_, commands.at(instrument_.name), rule.command_stores));
+    }
     if (rule == RetentionRule()) return;
     retention_.emplace(env, *log_, cluster.roster(), instrument_, rule, hosts_,
                        check_files_in_threads(env));
@@ -49,6 +55,7 @@ class Duty {
   void add_to(Report& report) const {
     files_.add_to(report);
     hosts_.add_to(report);
+    if (hand_overs_) hand_overs_->add_to(report);
     if (retention_) return retention_->add_to(report);
     report.metrics[retention::kQuotaMetric] = 0;
   }
@@ -59,6 +66,7 @@ class Duty {
       files_.take(run, record);
       overtaken_.take(run, record);
     }
+    if (hand_overs_) hand_overs_->take(run, record);
     if (retention_) retention_->take(run, record);
   }
 
@@ -67,6 +75,7 @@ class Duty {
   catalogue::Editor editor_;
   exports::Queue files_;
   exports::OvertakenResults overtaken_;
+  std::optional<exports::HandOvers> hand_overs_;
   retention::RuleWatch hosts_;
   std::optional<retention::Retention> retention_;
   catalogue::Sweep sweep_;

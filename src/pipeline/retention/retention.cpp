@@ -5,6 +5,7 @@
 #include "pipeline/deletion/export_cover.hpp"
 #include "pipeline/deletion/landmark_search.hpp"
 #include "pipeline/deletion/rules.hpp"
+#include "pipeline/exports/handed_files.hpp"
 #include "pipeline/exports/run_files.hpp"
 #include "pipeline/retention/quota_gate.hpp"
 #include "storage/log/record_reader.hpp"
@@ -176,6 +177,7 @@ void Retention::judge_record(RunId run, Files checked) {
   take(run, record);
   if (runs_.at(run).standing != Standing::kFiled) return rest({});
   for (const catalogue::Manifest& file : exports::files_of(record)) {
+    if (rule_.command_stores && exports::is_stored(record, file)) continue;
     if (!checked.emplace(file.path, file.checksum).second) continue;
     awaited_ = "a read of " + file.path;
     overdue_at_ =
