@@ -180,6 +180,8 @@ Each file here records one design decision: the problem, the options with their 
 - [Which of a file's events count](which-events-count.md)
 - [Playing real samples](samples.md)
 - [A file for every run](automatic-files.md)
+- [A command after each file](after-export.md)
+- [Smaller files](smaller-files.md)
 - [The Kafka bridge counts its producers' messages](kafka-producers.md)
 - [Kafka's odd producers](kafka-odd-producers.md)
 - [The Kafka bridge's clocks are declared](kafka-declared-clocks.md)
