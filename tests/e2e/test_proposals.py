@@ -7,6 +7,7 @@ import time
 import tomllib
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import halvard
@@ -227,6 +228,20 @@ def test_between_runs_the_sensors_are_for_whoever_had_the_last_run_and_counts_fo
         last = [one for one in frames if one["complete"]][-1]
         assert (last["withheld"], last["events"], len(last["readings"])) == (withheld, 0, readings)
         assert floor.ask(who, "histograms/tof?sum=window")[0] == 403
+
+
+def test_python_skips_withheld_frames_and_says_when_it_cannot_wait_for_a_sensor(floor):
+    ann = floor.ann
+    windows = ann.windows("tof", timeout=PATIENCE)
+    floor.count(floor.bob)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(ann.wait_for_reading, "t", 1, tolerance=1, timeout=PATIENCE)
+        wait_for(lambda: floor.play() or waiting.done(), "the wait to end")
+    with pytest.raises(halvard.HalvardError, match="start a run first"):
+        waiting.result()
+    own = floor.count(ann)
+    first = next(windows)
+    assert (first.run, first["tof"].counts.sum()) == (own.id, 30)
 
 
 def test_a_visitor_steers_nothing_while_anothers_run_goes_on_or_waits(floor):

@@ -27,7 +27,7 @@ from ._run_options import Bounds
 from ._scan import Scan, bins_within
 from ._stream import Deadline, Stream
 from ._subscription import Subscription
-from ._windows import Start, final_in_order, first_steady, with_known_age
+from ._windows import Start, final_in_order, first_steady, with_known_age, with_sensors
 
 # Seconds for finding out why the time ran out.
 _EXPLAINING = 1.0
@@ -192,7 +192,7 @@ class Viewer:
         begun = False
         deadline.renew()
         for frame in frames:
-            if frame.withheld and histograms:
+            if histograms and frame.withheld:
                 if deadline.passed:
                     raise TimeoutError("the time ran out, with no frame of your proposals' runs")
                 continue
@@ -336,8 +336,9 @@ class Viewer:
                 yield frame
 
     def _with_all_readings(self, frame: Frame, deadline: Deadline) -> Frame:
-        is_final = frame.complete or frame.written_off
-        if frame.withheld or frame.unlisted_readings == 0 or not is_final:
+        if frame.unlisted_readings == 0 or frame.withheld:
+            return frame
+        if not (frame.complete or frame.written_off):
             return frame
         readings: list[Reading] = []
         query = {"mark": frame.mark, "from": 0}
@@ -725,7 +726,7 @@ class Viewer:
             elif hold == 0:
                 frames = itertools.chain(self._standing_window(sensor, deadline), frames)
             return first_steady(
-                frames,
+                map(with_sensors, frames),
                 sensor,
                 (value - tolerance, value + tolerance),
                 hold,

@@ -69,6 +69,15 @@ def _is_final(frame: Frame) -> bool:
     return frame.complete or frame.written_off
 
 
+def with_sensors(window: Frame) -> Frame:
+    if window.withheld == "all":
+        raise HalvardError(
+            "a token with proposals sees the sensors only from the start of one of its runs until "
+            "another proposal's; start a run first"
+        )
+    return window
+
+
 def with_known_age(windows: Iterator[Frame], sensor: str, fresh_ids: float) -> Iterator[Frame]:
     """Leaves out those that cannot tell whether the sensor's last value has gone stale.
 
@@ -139,11 +148,6 @@ def first_steady(
     since = math.inf
     before: tuple[int, Reading] | None = None
     for window in windows:
-        if window.withheld == "all":
-            raise HalvardError(
-                "a token with proposals sees the sensors only from the start of one of its runs "
-                "until another proposal's; start a run first"
-            )
         end = passed + round(window.seconds * pulse_hz)
         seen: list[_Sight] = []
         for pulse, one in _changes(window, sensor, band):
