@@ -82,7 +82,7 @@ The price is that a hot bank's archive fills four disks and not sixteen, until [
 | 2,000 | 80% in one bank | 32 | 545 | 8.3 |
 
 Three copies took 12.2 bytes an event in even traffic. The aim for the hot bank was a p99 of 150 ms at 800 Mbit/s, and it is missed: the wait is as long as before, and nearly all of it is before ingest. The usual frame is quick on wide ports under
-the same load, so the ports are probably the limit. The larger stripe's relay sends 60 MB/s of its 100, and a leading root on that host would send 35 more. We did not check that. Three stripes, or the first design below, would make the 60 into 40.
+the same load, so the ports are probably the limit. The larger stripe's relay sends 60 MB/s of its 100, and a leading root on that host would send 35 more. We did not check that. Three stripes, or the first design below, would make the 60 into 40. [Three were taken later](hot-bank-on-narrow-ports.md).
 
 ## Not built
 

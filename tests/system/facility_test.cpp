@@ -57,6 +57,28 @@ TEST(AHotBankThatMoves, CrossesTwiceToFourHostsAndIsCountedExactlyThoughOneLoses
   EXPECT_EQ(facility.miscounted(), 0U);
 }
 
+TEST(AHotBankThatMoves, OfFiveNodesHasThreeStripesAndIsCountedExactlyThoughAHostLosesPower) {
+  spdlog::set_level(spdlog::level::off);
+  SimulatedFacility facility({.hosts = 8,
+                              .pulses = 120,
+                              .processes = "workers = 40, nodes = 40",
+                              .hot_share = 0.8,
+                              .hot_pulses = 30});
+  ASSERT_TRUE(facility.start());
+  facility.world().run_for(490ms);
+  std::multimap<uint64_t, std::string, std::greater<>> by_bytes;
+  uint64_t relayed = 0;
+  for (auto& [name, host] : facility.hosts()) {
+    relayed += by_bytes.emplace(host.sent[pieces::Put::kType].bytes, name)->first;
+  }
+  // With two stripes, one relay would have half.
+  EXPECT_LT(by_bytes.begin()->first, relayed * 0.42);
+  facility.strike(by_bytes.begin()->second, Fault::kPowerLoss, 1s);
+  ASSERT_TRUE(facility.finish(10s));
+  EXPECT_EQ(facility.arrivals().size(), 20U);
+  EXPECT_EQ(facility.miscounted(), 0U);
+}
+
 TEST(AHotBankThatMoves, IsRelayedByMostHostsAndCountedExactlyThoughOneLosesPower) {
   spdlog::set_level(spdlog::level::off);
   SimulatedFacility facility({.hosts = 16,

@@ -27,6 +27,13 @@ constexpr uint64_t kInlineBytesPerShare = 2560;
 /// is a little over twice the bytes of 40 M events a second.
 constexpr double kSpreadBytesPerSecond = 280e6;
 
+/// A bank may get most of the events, and both keepers of a stripe take in all of its part. With
+/// more hosts, a third stripe would move archives that an upgrade otherwise leaves alone.
+size_t least_stripes(size_t nodes, size_t logs) {
+  if (nodes > 2 * kQuorum && logs >= 3 * kQuorum && logs < kStripesPerInstrument) return 3;
+  return nodes >= 2 * kQuorum && logs >= 2 * kQuorum ? 2 : 1;
+}
+
 /// In another rack if any is: `wanted`, or the next after `home` in a ring of this instrument's
 /// own. So each instrument pairs a host with another, and a host that joins parts one pair of each.
 size_t second_keeper(size_t home, const log::Roster& roster, size_t turn,
@@ -148,10 +155,8 @@ std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex sourc
       units.push_back(share);
     }
   }
-  // Two hosts could not fold a bank that has most of the events, and still less could one of them.
-  if (copies == kQuorum && spec.kind == SourceKind::kDetector && logs >= 2 * kQuorum &&
-      units.size() >= 2 * kQuorum)
-    count = std::max<size_t>(count, 2);
+  if (copies == kQuorum && spec.kind == SourceKind::kDetector)
+    count = std::max(count, least_stripes(units.size(), logs));
   // With more stripes than nodes, the widest are halved. So none lies across two nodes.
   while (units.size() < count) {
     const auto width = [&](size_t unit) {
