@@ -68,3 +68,16 @@ At 22bcb47 seed 11 was not live either.
 
 With two copies of a piece and [three uses of the port's queue](../one-budget-for-each-port.md#what-was-kept), seeds 0 and 2 are live after 11.4 and 7.7 s. Seeds 1 and 11 are still over a second behind after 25 s.
 `tests/system/test_backlog.py` has seed 0, which passes, and seed 11, which is expected to fail.
+
+## On five hosts, the archive's catching up sustains itself
+
+An independent check, by a model, played 4 M events/s into five hosts whose busiest port needed 70 to 97 Mbit/s. With ports of 112 Mbit/s and no fault, frames were on time for 39 s.
+It then narrowed the ports to 37 Mbit/s for 9 s, and widened them to 112 again. Each row is one run on a busy machine, and every count was exact.
+
+| `log_limit_gb` | afterwards |
+| --- | --- |
+| 0.25, which is the manual's 20 s of traffic | The lag fell to 2 s. Then one log filled, the traffic doubled, and the lag grew: 7 s after 30 s, with three logs full. |
+| 2 | The sources caught up in 9 to 12 s. But 100 s later the ports were still full, at 280 Mbit/s in all against 143. One archiver ran at half its rate, and frames were 0.1 to 1.5 s late. |
+
+So it needs no large cluster. We guess that an archiver which is behind fetches across the network what it would have found beside it, and that a full log sends pieces to hosts that are not their keepers. Neither was traced.
+[The newer patch](../port-turns-and-allowance.md) did not mend the first row. No fix was tried, and no test pins it.
