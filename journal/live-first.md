@@ -2,7 +2,7 @@
 
 After an outage every fresh pulse waits behind its source's backlog. In the rig, at 40 M events/s, an outage of 10 s left the screen old for another 13.2 s. The aim was 1 s, with nothing thrown away.
 
-[The patch](alternatives/live-first.patch) does that from the source library to the page, and its counts were exact in every storm and run. **It is not in the product,** because it is not yet quick: it makes the screen live
+[The patch](alternatives/live-first.patch), which is against ef95f858, does that from the source library to the page, and its counts were exact in every storm and run. **It is not in the product,** because it is not yet quick: it makes the screen live
 after 4.7 s in place of 13.2, and puts the last correction off to 16.8 s. Nor has the whole suite been run with it. [What is left](#what-is-left) is mostly about sharing ports, and not about counts.
 
 ## The options
@@ -43,12 +43,13 @@ The patch's `docs/internals/overtaking.md` says what presets, gates, slices, lat
 | --- | --- |
 | `model/overtaking.pml` | Safe in 887,781 states, and in 10,807,024 with four pulses. Nine broken variants fail. |
 | Storms with outages, in which sources, ingests and roots are killed and sources closed while pulses are ahead | No violation in 182 seeds: 60 plain, 60 meddling, 50 bursting (which seldom overtook) and 12 with deletions and recounts. They had 1,419 whole frames ahead, 171 such kills and 127 lives that found pulses ahead. |
+| The patch as it is: `tests/system/overtaking_test.cpp`, with 76 such storms, restarts of timing among them, and level 3 | All six tests passed. |
 | Lives with spools, cursors and neither | 18 seeds passed. The next found a spool's first pulse not live, where the test allowed nothing for a narrow port's delay. It now does. |
 | Real Python sources behind a cut link, with a slice, a preset, a late event, a recount, a reduction and an export, and with everything killed in the backlog | Both tests passed. |
 | The 685 tests of the source library, and 75 storms without added outages | All passed. |
 | 54 other process tests | 52 passed, and one fails as expected. The overload's failed: see below. |
 
-Most ran on earlier versions of the pacing. Since it overtakes only after outages, the storms overtake less often.
+The others ran on earlier versions of the pacing. Since it overtakes only after outages, the storms overtake less often.
 
 ## Figures
 
@@ -85,5 +86,5 @@ The rig has 8 hosts on ten cores, with ports of 2,000 Mbit/s. All sources share 
 5. Workers ask to replay a backlog that has not come. If its source stays away, the alert of a stalled replay fires, and other replays wait their turn for up to 10 s.
 6. Nothing overtakes under a band, since missed pulses are found from one window to the next. Nor does a second range begin before the first backlog is in.
 7. Gates, quotas, a write-off and a band that is added meanwhile have a stated behaviour, but no test with pulses ahead. Slices, late events and files have only the process test. The page's and EPICS's displays were never run.
-8. Three storms in `tests/system/overtaking_test.cpp` failed because nothing overtook, or no source was closed meanwhile. They now have more seeds, which were not run. Run the linters, the whole suite, and the independent check with outages during backlogs. Its judge must learn `whole`.
+8. Make the storms overtake more often: three needed several times their first few seeds for that, and take 30 to 80 s. Run the linters, the whole suite, and the independent check with outages during backlogs. Its judge must learn `whole`.
 9. Check what a token that is limited to proposals may see of `whole` and `backlogs`. If level 4 is released first, the patch's formats need level 5.
