@@ -445,6 +445,20 @@ TEST_F(TwoCopySender, EitherKeepersPauseCostsOneWaitAndThenNoCopy) {
   }
 }
 
+TEST_F(TwoCopySender, PiecesThatFollowALateOneShareItsWait) {
+  world.set_latency(5ms, 5ms);
+  for (const char* paused : {"log-1", "log-0"}) {
+    play(600);
+    world.set_paused(paused, true);
+    std::vector<Duration> waits = play(12).waits;
+    std::ranges::sort(waits, std::greater());
+    EXPECT_GT(waits[0], 3 * kPulse) << paused;
+    EXPECT_LT(waits[1], waits[0] - kPulse / 2) << paused;
+    EXPECT_LT(waits[2], waits[1] - kPulse / 2) << paused;
+    world.set_paused(paused, false);
+  }
+}
+
 TEST_F(TwoCopySender, BothKeepersPauseCostsOneWaitMore) {
   for (const char* host : {"log-0", "log-1"}) world.set_paused(host, true);
   EXPECT_LT(play(12).longest(), 2 * kHedged);

@@ -41,6 +41,12 @@ bool Sender::lacks_hosts(const Piece& piece) const {
   return !ranking_.is_enough(hopes);
 }
 
+Address Sender::Piece::awaited_host() const {
+  const auto first = std::ranges::find_if_not(
+      route, [this](const Address& host) { return has_answered(attempts, host); });
+  return first == route.end() ? Address() : *first;
+}
+
 void Sender::Piece::stop_awaiting(const Address& host) {
   const auto attempt = attempts.find(host);
   if (attempt == attempts.end()) return;
@@ -236,25 +242,46 @@ void Sender::hedge(Piece& piece) {
            relays_.moved_since(piece.route.front(), piece.sequence(), since);
   };
   const auto send_again = [this, &piece] {
+    const Address awaited = piece.awaited_host();
     if (!piece.route.empty()) {
       const Address& relay = piece.route.front();
       // It may answer promptly, and yet pass nothing on. The piece will take about this long.
       if (is_relay_to_blame(piece)) delays_.passed_on(relay, 2 * (env_.now() - piece.sent_at));
-      if (!has_answered(piece.attempts, relay)) call(relay);
       if (has_two_copies()) suspected_relays_[relay] = env_.now() + kRelaySuspectedFor;
       // The others are sent nothing from here, so a link that has died in silence would go
       // unnoticed.
       for (const Address& host : piece.route) {
-        if (host != relay && !has_answered(piece.attempts, host)) {
+        if (host == awaited && (host == relay || env_.port().has_room(relay))) {
+          call(host);
+        } else if (!has_answered(piece.attempts, host)) {
           links_.send(host, Packet::of(Greet{}));
         }
       }
     }
-    if (!planted(Bug::kNoHedge)) send(piece);
+    if (!planted(Bug::kNoHedge)) {
+      send(piece);
+      send_round(awaited, piece);
+    }
     on_change_();
   };
   const auto unattended = [this, &piece] { return lacks_hosts(piece); };
   piece.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, send_again, unattended});
+}
+
+// A host that has stopped would cost each of them a wait of its own, and the window the last one.
+void Sender::send_round(const Address& host, const Piece& late) {
+  if (delays_.silence(host) < usual_.value() / 2 || !env_.port().has_room(host) ||
+      unstored_pieces_ > width_ * kLivePiecesPerStripe)
+    return;
+  for (auto& [sequence, cut] : cuts_) {
+    for (Piece& piece : cut.pieces) {
+      if (piece.stored || &piece == &late || piece.route != piece.first_route ||
+          piece.awaited_host() != host || !budget_.spend(env_.now()))
+        continue;
+      send(piece);
+      hedge(piece);
+    }
+  }
 }
 
 void Sender::call(const Address& host) {

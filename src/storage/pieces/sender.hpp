@@ -70,6 +70,8 @@ class Sender {
 
     uint64_t sequence() const { return label.name.mark.sequence; }
     bool relayed_by(const Address& host) const { return !route.empty() && route.front() == host; }
+    /// The first on its route that has not answered, if any.
+    Address awaited_host() const;
     /// The host's link is lost, and with it whatever it was sent.
     void stop_awaiting(const Address& host);
   };
@@ -102,6 +104,8 @@ class Sender {
   std::vector<Address> keepers_of(const Piece& piece) const;
   std::vector<Address> readers_beyond(const std::vector<Address>& route, const Piece& piece) const;
   void hedge(Piece& piece);
+  /// If the host that has made a piece late is silent, the others that wait for it go again too.
+  void send_round(const Address& host, const Piece& late);
   /// Doubts the host until it answers an echo.
   void call(const Address& host);
   void call_hosts_behind();
