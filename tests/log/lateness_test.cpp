@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "log/fixture.hpp"
+#include "runtime/durations.hpp"
 #include "storage/log/messages.hpp"
 #include "storage/log/placement.hpp"
 
@@ -57,6 +58,24 @@ TEST_F(LatenessTest, NoOneNodeDelaysASmallEntryAtAll) {
     world.run_for(1s);
     world.set_paused(nodes_[node], true);
     EXPECT_LT(longest_of(20), 8ms);
+    world.heal();
+    world.run_for(1s);
+  }
+}
+
+TEST_F(LatenessTest, NoOneNodeCostsANewReaderAWholeWait) {
+  longest_of(20);
+  const std::unique_ptr<Client> client = make_client(world.add_client("node"), logs.roster());
+  const auto time_to_start = [&] {
+    bool has_begun = false;
+    const auto reader = client->read({.stream = kStream, .from = Pulse{150}},
+                                     [&](const Delivery& /*entry*/) { has_begun = true; });
+    return time_until([&] { return has_begun; });
+  };
+  time_to_start();
+  for (size_t node = 0; node < kCopies; ++node) {
+    world.set_paused(nodes_[node], true);
+    EXPECT_LT(time_to_start(), kLeastWait / 2) << node;
     world.heal();
     world.run_for(1s);
   }

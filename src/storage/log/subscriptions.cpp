@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/port.hpp"
+
 namespace halvard::log {
 namespace {
 
@@ -85,6 +87,23 @@ void Subscriptions::on_notice(Source& source, Notice notice) {
     turn_.served_at = peers_.env().now();
   }
   note_progress_of(source, notice.end, notice.synced);
+  if (seeking() && !options_.background && turn_.number == 1) watch_first_node();
+}
+
+// A stand-in starts to read just when a host has stopped, which may be the one that it asks. Every
+// node answers a subscription at once, so the others show how long that takes.
+void Subscriptions::watch_first_node() {
+  const auto has_spoken = [](const Source& source) { return source.has() > Offset{}; };
+  if (starting_.waiting() ||
+      std::cmp_less(std::ranges::count_if(sources_, has_spoken), kSyncsToCommit))
+    return;
+  const Duration grace = peers_.env().now() - turn_.served_at + kLeastWait / 10;
+  starting_ = peers_.env().after(grace, [this, has_spoken] {
+    if (!seeking() || turn_.number != 1 || serving_ == nullptr || has_spoken(*serving_) ||
+        !peers_.env().port().has_room(serving_->peer->address()) || waits_for_port())
+      return;
+    if (Source* const other = sources_.best(has_spoken)) serve_from(*other);
+  });
 }
 
 void Subscriptions::note_progress_of(Source& source, Offset end, const Synced& synced) {

@@ -58,6 +58,7 @@ class Subscriptions {
   bool behind() const { return next() < committed_; }
   uint64_t lag() const { return behind() ? committed_ - next() : 0; }
   void note_progress_of(Source& source, Offset end, const Synced& synced);
+  void watch_first_node();
   void on_caught_up();
   Source* beside_full_port();
   bool waits_for_port();
@@ -90,6 +91,7 @@ class Subscriptions {
 
   Patience patience_;
   std::optional<Hedge> hedge_;
+  Pending starting_;
   Offset awaited_;
   uint64_t lag_before_wait_ = 0;
   /// It has left a node without asking, and has not caught up since.
