@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "formats/tree_messages.hpp"
+#include "storage/log/messages.hpp"
 #include "storage/pieces/messages.hpp"
 
 namespace halvard::system {
@@ -28,6 +30,48 @@ TEST_P(TheLeadersHost, FailsAndNoWindowWaits250Milliseconds) {
   for (const auto& [begin, arrival] : facility.arrivals()) {
     EXPECT_LT(arrival.arrived_ns - arrival.closed_ns, Duration(250ms).count()) << begin.value;
   }
+}
+
+TEST(ALeaderThatWakes, HasNoOldWindowFoldedAgainThoughItIsSlowToReadWhatWasPublished) {
+  spdlog::set_level(spdlog::level::off);
+  SimulatedFacility facility({.hosts = 12, .pulses = 360, .processes = "workers = 8, nodes = 8"});
+  sim::World& world = facility.world();
+  std::map<uint64_t, Address> readers;
+  std::map<Address, std::vector<Pulse>> asked;
+  for (const Address& root : facility.plan().addresses("root", facility.instrument().name)) {
+    world.tamper(root, [&, root](const Message& message) {
+      std::ignore = dispatch(
+          message, [&](const log::Subscribe& request) { readers[request.id] = root; },
+          [&](const tree::Subscribe& request) { asked[root].push_back(request.frontier[0]); });
+    });
+  }
+  ASSERT_TRUE(facility.start());
+  world.run_for(450ms);
+  const std::vector<Address> beside = facility.processes_on(facility.leader_host().value());
+  const Address leader = *std::ranges::find_if(
+      beside, [](const Address& process) { return process.find("/root") != Address::npos; });
+
+  bool starved = true;
+  for (const Address& node : facility.logs().roster().logs) {
+    world.tamper(node, [&](Message& message) {
+      bool withheld = false;
+      std::ignore = dispatch(message, [&](const log::Batch& batch) {
+        withheld = starved && readers[batch.id] == leader;
+      });
+      if (withheld) message = {log::Batch::kType, encode(log::Batch{})};
+    });
+  }
+  world.set_paused(leader, true);
+  world.run_for(2s);
+  const Pulse recent = facility.arrivals().rbegin()->first;
+  asked.clear();
+  world.set_paused(leader, false);
+  world.run_for(300ms);
+  starved = false;
+  ASSERT_TRUE(facility.finish(10s));
+  EXPECT_EQ(facility.miscounted(), 0U);
+  ASSERT_FALSE(asked[leader].empty());
+  EXPECT_GE(std::ranges::min(asked[leader]).value, recent.value);
 }
 
 TEST(AHotBankThatMoves, CrossesTwiceToFourHostsAndIsCountedExactlyThoughOneLosesPower) {

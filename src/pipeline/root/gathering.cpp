@@ -50,6 +50,18 @@ void Gathering::lead() {
   }
 }
 
+void Gathering::await_leader(Duration ahead) {
+  const Instrument& instrument = context_.instrument;
+  const auto windows = static_cast<uint64_t>(ahead / instrument.window_period());
+  if (windows <= kBacklogWindows) return;
+  presumed_ = {frame_state_.published + windows * instrument.window_pulses,
+               context_.env.now() + kLongestWait};
+  for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
+    sources_[source].backlog = true;
+    resume_after(source, kLongestWait);
+  }
+}
+
 void Gathering::restart_timing() {
   edits_ = {context_.instrument, frame_state_.settings.revision};
   timing_.restart(frame_state_.published, frame_state_.window_at);
@@ -140,8 +152,9 @@ void Gathering::follow(const Coverage& cover, Pulse end) {
   std::vector<Pulse>& frontier = progress_[cover.source].frontier;
   const bool gathered = !source.received.empty();
   const auto in_flight = static_cast<uint64_t>(instrument.close_delay / instrument.window_period());
+  const Pulse presumed = context_.env.now() < presumed_.second ? presumed_.first : Pulse{};
   const auto is_old = [&](Pulse pulse) {
-    return std::max(known_, frame_state_.published) >
+    return std::max({known_, frame_state_.published, presumed}) >
            pulse + (kBacklogWindows + in_flight) * instrument.window_pulses;
   };
   const auto lags = [&](Share share) { return is_old(source.received.at(share.value)); };

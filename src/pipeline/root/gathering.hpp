@@ -39,6 +39,9 @@ class Gathering {
 
   /// From now on the frame state changes only by what is taken from here.
   void lead();
+  /// Another root may have been publishing for so long. As in a backlog, this one asks for nothing
+  /// until it has read about that far, or gets no further.
+  void await_leader(Duration ahead);
   /// Forgets everything that is not in the frame state, and asks for it again.
   void restart();
   /// Forgets the same of the sources that have given anything for this window, and asks for it
@@ -117,6 +120,8 @@ class Gathering {
   std::vector<Source> sources_;
   /// The end of the newest window that it has read.
   Pulse known_;
+  /// Where `await_leader` takes the present to be, and until when.
+  std::pair<Pulse, Instant> presumed_;
   std::optional<Window> followed_;
   Instant followed_at_;
   /// The offset after the last command that it has read as a standby.

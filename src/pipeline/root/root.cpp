@@ -82,6 +82,7 @@ void Root::step_down() {
   const Instant now = context_.env.now();
   const bool waited = term_ && term_->appender.has_uncommitted();
   waits_.note_lost_lead(waited ? now - term_->committed_at : Duration{}, now);
+  led_until_ = term_ ? std::optional(term_->committed_at) : std::nullopt;
   // A leader's frame state may hold commits that never will be.
   if (std::exchange(term_, nullptr)) prepared_.reset();
   summaries_ = {};
@@ -190,6 +191,9 @@ void Root::read_summaries() {
         recent_.find(saved) != nullptr || (recent_.end() > Offset{} && saved >= summarised_);
     if (!near) return;
     prepared_ = std::make_unique<Prepared>(*this);
+    // One that has slept may learn that it was replaced long before it has read what it missed.
+    if (const std::optional<Instant> until = std::exchange(led_until_, {}))
+      prepared_->gathering.await_leader(context_.env.now() - *until);
   }
   while (const Summary* next = recent_.find(prepared_->published.frame_state().next)) {
     prepared_->gathering.on_published(prepared_->published.apply(*next));

@@ -84,6 +84,8 @@ class Root : public Role {
   Offset checkpoint_at_;
   uint64_t takeovers_ = 0;
   bool has_seen_a_leader_ = false;
+  /// When it last committed, from losing the lead until it is prepared again.
+  std::optional<Instant> led_until_;
   tree::PeerGroup peers_;
   std::unique_ptr<Prepared> prepared_;
   LeaderWatch::Waits waits_;
