@@ -6,8 +6,9 @@
 
 namespace halvard::supply {
 
-/// Reads the log for the nodes of this machine that ask, with one feed for each source. Every node
-/// has one, and it does nothing until it is asked. Nothing in it needs to survive.
+/// Reads the log for the nodes of this machine that ask, with one feed for each source and for
+/// each stand-in. Every node has one, and it does nothing until it is asked. Nothing in it needs to
+/// survive.
 class Follower {
  public:
   Follower(Context& context, Neighbours& neighbours) : context_(context), neighbours_(neighbours) {}
@@ -19,7 +20,7 @@ class Follower {
  private:
   Context& context_;
   Neighbours& neighbours_;
-  /// By source and count of shares.
+  /// By source and count of shares, and a stand-in's by its shares too.
   std::map<ShareSet, Feed> feeds_;
 };
 

@@ -29,11 +29,10 @@ ShareSet Neighbours::shares_like(const ShareSet& set) {
   return here;
 }
 
-std::vector<Address> Neighbours::followers_of(const ShareSet& set) {
+std::vector<Address> Neighbours::followers() {
   std::vector<Address> followers;
-  if (!std::ranges::includes(shares_like(set).shares, set.shares) || nodes_.size() < least_nodes_) {
-    return followers;
-  }
+  look();
+  if (nodes_.size() < least_nodes_) return followers;
   for (const uint32_t node : nodes_ | std::views::take(kFollowers)) {
     followers.push_back(address_in(instrument_.name, node_name(node)));
   }

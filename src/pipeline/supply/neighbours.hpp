@@ -22,8 +22,8 @@ class Neighbours {
 
   /// The shares of that source and count whose homes are here.
   ShareSet shares_like(const ShareSet& set);
-  /// Whom to ask for these shares, in order. Nobody unless all their homes are here.
-  std::vector<Address> followers_of(const ShareSet& set);
+  /// Whom to ask for windows, in order. A stand-in asks them too, since it has no links to the log.
+  std::vector<Address> followers();
 
   /// Until then each follower counts as late, so a new stream takes the next way too.
   std::array<Instant, kFollowers> doubted_until;

@@ -21,7 +21,7 @@ Supply::Supply(Context& context, Neighbours& neighbours, const Follow& wanted,
       neighbours_(neighbours),
       wanted_(wanted),
       on_change_(std::move(on_change)) {
-  for (Address& follower : neighbours.followers_of(wanted.set)) {
+  for (Address& follower : neighbours.followers()) {
     choices_.push_back({std::move(follower)});
   }
   choices_.push_back({.by_name = true});

@@ -21,6 +21,14 @@ RouteReader::RouteReader(Env& env, Route route, const Subscribe& from, PeerGroup
   for (size_t child = 0; child < std::min(route_.children.size(), 1 + kMaxStandIns); ++child) {
     peers_.spares.keep(env, route_.children[child]);
   }
+  if (!may_stand_in_) return;
+  // Two homes on one host may need the same stand-in at once.
+  const auto has_same_stand_in = [this](const RouteReader* other) {
+    return other->may_stand_in_ && other->route_.set.source == route_.set.source &&
+           other->route_.children[1] == route_.children[1];
+  };
+  peers_.spares.keep(env, route_.children[1],
+                     std::ranges::count_if(peers_.route_readers, has_same_stand_in));
 }
 
 RouteReader::~RouteReader() {

@@ -1,16 +1,23 @@
 #include "pipeline/tree/spare_links.hpp"
 
+#include <algorithm>
+
 #include "runtime/durations.hpp"
 
 namespace halvard::tree {
 
-void SpareLinks::keep(Env& env, const Address& child) {
-  if (links_.try_emplace(child).second) refill_later(env);
+void SpareLinks::keep(Env& env, const Address& child, size_t count) {
+  while (links_.count(child) < count) {
+    links_.emplace(child, nullptr);
+    refill_later(env);
+  }
 }
 
 std::unique_ptr<Link> SpareLinks::take(Env& env, const Address& child) {
-  const auto spare = links_.find(child);
-  if (spare == links_.end() || !spare->second) return env.dial(child);
+  const auto [begin, end] = links_.equal_range(child);
+  const auto spare =
+      std::find_if(begin, end, [](const auto& one) { return one.second != nullptr; });
+  if (spare == end) return env.dial(child);
   refill_later(env);
   return std::move(spare->second);
 }
