@@ -24,6 +24,7 @@ Each file here records one design decision: the problem, the options with their 
 
 - [Where the time goes](where-the-time-goes.md)
 - [What one bad machine costs](one-bad-machine.md)
+- [What a pause costs](what-a-pause-costs.md)
 - [The main job, and the number that it is judged by](main-job.md)
 - [The baseline](baseline.md)
 - [Measuring the wait without flattering it](measuring.md)

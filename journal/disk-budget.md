@@ -82,7 +82,7 @@ Padding, rewrites and snapshots were the suspects, and together are 1 to 3%. At 
 
 With [two copies](two-copies.md) we measured 10.0 all the same, and **7.7 with `archivers = 3`**. Each is one run in memory, of 10 and 12 s, on an overloaded machine, where late pieces made 0.4 to 0.6 bytes of third copies.
 By default, on three log nodes, `archiver-0` keeps every stream. But its log node now has only two thirds of the pieces, and the other keeper need not be beside a copy either. So archives write a third of them again, which is 2.2 bytes.
-Either the stripes' first copies must all go to that log node, or the default must change. Neither is done: one moves pieces during an upgrade, and the other ends the one directory that has everything.
+Either the stripes' first copies must all go to that log node, or the default must change. The second would end the one directory that has everything, so one machine [now does the first](what-a-pause-costs.md#one-machine).
 
 At 4 M events/s a copy of an event is 3.7 bytes and one of the frames about 0.8, so two copies of both are 9.0 before anything else. The aim of 9 is below the floor, which is 9.8. Each step towards that is a redesign, and none was made:
 
