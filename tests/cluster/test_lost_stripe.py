@@ -62,9 +62,11 @@ def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts,
 
     # Both lost log nodes may have been in one quorum, which only an operator can then recover.
     def streams_are_open():
-        if "log-3 does not answer" in hosts.status_of(1):
+        if "recovering" not in cluster.run("log", "list", *survivor).stdout:
+            return True
+        if "may have been saved, and log-3 does not answer" in hosts.status_of(1):
             cluster.run("log", "give-up", "log-3", "--reason", "lost", *survivor, check=False)
-        return "recovering" not in cluster.run("log", "list", *survivor).stdout
+        return False
 
     wait_for(streams_are_open, "every stream to be open")
     checked = cluster.run("archive", "check", "small", *survivor, check=False)
