@@ -41,3 +41,10 @@ Such tokens wait for format level 4. But an old `halvard token` talks to etcd al
 So a limited token's rights are stored in a new field, and the old one is empty: whatever drops the limits drops the rights.
 
 **Tests.** `tests/e2e/test_proposals.py`, which reads the lists of routes and commands from the source and fails on one that it has no request for, and `web/tests/visitors.test.ts`.
+
+## What an independent test found
+
+It found no way to read another proposal's bins or records. But a visitor could change masks and histograms during their own run while another proposal's was queued behind it, which then counted none of its 11,724 events.
+The check had stopped at the first run ahead. Settings hold for all runs to come, so it now looks at all of them.
+
+Three smaller things stay. A visitor's frames tell how many late events of another run came with them. A visitor may plan a start days ahead, which keeps other visitors out until staff cancel it. And a sum by `pulses` in another's run is refused with 404 or 403, by whether the histogram's name existed then.

@@ -268,11 +268,14 @@ def test_a_visitor_steers_nothing_while_anothers_run_goes_on_or_waits(floor):
     assert floor.stop(run, secret=True).exposure.good_pulses == 12
 
     own = floor.start(ann)
+    with pytest.raises(RefusedError, match="later pulse"):
+        ann.set_mask([0], at=floor.pulse + 600)
     queued = floor.staff.start_run("SECRET", queue=True)
     for keys in {"all": True}, {"run": queued}:
         assert floor.ask(ann, "commands", {"command": "stop_run", **keys})[0] == 403
-    with pytest.raises(RefusedError, match="later pulse"):
-        ann.set_mask([0], at=floor.pulse + 600)
+    for command in "set_histogram", "remove_histogram", "set_mask", "set_veto_mask":
+        status, body = floor.ask(ann, "commands", {"command": command, **orders[command][0]})
+        assert status == 403, (command, body)
     assert json.loads(floor.ask(ann, "commands", {"command": "stop_run"})[1])["run"] == own
     floor.play()
     assert floor.staff.run(queued).state == "running"

@@ -1,6 +1,7 @@
 #include "pipeline/ingest/orders/own_runs.hpp"
 
 #include "formats/proposals.hpp"
+#include "pipeline/ingest/orders/planning.hpp"
 #include "pipeline/ingest/orders/run_planning.hpp"
 
 namespace halvard::ingest {
@@ -15,8 +16,10 @@ std::optional<std::string> keep_to_own_runs(Command& command, Pulse closed,
   const Pulse from = std::min(next_possible(closed, state), command.at.value_or(Pulse::max()));
   const bool holds =
       command.kind == kStopRun || command.kind == kPauseRun || command.kind == kResumeRun;
-  // A run that is queued behind another's would count that one's sample.
-  const bool meets_all = command.kind == kStartRun || command.stops_all;
+  // A run that is queued behind another's would count that one's sample, and settings hold for all
+  // runs to come.
+  const bool meets_all =
+      command.kind == kStartRun || command.stops_all || changes_settings(command);
   for (const RunPlan& run : state.runs) {
     const bool is_ahead = run.end.value_or(Pulse::max()) > from;
     if (command.run == kNoRun || meets_all ? !is_ahead : run.id != command.run) continue;
