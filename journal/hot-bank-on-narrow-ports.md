@@ -68,6 +68,20 @@ In even traffic no stripe is heavy.
   But the same bins then come in at three ports and not four, and a hot stripe there took 85 MB/s.
 - **Not built:** spare stripes that each have one folding keeper, which would have the third stripe's gain without its cost in even traffic. Nor every bank on every host, which needs other home workers for the shares.
 
+## Three stripes by themselves
+
+The commit that adds them, afc72102, then ran in turn with its parent, one rig at a time on an idle machine, with three new seeds. All twelve runs were exact.
+In the parent's third round the machine's cores waited 253 s for their host, against 0.4 to 42 s in the others, so those cells are too high.
+
+| traffic | stripes | p50, ms | p99, ms | windows over 250 ms, % | bytes an event | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| A hot bank | Two | 57, 109, 171 | 397, 958, 1,642 | 10, 42, 44 | | |
+| | **Three** | 51, 56, 46 | **249, 277, 303** | 3, 2, 4 | | |
+| Even | Two | 34, 36, 60 | 121, 131, 362 | | 9.2, 9.2, 9.0 | 5.5, 6.2, 7.5 |
+| | **Three** | 35, 39, 31 | 111, 155, 138 | | 9.3, 9.7, 9.2 | 6.5, 6.2, 6.0 |
+
+So the hot bank gains in every pair. Even traffic pays 0.1 to 0.5 bytes an event, and three runs show no change in its waits.
+
 ## Who sends what
 
 Even traffic with pauses and two stripes, in one run of 9.3 bytes an event. The target is 8.0.

@@ -93,3 +93,8 @@ The test stops two hosts for good, under 3 s apart, and counts on the streams ha
 It failed again in 2 of 12 runs at a load of about 80, and `halvard log list` showed the frames' stream recovering in both. In one the root said that an entry may have been saved, and that log-3 did not answer. In the other it said only that the stream was being opened.
 So both lost log nodes were in one listed quorum, which no promise covers, and the status rightly asks for `halvard log give-up`. The list hides that, since it shows the segments' nodes and not the quorums.
 **The test was wrong.** It now gives that order if the status asks for it, after the same faults at the same times. Then 18 of 18 passed, of which one needed the order. The write-off's error blamed a cluster that was not running, and now points to the status.
+
+## Once, in the independent check on eight hosts at a load of 90
+
+After an upgrade from 0.4.0, the raise and a lost host, every process was killed and a log disk was emptied. The stores' status was then not clean within 60 s, and frames took 0.4 to 1.5 s. **Open.**
+The run's record was lost, so its counts were never judged. The same seed, 9109, was clean in 5 s at a load of 35 to 60.
