@@ -195,6 +195,7 @@ Each file here records one design decision: the problem, the options with their 
 - [Two copies of a piece](two-copies.md)
 - [Two copies against the release](two-copies-against-the-release.md)
 - [A hot bank on narrow ports](hot-bank-on-narrow-ports.md)
+- [The write path against the release, on an idle machine](write-path-against-the-release.md)
 - [Half the machines](half-the-machines.md)
 - [Where archives lie](where-archives-lie.md)
 - [The archive takes over the log's files](taking-over.md)
