@@ -98,3 +98,8 @@ So both lost log nodes were in one listed quorum, which no promise covers, and t
 
 After an upgrade from 0.4.0, the raise and a lost host, every process was killed and a log disk was emptied. The stores' status was then not clean within 60 s, and frames took 0.4 to 1.5 s. **Open.**
 The run's record was lost, so its counts were never judged. The same seed, 9109, was clean in 5 s at a load of 35 to 60.
+
+## A crowded round of 93 tests with stalls, at a load of 110
+
+Eight of `test_proposals.py` failed, from one cause. While no frames came, a visitor's overview gave another proposal's run a rate of 0, where the manual says null. That told nothing of the run.
+The first failure left that run going, and the other seven share its cluster. The rate is now null whenever the visitor sees no run.

@@ -392,7 +392,8 @@ Json LiveState::overview(const Scope& scope) {
   double complete = 0;
   double seconds = 0;
   double events = 0;
-  bool sees_all = true;
+  const Json run = describe_run(scope);
+  bool sees_all = !scope.is_limited() || !run.is_null();
   double charge_uah = 0;
   for (const Feed::Summary* window : windows | std::views::values) {
     complete += window->complete ? 1 : 0;
@@ -405,7 +406,7 @@ Json LiveState::overview(const Scope& scope) {
     charge_uah += window->charge_uah;
   }
   return {{"name", instrument_.name},
-          {"run", describe_run(scope)},
+          {"run", run},
           {"live", is_live()},
           {"events_per_s", sees_all ? Json(seconds > 0 ? events / seconds : 0) : Json()},
           {"beam_ua", seconds > 0 ? charge_uah * 3600 / seconds : 0},
