@@ -92,7 +92,7 @@ With two copies, `halvard archive write-off` said that the log does not give the
 The test stops two hosts for good, under 3 s apart, and counts on the streams having left the first meanwhile. The frames' stream still had copies on a lost host 25 s later.
 It failed again in 2 of 12 runs at a load of about 80, and `halvard log list` showed the frames' stream recovering in both. In one the root said that an entry may have been saved, and that log-3 did not answer. In the other it said only that the stream was being opened.
 So both lost log nodes were in one listed quorum, which no promise covers, and the status rightly asks for `halvard log give-up`. The list hides that, since it shows the segments' nodes and not the quorums.
-**The test was wrong.** It now gives that order if the status asks for it, after the same faults at the same times. Then 18 of 18 passed, of which one needed the order. The write-off's error blamed a cluster that was not running, and now points to the status.
+**Open.** A version of the test that gave that order when the status asked passed 18 of 18, of which one needed it. A second reader, a model, found it weaker, since streams that never leave the lost node could pass. So it was undone. The write-off's error blamed a cluster that was not running, and now points to the status.
 
 ## Once, in the independent check on eight hosts at a load of 90
 
@@ -103,3 +103,7 @@ The run's record was lost, so its counts were never judged. The same seed, 9109,
 
 Eight of `test_proposals.py` failed, from one cause. While no frames came, a visitor's overview gave another proposal's run a rate of 0, where the manual says null. That told nothing of the run.
 The first failure left that run going, and the other seven share its cluster. The rate is now null whenever the visitor sees no run.
+
+## The test of adding an instrument, when the disk stalls
+
+`halvard up` restarts a member of etcd whose elections keep failing, and the test then sees a changed pid. **Open.** For a while it excused such a restart. A second reader found that weaker, so it was undone.

@@ -16,7 +16,7 @@ The four failures fell into one stall of the machine's disk of about 40 s, at a 
 **Fix.** A host that has just answered is waited for while its link lasts, up to 15 minutes, and the command says every 10 s for whom. The links of a dead host close by themselves, so that still fails at once, or after 15 s if its machine is gone.
 A reload dials three times. `upgrade` and `reboot` had the same 30 s, and now wait as long as their `--wait`. A host that is silent before its turn is still passed over after 30 s.
 
-The test now takes its pids from a status in which every process answered. It excuses a member of etcd only if that member's own host has logged the restart and its cause.
+The test now takes its pids from a status in which every process answered. It does not excuse a restarted member of etcd, so [that can still fail it](failures-in-repeated-runs.md).
 
 **Not built.** `halvard up` could sync on another thread, and go on answering meanwhile. But places that other hosts announce are written to the same files, and the order of those writes is what keeps hosts in agreement.
 

@@ -60,15 +60,6 @@ def test_the_loss_of_all_hosts_that_knew_of_a_stripe_is_reported(loopback_hosts,
         assert "Nothing is wrong" not in hosts.status_of(1), "the status is clean"
         time.sleep(1)
 
-    # Both lost log nodes may have been in one quorum, which only an operator can then recover.
-    def streams_are_open():
-        if "recovering" not in cluster.run("log", "list", *survivor).stdout:
-            return True
-        if "may have been saved, and log-3 does not answer" in hosts.status_of(1):
-            cluster.run("log", "give-up", "log-3", "--reason", "lost", *survivor, check=False)
-        return False
-
-    wait_for(streams_are_open, "every stream to be open")
     checked = cluster.run("archive", "check", "small", *survivor, check=False)
     assert checked.returncode == 1
     assert "of small/bank1/stripe-03 are in no archive" in checked.stdout

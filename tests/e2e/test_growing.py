@@ -630,10 +630,6 @@ def test_an_instrument_is_added_and_archived_and_only_the_gateways_restart(start
             all_but_gateways = (one for one in cluster.roll_call() if one["role"] != "gateway")
             return {(one["instrument"], one["name"], one["pid"]) for one in all_but_gateways}
 
-        def restarted_for_slow_elections():
-            said = "".join(up.errors() for up in site.ups.values())
-            return set(re.findall(r"elections keep failing.* so (etcd-\d) restarts", said))
-
         with beam_on(cluster):
             before = pids()
             text = cluster.config.read_text()
@@ -643,7 +639,7 @@ def test_an_instrument_is_added_and_archived_and_only_the_gateways_restart(start
                 assert reload(cluster, text + other, "--all").returncode == 0
             cluster.check_run(1, cluster.generate(1, rate="600k", name="other"), name="other")
             site.says("Nothing is wrong")
-            assert {name for _, name, _ in before - pids()} <= restarted_for_slow_elections()
+            assert before <= pids()
 
         def is_archived_twice():
             return cluster.run("archive", "check", "other", check=False).returncode == 0
