@@ -28,3 +28,11 @@ In the first run the viewers had not ended 18 s after the load, so they left no 
 - **Most late windows were late before ingest,** and 55 to 73% of the slowest came as a pause began.
 - **A picture's own step had a p99 of 270 to 290 ms,** and alone made 1.2% of the windows late.
 - **Not all that should stay on its host does.** In MB/s, sources sent 497 to log nodes, which sent 621 to each other, 148 to archivers and 53 to nodes. Bins took 307 more between workers, nodes, roots, the log and gateways.
+
+## The next questions
+
+1. Do three stripes a bank and the cheaper pauses hold on eight separate machines, where a hot bank took 8.9 s? And how do the release, this program and the probe compare on 16, in three rounds with new seeds?
+   The smallest cluster for both has 16 hosts and four clients.
+2. At the end, once: what do twelve instruments get on 48 machines and on 24? That takes 48 hosts and twelve clients.
+
+The rig cannot answer either, for the reasons above.
